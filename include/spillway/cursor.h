@@ -1,0 +1,76 @@
+// Reading at one moment: View and Cursor. Both belong to the task that runs their Transaction.
+//   V1. What they show never changes: one snapshot of the committed data, plus what their own
+//       transaction had written when they were made.
+//   V2. They take no row locks, and neither wait for writers nor hold them up.
+//   V3. They stay usable across later statements. Once their transaction has ended, or rolled back
+//       to a savepoint older than they are, they fail. They must not outlive the Transaction object.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "spillway/keys.h"
+#include "spillway/status.h"
+
+namespace spillway {
+
+namespace txn {
+class ReadView;
+class Scan;
+}  // namespace txn
+
+class Cursor {
+ public:
+  struct Row {
+    Bytes key;
+    Bytes value;
+  };
+
+  // Steps to the next row, the first one included. False once the range is exhausted.
+  Result<bool> next() {
+    if (row_ + 1 < batch_end_) {
+      ++row_;
+      return true;
+    }
+    return next_batch();
+  }
+
+  // After next() returned true. The bytes stay valid until the following next().
+  Bytes key() const { return row_->key; }
+  Bytes value() const { return row_->value; }
+
+ private:
+  friend class View;
+  struct Release {
+    void operator()(txn::Scan* scan) const;
+  };
+
+  explicit Cursor(txn::Scan* scan);
+  Result<bool> next_batch();
+
+  std::unique_ptr<txn::Scan, Release> scan_;
+  const Row* row_;
+  const Row* batch_end_;
+};
+
+class View {
+ public:
+  // False if the key is absent. Otherwise its value replaces the content of `value`.
+  Result<bool> get(TreeId tree, Bytes key, std::string& value) const;
+
+  // The cursor keeps its own copy of the bounds, and may outlive this view.
+  Result<Cursor> scan(TreeId tree, const KeyRange& range = {},
+                      Direction direction = Direction::kForward) const;
+
+ private:
+  friend class Transaction;
+  struct Release {
+    void operator()(txn::ReadView* view) const;
+  };
+
+  explicit View(txn::ReadView* view) : view_(view) {}
+
+  std::unique_ptr<txn::ReadView, Release> view_;
+};
+
+}  // namespace spillway
