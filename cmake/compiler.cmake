@@ -1,0 +1,29 @@
+# One set of flags for every target. CHECKs stay live in all builds, so there is no debug build.
+set(SPILLWAY_SANITIZER "" CACHE STRING "Empty, address (with undefined) or thread")
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+find_program(CCACHE ccache)
+if(CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+endif()
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -Wimplicit-fallthrough
+                    -gline-tables-only -fno-omit-frame-pointer)
+add_link_options(-fuse-ld=lld-19 -Wl,--as-needed)
+
+if(SPILLWAY_SANITIZER STREQUAL "address")
+  add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=address,undefined)
+elseif(SPILLWAY_SANITIZER STREQUAL "thread")
+  add_compile_options(-O1 -fsanitize=thread)
+  add_link_options(-fsanitize=thread)
+elseif(SPILLWAY_SANITIZER STREQUAL "")
+  add_compile_options(-O2 -DNDEBUG)
+else()
+  message(FATAL_ERROR "SPILLWAY_SANITIZER must be empty, address or thread")
+endif()

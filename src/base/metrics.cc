@@ -1,0 +1,70 @@
+#include "base/metrics.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+namespace spillway {
+namespace {
+
+constexpr auto relaxed = std::memory_order_relaxed;
+
+// Buckets 2k and 2k+1 are the lower and upper halves of [2^k, 2^(k+1)) microseconds.
+size_t bucket_of(std::chrono::nanoseconds duration) {
+  const auto half_micros = static_cast<uint64_t>(std::max<int64_t>(duration.count() / 500, 2));
+  const size_t doublings = std::bit_width(half_micros) - 2;
+  return std::min(2 * doublings + ((half_micros >> doublings) & 1), Histogram::bucket_count - 1);
+}
+
+}  // namespace
+
+size_t stripe_of_this_thread() {
+  static std::atomic<size_t> threads{0};
+  thread_local const size_t stripe = threads.fetch_add(1, relaxed) % stripe_count;
+  return stripe;
+}
+
+uint64_t Counter::value() const {
+  uint64_t sum = 0;
+  for (const Stripe& stripe : stripes_) sum += stripe.value.load(relaxed);
+  return sum;
+}
+
+std::chrono::nanoseconds Histogram::upper_bound(size_t bucket) {
+  return std::chrono::nanoseconds((int64_t{500} << (bucket / 2)) * static_cast<int64_t>(3 + bucket % 2));
+}
+
+void Histogram::record(std::chrono::nanoseconds duration) {
+  Stripe& stripe = stripes_[stripe_of_this_thread()];
+  stripe.counts[bucket_of(duration)].fetch_add(1, relaxed);
+  stripe.sum_ns.fetch_add(duration.count(), relaxed);
+}
+
+Histogram::Totals Histogram::totals() const {
+  Totals totals;
+  for (const Stripe& stripe : stripes_) {
+    for (size_t i = 0; i < bucket_count; ++i) totals.counts[i] += stripe.counts[i].load(relaxed);
+    totals.sum += std::chrono::nanoseconds(stripe.sum_ns.load(relaxed));
+  }
+  return totals;
+}
+
+uint64_t Histogram::Totals::count() const { return std::reduce(counts.begin(), counts.end()); }
+
+std::chrono::nanoseconds Histogram::Totals::percentile(double fraction) const {
+  const double wanted = fraction * static_cast<double>(count());
+  uint64_t seen = 0;
+  for (size_t i = 0; i < bucket_count; ++i) {
+    seen += counts[i];
+    if (seen > 0 && static_cast<double>(seen) >= wanted) return upper_bound(i);
+  }
+  return {};
+}
+
+Histogram::Totals Histogram::Totals::since(const Totals& earlier) const {
+  Totals difference{.sum = sum - earlier.sum};
+  for (size_t i = 0; i < bucket_count; ++i) difference.counts[i] = counts[i] - earlier.counts[i];
+  return difference;
+}
+
+}  // namespace spillway
