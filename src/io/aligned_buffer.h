@@ -1,0 +1,54 @@
+// Memory that direct I/O accepts.
+#pragma once
+
+#include <cstddef>
+#include <cstdlib>
+#include <cstring>
+#include <memory>
+#include <span>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/check.h"
+
+namespace spillway::io {
+
+// Direct I/O needs addresses, offsets and lengths that are multiples of this.
+inline constexpr size_t block_size = 4096;
+
+constexpr size_t align_down(size_t bytes) { return bytes / block_size * block_size; }
+constexpr size_t align_up(size_t bytes) { return align_down(bytes + block_size - 1); }
+
+class AlignedBuffer {
+ public:
+  AlignedBuffer() = default;
+  // Zeroed, and rounded up to whole blocks.
+  explicit AlignedBuffer(size_t size)
+      : data_(static_cast<char*>(std::aligned_alloc(block_size, align_up(size)))),
+        size_(align_up(size)) {
+    CHECK(data_ != nullptr);
+    std::memset(data_.get(), 0, size_);
+  }
+  AlignedBuffer(AlignedBuffer&& other) noexcept { *this = std::move(other); }
+  AlignedBuffer& operator=(AlignedBuffer&& other) noexcept {
+    data_ = std::move(other.data_);
+    size_ = std::exchange(other.size_, 0);
+    return *this;
+  }
+
+  char* data() { return data_.get(); }
+  const char* data() const { return data_.get(); }
+  size_t size() const { return size_; }
+  std::span<char> span() { return {data(), size_}; }
+  Bytes bytes() const { return {data(), size_}; }
+
+ private:
+  struct Free {
+    void operator()(char* memory) const { std::free(memory); }
+  };
+
+  std::unique_ptr<char, Free> data_;
+  size_t size_ = 0;
+};
+
+}  // namespace spillway::io

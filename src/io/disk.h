@@ -1,0 +1,79 @@
+// Files. Any number of tasks, on any workers, may use one file at once.
+//   D1. Nothing is durable until it is synced: content and size by File::sync(), and a new, renamed
+//       or removed name by sync_directory(). A crash keeps any mixture of the unsynced sectors.
+//   D2. A sync covers the writes that had returned before it was called.
+//   D3. After a failed sync the file's content is unknown, and a later success means nothing.
+//   D4. Disk operations have no deadline and ignore cancellation, since the device owns the buffer
+//       until it has finished. A full disk is reported as no_space, a missing file as not_found.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "io/aligned_buffer.h"
+
+namespace spillway::io {
+
+struct OpenOptions {
+  bool create = false;  // If it is missing.
+  bool direct = false;  // Bypasses the kernel's cache; everything must be aligned to block_size.
+};
+
+struct ReadRequest {
+  uint64_t offset = 0;
+  std::span<char> buffer;
+};
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Fills the whole buffer. A file that ends too early is reported as corruption.
+  virtual Status read(uint64_t offset, std::span<char> buffer) = 0;
+  // The same for several places, all under way at once.
+  virtual Status read_many(std::span<const ReadRequest> requests) = 0;
+
+  virtual Status write(uint64_t offset, Bytes bytes) = 0;
+  // These bytes are durable on return. Cheaper than write() and sync(): one trip to the kernel.
+  virtual Status write_durably(uint64_t offset, Bytes bytes) = 0;
+  virtual Status sync() = 0;
+
+  // Grows the file to at least `size` and reserves the space, which reads as zeros. The first write
+  // to each block still changes metadata, so write a log's zeros out to make its syncs cheap.
+  virtual Status allocate(uint64_t size) = 0;
+  virtual Status truncate(uint64_t size) = 0;
+  virtual Result<uint64_t> size() = 0;
+};
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual Result<std::unique_ptr<File>> open(const std::string& path, OpenOptions options) = 0;
+  // A buffered file without a name, which vanishes when closed or in a crash.
+  virtual Result<std::unique_ptr<File>> open_temporary(const std::string& directory) = 0;
+
+  // Replaces `to` atomically.
+  virtual Status rename(const std::string& from, const std::string& to) = 0;
+  // Whoever has the file open can go on using it.
+  virtual Status remove(const std::string& path) = 0;
+
+  // With any missing parents, and durably. It is no error if it exists.
+  virtual Status create_directories(const std::string& directory) = 0;
+  virtual Status sync_directory(const std::string& directory) = 0;
+  // Names without the directory, sorted.
+  virtual Result<std::vector<std::string>> list(const std::string& directory) = 0;
+  virtual Result<uint64_t> free_bytes(const std::string& directory) = 0;
+
+  // For small files.
+  Result<std::string> read_file(const std::string& path);
+  // Atomic and durable. It goes through `path` + ".new".
+  Status replace_file(const std::string& path, Bytes content);
+};
+
+}  // namespace spillway::io

@@ -1,0 +1,37 @@
+// Everything that a node gets from its machine. Components take one through their constructor, and
+// so run unchanged on a RealEnvironment (io/real/environment.h) or in a Simulation
+// (io/sim/simulation.h). Any thread may call it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/status.h"
+#include "io/clock.h"
+#include "io/disk.h"
+#include "io/network.h"
+#include "io/task.h"
+
+namespace spillway::io {
+
+class Worker;
+
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual Network& network() = 0;
+  virtual Disk& disk() = 0;
+
+  // Unpredictable on a real machine, at the price of a system call. Hot paths seed an io::Random.
+  virtual uint64_t random() = 0;
+
+  virtual size_t worker_count() const = 0;
+  virtual Worker& worker(size_t index) = 0;
+
+  // Stops the node at once, as after a failed sync. A real process exits. A simulated machine
+  // crashes, and the call returns so that the caller can unwind.
+  virtual void halt(const Status& reason) = 0;
+};
+
+}  // namespace spillway::io

@@ -1,0 +1,77 @@
+// Stream sockets. Only tasks may call them.
+//   N1. A socket belongs to no worker: hand it to a task anywhere. One task may read while another
+//       writes, and anyone may call shutdown().
+//   N2. A read that timed out or was cancelled consumed nothing, and may be repeated. After a
+//       failed write an unknown part was sent, so the socket is of no further use.
+//   N3. A closed or broken connection is reported as unavailable, never as a read of zero bytes.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <compare>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "io/clock.h"
+
+namespace spillway::io {
+
+struct Address {
+  std::string host;  // A name or an IP address. In a simulation, the name of a machine.
+  uint16_t port = 0;
+
+  static Result<Address> parse(std::string_view text);  // "host:port" or "[::1]:port"
+  std::string to_string() const;
+  bool is_loopback() const;
+
+  auto operator<=>(const Address&) const = default;
+};
+
+class Socket {
+ public:
+  virtual ~Socket() = default;
+
+  // Waits for at least one byte.
+  virtual Result<size_t> read_some(std::span<char> buffer, Deadline deadline) = 0;
+  Status read_exactly(std::span<char> buffer, Deadline deadline);
+
+  // Both send everything, without delay (TCP_NODELAY).
+  virtual Status write(Bytes bytes, Deadline deadline) = 0;
+  virtual Status writev(std::span<const Bytes> parts, Deadline deadline);
+
+  // Fails the current and all later reads and writes. What was already written is still delivered.
+  virtual void shutdown() = 0;
+
+  virtual Address peer() const = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  virtual Result<std::unique_ptr<Socket>> accept(Deadline deadline) = 0;
+  // With the port that was chosen, if port 0 was asked for.
+  virtual Address address() const = 0;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Does not suspend, so an ordinary thread may call it too.
+  virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
+  virtual Result<std::unique_ptr<Socket>> connect(const Address& address, Deadline deadline) = 0;
+};
+
+}  // namespace spillway::io
+
+template <>
+struct fmt::formatter<spillway::io::Address> : fmt::formatter<std::string> {
+  auto format(const spillway::io::Address& address, fmt::format_context& context) const {
+    return fmt::formatter<std::string>::format(address.to_string(), context);
+  }
+};
