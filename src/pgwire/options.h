@@ -1,0 +1,34 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <string>
+
+#include "io/clock.h"
+#include "io/network.h"
+
+namespace spillway::pgwire {
+
+struct ServerOptions {
+  io::Address listen;
+
+  // The one user that is configured rather than stored, so that no statement and no restore can
+  // lock the operator out. Without a password everyone is let in as the administrator, whatever
+  // name they give, and the server refuses to listen beyond loopback.
+  std::string administrator = "spillway";
+  std::string password;
+
+  // PEM files. With them the server offers TLS, and demands it of clients beyond loopback.
+  std::string certificate_file;
+  std::string key_file;
+
+  size_t max_connections = 10'000;
+  size_t max_message_bytes = size_t{64} << 20;
+  // Shared by all messages that outgrow a connection's own small buffer.
+  size_t large_message_budget_bytes = size_t{192} << 20;
+  io::Duration login_timeout = std::chrono::seconds(10);
+  // A client that takes none of its results, or stops in mid-message, is dropped after this long.
+  io::Duration stall_timeout = std::chrono::seconds(60);
+};
+
+}  // namespace spillway::pgwire

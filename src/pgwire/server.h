@@ -1,0 +1,42 @@
+// Server speaks version 3 of PostgreSQL's protocol (docs/client-protocol.md), one task for each
+// connection. It starts as a standby. Any task may call it, but only one at a time.
+//   W1. No byte that depends on the database is sent before its session has confirmed it (R5, R6).
+//   W2. A commit of unknown fate ends the connection; it is never reported as rolled back.
+//   W3. A standby answers 57P03, on which libpq and JDBC try the next host of their list.
+//   W4. Whatever one client sends or fails to send, the others do not notice.
+#pragma once
+
+#include <memory>
+
+#include "base/metrics.h"
+#include "base/status.h"
+#include "io/environment.h"
+#include "pgwire/options.h"
+
+namespace spillway::sql {
+class Engine;
+}
+
+namespace spillway::pgwire {
+
+class Server {
+ public:
+  static Result<std::unique_ptr<Server>> start(io::Environment& environment, ServerOptions options);
+  ~Server();  // Stands by first.
+
+  // Lets clients in. `engine` must live until stand_by() has returned.
+  void lead(sql::Engine& engine);
+  // Ends every session, rolling back what is open, and returns when none uses the engine any more.
+  void stand_by();
+
+  io::Address address() const;
+  void report(MetricsVisitor& visitor) const;  // From any thread.
+
+ private:
+  struct Parts;
+  explicit Server(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace spillway::pgwire
