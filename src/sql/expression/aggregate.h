@@ -1,0 +1,46 @@
+// count, sum, avg, min, max, bool_and and bool_or.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "sql/expression/expression.h"
+
+namespace spillway::sql {
+
+// The running state of one aggregate over one group. A new one stands for no rows.
+struct Accumulator {
+  Int128 sum = 0;
+  int64_t count = 0;
+  int scale = 0;
+  Value value;
+  std::string value_bytes;  // Keeps what `value` points at; the accumulator may be moved.
+};
+
+struct AggregateCall {
+  // Takes the value of `argument` for one row. NULL is ignored, and nothing is borrowed.
+  void add(Accumulator& accumulator, Value input) const {
+    if (input.is_null()) return;
+    step(*this, accumulator, input);
+    ++accumulator.count;
+  }
+
+  // The result points into the arena, if anywhere.
+  Value result(const Accumulator& accumulator, Arena& arena) const {
+    return finish(*this, accumulator, arena);
+  }
+
+  std::string_view name;
+  Type type;
+  const Expression* argument = nullptr;  // For count(*), a constant.
+  const Expression* filter = nullptr;    // The executor applies FILTER, if any, and DISTINCT.
+  bool distinct = false;
+  void (*step)(const AggregateCall&, Accumulator&, Value) = nullptr;
+  Value (*finish)(const AggregateCall&, const Accumulator&, Arena&) = nullptr;
+};
+
+bool is_aggregate_name(std::string_view name);
+bool equivalent(const AggregateCall& left, const AggregateCall& right);
+
+}  // namespace spillway::sql

@@ -1,0 +1,88 @@
+// What an expression may use while it is evaluated.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "sql/types/arena.h"
+#include "sql/types/time_zone.h"
+#include "sql/types/value.h"
+
+namespace spillway::sql {
+
+struct Expression;
+struct EvaluationContext;
+
+// The session, as functions see it.
+class FunctionHost {
+ public:
+  virtual ~FunctionHost() = default;
+
+  virtual int64_t clock_timestamp() = 0;
+  virtual uint64_t random_bits() = 0;
+  // Fails with 42704 if there is no such setting. Users are asked for as "session_authorization".
+  virtual std::string setting(std::string_view name) = 0;
+  virtual std::string set_setting(std::string_view name, std::string_view value, bool local) = 0;
+  virtual std::string database_name() = 0;
+  virtual int32_t backend_id() = 0;
+};
+
+// An uncorrelated subquery, which the planner implements and its plan owns.
+class Subquery {
+ public:
+  virtual ~Subquery() = default;
+
+  // Passes the first column of each row to `consume`, until that returns false. It is called when
+  // the result is first needed, and may be called again after StatementCache::clear().
+  virtual void run(EvaluationContext& context, absl::FunctionRef<bool(Value)> consume) const = 0;
+};
+
+// A function that needs the catalog or the transaction, such as nextval. Its plan owns it.
+class External {
+ public:
+  virtual ~External() = default;
+
+  virtual Value evaluate(const Expression& call, EvaluationContext& context) const = 0;
+};
+
+// Results that are computed once for a statement, such as those of its subqueries.
+class StatementCache {
+ public:
+  void clear() {
+    results_.clear();
+    arena_.reset();
+  }
+
+  const Value* find(const void* owner) const {
+    for (const auto& [known_owner, value] : results_) {
+      if (known_owner == owner) return &value;
+    }
+    return nullptr;
+  }
+
+  Value keep(const void* owner, Value value) {
+    return results_.emplace_back(owner, value.copy_to(arena_)).second;
+  }
+
+ private:
+  std::vector<std::pair<const void*, Value>> results_;
+  Arena arena_;
+};
+
+struct EvaluationContext {
+  const Value* row = nullptr;
+  const Value* parameters = nullptr;
+  Arena* arena = nullptr;  // For results; the executor resets it when it has done with them.
+  const TimeContext* time = nullptr;
+  StatementCache* cache = nullptr;  // The executor clears it before each execution.
+  FunctionHost* host = nullptr;
+  void* execution = nullptr;  // The executor's own, for its Subquery and External classes.
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,44 @@
+// Making, comparing and rewriting expressions.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/expression/expression.h"
+
+namespace spillway::sql {
+
+// These copy what they are given into the arena.
+const Expression* make_constant(Type type, Value value, Arena& arena);
+const Expression* make_column(uint32_t index, Type type, std::string_view name, Arena& arena);
+// The call counts as volatile.
+const Expression* make_external(const External& function, std::string_view name, Type type,
+                                Expressions arguments, Arena& arena);
+// TRUE if there are no conditions.
+const Expression* make_conjunction(Expressions conditions, Arena& arena);
+// Adds the arguments' dependencies and weight to those of `node`.
+const Expression* make_node(Expression node, Expressions arguments, Arena& arena);
+
+// The conditions that must all hold for `condition` to hold: itself, unless it is an AND.
+std::vector<const Expression*> conjuncts_of(const Expression& condition);
+
+// Whether the two are the same tree, as GROUP BY and DISTINCT need to know.
+bool equivalent(const Expression& left, const Expression& right);
+
+// Calls `visitor` for each node, parents first. False skips a node's arguments.
+void visit(const Expression& root, absl::FunctionRef<bool(const Expression&)> visitor);
+
+// A copy in which each subtree for which `replacement` does not return null has been replaced.
+const Expression* rewrite(const Expression& root, Arena& arena,
+                          absl::FunctionRef<const Expression*(const Expression&)> replacement);
+
+// Computes the parts that depend on nothing, and fails as they do, as PostgreSQL's planner does.
+const Expression* fold_constants(const Expression& root, Arena& arena);
+
+// For EXPLAIN.
+std::string to_string(const Expression& expression);
+
+}  // namespace spillway::sql

@@ -1,0 +1,41 @@
+// ParseTree is SQL text as PostgreSQL's own grammar reads it (libpg_query, through protobuf-c).
+//   P1. A tree is at most kMaxTreeDepth nodes deep, so code may recurse over it on a task's stack.
+//       Deeper text fails with 54001, however deep it is.
+//   P2. It is immutable, so threads may share it, and its nodes stay in place when it is moved.
+#pragma once
+
+#include <pg_query/pg_query.pb-c.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/types/arena.h"
+
+namespace spillway::sql {
+
+using Node = PgQuery__Node;
+
+inline constexpr int kMaxTreeDepth = 150;
+
+struct ParsedStatement {
+  const Node* node;
+  std::string_view text;  // Without its semicolon.
+};
+
+class ParseTree {
+ public:
+  explicit ParseTree(std::string_view text);
+
+  std::span<const ParsedStatement> statements() const { return statements_; }
+
+ private:
+  Arena arena_;
+  std::vector<ParsedStatement> statements_;
+};
+
+// An expression as SQL text that parses back to the same tree when it follows "SELECT ".
+std::string deparse_expression(const Node& expression);
+
+}  // namespace spillway::sql

@@ -1,0 +1,64 @@
+// Arena hands out memory that is released all at once. One task uses it at a time.
+//   A1. What it returned stays in place until reset() or destruction, also if the arena is moved.
+//   A2. reset() keeps one small block, so an arena that is reused for each row allocates nothing.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+namespace spillway::sql {
+
+// No single value may be larger, which keeps one statement from exhausting the primary's memory.
+inline constexpr size_t kMaxValueBytes = size_t{64} << 20;
+
+class Arena {
+ public:
+  // Aligned for any type up to 8 bytes. Fails with 54000 above kMaxValueBytes.
+  char* allocate(size_t bytes) {
+    if (bytes >= free_bytes_ || blocks_.empty()) return allocate_in_new_block(bytes);
+    char* start = next_;
+    next_ += rounded(bytes);
+    free_bytes_ -= rounded(bytes);
+    return start;
+  }
+
+  std::string_view copy(std::string_view bytes);
+
+  template <typename T>
+  T* make(const T& object) {
+    return copy(std::span<const T>(&object, 1)).data();
+  }
+
+  template <typename T>
+  std::span<T> copy(std::span<const T> objects) {
+    static_assert(std::is_trivially_destructible_v<T> && alignof(T) <= kAlignment);
+    T* start = reinterpret_cast<T*>(allocate(objects.size_bytes()));
+    std::uninitialized_copy(objects.begin(), objects.end(), start);
+    return {start, objects.size()};
+  }
+
+  void reset();
+  size_t reserved_bytes() const { return reserved_bytes_; }
+
+ private:
+  static constexpr size_t kAlignment = 8;
+  static constexpr size_t rounded(size_t bytes) { return (bytes + kAlignment - 1) & -kAlignment; }
+
+  struct Block {
+    std::unique_ptr<char[]> memory;
+    size_t bytes;
+  };
+
+  char* allocate_in_new_block(size_t bytes);
+
+  std::vector<Block> blocks_;
+  char* next_ = nullptr;
+  size_t free_bytes_ = 0;
+  size_t reserved_bytes_ = 0;
+};
+
+}  // namespace spillway::sql

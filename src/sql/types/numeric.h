@@ -1,0 +1,50 @@
+// Exact decimal arithmetic.
+//   N1. Every result has the value and the scale that PostgreSQL would give it.
+//   N2. A result that needs more than 38 digits fails with 22003. It is never rounded to fit.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace spillway::sql {
+
+__extension__ using Int128 = __int128;
+
+// The number coefficient / 10^scale. The scale shows in the output: 1.5 and 1.50 differ in it.
+struct Numeric {
+  static constexpr int kMaxDigits = 38;
+  static constexpr int kMaxScale = 1000;
+
+  Int128 coefficient = 0;
+  int scale = 0;
+};
+
+enum class Rounding : uint8_t { kHalfAwayFromZero, kTowardZero, kDown, kUp };
+
+Numeric parse_numeric(std::string_view text);
+// Rounds to `scale` as it reads, so the text may hold any number of decimals.
+Numeric parse_numeric(std::string_view text, int scale);
+void append_numeric(const Numeric& number, std::string& out);
+
+Numeric add(const Numeric& left, const Numeric& right);
+Numeric subtract(const Numeric& left, const Numeric& right);
+Numeric multiply(const Numeric& left, const Numeric& right);
+Numeric divide(const Numeric& left, const Numeric& right);
+Numeric divide_to_integer(const Numeric& left, const Numeric& right);
+Numeric modulo(const Numeric& left, const Numeric& right);
+int compare(const Numeric& left, const Numeric& right);
+
+// A negative scale rounds to tens, hundreds and so on.
+Numeric rescale(const Numeric& number, int scale, Rounding rounding = Rounding::kHalfAwayFromZero);
+// Makes it fit numeric(precision, scale), or fails.
+Numeric constrain(const Numeric& number, int precision, int scale);
+// Drops trailing zero decimals, so that equal numbers become identical.
+Numeric trim_scale(Numeric number);
+
+std::optional<int64_t> round_to_int64(const Numeric& number);
+int digit_count(Int128 coefficient);
+Int128 power_of_ten(int exponent);  // From 0 to kMaxDigits.
+
+}  // namespace spillway::sql

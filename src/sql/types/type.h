@@ -1,0 +1,82 @@
+// The SQL types, with PostgreSQL's names, OIDs and type modifiers.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace spillway::sql {
+
+// Each enumerator's number is the type's OID in PostgreSQL, so it is safe to store.
+enum class TypeId : uint16_t {
+  kBool = 16,
+  kBytea = 17,
+  kName = 19,
+  kInt8 = 20,
+  kInt2 = 21,
+  kInt4 = 23,
+  kText = 25,
+  kOid = 26,
+  kFloat8 = 701,
+  kUnknown = 705,  // A quoted literal, NULL or parameter whose context has not yet given it a type.
+  kChar = 1042,    // character(n), which PostgreSQL calls bpchar.
+  kVarchar = 1043,
+  kDate = 1082,
+  kTimestamp = 1114,
+  kTimestampTz = 1184,
+  kInterval = 1186,
+  kNumeric = 1700,
+  kUuid = 2950,
+};
+
+// Overloads and common types are chosen within a category.
+enum class TypeCategory : uint8_t { kBoolean, kNumber, kString, kDateTime, kTimespan, kOther };
+
+struct Type {
+  static constexpr int32_t kNoModifier = -1;
+
+  constexpr Type() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor): a TypeId is the type without a modifier.
+  constexpr Type(TypeId type_id, int32_t type_modifier = kNoModifier, bool array = false)
+      : id(type_id), is_array(array), modifier(type_modifier) {}
+
+  constexpr bool is(TypeId other) const { return id == other && !is_array; }
+  constexpr Type element() const { return {id, modifier}; }
+  constexpr Type array() const { return {id, modifier, true}; }
+  constexpr Type unmodified() const { return {id, kNoModifier, is_array}; }
+  friend constexpr bool operator==(Type, Type) = default;
+
+  TypeId id = TypeId::kUnknown;
+  bool is_array = false;           // One dimension, counted from 1. For expressions, not columns.
+  int32_t modifier = kNoModifier;  // Encoded as in the protocol's RowDescription.
+};
+
+uint32_t oid_of(Type type);
+std::optional<Type> type_with_oid(uint32_t oid);
+
+// What RowDescription reports as the type's size: its bytes, or -1 if they vary.
+int16_t declared_size(Type type);
+
+// "character varying(64)", as PostgreSQL's format_type writes it, and "varchar", as pg_type does.
+std::string to_string(Type type);
+std::string_view internal_name(TypeId id);
+
+// The type that has this internal name, with the numbers that were written in brackets after it.
+Type type_named(std::string_view name, std::span<const int32_t> modifiers = {});
+
+TypeCategory category_of(Type type);
+bool is_preferred(Type type);
+
+constexpr bool is_integer(Type type) {
+  return type.is(TypeId::kInt2) || type.is(TypeId::kInt4) || type.is(TypeId::kInt8);
+}
+
+// The parts of a modifier, which must be present.
+constexpr int32_t kModifierBias = 4;
+constexpr int32_t maximum_length(Type string) { return string.modifier - kModifierBias; }
+constexpr int32_t numeric_precision(Type type) { return (type.modifier - kModifierBias) >> 16; }
+constexpr int32_t numeric_scale(Type type) { return (type.modifier - kModifierBias) & 0xffff; }
+
+}  // namespace spillway::sql

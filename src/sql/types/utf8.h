@@ -1,0 +1,23 @@
+// Text is UTF-8. Apart from check_utf8, these functions expect it to be valid.
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+namespace spillway::sql {
+
+// Fails with 22021 on a malformed sequence or a zero byte.
+void check_utf8(std::string_view text);
+
+size_t character_count(std::string_view text);
+// The first `characters` of the text, or all of it.
+std::string_view first_characters(std::string_view text, size_t characters);
+
+constexpr bool is_continuation_byte(char byte) { return (byte & 0xc0) == 0x80; }
+
+// The padding of a char(n) value carries no meaning.
+constexpr std::string_view without_padding(std::string_view text) {
+  return text.substr(0, text.find_last_not_of(' ') + 1);
+}
+
+}  // namespace spillway::sql
