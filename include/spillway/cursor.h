@@ -60,7 +60,7 @@ class View {
 
   // The cursor keeps its own copy of the bounds, and may outlive this view.
   Result<Cursor> scan(TreeId tree, const KeyRange& range = {},
-                      Direction direction = Direction::kForward) const;
+                      Direction direction = Direction::forward) const;
 
  private:
   friend class Transaction;

@@ -16,10 +16,10 @@ enum class TreeId : uint64_t {};
 
 // Exists in every database from its first moment, and cannot be dropped. It is the place to
 // record the ids of the other trees.
-inline constexpr TreeId kFirstTree{1};
+inline constexpr TreeId first_tree{1};
 
-inline constexpr size_t kMaxKeyBytes = 2000;
-inline constexpr size_t kMaxValueBytes = size_t{16} << 20;
+inline constexpr size_t max_key_bytes = 2000;
+inline constexpr size_t max_value_bytes = size_t{16} << 20;
 
 // The keys from `begin` up to, but not including, `end`. The default is every key.
 struct KeyRange {
@@ -27,6 +27,6 @@ struct KeyRange {
   std::optional<Bytes> end{};
 };
 
-enum class Direction : uint8_t { kForward, kBackward };
+enum class Direction : uint8_t { forward, backward };
 
 }  // namespace spillway

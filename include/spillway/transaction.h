@@ -3,9 +3,9 @@
 //   X1. Writes are private until commit, which applies all of them or none.
 //   X2. A write locks its key until the transaction ends. Plain reads lock no key.
 //   X3. A call that fails has no effect, and the transaction stays open (except for commit()).
-//       After kConflict or kDeadlock, roll back and try again.
+//       After conflict or deadlock, roll back and try again.
 //   X4. No call returns anything that a crash could take back, or that a deposed primary made
-//       stale, unless Confirmation::kDeferred moves that wait to confirm().
+//       stale, unless Confirmation::deferred moves that wait to confirm().
 #pragma once
 
 #include <chrono>
@@ -26,43 +26,43 @@ class Session;
 }
 
 enum class Isolation : uint8_t {
-  kReadCommitted,  // Each get, scan and view takes a new snapshot.
-  kSnapshot,       // One snapshot, taken at the first read or write. The first writer of a key wins.
-  kSerializable,   // As kSnapshot, and commit fails if anything that was read has changed since.
+  read_committed,  // Each get, scan and view takes a new snapshot.
+  snapshot,        // One snapshot, taken at the first read or write. The first writer of a key wins.
+  serializable,    // As snapshot, and commit fails if anything that was read has changed since.
 };
 
 struct TransactionOptions {
-  Isolation isolation = Isolation::kSerializable;
+  Isolation isolation = Isolation::serializable;
   bool read_only = false;
 };
 
 enum class Confirmation : uint8_t {
-  kAutomatic,
+  automatic,
   // No call waits for the log, not even commit(). The caller shows nothing that it has learned,
   // be it a row, an error or a commit, until confirm() has succeeded.
-  kDeferred,
+  deferred,
 };
 
 // Zero means no limit.
 struct StatementLimits {
-  std::chrono::milliseconds timeout{0};       // For all calls together: kTimedOut.
-  std::chrono::milliseconds lock_timeout{0};  // For each wait for a lock: kLockUnavailable.
+  std::chrono::milliseconds timeout{0};       // For all calls together: timed_out.
+  std::chrono::milliseconds lock_timeout{0};  // For each wait for a lock: lock_unavailable.
 };
 
-enum class LockWait : uint8_t { kWait, kNoWait };  // kNoWait fails with kLockUnavailable.
-enum class LockMode : uint8_t { kShared, kExclusive };
+enum class LockWait : uint8_t { wait, no_wait };  // no_wait fails with lock_unavailable.
+enum class LockMode : uint8_t { shared, exclusive };
 
 enum class InsertOutcome : uint8_t {
-  kInserted,
-  kExists,
-  kExistsAfterSnapshot,  // Only under kSnapshot: the key is taken by a row that reads do not show.
+  inserted,
+  exists,
+  exists_after_snapshot,  // Only under snapshot: the key is taken by a row that reads do not show.
 };
 
 enum class Savepoint : uint32_t {};
 
 class Transaction {
  public:
-  explicit Transaction(Database& database, Confirmation confirmation = Confirmation::kAutomatic);
+  explicit Transaction(Database& database, Confirmation confirmation = Confirmation::automatic);
   Transaction(Transaction&&) noexcept;
   Transaction& operator=(Transaction&&) noexcept;
   ~Transaction();  // Rolls back.
@@ -74,7 +74,7 @@ class Transaction {
   Status set_options(const TransactionOptions& options);
   bool is_open() const;
 
-  // Ends the transaction, whatever it returns. With kOutcomeUnknown the writes may or may not
+  // Ends the transaction, whatever it returns. With outcome_unknown the writes may or may not
   // survive; with any other error they certainly do not.
   //
   // `on_placed` runs once the commit has its place in the log, before its locks are released, and
@@ -85,19 +85,20 @@ class Transaction {
 
   // Waits until all that this object has seen or committed is durable, and makes sure that this
   // process was still the primary afterwards. It is cheap when there is nothing to wait for.
-  // Fails with kOutcomeUnknown if a commit was among the things that it could not confirm.
+  // Fails with outcome_unknown if a commit was among the things that it could not confirm.
   Status confirm();
 
   // A savepoint can be rolled back to many times. That undoes later writes, releases later locks
-  // and discards later savepoints. It needs no releasing.
+  // and discards later savepoints. release() discards this one too, and undoes nothing.
   Result<Savepoint> savepoint();
   Status rollback_to(Savepoint savepoint);
+  Status release(Savepoint savepoint);
 
   // ---- Statements
 
   // Sets the limits for the calls that follow, and forgets an earlier cancel().
   void begin_statement(const StatementLimits& limits = {});
-  // Makes the current statement's calls fail with kCancelled, waiting or not. From any thread.
+  // Makes the current statement's calls fail with cancelled, waiting or not. From any thread.
   void cancel();
   // Whether the statement was cancelled or has timed out, for loops that make no other calls.
   Status check_interrupt() const;
@@ -105,25 +106,22 @@ class Transaction {
   // ---- Reading
 
   // What the transaction sees now, frozen (cursor.h). A SQL statement reads through one view.
-  // A tree that was created, truncated or bulk-loaded from empty after the view's snapshot cannot
-  // be read through it (kConflict); call lock_tree() first to rule that out.
+  // A tree that was created after the view's snapshot cannot be read through it (conflict).
   Result<View> view();
   // The same as view() followed by get() or scan().
   Result<bool> get(TreeId tree, Bytes key, std::string& value);
-  Result<Cursor> scan(TreeId tree, const KeyRange& range = {},
-                      Direction direction = Direction::kForward);
+  Result<Cursor> scan(TreeId tree, const KeyRange& range = {}, Direction direction = Direction::forward);
 
   // Locks the row and reads its latest version, this transaction's writes included. An absent key
-  // gives false and is not locked. Except under kReadCommitted, a row that has changed since the
-  // snapshot is a kConflict.
-  Result<bool> get_for_update(TreeId tree, Bytes key, std::string& value,
-                              LockWait wait = LockWait::kWait);
+  // gives false and is not locked. Except under read_committed, a row that has changed since the
+  // snapshot is a conflict.
+  Result<bool> get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait = LockWait::wait);
 
   // Starts to fetch the leaf that holds `key`, and returns at once. Only a hint; it needs no open
   // transaction.
   void prefetch(TreeId tree, Bytes key);
 
-  // ---- Writing. Except under kReadCommitted, a key changed since the snapshot is a kConflict.
+  // ---- Writing. Except under read_committed, a key changed since the snapshot is a conflict.
 
   // Writes only if the key is absent, after waiting for any transaction that is writing it.
   // A key that exists is left unlocked.
@@ -139,11 +137,11 @@ class Transaction {
 
   // ---- Explicit locks, held until the transaction ends. Neither takes a snapshot.
 
-  // Every use of a tree takes its shared lock, which touches no shared cache line. kExclusive
-  // waits for all other users of the tree, readers included. kNotFound if the tree is gone.
-  Status lock_tree(TreeId tree, LockMode mode, LockWait wait = LockWait::kWait);
+  // Every use of a tree takes its shared lock, which touches no shared cache line. exclusive
+  // waits for all other users of the tree, readers included. not_found if the tree is gone.
+  Status lock_tree(TreeId tree, LockMode mode, LockWait wait = LockWait::wait);
   // Locks a key whether or not it exists, so it also serves as a lock on a name.
-  Status lock_key(TreeId tree, Bytes key, LockWait wait = LockWait::kWait);
+  Status lock_key(TreeId tree, Bytes key, LockWait wait = LockWait::wait);
 
  private:
   std::unique_ptr<txn::Session> session_;

@@ -1,0 +1,81 @@
+// Database is the primary's side of Spillway: the log writer, the buffer pool that spills into
+// memory nodes, the B+trees and the transactions. examples/ledger.cc shows its use.
+//   D1. open() fences every earlier primary. It finds every acknowledged transaction and no part of
+//       any other, in a time that depends on neither the log's nor the data's size.
+//   D2. Once deposed, it commits nothing and confirms no read. Destroy it and open another.
+// It is made, used and destroyed by tasks of its Environment, on any workers. Its Transaction
+// objects must be gone before it is.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/metrics.h"
+#include "io/environment.h"
+#include "spillway/status.h"
+#include "spillway/transaction.h"
+
+namespace spillway {
+
+struct DatabaseOptions {
+  ClusterId cluster{};
+  std::vector<io::Address> storage_nodes;
+  std::vector<io::Address> memory_nodes;  // May be empty, and may change later.
+  uint64_t local_cache_bytes = uint64_t{64} << 20;
+  uint64_t log_tail_bytes = uint64_t{128} << 20;  // Recent redo, which is also the old versions.
+  std::string temporary_directory = "/var/tmp";   // For the versions that old snapshots need.
+};
+
+// Counted since open().
+struct Statistics {
+  uint64_t data_bytes = 0;
+  uint64_t local_cache_bytes = 0;
+  uint64_t commits = 0;
+  uint64_t local_hits = 0;
+  uint64_t remote_reads = 0;
+  uint64_t storage_reads = 0;
+  uint64_t evictions = 0;
+  uint64_t remote_copies_rejected = 0;
+  uint64_t checkpoint_lag_bytes = 0;
+  uint64_t log_bytes = 0;
+};
+
+struct VerifyReport {
+  uint64_t trees = 0;
+  uint64_t pages = 0;
+  uint64_t entries = 0;
+};
+
+class Database {
+ public:
+  // Waits for a majority of the storage nodes until the deadline.
+  static Result<std::unique_ptr<Database>> open(io::Environment& environment, const DatabaseOptions& options,
+                                                io::Deadline deadline);
+  ~Database();
+
+  Epoch epoch() const;
+  // Succeeds once a newer primary has taken over; fails as timed out or cancelled until then.
+  Status wait_until_deposed(io::Deadline deadline);
+
+  // Only the pages of the nodes that come or go are moved.
+  void set_memory_nodes(const std::vector<io::Address>& nodes);
+
+  // Walks every tree and checks every page. Fails as corrupt, naming the first damaged one.
+  Result<VerifyReport> verify();
+
+  Statistics statistics() const;
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  friend class Transaction;
+  struct Parts;
+
+  explicit Database(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace spillway
