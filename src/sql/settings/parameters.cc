@@ -1,0 +1,205 @@
+#include "sql/settings/parameters.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <limits>
+
+#include "sql/types/error.h"
+#include "sql/types/time_zone.h"
+
+namespace spillway::sql {
+namespace {
+
+using Words = std::initializer_list<std::string_view>;
+
+std::string lower_case(std::string_view text) {
+  std::string lower(text);
+  std::ranges::transform(lower, lower.begin(), [](char c) { return c >= 'A' && c <= 'Z' ? c - 'A' + 'a' : c; });
+  return lower;
+}
+
+std::string_view trimmed(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
+  return text.substr(0, text.find_last_not_of(' ') + 1);
+}
+
+bool is_among(std::string_view word, Words words) { return std::ranges::find(words, word) != words.end(); }
+
+[[noreturn]] void invalid(const Parameter& parameter, std::string_view value) {
+  fail(sqlstate::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")", parameter.name, value);
+}
+
+[[noreturn]] void not_honoured(const Parameter& parameter, std::string_view value) {
+  unsupported(fmt::format(R"({} = "{}")", parameter.name, value));
+}
+
+std::string one_of(const Parameter& parameter, std::string_view value, Words honoured, Words others = {}) {
+  std::string word = lower_case(value);
+  if (is_among(word, others)) not_honoured(parameter, value);
+  if (!is_among(word, honoured)) invalid(parameter, value);
+  return word;
+}
+
+std::string any_text(const Parameter&, std::string_view value) { return std::string(value); }
+
+std::string label(const Parameter&, std::string_view value) {
+  std::string text(value.substr(0, 63));
+  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return text;
+}
+
+std::string boolean(const Parameter& parameter, std::string_view value) {
+  const std::string word = lower_case(value);
+  if (is_among(word, {"on", "true", "t", "yes", "y", "1"})) return "on";
+  if (is_among(word, {"off", "false", "f", "no", "n", "0"})) return "off";
+  fail(sqlstate::kInvalidParameterValue, R"(parameter "{}" requires a Boolean value)", parameter.name);
+}
+
+std::string fixed_boolean(const Parameter& parameter, std::string_view value) {
+  if (boolean(parameter, value) != parameter.default_value) not_honoured(parameter, value);
+  return std::string(parameter.default_value);
+}
+
+std::string fixed_word(const Parameter& parameter, std::string_view value) {
+  if (lower_case(value) != lower_case(parameter.default_value)) not_honoured(parameter, value);
+  return std::string(parameter.default_value);
+}
+
+struct Unit {
+  std::string_view suffix;
+  double milliseconds;
+};
+constexpr std::array<Unit, 7> units{
+    {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"", 1}, {"us", 0.001}}};
+
+std::optional<int64_t> parse_milliseconds(std::string_view text) {
+  text = trimmed(text);
+  double count = 0;
+  const auto [end, failure] = std::from_chars(text.begin(), text.end(), count);
+  const auto unit = std::ranges::find(units, trimmed({end, text.end()}), &Unit::suffix);
+  if (failure != std::errc() || unit == units.end()) return std::nullopt;
+  const double milliseconds = std::rint(count * unit->milliseconds);
+  if (milliseconds >= 0 && milliseconds <= std::numeric_limits<int32_t>::max()) return milliseconds;
+  return std::nullopt;
+}
+
+std::string duration(const Parameter& parameter, std::string_view value) {
+  const auto milliseconds = parse_milliseconds(value);
+  if (!milliseconds) invalid(parameter, value);
+  if (*milliseconds == 0) return "0";
+  const auto length = [](const Unit& unit) { return static_cast<int64_t>(unit.milliseconds); };
+  const auto unit = std::ranges::find_if(units, [&](const Unit& unit) { return *milliseconds % length(unit) == 0; });
+  return fmt::format("{}{}", *milliseconds / length(*unit), unit->suffix);
+}
+
+std::string isolation(const Parameter& parameter, std::string_view value) {
+  return one_of(parameter, value, {"read uncommitted", "read committed", "repeatable read", "serializable"});
+}
+
+std::string message_level(const Parameter& parameter, std::string_view value) {
+  return one_of(parameter, value,
+                {"debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error"});
+}
+
+// Any positive number asks for the shortest form that reads back exactly.
+std::string float_digits(const Parameter& parameter, std::string_view value) {
+  if (!is_among(value, {"1", "2", "3"})) not_honoured(parameter, value);
+  return std::string(value);
+}
+
+// SQL_ASCII asks for no conversion, which is all that there is.
+std::string encoding(const Parameter& parameter, std::string_view value) {
+  std::string name = lower_case(value);
+  std::erase_if(name, [](char c) { return std::isalnum(static_cast<unsigned char>(c)) == 0; });
+  if (is_among(name, {"utf8", "unicode"})) return "UTF8";
+  if (name == "sqlascii") return "SQL_ASCII";
+  not_honoured(parameter, value);
+}
+
+std::string date_style(const Parameter& parameter, std::string_view value) {
+  for (const std::string& word : list_setting(value)) {
+    one_of(parameter, word, {"iso", "mdy", "us", "noneuro", "noneuropean", "default"},
+           {"sql", "postgres", "german", "dmy", "ymd", "euro", "european"});
+  }
+  return std::string(parameter.default_value);
+}
+
+std::string time_zone(const Parameter& parameter, std::string_view value) {
+  if (!TimeZone::find(value)) invalid(parameter, value);
+  return lower_case(value) == "utc" ? "UTC" : std::string(value);
+}
+
+constexpr Parameter parameters[] = {
+    {.name = "application_name", .default_value = "", .canonical = label, .reported = true},
+    {.name = "bytea_output", .default_value = "hex", .canonical = fixed_word},
+    {.name = "check_function_bodies", .default_value = "on", .canonical = boolean},
+    {.name = "client_encoding", .default_value = "UTF8", .canonical = encoding, .reported = true},
+    {.name = "client_min_messages", .default_value = "notice", .canonical = message_level},
+    {.name = "DateStyle", .default_value = "ISO, MDY", .canonical = date_style, .reported = true},
+    {.name = "default_table_access_method", .default_value = "heap", .canonical = fixed_word},
+    {.name = "default_tablespace", .default_value = "", .canonical = fixed_word},
+    {.name = "default_transaction_deferrable", .default_value = "off", .canonical = fixed_boolean},
+    {.name = "default_transaction_isolation", .default_value = "read committed", .canonical = isolation},
+    {.name = "default_transaction_read_only", .default_value = "off", .canonical = boolean, .reported = true},
+    {.name = "extra_float_digits", .default_value = "1", .canonical = float_digits},
+    {.name = "idle_in_transaction_session_timeout", .default_value = "0", .canonical = duration},
+    {.name = "idle_session_timeout", .default_value = "0", .canonical = duration},
+    {.name = "in_hot_standby", .default_value = "off", .reported = true},
+    {.name = "integer_datetimes", .default_value = "on", .reported = true},
+    {.name = "IntervalStyle", .default_value = "postgres", .canonical = fixed_word, .reported = true},
+    {.name = "is_superuser", .default_value = "off", .reported = true},
+    {.name = "jit", .default_value = "off", .canonical = fixed_boolean},
+    {.name = "lc_collate", .default_value = "C"},
+    {.name = "lc_ctype", .default_value = "C"},
+    {.name = "lock_timeout", .default_value = "0", .canonical = duration},
+    {.name = "max_identifier_length", .default_value = "63"},
+    {.name = "max_index_keys", .default_value = "32"},
+    {.name = "password_encryption", .default_value = "scram-sha-256", .canonical = fixed_word},
+    {.name = "row_security", .default_value = "on", .canonical = boolean},
+    {.name = "search_path", .default_value = R"("$user", public)", .canonical = any_text},
+    {.name = "server_encoding", .default_value = "UTF8", .reported = true},
+    {.name = "server_version", .default_value = "15.0 (Spillway)", .reported = true},
+    {.name = "server_version_num", .default_value = "150000"},
+    {.name = "session_authorization", .default_value = "", .reported = true},
+    {.name = "standard_conforming_strings", .default_value = "on", .canonical = fixed_boolean, .reported = true},
+    {.name = "statement_timeout", .default_value = "0", .canonical = duration},
+    // P4: there is no switch that relaxes durability.
+    {.name = "synchronous_commit", .default_value = "on", .canonical = fixed_word},
+    {.name = "TimeZone", .default_value = "UTC", .canonical = time_zone, .reported = true},
+    {.name = "transaction_deferrable", .default_value = "off", .canonical = fixed_boolean},
+    {.name = "transaction_isolation", .default_value = "read committed", .canonical = isolation},
+    {.name = "transaction_read_only", .default_value = "off", .canonical = boolean},
+    {.name = "xmloption", .default_value = "content", .canonical = fixed_word},
+};
+
+}  // namespace
+
+std::span<const Parameter> all_parameters() { return parameters; }
+
+const Parameter* find_parameter(std::string_view name) {
+  const auto same_letter = [](unsigned char a, unsigned char b) { return std::tolower(a) == std::tolower(b); };
+  for (const Parameter& parameter : parameters) {
+    if (std::ranges::equal(parameter.name, name, same_letter)) return &parameter;
+  }
+  return nullptr;
+}
+
+std::chrono::milliseconds duration_setting(std::string_view value) {
+  return std::chrono::milliseconds(parse_milliseconds(value).value());
+}
+
+std::vector<std::string> list_setting(std::string_view value) {
+  std::vector<std::string> items;
+  while (!value.empty()) {
+    const size_t end = std::min(value.find(','), value.size());
+    const std::string_view item = trimmed(value.substr(0, end));
+    const bool quoted = item.size() >= 2 && item.front() == '"' && item.back() == '"';
+    items.push_back(quoted ? std::string(item.substr(1, item.size() - 2)) : lower_case(item));
+    value.remove_prefix(std::min(end + 1, value.size()));
+  }
+  return items;
+}
+
+}  // namespace spillway::sql

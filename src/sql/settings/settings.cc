@@ -1,0 +1,124 @@
+#include "sql/settings/settings.h"
+
+#include <algorithm>
+
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t max_value_bytes = 4096;
+constexpr size_t max_changes_per_transaction = 10'000;
+
+const Parameter& parameter_named(std::string_view name) {
+  const Parameter* parameter = find_parameter(name);
+  if (parameter == nullptr) fail(sqlstate::kUndefinedObject, R"(unrecognized configuration parameter "{}")", name);
+  return *parameter;
+}
+
+// These begin afresh with each transaction, from the parameter of the same name after "default_".
+bool belongs_to_transaction(const Parameter& parameter) { return parameter.name.starts_with("transaction_"); }
+
+Isolation isolation_named(std::string_view name) {
+  if (name == "serializable") return Isolation::serializable;
+  return name == "repeatable read" ? Isolation::snapshot : Isolation::read_committed;
+}
+
+}  // namespace
+
+Settings::Settings(User user, std::string database) : user_(std::move(user)), database_(std::move(database)) {
+  initial_.push_back({&parameter_named("session_authorization"), user_.name});
+  if (user_.access == Access::administrator) initial_.push_back({&parameter_named("is_superuser"), "on"});
+  refresh();
+}
+
+std::string Settings::show(std::string_view name) const { return std::string(value_of(parameter_named(name))); }
+
+void Settings::set(std::string_view name, std::optional<std::string_view> value, bool local) {
+  if (changes_.size() >= max_changes_per_transaction) {
+    fail(sqlstate::kProgramLimitExceeded, "too many settings were changed in one transaction");
+  }
+  const Parameter& parameter = parameter_named(name);
+  std::string canonical = checked(parameter, value.value_or(initial_value_of(parameter)));
+  changes_.push_back({&parameter, std::move(canonical), local || belongs_to_transaction(parameter)});
+  refresh();
+}
+
+void Settings::reset_all() {
+  for (const Parameter& parameter : all_parameters()) {
+    if (!belongs_to_transaction(parameter) && (latest(changes_, parameter) || latest(committed_, parameter))) {
+      set(parameter.name, std::nullopt, false);
+    }
+  }
+}
+
+void Settings::set_initial(std::string_view name, std::string_view value) {
+  const Parameter& parameter = parameter_named(name);
+  initial_.push_back({&parameter, checked(parameter, value)});
+  refresh();
+}
+
+std::string Settings::checked(const Parameter& parameter, std::string_view value) const {
+  if (parameter.canonical == nullptr) {
+    fail(sqlstate::kCantChangeRuntimeParameter, R"(parameter "{}" cannot be changed)", parameter.name);
+  }
+  if (value.size() > max_value_bytes) {
+    fail(sqlstate::kInvalidParameterValue, R"(the value for parameter "{}" is too long)", parameter.name);
+  }
+  std::string canonical = parameter.canonical(parameter, value);
+  if (parameter.name == "transaction_read_only" && canonical == "off" && user_.access == Access::read_only) {
+    fail(sqlstate::kInsufficientPrivilege, R"(user "{}" may only read)", user_.name);
+  }
+  return canonical;
+}
+
+std::string_view Settings::value_of(const Parameter& parameter) const {
+  if (const auto value = latest(changes_, parameter)) return *value;
+  if (!belongs_to_transaction(parameter)) return committed_value_of(parameter);
+  if (parameter.name == "transaction_read_only" && user_.access == Access::read_only) return "on";
+  return committed_value_of(parameter_named(fmt::format("default_{}", parameter.name)));
+}
+
+std::string_view Settings::committed_value_of(const Parameter& parameter) const {
+  return latest(committed_, parameter).value_or(initial_value_of(parameter));
+}
+
+std::string_view Settings::initial_value_of(const Parameter& parameter) const {
+  return latest(initial_, parameter).value_or(parameter.default_value);
+}
+
+std::optional<std::string_view> Settings::latest(const Assignments& list, const Parameter& parameter) {
+  const auto found = std::ranges::find(list.rbegin(), list.rend(), &parameter, &Assignment::parameter);
+  return found == list.rend() ? std::nullopt : std::optional<std::string_view>(found->value);
+}
+
+void Settings::keep_changes() {
+  for (Assignment& change : changes_) {
+    if (change.local) continue;
+    std::erase_if(committed_, [&](const Assignment& old) { return old.parameter == change.parameter; });
+    committed_.push_back(std::move(change));
+  }
+  changes_.clear();
+  refresh();
+}
+
+void Settings::rollback_to(Mark mark) {
+  if (static_cast<size_t>(mark) >= changes_.size()) return;
+  changes_.resize(static_cast<size_t>(mark));
+  refresh();
+}
+
+void Settings::refresh() {
+  const auto value = [&](std::string_view name) { return value_of(parameter_named(name)); };
+  limits_.timeout = duration_setting(value("statement_timeout"));
+  limits_.lock_timeout = duration_setting(value("lock_timeout"));
+  idle_in_transaction_timeout_ = duration_setting(value("idle_in_transaction_session_timeout"));
+  idle_session_timeout_ = duration_setting(value("idle_session_timeout"));
+  time_zone_ = TimeZone::find(value("TimeZone")).value();
+  transaction_options_ = {.isolation = isolation_named(value("transaction_isolation")),
+                          .read_only = value("transaction_read_only") == "on"};
+  searches_public_ = std::ranges::count(list_setting(value("search_path")), "public") > 0;
+  ++version_;
+}
+
+}  // namespace spillway::sql

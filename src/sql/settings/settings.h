@@ -1,0 +1,87 @@
+// Settings holds one session's run-time parameters: what SET changes and SHOW shows.
+//   G1. A value is accepted only if Spillway then behaves as PostgreSQL would. Others get 0A000.
+//   G2. Changes follow the transaction: a rollback undoes them, and a local one ends with it.
+//   G3. Reading a typed value, and ending a transaction that changed nothing, cost next to nothing.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "spillway/transaction.h"
+#include "sql/settings/parameters.h"
+#include "sql/types/time_zone.h"
+#include "sql/users/user.h"
+
+namespace spillway::sql {
+
+class Settings {
+ public:
+  enum class Mark : size_t {};
+
+  Settings(User user, std::string database);
+
+  const User& user() const { return user_; }
+  const std::string& database() const { return database_; }
+  const StatementLimits& limits() const { return limits_; }
+  std::chrono::milliseconds idle_in_transaction_timeout() const { return idle_in_transaction_timeout_; }
+  std::chrono::milliseconds idle_session_timeout() const { return idle_session_timeout_; }
+  const TimeZone& time_zone() const { return time_zone_; }
+  // The defaults, or what this transaction chose. Always read-only for a read-only user.
+  const TransactionOptions& transaction_options() const { return transaction_options_; }
+  // Whether search_path lets a name without a schema mean one of the user's tables.
+  bool searches_public() const { return searches_public_; }
+
+  // These throw SqlError. No value means the one with which the session began.
+  std::string show(std::string_view name) const;
+  void set(std::string_view name, std::optional<std::string_view> value, bool local);
+  void reset_all();
+  // From the startup message.
+  void set_initial(std::string_view name, std::string_view value);
+
+  void commit() {
+    if (!changes_.empty()) keep_changes();
+  }
+  void rollback() { rollback_to(Mark{0}); }
+  Mark mark() const { return Mark{changes_.size()}; }
+  void rollback_to(Mark mark);
+
+  std::string_view value_of(const Parameter& parameter) const;
+  // Rises whenever a value may have changed.
+  uint64_t version() const { return version_; }
+
+ private:
+  struct Assignment {
+    const Parameter* parameter = nullptr;
+    std::string value;
+    bool local = false;
+  };
+  using Assignments = std::vector<Assignment>;
+
+  static std::optional<std::string_view> latest(const Assignments& list, const Parameter& parameter);
+  std::string_view committed_value_of(const Parameter& parameter) const;
+  std::string_view initial_value_of(const Parameter& parameter) const;
+  std::string checked(const Parameter& parameter, std::string_view value) const;
+  void keep_changes();
+  void refresh();
+
+  User user_;
+  std::string database_;
+  // Each list overrides those before it.
+  Assignments initial_;
+  Assignments committed_;
+  Assignments changes_;
+  uint64_t version_ = 0;
+
+  StatementLimits limits_;
+  std::chrono::milliseconds idle_in_transaction_timeout_{0};
+  std::chrono::milliseconds idle_session_timeout_{0};
+  TimeZone time_zone_;
+  TransactionOptions transaction_options_;
+  bool searches_public_ = true;
+};
+
+}  // namespace spillway::sql
