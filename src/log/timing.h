@@ -1,0 +1,23 @@
+// Every duration that the log protocol depends on. Only `lease` bears on safety, and only on the
+// safety of reads: docs/log-protocol.md states what it assumes about clocks.
+#pragma once
+
+#include <chrono>
+
+#include "io/clock.h"
+
+namespace spillway::log {
+
+struct Timing {
+  // How long a keeper lets a writer answer reads alone after each message. A successor waits it
+  // out. Where a writer and a keeper are set differently, the keeper's value counts.
+  io::Duration lease = std::chrono::seconds(1);
+  // The longest pause between a writer's messages, and between attempts to connect.
+  io::Duration heartbeat = std::chrono::milliseconds(50);
+  // A connection that stays silent for this long is dropped and made again.
+  io::Duration silence = std::chrono::seconds(2);
+  // After this long without a majority, the writer refuses commits instead of queueing them.
+  io::Duration unavailable_after = std::chrono::seconds(3);
+};
+
+}  // namespace spillway::log

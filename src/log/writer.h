@@ -1,0 +1,69 @@
+// Writer is the one process that may extend the log. It ships what committers append to its Tail,
+// and tells the Tail what the keepers answer. docs/log-protocol.md explains the protocol.
+//   W1. take_over() returns only when every earlier writer can neither commit nor answer a read,
+//       and when all that any of them acknowledged lies before the start of the new Tail.
+//   W2. A position is durable when a majority of admitted keepers have synced it (P1).
+//   W3. Nothing waits for any one keeper.
+//   W4. Without a majority the Tail refuses commits and confirms nothing, until the majority is back.
+//       Once a newer writer is known, the Tail fails for good (R6).
+// It is made and destroyed in a task. Any thread may call it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/metrics.h"
+#include "io/environment.h"
+#include "log/tail.h"
+#include "log/timing.h"
+
+namespace spillway::log {
+
+class Replicator;
+
+struct WriterOptions {
+  ClusterId cluster{};
+  // Where to begin. The storage nodes themselves know who the members are.
+  std::vector<io::Address> nodes;
+  size_t worker = 0;
+  size_t tail_bytes = Tail::default_capacity_bytes;
+  Timing timing;
+};
+
+class Writer {
+ public:
+  // At the deadline it fails as unavailable, and names the nodes that it was waiting for.
+  static Result<std::unique_ptr<Writer>> take_over(io::Environment& environment, const WriterOptions& options,
+                                                   io::Deadline deadline);
+
+  // Fails the Tail, and hands the lease back so that a successor need not wait for it.
+  ~Writer();
+
+  Epoch epoch() const;
+  // Its start() is the settled end of the log.
+  Tail& tail();
+
+  // Returns why this writer was fenced, or else fails as timed out or cancelled.
+  Status wait_until_fenced(io::Deadline deadline);
+
+  // The storage nodes, which a replacement changes.
+  std::vector<io::Address> nodes() const;
+  // Makes `joining`, a running node with an empty directory, a member instead of `leaving`. Returns
+  // once it has caught up. After a timeout the change goes on, and the call may be repeated.
+  Status replace_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
+
+  // A majority of the page stores have checkpointed this far.
+  Lsn checkpoint() const;
+
+  // Among others "checkpoint_lag_bytes" and "log_bytes", and the Tail's own.
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  Writer(io::Environment& environment, size_t worker, std::unique_ptr<Replicator> replicator);
+
+  io::Environment& environment_;
+  const size_t worker_;
+  std::unique_ptr<Replicator> replicator_;
+};
+
+}  // namespace spillway::log

@@ -1,0 +1,61 @@
+// Node is one storage node: a log keeper and a page store, behind one port and in one directory.
+//   N1. Only create() makes a new database. A node that starts on an empty directory takes itself
+//       for a member that has lost its disk, and copies everything from its peers before it votes.
+//   N2. It refuses the directory of another cluster or format version, and leaves it as it is.
+// It is made and destroyed in a task. The keeper runs on worker 0 and the page store on the others,
+// so that flushing never stands between a commit and its sync.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/units.h"
+#include "io/environment.h"
+#include "log/timing.h"
+
+namespace spillway::storage {
+
+struct NodeOptions {
+  ClusterId cluster{};
+  io::Address listen;
+  std::string directory;
+  uint64_t log_limit_bytes = 4 * GiB;
+
+  // If not zero, this node stands in for slow shared storage: it sends no more pages a second than
+  // this, and each of them 3 ms late.
+  uint64_t slow_pages_per_second = 0;
+
+  // The operator's word that this directory is the very one with which the node last ran, not an
+  // older copy. The node then votes at once. For when a node that the others wait for is gone for good.
+  bool trust_disk = false;
+
+  log::Timing timing;
+};
+
+class Node {
+ public:
+  static constexpr size_t recommended_workers = 3;
+
+  // Makes the directory of one member of a new cluster. Do so for each of `nodes`, with the same list,
+  // before starting them. Fails as already_exists unless the directory is missing or empty.
+  static Status create(io::Environment& environment, const NodeOptions& options,
+                       const std::vector<io::Address>& nodes);
+
+  static Result<std::unique_ptr<Node>> start(io::Environment& environment, const NodeOptions& options);
+  ~Node();
+
+  // Any thread may call these. A node is admitted ("up") once a primary has seen it catch up.
+  bool is_admitted() const;
+  io::Address address() const;
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  struct Parts;
+  explicit Node(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace spillway::storage
