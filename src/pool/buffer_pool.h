@@ -1,0 +1,104 @@
+// BufferPool keeps pages in local frames, spills them into memory nodes, and falls back on storage.
+// Tasks on any worker may call it. docs/tiered-pool.md tells how its parts work together.
+//   B1. A page leaves its frame only when its redo is durable (R1), so losing a copy loses nothing.
+//   B2. A fetched copy is installed only if its checksum, id and exact version are right (R2).
+//   B3. No call waits long for a memory node, and eviction never does (R4).
+//   B4. Reaching a resident page touches only that page's own entry and frame.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/units.h"
+#include "io/environment.h"
+#include "io/sync.h"
+#include "memory/member.h"
+#include "pool/guards.h"
+#include "pool/need.h"
+
+namespace spillway::log {
+class Tail;
+}
+namespace spillway::page {
+class PageSource;
+}
+
+namespace spillway::pool {
+
+struct PoolOptions {
+  static constexpr uint64_t least_cache_bytes = 16 * page::page_bytes;
+
+  ClusterId cluster{};
+  Epoch epoch{};  // This primary's, with which it fences its predecessor on the memory nodes (R3).
+  uint64_t cache_bytes = 256 * MiB;
+};
+
+// The counters of `spillway status`.
+struct PoolStatistics {
+  uint64_t local_cache_bytes = 0;
+  uint64_t local_hits = 0;
+  uint64_t remote_reads = 0;
+  uint64_t storage_reads = 0;  // Without those of the background refill.
+  uint64_t evictions = 0;
+  uint64_t remote_copies_rejected = 0;
+  uint64_t refilled_pages = 0;
+};
+
+// The right to keep some pages pinned at once.
+class FrameReservation {
+ public:
+  FrameReservation() = default;
+
+ private:
+  friend class BufferPool;
+  struct Release {
+    size_t frames;
+    void operator()(io::Semaphore* budget) const { budget->release(frames); }
+  };
+
+  FrameReservation(io::Semaphore& budget, size_t frames) : budget_(&budget, Release{frames}) {}
+
+  std::unique_ptr<io::Semaphore, Release> budget_;
+};
+
+class BufferPool {
+ public:
+  // It starts with no memory nodes. All guards must be gone before it is destroyed.
+  BufferPool(io::Environment& environment, log::Tail& tail, page::PageSource& storage,
+             const PoolOptions& options);
+  ~BufferPool();
+
+  // Suspends on a miss. A page that was never written is not_found.
+  Result<PinnedPage> pin(PageId id, const Need& need, io::Deadline deadline);
+
+  // The cheap way to a resident page: no pin, and no suspension. Empty if pin() would have to wait.
+  SharedPage try_shared(PageId id, const Need& need = Need::whole());
+
+  // For a page that is about to be formatted. Nothing is fetched, so until the format is applied
+  // the page is blank, or whatever was resident. Dropping it unformatted changes nothing.
+  Result<PinnedPage> create(PageId id, io::Deadline deadline);
+
+  // Starts fetching. It never suspends, and gives up if too much is under way already.
+  void prefetch(PageId id, const Need& need);
+  void prefetch(std::span<const PageId> ids);  // For a scan.
+
+  // Whoever waits for a page while holding other pins reserves them all first (R10), so that such
+  // callers cannot fill the pool and then wait for each other. too_large beyond the limit.
+  Result<FrameReservation> reserve_frames(size_t frames, io::Deadline deadline);
+  size_t reservable_frames() const;
+
+  // Replaces the membership, at any time. It waits a moment for new nodes to answer.
+  void set_memory_nodes(const std::vector<memory::Member>& members);
+  std::vector<memory::MemberStatus> memory_nodes() const;
+
+  PoolStatistics statistics() const;
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  struct Parts;
+  const std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace spillway::pool

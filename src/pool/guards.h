@@ -1,0 +1,82 @@
+// Guards are the only way to a page. All of them move, and none copies.
+//   U1. A pinned page stays resident. Pins may be held across a suspension.
+//   U2. A latched page stays resident too, so a latch may outlive the pin that it came from. It is a
+//       spin latch: never hold one across a suspension, and never take the same one twice.
+//   U3. A pinned page may move to another frame whenever it is not latched. Keep no pointer into it.
+//   U4. Nobody marks a page dirty. Its LSN tells the pool all that it needs to know.
+#pragma once
+
+#include <memory>
+
+#include "pool/directory.h"
+
+namespace spillway::pool {
+
+class SharedPage {
+ public:
+  SharedPage() = default;
+
+  explicit operator bool() const { return entry_ != nullptr; }
+  const page::Page& operator*() const { return *entry_->residence.page(); }
+  const page::Page* operator->() const { return entry_->residence.page(); }
+  void release() { entry_.reset(); }
+
+ private:
+  friend class BufferPool;
+  friend class PinnedPage;
+  struct Unlatch {
+    void operator()(Entry* entry) const { entry->latch.unlock_shared(); }
+  };
+
+  explicit SharedPage(Entry& entry) : entry_(&entry) { entry.latch.lock_shared(); }
+
+  std::unique_ptr<Entry, Unlatch> entry_;
+};
+
+class ExclusivePage {
+ public:
+  ExclusivePage() = default;
+
+  explicit operator bool() const { return entry_ != nullptr; }
+  page::Page& operator*() const { return *entry_->residence.page(); }
+  page::Page* operator->() const { return entry_->residence.page(); }
+  void release() { entry_.reset(); }
+
+ private:
+  friend class PinnedPage;
+  struct Unlatch {
+    void operator()(Entry* entry) const { entry->latch.unlock(); }
+  };
+
+  explicit ExclusivePage(Entry& entry) : entry_(&entry) { entry.latch.lock(); }
+
+  std::unique_ptr<Entry, Unlatch> entry_;
+};
+
+class PinnedPage {
+ public:
+  PinnedPage() = default;
+
+  explicit operator bool() const { return entry_ != nullptr; }
+  PageId id() const { return id_; }
+  SharedPage shared() const { return SharedPage(*entry_); }
+  ExclusivePage exclusive() const { return ExclusivePage(*entry_); }
+  void release() { entry_.reset(); }
+
+ private:
+  friend class BufferPool;
+  // An evictor reads the count under the exclusive latch, and every pinner takes the latch before
+  // it relies on its pin, so the latch orders the two.
+  struct Unpin {
+    void operator()(Entry* entry) const { entry->pins.fetch_sub(1, std::memory_order_relaxed); }
+  };
+
+  PinnedPage(PageId id, Entry& entry) : id_(id), entry_(&entry) {
+    CHECK(entry.pins.fetch_add(1, std::memory_order_relaxed) != UINT16_MAX);
+  }
+
+  PageId id_{};
+  std::unique_ptr<Entry, Unpin> entry_;
+};
+
+}  // namespace spillway::pool
