@@ -1,0 +1,39 @@
+// Schema is every table at one moment.
+//   S1. It is immutable, so threads share it.
+//   S2. No two schemas of a process have the same version, so a plan is valid exactly as long as
+//       its session's schema has the version that the plan was made for.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string_view>
+
+#include "sql/catalog/table.h"
+
+namespace spillway::sql {
+
+using Tables = std::map<ObjectId, std::shared_ptr<const Table>>;
+
+enum class SchemaVersion : uint64_t {};
+
+class Schema {
+ public:
+  Schema(SchemaVersion version, Tables tables);
+
+  SchemaVersion version() const { return version_; }
+  const Tables& tables() const { return tables_; }
+
+  // The table that has this name, or whose index or sequence has it. Null if there is none.
+  const Table* owner_of(std::string_view relation_name) const;
+  const Table* find_table(std::string_view name) const;
+
+ private:
+  SchemaVersion version_;
+  Tables tables_;
+  absl::flat_hash_map<std::string_view, const Table*> owners_;
+};
+
+}  // namespace spillway::sql

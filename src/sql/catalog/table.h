@@ -1,0 +1,93 @@
+// The definition of a table, with all that belongs to it.
+//   T1. Once it is in a Schema it never changes, so threads share it. DDL makes a changed copy.
+//   T2. The lock on `tree` stands for the whole table, its indexes included.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "spillway/keys.h"
+#include "sql/types/type.h"
+
+namespace spillway::sql {
+
+class Counter;
+
+// Names a table, an index, a check or a counter, and is never used again. Clients see it as an OID.
+enum class ObjectId : uint32_t {};
+
+inline constexpr size_t kMaxColumns = 1600;
+
+// The sequence of a serial or identity column.
+struct Sequence {
+  std::string name;
+  int64_t start = 1;
+  int64_t increment = 1;
+  int64_t minimum = 1;
+  int64_t maximum = INT64_MAX;
+  std::shared_ptr<Counter> counter;
+};
+
+enum class Identity : uint8_t { kNone, kAlways, kByDefault };
+
+struct Column {
+  std::string name;
+  Type type;
+  bool not_null = false;
+  std::string default_text;  // SQL; empty if there is no default, and for an identity column.
+  Identity identity = Identity::kNone;
+  std::optional<Sequence> sequence;
+  // For a column that ADD COLUMN made: its stored form in the rows that were already there.
+  std::string backfill;
+};
+
+struct IndexColumn {
+  uint16_t column = 0;  // A position in Table::columns.
+  bool descending = false;
+  bool nulls_first = false;
+};
+
+enum class IndexKind : uint8_t { kPrimaryKey, kUniqueConstraint, kUnique, kPlain };
+
+struct Index {
+  bool is_primary() const { return kind == IndexKind::kPrimaryKey; }
+  bool is_unique() const { return kind != IndexKind::kPlain; }
+  bool is_constraint() const { return is_primary() || kind == IndexKind::kUniqueConstraint; }
+
+  ObjectId id{};
+  std::string name;  // Also that of its constraint.
+  IndexKind kind = IndexKind::kPlain;
+  TreeId tree{};  // For the primary key, the table's own.
+  std::vector<IndexColumn> columns;
+};
+
+struct Check {
+  ObjectId id{};
+  std::string name;
+  std::string text;  // SQL.
+};
+
+struct Table {
+  std::optional<size_t> find_column(std::string_view column_name) const;
+  const Index* find_index(std::string_view index_name) const;
+  const Sequence* find_sequence(std::string_view sequence_name) const;
+  const Index* primary_key() const {
+    return !indexes.empty() && indexes.front().is_primary() ? &indexes.front() : nullptr;
+  }
+  // Its own name and those of its indexes and sequences, which share one namespace.
+  std::vector<std::string_view> relation_names() const;
+
+  ObjectId id{};
+  std::string name;
+  TreeId tree{};
+  std::vector<Column> columns;
+  std::vector<Index> indexes;        // The primary key, if there is one, comes first.
+  std::vector<Check> checks;         // By name, the order in which they are tried.
+  std::shared_ptr<Counter> row_ids;  // Gives the keys of a table without a primary key.
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,59 @@
+// The client of a session, as a running statement sees it. Any call may suspend the task, and may
+// throw SqlError, which fails the statement. Arguments are valid only during the call.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "spillway/keys.h"
+#include "sql/types/error.h"
+#include "sql/types/type.h"
+#include "sql/types/value.h"
+
+namespace spillway::sql {
+
+struct ResultColumn {
+  std::string name;
+  Type type;
+  uint32_t table_oid = 0;  // These two are zero unless it is a plain column of a table.
+  int16_t column_number = 0;
+};
+
+// The command tag is `verb`, then `rows` if present: {"INSERT 0", 5}, {"BEGIN"}.
+struct Completion {
+  std::string_view verb;  // A literal. Empty for an empty query.
+  std::optional<uint64_t> rows = {};
+};
+
+enum class NoticeLevel : uint8_t { kNotice, kWarning };
+
+class RowSink {
+ public:
+  virtual ~RowSink() = default;
+
+  virtual void row(std::span<const Value> values) = 0;
+};
+
+class Client : public RowSink {
+ public:
+  // These two frame each statement of a simple query; describe() only if it returns rows.
+  virtual void describe(std::span<const ResultColumn> columns) = 0;
+  virtual void complete(const Completion& completion) = 0;
+
+  virtual void notice(NoticeLevel level, const SqlError& notice) = 0;
+
+  // For DEALLOCATE and DISCARD. An empty name means all. False if there is no such statement.
+  virtual bool deallocate(std::string_view statement_name) = 0;
+
+  virtual void begin_copy_in(size_t columns) = 0;
+  // Valid until the next call. Nothing at the end of the data.
+  virtual std::optional<Bytes> read_copy_data() = 0;
+  virtual void begin_copy_out(size_t columns) = 0;
+  virtual void write_copy_data(Bytes line) = 0;
+  virtual void end_copy_out() = 0;
+};
+
+}  // namespace spillway::sql

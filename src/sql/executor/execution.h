@@ -1,0 +1,91 @@
+// Execution is the state of one running statement. It is reused, and then allocates nothing.
+//   E1. Every column, aggregate and output of the statement has a slot in one frame. Operators
+//       pass a row on by leaving it there, so joins and subqueries copy nothing.
+//   E2. All the statement's plain reads go through one view, taken before its first write.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "spillway/transaction.h"
+#include "sql/executor/client.h"
+#include "sql/expression/context.h"
+
+namespace spillway::sql {
+
+class Schema;
+class SessionState;
+class Settings;
+struct Plan;
+
+using Slot = uint32_t;
+
+// Room to encode in, for steps that call no other step.
+struct RowBuffers {
+  std::string key;
+  std::string value;
+  std::string index_key;
+  std::string old_index_key;
+  std::string locked_key;
+  std::string locked_value;
+};
+
+class Execution {
+ public:
+  explicit Execution(SessionState& session);
+  Execution(const Execution&) = delete;
+  Execution& operator=(const Execution&) = delete;
+
+  // The plan and the parameters must last until finish().
+  void start(const Plan& plan, std::span<const Value> parameters);
+  void finish();
+
+  SessionState& session() const { return session_; }
+  Transaction& transaction() const { return transaction_; }
+  Client& client() const;
+  Settings& settings() const;
+  const Schema& schema() const;
+  const TimeContext& time() const { return time_; }
+
+  const Plan& plan() const { return *plan_; }
+  std::span<const Value> parameters() const { return parameters_; }
+  const View& view() const { return *view_; }
+  Value* frame() { return frame_.data(); }
+  RowBuffers& buffers() { return buffers_; }
+  // For the one who writes rows, who resets it after each.
+  Arena& row_arena() { return row_arena_; }
+
+  // For evaluating expressions over the frame, with their results in `arena`.
+  EvaluationContext context(Arena& arena) {
+    return {frame_.data(), parameters_.data(), &arena, &time_, &cache_, host_, this};
+  }
+  static Execution& of(EvaluationContext& context) { return *static_cast<Execution*>(context.execution); }
+
+  // Every loop over rows calls this, so that it can be cancelled and lets other tasks run.
+  void poll() {
+    if (++steps_ % kStepsBetweenYields == 0) [[unlikely]]
+      yield();
+  }
+
+ private:
+  static constexpr uint32_t kStepsBetweenYields = 1024;
+
+  void yield();
+
+  SessionState& session_;
+  Transaction& transaction_;
+  FunctionHost* host_;
+  const Plan* plan_ = nullptr;
+  std::span<const Value> parameters_;
+  std::optional<View> view_;
+  std::vector<Value> frame_;
+  TimeContext time_;
+  StatementCache cache_;
+  Arena row_arena_;
+  RowBuffers buffers_;
+  uint32_t steps_ = 0;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,45 @@
+// Plan is a statement ready to run, with everything that its command points at. It is immutable.
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/schema.h"
+#include "sql/executor/command.h"
+#include "sql/expression/expression.h"
+#include "sql/parser/parser.h"
+#include "sql/rows/key_format.h"
+
+namespace spillway::sql {
+
+// A place in a tree that the statement will visit, known from its parameters alone.
+struct KeyHint {
+  struct Part {
+    KeyField field;
+    const Expression* value;
+  };
+
+  TreeId tree{};
+  std::vector<Part> parts;
+};
+
+struct Plan {
+  std::shared_ptr<const Schema> schema;
+  std::shared_ptr<const ParseTree> parse_tree;
+  Arena arena;
+  std::vector<std::unique_ptr<Subquery>> subqueries;
+  std::vector<std::unique_ptr<External>> externals;
+
+  std::unique_ptr<Command> command;
+  std::vector<Type> parameter_types;
+  size_t slots = 0;
+  std::vector<TreeId> tables;  // To be locked before it runs.
+  std::vector<KeyHint> hints;
+  std::string_view writes_as;  // "UPDATE" and the like, if a read-only transaction must refuse it.
+  bool needs_view = false;
+  bool is_query = false;           // It fixes the transaction's isolation level.
+  bool ends_failed_block = false;  // It may run in a transaction that has failed.
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,28 @@
+// RowInserter puts rows into a table for COPY: it fills in defaults, enforces the constraints and
+// maintains the indexes. It is made while planning, and is immutable like its Command.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "sql/executor/table_writer.h"
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+class RowInserter {
+ public:
+  // `columns` are the positions in the table of the values that insert() will get.
+  RowInserter(Planner& planner, const Table& table, std::vector<size_t> columns);
+
+  // The values have their columns' types, modifiers included. It polls the execution.
+  void insert(Execution& execution, std::span<const Value> values) const;
+
+ private:
+  TableWriter writer_;
+  Slot row_;
+  std::vector<size_t> columns_;
+  std::vector<Assignment> defaults_;
+};
+
+}  // namespace spillway::sql

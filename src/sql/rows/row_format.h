@@ -1,0 +1,66 @@
+// A row as the engine stores it (docs/sql-storage.md): its primary key, and a value that holds the
+// other columns in their declared order.
+//   R1. Changing a number or a time moves no other byte, so its redo is a small patch.
+//   R2. A value may end early. The columns that it lacks were added later, and have their backfill.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "spillway/keys.h"
+#include "sql/catalog/table.h"
+#include "sql/rows/key_format.h"
+#include "sql/types/value.h"
+
+namespace spillway::sql {
+
+enum class Storage : uint8_t { kOneByte, kTwoBytes, kFourBytes, kEightBytes, kUuid, kSized, kNumeric };
+
+struct StoredField {
+  uint16_t column;
+  Storage storage;
+  bool nullable;
+};
+
+class RowFormat {
+ public:
+  explicit RowFormat(const Table& table);
+
+  // These replace the content of their last argument.
+  void encode_key(const Value* row, std::string& key) const;
+  void encode_value(const Value* row, std::string& value) const;
+
+ private:
+  std::vector<std::pair<uint16_t, KeyField>> key_fields_;
+  std::vector<StoredField> fields_;
+};
+
+// Reads some columns of a table's rows, and stops after the last of them.
+class RowReader {
+ public:
+  // `wanted` has an entry for each column. Others may be read as well.
+  RowReader(const Table& table, const std::vector<bool>& wanted);
+  explicit RowReader(const Table& table) : RowReader(table, std::vector<bool>(table.columns.size(), true)) {}
+
+  // The values point into `key`, `value` and the table.
+  void read(Bytes key, Bytes value, Value* row) const;
+
+ private:
+  enum class KeyPart : uint8_t { kInteger, kText, kUuid, kSkipped };
+  struct KeyStep {
+    uint16_t column;
+    KeyPart part;
+  };
+
+  void read_key(Bytes key, Value* row) const;
+
+  const Table* table_;
+  std::vector<KeyStep> key_steps_;
+  std::vector<StoredField> fields_;
+};
+
+// For Column::backfill.
+std::string stored_form(const Column& column, Value value);
+
+}  // namespace spillway::sql

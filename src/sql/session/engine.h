@@ -1,0 +1,48 @@
+// Engine is the SQL layer over one open Database: what all sessions share. Any thread may call it.
+// It must outlive its sessions, and the Database must outlive it.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+
+namespace spillway {
+class Database;
+namespace io {
+class Environment;
+}
+}  // namespace spillway
+
+namespace spillway::sql {
+
+class Catalog;
+class PlanCache;
+class Workspace;
+
+struct EngineOptions {
+  std::string temporary_directory = "/tmp";        // For sorts that spill.
+  size_t operator_memory_bytes = size_t{16} << 20;  // For each sort, grouping or hash table.
+  size_t total_memory_bytes = size_t{192} << 20;    // For all of them together.
+};
+
+class Engine {
+ public:
+  // Reads the catalog, so it is called from a task.
+  static Result<std::unique_ptr<Engine>> open(io::Environment& environment, Database& database,
+                                              const EngineOptions& options = {});
+  ~Engine();
+
+ private:
+  friend class Session;
+
+  Engine(io::Environment& environment, Database& database);
+
+  io::Environment& environment_;
+  Database& database_;
+  std::unique_ptr<Catalog> catalog_;
+  std::unique_ptr<PlanCache> plans_;
+  std::unique_ptr<Workspace> workspace_;
+};
+
+}  // namespace spillway::sql

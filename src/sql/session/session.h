@@ -1,0 +1,123 @@
+// Session is the SQL side of one connection. One task uses it; only cancel() may come from elsewhere.
+//   S1. A call that returns an error has failed the transaction, as PostgreSQL does. No exception
+//       leaves it. After 08007 the fate of a commit is unknown, and the connection should close.
+//   S2. No call waits for the log. Nothing that it produced, errors included, may reach the client
+//       before a later confirm() has succeeded (R5, R6).
+//   S3. Outside BEGIN, the statements up to sync(), or of one simple query, are one transaction.
+//   S4. A statement always runs with a plan for the current definition of its tables.
+// Statements and portals belong to the session that made them, and are destroyed before it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "sql/executor/client.h"
+#include "sql/executor/command.h"
+#include "sql/session/engine.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+
+class Run;
+class SessionState;
+class Settings;
+class StatementPlans;
+struct Plan;
+
+// Null means success.
+using Failure = std::unique_ptr<SqlError>;
+
+enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
+
+// A prepared statement. Its parameter and result types never change.
+class Statement {
+ public:
+  std::span<const Type> parameter_types() const;
+  const ResultColumns& columns() const;
+
+ private:
+  friend class Session;
+
+  std::string text_;
+  std::shared_ptr<const Plan> plan_;
+};
+
+struct RawParameter {
+  std::optional<Bytes> bytes;  // Absent for NULL.
+  bool binary = false;
+};
+
+// A statement with its parameters, and how far it has run. Binding it again allocates nothing.
+class Portal {
+ public:
+  Portal();
+  ~Portal();
+
+  // After a successful bind().
+  const ResultColumns& columns() const { return statement_->columns(); }
+
+ private:
+  friend class Session;
+
+  std::shared_ptr<Statement> statement_;
+  std::unique_ptr<Run> run_;
+  uint64_t transaction_number_ = 0;
+};
+
+class Session {
+ public:
+  // The client and the settings must outlive it. Destroying it rolls back.
+  Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id);
+  ~Session();
+
+  // The simple protocol: runs each statement, with describe, rows and complete to the client.
+  [[nodiscard]] Failure query(std::string_view text);
+
+  // Parameter types that are missing or unknown are inferred.
+  [[nodiscard]] Failure prepare(std::string_view text, std::span<const Type> parameter_types,
+                                std::shared_ptr<Statement>& statement);
+  // Copies the parameters, of which there must be as many as the statement has.
+  [[nodiscard]] Failure bind(const std::shared_ptr<Statement>& statement,
+                             std::span<const RawParameter> parameters, Portal& portal);
+  // Sends up to `max_rows` rows to the client, or all if it is zero. `completion` is left empty if
+  // the portal is suspended. A portal ends with its transaction (34000).
+  [[nodiscard]] Failure execute(Portal& portal, uint64_t max_rows, std::optional<Completion>& completion);
+  // Commits the implicit transaction, if there is one.
+  [[nodiscard]] Failure sync();
+  // For an error that arose outside the session, such as a malformed message.
+  void fail();
+
+  // Starts to fetch the pages that the statement will need when it runs with these parameters.
+  // Only a hint: it ignores bad input, and changes no state.
+  void prefetch(const Statement& statement, std::span<const RawParameter> parameters);
+
+  // See S2. It may be called from within the Client's methods, and does not fail the transaction.
+  [[nodiscard]] Failure confirm();
+
+  void cancel();
+
+  TransactionStatus status() const;
+  // False once the portal's transaction has ended, so that its name is free again.
+  bool is_live(const Portal& portal) const;
+
+ private:
+  template <typename Action>
+  Failure guarded(Action action);
+  void run_simple(std::string_view text);
+  bool run_cached(std::string_view text);
+  void run_whole(const Plan& plan, bool is_last);
+  bool lock_tables(const Plan& plan);
+  void replan(Statement& statement);
+
+  std::unique_ptr<SessionState> state_;
+  std::unique_ptr<StatementPlans> plans_;
+  std::unique_ptr<Run> simple_run_;
+};
+
+}  // namespace spillway::sql
