@@ -1,0 +1,108 @@
+#include "log/tail.h"
+
+#include <mutex>
+
+#include "base/check.h"
+#include "page/redo.h"
+
+namespace spillway::log {
+namespace {
+
+uint64_t nanoseconds_of(io::Instant instant) { return std::max<int64_t>(instant.time_since_epoch().count(), 0); }
+
+}  // namespace
+
+Tail::Reservation::~Reservation() {
+  if (tail_ == nullptr) return;
+  if (bytes_ > 0) tail_->admission_.release(bytes_);
+  tail_->end_.wake_waiters();
+}
+
+Tail::Tail(Lsn start, size_t capacity_bytes)
+    : start_(start),
+      capacity_bytes_(capacity_bytes),
+      admission_(start),
+      ring_(capacity_bytes, start),
+      end_(raw(start)),
+      durable_(raw(start)) {
+  advance_durable(start);
+}
+
+size_t Tail::max_reservation_bytes() const { return std::min(capacity_bytes_ / 4, page::max_group_bytes); }
+
+Result<Tail::Reservation> Tail::reserve(size_t bytes, io::Deadline deadline) {
+  if (bytes > max_reservation_bytes()) {
+    return error(Code::too_large, "{} bytes of redo are more than one group may hold", bytes);
+  }
+  RETURN_IF_ERROR(admission_.acquire(bytes, deadline));
+  return Reservation(*this, bytes);
+}
+
+Lsn Tail::append_locked(Reservation& reservation, Bytes group) {
+  CHECK(group.size() <= reservation.bytes_);
+  reservation.bytes_ -= group.size();
+  const Lsn start = end();
+  ring_.write(start, group);
+  end_.raise_to(raw(start + group.size()));
+  return start;
+}
+
+Lsn Tail::append(Reservation& reservation, Bytes group) {
+  const std::lock_guard guard(append_latch_);
+  return append_locked(reservation, group);
+}
+
+Result<Lsn> Tail::append_if(Reservation& reservation, Bytes group, absl::FunctionRef<Status(Lsn)> allow) {
+  const std::lock_guard guard(append_latch_);
+  RETURN_IF_ERROR(allow(end()));
+  return append_locked(reservation, group);
+}
+
+Status Tail::explain(Status waited) const { return waited.ok() || !failed_.load() ? std::move(waited) : failure(); }
+
+Status Tail::wait_durable(Lsn lsn, io::Deadline deadline) { return explain(durable_.wait_for(raw(lsn), deadline)); }
+
+Status Tail::confirm(Lsn lsn, io::Deadline deadline) {
+  const uint64_t asked_at_ns = nanoseconds_of(io::now());
+  RETURN_IF_ERROR(wait_durable(lsn, deadline));
+  RETURN_IF_ERROR(explain(lease_expiry_ns_.wait_for(asked_at_ns + 1, deadline)));
+  return failure();
+}
+
+Status Tail::wait_for_appends_after(Lsn position, io::Deadline deadline) {
+  return explain(end_.wait_for(raw(position) + 1, deadline));
+}
+
+void Tail::advance_durable(Lsn position) {
+  CHECK(position <= end());
+  if (failed_.load()) return;
+  durable_.raise_to(raw(position));
+  durable_.wake_waiters();
+  // Half the ring at most is undurable, so that the other half is there for snapshots.
+  admission_.set_buffer_limit(position + capacity_bytes_ / 2);
+}
+
+void Tail::extend_lease(io::Instant expiry) {
+  lease_expiry_ns_.raise_to(nanoseconds_of(expiry));
+  lease_expiry_ns_.wake_waiters();
+}
+
+void Tail::fail(const Status& reason) {
+  CHECK(!reason.ok());
+  {
+    const std::lock_guard guard(failure_latch_);
+    if (!failure_.ok()) return;
+    failure_ = reason;
+  }
+  failed_.store(true);
+  admission_.refuse_for_ever(reason);
+  for (Watermark* watermark : {&end_, &durable_, &lease_expiry_ns_}) watermark->abandon();
+}
+
+Status Tail::failure() const {
+  if (!failed_.load()) [[likely]] return {};
+  const std::lock_guard guard(failure_latch_);
+  return failure_;
+}
+
+}  // namespace spillway::log

@@ -1,0 +1,98 @@
+// Tail is the end of the log, in the primary's memory. Committers append to it, the Writer ships it,
+// and readers with older snapshots undo changes from it. Any thread may call it.
+//   T1. oldest() <= durable() <= end(), and all three only rise. Nothing is dropped before it is durable.
+//   T2. reserve() may wait or refuse. append() does neither, so it may be called under latches (R10).
+//   T3. confirm(p) succeeds only if p is durable and, at some moment after the call began, no other
+//       primary could have committed anything (R5, R6).
+//   T4. After fail(), nothing is reserved or confirmed any more, and no new position becomes durable.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/units.h"
+#include "io/clock.h"
+#include "log/admission.h"
+#include "log/ring.h"
+#include "log/watermark.h"
+
+namespace spillway::log {
+
+class Tail {
+ public:
+  static constexpr size_t default_capacity_bytes = 128 * MiB;
+
+  // Log space for one or more groups. Its end gives back what is left and wakes the Writer, so let
+  // it outlive the latches under which it was used.
+  class Reservation {
+   public:
+    Reservation(Reservation&& other) noexcept : tail_(std::exchange(other.tail_, nullptr)), bytes_(other.bytes_) {}
+    Reservation& operator=(Reservation&&) = delete;
+    ~Reservation();
+
+    size_t bytes() const { return bytes_; }
+
+   private:
+    friend class Tail;
+    Reservation(Tail& tail, size_t bytes) : tail_(&tail), bytes_(bytes) {}
+
+    Tail* tail_;
+    size_t bytes_;
+  };
+
+  // Everything before `start` is durable. `capacity_bytes` is a power of two. There is no lease yet.
+  explicit Tail(Lsn start, size_t capacity_bytes = default_capacity_bytes);
+
+  Lsn start() const { return start_; }
+  Lsn oldest() const { return ring_.oldest(); }
+  Lsn durable() const { return Lsn{durable_.value()}; }
+  Lsn end() const { return Lsn{end_.value()}; }
+  size_t capacity_bytes() const { return capacity_bytes_; }
+  size_t max_reservation_bytes() const;
+
+  // For committers.
+  Result<Reservation> reserve(size_t bytes, io::Deadline deadline);
+  // Returns where the group starts.
+  Lsn append(Reservation& reservation, Bytes group);
+  // The same, unless `allow` objects. It is given the end of the log, which stands still meanwhile.
+  Result<Lsn> append_if(Reservation& reservation, Bytes group, absl::FunctionRef<Status(Lsn end)> allow);
+  // Both take a record's LSN as well as a position.
+  Status wait_durable(Lsn lsn, io::Deadline deadline);
+  Status confirm(Lsn lsn, io::Deadline deadline);
+
+  // For readers. The bytes must lie before end(). False if they are older than oldest().
+  [[nodiscard]] bool read(Lsn from, std::span<char> out) const { return ring_.read(from, out); }
+  Status wait_for_appends_after(Lsn position, io::Deadline deadline);
+
+  // For the Writer.
+  void advance_durable(Lsn position);
+  void extend_lease(io::Instant expiry);
+  void set_space_limit(SpaceLimit limit) { admission_.set_space_limit(std::move(limit)); }
+  void fail(const Status& reason);
+  Status failure() const;
+
+  void report(MetricsVisitor& visitor) const { admission_.report(visitor); }
+
+ private:
+  Lsn append_locked(Reservation& reservation, Bytes group);
+  Status explain(Status waited) const;
+
+  const Lsn start_;
+  const size_t capacity_bytes_;
+  Admission admission_;
+  alignas(cache_line_bytes) Latch append_latch_;
+  Ring ring_;
+  Watermark end_;
+  Watermark durable_;
+  Watermark lease_expiry_ns_{0};
+
+  std::atomic<bool> failed_ = false;
+  mutable Latch failure_latch_;
+  Status failure_;
+};
+
+}  // namespace spillway::log

@@ -1,0 +1,68 @@
+#include "log/testing/in_process_storage.h"
+
+#include <mutex>
+
+#include "base/check.h"
+#include "page/apply.h"
+
+namespace spillway::log {
+
+InProcessStorage::InProcessStorage(io::Environment& environment, size_t tail_capacity_bytes)
+    : environment_(environment) {
+  start(Lsn{sizeof(page::GroupHeader)}, tail_capacity_bytes);
+}
+
+void InProcessStorage::start(Lsn position, size_t tail_capacity_bytes) {
+  tail_ = std::make_unique<Tail>(position, tail_capacity_bytes);
+  tail_->extend_lease(io::no_deadline);
+  resume();
+  follower_ = std::make_unique<io::TaskGroup>(environment_);
+  follower_->spawn([this] { follow_tail(); });
+}
+
+void InProcessStorage::restart() {
+  follower_.reset();
+  start(tail_->durable(), tail_->capacity_bytes());
+}
+
+void InProcessStorage::follow_tail() {
+  std::string groups;
+  while (tail_->wait_for_appends_after(tail_->durable(), io::no_deadline).ok() && running_.wait(io::no_deadline).ok()) {
+    const Lsn from = tail_->durable();
+    groups.resize(tail_->end() - from);
+    CHECK(tail_->read(from, groups));
+    page::RecordReader reader(groups, from);
+    while (const std::optional<page::Record> record = reader.next()) {
+      const std::lock_guard guard(latch_);
+      CHECK_OK(page::apply(*record, pages_[record->page]));
+    }
+    CHECK_OK(reader.status());
+    tail_->advance_durable(from + groups.size());
+    io::yield();
+  }
+}
+
+Status InProcessStorage::read(PageId id, Lsn version, page::Page& out, page::ReadPriority, io::Deadline) {
+  CHECK(version < tail_->durable());
+  io::yield();  // As a real read would, so that other tasks get in between.
+  const std::lock_guard guard(latch_);
+  const auto found = pages_.find(id);
+  if (found == pages_.end()) return error(Code::not_found, "page {} was never written", id);
+  if (found->second.lsn() > version) return error(Code::conflict, "page {} has changed since {}", id, version);
+  pages_read_.add();
+  out = found->second;
+  out.seal();
+  return out.verify(id, version);
+}
+
+Status InProcessStorage::read_versions(PageId first, Lsn, std::span<Lsn> out, io::Deadline) {
+  io::yield();
+  const std::lock_guard guard(latch_);
+  for (size_t i = 0; i < out.size(); ++i) {
+    const auto found = pages_.find(first + i);
+    out[i] = found == pages_.end() ? no_lsn : found->second.lsn();
+  }
+  return {};
+}
+
+}  // namespace spillway::log

@@ -1,0 +1,46 @@
+// InProcessStorage stands in for the Writer and the storage nodes in tests of the layers above the
+// log. It makes what is appended to its Tail durable, and keeps the pages that result in a map.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "io/environment.h"
+#include "io/sync.h"
+#include "log/tail.h"
+#include "page/page_source.h"
+
+namespace spillway::log {
+
+class InProcessStorage : public page::PageSource {
+ public:
+  explicit InProcessStorage(io::Environment& environment, size_t tail_capacity_bytes = 16 * MiB);
+
+  Tail& tail() { return *tail_; }
+
+  // While paused, nothing more becomes durable.
+  void pause() { running_.reset(); }
+  void resume() { running_.set(); }
+
+  // As a takeover does: drops what is not durable, and begins a new Tail. Nobody may use the old one.
+  void restart();
+
+  uint64_t pages_read() const { return pages_read_.value(); }
+
+  Status read(PageId id, Lsn version, page::Page& out, page::ReadPriority priority, io::Deadline deadline) override;
+  Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) override;
+
+ private:
+  void start(Lsn position, size_t tail_capacity_bytes);
+  void follow_tail();
+
+  io::Environment& environment_;
+  std::unique_ptr<Tail> tail_;
+  io::Event running_;
+  Latch latch_;
+  std::map<PageId, page::Page> pages_;
+  Counter pages_read_;
+  std::unique_ptr<io::TaskGroup> follower_;
+};
+
+}  // namespace spillway::log

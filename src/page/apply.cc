@@ -1,0 +1,59 @@
+#include "page/apply.h"
+
+#include "page/page_editor.h"
+
+namespace spillway::page {
+namespace {
+
+bool apply_edit(const Edit& edit, Page& page) {
+  // A load appends in order, so that is worth a look before a search.
+  const bool appends = edit.kind == EditKind::insert && page.size() > 0 && page.key(page.size() - 1) < edit.key;
+  const auto [index, found] = appends ? Page::Position{page.size(), false} : page.search(edit.key);
+  PageEditor editor(page);
+  if (edit.kind == EditKind::insert) {
+    return !found && page.fences().contains(edit.key) && editor.insert(index, {edit.key, edit.after});
+  }
+  if (!found) return false;
+  const Bytes value = page.value(index);
+  if (edit.kind == EditKind::erase) {
+    editor.erase(index);
+    return value == edit.before;
+  }
+  return edit.offset <= value.size() && value.substr(edit.offset).starts_with(edit.before) &&
+         editor.splice(index, edit.offset, edit.before.size(), edit.after);
+}
+
+bool apply_payload(const Record& record, Page& page) {
+  Decoder in(record.payload);
+  switch (record.kind) {
+    case RecordKind::format:
+      read_ancestry(in);
+      return in.ok() && PageEditor(page).load_content(record.page, in.rest());
+    case RecordKind::change:
+      while (const std::optional<Edit> edit = read_edit(in)) {
+        if (!apply_edit(*edit, page)) return false;
+      }
+      return in.ok();
+    case RecordKind::truncate:
+      return PageEditor(page).truncate(record.payload);
+  }
+  return false;
+}
+
+}  // namespace
+
+Status apply(const Record& record, Page& page) {
+  if (record.kind != RecordKind::format &&
+      (page.kind() == Kind::blank || page.id() != record.page || page.lsn() != record.previous)) {
+    return error(Code::corrupt, "the record at {} follows page {} at {}, but met page {} at {}", record.lsn, record.page,
+                 record.previous, page.id(), page.lsn());
+  }
+  if (!apply_payload(record, page)) {
+    page.make_blank(record.page);
+    return error(Code::corrupt, "the record at {} does not apply to page {}", record.lsn, record.page);
+  }
+  PageEditor(page).set_lsn(record.lsn);
+  return {};
+}
+
+}  // namespace spillway::page

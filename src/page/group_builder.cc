@@ -1,0 +1,104 @@
+#include "page/group_builder.h"
+
+#include <algorithm>
+#include <cstddef>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "page/page_editor.h"
+
+namespace spillway::page {
+namespace {
+
+void put_short(Encoder out, Bytes bytes) { out.put(static_cast<uint16_t>(bytes.size())).put_raw(bytes); }
+
+// Both compare a word at a time, since an update usually leaves hundreds of bytes as they were.
+size_t common_prefix_size(Bytes a, Bytes b) {
+  const size_t limit = std::min(a.size(), b.size());
+  size_t size = 0;
+  while (size + 8 <= limit && load<uint64_t>(a.data() + size) == load<uint64_t>(b.data() + size)) size += 8;
+  while (size < limit && a[size] == b[size]) ++size;
+  return size;
+}
+
+size_t common_suffix_size(Bytes a, Bytes b) {
+  const size_t limit = std::min(a.size(), b.size());
+  const char* const a_end = a.data() + a.size();
+  const char* const b_end = b.data() + b.size();
+  size_t size = 0;
+  while (size + 8 <= limit && load<uint64_t>(a_end - size - 8) == load<uint64_t>(b_end - size - 8)) size += 8;
+  while (size < limit && *(a_end - size - 1) == *(b_end - size - 1)) ++size;
+  return size;
+}
+
+}  // namespace
+
+void GroupBuilder::clear() {
+  bytes_.assign(sizeof(GroupHeader), '\0');
+  record_start_ = 0;
+}
+
+void GroupBuilder::begin_record(PageId page, Lsn previous, RootId root, RecordKind kind) {
+  end_record();
+  record_start_ = bytes_.size();
+  Encoder(bytes_).put(RecordHeader{page, previous, root, 0, kind, 0});
+}
+
+void GroupBuilder::end_record() {
+  if (record_start_ == 0) return;
+  const size_t record_bytes = bytes_.size() - record_start_;
+  CHECK(record_bytes <= max_record_bytes);
+  store(bytes_.data() + record_start_ + offsetof(RecordHeader, payload_size),
+        static_cast<uint16_t>(record_bytes - sizeof(RecordHeader)));
+  record_start_ = 0;
+}
+
+void GroupBuilder::begin_format(PageId page, const Shape& shape, const Ancestry& ancestry) {
+  begin_record(page, no_lsn, shape.root, RecordKind::format);
+  put_short(Encoder(bytes_).put(ancestry.below).put(ancestry.above), ancestry.boundary);
+  write_shape(Encoder(bytes_), shape);
+}
+
+void GroupBuilder::add_entry(const Entry& entry) { write_entry(Encoder(bytes_), entry); }
+
+void GroupBuilder::begin_change(PageId page, Lsn previous, RootId root) {
+  begin_record(page, previous, root, RecordKind::change);
+}
+
+void GroupBuilder::insert(Bytes key, Bytes value) {
+  put_short(Encoder(bytes_).put(EditKind::insert), key);
+  put_short(Encoder(bytes_), value);
+}
+
+void GroupBuilder::erase(Bytes key, Bytes old_value) {
+  put_short(Encoder(bytes_).put(EditKind::erase), key);
+  put_short(Encoder(bytes_), old_value);
+}
+
+void GroupBuilder::update(Bytes key, Bytes old_value, Bytes new_value) {
+  const size_t offset = common_prefix_size(old_value, new_value);
+  old_value.remove_prefix(offset);
+  new_value.remove_prefix(offset);
+  const size_t suffix_size = common_suffix_size(old_value, new_value);
+  old_value.remove_suffix(suffix_size);
+  new_value.remove_suffix(suffix_size);
+
+  put_short(Encoder(bytes_).put(EditKind::patch), key);
+  put_short(Encoder(bytes_).put(static_cast<uint16_t>(offset)), old_value);
+  put_short(Encoder(bytes_), new_value);
+}
+
+void GroupBuilder::truncate(const Page& page, Bytes new_upper_fence) {
+  begin_record(page.id(), page.lsn(), page.root(), RecordKind::truncate);
+  bytes_.append(new_upper_fence);
+}
+
+Bytes GroupBuilder::finish() {
+  end_record();
+  CHECK(bytes_.size() <= max_group_bytes);
+  store(bytes_.data() + offsetof(GroupHeader, size), static_cast<uint32_t>(bytes_.size()));
+  store(bytes_.data(), crc32c(Bytes(bytes_).substr(sizeof(GroupHeader::checksum))));
+  return bytes_;
+}
+
+}  // namespace spillway::page

@@ -1,0 +1,48 @@
+// GroupBuilder encodes one atomic group. Begin a record, add to it, begin the next, then finish().
+// It keeps its memory across clear(), so a busy committer does not allocate.
+#pragma once
+
+#include <string>
+
+#include "page/page.h"
+#include "page/redo.h"
+
+namespace spillway::page {
+
+class GroupBuilder {
+ public:
+  // The most that an edit adds to its key and its bytes.
+  static constexpr size_t edit_overhead_bytes = 9;
+
+  GroupBuilder() { clear(); }
+  void clear();
+
+  // Followed by add_entry(), in the order of keys.
+  void begin_format(PageId page, const Shape& shape, const Ancestry& ancestry = {});
+  void add_entry(const Entry& entry);
+
+  // Followed by at least one insert(), erase() or update(), in the order of keys.
+  void begin_change(PageId page, Lsn previous, RootId root);
+  void begin_change(const Page& page) { begin_change(page.id(), page.lsn(), page.root()); }
+  void insert(Bytes key, Bytes value);
+  void erase(Bytes key, Bytes old_value);
+  // Logs only the bytes between the first and the last difference.
+  void update(Bytes key, Bytes old_value, Bytes new_value);
+
+  void truncate(const Page& page, Bytes new_upper_fence);
+
+  size_t size() const { return bytes_.size(); }
+  bool is_empty() const { return size() == sizeof(GroupHeader); }
+
+  // The whole group, with its checksum. Valid until the next change to the builder.
+  Bytes finish();
+
+ private:
+  void begin_record(PageId page, Lsn previous, RootId root, RecordKind kind);
+  void end_record();
+
+  std::string bytes_;
+  size_t record_start_ = 0;  // Zero when no record is open.
+};
+
+}  // namespace spillway::page

@@ -1,0 +1,82 @@
+#include "page/page.h"
+
+#include "base/checksum.h"
+
+namespace spillway::page {
+
+uint16_t Page::head_of(Bytes key) const {
+  const auto byte_at = [key](size_t at) { return at < key.size() ? static_cast<uint8_t>(key[at]) : 0; };
+  return static_cast<uint16_t>(byte_at(header_.prefix_size) << 8 | byte_at(header_.prefix_size + 1));
+}
+
+Page::Position Page::search(Bytes sought) const {
+  const Bytes prefix = fences().lower.substr(0, header_.prefix_size);
+  if (const int order = sought.substr(0, prefix.size()).compare(prefix); order != 0) {
+    return {order < 0 ? 0 : size(), false};
+  }
+  const uint16_t head = head_of(sought);
+  size_t low = 0;
+  size_t high = size();
+  while (low < high) {
+    const size_t middle = (low + high) / 2;
+    int order = slots_[middle].head - head;
+    if (order == 0) order = key(middle).compare(sought);
+    if (order == 0) return {middle, true};
+    if (order < 0) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return {low, false};
+}
+
+std::optional<Bytes> Page::find(Bytes key) const {
+  const Position position = search(key);
+  return position.found ? std::optional(value(position.index)) : std::nullopt;
+}
+
+uint32_t Page::compute_checksum() const { return crc32c(bytes().substr(sizeof header_.checksum)); }
+
+void Page::seal() { header_.checksum = compute_checksum(); }
+
+bool Page::is_well_formed() const {
+  const size_t fence_bytes = size_t{header_.lower_size} + header_.upper_size;
+  if (kind() == Kind::blank || kind() > Kind::allocator || header_.lower_size > max_key_bytes ||
+      header_.upper_size > max_key_bytes || header_.prefix_size > header_.lower_size ||
+      header_bytes + size() * slot_bytes > header_.heap_start || header_.heap_start > page_bytes - fence_bytes) {
+    return false;
+  }
+  const auto heap_end = static_cast<uint32_t>(page_bytes - fence_bytes);
+  uint32_t cell_bytes = 0;
+  uint32_t strays = 0;
+  for (size_t i = 0; i < size(); ++i) {
+    const uint32_t cell = uint32_t{slots_[i].key_size} + slots_[i].value_size;
+    strays += slots_[i].offset < header_.heap_start;
+    strays += slots_[i].offset + cell > heap_end;
+    cell_bytes += cell;
+  }
+  return strays == 0 && header_.used_bytes == fence_bytes + size() * slot_bytes + cell_bytes &&
+         size_t{header_.used_bytes} + header_.absent_bytes <= capacity_bytes;
+}
+
+Status Page::verify() const {
+  if (header_.checksum != compute_checksum()) return error(Code::corrupt, "a page fails its checksum");
+  if (header_.format_version != current_format_version) {
+    return error(Code::invalid_argument, "page {} has format version {}; expected {}", id(), header_.format_version,
+                 current_format_version);
+  }
+  return is_well_formed() ? Status() : error(Code::corrupt, "page {} is malformed", id());
+}
+
+Status Page::verify(PageId id, Lsn version) const {
+  if (Status status = verify(); !status.ok()) return status.with_context(fmt::format("page {}", id));
+  return expect(id, version);
+}
+
+Status Page::expect(PageId expected_id, Lsn version) const {
+  if (id() == expected_id && lsn() == version) return {};
+  return error(Code::corrupt, "expected page {} at {}, found page {} at {}", expected_id, version, id(), lsn());
+}
+
+}  // namespace spillway::page

@@ -1,0 +1,148 @@
+// Page is the one format of all pages: an ordered map from byte keys to byte values between two
+// fence keys. docs/page-and-redo-format.md draws it. It does no locking of its own.
+//   G1. Outside this layer, a page changes only through apply(), so it is a function of its redo.
+//   G2. Whether a change fits depends on the entries and fences alone, never on how they are laid
+//       out, so every role that applies the same redo agrees.
+//   G3. A slice is a leaf cut down to narrower fences. It has the leaf's id, version and free space,
+//       so a change inside its fences applies to it exactly when it applies to the whole leaf.
+//   G4. After verify() or read_image() succeeds, no accessor reads outside the page.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/codec.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "page/key_span.h"
+
+namespace spillway::page {
+
+inline constexpr size_t page_bytes = 16 * 1024;
+inline constexpr size_t max_key_bytes = 2 * 1024 + 64;
+inline constexpr size_t max_entry_bytes = 4 * 1024;  // Key and value together.
+
+enum class Kind : uint8_t {
+  blank,  // Never formatted. A page of zeros is blank.
+  free,
+  node,  // Of a B+tree; level 0 is a leaf.
+  allocator,
+};
+
+// What a page is, apart from its entries.
+struct Shape {
+  Kind kind = Kind::node;
+  uint8_t level = 0;
+  RootId root{};
+  KeySpan fences;
+};
+
+struct Entry {
+  Bytes key;
+  Bytes value;
+
+  bool operator==(const Entry&) const = default;
+};
+
+class alignas(8) Page {
+ public:
+  struct Position {
+    size_t index;  // Of the first entry whose key is not less than the one sought.
+    bool found;
+  };
+
+  static constexpr size_t header_bytes = 48;
+  static constexpr size_t slot_bytes = 8;
+  static constexpr size_t capacity_bytes = page_bytes - header_bytes;  // For fences and entries.
+  static constexpr size_t footprint(size_t key_size, size_t value_size) { return slot_bytes + key_size + value_size; }
+  static constexpr size_t footprint(const Entry& entry) { return footprint(entry.key.size(), entry.value.size()); }
+
+  PageId id() const { return header_.id; }
+  Lsn lsn() const { return header_.lsn; }  // The page's version: the LSN of its last record.
+  Kind kind() const { return header_.kind; }
+  uint8_t level() const { return header_.level; }
+  RootId root() const { return header_.root; }
+  bool is_leaf() const { return kind() == Kind::node && level() == 0; }
+  bool is_slice() const { return header_.is_slice != 0; }
+  KeySpan fences() const {
+    const char* const upper = data() + page_bytes - header_.upper_size;
+    return {{upper - header_.lower_size, header_.lower_size}, {upper, header_.upper_size}};
+  }
+  Shape shape() const { return {kind(), level(), root(), fences()}; }
+
+  size_t size() const { return header_.count; }
+  size_t free_bytes() const { return capacity_bytes - header_.used_bytes - header_.absent_bytes; }
+  Entry entry(size_t index) const {
+    const Slot& slot = slots_[index];
+    const char* const key = data() + slot.offset;
+    return {{key, slot.key_size}, {key + slot.key_size, slot.value_size}};
+  }
+  Bytes key(size_t index) const { return entry(index).key; }
+  Bytes value(size_t index) const { return entry(index).value; }
+  Position search(Bytes key) const;
+  std::optional<Bytes> find(Bytes key) const;
+
+  // All 16 KiB, as they go to a disk or over a socket: seal, send, receive, verify.
+  void seal();
+  Bytes bytes() const { return {data(), page_bytes}; }
+  char* data() { return reinterpret_cast<char*>(this); }
+  const char* data() const { return reinterpret_cast<const char*>(this); }
+  Status verify() const;
+  Status verify(PageId id, Lsn version) const;  // R2.
+
+  // An image is the compact, checksummed form of a page or a slice. These append to `out`.
+  void write_image(std::string& out) const;
+  // Writes nothing and returns false unless this is a leaf that `keys` overlaps and makes smaller.
+  bool write_slice_image(KeySpan keys, std::string& out) const;
+  // Check the result with expect(). After an error the page is blank.
+  Status read_image(Bytes image);
+  Status expect(PageId id, Lsn version) const;
+
+  // Touches only the header, so it is cheap.
+  void make_blank(PageId id) { header_ = {.id = id}; }
+
+ private:
+  friend class PageEditor;
+
+  struct Header {
+    uint32_t checksum;  // Of everything after it. Meaningful only between seal() and the next change.
+    RootId root;
+    PageId id;
+    Lsn lsn;
+    Kind kind;
+    uint8_t level;
+    uint8_t is_slice;
+    uint8_t format_version;
+    uint16_t count;
+    uint16_t heap_start;    // Keys and values lie from here to the fences, at the end of the page.
+    uint16_t used_bytes;    // By fences and live entries.
+    uint16_t absent_bytes;  // How much more than this slice the whole leaf uses.
+    uint16_t lower_size;
+    uint16_t upper_size;
+    uint16_t prefix_size;  // What the fences, and therefore all keys, have in common.
+    std::array<uint16_t, 3> reserved;
+  };
+  struct Slot {
+    uint16_t head;  // The two key bytes after the prefix, so most comparisons stay in the slots.
+    uint16_t offset;
+    uint16_t key_size;
+    uint16_t value_size;
+  };
+  static_assert(sizeof(Header) == header_bytes && Plain<Header> && sizeof(Slot) == slot_bytes);
+  static constexpr uint8_t current_format_version = 1;
+
+  uint16_t head_of(Bytes key) const;
+  uint32_t compute_checksum() const;
+  bool is_well_formed() const;
+  void write_image(KeySpan fences, size_t first, size_t end, size_t absent_bytes, bool slice, std::string& out) const;
+
+  Header header_;
+  std::array<Slot, capacity_bytes / slot_bytes> slots_;  // Only the first `count`; the heap shares the rest.
+};
+
+static_assert(sizeof(Page) == page_bytes && std::is_trivial_v<Page>);
+
+}  // namespace spillway::page

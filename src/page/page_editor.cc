@@ -1,0 +1,150 @@
+#include "page/page_editor.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace spillway::page {
+namespace {
+
+struct ShapeHeader {
+  RootId root;
+  uint16_t lower_size;
+  uint16_t upper_size;
+  Kind kind;
+  uint8_t level;
+  uint16_t reserved;
+};
+
+struct EntryHeader {
+  uint16_t key_size;
+  uint16_t value_size;
+};
+
+uint16_t narrow(size_t size) { return static_cast<uint16_t>(size); }
+
+}  // namespace
+
+void write_shape(Encoder out, const Shape& shape) {
+  const auto [lower, upper] = shape.fences;
+  out.put(ShapeHeader{shape.root, narrow(lower.size()), narrow(upper.size()), shape.kind, shape.level, 0});
+  out.put_raw(lower).put_raw(upper);
+}
+
+void write_entry(Encoder out, const Entry& entry) {
+  out.put(EntryHeader{narrow(entry.key.size()), narrow(entry.value.size())}).put_raw(entry.key).put_raw(entry.value);
+}
+
+bool PageEditor::reset(PageId id, const Shape& shape) {
+  const auto [lower, upper] = shape.fences;
+  if (shape.kind == Kind::blank || shape.kind > Kind::allocator || shape.fences.is_empty() ||
+      std::max(lower.size(), upper.size()) > max_key_bytes) {
+    return false;
+  }
+  const size_t fence_bytes = lower.size() + upper.size();
+  header_ = {.root = shape.root,
+             .id = id,
+             .kind = shape.kind,
+             .level = shape.level,
+             .format_version = Page::current_format_version,
+             .heap_start = narrow(page_bytes - fence_bytes),
+             .used_bytes = narrow(fence_bytes),
+             .lower_size = narrow(lower.size()),
+             .upper_size = narrow(upper.size()),
+             .prefix_size = narrow(std::ranges::mismatch(lower, upper).in1 - lower.begin())};
+  copy_bytes(copy_bytes(page_.data() + header_.heap_start, lower), upper);
+  return true;
+}
+
+bool PageEditor::load_content(PageId id, Bytes content) {
+  Decoder in(content);
+  const auto shape = in.get<ShapeHeader>();
+  const KeySpan fences{in.get_raw(shape.lower_size), in.get_raw(shape.upper_size)};
+  if (!in.ok() || !reset(id, {shape.kind, shape.level, shape.root, fences})) return false;
+  Bytes last_key = fences.lower;
+  while (!in.at_end()) {
+    const auto sizes = in.get<EntryHeader>();
+    const Entry entry{in.get_raw(sizes.key_size), in.get_raw(sizes.value_size)};
+    const bool in_order = page_.size() == 0 ? last_key <= entry.key : last_key < entry.key;
+    if (!in.ok() || !in_order || !insert(page_.size(), entry)) return false;
+    last_key = entry.key;
+  }
+  return fences.is_below_upper(last_key);
+}
+
+bool PageEditor::mark_as_slice(size_t absent_bytes) {
+  if (!page_.is_leaf() || absent_bytes > page_.free_bytes()) return false;
+  header_.is_slice = 1;
+  header_.absent_bytes = narrow(absent_bytes);
+  return true;
+}
+
+bool PageEditor::insert(size_t index, const Entry& entry) {
+  const size_t cell_bytes = entry.key.size() + entry.value.size();
+  const size_t footprint = Page::footprint(entry);
+  if (footprint > page_.free_bytes() || cell_bytes > max_entry_bytes || entry.key.size() > max_key_bytes) return false;
+  if (footprint > gap_bytes()) compact();
+
+  header_.heap_start -= cell_bytes;
+  copy_bytes(copy_bytes(page_.data() + header_.heap_start, entry.key), entry.value);
+  Page::Slot* const slot = &page_.slots_[index];
+  std::memmove(slot + 1, slot, (header_.count - index) * Page::slot_bytes);
+  *slot = {page_.head_of(entry.key), header_.heap_start, narrow(entry.key.size()), narrow(entry.value.size())};
+  ++header_.count;
+  header_.used_bytes += footprint;
+  return true;
+}
+
+void PageEditor::erase(size_t index) {
+  header_.used_bytes -= Page::footprint(page_.entry(index));
+  --header_.count;
+  Page::Slot* const slot = &page_.slots_[index];
+  std::memmove(slot, slot + 1, (header_.count - index) * Page::slot_bytes);
+}
+
+bool PageEditor::splice(size_t index, size_t offset, size_t old_size, Bytes replacement) {
+  const auto [key, value] = page_.entry(index);
+  if (replacement.size() == old_size) {
+    copy_bytes(page_.data() + page_.slots_[index].offset + key.size() + offset, replacement);
+    return true;
+  }
+  const size_t value_size = value.size() - old_size + replacement.size();
+  if (key.size() + value_size > max_entry_bytes) return false;
+  std::array<char, max_entry_bytes> cell;
+  char* const new_value = copy_bytes(cell.data(), key);
+  copy_bytes(copy_bytes(copy_bytes(new_value, value.substr(0, offset)), replacement), value.substr(offset + old_size));
+  erase(index);
+  return insert(index, {{cell.data(), key.size()}, {new_value, value_size}});
+}
+
+// Rebuilds the page from the first `count` entries of a copy of it.
+bool PageEditor::refill(const Page& source, KeySpan fences, size_t count) {
+  if (!reset(source.id(), {source.kind(), source.level(), source.root(), fences})) return false;
+  header_.lsn = source.header_.lsn;
+  header_.is_slice = source.header_.is_slice;
+  header_.absent_bytes = source.header_.absent_bytes;
+  for (size_t i = 0; i < count; ++i) {
+    if (!insert(i, source.entry(i))) return false;
+  }
+  return true;
+}
+
+bool PageEditor::truncate(Bytes upper) {
+  if (page_.is_slice() || upper.empty() || !page_.fences().contains(upper)) return false;
+  const Page source = page_;
+  return refill(source, {source.fences().lower, upper}, source.search(upper).index);
+}
+
+void PageEditor::compact() {
+  const Page source = page_;
+  size_t heap_start = page_bytes - header_.lower_size - header_.upper_size;
+  for (size_t i = 0; i < source.size(); ++i) {
+    const auto [key, value] = source.entry(i);
+    heap_start -= key.size() + value.size();
+    std::memcpy(page_.data() + heap_start, key.data(), key.size() + value.size());
+    page_.slots_[i].offset = narrow(heap_start);
+  }
+  header_.heap_start = narrow(heap_start);
+}
+
+}  // namespace spillway::page

@@ -1,0 +1,41 @@
+// PageEditor moves a page's bytes. Only apply() and Page::read_image() use it (G1). Each change
+// either succeeds, or returns false because it would not fit or would break the order of keys.
+#pragma once
+
+#include "base/codec.h"
+#include "page/page.h"
+
+namespace spillway::page {
+
+class PageEditor {
+ public:
+  explicit PageEditor(Page& page) : page_(page), header_(page.header_) {}
+
+  // Replaces everything with the content that write_shape() and write_entry() encoded.
+  [[nodiscard]] bool load_content(PageId id, Bytes content);
+  [[nodiscard]] bool mark_as_slice(size_t absent_bytes);
+
+  [[nodiscard]] bool insert(size_t index, const Entry& entry);
+  void erase(size_t index);
+  // Replaces `old_size` bytes of a value, from `offset` on. They must lie inside it.
+  [[nodiscard]] bool splice(size_t index, size_t offset, size_t old_size, Bytes replacement);
+  // Lowers the upper fence, and drops the entries that are then outside.
+  [[nodiscard]] bool truncate(Bytes upper);
+
+  void set_lsn(Lsn lsn) { header_.lsn = lsn; }
+
+ private:
+  bool reset(PageId id, const Shape& shape);
+  bool refill(const Page& source, KeySpan fences, size_t count);
+  void compact();
+  size_t gap_bytes() const { return header_.heap_start - Page::header_bytes - header_.count * Page::slot_bytes; }
+
+  Page& page_;
+  Page::Header& header_;
+};
+
+// A page's content, as format records and images carry it: its shape, then its entries in order.
+void write_shape(Encoder out, const Shape& shape);
+void write_entry(Encoder out, const Entry& entry);
+
+}  // namespace spillway::page

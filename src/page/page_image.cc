@@ -1,0 +1,62 @@
+// The compact form of a page or a slice: a header, then the content.
+#include "base/checksum.h"
+#include "page/page.h"
+#include "page/page_editor.h"
+
+namespace spillway::page {
+namespace {
+
+struct ImageHeader {
+  uint32_t checksum;  // Of the rest of the image.
+  uint16_t is_slice;
+  uint16_t absent_bytes;
+  PageId id;
+  Lsn lsn;
+};
+
+constexpr size_t checksum_bytes = sizeof(ImageHeader::checksum);
+
+}  // namespace
+
+void Page::write_image(KeySpan fences, size_t first, size_t end, size_t absent_bytes, bool slice,
+                       std::string& out) const {
+  const size_t start = out.size();
+  Encoder encoder(out);
+  encoder.put(ImageHeader{0, slice, static_cast<uint16_t>(absent_bytes), id(), lsn()});
+  write_shape(encoder, {kind(), level(), root(), fences});
+  for (size_t i = first; i < end; ++i) write_entry(encoder, entry(i));
+  store(out.data() + start, crc32c(Bytes(out).substr(start + checksum_bytes)));
+}
+
+void Page::write_image(std::string& out) const {
+  write_image(fences(), 0, size(), header_.absent_bytes, is_slice(), out);
+}
+
+bool Page::write_slice_image(KeySpan keys, std::string& out) const {
+  const KeySpan cut = fences().intersection(keys);
+  if (!is_leaf() || cut.is_empty() || cut == fences() || std::max(cut.lower.size(), cut.upper.size()) > max_key_bytes) {
+    return false;
+  }
+  const size_t first = search(cut.lower).index;
+  size_t end = first;
+  size_t used_bytes = cut.lower.size() + cut.upper.size();
+  for (; end < size() && cut.is_below_upper(key(end)); ++end) used_bytes += footprint(entry(end));
+  if (used_bytes >= header_.used_bytes) return false;
+  write_image(cut, first, end, header_.used_bytes - used_bytes + header_.absent_bytes, true, out);
+  return true;
+}
+
+Status Page::read_image(Bytes image) {
+  Decoder in(image);
+  const auto header = in.get<ImageHeader>();
+  PageEditor editor(*this);
+  if (!in.ok() || header.checksum != crc32c(image.substr(checksum_bytes)) || !editor.load_content(header.id, in.rest()) ||
+      (header.is_slice != 0 && !editor.mark_as_slice(header.absent_bytes))) {
+    make_blank(header.id);
+    return error(Code::corrupt, "the image of page {} is damaged", header.id);
+  }
+  editor.set_lsn(header.lsn);
+  return {};
+}
+
+}  // namespace spillway::page

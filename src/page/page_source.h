@@ -1,0 +1,34 @@
+// PageSource is the primary's view of the truth: whatever can rebuild pages from durable redo.
+// Any task may call it. It tries other replicas and waits for lagging ones until the deadline.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "io/clock.h"
+#include "page/page.h"
+
+namespace spillway::page {
+
+enum class ReadPriority : uint8_t {
+  demand,      // A transaction waits for it.
+  background,  // A refill or a read ahead, which must not delay demands.
+};
+
+class PageSource {
+ public:
+  virtual ~PageSource() = default;
+
+  // Fills `out` with exactly that version, which must be durable; sealed, and verified (R2). Fails
+  // as `conflict` if the page has changed since and that version can no longer be built.
+  virtual Status read(PageId id, Lsn version, Page& out, ReadPriority priority, io::Deadline deadline) = 0;
+
+  // The versions of the pages from `first` on, from a store that has applied the log at least up to
+  // `settled_end` (R8); no_lsn for a page that was never written. A page that has changed since
+  // `settled_end` may be given any of its later versions: the caller made those, and knows better.
+  virtual Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) = 0;
+};
+
+}  // namespace spillway::page

@@ -1,0 +1,136 @@
+// The format of redo, and how to read it. docs/page-and-redo-format.md draws it.
+//   E1. The log is a sequence of groups. A group takes effect whole or not at all, and may be empty.
+//   E2. A record changes one page, and a group has at most one record for a page.
+//   E3. A change names keys, not slots, and holds what it overwrote. So it applies to a slice, and
+//       it can be undone wherever its keys have moved since.
+//   E4. Readers accept any bytes: what is malformed ends the reading and is reported.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/codec.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/units.h"
+
+namespace spillway::page {
+
+inline constexpr size_t max_group_bytes = 16 * MiB;
+inline constexpr size_t max_record_bytes = 64 * KiB;
+
+struct GroupHeader {
+  uint32_t checksum;  // Of the rest of the group.
+  uint32_t size;      // Of the whole group.
+};
+
+enum class RecordKind : uint8_t {
+  format = 1,  // Ancestry, then the page's whole content. It needs no earlier version of the page.
+  change,      // Edits, in the order of their keys.
+  truncate,    // A new upper fence.
+};
+
+struct RecordHeader {
+  PageId page;
+  Lsn previous;  // The page's version before this record; no_lsn for a format.
+  RootId root;
+  uint16_t payload_size;
+  RecordKind kind;
+  uint8_t reserved;
+};
+
+static_assert(sizeof(GroupHeader) == 8 && sizeof(RecordHeader) == 24 && Plain<RecordHeader>);
+
+struct Record {
+  PageId page{};
+  Lsn lsn{};
+  Lsn previous{};
+  RootId root{};  // For those who scan the log. apply() does not need it.
+  RecordKind kind{};
+  Bytes payload;
+
+  size_t encoded_size() const { return sizeof(RecordHeader) + payload.size(); }
+};
+
+// Reads the record that `in` begins with, and that lies at `lsn` in the log.
+inline std::optional<Record> read_record(Decoder& in, Lsn lsn) {
+  const auto header = in.get<RecordHeader>();
+  const Bytes payload = in.get_raw(header.payload_size);
+  if (header.kind < RecordKind::format || header.kind > RecordKind::truncate) in.fail();
+  if (!in.ok()) return std::nullopt;
+  return Record{header.page, lsn, header.previous, header.root, header.kind, payload};
+}
+
+void write_record(Encoder out, const Record& record);
+
+// The size of the group that `bytes` begins with, after checking its checksum; zero if `bytes` ends
+// before the group does.
+Result<size_t> check_group(Bytes bytes);
+
+// Yields the records of a run of whole groups. It does not check their checksums.
+class RecordReader {
+ public:
+  RecordReader(Bytes groups, Lsn start) : groups_(groups), end_of_group_(start) {}
+
+  std::optional<Record> next() {
+    while (records_.at_end()) {
+      if (groups_.at_end() || !records_.ok()) return std::nullopt;
+      const auto header = groups_.get<GroupHeader>();
+      records_ = Decoder(groups_.get_raw(size_t{header.size} - sizeof header));
+      end_of_group_ += header.size;
+    }
+    return read_record(records_, Lsn{raw(end_of_group_) - records_.rest().size()});
+  }
+
+  // The position after the group of the record that next() last returned.
+  Lsn end_of_group() const { return end_of_group_; }
+  bool is_at_end_of_group() const { return records_.at_end(); }
+
+  // Once next() has returned nothing: whether that was the end, or malformed input.
+  Status status() const;
+
+ private:
+  Decoder groups_;
+  Decoder records_{Bytes()};
+  Lsn end_of_group_;
+};
+
+enum class EditKind : uint8_t { insert = 1, erase, patch };
+
+// At `offset` in the value of `key`, `before` became `after`. An insert has only an `after` and an
+// erase only a `before`: the whole value.
+struct Edit {
+  EditKind kind{};
+  Bytes key;
+  size_t offset = 0;
+  Bytes before;
+  Bytes after;
+};
+
+// Reads the next edit of a change record's payload; nothing at its end, or if `in` fails.
+inline std::optional<Edit> read_edit(Decoder& in) {
+  if (in.at_end()) return std::nullopt;
+  Edit edit{.kind = in.get<EditKind>()};
+  edit.key = in.get_raw(in.get<uint16_t>());
+  if (edit.kind < EditKind::insert || edit.kind > EditKind::patch) in.fail();
+  if (edit.kind == EditKind::patch) edit.offset = in.get<uint16_t>();
+  if (edit.kind != EditKind::insert) edit.before = in.get_raw(in.get<uint16_t>());
+  if (edit.kind != EditKind::erase) edit.after = in.get_raw(in.get<uint16_t>());
+  return in.ok() ? std::optional(edit) : std::nullopt;
+}
+
+// Where the history of a formatted leaf's keys goes on: at the record `below` for keys less than
+// `boundary`, and at `above` for the others. Only a merge has both.
+struct Ancestry {
+  Lsn below = no_lsn;
+  Lsn above = no_lsn;
+  Bytes boundary;
+
+  static Ancestry of(Lsn only_ancestor) { return {.above = only_ancestor}; }
+};
+
+// Reads what a format record's payload begins with.
+inline Ancestry read_ancestry(Decoder& in) { return {in.get<Lsn>(), in.get<Lsn>(), in.get_raw(in.get<uint16_t>())}; }
+
+}  // namespace spillway::page
