@@ -24,8 +24,7 @@ class AlignedBuffer {
   AlignedBuffer() = default;
   // Zeroed, and rounded up to whole blocks.
   explicit AlignedBuffer(size_t size)
-      : data_(static_cast<char*>(std::aligned_alloc(block_size, align_up(size)))),
-        size_(align_up(size)) {
+      : data_(static_cast<char*>(std::aligned_alloc(block_size, align_up(size)))), size_(align_up(size)) {
     CHECK(data_ != nullptr);
     std::memset(data_.get(), 0, size_);
   }

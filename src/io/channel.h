@@ -60,8 +60,8 @@ struct Message {
 class Channel {
  public:
   static Result<std::unique_ptr<Channel>> connect(Environment& environment, const Address& address,
-                                                  ClusterId cluster, Service service,
-                                                  Deadline deadline, ChannelLimits limits = {});
+                                                  ClusterId cluster, Service service, Deadline deadline,
+                                                  ChannelLimits limits = {});
 
   // Takes over a socket whose handshake is done. Servers get their channels from a ChannelServer.
   Channel(Environment& environment, std::unique_ptr<Socket> socket, ChannelLimits limits);

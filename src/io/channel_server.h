@@ -20,8 +20,8 @@ class ChannelServer {
   // When it returns, what it has sent is flushed and the channel is closed.
   using Handler = std::function<void(Channel&)>;
 
-  static Result<std::unique_ptr<ChannelServer>> listen(Environment& environment,
-                                                       const Address& address, ClusterId cluster);
+  static Result<std::unique_ptr<ChannelServer>> listen(Environment& environment, const Address& address,
+                                                       ClusterId cluster);
 
   ChannelServer(Environment& environment, std::unique_ptr<Listener> listener, ClusterId cluster);
 

@@ -23,8 +23,6 @@ inline Deadline after(Duration delay) { return now() + delay; }
 // For timestamps that people read. Never for decisions.
 WallTime wall_time();
 
-inline double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
+inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace spillway::io

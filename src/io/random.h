@@ -24,9 +24,7 @@ class Random {
   }
 
   uint64_t below(uint64_t bound) { return next() % bound; }
-  bool chance(double probability) {
-    return static_cast<double>(next() >> 11) < probability * 0x1p53;
-  }
+  bool chance(double probability) { return static_cast<double>(next() >> 11) < probability * 0x1p53; }
   Duration between(Duration least, Duration most) {
     return least + Duration(below(static_cast<uint64_t>((most - least).count()) + 1));
   }

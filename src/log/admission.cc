@@ -14,7 +14,8 @@ bool Admission::try_acquire(size_t bytes, Lsn limit) {
 }
 
 Status Admission::acquire(size_t bytes, io::Deadline deadline) {
-  if (try_acquire(bytes, free_until_.load(std::memory_order_acquire))) [[likely]] return {};
+  if (try_acquire(bytes, free_until_.load(std::memory_order_acquire))) [[likely]]
+    return {};
   delayed_.add();
   // Space comes back in large steps and seldom runs out, so polling serves as well as a queue.
   for (io::Duration delay = delay_for(bytes);; delay = std::chrono::milliseconds(2)) {
@@ -30,8 +31,8 @@ io::Duration Admission::delay_for(size_t bytes) const {
   const std::lock_guard guard(latch_);
   const Lsn end{granted_end_.load(std::memory_order_relaxed) + bytes};
   if (end <= space_.slow_from || end > space_.refuse_from) return {};
-  const double nearness =
-      static_cast<double>(end - space_.slow_from) / static_cast<double>(space_.refuse_from - space_.slow_from);
+  const double nearness = static_cast<double>(end - space_.slow_from) /
+                          static_cast<double>(space_.refuse_from - space_.slow_from);
   return std::chrono::duration_cast<io::Duration>(longest_delay * nearness * nearness * nearness);
 }
 

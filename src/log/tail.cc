@@ -8,7 +8,9 @@
 namespace spillway::log {
 namespace {
 
-uint64_t nanoseconds_of(io::Instant instant) { return std::max<int64_t>(instant.time_since_epoch().count(), 0); }
+uint64_t nanoseconds_of(io::Instant instant) {
+  return std::max<int64_t>(instant.time_since_epoch().count(), 0);
+}
 
 }  // namespace
 
@@ -58,9 +60,13 @@ Result<Lsn> Tail::append_if(Reservation& reservation, Bytes group, absl::Functio
   return append_locked(reservation, group);
 }
 
-Status Tail::explain(Status waited) const { return waited.ok() || !failed_.load() ? std::move(waited) : failure(); }
+Status Tail::explain(Status waited) const {
+  return waited.ok() || !failed_.load() ? std::move(waited) : failure();
+}
 
-Status Tail::wait_durable(Lsn lsn, io::Deadline deadline) { return explain(durable_.wait_for(raw(lsn), deadline)); }
+Status Tail::wait_durable(Lsn lsn, io::Deadline deadline) {
+  return explain(durable_.wait_for(raw(lsn), deadline));
+}
 
 Status Tail::confirm(Lsn lsn, io::Deadline deadline) {
   const uint64_t asked_at_ns = nanoseconds_of(io::now());
@@ -100,7 +106,8 @@ void Tail::fail(const Status& reason) {
 }
 
 Status Tail::failure() const {
-  if (!failed_.load()) [[likely]] return {};
+  if (!failed_.load()) [[likely]]
+    return {};
   const std::lock_guard guard(failure_latch_);
   return failure_;
 }

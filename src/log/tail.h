@@ -30,7 +30,8 @@ class Tail {
   // it outlive the latches under which it was used.
   class Reservation {
    public:
-    Reservation(Reservation&& other) noexcept : tail_(std::exchange(other.tail_, nullptr)), bytes_(other.bytes_) {}
+    Reservation(Reservation&& other) noexcept
+        : tail_(std::exchange(other.tail_, nullptr)), bytes_(other.bytes_) {}
     Reservation& operator=(Reservation&&) = delete;
     ~Reservation();
 

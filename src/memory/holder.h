@@ -18,7 +18,8 @@ class Holder {
   static constexpr Holder presumed() { return {no_node, 1}; }
 
   constexpr Holder() = default;
-  constexpr Holder(NodeSlot slot, unsigned life) : bits_(static_cast<uint16_t>(life << slot_bits | raw(slot))) {}
+  constexpr Holder(NodeSlot slot, unsigned life)
+      : bits_(static_cast<uint16_t>(life << slot_bits | raw(slot))) {}
 
   NodeSlot slot() const { return NodeSlot{static_cast<uint16_t>(bits_ & max_nodes)}; }
   Holder next_life() const { return {slot(), (bits_ >> slot_bits) + 1U}; }

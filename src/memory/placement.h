@@ -33,9 +33,7 @@ class Placement {
 
   void rebuild(std::span<const Candidate> candidates);
 
-  Preferences preferences(PageId id) const {
-    return buckets_[bucket_of(id)].load(std::memory_order_relaxed);
-  }
+  Preferences preferences(PageId id) const { return buckets_[bucket_of(id)].load(std::memory_order_relaxed); }
 
  private:
   // With 128 nodes, a node's share is within some 6% of its due.

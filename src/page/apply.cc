@@ -7,7 +7,8 @@ namespace {
 
 bool apply_edit(const Edit& edit, Page& page) {
   // A load appends in order, so that is worth a look before a search.
-  const bool appends = edit.kind == EditKind::insert && page.size() > 0 && page.key(page.size() - 1) < edit.key;
+  const bool appends =
+      edit.kind == EditKind::insert && page.size() > 0 && page.key(page.size() - 1) < edit.key;
   const auto [index, found] = appends ? Page::Position{page.size(), false} : page.search(edit.key);
   PageEditor editor(page);
   if (edit.kind == EditKind::insert) {
@@ -45,8 +46,8 @@ bool apply_payload(const Record& record, Page& page) {
 Status apply(const Record& record, Page& page) {
   if (record.kind != RecordKind::format &&
       (page.kind() == Kind::blank || page.id() != record.page || page.lsn() != record.previous)) {
-    return error(Code::corrupt, "the record at {} follows page {} at {}, but met page {} at {}", record.lsn, record.page,
-                 record.previous, page.id(), page.lsn());
+    return error(Code::corrupt, "the record at {} follows page {} at {}, but met page {} at {}", record.lsn,
+                 record.page, record.previous, page.id(), page.lsn());
   }
   if (!apply_payload(record, page)) {
     page.make_blank(record.page);

@@ -44,7 +44,8 @@ bool Page::is_well_formed() const {
   const size_t fence_bytes = size_t{header_.lower_size} + header_.upper_size;
   if (kind() == Kind::blank || kind() > Kind::allocator || header_.lower_size > max_key_bytes ||
       header_.upper_size > max_key_bytes || header_.prefix_size > header_.lower_size ||
-      header_bytes + size() * slot_bytes > header_.heap_start || header_.heap_start > page_bytes - fence_bytes) {
+      header_bytes + size() * slot_bytes > header_.heap_start ||
+      header_.heap_start > page_bytes - fence_bytes) {
     return false;
   }
   const auto heap_end = static_cast<uint32_t>(page_bytes - fence_bytes);
@@ -63,8 +64,8 @@ bool Page::is_well_formed() const {
 Status Page::verify() const {
   if (header_.checksum != compute_checksum()) return error(Code::corrupt, "a page fails its checksum");
   if (header_.format_version != current_format_version) {
-    return error(Code::invalid_argument, "page {} has format version {}; expected {}", id(), header_.format_version,
-                 current_format_version);
+    return error(Code::invalid_argument, "page {} has format version {}; expected {}", id(),
+                 header_.format_version, current_format_version);
   }
   return is_well_formed() ? Status() : error(Code::corrupt, "page {} is malformed", id());
 }
@@ -76,7 +77,8 @@ Status Page::verify(PageId id, Lsn version) const {
 
 Status Page::expect(PageId expected_id, Lsn version) const {
   if (id() == expected_id && lsn() == version) return {};
-  return error(Code::corrupt, "expected page {} at {}, found page {} at {}", expected_id, version, id(), lsn());
+  return error(Code::corrupt, "expected page {} at {}, found page {} at {}", expected_id, version, id(),
+               lsn());
 }
 
 }  // namespace spillway::page

@@ -57,8 +57,12 @@ class alignas(8) Page {
   static constexpr size_t header_bytes = 48;
   static constexpr size_t slot_bytes = 8;
   static constexpr size_t capacity_bytes = page_bytes - header_bytes;  // For fences and entries.
-  static constexpr size_t footprint(size_t key_size, size_t value_size) { return slot_bytes + key_size + value_size; }
-  static constexpr size_t footprint(const Entry& entry) { return footprint(entry.key.size(), entry.value.size()); }
+  static constexpr size_t footprint(size_t key_size, size_t value_size) {
+    return slot_bytes + key_size + value_size;
+  }
+  static constexpr size_t footprint(const Entry& entry) {
+    return footprint(entry.key.size(), entry.value.size());
+  }
 
   PageId id() const { return header_.id; }
   Lsn lsn() const { return header_.lsn; }  // The page's version: the LSN of its last record.
@@ -137,7 +141,8 @@ class alignas(8) Page {
   uint16_t head_of(Bytes key) const;
   uint32_t compute_checksum() const;
   bool is_well_formed() const;
-  void write_image(KeySpan fences, size_t first, size_t end, size_t absent_bytes, bool slice, std::string& out) const;
+  void write_image(KeySpan fences, size_t first, size_t end, size_t absent_bytes, bool slice,
+                   std::string& out) const;
 
   Header header_;
   std::array<Slot, capacity_bytes / slot_bytes> slots_;  // Only the first `count`; the heap shares the rest.

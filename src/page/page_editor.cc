@@ -32,7 +32,9 @@ void write_shape(Encoder out, const Shape& shape) {
 }
 
 void write_entry(Encoder out, const Entry& entry) {
-  out.put(EntryHeader{narrow(entry.key.size()), narrow(entry.value.size())}).put_raw(entry.key).put_raw(entry.value);
+  out.put(EntryHeader{narrow(entry.key.size()), narrow(entry.value.size())})
+      .put_raw(entry.key)
+      .put_raw(entry.value);
 }
 
 bool PageEditor::reset(PageId id, const Shape& shape) {
@@ -82,14 +84,16 @@ bool PageEditor::mark_as_slice(size_t absent_bytes) {
 bool PageEditor::insert(size_t index, const Entry& entry) {
   const size_t cell_bytes = entry.key.size() + entry.value.size();
   const size_t footprint = Page::footprint(entry);
-  if (footprint > page_.free_bytes() || cell_bytes > max_entry_bytes || entry.key.size() > max_key_bytes) return false;
+  if (footprint > page_.free_bytes() || cell_bytes > max_entry_bytes || entry.key.size() > max_key_bytes)
+    return false;
   if (footprint > gap_bytes()) compact();
 
   header_.heap_start -= cell_bytes;
   copy_bytes(copy_bytes(page_.data() + header_.heap_start, entry.key), entry.value);
   Page::Slot* const slot = &page_.slots_[index];
   std::memmove(slot + 1, slot, (header_.count - index) * Page::slot_bytes);
-  *slot = {page_.head_of(entry.key), header_.heap_start, narrow(entry.key.size()), narrow(entry.value.size())};
+  *slot = {page_.head_of(entry.key), header_.heap_start, narrow(entry.key.size()),
+           narrow(entry.value.size())};
   ++header_.count;
   header_.used_bytes += footprint;
   return true;
@@ -112,7 +116,8 @@ bool PageEditor::splice(size_t index, size_t offset, size_t old_size, Bytes repl
   if (key.size() + value_size > max_entry_bytes) return false;
   std::array<char, max_entry_bytes> cell;
   char* const new_value = copy_bytes(cell.data(), key);
-  copy_bytes(copy_bytes(copy_bytes(new_value, value.substr(0, offset)), replacement), value.substr(offset + old_size));
+  copy_bytes(copy_bytes(copy_bytes(new_value, value.substr(0, offset)), replacement),
+             value.substr(offset + old_size));
   erase(index);
   return insert(index, {{cell.data(), key.size()}, {new_value, value_size}});
 }

@@ -28,7 +28,9 @@ class PageEditor {
   bool reset(PageId id, const Shape& shape);
   bool refill(const Page& source, KeySpan fences, size_t count);
   void compact();
-  size_t gap_bytes() const { return header_.heap_start - Page::header_bytes - header_.count * Page::slot_bytes; }
+  size_t gap_bytes() const {
+    return header_.heap_start - Page::header_bytes - header_.count * Page::slot_bytes;
+  }
 
   Page& page_;
   Page::Header& header_;

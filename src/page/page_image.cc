@@ -34,7 +34,8 @@ void Page::write_image(std::string& out) const {
 
 bool Page::write_slice_image(KeySpan keys, std::string& out) const {
   const KeySpan cut = fences().intersection(keys);
-  if (!is_leaf() || cut.is_empty() || cut == fences() || std::max(cut.lower.size(), cut.upper.size()) > max_key_bytes) {
+  if (!is_leaf() || cut.is_empty() || cut == fences() ||
+      std::max(cut.lower.size(), cut.upper.size()) > max_key_bytes) {
     return false;
   }
   const size_t first = search(cut.lower).index;
@@ -50,7 +51,8 @@ Status Page::read_image(Bytes image) {
   Decoder in(image);
   const auto header = in.get<ImageHeader>();
   PageEditor editor(*this);
-  if (!in.ok() || header.checksum != crc32c(image.substr(checksum_bytes)) || !editor.load_content(header.id, in.rest()) ||
+  if (!in.ok() || header.checksum != crc32c(image.substr(checksum_bytes)) ||
+      !editor.load_content(header.id, in.rest()) ||
       (header.is_slice != 0 && !editor.mark_as_slice(header.absent_bytes))) {
     make_blank(header.id);
     return error(Code::corrupt, "the image of page {} is damaged", header.id);

@@ -131,6 +131,8 @@ struct Ancestry {
 };
 
 // Reads what a format record's payload begins with.
-inline Ancestry read_ancestry(Decoder& in) { return {in.get<Lsn>(), in.get<Lsn>(), in.get_raw(in.get<uint16_t>())}; }
+inline Ancestry read_ancestry(Decoder& in) {
+  return {in.get<Lsn>(), in.get<Lsn>(), in.get_raw(in.get<uint16_t>())};
+}
 
 }  // namespace spillway::page

@@ -25,8 +25,8 @@ class Residence {
  public:
   enum class State : uint8_t { unknown, absent, loading, resident };
   enum Flag : uint8_t {
-    once = 4,            // Only a scan has asked for it.
-    storage_asked = 8,   // Storage has been asked for it, or soon will be.
+    once = 4,           // Only a scan has asked for it.
+    storage_asked = 8,  // Storage has been asked for it, or soon will be.
   };
 
   static Residence absent(Lsn version) { return Residence(raw(version) << tag_bits | raw(State::absent)); }
@@ -39,7 +39,7 @@ class Residence {
 
   State state() const { return State{static_cast<uint8_t>(word_ & 3)}; }
   bool is(State wanted) const { return state() == wanted; }
-  Lsn version() const { return Lsn{word_ >> tag_bits}; }                               // If absent or loading.
+  Lsn version() const { return Lsn{word_ >> tag_bits}; }  // If absent or loading.
   page::Page* page() const { return reinterpret_cast<page::Page*>(word_ >> tag_bits); }  // If resident.
 
   bool has(Flag flag) const { return (word_ & flag) != 0; }

@@ -27,7 +27,8 @@ void InProcessStorage::restart() {
 
 void InProcessStorage::follow_tail() {
   std::string groups;
-  while (tail_->wait_for_appends_after(tail_->durable(), io::no_deadline).ok() && running_.wait(io::no_deadline).ok()) {
+  while (tail_->wait_for_appends_after(tail_->durable(), io::no_deadline).ok() &&
+         running_.wait(io::no_deadline).ok()) {
     const Lsn from = tail_->durable();
     groups.resize(tail_->end() - from);
     CHECK(tail_->read(from, groups));
@@ -48,7 +49,8 @@ Status InProcessStorage::read(PageId id, Lsn version, page::Page& out, page::Rea
   const std::lock_guard guard(latch_);
   const auto found = pages_.find(id);
   if (found == pages_.end()) return error(Code::not_found, "page {} was never written", id);
-  if (found->second.lsn() > version) return error(Code::conflict, "page {} has changed since {}", id, version);
+  if (found->second.lsn() > version)
+    return error(Code::conflict, "page {} has changed since {}", id, version);
   pages_read_.add();
   out = found->second;
   out.seal();

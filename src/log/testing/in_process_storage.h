@@ -27,7 +27,8 @@ class InProcessStorage : public page::PageSource {
 
   uint64_t pages_read() const { return pages_read_.value(); }
 
-  Status read(PageId id, Lsn version, page::Page& out, page::ReadPriority priority, io::Deadline deadline) override;
+  Status read(PageId id, Lsn version, page::Page& out, page::ReadPriority priority,
+              io::Deadline deadline) override;
   Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) override;
 
  private:

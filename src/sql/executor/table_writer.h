@@ -21,7 +21,8 @@ struct Assignment {
 };
 
 inline void assign(std::span<const Assignment> assignments, Value* frame, EvaluationContext& context) {
-  for (const Assignment& assignment : assignments) frame[assignment.slot] = assignment.value->evaluate(context);
+  for (const Assignment& assignment : assignments)
+    frame[assignment.slot] = assignment.value->evaluate(context);
 }
 
 class TableWriter {

@@ -30,9 +30,7 @@ class Scope {
   virtual const Expression* aggregate(const AggregateCall& call) = 0;
   virtual PlannedSubquery subquery(const PgQuery__SelectStmt& select) = 0;
   // Asked before the built-in functions; null leaves the call to them.
-  virtual const Expression* function(std::string_view /*name*/, Expressions /*arguments*/) {
-    return nullptr;
-  }
+  virtual const Expression* function(std::string_view /*name*/, Expressions /*arguments*/) { return nullptr; }
 };
 
 // The types of $1, $2 and so on. Those that are unknown are inferred from their first use.
@@ -65,8 +63,7 @@ class Binder {
   // Brings them to a common type, which it returns, as for a column of VALUES or for JOIN USING.
   Type unify(std::span<const Expression*> expressions, std::string_view construct);
 
-  const Expression* apply_operator(std::string_view symbol, const Expression* left,
-                                   const Expression* right);
+  const Expression* apply_operator(std::string_view symbol, const Expression* left, const Expression* right);
 
   Arena& arena() { return arena_; }
 

@@ -21,7 +21,7 @@ class PlanCache;
 class Workspace;
 
 struct EngineOptions {
-  std::string temporary_directory = "/tmp";        // For sorts that spill.
+  std::string temporary_directory = "/tmp";         // For sorts that spill.
   size_t operator_memory_bytes = size_t{16} << 20;  // For each sort, grouping or hash table.
   size_t total_memory_bytes = size_t{192} << 20;    // For all of them together.
 };

@@ -16,7 +16,8 @@ using Words = std::initializer_list<std::string_view>;
 
 std::string lower_case(std::string_view text) {
   std::string lower(text);
-  std::ranges::transform(lower, lower.begin(), [](char c) { return c >= 'A' && c <= 'Z' ? c - 'A' + 'a' : c; });
+  std::ranges::transform(lower, lower.begin(),
+                         [](char c) { return c >= 'A' && c <= 'Z' ? c - 'A' + 'a' : c; });
   return lower;
 }
 
@@ -90,7 +91,8 @@ std::string duration(const Parameter& parameter, std::string_view value) {
   if (!milliseconds) invalid(parameter, value);
   if (*milliseconds == 0) return "0";
   const auto length = [](const Unit& unit) { return static_cast<int64_t>(unit.milliseconds); };
-  const auto unit = std::ranges::find_if(units, [&](const Unit& unit) { return *milliseconds % length(unit) == 0; });
+  const auto unit =
+      std::ranges::find_if(units, [&](const Unit& unit) { return *milliseconds % length(unit) == 0; });
   return fmt::format("{}{}", *milliseconds / length(*unit), unit->suffix);
 }
 
@@ -163,7 +165,10 @@ constexpr Parameter parameters[] = {
     {.name = "server_version", .default_value = "15.0 (Spillway)", .reported = true},
     {.name = "server_version_num", .default_value = "150000"},
     {.name = "session_authorization", .default_value = "", .reported = true},
-    {.name = "standard_conforming_strings", .default_value = "on", .canonical = fixed_boolean, .reported = true},
+    {.name = "standard_conforming_strings",
+     .default_value = "on",
+     .canonical = fixed_boolean,
+     .reported = true},
     {.name = "statement_timeout", .default_value = "0", .canonical = duration},
     // P4: there is no switch that relaxes durability.
     {.name = "synchronous_commit", .default_value = "on", .canonical = fixed_word},
@@ -179,7 +184,9 @@ constexpr Parameter parameters[] = {
 std::span<const Parameter> all_parameters() { return parameters; }
 
 const Parameter* find_parameter(std::string_view name) {
-  const auto same_letter = [](unsigned char a, unsigned char b) { return std::tolower(a) == std::tolower(b); };
+  const auto same_letter = [](unsigned char a, unsigned char b) {
+    return std::tolower(a) == std::tolower(b);
+  };
   for (const Parameter& parameter : parameters) {
     if (std::ranges::equal(parameter.name, name, same_letter)) return &parameter;
   }

@@ -12,7 +12,8 @@ constexpr size_t max_changes_per_transaction = 10'000;
 
 const Parameter& parameter_named(std::string_view name) {
   const Parameter* parameter = find_parameter(name);
-  if (parameter == nullptr) fail(sqlstate::kUndefinedObject, R"(unrecognized configuration parameter "{}")", name);
+  if (parameter == nullptr)
+    fail(sqlstate::kUndefinedObject, R"(unrecognized configuration parameter "{}")", name);
   return *parameter;
 }
 
@@ -32,7 +33,9 @@ Settings::Settings(User user, std::string database) : user_(std::move(user)), da
   refresh();
 }
 
-std::string Settings::show(std::string_view name) const { return std::string(value_of(parameter_named(name))); }
+std::string Settings::show(std::string_view name) const {
+  return std::string(value_of(parameter_named(name)));
+}
 
 void Settings::set(std::string_view name, std::optional<std::string_view> value, bool local) {
   if (changes_.size() >= max_changes_per_transaction) {
@@ -46,7 +49,8 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
 
 void Settings::reset_all() {
   for (const Parameter& parameter : all_parameters()) {
-    if (!belongs_to_transaction(parameter) && (latest(changes_, parameter) || latest(committed_, parameter))) {
+    if (!belongs_to_transaction(parameter) &&
+        (latest(changes_, parameter) || latest(committed_, parameter))) {
       set(parameter.name, std::nullopt, false);
     }
   }

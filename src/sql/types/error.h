@@ -124,8 +124,7 @@ struct SqlError : std::exception {
 };
 
 template <typename... Arguments>
-[[noreturn, gnu::cold, gnu::noinline]] void fail(SqlState state,
-                                                 fmt::format_string<Arguments...> format,
+[[noreturn, gnu::cold, gnu::noinline]] void fail(SqlState state, fmt::format_string<Arguments...> format,
                                                  Arguments&&... arguments) {
   throw SqlError(state, fmt::format(format, std::forward<Arguments>(arguments)...));
 }

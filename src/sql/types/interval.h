@@ -23,9 +23,7 @@ struct Interval {
   int32_t months = 0;
 
   // Intervals are ordered, and equal, by this number.
-  Int128 span_micros() const {
-    return (Int128{months} * kDaysPerMonth + days) * kMicrosPerDay + micros;
-  }
+  Int128 span_micros() const { return (Int128{months} * kDaysPerMonth + days) * kMicrosPerDay + micros; }
 };
 
 Interval parse_interval(std::string_view text);

@@ -30,20 +30,15 @@ class Value {
   static constexpr Value null() { return {}; }
   static constexpr Value of_bool(bool truth) { return of_integer(truth ? 1 : 0); }
   static constexpr Value of_integer(int64_t number) { return {number, kWord}; }
-  static constexpr Value of_floating(double number) {
-    return of_integer(std::bit_cast<int64_t>(number));
-  }
+  static constexpr Value of_floating(double number) { return of_integer(std::bit_cast<int64_t>(number)); }
   static Value of_bytes(std::string_view bytes) {
     return {std::bit_cast<int64_t>(bytes.data()), kBytes | (bytes.size() << kSizeShift)};
   }
-  static Value of_interval(const Interval& interval, Arena& arena) {
-    return of_object(interval, arena);
-  }
+  static Value of_interval(const Interval& interval, Arena& arena) { return of_object(interval, arena); }
   // Touches the arena only for a coefficient beyond 64 bits.
   static Value of_numeric(const Numeric& number, Arena& arena) {
     const auto narrow = static_cast<int64_t>(number.coefficient);
-    Value value =
-        narrow == number.coefficient ? of_integer(narrow) : of_object(number.coefficient, arena);
+    Value value = narrow == number.coefficient ? of_integer(narrow) : of_object(number.coefficient, arena);
     value.tag_ |= static_cast<uint64_t>(number.scale) << kScaleShift;
     return value;
   }
@@ -64,9 +59,7 @@ class Value {
   constexpr bool has_bytes() const { return (tag_ & kBytes) != 0; }
   // The same value, over a copy of its bytes that the caller made.
   Value relocated(const char* copy) const { return {std::bit_cast<int64_t>(copy), tag_}; }
-  Value copy_to(Arena& arena) const {
-    return has_bytes() ? relocated(arena.copy(bytes()).data()) : *this;
-  }
+  Value copy_to(Arena& arena) const { return has_bytes() ? relocated(arena.copy(bytes()).data()) : *this; }
 
  private:
   friend class Array;

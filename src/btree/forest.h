@@ -1,0 +1,90 @@
+// Forest is all the B+trees of a database, in one space of pages. Any task may call it. It knows
+// nothing of locks or transactions: it offers reads as of a log position, and atomic batches.
+//   F1. A read at position P, with P <= tail.end(), sees exactly the batches that end at or before P.
+//       max_lsn reads the latest state, which may not be durable yet.
+//   F2. apply() changes all of its keys in one redo group, or fails and changes none of them.
+//   F3. Splits and merges are groups of their own that change no key, so recovery undoes nothing.
+//   F4. Nobody may read or change a tree once destroy_tree() has begun on it.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "btree/history.h"
+#include "btree/mutation.h"
+#include "btree/range_reader.h"
+#include "io/environment.h"
+#include "log/tail.h"
+
+namespace spillway::pool {
+class BufferPool;
+}
+
+namespace spillway::btree {
+
+// The tree that every database has from its first moment.
+inline constexpr RootId first_root{2};
+
+struct Lookup {
+  bool found = false;
+  PageId leaf = no_hint;
+  Lsn leaf_version = no_lsn;  // The answer depends on no later record.
+};
+
+// Has the last word on a batch. It is given the end of the log, which stands still meanwhile, and
+// runs under latches: it must be brief and must not suspend.
+using Validator = absl::FunctionRef<Status(Lsn end)>;
+
+struct TreeSummary {
+  uint64_t entries = 0;
+  uint64_t leaves = 0;
+  uint64_t inner_nodes = 0;
+  uint64_t leaf_bytes_used = 0;
+};
+
+class Forest {
+ public:
+  // Writes the first pages if the log has never had them. Call it, and destroy the result, in a task.
+  static Result<std::unique_ptr<Forest>> open(io::Environment& environment, pool::BufferPool& pool,
+                                              log::Tail& tail, History& history, io::Deadline deadline);
+  ~Forest();
+
+  Result<Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
+                     PageId leaf_hint = no_hint);
+  Result<bool> has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
+                                 PageId leaf_hint = no_hint);
+  RangeReader range_reader();
+
+  // Begins to fetch the leaf of the first of `keys`, or the one of `key`. Never suspends.
+  void prefetch(RootId root, page::KeySpan keys);
+  void prefetch(RootId root, Bytes key);
+
+  // A tree's mutations stand together, in strictly ascending order of keys, within the sizes of
+  // page/page.h. Returns the position after the batch. Fails as too_large if the batch needs more
+  // frames or redo than one group may have; a single mutation never does.
+  Result<Lsn> apply(std::span<const Mutation> mutations, io::Deadline deadline);
+  Result<Lsn> apply(std::span<const Mutation> mutations, io::Deadline deadline, Validator validator);
+
+  // A tree exists, across crashes too, from create_tree() to the end of destroy_tree(). An
+  // interrupted destroy_tree() can be repeated. list_trees() reads a page for each 512 MiB of data.
+  Result<RootId> create_tree(io::Deadline deadline);
+  Status destroy_tree(RootId root, io::Deadline deadline);
+  Result<std::vector<RootId>> list_trees(io::Deadline deadline);
+
+  // Walks every tree, checking its order and its fences, and that each allocated page is in exactly
+  // one place. Splits, merges and destructions wait meanwhile.
+  Result<TreeSummary> verify(io::Deadline deadline);
+
+  uint64_t allocated_pages() const;
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  struct Parts;
+  explicit Forest(std::unique_ptr<Parts> parts);
+
+  const std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace spillway::btree

@@ -1,0 +1,49 @@
+// Old versions of keys are not kept anywhere: they are worked out from the log. Every record names
+// the one before it on its page and holds what it overwrote, and a page made by a split or a merge
+// names its ancestors. So each key has one chain of edits, which starts at its present leaf.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "log/tail.h"
+#include "page/key_span.h"
+#include "page/redo.h"
+
+namespace spillway::btree {
+
+// The part of the log that snapshots may still need. Any task may call it, and it may suspend.
+class History {
+ public:
+  virtual ~History() = default;
+  // Fails as snapshot_too_old if the bytes are gone.
+  virtual Status read(Lsn from, std::span<char> out) = 0;
+};
+
+// The history that the Tail has in memory. It never suspends.
+class TailHistory : public History {
+ public:
+  explicit TailHistory(const log::Tail& tail) : tail_(tail) {}
+  Status read(Lsn from, std::span<char> out) override;
+
+ private:
+  const log::Tail& tail_;
+};
+
+// Visits the edits made after `position` to `keys`, which lie in a leaf whose version is `version`.
+// The edits of any one key come newest first.
+Status for_each_edit_since(History& history, Lsn position, Lsn version, page::KeySpan keys,
+                           absl::FunctionRef<void(const page::Edit&)> visit);
+
+// Turns a key's state after an edit into its state before.
+void undo(const page::Edit& edit, bool& exists, std::string& value);
+
+// Visits the key of every edit between two positions, in all trees, until `visit` objects. Splits
+// and merges edit only inner nodes, and are left out.
+Status for_each_changed_key(History& history, Lsn from, Lsn to,
+                            absl::FunctionRef<Status(RootId, Bytes key)> visit);
+
+}  // namespace spillway::btree

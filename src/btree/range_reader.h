@@ -1,0 +1,65 @@
+// RangeReader copies a range of one tree, a leaf at a time, as of one position of the log. It holds
+// no page between calls, keeps its memory across start(), and reads ahead when a range proves long.
+// One task uses it.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "btree/history.h"
+#include "btree/mutation.h"
+#include "io/clock.h"
+#include "page/page.h"
+
+namespace spillway::btree {
+
+class Navigator;
+
+enum class Order : uint8_t { ascending, descending };
+
+class RangeReader {
+ public:
+  RangeReader(Navigator& navigator, History& history) : navigator_(navigator), history_(history) {}
+
+  // `position` is max_lsn for the latest state of each leaf. The keys are copied.
+  void start(RootId root, page::KeySpan keys, Order order, Lsn position);
+
+  // The next entries, in the order asked for: about `wanted` at most, and perhaps none even though
+  // more follow. They are valid until the next call.
+  Result<std::span<const page::Entry>> next(size_t wanted, io::Deadline deadline);
+  bool is_finished() const { return finished_; }
+
+  // Of the leaf that next() last read. What it returned depends on no later record.
+  PageId leaf() const { return leaf_; }
+  Lsn leaf_version() const { return leaf_version_; }
+
+ private:
+  page::KeySpan remaining() const { return {lower_, upper_}; }
+  size_t read_ahead_wanted();
+  void copy_entries(const page::Page& leaf, size_t wanted);
+  Status rewind(page::KeySpan covered);
+
+  Navigator& navigator_;
+  History& history_;
+
+  RootId root_{};
+  Order order_ = Order::ascending;
+  Lsn position_ = max_lsn;
+  std::string lower_;
+  std::string upper_;
+  bool finished_ = true;
+
+  PageId leaf_ = no_hint;
+  Lsn leaf_version_ = no_lsn;
+  size_t leaves_read_ = 0;
+  size_t leaves_ahead_ = 0;
+
+  std::string stop_key_;  // Where the entries that were last copied end.
+  std::string copied_;
+  std::vector<std::string> rewound_;
+  std::vector<page::Entry> entries_;
+};
+
+}  // namespace spillway::btree
