@@ -95,6 +95,7 @@ class Channel {
  private:
   void write_queued_messages();
   Status read_until_buffered(size_t bytes, Deadline deadline);
+  Status wait_until_queue_is_below(size_t bytes, Deadline deadline);
   Status fail(Status reason);
   Status failure() const;
 
@@ -102,6 +103,7 @@ class Channel {
   const Address peer_;
   const ChannelLimits limits_;
   ByteQueue incoming_;
+  size_t read_ahead_bytes_ = 0;
 
   mutable Latch latch_;
   ByteQueue outgoing_;

@@ -4,7 +4,7 @@
 //   D2. A sync covers the writes that had returned before it was called.
 //   D3. After a failed sync the file's content is unknown, and a later success means nothing.
 //   D4. Disk operations have no deadline and ignore cancellation, since the device owns the buffer
-//       until it has finished. A full disk is reported as no_space, a missing file as not_found.
+//       until it has finished. A full disk is reported as disk_full, a missing file as not_found.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +33,7 @@ class File {
  public:
   virtual ~File() = default;
 
-  // Fills the whole buffer. A file that ends too early is reported as corruption.
+  // Fills the whole buffer. A file that ends too early is reported as corrupt.
   virtual Status read(uint64_t offset, std::span<char> buffer) = 0;
   // The same for several places, all under way at once.
   virtual Status read_many(std::span<const ReadRequest> requests) = 0;

@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "io/clock.h"
+#include "io/credentials.h"
 #include "io/disk.h"
 #include "io/network.h"
 #include "io/task.h"
@@ -22,6 +23,7 @@ class Environment {
 
   virtual Network& network() = 0;
   virtual Disk& disk() = 0;
+  virtual const Credentials& credentials() const = 0;
 
   // Unpredictable on a real machine, at the price of a system call. Hot paths seed an io::Random.
   virtual uint64_t random() = 0;

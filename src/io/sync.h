@@ -84,6 +84,8 @@ class Semaphore {
 // A flag that any number of tasks can wait for. It stays set until reset.
 class Event {
  public:
+  ~Event();
+
   void set();
   void reset();
   bool is_set() const { return set_.load(std::memory_order_acquire); }

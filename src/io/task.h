@@ -4,7 +4,7 @@
 //       simulation runs every worker on one thread.)
 //   K2. A worker runs in turns: all ready tasks, then those that asked for the end of the turn,
 //       then one system call that submits all the I/O which they queued.
-//   K3. Cancellation is permanent: every later wait with a deadline fails at once as cancelled.
+//   K3. Cancellation is permanent: no later wait with a deadline suspends; it fails as cancelled.
 //   K4. No task outlives its TaskGroup.
 #pragma once
 
@@ -21,7 +21,7 @@
 namespace spillway::io {
 
 class Environment;
-class Task;
+struct Task;
 struct GroupMembership;
 
 // Stacks are address space; only the pages that a task touches take memory.
@@ -73,7 +73,7 @@ class TaskGroup {
   size_t size() const;
 
  private:
-  friend class Task;
+  friend class Worker;
   void remove(Task& task);
 
   Environment& environment_;

@@ -48,8 +48,9 @@ class Wakeup {
   static constexpr uintptr_t woken_state = 1;
   static constexpr uintptr_t thread_waiting_state = 2;
 
-  Status wait(Deadline deadline, bool cancellable);
-  Status wait_as_thread(Deadline deadline);
+  void wait_as_thread(Deadline deadline);
+  // Both fail if a wake came first.
+  bool enlist(uintptr_t waiter);
   bool withdraw(uintptr_t waiter);
 
   std::atomic<uintptr_t> state_{idle_state};

@@ -19,6 +19,7 @@ class WorkerThread;
 struct RealOptions {
   size_t workers = 1;
   std::string thread_name = "worker";
+  Credentials credentials;
 };
 
 class RealEnvironment final : public Environment {
@@ -34,12 +35,14 @@ class RealEnvironment final : public Environment {
 
   Network& network() override { return *network_; }
   Disk& disk() override { return *disk_; }
+  const Credentials& credentials() const override { return credentials_; }
   uint64_t random() override;
   size_t worker_count() const override { return threads_.size(); }
   Worker& worker(size_t index) override;
   void halt(const Status& reason) override;
 
  private:
+  const Credentials credentials_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
   std::vector<std::unique_ptr<WorkerThread>> threads_;

@@ -1,0 +1,5 @@
+find_package(Boost 1.81 REQUIRED COMPONENTS context)
+find_package(OpenSSL REQUIRED)
+
+spillway_library(io LINKS spillway_base Boost::context uring OpenSSL::SSL
+                    TEST_LINKS spillway_base_testing)

@@ -1,0 +1,44 @@
+#include "io/network.h"
+
+#include <absl/strings/numbers.h>
+#include <arpa/inet.h>
+
+namespace spillway::io {
+
+Result<Address> Address::parse(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  uint32_t port = 0;
+  if (colon == std::string_view::npos || colon == 0 ||
+      !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &port) || port > UINT16_MAX) {
+    return error(Code::invalid_argument, "\"{}\" is not an address: expected HOST:PORT", text);
+  }
+  std::string_view host = text.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return Address{std::string(host), static_cast<uint16_t>(port)};
+}
+
+std::string Address::to_string() const {
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  return is_ipv6 ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
+}
+
+bool Address::is_loopback() const {
+  in_addr ipv4{};
+  if (inet_pton(AF_INET, host.c_str(), &ipv4) == 1) return ntohl(ipv4.s_addr) >> 24 == IN_LOOPBACKNET;
+  return host == "localhost" || host == "::1";
+}
+
+Status Socket::read_exactly(std::span<char> buffer, Deadline deadline) {
+  while (!buffer.empty()) {
+    ASSIGN_OR_RETURN(const size_t count, read_some(buffer, deadline));
+    buffer = buffer.subspan(count);
+  }
+  return {};
+}
+
+Status Socket::writev(std::span<const Bytes> parts, Deadline deadline) {
+  for (const Bytes part : parts) RETURN_IF_ERROR(write(part, deadline));
+  return {};
+}
+
+}  // namespace spillway::io

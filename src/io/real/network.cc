@@ -1,0 +1,148 @@
+#include "io/real/network.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sanitizer/tsan_interface.h>
+
+#include <atomic>
+#include <cstring>
+
+#include "io/real/descriptor.h"
+#include "io/real/ring.h"
+#include "io/real/socket_address.h"
+#include "io/task.h"
+
+namespace spillway::io {
+namespace {
+
+Status socket_error(int code, std::string_view action, const Address& address) {
+  if (code == ECANCELED) {
+    return is_cancelled() ? Status(Code::cancelled, "cancelled")
+                          : error(Code::timed_out, "{} {} timed out", action, address);
+  }
+  return error(Code::unavailable, "{} {}: {}", action, address, std::strerror(code));
+}
+
+void set_option(const Descriptor& socket, int level, int option, int value) {
+  setsockopt(socket.number(), level, option, &value, sizeof value);
+}
+
+// ThreadSanitizer cannot see through io_uring that a message is received after it was sent.
+[[maybe_unused]] char ordered_by_sockets;
+void note_sending() {
+  if constexpr (__has_feature(thread_sanitizer)) __tsan_release(&ordered_by_sockets);
+}
+void note_received() {
+  if constexpr (__has_feature(thread_sanitizer)) __tsan_acquire(&ordered_by_sockets);
+}
+
+class TcpSocket final : public Socket {
+ public:
+  TcpSocket(Descriptor socket, Address peer) : socket_(std::move(socket)), peer_(std::move(peer)) {
+    set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+    // A peer that lost its power says nothing. This frees its connections, and locks, in 25 s.
+    set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 10);
+    set_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, 3);
+    set_option(socket_, IPPROTO_TCP, TCP_KEEPCNT, 5);
+  }
+
+  Result<size_t> read_some(std::span<char> buffer, Deadline deadline) override {
+    if (is_cancelled()) return socket_error(ECANCELED, "reading from", peer_);
+    const int result = Ring::of_this_task().perform(deadline, [&](io_uring_sqe* entry) {
+      io_uring_prep_recv(entry, socket_.number(), buffer.data(), buffer.size(), 0);
+      if (probably_empty_) entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
+    });
+    note_received();
+    if (result < 0) return socket_error(-result, "reading from", peer_);
+    if (result == 0 || shut_down_.load(std::memory_order_relaxed)) {
+      return error(Code::unavailable, "the connection with {} was closed", peer_);
+    }
+    probably_empty_ = static_cast<size_t>(result) < buffer.size();
+    return static_cast<size_t>(result);
+  }
+
+  Status write(Bytes bytes, Deadline deadline) override {
+    note_sending();
+    while (!bytes.empty()) {
+      const int result = Ring::of_this_task().perform(deadline, [&](io_uring_sqe* entry) {
+        io_uring_prep_send(entry, socket_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+      });
+      if (result < 0) return socket_error(-result, "writing to", peer_);
+      bytes.remove_prefix(result);
+    }
+    return {};
+  }
+
+  void shutdown() override {
+    if (!shut_down_.exchange(true)) ::shutdown(socket_.number(), SHUT_RDWR);
+  }
+
+  Address peer() const override { return peer_; }
+
+ private:
+  const Descriptor socket_;
+  const Address peer_;
+  bool probably_empty_ = false;
+  std::atomic<bool> shut_down_ = false;
+};
+
+class TcpListener final : public Listener {
+ public:
+  TcpListener(Descriptor socket, Address address)
+      : socket_(std::move(socket)), address_(std::move(address)) {}
+  // The kernel may hold the socket a little longer for a finished request. This frees the port now.
+  ~TcpListener() override { ::shutdown(socket_.number(), SHUT_RDWR); }
+
+  Result<std::unique_ptr<Socket>> accept(Deadline deadline) override {
+    if (is_cancelled()) return socket_error(ECANCELED, "accepting on", address_);
+    SocketAddress peer;
+    const int result = Ring::of_this_task().perform(deadline, [&](io_uring_sqe* entry) {
+      io_uring_prep_accept(entry, socket_.number(), peer.raw(), &peer.size, SOCK_CLOEXEC);
+    });
+    if (result < 0) return socket_error(-result, "accepting on", address_);
+    return std::make_unique<TcpSocket>(Descriptor(result), peer.to_address());
+  }
+
+  Address address() const override { return address_; }
+
+ private:
+  const Descriptor socket_;
+  const Address address_;
+};
+
+class TcpNetwork final : public Network {
+ public:
+  Result<std::unique_ptr<Listener>> listen(const Address& address) override {
+    ASSIGN_OR_RETURN(SocketAddress local, resolve(address, no_deadline));
+    Descriptor socket(::socket(local.family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (!socket.is_valid()) return socket_error(errno, "listening on", address);
+    set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+    if (bind(socket.number(), local.raw(), local.size) != 0 || ::listen(socket.number(), backlog) != 0 ||
+        getsockname(socket.number(), local.raw(), &local.size) != 0) {
+      return socket_error(errno, "listening on", address);
+    }
+    return std::make_unique<TcpListener>(std::move(socket), Address{address.host, local.to_address().port});
+  }
+
+  Result<std::unique_ptr<Socket>> connect(const Address& address, Deadline deadline) override {
+    if (is_cancelled()) return socket_error(ECANCELED, "connecting to", address);
+    ASSIGN_OR_RETURN(SocketAddress remote, resolve(address, deadline));
+    Descriptor socket(::socket(remote.family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (!socket.is_valid()) return socket_error(errno, "connecting to", address);
+    const int result = Ring::of_this_task().perform(deadline, [&](io_uring_sqe* entry) {
+      io_uring_prep_connect(entry, socket.number(), remote.raw(), remote.size);
+    });
+    if (result < 0) return socket_error(-result, "connecting to", address);
+    return std::make_unique<TcpSocket>(std::move(socket), address);
+  }
+
+ private:
+  static constexpr int backlog = 8192;  // Every client reconnects at once after a failover.
+};
+
+}  // namespace
+
+std::unique_ptr<Network> make_tcp_network() { return std::make_unique<TcpNetwork>(); }
+
+}  // namespace spillway::io

@@ -1,0 +1,109 @@
+#include "io/real/ring.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <cstring>
+
+#include "base/check.h"
+#include "io/task.h"
+
+namespace spillway::io {
+namespace {
+
+// Rings count as locked memory, of which a user's processes get 8 MiB together: this size takes
+// 28 KiB. A full submission queue is sent early, and the kernel keeps completions that overflow.
+constexpr unsigned submission_entries = 128;
+constexpr unsigned completion_entries = 512;
+
+constexpr uint64_t doorbell_tag = 1;
+constexpr Duration longest_sleep = std::chrono::hours(1);
+
+constinit thread_local Ring* current_ring = nullptr;
+
+void check_entered(int result) {
+  CHECK(result >= 0 || result == -ETIME || result == -EINTR || result == -EBUSY || result == -EAGAIN);
+}
+
+}  // namespace
+
+Ring::Ring(int doorbell) : doorbell_(doorbell) {
+  // The kernel then finishes our requests when we ask for them, instead of interrupting the thread.
+  io_uring_params parameters{};
+  parameters.flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_COOP_TASKRUN |
+                     IORING_SETUP_TASKRUN_FLAG | IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE;
+  parameters.cq_entries = completion_entries;
+  if (const int result = io_uring_queue_init_params(submission_entries, &ring_, &parameters); result < 0) {
+    spdlog::critical(
+        "cannot set up io_uring: {}. Spillway needs Linux 6.1 or later, with io_uring allowed and enough "
+        "locked memory (ulimit -l)",
+        std::strerror(-result));
+    std::_Exit(EXIT_FAILURE);
+  }
+  current_ring = this;
+  listen_to_doorbell();
+}
+
+Ring::~Ring() {
+  io_uring_submit(&ring_);
+  io_uring_queue_exit(&ring_);
+  current_ring = nullptr;
+}
+
+Ring& Ring::of_this_task() {
+  CHECK(in_task() && current_ring != nullptr && "only a task of a RealEnvironment may do real I/O");
+  return *current_ring;
+}
+
+void Ring::poll() {
+  const bool kernel_has_news =
+      (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0;
+  if (kernel_has_news || io_uring_sq_ready(&ring_) != 0)
+    check_entered(io_uring_submit_and_get_events(&ring_));
+}
+
+void Ring::sleep_until(Instant wake_time) {
+  const int64_t sleep_ns = std::clamp(wake_time - now(), Duration::zero(), longest_sleep).count();
+  __kernel_timespec timeout{.tv_sec = sleep_ns / 1'000'000'000, .tv_nsec = sleep_ns % 1'000'000'000};
+  io_uring_cqe* first = nullptr;
+  check_entered(io_uring_submit_and_wait_timeout(&ring_, &first, 1, &timeout, nullptr));
+}
+
+io_uring_sqe* Ring::next_entry() {
+  while (io_uring_sq_space_left(&ring_) == 0) check_entered(io_uring_submit(&ring_));
+  return io_uring_get_sqe(&ring_);
+}
+
+void Ring::abandon(Completion& completion) {
+  queue(nullptr, [&](io_uring_sqe* entry) { io_uring_prep_cancel(entry, &completion, 0); });
+  completion.arrived.wait_ignoring_cancellation();
+}
+
+// Every write to the eventfd completes this request once more, so its count need never be read.
+void Ring::listen_to_doorbell() {
+  io_uring_sqe* entry = next_entry();
+  io_uring_prep_poll_multishot(entry, doorbell_, POLLIN);
+  io_uring_sqe_set_data64(entry, doorbell_tag);
+}
+
+void Ring::deliver_completions() {
+  unsigned head = 0;
+  unsigned count = 0;
+  bool doorbell_is_deaf = false;
+  io_uring_cqe* entry = nullptr;
+  io_uring_for_each_cqe(&ring_, head, entry) {
+    ++count;
+    if (entry->user_data == doorbell_tag) {
+      doorbell_is_deaf = (entry->flags & IORING_CQE_F_MORE) == 0;
+    } else if (auto* completion = static_cast<Completion*>(io_uring_cqe_get_data(entry))) {
+      completion->result = entry->res;
+      completion->arrived.wake();
+    }
+  }
+  io_uring_cq_advance(&ring_, count);
+  if (doorbell_is_deaf) listen_to_doorbell();
+}
+
+}  // namespace spillway::io
