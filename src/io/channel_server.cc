@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "io/handshake.h"
+#include "io/run_task.h"
 
 namespace spillway::io {
 namespace {
@@ -30,8 +31,16 @@ ChannelServer::ChannelServer(Environment& environment, std::unique_ptr<Listener>
 }
 
 void ChannelServer::serve(Service service, Handler handler, ChannelLimits limits) {
+  add_offer(service, {std::move(handler), limits});
+}
+
+void ChannelServer::serve_on(size_t worker, Service service, Handler handler, ChannelLimits limits) {
+  add_offer(service, {std::move(handler), limits, worker});
+}
+
+void ChannelServer::add_offer(Service service, Offer offer) {
   const std::lock_guard lock(latch_);
-  CHECK(offers_.emplace(service, Offer{std::move(handler), limits}).second);
+  CHECK(offers_.emplace(service, std::move(offer)).second);
 }
 
 void ChannelServer::accept_connections() {
@@ -56,9 +65,11 @@ Status ChannelServer::serve_connection(std::unique_ptr<Socket> socket) {
   ASSIGN_OR_RETURN(const Service service,
                    grant_service(environment_, socket, cluster_, is_offered, after(handshake_time_limit)));
   const Offer& offer = *find_offer(service);
-  Channel channel(environment_, std::move(socket), offer.limits);
-  offer.handler(channel);
-  return channel.flush(after(farewell_time_limit));
+  return run_task(environment_, offer.worker.value_or(worker_index()), [&] {
+    Channel channel(environment_, std::move(socket), offer.limits);
+    offer.handler(channel);
+    return channel.flush(after(farewell_time_limit));
+  });
 }
 
 const ChannelServer::Offer* ChannelServer::find_offer(Service service) {

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "base/ids.h"
 #include "io/channel.h"
@@ -27,6 +28,8 @@ class ChannelServer {
 
   // At any time. Until then, callers of that service are refused as unavailable.
   void serve(Service service, Handler handler, ChannelLimits limits = {});
+  // The same, but every channel of the service lives on the given worker.
+  void serve_on(size_t worker, Service service, Handler handler, ChannelLimits limits = {});
   void stop() { tasks_.cancel_and_join(); }
 
   Address address() const { return listener_->address(); }
@@ -35,8 +38,10 @@ class ChannelServer {
   struct Offer {
     Handler handler;
     ChannelLimits limits;
+    std::optional<size_t> worker;
   };
 
+  void add_offer(Service service, Offer offer);
   void accept_connections();
   Status serve_connection(std::unique_ptr<Socket> socket);
   const Offer* find_offer(Service service);

@@ -6,7 +6,11 @@
 //   io::Simulation simulation(seed);
 //   simulation.run([&] {  // The story is a task on a machine of its own, named "test".
 //     io::Machine& machine = simulation.add_machine("storage-0");
-//     machine.start([&] { Node node(machine, {.listen = {"storage-0", 7000}}); io::sleep...; });
+//     machine.start([&] {
+//       Node node(machine, {.listen = {"storage-0", 7000}});
+//       io::sleep_until(io::no_deadline).ignore();
+//     });
+//     io::sleep_for(1s).ignore();
 //     machine.crash();
 //   });
 #pragma once
@@ -40,12 +44,12 @@ class Simulation {
   Random& random() { return timeline_.random(); }
 
  private:
-  bool run_one_turn();
-  void advance_time();
+  void step();
 
   Timeline timeline_;
   SimulatedNetwork network_;
   std::vector<std::unique_ptr<Machine>> machines_;
+  std::vector<Worker*> runnable_;
 };
 
 }  // namespace spillway::io

@@ -1,0 +1,55 @@
+// The state that the two ends of a simulated connection share.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/network.h"
+#include "io/wait_queue.h"
+
+namespace spillway::io {
+
+// A condition variable that needs no lock, since a simulation has one thread.
+class Signal {
+ public:
+  Status wait(Deadline deadline) { return waiters_.wait(no_lock_, deadline); }
+  void notify() { waiters_.wake_all(); }
+
+ private:
+  struct NoLock {
+    void lock() {}
+    void unlock() {}
+  } no_lock_;
+  WaitQueue waiters_;
+};
+
+struct Segment {
+  Instant arrival;
+  std::string bytes;
+};
+
+// One end, and what is on its way to it.
+struct Endpoint {
+  Address address;
+  std::deque<Segment> incoming;
+  size_t incoming_bytes = 0;
+  std::optional<Instant> hangup_arrival;  // When it learns that the other end has closed.
+  bool closed = false;
+  Signal changed;
+};
+
+struct Connection {
+  std::array<Endpoint, 2> ends;  // The client's, then the server's.
+};
+
+// Connections that a listener has not yet accepted.
+struct Backlog {
+  std::deque<std::unique_ptr<Socket>> sockets;
+  bool closed = false;
+  Signal changed;
+};
+
+}  // namespace spillway::io

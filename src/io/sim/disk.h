@@ -1,0 +1,92 @@
+// A simulated machine's disk. It keeps the guarantees of io/disk.h and no others: it loses and
+// tears whatever was not synced, and refuses direct I/O that is not aligned.
+// The calls that inject faults never suspend, and work while the machine is down.
+#pragma once
+
+#include <limits>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "io/disk.h"
+#include "io/sim/inode.h"
+#include "io/sim/timeline.h"
+
+namespace spillway::io {
+
+class SimulatedDisk final : public Disk {
+ public:
+  struct Snapshot {
+    std::set<std::string> directories;
+    std::map<std::string, Content> files;
+  };
+
+  explicit SimulatedDisk(Timeline& timeline) : timeline_(timeline) {}
+
+  Result<std::unique_ptr<File>> open(const std::string& path, OpenOptions options) override;
+  Result<std::unique_ptr<File>> open_temporary(const std::string& directory) override;
+  Status rename(const std::string& from, const std::string& to) override;
+  Status remove(const std::string& path) override;
+  Status create_directories(const std::string& directory) override;
+  Status sync_directory(const std::string& directory) override;
+  Result<std::vector<std::string>> list(const std::string& directory) override;
+  Result<uint64_t> free_bytes(const std::string& directory) override;
+
+  // Of every operation. At first it is 20 to 300 us.
+  void set_delay(Delay delay) { delay_ = delay; }
+  // Files then cannot grow beyond this in total. At first it is 1 TiB.
+  void set_capacity(uint64_t bytes) { capacity_bytes_ = bytes; }
+  uint64_t used_bytes() const;
+  // What that sync should have saved still reads back, but no later sync saves it, as on Linux.
+  void fail_next_sync() { next_sync_fails_ = true; }
+
+  std::vector<std::string> paths() const;
+  void flip_bits(const std::string& path, uint64_t offset, uint8_t mask = 1);
+  // Somewhere in the file's written blocks. False if there are none.
+  bool flip_random_bit(const std::string& path);
+
+  // Restoring a snapshot rolls the disk back. Do that, or wipe it, while the machine is down.
+  Snapshot snapshot() const;
+  void restore(const Snapshot& snapshot);
+  void wipe() { restore({}); }
+
+ private:
+  friend class Machine;
+  friend class SimulatedFile;
+
+  using Names = std::map<std::string, std::shared_ptr<Inode>>;
+
+  // Removes one name and gives another, atomically. Either may be empty.
+  struct Renaming {
+    std::string from;
+    std::string to;
+    std::shared_ptr<Inode> inode;
+
+    void apply(Names& names) const;
+  };
+
+  // Takes the device's time. Fails if the machine has crashed since the given boot.
+  Status operate(uint64_t boot);
+  Status check_power(uint64_t boot) const;
+  Status check_directory(const std::string& directory) const;
+  Result<std::shared_ptr<Inode>> find(const std::string& path) const;
+  void change_names(Renaming renaming);
+  void power_off();
+  void power_on() { powered_ = true; }
+
+  Timeline& timeline_;
+  Delay delay_{std::chrono::microseconds(20), std::chrono::microseconds(300)};
+  uint64_t capacity_bytes_ = uint64_t{1} << 40;
+  bool next_sync_fails_ = false;
+  bool powered_ = true;
+  uint64_t boot_ = 0;
+
+  std::set<std::string> directories_;
+  Names names_;
+  Names durable_names_;
+  std::vector<Renaming> unsynced_renamings_;
+};
+
+}  // namespace spillway::io

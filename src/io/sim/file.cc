@@ -1,0 +1,79 @@
+#include "io/sim/file.h"
+
+namespace spillway::io {
+
+using Fate = Inode::Change::Fate;
+
+Status SimulatedFile::read(uint64_t offset, std::span<char> buffer) {
+  const ReadRequest request{offset, buffer};
+  return read_many({&request, 1});
+}
+
+Status SimulatedFile::read_many(std::span<const ReadRequest> requests) {
+  RETURN_IF_ERROR(disk_.operate(boot_));
+  for (const auto& [offset, buffer] : requests) {
+    if (buffer.empty()) continue;
+    RETURN_IF_ERROR(check_alignment(offset, {buffer.data(), buffer.size()}));
+    if (offset + buffer.size() > inode_->content().size()) {
+      return error(Code::corrupt, "{} ends before byte {}", path_, offset + buffer.size());
+    }
+    inode_->content().read(offset, buffer);
+  }
+  return {};
+}
+
+Status SimulatedFile::write(uint64_t offset, Bytes bytes) {
+  return bytes.empty() ? Status() : change(offset, bytes).status();
+}
+
+Status SimulatedFile::write_durably(uint64_t offset, Bytes bytes) {
+  if (bytes.empty()) return {};
+  ASSIGN_OR_RETURN(const std::shared_ptr<Inode::Change> written, change(offset, bytes));
+  return make_durable({&written, 1});
+}
+
+Status SimulatedFile::sync() { return make_durable(inode_->unsynced_changes()); }
+
+Status SimulatedFile::allocate(uint64_t size) {
+  return size > inode_->content().size() ? truncate(size) : disk_.operate(boot_);
+}
+
+Status SimulatedFile::truncate(uint64_t size) { return change(size, {}).status(); }
+
+Result<uint64_t> SimulatedFile::size() {
+  RETURN_IF_ERROR(disk_.check_power(boot_));
+  return inode_->content().size();
+}
+
+Result<std::shared_ptr<Inode::Change>> SimulatedFile::change(uint64_t offset, Bytes bytes) {
+  RETURN_IF_ERROR(disk_.check_power(boot_));
+  RETURN_IF_ERROR(check_alignment(offset, bytes));
+  const uint64_t end = offset + bytes.size();
+  const uint64_t size = inode_->content().size();
+  if (end > size && disk_.used_bytes() + (end - size) > disk_.capacity_bytes_) {
+    RETURN_IF_ERROR(disk_.operate(boot_));
+    return error(Code::disk_full, "writing {}: no space left on the disk", path_);
+  }
+  std::shared_ptr<Inode::Change> change = inode_->begin_change(offset, bytes);
+  RETURN_IF_ERROR(disk_.operate(boot_));
+  change->fate = Fate::unsynced;
+  return change;
+}
+
+Status SimulatedFile::make_durable(std::span<const std::shared_ptr<Inode::Change>> changes) {
+  RETURN_IF_ERROR(disk_.operate(boot_));
+  const bool fails = std::exchange(disk_.next_sync_fails_, false);
+  for (const auto& change : changes) {
+    if (change->fate == Fate::unsynced) change->fate = fails ? Fate::lost : Fate::durable;
+  }
+  inode_->settle();
+  return fails ? error(Code::io_error, "syncing {}: the disk failed", path_) : Status();
+}
+
+Status SimulatedFile::check_alignment(uint64_t offset, Bytes bytes) const {
+  const uint64_t all_bits = offset | bytes.size() | reinterpret_cast<uintptr_t>(bytes.data());
+  if (!direct_ || bytes.empty() || all_bits % block_size == 0) return {};
+  return error(Code::io_error, "direct I/O on {} is not aligned", path_);
+}
+
+}  // namespace spillway::io

@@ -1,0 +1,59 @@
+#include "io/sim/simulation.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "io/worker.h"
+
+namespace spillway::io {
+namespace {
+
+// So that a task which only yields does not stop the clock.
+constexpr Duration duration_of_turn = std::chrono::microseconds(1);
+
+}  // namespace
+
+Simulation::Simulation(uint64_t seed) : timeline_(seed), network_(timeline_) { add_machine("test"); }
+
+Simulation::~Simulation() {
+  run([this] {
+    for (const auto& machine : machines_) machine->halt({Code::cancelled, "the simulation has ended"});
+    for (const auto& machine : machines_) machine->crash();
+  });
+}
+
+void Simulation::run(TaskFunction story) {
+  TaskGroup group(environment());
+  group.spawn(std::move(story), StackSize::large);
+  while (group.size() != 0) step();
+}
+
+Machine& Simulation::add_machine(const std::string& name, size_t workers) {
+  return *machines_.emplace_back(std::make_unique<Machine>(timeline_, network_, name, workers));
+}
+
+// Gives a turn to a random worker that can use one. If there is none, skips to when there will be.
+void Simulation::step() {
+  const Instant time = now();
+  Instant next_event = timeline_.next_event();
+  runnable_.clear();
+  for (const auto& machine : machines_) {
+    if (machine->is_paused()) continue;
+    for (size_t index = 0; index < machine->worker_count(); ++index) {
+      Worker& worker = machine->worker(index);
+      if (worker.has_work() || worker.next_timer() <= time) runnable_.push_back(&worker);
+      next_event = std::min(next_event, worker.next_timer());
+    }
+  }
+  if (runnable_.empty()) {
+    CHECK(next_event != no_deadline && "every task of the simulation waits for ever");
+    return timeline_.advance_to(next_event);
+  }
+  Worker* worker = runnable_[random().below(runnable_.size())];
+  Worker::set_current(worker);
+  worker->run_turn();
+  Worker::set_current(nullptr);
+  timeline_.advance_to(time + duration_of_turn);
+}
+
+}  // namespace spillway::io
