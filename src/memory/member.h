@@ -27,8 +27,7 @@ enum class Health : uint8_t {
 struct MemberStatus {
   Member member;
   Health health = Health::down;
-  uint64_t held_pages = 0;     // By the node's own count. A drained node holds none that matter.
-  uint64_t pages_to_move = 0;  // That it holds for other homes, at the last count.
+  uint64_t held_pages = 0;  // By the node's own count.
 };
 
 }  // namespace spillway::memory

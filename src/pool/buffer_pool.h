@@ -13,8 +13,8 @@
 #include "base/metrics.h"
 #include "base/units.h"
 #include "io/environment.h"
-#include "io/sync.h"
 #include "memory/member.h"
+#include "pool/frame_budget.h"
 #include "pool/guards.h"
 #include "pool/need.h"
 
@@ -33,6 +33,8 @@ struct PoolOptions {
   ClusterId cluster{};
   Epoch epoch{};  // This primary's, with which it fences its predecessor on the memory nodes (R3).
   uint64_t cache_bytes = 256 * MiB;
+  // The pace at which lost and misplaced copies are made anew. Zero leaves that to misses.
+  uint64_t refill_pages_per_second = 8000;
 };
 
 // The counters of `spillway status`.
@@ -44,23 +46,8 @@ struct PoolStatistics {
   uint64_t evictions = 0;
   uint64_t remote_copies_rejected = 0;
   uint64_t refilled_pages = 0;
-};
-
-// The right to keep some pages pinned at once.
-class FrameReservation {
- public:
-  FrameReservation() = default;
-
- private:
-  friend class BufferPool;
-  struct Release {
-    size_t frames;
-    void operator()(io::Semaphore* budget) const { budget->release(frames); }
-  };
-
-  FrameReservation(io::Semaphore& budget, size_t frames) : budget_(&budget, Release{frames}) {}
-
-  std::unique_ptr<io::Semaphore, Release> budget_;
+  uint64_t pages_to_refill = 0;  // Away from their homes, at the last count.
+  bool is_balanced = false;      // None were, and no node has changed since: a draining node may go.
 };
 
 class BufferPool {

@@ -3,6 +3,7 @@
 //       why a page's latch and pins live here and not in its frame.
 //   D2. While a page is not resident, its entry holds the page's exact version, or says that the
 //       version has yet to be learned from storage (R8). While it is resident, the page holds it.
+//   D3. `holder` is a hint. If it is wrong, a fetch comes back empty or fails its check.
 #pragma once
 
 #include <atomic>
@@ -20,37 +21,49 @@
 
 namespace spillway::pool {
 
-// Where a page is, in one word.
+// Why a page is being fetched, from the most pressing reason to the least.
+enum class Purpose : uint8_t { demand, scan, refill };
+
+// Where a page is, and whether it is being fetched, in one word.
 class Residence {
  public:
-  enum class State : uint8_t { unknown, absent, loading, resident };
-  enum Flag : uint8_t {
-    once = 4,           // Only a scan has asked for it.
-    storage_asked = 8,  // Storage has been asked for it, or soon will be.
-  };
+  bool is_unknown() const { return place_ == Place::unknown; }
+  bool is_absent() const { return place_ == Place::absent; }
+  bool is_resident() const { return place_ == Place::resident; }
+  Lsn version() const { return Lsn{value_}; }                                 // If absent.
+  page::Page* page() const { return reinterpret_cast<page::Page*>(value_); }  // If resident.
 
-  static Residence absent(Lsn version) { return Residence(raw(version) << tag_bits | raw(State::absent)); }
-  static Residence loading(Lsn version) { return Residence(raw(version) << tag_bits | raw(State::loading)); }
-  static Residence resident(page::Page* page) {
-    return Residence(reinterpret_cast<uintptr_t>(page) << tag_bits | raw(State::resident));
+  void set_absent(Lsn version) {
+    CHECK(raw(version) >> value_bits == 0);
+    place_ = Place::absent;
+    value_ = raw(version);
+  }
+  void set_resident(page::Page& page) {
+    place_ = Place::resident;
+    value_ = reinterpret_cast<uintptr_t>(&page);
   }
 
-  Residence() = default;
+  bool is_being_fetched() const { return is_being_fetched_; }
+  Purpose purpose() const { return purpose_; }
+  void begin_fetch(Purpose purpose) {
+    is_being_fetched_ = true;
+    is_storage_asked_ = false;
+    purpose_ = purpose;
+  }
+  void end_fetch() { is_being_fetched_ = is_storage_asked_ = false; }
 
-  State state() const { return State{static_cast<uint8_t>(word_ & 3)}; }
-  bool is(State wanted) const { return state() == wanted; }
-  Lsn version() const { return Lsn{word_ >> tag_bits}; }  // If absent or loading.
-  page::Page* page() const { return reinterpret_cast<page::Page*>(word_ >> tag_bits); }  // If resident.
-
-  bool has(Flag flag) const { return (word_ & flag) != 0; }
-  void set(Flag flag) { word_ |= flag; }
+  bool is_storage_asked() const { return is_storage_asked_; }
+  void set_storage_asked() { is_storage_asked_ = true; }
 
  private:
-  static constexpr int tag_bits = 5;
+  enum class Place : uint8_t { unknown, absent, resident };
+  static constexpr int value_bits = 58;  // Nine years of log at 1 GB/s.
 
-  explicit Residence(uint64_t word) : word_(word) {}
-
-  uint64_t word_;
+  uint64_t value_ : value_bits;
+  Place place_ : 2;
+  Purpose purpose_ : 2;
+  bool is_being_fetched_ : 1;
+  bool is_storage_asked_ : 1;
 };
 
 // All zeros is the entry of a page about which nothing is known.

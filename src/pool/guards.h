@@ -2,8 +2,7 @@
 //   U1. A pinned page stays resident. Pins may be held across a suspension.
 //   U2. A latched page stays resident too, so a latch may outlive the pin that it came from. It is a
 //       spin latch: never hold one across a suspension, and never take the same one twice.
-//   U3. A pinned page may move to another frame whenever it is not latched. Keep no pointer into it.
-//   U4. Nobody marks a page dirty. Its LSN tells the pool all that it needs to know.
+//   U3. Nobody marks a page dirty. Its LSN tells the pool all that it needs to know.
 #pragma once
 
 #include <memory>
@@ -15,6 +14,7 @@ namespace spillway::pool {
 class SharedPage {
  public:
   SharedPage() = default;
+  explicit SharedPage(Entry& entry) : entry_(&entry) { entry.latch.lock_shared(); }
 
   explicit operator bool() const { return entry_ != nullptr; }
   const page::Page& operator*() const { return *entry_->residence.page(); }
@@ -22,13 +22,9 @@ class SharedPage {
   void release() { entry_.reset(); }
 
  private:
-  friend class BufferPool;
-  friend class PinnedPage;
   struct Unlatch {
     void operator()(Entry* entry) const { entry->latch.unlock_shared(); }
   };
-
-  explicit SharedPage(Entry& entry) : entry_(&entry) { entry.latch.lock_shared(); }
 
   std::unique_ptr<Entry, Unlatch> entry_;
 };
@@ -36,6 +32,7 @@ class SharedPage {
 class ExclusivePage {
  public:
   ExclusivePage() = default;
+  explicit ExclusivePage(Entry& entry) : entry_(&entry) { entry.latch.lock(); }
 
   explicit operator bool() const { return entry_ != nullptr; }
   page::Page& operator*() const { return *entry_->residence.page(); }
@@ -43,12 +40,9 @@ class ExclusivePage {
   void release() { entry_.reset(); }
 
  private:
-  friend class PinnedPage;
   struct Unlatch {
     void operator()(Entry* entry) const { entry->latch.unlock(); }
   };
-
-  explicit ExclusivePage(Entry& entry) : entry_(&entry) { entry.latch.lock(); }
 
   std::unique_ptr<Entry, Unlatch> entry_;
 };
@@ -56,6 +50,9 @@ class ExclusivePage {
 class PinnedPage {
  public:
   PinnedPage() = default;
+  PinnedPage(PageId id, Entry& entry) : id_(id), entry_(&entry) {
+    CHECK(entry.pins.fetch_add(1, std::memory_order_relaxed) != UINT16_MAX);
+  }
 
   explicit operator bool() const { return entry_ != nullptr; }
   PageId id() const { return id_; }
@@ -64,16 +61,11 @@ class PinnedPage {
   void release() { entry_.reset(); }
 
  private:
-  friend class BufferPool;
   // An evictor reads the count under the exclusive latch, and every pinner takes the latch before
   // it relies on its pin, so the latch orders the two.
   struct Unpin {
     void operator()(Entry* entry) const { entry->pins.fetch_sub(1, std::memory_order_relaxed); }
   };
-
-  PinnedPage(PageId id, Entry& entry) : id_(id), entry_(&entry) {
-    CHECK(entry.pins.fetch_add(1, std::memory_order_relaxed) != UINT16_MAX);
-  }
 
   PageId id_{};
   std::unique_ptr<Entry, Unpin> entry_;

@@ -1,0 +1,238 @@
+#include "memory/link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <mutex>
+
+namespace spillway::memory {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr io::Duration connect_limit = 1s;
+constexpr io::Duration reconnect_pause = 100ms;
+// Past this, a new connection finds a healed network sooner than TCP's retransmissions would.
+constexpr io::Duration silence_limit = 2s;
+constexpr io::Duration unhurried_interval = 4ms;
+constexpr io::Duration ping_interval = 250ms;
+constexpr io::Duration ping_interval_when_late = 10ms;
+
+Status refusal_in(const io::Message& message) {
+  if (message.type != io::type_of(MessageKind::refusal)) return {};
+  return error(Code::not_permitted, "it refused: {}", message.payload.substr(0, 200));
+}
+
+template <typename Visit>
+void for_each_operation(const Request& request, Visit visit) {
+  Decoder in(request.operations);
+  while (const std::optional<Operation> operation = read_operation(in)) visit(*operation);
+}
+
+}  // namespace
+
+Link::Link(LinkContext& context, NodeSlot slot, size_t worker)
+    : context_(context), holder_(Holder(slot, 0)), tasks_(context.environment) {
+  tasks_.spawn_on(worker, [this] { keep_connected(); });
+}
+
+void Link::set_address(const std::optional<io::Address>& address) {
+  const std::lock_guard lock(address_latch_);
+  if (address == address_) return;
+  address_ = address;
+  address_changed_ = true;
+  attempted_.reset();
+  has_work_.wake();
+}
+
+std::optional<io::Address> Link::address() const {
+  const std::lock_guard lock(address_latch_);
+  return address_;
+}
+
+bool Link::submit(const Operation& operation) { return outbox_.add(operation); }
+
+void Link::keep_connected() {
+  Code last_logged = Code::ok;
+  while (!io::is_cancelled()) {
+    has_work_.reset();
+    address_changed_ = false;
+    const std::optional<io::Address> target = address();
+    if (!target) {
+      has_work_.wait(io::no_deadline).ignore();
+      continue;
+    }
+    const Status ending = connect_and_serve(*target);
+    const bool was_connected = health() != Health::down;
+    abandon_requests();
+    if (address_changed_ || io::is_cancelled()) continue;
+    attempted_.set();
+    if (std::exchange(last_logged, ending.code()) != ending.code() || was_connected) {
+      spdlog::warn("memory node {} is down, so its pages come from storage: {}", *target, ending);
+    }
+    io::sleep_for(reconnect_pause).ignore();
+  }
+}
+
+Status Link::connect_and_serve(const io::Address& address) {
+  const io::Deadline deadline = io::after(connect_limit);
+  ASSIGN_OR_RETURN(const auto channel, io::Channel::connect(context_.environment, address, context_.cluster,
+                                                            io::Service::memory, deadline, channel_limits));
+  RETURN_IF_ERROR(greet(*channel, deadline));
+  monitor_ = {};
+  last_heard_ = last_sent_ = io::now();
+  outbox_.open();
+  set_health(Health::up);
+  attempted_.set();
+
+  Status receiving;
+  io::TaskGroup receiver(context_.environment);
+  receiver.spawn([&] {
+    receiving = receive_replies(*channel);
+    channel->close();
+    has_work_.wake();
+  });
+  RETURN_IF_ERROR(send_requests(*channel));
+  receiver.join();
+  return receiving;
+}
+
+Status Link::greet(io::Channel& channel, io::Deadline deadline) {
+  const Hello hello{.epoch = context_.epoch};
+  RETURN_IF_ERROR(channel.send({io::type_of(MessageKind::hello), bytes_of(hello)}, deadline));
+  ASSIGN_OR_RETURN(const io::Message message, channel.receive(deadline));
+  RETURN_IF_ERROR(refusal_in(message));
+  ASSIGN_OR_RETURN(const Welcome welcome, read_greeting<Welcome>(message, MessageKind::welcome));
+  if (std::exchange(incarnation_, welcome.incarnation) != welcome.incarnation) holder_ = holder().next_life();
+  note_occupancy(welcome.occupancy);
+  spdlog::debug("memory node {} is up, with {} pages", channel.peer(), welcome.occupancy.held_pages);
+  return {};
+}
+
+void Link::abandon_requests() {
+  set_health(Health::down);
+  outbox_.close();
+  take_requests(io::now());
+  for (const Request& request : unanswered_) {
+    for_each_operation(request, [this](const Operation& operation) {
+      context_.listener.on_unanswered(operation, holder());
+    });
+    outbox_.count_as_answered(request);
+  }
+  unanswered_.clear();
+  unwritten_ = 0;
+}
+
+// Succeeds when the channel has closed; the receiver knows why.
+Status Link::send_requests(io::Channel& channel) {
+  while (channel.is_open()) {
+    if (io::is_cancelled() || address_changed_) return error(Code::cancelled, "no longer wanted");
+    if (outbox_.haste() == Outbox::Haste::hurried) io::yield_until_end_of_turn();
+    const io::Instant now = io::now();
+    if (now >= next_send_time()) take_requests(now);
+    write_requests(channel);
+    judge_health(now);
+    if (health() == Health::late && now > last_heard_ + silence_limit) {
+      return error(Code::timed_out, "it has been silent for {} s", io::to_seconds(silence_limit));
+    }
+    has_work_.wait(std::min(next_send_time(), monitor_.next_judgement())).ignore();
+    has_work_.reset();
+  }
+  return {};
+}
+
+io::Deadline Link::next_send_time() const {
+  const Outbox::Haste haste = outbox_.haste();
+  io::Duration interval = health() == Health::late ? ping_interval_when_late : ping_interval;
+  if (haste == Outbox::Haste::unhurried) interval = unhurried_interval;
+  if (haste == Outbox::Haste::hurried) interval = context_.send_interval;
+  if (interval == io::Duration::zero()) return last_sent_;
+  // All links keep to one beat, so that those on one worker share its wake-up and its system call.
+  return last_sent_ - last_sent_.time_since_epoch() % interval + interval;
+}
+
+void Link::take_requests(io::Instant now) {
+  outbox_.take(taken_, spent_);
+  if (taken_.empty() && unanswered_.empty()) taken_.emplace_back();  // A ping.
+  for (Request& request : taken_) {
+    request.made_at = now;
+    unanswered_.push_back(std::move(request));
+  }
+  unwritten_ += taken_.size();
+  taken_.clear();
+  spent_.clear();
+  last_sent_ = now;
+}
+
+void Link::write_requests(io::Channel& channel) {
+  for (; unwritten_ > 0; --unwritten_) {
+    const Request& request = unanswered_[unanswered_.size() - unwritten_];
+    if (!channel.try_send({io::type_of(MessageKind::request), request.operations})) return;
+    context_.requests.add();
+    context_.fetches.add(request.fetches);
+    context_.sent_bytes.add(request.operations.size());
+  }
+}
+
+void Link::judge_health(io::Instant now) {
+  const auto oldest = unanswered_.empty() ? std::nullopt : std::optional(unanswered_.front().made_at);
+  monitor_.judge(now, oldest, context_.typical_round_trip);
+  const Health verdict = monitor_.is_late() ? Health::late : Health::up;
+  if (verdict == health()) return;
+  // Whoever submits a fetch reads the health afterwards, so each is raced either there or here.
+  set_health(verdict);
+  if (verdict == Health::up) return;
+  take_requests(now);
+  for (const Request& request : unanswered_) {
+    for_each_operation(request, [this](const Operation& operation) {
+      if (operation.action == Action::fetch) context_.listener.on_overdue(operation);
+    });
+  }
+  has_work_.wake();
+}
+
+Status Link::receive_replies(io::Channel& channel) {
+  while (true) {
+    ASSIGN_OR_RETURN(const io::Message message, channel.receive(io::no_deadline));
+    RETURN_IF_ERROR(refusal_in(message));
+    if (message.type != io::type_of(MessageKind::reply) || unanswered_.size() == unwritten_) {
+      return error(Code::invalid_argument, "it sent a message that answers nothing");
+    }
+    Request& request = unanswered_.front();
+    last_heard_ = io::now();
+    RETURN_IF_ERROR(deliver(message, request));
+    monitor_.on_reply(last_heard_ - request.made_at);
+    round_trip_ = monitor_.round_trip();
+    context_.round_trips.record(last_heard_ - request.made_at);
+    context_.received_bytes.add(message.payload.size() + message.attachment.size());
+    outbox_.count_as_answered(request);
+    spent_.push_back(std::move(request));
+    unanswered_.pop_front();
+    if (unwritten_ > 0 || health() == Health::late) has_work_.wake();
+  }
+}
+
+Status Link::deliver(const io::Message& reply, const Request& request) {
+  Decoder answers(reply.payload);
+  Decoder copies(reply.attachment);
+  note_occupancy(answers.get<Occupancy>());
+  for_each_operation(request, [&](const Operation& operation) {
+    const auto answer = answers.get<Answer>();
+    const Bytes copy = copies.get_raw(answer.copy_size);
+    if (answers.ok() && copies.ok()) context_.listener.on_answer(operation, holder(), answer.outcome, copy);
+  });
+  RETURN_IF_ERROR(answers.finish("reply from a memory node"));
+  return copies.finish("pages from a memory node");
+}
+
+void Link::note_occupancy(const Occupancy& occupancy) {
+  held_pages_.store(occupancy.held_pages, std::memory_order_relaxed);
+  const bool is_full = occupancy.held_pages >= occupancy.capacity_pages;
+  if (is_full != is_full_) is_full_ = is_full;
+}
+
+void Link::set_health(Health health) {
+  if (health_.exchange(health) != health) context_.health_changes.add();
+}
+
+}  // namespace spillway::memory

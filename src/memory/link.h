@@ -1,0 +1,111 @@
+// Link is the primary's connection to one memory node, made again whenever it breaks. Any thread
+// may call it; its own tasks share one worker.
+//   K1. Operations reach the node in the order in which they were submitted.
+//   K2. Of every operation that it accepts, the listener hears either an answer or that none will
+//       come. When the node turns late, it hears of every fetch that is still open (R4).
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/metrics.h"
+#include "io/channel.h"
+#include "io/sync.h"
+#include "memory/health_monitor.h"
+#include "memory/listener.h"
+#include "memory/member.h"
+#include "memory/outbox.h"
+
+namespace spillway::memory {
+
+// What all the links of one primary have in common.
+struct LinkContext {
+  io::Environment& environment;
+  Listener& listener;
+  const ClusterId cluster;
+  const Epoch epoch;
+
+  std::atomic<io::Duration> typical_round_trip{};
+  // A link sends at most once in this time, because a message costs far more than its bytes.
+  std::atomic<io::Duration> send_interval{};
+
+  Counter health_changes;
+  Counter requests;
+  Counter fetches;
+  Counter sent_bytes;
+  Counter received_bytes;
+  Histogram round_trips;
+};
+
+class Link {
+ public:
+  Link(LinkContext& context, NodeSlot slot, size_t worker);
+
+  void stop() { tasks_.cancel_and_join(); }
+
+  // Nothing makes it hang up and idle.
+  void set_address(const std::optional<io::Address>& address);
+  Status wait_for_first_attempt(io::Deadline deadline) { return attempted_.wait(deadline); }
+  void set_backlog_limit(size_t bytes) { outbox_.set_backlog_limit(bytes); }
+
+  // Never waits. False if the node is down or too far behind.
+  bool submit(const Operation& operation);
+
+  Health health() const { return health_; }
+  Holder holder() const { return holder_; }
+  uint64_t held_pages() const { return held_pages_; }
+  bool is_full() const { return is_full_; }
+  io::Duration round_trip() const { return round_trip_; }
+  size_t backlog_bytes() const { return outbox_.backlog_bytes(); }
+
+ private:
+  void keep_connected();
+  std::optional<io::Address> address() const;
+  Status connect_and_serve(const io::Address& address);
+  Status greet(io::Channel& channel, io::Deadline deadline);
+  void abandon_requests();
+
+  Status send_requests(io::Channel& channel);
+  io::Deadline next_send_time() const;
+  void take_requests(io::Instant now);
+  void write_requests(io::Channel& channel);
+  void judge_health(io::Instant now);
+
+  Status receive_replies(io::Channel& channel);
+  Status deliver(const io::Message& reply, const Request& request);
+  void note_occupancy(const Occupancy& occupancy);
+  void set_health(Health health);
+
+  LinkContext& context_;
+
+  // Read for every miss, and seldom written.
+  std::atomic<Health> health_ = Health::down;
+  std::atomic<Holder> holder_;
+  std::atomic<bool> is_full_ = false;
+
+  alignas(cache_line_bytes) io::Wakeup has_work_;
+  Outbox outbox_{has_work_};
+
+  mutable Latch address_latch_;
+  std::optional<io::Address> address_;
+  std::atomic<bool> address_changed_ = false;
+  io::Event attempted_;
+  std::atomic<uint64_t> held_pages_ = 0;
+  std::atomic<io::Duration> round_trip_{};
+
+  // Only for the link's own tasks.
+  std::optional<Incarnation> incarnation_;
+  HealthMonitor monitor_;
+  std::deque<Request> unanswered_;
+  size_t unwritten_ = 0;  // How many at the back of unanswered_ the channel had no room for.
+  std::vector<Request> taken_;
+  std::vector<Request> spent_;
+  io::Instant last_sent_;
+  io::Instant last_heard_;
+
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::memory

@@ -1,0 +1,77 @@
+#include "memory/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
+namespace spillway::memory {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A live primary pings far more often. This only clears away the connections of vanished ones.
+constexpr io::Duration idle_limit = 60s;
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::start(io::Environment& environment, const NodeOptions& options) {
+  const uint64_t capacity_pages = options.capacity_bytes / page::page_bytes;
+  if (capacity_pages == 0 || options.capacity_bytes > 32 * TiB) {
+    return error(Code::invalid_argument, "a memory node's capacity must be from 16 KiB to 32 TiB, not {}",
+                 format_size(options.capacity_bytes));
+  }
+  ASSIGN_OR_RETURN(auto server, io::ChannelServer::listen(environment, options.listen, options.cluster));
+  return std::unique_ptr<Node>(
+      new Node(Incarnation{environment.random()}, capacity_pages, std::move(server)));
+}
+
+Node::Node(Incarnation incarnation, size_t capacity_pages, std::unique_ptr<io::ChannelServer> server)
+    : service_(incarnation, capacity_pages), server_(std::move(server)) {
+  server_->serve(
+      io::Service::memory, [this](io::Channel& channel) { serve_primary(channel); }, channel_limits);
+}
+
+void Node::serve_primary(io::Channel& channel) {
+  const Status ending = serve_requests(channel);
+  if (!channel.is_open() || ending.is(Code::cancelled)) return;
+  spdlog::warn("hanging up on {}: {}", channel.peer(), ending);
+  channel.try_send({.type = io::type_of(MessageKind::refusal), .payload = ending.message()});
+}
+
+Result<Epoch> Node::greet(io::Channel& channel) {
+  ASSIGN_OR_RETURN(const io::Message message, channel.receive(io::after(idle_limit)));
+  ASSIGN_OR_RETURN(const Hello hello, read_greeting<Hello>(message, MessageKind::hello));
+  const std::lock_guard lock(latch_);
+  ASSIGN_OR_RETURN(const Welcome welcome, service_.greet(hello));
+  channel.try_send({.type = io::type_of(MessageKind::welcome), .payload = bytes_of(welcome)});
+  return hello.epoch;
+}
+
+Status Node::serve_requests(io::Channel& channel) {
+  ASSIGN_OR_RETURN(const Epoch epoch, greet(channel));
+  Reply reply;
+  while (true) {
+    const io::Deadline deadline = io::after(idle_limit);
+    ASSIGN_OR_RETURN(const io::Message message, channel.receive(deadline));
+    if (message.type != io::type_of(MessageKind::request)) {
+      return error(Code::invalid_argument, "a memory node takes no message of type {}", message.type);
+    }
+    {
+      const std::lock_guard lock(latch_);
+      RETURN_IF_ERROR(service_.serve(epoch, message.payload, reply));
+    }
+    RETURN_IF_ERROR(channel.send({io::type_of(MessageKind::reply), reply.payload, reply.copies}, deadline));
+  }
+}
+
+Occupancy Node::occupancy() const {
+  const std::lock_guard lock(latch_);
+  return service_.occupancy();
+}
+
+void Node::report(MetricsVisitor& visitor) const {
+  const std::lock_guard lock(latch_);
+  service_.report(visitor);
+}
+
+}  // namespace spillway::memory

@@ -1,0 +1,60 @@
+// Outbox gathers the operations that any worker has for one memory node into requests, in order.
+//   O1. Adding never waits. It fails if the outbox is closed, or too much is unanswered (R4, R7).
+//   O2. Writes cannot crowd out fetches.
+//   O3. The sender is woken once for a batch, not once for each operation.
+#pragma once
+
+#include <atomic>
+#include <string>
+#include <vector>
+
+#include "base/latch.h"
+#include "io/clock.h"
+#include "io/wakeup.h"
+#include "memory/protocol.h"
+
+namespace spillway::memory {
+
+struct Request {
+  std::string operations;
+  size_t fetches = 0;
+  io::Instant made_at;
+};
+
+class Outbox {
+ public:
+  enum class Haste : uint8_t {
+    empty,
+    unhurried,  // Nobody waits for what is there, so it may wait for company.
+    hurried,
+  };
+
+  explicit Outbox(io::Wakeup& sender) : sender_(sender) {}
+
+  bool add(const Operation& operation);
+
+  // For the sender.
+  void open();
+  void close();
+  Haste haste() const { return haste_.load(std::memory_order_acquire); }
+  // Exchanges what has gathered for requests that are done with, whose memory it uses again.
+  void take(std::vector<Request>& gathered, std::vector<Request>& spent);
+  void count_as_answered(const Request& request) { backlog_bytes_ -= request.operations.size(); }
+
+  void set_backlog_limit(size_t bytes) { backlog_limit_bytes_ = bytes; }
+  size_t backlog_bytes() const { return backlog_bytes_; }
+
+ private:
+  Request& open_request();
+
+  io::Wakeup& sender_;
+  alignas(cache_line_bytes) Latch latch_;
+  bool is_open_ = false;
+  std::atomic<Haste> haste_ = Haste::empty;
+  std::vector<Request> gathered_;
+  std::atomic<size_t> backlog_bytes_ = 0;
+  std::atomic<size_t> backlog_limit_bytes_ = 0;
+  std::vector<Request> spare_;
+};
+
+}  // namespace spillway::memory

@@ -1,0 +1,95 @@
+// What a primary and a memory node say to each other, over an io::Channel. docs/memory-protocol.md
+// has the formats. After hello and welcome, every request gets one reply, in order, with one answer
+// for each of its operations. An empty request is a ping. Decoders accept any bytes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "base/units.h"
+#include "io/channel.h"
+
+namespace spillway::memory {
+
+inline constexpr uint64_t protocol_version = 1;
+
+// A request ends with the operation that reaches either bound, which bounds its reply too.
+inline constexpr size_t max_request_bytes = 256 * KiB;
+inline constexpr size_t max_fetches_per_request = 64;
+inline constexpr io::ChannelLimits channel_limits{.message_bytes = 2 * MiB, .send_queue_bytes = 512 * KiB};
+
+enum class MessageKind : io::MessageType {
+  hello = 1,
+  welcome,
+  refusal,  // The reason, as text. The node then hangs up.
+  request,
+  reply,
+};
+
+// Random, and new at each start of a node (R3).
+enum class Incarnation : uint64_t {};
+
+struct Hello {
+  uint64_t version = protocol_version;
+  Epoch epoch{};
+};
+
+struct Occupancy {
+  uint64_t held_pages = 0;
+  uint64_t capacity_pages = 0;
+};
+
+struct Welcome {
+  Incarnation incarnation{};
+  Occupancy occupancy;
+};
+
+enum class Action : uint8_t {
+  fetch = 1,
+  probe,  // A fetch that returns no bytes.
+  park,   // The body is the sealed page.
+  drop,   // Unless the copy is newer than `version`.
+};
+
+struct Operation {
+  Action action{};
+  PageId page{};
+  Lsn version{};
+  Bytes body;
+
+  size_t encoded_size() const;
+};
+
+enum class Outcome : uint8_t {
+  done = 1,
+  absent,
+  other_version,  // For a write: the node keeps its newer copy (R3).
+  damaged,
+};
+
+// A reply's payload is an Occupancy and the answers. Their copies follow in the attachment.
+struct Answer {
+  Outcome outcome{};
+  uint8_t reserved = 0;
+  uint16_t copy_size = 0;
+};
+
+static_assert(Plain<Hello> && Plain<Welcome> && Plain<Answer> && sizeof(Answer) == 4);
+
+void write_operation(std::string& request, const Operation& operation);
+// Nothing at the end of the request, or if `request` fails.
+std::optional<Operation> read_operation(Decoder& request);
+
+template <Plain Body>
+Result<Body> read_greeting(const io::Message& message, MessageKind expected) {
+  Decoder in(message.payload);
+  const auto body = in.get<Body>();
+  if (message.type != io::type_of(expected)) in.fail();
+  RETURN_IF_ERROR(in.finish("greeting between a primary and a memory node"));
+  return body;
+}
+
+}  // namespace spillway::memory

@@ -1,0 +1,168 @@
+#include "memory/remote_tier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "page/page.h"
+
+namespace spillway::memory {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t total_backlog_bytes = 64 * MiB;
+constexpr io::Duration tuning_period = 50ms;
+
+// While misses are few, each leaves at once. As they multiply, the links wait longer for company,
+// so that all of them together stay near a fixed number of messages.
+io::Duration send_interval_for(double fetches_per_second, size_t links) {
+  constexpr double affordable_messages_per_second = 40'000;
+  constexpr io::Duration longest = 1ms;
+  const double pressure = std::clamp(fetches_per_second / affordable_messages_per_second - 1, 0.0, 2.0) / 2;
+  const std::chrono::duration<double> interval(static_cast<double>(links) / affordable_messages_per_second);
+  return std::chrono::duration_cast<io::Duration>(pressure * std::min<decltype(interval)>(interval, longest));
+}
+
+}  // namespace
+
+RemoteTier::RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, Listener& listener)
+    : context_{environment, listener, cluster, epoch}, tasks_(environment) {
+  tasks_.spawn([this] { keep_tuning(); });
+}
+
+void RemoteTier::stop() {
+  tasks_.cancel_and_join();
+  for (const auto& link : links_) link->stop();
+}
+
+void RemoteTier::set_members(const std::vector<Member>& members) {
+  const io::Deadline deadline = io::after(100ms);
+  for (Link* link : seat_members(members)) link->wait_for_first_attempt(deadline).ignore();
+}
+
+std::vector<Link*> RemoteTier::seat_members(const std::vector<Member>& members) {
+  const std::lock_guard lock(membership_mutex_);
+  for (auto& [name, seat] : seats_) {
+    if (std::ranges::find(members, name, &Member::name) != members.end()) continue;
+    seat.member.reset();
+    link_in(seat.slot)->set_address(std::nullopt);
+  }
+  std::vector<Link*> seated;
+  std::vector<Placement::Candidate> homes;
+  for (const Member& member : members) {
+    Seat* seat = seat_for(member.name);
+    if (seat == nullptr) {
+      spdlog::error("memory node {} is not used: {} is the most", member.name, Holder::max_nodes);
+      continue;
+    }
+    seat->member = member;
+    Link* link = seated.emplace_back(link_in(seat->slot));
+    link->set_backlog_limit(std::clamp(total_backlog_bytes / members.size(), 512 * KiB, 16 * MiB));
+    link->set_address(member.address);
+    if (!member.draining) homes.push_back({seat->slot, member.name, member.capacity_bytes});
+  }
+  placement_.rebuild(homes);
+  member_count_ = seated.size();
+  context_.health_changes.add();
+  return seated;
+}
+
+RemoteTier::Seat* RemoteTier::seat_for(const std::string& name) {
+  if (const auto found = seats_.find(name); found != seats_.end()) return &found->second;
+  if (links_.size() < Holder::max_nodes) {
+    const NodeSlot slot{static_cast<uint16_t>(links_.size() + 1)};
+    links_.push_back(std::make_unique<Link>(context_, slot, /*worker=*/raw(slot)));
+    links_by_slot_[raw(slot)] = links_.back().get();
+    return &(seats_[name] = {.slot = slot});
+  }
+  const auto vacant = std::ranges::find_if(seats_, [](const auto& named) { return !named.second.member; });
+  if (vacant == seats_.end()) return nullptr;
+  return &(seats_[name] = seats_.extract(vacant).mapped());
+}
+
+std::vector<MemberStatus> RemoteTier::members() const {
+  const std::lock_guard lock(membership_mutex_);
+  std::vector<MemberStatus> statuses;
+  for (const auto& [name, seat] : seats_) {
+    const Link& link = *link_in(seat.slot);
+    if (seat.member) statuses.push_back({*seat.member, link.health(), link.held_pages()});
+  }
+  return statuses;
+}
+
+Holder RemoteTier::home_of(PageId id) const {
+  Holder first_late = Holder::nobody();
+  for (const NodeSlot slot : placement_.preferences(id)) {
+    const Link* link = link_in(slot);
+    const Health health = link != nullptr ? link->health() : Health::down;
+    if (health == Health::up) return link->holder();
+    if (health == Health::late && first_late == Holder::nobody()) first_late = link->holder();
+  }
+  return first_late;
+}
+
+Holder RemoteTier::resolve(PageId id, Holder holder) const {
+  if (holder != Holder::presumed()) return holder;
+  for (const NodeSlot slot : placement_.preferences(id)) {
+    const Link* link = link_in(slot);
+    if (link != nullptr && link->health() != Health::down) return link->holder();
+  }
+  return Holder::nobody();
+}
+
+Health RemoteTier::health_of(Holder holder) const {
+  const Link* link = link_in(holder.slot());
+  return link != nullptr && link->holder() == holder ? link->health() : Health::down;
+}
+
+bool RemoteTier::submit(Holder holder, const Operation& operation) {
+  Link* link = link_in(holder.slot());
+  return link != nullptr && link->holder() == holder && link->submit(operation);
+}
+
+void RemoteTier::keep_tuning() {
+  uint64_t fetches_before = 0;
+  std::vector<io::Duration> round_trips;
+  for (io::Instant start = io::now(); io::sleep_for(tuning_period).ok(); start = io::now()) {
+    round_trips.clear();
+    for (uint16_t slot = 1; slot <= Holder::max_nodes && link_in(NodeSlot{slot}) != nullptr; ++slot) {
+      const Link& link = *link_in(NodeSlot{slot});
+      if (link.health() != Health::down) round_trips.push_back(link.round_trip());
+    }
+    if (round_trips.empty()) continue;
+    const auto median = round_trips.begin() + (std::ssize(round_trips) - 1) / 2;
+    std::ranges::nth_element(round_trips, median);
+    context_.typical_round_trip = *median;
+
+    const uint64_t fetches = context_.fetches.value();
+    const auto recent_fetches = static_cast<double>(fetches - std::exchange(fetches_before, fetches));
+    context_.send_interval =
+        send_interval_for(recent_fetches / io::to_seconds(io::now() - start), round_trips.size());
+  }
+}
+
+void RemoteTier::report(MetricsVisitor& visitor) const {
+  visitor.counter("remote_requests_total", "Messages to memory nodes", context_.requests.value());
+  visitor.counter("remote_sent_bytes_total", "Bytes to memory nodes", context_.sent_bytes.value());
+  visitor.counter("remote_received_bytes_total", "Bytes from memory nodes", context_.received_bytes.value());
+  visitor.counter("remote_health_changes_total", "Times that a memory node came, went or was late",
+                  changes());
+  visitor.histogram("remote_round_trip_seconds", "Of requests to memory nodes", context_.round_trips);
+
+  const std::vector<MemberStatus> statuses = members();
+  for (const MemberStatus& status : statuses) {
+    visitor.gauge("remote_node_health", "A memory node is 0 down, 1 late or 2 up", raw(status.health),
+                  {{"node", status.member.name}});
+  }
+  for (const MemberStatus& status : statuses) {
+    visitor.gauge("remote_node_held_bytes", "Pages on a memory node, by its last reply",
+                  static_cast<double>(status.held_pages * page::page_bytes), {{"node", status.member.name}});
+  }
+  size_t backlog_bytes = 0;
+  for (const auto& link : links_by_slot_) backlog_bytes += link != nullptr ? link.load()->backlog_bytes() : 0;
+  visitor.gauge("remote_backlog_bytes", "Operations that memory nodes have yet to answer",
+                static_cast<double>(backlog_bytes));
+}
+
+}  // namespace spillway::memory

@@ -1,0 +1,70 @@
+// RemoteTier is the primary's view of its memory nodes: who they are, which of them answer, and
+// where a page should go. It remembers nothing about single pages. Any thread may call it, and only
+// set_members() ever waits.
+//   T1. A page's home is the first of its preferred nodes that answers in time. So the pages of a
+//       failed node find new homes, and it gets them back when it returns.
+//   T2. An operation that a node cannot take at once is not sent, and the caller is told (R4).
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "memory/link.h"
+#include "memory/placement.h"
+
+namespace spillway::memory {
+
+class RemoteTier {
+ public:
+  RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, Listener& listener);
+  ~RemoteTier() { stop(); }
+
+  // Afterwards the listener hears no more, and all nodes are down.
+  void stop();
+
+  void set_members(const std::vector<Member>& members);
+  std::vector<MemberStatus> members() const;
+  bool has_members() const { return member_count_ > 0; }
+  // Rises whenever a page's home may have changed.
+  uint64_t changes() const { return context_.health_changes.value(); }
+
+  // Nobody if no node will have it.
+  Holder home_of(PageId id) const;
+  // The node to ask for a page that the directory says `holder` has.
+  Holder resolve(PageId id, Holder holder) const;
+  // A holder whose node has restarted since is down.
+  Health health_of(Holder holder) const;
+  bool is_full(Holder holder) const { return link_in(holder.slot())->is_full(); }
+
+  // The listener hears of it if, and only if, this returns true. A fetch for a node that is late
+  // already is not reported as overdue, so look at the node's health afterwards.
+  bool submit(Holder holder, const Operation& operation);
+
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  struct Seat {
+    NodeSlot slot{};
+    std::optional<Member> member;  // Nothing after it has left. If it returns, so do its copies.
+  };
+
+  Link* link_in(NodeSlot slot) const { return links_by_slot_[raw(slot)].load(std::memory_order_acquire); }
+  Seat* seat_for(const std::string& name);
+  std::vector<Link*> seat_members(const std::vector<Member>& members);
+  void keep_tuning();
+
+  LinkContext context_;
+  Placement placement_;
+  std::array<std::atomic<Link*>, Holder::max_nodes + 1> links_by_slot_{};
+  std::atomic<size_t> member_count_ = 0;
+
+  mutable std::mutex membership_mutex_;
+  std::map<std::string, Seat> seats_;
+  std::vector<std::unique_ptr<Link>> links_;
+
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::memory

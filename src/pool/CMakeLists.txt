@@ -1,0 +1,1 @@
+spillway_library(pool LINKS spillway_memory spillway_log TEST_LINKS spillway_memory_testing spillway_log_testing)

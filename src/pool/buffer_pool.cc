@@ -1,0 +1,150 @@
+#include "pool/buffer_pool.h"
+
+#include <algorithm>
+
+#include "pool/loader.h"
+#include "pool/refill.h"
+
+namespace spillway::pool {
+namespace {
+
+Purpose purpose_of(const Need& need) { return need.once ? Purpose::scan : Purpose::demand; }
+
+size_t frames_in(uint64_t cache_bytes) {
+  CHECK(cache_bytes >= PoolOptions::least_cache_bytes);
+  // The frames' bookkeeping comes out of the cache too, but costs a small one no frame.
+  return cache_bytes / page::page_bytes - cache_bytes / page::page_bytes * cache_line_bytes / sizeof(Frame);
+}
+
+}  // namespace
+
+struct BufferPool::Parts {
+  Parts(io::Environment& environment, log::Tail& tail, page::PageSource& storage, const PoolOptions& options)
+      : cache_bytes(options.cache_bytes),
+        frames(frames_in(options.cache_bytes)),
+        budget(frames.count() / 2),
+        versions(directory, storage, tail.start()),
+        evictor(directory, frames, tail, remote, counters),
+        shared{directory, frames, evictor, versions, remote, storage, counters},
+        loader(environment, shared),
+        remote(environment, options.cluster, options.epoch, loader),
+        refill(environment, shared, loader, options.refill_pages_per_second) {}
+
+  // The loader and the remote tier call each other, so both must be still before either goes.
+  ~Parts() {
+    refill.stop();
+    loader.stop();
+    remote.stop();
+  }
+
+  const uint64_t cache_bytes;
+  Counters counters;
+  Directory directory;
+  Frames frames;
+  FrameBudget budget;
+  Versions versions;
+  Evictor evictor;
+  const Loader::Parts shared;
+  Loader loader;
+  memory::RemoteTier remote;
+  Refill refill;
+};
+
+BufferPool::BufferPool(io::Environment& environment, log::Tail& tail, page::PageSource& storage,
+                       const PoolOptions& options)
+    : parts_(std::make_unique<Parts>(environment, tail, storage, options)) {}
+
+BufferPool::~BufferPool() = default;
+
+Result<PinnedPage> BufferPool::pin(PageId id, const Need& need, io::Deadline deadline) {
+  PinnedPage pinned(id, parts_->directory[id]);
+  if (try_shared(id, need)) [[likely]]
+    return pinned;
+  const io::Instant start = io::now();
+  RETURN_IF_ERROR(parts_->loader.load(id, need, purpose_of(need), deadline));
+  parts_->counters.miss_waits.record(io::now() - start);
+  return pinned;
+}
+
+SharedPage BufferPool::try_shared(PageId id, const Need& need) {
+  Entry& entry = parts_->directory[id];
+  SharedPage page(entry);
+  if (!satisfies(entry, need)) return {};
+  if (!need.once) Frame::of(*page).touch();
+  parts_->counters.local_hits.add();
+  return page;
+}
+
+Result<PinnedPage> BufferPool::create(PageId id, io::Deadline deadline) {
+  PinnedPage pinned(id, parts_->directory[id]);
+  RETURN_IF_ERROR(parts_->loader.create(id, deadline));
+  return pinned;
+}
+
+void BufferPool::prefetch(PageId id, const Need& need) {
+  parts_->loader.prefetch(id, need, purpose_of(need));
+}
+
+void BufferPool::prefetch(std::span<const PageId> ids) {
+  // Any more would push each other out of a small pool before they are read.
+  for (const PageId id : ids.first(std::min(ids.size(), parts_->frames.count() / 8)))
+    prefetch(id, Need::scan());
+}
+
+Result<FrameReservation> BufferPool::reserve_frames(size_t frames, io::Deadline deadline) {
+  return parts_->budget.reserve(frames, deadline);
+}
+
+size_t BufferPool::reservable_frames() const { return parts_->budget.total(); }
+
+void BufferPool::set_memory_nodes(const std::vector<memory::Member>& members) {
+  parts_->remote.set_members(members);
+}
+
+std::vector<memory::MemberStatus> BufferPool::memory_nodes() const { return parts_->remote.members(); }
+
+PoolStatistics BufferPool::statistics() const {
+  const Counters& counters = parts_->counters;
+  return {.local_cache_bytes = parts_->cache_bytes,
+          .local_hits = counters.local_hits.value(),
+          .remote_reads = counters.remote_reads.value(),
+          .storage_reads = counters.storage_reads.value(),
+          .evictions = counters.evictions.value(),
+          .remote_copies_rejected = counters.rejected_copies.value(),
+          .refilled_pages = counters.refilled_pages.value(),
+          .pages_to_refill = parts_->refill.pages_to_refill(),
+          .is_balanced = parts_->refill.is_balanced()};
+}
+
+void BufferPool::report(MetricsVisitor& visitor) const {
+  const Counters& counters = parts_->counters;
+  const auto count = [&](std::string_view name, std::string_view help, const Counter& counter) {
+    visitor.counter(name, help, counter.value());
+  };
+  const auto show = [&](std::string_view name, std::string_view help, uint64_t value) {
+    visitor.gauge(name, help, static_cast<double>(value));
+  };
+  count("local_hits_total", "Pages found in the local cache", counters.local_hits);
+  count("remote_reads_total", "Misses served by memory nodes", counters.remote_reads);
+  count("storage_reads_total", "Misses read from storage", counters.storage_reads);
+  count("raced_reads_total", "Fetches from a late memory node that were raced against storage",
+        counters.raced_reads);
+  count("evictions_total", "Pages that left the local cache", counters.evictions);
+  count("parked_pages_total", "Whole pages sent to memory nodes", counters.parked_pages);
+  count("remote_copies_lost_total", "Copies found missing, or never sent", counters.lost_copies);
+  count("remote_copies_rejected_total", "Copies that were stale, damaged or of another page",
+        counters.rejected_copies);
+  count("refilled_pages_total", "Pages taken to their home in the background", counters.refilled_pages);
+  show("pages_to_refill", "Pages whose copy is lost or away from its home", parts_->refill.pages_to_refill());
+  show("local_cache_bytes", "The size of the local cache", parts_->cache_bytes);
+  show("protected_cache_bytes", "The part of it that is past probation",
+       parts_->frames.protected_count() * page::page_bytes);
+  show("page_directory_bytes", "Memory for the page directory", parts_->directory.memory_bytes());
+  show("queued_storage_reads", "Misses that wait their turn at storage", parts_->loader.queued_demands());
+  visitor.histogram("miss_wait_seconds", "Waits for a page that was not in the local cache",
+                    counters.miss_waits);
+  visitor.histogram("storage_read_seconds", "Reads of a page from storage", counters.storage_read_times);
+  parts_->remote.report(visitor);
+}
+
+}  // namespace spillway::pool

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/metrics.h"
+
+namespace spillway::pool {
+
+// What the parts of one pool count. BufferPool::report() says what each means.
+struct Counters {
+  Counter local_hits;
+  Counter remote_reads;
+  Counter storage_reads;
+  Counter raced_reads;
+  Counter evictions;
+  Counter parked_pages;
+  Counter lost_copies;
+  Counter rejected_copies;
+  Counter refilled_pages;
+  Histogram miss_waits;
+  Histogram storage_read_times;
+};
+
+}  // namespace spillway::pool

@@ -1,0 +1,41 @@
+// Evictor makes room, on the thread that needs it. That takes no waiting: a page that leaves is at
+// most copied into a memory node's outbox. Any thread may call it.
+//   E1. A page leaves only when its redo is durable (R1), and its entry then has its version (D2).
+//   E2. A page whose home already has this version is not sent again.
+//   E3. A page that no node will take leaves all the same. Storage can rebuild it (R4).
+#pragma once
+
+#include "log/tail.h"
+#include "memory/remote_tier.h"
+#include "pool/counters.h"
+#include "pool/directory.h"
+#include "pool/frames.h"
+
+namespace spillway::pool {
+
+class Evictor {
+ public:
+  Evictor(Directory& directory, Frames& frames, const log::Tail& tail, memory::RemoteTier& remote,
+          Counters& counters)
+      : directory_(directory), frames_(frames), tail_(tail), remote_(remote), counters_(counters) {}
+
+  // Null if every page is pinned, or waits for its redo.
+  Frame* try_take_frame();
+  Result<Frame*> take_frame(io::Deadline deadline);
+
+  // Gives the page's home a current copy, if it lacks one and the page may leave. The caller holds
+  // the entry's exclusive latch.
+  void park(PageId id, Entry& entry);
+
+ private:
+  bool try_evict(Frame& frame);
+  bool may_leave(const page::Page& page) const { return page.lsn() < tail_.durable(); }
+
+  Directory& directory_;
+  Frames& frames_;
+  const log::Tail& tail_;
+  memory::RemoteTier& remote_;
+  Counters& counters_;
+};
+
+}  // namespace spillway::pool

@@ -1,0 +1,97 @@
+#include "pool/frames.h"
+
+#include <algorithm>
+
+#include "io/task.h"
+
+namespace spillway::pool {
+namespace {
+
+// One transaction uses a page up to three times, to read, validate and change it. That is no sign
+// that another will.
+constexpr uint8_t heat_for_protection = 5;
+
+uint32_t ghost_mark(PageId id) { return static_cast<uint32_t>(raw(id)) + 1; }
+
+}  // namespace
+
+Frames::Frames(size_t count)
+    : count_(count),
+      protected_share_(count * 3 / 4),
+      stretch_length_(std::clamp<size_t>(count / 256, 1, 32)),
+      memory_(count * sizeof(Frame)),
+      ghosts_(count / 2) {}
+
+Frame* Frames::take(Evict evict) {
+  // In the first lap, and the next three, protected pages cool from the highest heat to none.
+  for (size_t step = 0; step < 5 * count_; ++step) {
+    Frame& frame = advance_hand();
+    if (try_take(frame, /*is_desperate=*/step >= count_, evict)) return &frame;
+  }
+  return nullptr;
+}
+
+Frame& Frames::advance_hand() {
+  constexpr auto relaxed = std::memory_order_relaxed;
+  Stretch& stretch = stretches_[io::worker_index() % stretches_.size()];
+  size_t index = stretch.next.load(relaxed);
+  size_t left = stretch.left.load(relaxed);
+  if (left == 0) {
+    index = hand_.fetch_add(stretch_length_, relaxed) % count_;
+    left = stretch_length_;
+  }
+  const size_t next = index + 1 == count_ ? 0 : index + 1;
+  stretch.next.store(next, relaxed);
+  stretch.left.store(left - 1, relaxed);
+  Frame* const frames = reinterpret_cast<Frame*>(memory_.data());
+  __builtin_prefetch(&frames[std::min(next + 3, count_ - 1)]);
+  return frames[index];
+}
+
+bool Frames::try_take(Frame& frame, bool is_desperate, Evict evict) {
+  Standing standing = frame.standing.load(std::memory_order_relaxed);
+  if (standing == Standing::free) return frame.standing.compare_exchange_strong(standing, Standing::taken);
+  return standing != Standing::taken && !deserves_to_stay(frame, standing, is_desperate) && evict(frame);
+}
+
+bool Frames::deserves_to_stay(Frame& frame, Standing standing, bool is_desperate) {
+  const uint8_t heat = frame.heat.load(std::memory_order_relaxed);
+  if (standing == Standing::protected_) {
+    if (!is_desperate && protected_count_.load(std::memory_order_relaxed) <= protected_share_) return true;
+    frame.heat.store(heat / 2, std::memory_order_relaxed);
+    return heat > 0;
+  }
+  if (heat < heat_for_protection) return false;
+  ++protected_count_;
+  if (!frame.standing.compare_exchange_strong(standing, Standing::protected_)) --protected_count_;
+  return true;
+}
+
+void Frames::admit(Frame& frame, Purpose purpose) {
+  const PageId id = frame.page.id();
+  const bool is_inner = frame.page.level() > 0;
+  Standing standing = purpose == Purpose::demand ? Standing::on_probation : Standing::passing;
+  const bool has_returned =
+      purpose == Purpose::demand && ghost_of(id).load(std::memory_order_relaxed) == ghost_mark(id);
+  if (is_inner || has_returned) {
+    standing = Standing::protected_;
+    ++protected_count_;
+  }
+  frame.owner.store(id, std::memory_order_relaxed);
+  frame.heat.store(is_inner ? Frame::max_heat : 0, std::memory_order_relaxed);
+  frame.standing.store(standing, std::memory_order_release);
+}
+
+void Frames::vacate(Frame& frame) {
+  const PageId id = frame.owner.load(std::memory_order_relaxed);
+  const Standing was = frame.standing.exchange(Standing::taken);
+  if (was == Standing::protected_) --protected_count_;
+  if (was == Standing::on_probation) ghost_of(id).store(ghost_mark(id), std::memory_order_relaxed);
+}
+
+std::atomic<uint32_t>& Frames::ghost_of(PageId id) {
+  const uint64_t hash = raw(id) * 0x9e3779b97f4a7c15 >> 32;
+  return ghosts_[hash * ghosts_.size() >> 32];
+}
+
+}  // namespace spillway::pool
