@@ -41,8 +41,10 @@ Status for_each_edit_since(History& history, Lsn position, Lsn version, page::Ke
 // Turns a key's state after an edit into its state before.
 void undo(const page::Edit& edit, bool& exists, std::string& value);
 
-// Visits the key of every edit between two positions, in all trees, until `visit` objects. Splits
-// and merges edit only inner nodes, and are left out.
+// The `root` of records that change no key of a tree: those of inner nodes and of the allocator.
+inline constexpr RootId no_root{0};
+
+// Visits the key of every edit between two positions, in all trees, until `visit` objects.
 Status for_each_changed_key(History& history, Lsn from, Lsn to,
                             absl::FunctionRef<Status(RootId, Bytes key)> visit);
 

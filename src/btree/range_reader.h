@@ -3,7 +3,7 @@
 // One task uses it.
 #pragma once
 
-#include <memory>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -37,7 +37,7 @@ class RangeReader {
 
  private:
   page::KeySpan remaining() const { return {lower_, upper_}; }
-  size_t read_ahead_wanted();
+  Status copy_next_leaf(size_t wanted, io::Deadline deadline);
   void copy_entries(const page::Page& leaf, size_t wanted);
   Status rewind(page::KeySpan covered);
 
@@ -54,11 +54,11 @@ class RangeReader {
   PageId leaf_ = no_hint;
   Lsn leaf_version_ = no_lsn;
   size_t leaves_read_ = 0;
-  size_t leaves_ahead_ = 0;
+  size_t leaves_ahead_ = 0;  // Asked for, and not yet read.
 
-  std::string stop_key_;  // Where the entries that were last copied end.
+  std::string stop_key_;  // The far edge of what was last copied.
   std::string copied_;
-  std::vector<std::string> rewound_;
+  std::map<std::string, std::optional<std::string>, std::less<>> rewound_;
   std::vector<page::Entry> entries_;
 };
 

@@ -16,6 +16,7 @@ class GroupBuilder {
 
   GroupBuilder() { clear(); }
   void clear();
+  void reserve(size_t bytes) { bytes_.reserve(bytes); }
 
   // Followed by add_entry(), in the order of keys.
   void begin_format(PageId page, const Shape& shape, const Ancestry& ancestry = {});

@@ -86,6 +86,8 @@ class alignas(8) Page {
   }
   Bytes key(size_t index) const { return entry(index).key; }
   Bytes value(size_t index) const { return entry(index).value; }
+  // A hint, since it depends on the layout: whether the entry is among the last few to have come.
+  bool is_recent(size_t index) const { return slots_[index].offset < header_.heap_start + page_bytes / 32; }
   Position search(Bytes key) const;
   std::optional<Bytes> find(Bytes key) const;
 

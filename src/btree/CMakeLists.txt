@@ -1,0 +1,1 @@
+spillway_library(btree LINKS spillway_pool TEST_LINKS spillway_log_testing spillway_io_testing)

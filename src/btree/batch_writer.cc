@@ -1,0 +1,151 @@
+#include "btree/batch_writer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "btree/node.h"
+#include "btree/separator.h"
+
+namespace spillway::btree {
+namespace {
+
+constexpr size_t guessed_old_value_bytes = 512;
+constexpr size_t leaves_between_yields = 32;
+
+pool::Need need_of(std::span<const Mutation> run) {
+  return run.size() == 1 ? pool::Need::key(run.front().key) : pool::Need::whole();
+}
+
+Status too_much_redo() { return error(Code::too_large, "the batch makes more redo than one group may hold"); }
+
+}  // namespace
+
+Result<Lsn> BatchWriter::apply(std::span<const Mutation> batch, const Validator* validator) {
+  RETURN_IF_ERROR(estimate_redo(batch));
+  while (true) {
+    RETURN_IF_ERROR(plan(batch));
+    ASSIGN_OR_RETURN(const std::optional<Lsn> end, try_to_commit(validator));
+    if (end) return *end;
+    RETURN_IF_ERROR(before_retry(deadline_));
+  }
+}
+
+Status BatchWriter::estimate_redo(std::span<const Mutation> batch) {
+  size_t new_bytes = 0;
+  const Mutation* previous = nullptr;
+  for (const Mutation& mutation : batch) {
+    const size_t cell_bytes = mutation.key.size() + mutation.value.value_or("").size();
+    CHECK(mutation.key.size() <= page::max_key_bytes && cell_bytes <= page::max_entry_bytes);
+    CHECK(previous == nullptr || previous->root != mutation.root || previous->key < mutation.key);
+    new_bytes += page::GroupBuilder::edit_overhead_bytes + cell_bytes;
+    previous = &mutation;
+  }
+  // Refusing a hopeless batch here saves splitting leaves for it.
+  if (new_bytes > workshop_.tail.max_reservation_bytes()) return too_much_redo();
+  edit_bytes_ = new_bytes + std::min(batch.size() * guessed_old_value_bytes, 64 * KiB);
+  return {};
+}
+
+Status BatchWriter::plan(std::span<const Mutation> batch) {
+  runs_.clear();
+  while (!batch.empty()) {
+    const RootId root = batch.front().root;
+    const auto end =
+        std::ranges::find_if(batch, [root](const Mutation& mutation) { return mutation.root != root; });
+    RETURN_IF_ERROR(plan_tree({batch.begin(), end}));
+    batch = {end, batch.end()};
+  }
+  return {};
+}
+
+Status BatchWriter::plan_tree(std::span<const Mutation> pending) {
+  for (size_t steps = 1; !pending.empty(); ++steps) {
+    if (steps % leaves_between_yields == 0) RETURN_IF_ERROR(before_retry(deadline_));
+    const Mutation& first = pending.front();
+    const Destination destination{
+        .root = first.root, .key = first.key, .need = pool::Need::key(first.key), .hint = first.leaf_hint};
+    ASSIGN_OR_RETURN(pool::SharedPage leaf, workshop_.navigator.find(destination, deadline_));
+
+    // A slice that has grown, or a merge, makes the last run's leaf this one's too.
+    while (!runs_.empty() && runs_.back().leaf == leaf->id() &&
+           is_in_charge(*leaf, runs_.back().mutations.front().root, 0, runs_.back().mutations.front().key)) {
+      pending = {runs_.back().mutations.begin(), pending.end()};
+      runs_.pop_back();
+    }
+    if (!has_room_for(*leaf, pending)) {
+      leaf.release();
+      RETURN_IF_ERROR(splitter_.make_room(pending, deadline_));
+      continue;
+    }
+    if (runs_.size() == workshop_.pool.reservable_frames()) {
+      return error(Code::too_large, "the batch changes more than {} pages", runs_.size());
+    }
+    const page::KeySpan fences = leaf->fences();
+    const auto end = std::ranges::find_if_not(
+        pending.subspan(1), [&](const Mutation& mutation) { return fences.is_below_upper(mutation.key); });
+    runs_.push_back({leaf->id(), {pending.begin(), end}});
+    pending = {end, pending.end()};
+  }
+  return {};
+}
+
+// Returns false if the leaf is no longer what the plan took it for.
+bool BatchWriter::write_redo(Run& run, PageGroup& group) {
+  const page::Page& leaf = group[run.leaf];
+  const Mutation& first = run.mutations.front();
+  if (!is_in_charge(leaf, first.root, 0, first.key) ||
+      !leaf.fences().is_below_upper(run.mutations.back().key)) {
+    return false;
+  }
+  page::GroupBuilder& redo = group.redo();
+  size_t growth = 0;
+  bool has_record = false;
+  for (const auto& [root, key, value, hint] : run.mutations) {
+    const std::optional<Bytes> old_value = leaf.find(key);
+    if (!value && !old_value) continue;
+    const size_t old_bytes = old_value ? page::Page::footprint({key, *old_value}) : 0;
+    const size_t new_bytes = value ? page::Page::footprint({key, *value}) : 0;
+    run.shrinks |= new_bytes < old_bytes;
+    growth += new_bytes - std::min(new_bytes, old_bytes);
+    if (growth > leaf.free_bytes()) return false;
+
+    if (!std::exchange(has_record, true)) redo.begin_change(leaf);
+    if (!old_value) {
+      redo.insert(key, *value);
+    } else if (!value) {
+      redo.erase(key, *old_value);
+    } else {
+      redo.update(key, *old_value, *value);
+    }
+  }
+  return true;
+}
+
+// Returns nothing if it has lost a race.
+Result<std::optional<Lsn>> BatchWriter::try_to_commit(const Validator* validator) {
+  const size_t most_redo_bytes = workshop_.tail.max_reservation_bytes();
+  PageGroup group = workshop_.new_group(deadline_);
+  RETURN_IF_ERROR(group.reserve_frames(runs_.size()));
+  for (const Run& run : runs_) RETURN_IF_ERROR(group.pin(run.leaf, need_of(run.mutations)));
+  const size_t header_bytes = sizeof(page::GroupHeader) + runs_.size() * sizeof(page::RecordHeader);
+  RETURN_IF_ERROR(group.reserve_log(std::min(header_bytes + edit_bytes_, most_redo_bytes)));
+
+  group.latch();
+  if (group.page_count() < runs_.size()) return std::optional<Lsn>();  // Two runs now share a leaf.
+  for (Run& run : runs_) {
+    if (!write_redo(run, group)) return std::optional<Lsn>();
+    if (group.redo().size() > most_redo_bytes) return too_much_redo();
+  }
+  if (!group.is_within_reservation()) {
+    edit_bytes_ = group.redo().size();
+    return std::optional<Lsn>();
+  }
+  ASSIGN_OR_RETURN(const Lsn end, validator != nullptr ? group.commit_if(*validator) : group.commit());
+  for (const Run& run : runs_) {
+    const Mutation& first = run.mutations.front();
+    if (run.shrinks && Merger::is_sparse(group[run.leaf])) merger_.suggest(first.root, first.key);
+  }
+  return std::optional(end);
+}
+
+}  // namespace spillway::btree

@@ -1,0 +1,43 @@
+// BatchWriter applies one batch of mutations as one redo group (F2). One task uses it, once.
+// It first visits the leaves one at a time, and splits those that lack room. Then it latches them
+// all together; if somebody has got in between, it begins again.
+#pragma once
+
+#include <span>
+
+#include "btree/forest.h"
+#include "btree/merger.h"
+#include "btree/splitter.h"
+
+namespace spillway::btree {
+
+class BatchWriter {
+ public:
+  BatchWriter(Workshop& workshop, Splitter& splitter, Merger& merger, io::Deadline deadline)
+      : workshop_(workshop), splitter_(splitter), merger_(merger), deadline_(deadline) {}
+
+  Result<Lsn> apply(std::span<const Mutation> batch, const Validator* validator);
+
+ private:
+  // The mutations that go to one leaf.
+  struct Run {
+    PageId leaf;
+    std::span<const Mutation> mutations;
+    bool shrinks = false;
+  };
+
+  Status estimate_redo(std::span<const Mutation> batch);
+  Status plan(std::span<const Mutation> batch);
+  Status plan_tree(std::span<const Mutation> pending);
+  Result<std::optional<Lsn>> try_to_commit(const Validator* validator);
+  static bool write_redo(Run& run, PageGroup& group);
+
+  Workshop& workshop_;
+  Splitter& splitter_;
+  Merger& merger_;
+  const io::Deadline deadline_;
+  absl::InlinedVector<Run, 8> runs_;
+  size_t edit_bytes_ = 0;  // A guess at first. Exact if that has proved too small.
+};
+
+}  // namespace spillway::btree

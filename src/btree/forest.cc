@@ -1,0 +1,115 @@
+#include "btree/forest.h"
+
+#include "btree/batch_writer.h"
+#include "btree/lifecycle.h"
+#include "btree/verifier.h"
+
+namespace spillway::btree {
+namespace {
+
+Destination destination_of(RootId root, Bytes key, PageId hint = no_hint) {
+  return {.root = root, .key = key, .need = pool::Need::key(key), .hint = hint};
+}
+
+Status for_each_edit_of_key(History& history, Lsn position, Lsn version, Bytes key,
+                            absl::FunctionRef<void(const page::Edit&)> visit) {
+  if (version < position) return {};
+  const std::string next_key = std::string(key) + '\0';
+  return for_each_edit_since(history, position, version, {key, next_key}, visit);
+}
+
+}  // namespace
+
+struct Forest::Parts {
+  Parts(io::Environment& environment, pool::BufferPool& pool, log::Tail& tail, History& history)
+      : history(history), workshop(pool, tail), splitter(workshop), merger(environment, workshop) {}
+
+  History& history;
+  Workshop workshop;
+  Splitter splitter;
+  Merger merger;
+};
+
+Forest::Forest(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Forest::~Forest() = default;
+
+Result<std::unique_ptr<Forest>> Forest::open(io::Environment& environment, pool::BufferPool& pool,
+                                             log::Tail& tail, History& history, io::Deadline deadline) {
+  auto parts = std::make_unique<Parts>(environment, pool, tail, history);
+  RETURN_IF_ERROR(parts->workshop.allocator.open(first_root, deadline));
+  return std::unique_ptr<Forest>(new Forest(std::move(parts)));
+}
+
+Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
+                           PageId leaf_hint) {
+  ASSIGN_OR_RETURN(pool::SharedPage leaf,
+                   parts_->workshop.navigator.find(destination_of(root, key, leaf_hint), deadline));
+  const std::optional<Bytes> latest = leaf->find(key);
+  Lookup lookup{.found = latest.has_value(), .leaf = leaf->id(), .leaf_version = leaf->lsn()};
+  if (latest) value = *latest;
+  leaf.release();
+  RETURN_IF_ERROR(for_each_edit_of_key(parts_->history, position, lookup.leaf_version, key,
+                                       [&](const page::Edit& edit) { undo(edit, lookup.found, value); }));
+  return lookup;
+}
+
+Result<bool> Forest::has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
+                                       PageId leaf_hint) {
+  ASSIGN_OR_RETURN(pool::SharedPage leaf,
+                   parts_->workshop.navigator.find(destination_of(root, key, leaf_hint), deadline));
+  const Lsn version = leaf->lsn();
+  leaf.release();
+  bool changed = false;
+  RETURN_IF_ERROR(for_each_edit_of_key(parts_->history, position, version, key,
+                                       [&](const page::Edit&) { changed = true; }));
+  return changed;
+}
+
+RangeReader Forest::range_reader() { return {parts_->workshop.navigator, parts_->history}; }
+
+void Forest::prefetch(RootId root, page::KeySpan keys) {
+  if (keys.is_empty()) return;
+  parts_->workshop.navigator.prefetch({.root = root, .key = keys.lower, .need = pool::Need::span(keys)});
+}
+
+void Forest::prefetch(RootId root, Bytes key) {
+  parts_->workshop.navigator.prefetch(destination_of(root, key));
+}
+
+Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline deadline) {
+  return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline).apply(mutations, nullptr);
+}
+
+Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline deadline, Validator validator) {
+  return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline)
+      .apply(mutations, &validator);
+}
+
+Result<RootId> Forest::create_tree(io::Deadline deadline) { return plant_tree(parts_->workshop, deadline); }
+
+Status Forest::destroy_tree(RootId root, io::Deadline deadline) {
+  CHECK(root != first_root);
+  RETURN_IF_ERROR(parts_->merger.forget(root, deadline));
+  return fell_tree(parts_->workshop, root, deadline);
+}
+
+Result<std::vector<RootId>> Forest::list_trees(io::Deadline deadline) {
+  std::vector<RootId> roots;
+  RETURN_IF_ERROR(parts_->workshop.allocator.for_each_used_page(deadline, [&roots](PageId id, Use use) {
+    if (use != Use::part) roots.push_back(RootId{static_cast<uint32_t>(raw(id))});
+  }));
+  return roots;
+}
+
+Result<TreeSummary> Forest::verify(io::Deadline deadline) {
+  return verify_all_trees(parts_->workshop, deadline);
+}
+
+uint64_t Forest::allocated_pages() const { return parts_->workshop.allocator.used_pages(); }
+
+void Forest::report(MetricsVisitor& visitor) const {
+  visitor.counter("node_splits_total", "B+tree nodes that were split", parts_->splitter.splits());
+  visitor.counter("node_merges_total", "B+tree nodes that were merged", parts_->merger.merges());
+}
+
+}  // namespace spillway::btree

@@ -1,0 +1,127 @@
+#include "btree/history.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <string>
+#include <vector>
+
+#include "base/check.h"
+
+namespace spillway::btree {
+namespace {
+
+using Buffer = absl::InlinedVector<char, 512>;
+
+Result<page::Record> read_record(History& history, Lsn lsn, Buffer& payload) {
+  page::RecordHeader header{};
+  RETURN_IF_ERROR(history.read(lsn, {reinterpret_cast<char*>(&header), sizeof header}));
+  if (payload.size() < header.payload_size) payload.resize(header.payload_size);
+  RETURN_IF_ERROR(history.read(lsn + sizeof header, {payload.data(), header.payload_size}));
+  return page::Record{header.page, lsn,         header.previous,
+                      header.root, header.kind, {payload.data(), header.payload_size}};
+}
+
+// One chain of records that is still to be followed, and the keys that it is followed for.
+struct Branch {
+  Lsn head;
+  std::string lower;
+  std::string upper;
+};
+
+void add_branch(Lsn head, page::KeySpan keys, std::vector<Branch>& branches) {
+  if (!keys.is_empty()) branches.push_back({head, std::string(keys.lower), std::string(keys.upper)});
+}
+
+// Follows one chain until it is older than `position`, or forks at a merge.
+Status follow_chain(History& history, Lsn position, Lsn lsn, page::KeySpan keys,
+                    absl::FunctionRef<void(const page::Edit&)> visit, std::vector<Branch>& branches) {
+  Buffer buffer;
+  while (lsn > position) {
+    ASSIGN_OR_RETURN(const page::Record record, read_record(history, lsn, buffer));
+    Decoder payload(record.payload);
+    lsn = record.previous;
+    if (record.kind == page::RecordKind::change) {
+      while (const std::optional<page::Edit> edit = page::read_edit(payload)) {
+        if (keys.contains(edit->key)) visit(*edit);
+      }
+    } else if (record.kind == page::RecordKind::format) {
+      const page::Ancestry ancestry = page::read_ancestry(payload);
+      if (ancestry.boundary.empty()) {
+        lsn = ancestry.above;
+      } else {
+        add_branch(ancestry.below, keys.intersection({.upper = ancestry.boundary}), branches);
+        add_branch(ancestry.above, keys.intersection({.lower = ancestry.boundary}), branches);
+      }
+    }
+    if (!payload.ok() || lsn >= record.lsn)
+      return error(Code::corrupt, "the history is damaged at {}", record.lsn);
+  }
+  return {};
+}
+
+// Reads at least one whole group, and as many more as make a modest batch.
+Status read_groups(History& history, Lsn from, Lsn to, std::string& groups) {
+  groups.resize(std::min(to - from, 64 * KiB));
+  RETURN_IF_ERROR(history.read(from, groups));
+  size_t whole_bytes = 0;
+  while (whole_bytes + sizeof(page::GroupHeader) <= groups.size()) {
+    const size_t size = load<page::GroupHeader>(&groups[whole_bytes]).size;
+    if (size < sizeof(page::GroupHeader) || from + whole_bytes + size > to) break;
+    if (whole_bytes == 0 && size > groups.size()) {
+      groups.resize(size);
+      return history.read(from, groups);
+    }
+    if (whole_bytes + size > groups.size()) break;
+    whole_bytes += size;
+  }
+  groups.resize(whole_bytes);
+  return whole_bytes > 0 ? Status() : error(Code::corrupt, "the history has no group at {}", from);
+}
+
+}  // namespace
+
+Status TailHistory::read(Lsn from, std::span<char> out) {
+  if (tail_.read(from, out)) return {};
+  return error(Code::snapshot_too_old, "the log at {} is no longer in memory", from);
+}
+
+Status for_each_edit_since(History& history, Lsn position, Lsn version, page::KeySpan keys,
+                           absl::FunctionRef<void(const page::Edit&)> visit) {
+  std::vector<Branch> branches;
+  RETURN_IF_ERROR(follow_chain(history, position, version, keys, visit, branches));
+  while (!branches.empty()) {
+    const Branch branch = std::move(branches.back());
+    branches.pop_back();
+    RETURN_IF_ERROR(
+        follow_chain(history, position, branch.head, {branch.lower, branch.upper}, visit, branches));
+  }
+  return {};
+}
+
+void undo(const page::Edit& edit, bool& exists, std::string& value) {
+  CHECK(exists == (edit.kind != page::EditKind::erase));
+  if (!exists) value.clear();
+  CHECK(edit.offset + edit.after.size() <= value.size());
+  value.replace(edit.offset, edit.after.size(), edit.before);
+  exists = edit.kind != page::EditKind::insert;
+}
+
+Status for_each_changed_key(History& history, Lsn from, Lsn to,
+                            absl::FunctionRef<Status(RootId, Bytes)> visit) {
+  std::string groups;
+  for (; from < to; from += groups.size()) {
+    RETURN_IF_ERROR(read_groups(history, from, to, groups));
+    page::RecordReader reader(groups, from);
+    while (const std::optional<page::Record> record = reader.next()) {
+      if (record->kind != page::RecordKind::change || record->root == no_root) continue;
+      Decoder payload(record->payload);
+      while (const std::optional<page::Edit> edit = page::read_edit(payload)) {
+        RETURN_IF_ERROR(visit(record->root, edit->key));
+      }
+    }
+    RETURN_IF_ERROR(reader.status());
+  }
+  return {};
+}
+
+}  // namespace spillway::btree

@@ -1,0 +1,39 @@
+// How a B+tree uses a page.
+//   N1. An inner node has one entry for each child: the child's lower fence, and its page id. So
+//       its first key is its own lower fence.
+//   N2. A page says by itself which keys of which tree it is in charge of. Whoever comes to a page
+//       by a pointer that may be stale checks that, and so needs no latch on the parent.
+#pragma once
+
+#include "page/page.h"
+
+namespace spillway::btree {
+
+inline PageId page_of(RootId root) { return PageId{raw(root)}; }
+
+inline bool is_node(const page::Page& page, RootId root, uint8_t level) {
+  return page.kind() == page::Kind::node && page.root() == root && page.level() == level;
+}
+
+inline bool is_in_charge(const page::Page& page, RootId root, uint8_t level, Bytes key) {
+  return is_node(page, root, level) && page.fences().contains(key);
+}
+
+inline size_t used_bytes(const page::Page& page) { return page::Page::capacity_bytes - page.free_bytes(); }
+
+inline PageId child_at(const page::Page& inner, size_t index) {
+  return load<PageId>(inner.value(index).data());
+}
+
+// The index of the child in charge of `key`, which lies inside the node's fences.
+inline size_t child_index(const page::Page& inner, Bytes key) {
+  const auto [index, found] = inner.search(key);
+  return found ? index : index - 1;
+}
+
+// The index of the child in charge of the keys just before `end`; empty means the end of all keys.
+inline size_t child_index_before(const page::Page& inner, Bytes end) {
+  return (end.empty() ? inner.size() : inner.search(end).index) - 1;
+}
+
+}  // namespace spillway::btree

@@ -1,0 +1,62 @@
+// PageGroup changes several pages as one redo group. It is the only code in the primary that
+// changes a page. One task uses it, in this order:
+//
+//   reserve_frames, pin or create each page, reserve_log    may wait or fail; nothing has changed (R10)
+//   latch, check the pages, write redo(), commit            never waits
+//
+//   A1. Pages are latched in the order of their ids, so groups cannot deadlock.
+//   A2. A group gets its place in the log while all its pages are latched. So whoever has seen the
+//       log's end beyond the group, and then latches one of them, finds it changed.
+//   A3. Pages change by applying the very redo that is logged.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "log/tail.h"
+#include "page/group_builder.h"
+#include "pool/buffer_pool.h"
+
+namespace spillway::btree {
+
+class PageGroup {
+ public:
+  PageGroup(pool::BufferPool& pool, log::Tail& tail, io::Deadline deadline)
+      : pool_(pool), tail_(tail), deadline_(deadline) {}
+
+  Status reserve_frames(size_t frames);
+  // Naming a page twice does no harm.
+  Status pin(PageId id, const pool::Need& need = pool::Need::whole());
+  Status create(PageId id);
+  Status reserve_log(size_t bytes);
+
+  void latch();
+  size_t page_count() const { return members_.size(); }
+  const page::Page& operator[](PageId id) { return latched(id); }
+  page::GroupBuilder& redo() { return redo_; }
+  bool is_within_reservation() const { return redo_.size() <= log_space_->bytes(); }
+
+  // Both return the position after the group. The latches last until the PageGroup ends.
+  Lsn commit();
+  Result<Lsn> commit_if(absl::FunctionRef<Status(Lsn end)> allow);
+
+ private:
+  struct Member {
+    pool::PinnedPage pin;
+    pool::ExclusivePage page;
+  };
+
+  page::Page& latched(PageId id);
+  Lsn apply(Bytes group, Lsn start);
+
+  pool::BufferPool& pool_;
+  log::Tail& tail_;
+  const io::Deadline deadline_;
+  page::GroupBuilder redo_;
+  pool::FrameReservation frames_;
+  std::optional<log::Tail::Reservation> log_space_;
+  absl::InlinedVector<Member, 8> members_;  // Last, so that the latches go first.
+};
+
+}  // namespace spillway::btree
