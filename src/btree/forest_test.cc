@@ -1,0 +1,173 @@
+#include "base/testing/status_matchers.h"
+#include "btree/testing/test_forest.h"
+#include "io/real/environment.h"
+#include "io/sim/simulation.h"
+
+namespace spillway::btree {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string key_of(uint64_t number) { return fmt::format("{:012}", number); }
+
+Changes rows(uint64_t first, uint64_t count, const std::optional<std::string>& value) {
+  Changes changes;
+  for (uint64_t i = first; i < first + count; ++i) changes[key_of(i)] = value;
+  return changes;
+}
+
+double leaf_fill(TestForest& forest) {
+  const TreeSummary summary = must(forest->verify(io::no_deadline));
+  return static_cast<double>(summary.leaf_bytes_used) / static_cast<double>(summary.leaves * page::page_bytes);
+}
+
+void with_forest(size_t frames, absl::FunctionRef<void(TestForest&)> story) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    TestForest forest(simulation.environment(), frames);
+    story(forest);
+  });
+}
+
+const std::string row(100, 'r');
+
+TEST(Forest, AscendingInsertsLeaveFullLeaves) {
+  with_forest(64, [](TestForest& forest) {
+    for (uint64_t i = 0; i < 20000; ++i) ASSERT_OK(forest.apply(first_root, rows(i, 1, row)));
+    EXPECT_GT(leaf_fill(forest), 0.97);
+  });
+}
+
+TEST(Forest, SeveralAscendingStreamsLeaveFullLeavesToo) {
+  with_forest(64, [](TestForest& forest) {
+    for (uint64_t i = 0; i < 40000; ++i) ASSERT_OK(forest.apply(first_root, rows(i % 8 * 1000000 + i, 1, row)));
+    EXPECT_GT(leaf_fill(forest), 0.9);
+  });
+}
+
+TEST(Forest, LargeBatchesInAnyOrderLeaveFullLeavesAndLogEachRowAboutOnce) {
+  with_forest(256, [](TestForest& forest) {
+    for (const uint64_t batch : {3, 0, 2, 5, 1, 4}) ASSERT_OK(forest.apply(first_root, rows(batch * 8000, 8000, row)));
+    EXPECT_GT(leaf_fill(forest), 0.95);
+    EXPECT_LT(raw(forest.tail().end()), 48000 * 112 * 5 / 4);
+  });
+}
+
+TEST(Forest, ABatchThatOutgrowsThePoolIsRefusedWhole) {
+  with_forest(32, [](TestForest& forest) {
+    EXPECT_CODE(forest.apply(first_root, rows(0, 8000, row)), Code::too_large);
+    EXPECT_TRUE(must(forest.read(first_root)).empty());
+  });
+}
+
+TEST(Forest, ErasingEverythingShrinksTheTreeAndThePagesAreUsedAgain) {
+  with_forest(64, [](TestForest& forest) {
+    const uint64_t empty_pages = forest->allocated_pages();
+    const std::string padding(1500, 'k');  // Long keys make a tall tree.
+    for (const std::optional<std::string>& value : {std::optional(row), std::optional<std::string>()}) {
+      for (uint64_t i = 0; i < 3000; ++i) ASSERT_OK(forest.apply(first_root, {{padding + key_of(i), value}}));
+      io::sleep_for(1s).ignore();
+      ASSERT_OK(forest->verify(io::no_deadline));
+    }
+    EXPECT_EQ(forest->allocated_pages(), empty_pages);
+    EXPECT_EQ(raw(must(forest->create_tree(io::no_deadline))), empty_pages);
+  });
+}
+
+TEST(Forest, ADestructionThatACrashInterruptsCanBeFinished) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    TestForest forest(simulation.environment(), 64);
+    const uint64_t empty_pages = forest->allocated_pages();
+    const RootId root = must(forest->create_tree(io::no_deadline));
+    for (uint64_t i = 0; i < 2000; ++i) ASSERT_OK(forest.apply(root, {{std::string(1500, 'k') + key_of(i), row}}));
+    const uint64_t full_pages = forest->allocated_pages();
+    {
+      io::TaskGroup destroyer(simulation.environment());
+      destroyer.spawn([&] { forest->destroy_tree(root, io::no_deadline).ignore(); });
+      while (forest->allocated_pages() > full_pages / 2) io::yield();
+      forest.storage().pause();
+    }
+    forest.crash_and_recover();
+    EXPECT_GT(forest->allocated_pages(), empty_pages + 1);
+    EXPECT_LT(forest->allocated_pages(), full_pages);
+    EXPECT_OK(forest->verify(io::no_deadline));
+    EXPECT_EQ(must(forest->list_trees(io::no_deadline)), (std::vector{first_root, root}));
+    ASSERT_OK(forest->destroy_tree(root, io::no_deadline));
+    EXPECT_EQ(forest->allocated_pages(), empty_pages);
+    EXPECT_OK(forest->verify(io::no_deadline));
+  });
+}
+
+TEST(Forest, AValidatorSeesWhatChangedAndCanRefuseTheBatch) {
+  with_forest(64, [](TestForest& forest) {
+    const Lsn snapshot = forest.tail().end();
+    ASSERT_OK(forest.apply(first_root, rows(0, 1000, row)));
+    TailHistory history(forest.tail());
+    size_t changed_keys = 0;
+    const Mutation mutation{first_root, "key", "value"};
+    const auto validator = [&](Lsn end) {
+      CHECK_OK(for_each_changed_key(history, snapshot, end, [&](RootId, Bytes) { return ++changed_keys, Status(); }));
+      return error(Code::conflict, "refused");
+    };
+    EXPECT_CODE(forest->apply({&mutation, 1}, io::no_deadline, validator), Code::conflict);
+    EXPECT_EQ(changed_keys, 1000);
+    EXPECT_FALSE(must(forest.read(first_root)).contains("key"));
+    EXPECT_TRUE(must(forest->has_changed_since(first_root, key_of(5), snapshot, io::no_deadline)));
+    EXPECT_FALSE(must(forest->has_changed_since(first_root, "key", snapshot, io::no_deadline)));
+  });
+}
+
+TEST(Forest, ASnapshotOlderThanTheHistoryGetsAnErrorAndNoWrongRows) {
+  with_forest(64, [](TestForest& forest) {
+    const Lsn snapshot = must(forest.apply(first_root, rows(0, 1, row)));
+    for (int i = 0; i < 6000; ++i) ASSERT_OK(forest.apply(first_root, rows(0, 1, std::string(2000, "ab"[i % 2]))));
+    EXPECT_CODE(forest.read(first_root, snapshot), Code::snapshot_too_old);
+  });
+}
+
+// Writers move money between rows whose sizes keep changing, so that nodes split and merge all the
+// time, while readers sum the rows at recent positions.
+TEST(Forest, SnapshotsStayConsistentWhileThreadsSplitAndMerge) {
+  constexpr uint64_t writers = 4;
+  constexpr uint64_t rows_each = 150;
+  io::RealEnvironment environment({.workers = 4});
+  environment.run([&] {
+    TestForest forest(environment, 48, 128 * MiB);
+    const auto value_of = [](int balance, size_t padding) { return std::to_string(balance) + std::string(padding, ' '); };
+    ASSERT_OK(forest.apply(first_root, rows(0, writers * rows_each, "0")));
+    std::atomic<uint64_t> writers_left = writers;
+    const auto write = [&](uint64_t writer) {
+      io::Random random(writer);
+      std::vector<int> balances(rows_each);
+      for (int step = 0; step < 3000; ++step) {
+        const size_t padding = step / 500 % 2 == 0 ? random.below(3000) : 0;
+        const uint64_t from = random.below(rows_each);
+        const uint64_t to = (from + 1 + random.below(rows_each - 1)) % rows_each;
+        EXPECT_OK(forest.apply(first_root, {{key_of(from * writers + writer), value_of(--balances[from], padding)},
+                                            {key_of(to * writers + writer), value_of(++balances[to], padding)}}));
+        io::yield();
+      }
+      --writers_left;
+    };
+    const auto audit = [&](Order order) {
+      do {
+        const Contents contents = must(forest.read(first_root, forest.tail().end(), {}, order));
+        int sum = 0;
+        for (const auto& [key, value] : contents) sum += std::stoi(value);
+        ASSERT_EQ(sum, 0);
+        ASSERT_EQ(contents.size(), writers * rows_each);
+        io::yield();
+      } while (writers_left > 0);
+    };
+    io::TaskGroup tasks(environment);
+    for (uint64_t writer = 0; writer < writers; ++writer) tasks.spawn_on(writer, [&, writer] { write(writer); });
+    tasks.spawn_on(1, [&] { audit(Order::ascending); });
+    tasks.spawn_on(2, [&] { audit(Order::descending); });
+    tasks.join();
+    EXPECT_OK(forest->verify(io::no_deadline));
+  });
+}
+
+}  // namespace
+}  // namespace spillway::btree

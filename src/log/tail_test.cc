@@ -1,0 +1,95 @@
+#include "log/tail.h"
+
+#include "base/testing/status_matchers.h"
+#include "io/sim/simulation.h"
+
+namespace spillway::log {
+namespace {
+
+using namespace std::chrono_literals;
+
+class TailTest : public testing::Test {
+ protected:
+  Result<Lsn> append(Bytes bytes) {
+    ASSIGN_OR_RETURN(Tail::Reservation reservation, tail.reserve(bytes.size(), io::no_deadline));
+    return tail.append(reservation, bytes);
+  }
+
+  io::Duration time_to_append() {
+    const io::Instant start = io::now();
+    append("12345678").status().ignore();
+    return io::now() - start;
+  }
+
+  io::Simulation simulation{1};
+  Tail tail{Lsn{1000}, 4 * KiB};
+};
+
+TEST_F(TailTest, BytesAreReadBackExactlyOrSaidToBeGone) {
+  simulation.run([&] {
+    std::vector<Lsn> starts;
+    for (int i = 0; i < 200; ++i) {
+      starts.push_back(must(append(std::string(101, static_cast<char>(i)))));
+      tail.advance_durable(tail.end());
+    }
+    std::string bytes(101, '?');
+    for (int i = 0; i < 200; ++i) {
+      ASSERT_EQ(tail.read(starts[i], bytes), starts[i] >= tail.oldest());
+      if (starts[i] >= tail.oldest()) EXPECT_EQ(bytes, std::string(101, static_cast<char>(i)));
+    }
+    EXPECT_GT(tail.oldest(), starts.front());
+    EXPECT_GT(tail.end() - tail.oldest(), 3 * KiB);
+  });
+}
+
+TEST_F(TailTest, WhatIsNotDurableIsNeverOverwritten) {
+  simulation.run([&] {
+    while (append(std::string(100, 'x')).ok()) {
+    }
+    EXPECT_EQ(tail.oldest(), tail.start());
+    tail.advance_durable(tail.end());
+    EXPECT_OK(append("room again"));
+  });
+}
+
+TEST_F(TailTest, WritesAreSlowedThenRefusedWithTheCauseThenAcceptedAgain) {
+  simulation.run([&] {
+    tail.set_space_limit({.slow_from = Lsn{1008}, .refuse_from = Lsn{1024}, .cause = "the flusher is behind"});
+    const io::Duration free = time_to_append();
+    const io::Duration slowed = time_to_append();
+    EXPECT_LT(free, slowed);
+    EXPECT_LT(slowed, time_to_append());
+    EXPECT_GE(time_to_append(), Admission::patience);
+    EXPECT_LT(time_to_append(), 10ms);
+    EXPECT_EQ(append("x").status().to_string(), "overloaded: the flusher is behind");
+    tail.set_space_limit({});
+    EXPECT_OK(append("x"));
+  });
+}
+
+TEST_F(TailTest, AnAnswerIsConfirmedOnlyWhenDurableAndUnderALease) {
+  simulation.run([&] {
+    ASSERT_OK(append("12345678"));
+    tail.extend_lease(io::after(1s));
+    EXPECT_CODE(tail.confirm(tail.end(), io::after(10ms)), Code::timed_out);
+    tail.advance_durable(tail.end());
+    EXPECT_OK(tail.confirm(tail.end(), io::after(10ms)));
+    io::sleep_for(1s).ignore();
+    EXPECT_CODE(tail.confirm(tail.end(), io::after(10ms)), Code::timed_out);
+  });
+}
+
+TEST_F(TailTest, BeingFencedEndsWaitsAndRefusesEverything) {
+  simulation.run([&] {
+    tail.extend_lease(io::no_deadline);
+    ASSERT_OK(append("12345678"));
+    io::TaskGroup rival(simulation.environment());
+    rival.spawn([&] { tail.fail(error(Code::fenced, "epoch 2 has begun")); });
+    EXPECT_CODE(tail.wait_durable(tail.end(), io::no_deadline), Code::fenced);
+    EXPECT_CODE(tail.confirm(tail.start(), io::no_deadline), Code::fenced);
+    EXPECT_CODE(append("x"), Code::fenced);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::log
