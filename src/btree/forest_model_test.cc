@@ -12,7 +12,9 @@ class ForestModel : public testing::TestWithParam<uint64_t> {
     const uint64_t number = random_.below(600);
     // Long common prefixes make long separators, and so tall trees and crowded fences.
     const size_t prefix = GetParam() % 2 == 0 ? number % 3 * 1000 : 0;
-    return number == 0 ? "" : std::string(prefix, 'k') + std::to_string(number) + std::string(number % 7 * 10, '\0');
+    return number == 0
+               ? ""
+               : std::string(prefix, 'k') + std::to_string(number) + std::string(number % 7 * 10, '\0');
   }
 
   Changes random_changes(double erase_chance) {
@@ -21,7 +23,8 @@ class ForestModel : public testing::TestWithParam<uint64_t> {
       const std::string key = random_key();
       const size_t size = random_.below(random_.chance(0.2) ? page::max_entry_bytes - key.size() + 1 : 300);
       changes[key] = std::nullopt;
-      if (!random_.chance(erase_chance)) changes[key] = std::string(size, static_cast<char>(random_.below(3)));
+      if (!random_.chance(erase_chance))
+        changes[key] = std::string(size, static_cast<char>(random_.below(3)));
     }
     return changes;
   }
@@ -31,9 +34,11 @@ class ForestModel : public testing::TestWithParam<uint64_t> {
     const std::string lower = random_.chance(0.3) ? "" : random_key();
     const std::string upper = random_.chance(0.3) ? "" : random_key();
     Contents inside = expected;
-    std::erase_if(inside, [&](const auto& entry) { return !page::KeySpan{lower, upper}.contains(entry.first); });
+    std::erase_if(inside,
+                  [&](const auto& entry) { return !page::KeySpan{lower, upper}.contains(entry.first); });
     const Order order = random_.chance(0.5) ? Order::ascending : Order::descending;
-    ASSERT_TRUE(must(forest.read(first_root, position, {lower, upper}, order, 1 + random_.below(30))) == inside);
+    ASSERT_TRUE(must(forest.read(first_root, position, {lower, upper}, order, 1 + random_.below(30))) ==
+                inside);
 
     std::string value;
     const Lookup lookup = must(forest->get(first_root, lower, position, value, io::no_deadline));

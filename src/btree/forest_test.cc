@@ -18,7 +18,8 @@ Changes rows(uint64_t first, uint64_t count, const std::optional<std::string>& v
 
 double leaf_fill(TestForest& forest) {
   const TreeSummary summary = must(forest->verify(io::no_deadline));
-  return static_cast<double>(summary.leaf_bytes_used) / static_cast<double>(summary.leaves * page::page_bytes);
+  return static_cast<double>(summary.leaf_bytes_used) /
+         static_cast<double>(summary.leaves * page::page_bytes);
 }
 
 void with_forest(size_t frames, absl::FunctionRef<void(TestForest&)> story) {
@@ -40,14 +41,16 @@ TEST(Forest, AscendingInsertsLeaveFullLeaves) {
 
 TEST(Forest, SeveralAscendingStreamsLeaveFullLeavesToo) {
   with_forest(64, [](TestForest& forest) {
-    for (uint64_t i = 0; i < 40000; ++i) ASSERT_OK(forest.apply(first_root, rows(i % 8 * 1000000 + i, 1, row)));
+    for (uint64_t i = 0; i < 40000; ++i)
+      ASSERT_OK(forest.apply(first_root, rows(i % 8 * 1000000 + i, 1, row)));
     EXPECT_GT(leaf_fill(forest), 0.9);
   });
 }
 
 TEST(Forest, LargeBatchesInAnyOrderLeaveFullLeavesAndLogEachRowAboutOnce) {
   with_forest(256, [](TestForest& forest) {
-    for (const uint64_t batch : {3, 0, 2, 5, 1, 4}) ASSERT_OK(forest.apply(first_root, rows(batch * 8000, 8000, row)));
+    for (const uint64_t batch : {3, 0, 2, 5, 1, 4})
+      ASSERT_OK(forest.apply(first_root, rows(batch * 8000, 8000, row)));
     EXPECT_GT(leaf_fill(forest), 0.95);
     EXPECT_LT(raw(forest.tail().end()), 48000 * 112 * 5 / 4);
   });
@@ -80,7 +83,8 @@ TEST(Forest, ADestructionThatACrashInterruptsCanBeFinished) {
     TestForest forest(simulation.environment(), 64);
     const uint64_t empty_pages = forest->allocated_pages();
     const RootId root = must(forest->create_tree(io::no_deadline));
-    for (uint64_t i = 0; i < 2000; ++i) ASSERT_OK(forest.apply(root, {{std::string(1500, 'k') + key_of(i), row}}));
+    for (uint64_t i = 0; i < 2000; ++i)
+      ASSERT_OK(forest.apply(root, {{std::string(1500, 'k') + key_of(i), row}}));
     const uint64_t full_pages = forest->allocated_pages();
     {
       io::TaskGroup destroyer(simulation.environment());
@@ -107,7 +111,8 @@ TEST(Forest, AValidatorSeesWhatChangedAndCanRefuseTheBatch) {
     size_t changed_keys = 0;
     const Mutation mutation{first_root, "key", "value"};
     const auto validator = [&](Lsn end) {
-      CHECK_OK(for_each_changed_key(history, snapshot, end, [&](RootId, Bytes) { return ++changed_keys, Status(); }));
+      CHECK_OK(for_each_changed_key(history, snapshot, end,
+                                    [&](RootId, Bytes) { return ++changed_keys, Status(); }));
       return error(Code::conflict, "refused");
     };
     EXPECT_CODE(forest->apply({&mutation, 1}, io::no_deadline, validator), Code::conflict);
@@ -121,7 +126,8 @@ TEST(Forest, AValidatorSeesWhatChangedAndCanRefuseTheBatch) {
 TEST(Forest, ASnapshotOlderThanTheHistoryGetsAnErrorAndNoWrongRows) {
   with_forest(64, [](TestForest& forest) {
     const Lsn snapshot = must(forest.apply(first_root, rows(0, 1, row)));
-    for (int i = 0; i < 6000; ++i) ASSERT_OK(forest.apply(first_root, rows(0, 1, std::string(2000, "ab"[i % 2]))));
+    for (int i = 0; i < 6000; ++i)
+      ASSERT_OK(forest.apply(first_root, rows(0, 1, std::string(2000, "ab"[i % 2]))));
     EXPECT_CODE(forest.read(first_root, snapshot), Code::snapshot_too_old);
   });
 }
@@ -134,7 +140,9 @@ TEST(Forest, SnapshotsStayConsistentWhileThreadsSplitAndMerge) {
   io::RealEnvironment environment({.workers = 4});
   environment.run([&] {
     TestForest forest(environment, 48, 128 * MiB);
-    const auto value_of = [](int balance, size_t padding) { return std::to_string(balance) + std::string(padding, ' '); };
+    const auto value_of = [](int balance, size_t padding) {
+      return std::to_string(balance) + std::string(padding, ' ');
+    };
     ASSERT_OK(forest.apply(first_root, rows(0, writers * rows_each, "0")));
     std::atomic<uint64_t> writers_left = writers;
     const auto write = [&](uint64_t writer) {
@@ -144,8 +152,9 @@ TEST(Forest, SnapshotsStayConsistentWhileThreadsSplitAndMerge) {
         const size_t padding = step / 500 % 2 == 0 ? random.below(3000) : 0;
         const uint64_t from = random.below(rows_each);
         const uint64_t to = (from + 1 + random.below(rows_each - 1)) % rows_each;
-        EXPECT_OK(forest.apply(first_root, {{key_of(from * writers + writer), value_of(--balances[from], padding)},
-                                            {key_of(to * writers + writer), value_of(++balances[to], padding)}}));
+        EXPECT_OK(
+            forest.apply(first_root, {{key_of(from * writers + writer), value_of(--balances[from], padding)},
+                                      {key_of(to * writers + writer), value_of(++balances[to], padding)}}));
         io::yield();
       }
       --writers_left;
@@ -161,7 +170,8 @@ TEST(Forest, SnapshotsStayConsistentWhileThreadsSplitAndMerge) {
       } while (writers_left > 0);
     };
     io::TaskGroup tasks(environment);
-    for (uint64_t writer = 0; writer < writers; ++writer) tasks.spawn_on(writer, [&, writer] { write(writer); });
+    for (uint64_t writer = 0; writer < writers; ++writer)
+      tasks.spawn_on(writer, [&, writer] { write(writer); });
     tasks.spawn_on(1, [&] { audit(Order::ascending); });
     tasks.spawn_on(2, [&] { audit(Order::descending); });
     tasks.join();

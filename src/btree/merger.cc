@@ -76,16 +76,18 @@ void Merger::run() {
 
 Status Merger::merge_upward(const Suggestion& suggestion, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const ShapeGate::Pass pass, workshop_.gate.enter(deadline));
-  for (Destination node{.root = suggestion.root, .key = suggestion.key};; ++node.level) {
-    {
-      ASSIGN_OR_RETURN(const pool::SharedPage page, workshop_.navigator.find(node, deadline));
-      if (!is_sparse(*page)) return {};
-      if (page->id() == page_of(node.root)) break;
-    }
-    // Without a sibling, a node cannot merge until its parent has, so this climbs in either case.
-    RETURN_IF_ERROR(merge_with_a_sibling(node, deadline).status());
+  Destination node{.root = suggestion.root, .key = suggestion.key};
+  while (true) {
+    ASSIGN_OR_RETURN(pool::SharedPage page, workshop_.navigator.find(node, deadline));
+    const bool is_root = page->id() == page_of(node.root);
+    if (!is_sparse(*page)) return {};
+    page.release();
+    ASSIGN_OR_RETURN(const bool merged, is_root ? pull_only_child_up(node.root, deadline)
+                                                : merge_with_a_sibling(node, deadline));
+    if (is_root && !merged) return {};
+    // Merging two parents makes siblings of their children, so the climb then begins again.
+    node.level = merged ? 0 : node.level + 1;
   }
-  return pull_only_child_up(suggestion.root, deadline);
 }
 
 Result<bool> Merger::merge_with_a_sibling(const Destination& node, io::Deadline deadline) {
@@ -133,7 +135,7 @@ Result<bool> Merger::merge(const Destination& node, const Siblings& siblings, io
   return true;
 }
 
-Status Merger::pull_only_child_up(RootId root_id, io::Deadline deadline) {
+Result<bool> Merger::pull_only_child_up(RootId root_id, io::Deadline deadline) {
   const auto only_child = [](const page::Page& root) {
     return root.level() > 0 && root.size() == 1 ? child_at(root, 0) : no_hint;
   };
@@ -141,17 +143,17 @@ Status Merger::pull_only_child_up(RootId root_id, io::Deadline deadline) {
                    workshop_.navigator.latch(page_of(root_id), pool::Need::whole(), deadline));
   const PageId child_id = only_child(*root);
   root.release();
-  if (child_id == no_hint) return {};
+  if (child_id == no_hint) return false;
 
   PageGroup group = workshop_.new_group(deadline);
   RETURN_IF_ERROR(workshop_.prepare(group, {page_of(root_id), child_id}, child_id, false));
-  if (only_child(group[page_of(root_id)]) != child_id) return {};
+  if (only_child(group[page_of(root_id)]) != child_id) return false;
   const page::Page& child = group[child_id];
   group.redo().begin_format(page_of(root_id), child.shape(), page::Ancestry::of(child.lsn()));
   copy_entries(child, 0, group.redo());
   free_node(child_id, workshop_.allocator, group);
   group.commit();
-  return {};
+  return true;
 }
 
 }  // namespace spillway::btree

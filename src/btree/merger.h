@@ -41,7 +41,7 @@ class Merger {
   Status merge_upward(const Suggestion& suggestion, io::Deadline deadline);
   Result<bool> merge_with_a_sibling(const Destination& node, io::Deadline deadline);
   Result<bool> merge(const Destination& node, const Siblings& siblings, io::Deadline deadline);
-  Status pull_only_child_up(RootId root, io::Deadline deadline);
+  Result<bool> pull_only_child_up(RootId root, io::Deadline deadline);
 
   Workshop& workshop_;
   io::Mutex working_;

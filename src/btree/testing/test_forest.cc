@@ -36,8 +36,8 @@ Result<Contents> TestForest::read(RootId root, Lsn position, page::KeySpan keys,
   while (!reader.is_finished()) {
     ASSIGN_OR_RETURN(const std::span<const page::Entry> entries, reader.next(wanted, io::no_deadline));
     for (const auto& [key, value] : entries) {
-      const bool in_order =
-          contents.empty() || (order == Order::ascending ? contents.rbegin()->first < key : key < contents.begin()->first);
+      const bool in_order = contents.empty() || (order == Order::ascending ? contents.rbegin()->first < key
+                                                                           : key < contents.begin()->first);
       if (!in_order) return error(Code::corrupt, "key {} came out of order", to_hex(key));
       contents.emplace(key, value);
     }

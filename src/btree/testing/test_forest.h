@@ -25,8 +25,8 @@ class TestForest {
   void crash_and_recover();
 
   Result<Lsn> apply(RootId root, const Changes& changes);
-  Result<Contents> read(RootId root, Lsn position = max_lsn, page::KeySpan keys = {}, Order order = Order::ascending,
-                        size_t wanted = 1000);
+  Result<Contents> read(RootId root, Lsn position = max_lsn, page::KeySpan keys = {},
+                        Order order = Order::ascending, size_t wanted = 1000);
 
  private:
   void open();
