@@ -44,6 +44,7 @@ is always a consistent snapshot, and no table of running transactions is needed.
   which would blind ThreadSanitizer exactly where it is most needed.
 - Splits happen before a commit, in groups of their own, with the pending keys in view. A commit is then
   leaf records only, and a bulk load's rows are logged once and never moved.
-- Wrong guess: that merging need only climb from the leaf to the root once. A test that erased every
-  row of a tall tree left 95 pages behind: an only child has no sibling until its parent has merged. The
-  climb now begins again after each merge.
+- Wrong guess: a test that erased every row of a tall tree left 95 pages behind. We blamed the merge for
+  climbing only once (an only child has no sibling until its parent has merged), and mending that freed 3
+  of them. The rest stayed because, with 1.5 KiB keys, the two fences and one child already made a node
+  "not sparse". Fences no longer count.

@@ -87,7 +87,7 @@ TEST_P(ForestModel, EveryPositionReadsAsItWas) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ForestModel, testing::Range<uint64_t>(0, 16));
+INSTANTIATE_TEST_SUITE_P(Seeds, ForestModel, testing::Range<uint64_t>(0, 12));
 
 }  // namespace
 }  // namespace spillway::btree

@@ -32,6 +32,11 @@ Merger::Merger(io::Environment& environment, Workshop& workshop) : workshop_(wor
   tasks_.spawn([this] { run(); });
 }
 
+bool Merger::is_sparse(const page::Page& node) {
+  const size_t fence_bytes = node.fences().lower.size() + node.fences().upper.size();
+  return used_bytes(node) < fence_bytes + page::Page::capacity_bytes / 4;
+}
+
 void Merger::suggest(RootId root, Bytes key) {
   const std::lock_guard guard(latch_);
   if (suggested_bytes_ > most_suggested_bytes) return;

@@ -13,9 +13,7 @@ class Merger {
  public:
   Merger(io::Environment& environment, Workshop& workshop);
 
-  static bool is_sparse(const page::Page& node) {
-    return node.free_bytes() > page::Page::capacity_bytes * 3 / 4;
-  }
+  static bool is_sparse(const page::Page& node);
 
   // The leaf of `key` has become sparse. Never suspends.
   void suggest(RootId root, Bytes key);
