@@ -1,0 +1,53 @@
+// LyingProxy stands between a primary and an honest memory node, and falsifies the node's replies.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <string>
+
+#include "io/channel_server.h"
+#include "io/random.h"
+#include "memory/service.h"
+
+namespace spillway::memory {
+
+enum class Lie : uint8_t {
+  old_version,   // The first copy of this page that it ever saw, intact.
+  other_page,    // The previous copy of any page, intact.
+  half_written,  // Half of the first copy, and half of the right one.
+  flipped_bit,
+  cut_short,
+  silence,  // From then on, until the primary gives up on the connection.
+  nonsense,
+};
+
+class LyingProxy {
+ public:
+  struct Options {
+    io::Address listen;
+    io::Address node;
+    ClusterId cluster{};
+    Lie lie{};
+    double probability = 0.3;  // For each copy.
+  };
+
+  LyingProxy(io::Environment& environment, const Options& options);
+
+  io::Address address() const { return server_->address(); }
+  uint64_t lies_told() const { return lies_told_; }
+
+ private:
+  Status relay(io::Channel& primary);
+  Status falsify(Bytes request, const io::Message& honest, Reply& reply);
+  std::string falsify(PageId id, Bytes copy);
+
+  io::Environment& environment_;
+  const Options options_;
+  io::Random random_;
+  std::map<PageId, std::string> first_copies_;
+  std::string previous_copy_;
+  std::atomic<uint64_t> lies_told_ = 0;
+  std::unique_ptr<io::ChannelServer> server_;
+};
+
+}  // namespace spillway::memory

@@ -1,0 +1,165 @@
+// The pool when nothing fails.
+#include "pool/buffer_pool.h"
+
+#include "base/testing/status_matchers.h"
+#include "pool/testing/simulated_pool.h"
+
+namespace spillway::pool {
+namespace {
+
+using namespace std::chrono_literals;
+
+uint64_t misses(const SimulatedPool& rig) {
+  return rig.statistics().remote_reads + rig.statistics().storage_reads;
+}
+
+double metric(const BufferPool& pool, std::string_view wanted) {
+  struct Finder : MetricsVisitor {
+    void counter(std::string_view name, std::string_view help, uint64_t count, Labels labels) override {
+      gauge(name, help, static_cast<double>(count), labels);
+    }
+    void gauge(std::string_view name, std::string_view, double level, Labels) override {
+      values[name] = level;
+    }
+    void histogram(std::string_view, std::string_view, const Histogram&, Labels) override {}
+    std::map<std::string_view, double> values;
+  } finder;
+  pool.report(finder);
+  return finder.values.at(wanted);
+}
+
+TEST(BufferPool, WorksFromStorageAlone) {
+  SimulatedPool::run({.memory_nodes = 0}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.work_for(1s));
+    EXPECT_GT(rig.storage_reads_to_check_all(), 300);
+  });
+}
+
+TEST(BufferPool, LoadedAndChangedPagesComeBackFromMemoryNodes) {
+  SimulatedPool::run({.refill_pages_per_second = 0}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.work_for(1s));
+    ASSERT_OK(rig.pages().check_all());
+    EXPECT_GT(rig.statistics().remote_reads, 2000);
+    EXPECT_EQ(rig.statistics().storage_reads, 0);
+    EXPECT_EQ(rig.statistics().remote_copies_rejected, 0);
+  });
+}
+
+TEST(BufferPool, ACleanPageWhoseCopyIsCurrentIsNotSentAgain) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.pages().check_all());
+    const double parked = metric(rig.pool(), "parked_pages_total");
+    const uint64_t evictions = rig.statistics().evictions;
+    ASSERT_OK(rig.pages().check_all());
+    EXPECT_GT(rig.statistics().evictions, evictions + 300);
+    EXPECT_EQ(metric(rig.pool(), "parked_pages_total"), parked);
+  });
+}
+
+TEST(BufferPool, APageDoesNotLeaveBeforeItsRedoIsDurable) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    rig.storage().pause();
+    for (uint64_t id = 0; id < 32; ++id) ASSERT_OK(rig.pages().change(PageId{id}, 0));
+    EXPECT_CODE(rig.pool().pin(PageId{100}, Need::whole(), io::after(100ms)), Code::timed_out);
+    rig.storage().resume();
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+  });
+}
+
+TEST(BufferPool, APageThatWasNeverFormattedIsNotFound) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    EXPECT_CODE(rig.pool().pin(PageId{5000}, Need::whole(), io::no_deadline), Code::not_found);
+    ASSERT_OK(rig.pool().create(PageId{5000}, io::no_deadline));
+    EXPECT_CODE(rig.pool().pin(PageId{5000}, Need::whole(), io::no_deadline), Code::not_found);
+  });
+}
+
+TEST(BufferPool, CreatingAPageFetchesNothingAndLosesNothing) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.pool().create(PageId{1}, io::no_deadline));
+    ASSERT_OK(rig.pool().create(PageId{200}, io::no_deadline));
+    EXPECT_EQ(misses(rig), 0);
+    EXPECT_OK(rig.pages().check_all());
+  });
+}
+
+TEST(BufferPool, APageThatIsFormattedAndEvictedDuringItsPrefetchIsNotUndone) {
+  SimulatedPool::run({.memory_nodes = 1}, [](SimulatedPool& rig) {
+    rig.simulation().network().slow_down("memory-0", {5ms, 5ms});
+    rig.pool().prefetch(PageId{3}, Need::whole());
+    ASSERT_OK(rig.pages().format(PageId{3}));
+    for (uint64_t id = 100; id < 200; ++id) ASSERT_OK(rig.pages().format(PageId{id}));
+    EXPECT_OK(rig.pages().check_whole(PageId{3}));
+  });
+}
+
+TEST(BufferPool, MissesOfDifferentTasksShareMessagesAndMissesOfOnePageShareAFetch) {
+  SimulatedPool::run({.frames = 128, .memory_nodes = 1}, [](SimulatedPool& rig) {
+    const double requests = metric(rig.pool(), "remote_requests_total");
+    io::TaskGroup clients(rig.primary());
+    for (uint64_t client = 0; client < 60; ++client) {
+      clients.spawn([&rig, client] { EXPECT_OK(rig.pages().check_whole(PageId{client / 2})); });
+    }
+    clients.join();
+    EXPECT_EQ(misses(rig), 30);
+    EXPECT_LE(metric(rig.pool(), "remote_requests_total") - requests, 5);
+  });
+}
+
+TEST(BufferPool, PagesThatWereReadAheadAreThereWithoutWaiting) {
+  SimulatedPool::run({.frames = 128}, [](SimulatedPool& rig) {
+    const std::vector<PageId> ids{PageId{9}, PageId{3}, PageId{70}};
+    rig.pool().prefetch(ids);
+    ASSERT_OK(io::sleep_for(5ms));
+    for (const PageId id : ids) EXPECT_TRUE(rig.pool().try_shared(id, Need::scan()));
+    EXPECT_FALSE(rig.pool().try_shared(PageId{71}));
+  });
+}
+
+TEST(BufferPool, NeitherAScanNorAStreamOfColdMissesDisplacesTheHotPages) {
+  SimulatedPool::run({.frames = 64, .pages = 1000}, [](SimulatedPool& rig) {
+    const auto use_hot_pages = [&rig] {
+      for (uint64_t id = 0; id < 30; ++id) ASSERT_OK(rig.pages().check_whole(PageId{id}));
+    };
+    for (int round = 0; round < 10; ++round) use_hot_pages();
+    ASSERT_OK(rig.pages().check_all());
+    for (uint64_t id = 30; id < 900; ++id) ASSERT_OK(rig.pages().change(PageId{id}, 0));
+    const uint64_t before = misses(rig);
+    use_hot_pages();
+    EXPECT_EQ(misses(rig), before);
+  });
+}
+
+TEST(BufferPool, ANewHotSetReplacesTheOldOne) {
+  SimulatedPool::run({.frames = 64}, [](SimulatedPool& rig) {
+    const auto misses_in_rounds = [&rig](uint64_t first, int rounds) {
+      const uint64_t before = misses(rig);
+      for (int i = 0; i < rounds * 40; ++i) {
+        EXPECT_OK(rig.pages().check(PageId{first + rig.simulation().random().below(40)}, i % 32));
+      }
+      return misses(rig) - before;
+    };
+    misses_in_rounds(0, 30);
+    misses_in_rounds(100, 30);
+    EXPECT_LT(misses_in_rounds(100, 10), 5);
+  });
+}
+
+TEST(BufferPool, ReservationsAreBoundedAndServedInOrder) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    BufferPool& pool = rig.pool();
+    const size_t limit = pool.reservable_frames();
+    EXPECT_CODE(pool.reserve_frames(limit + 1, io::no_deadline), Code::too_large);
+    FrameReservation small = must(pool.reserve_frames(1, io::no_deadline));
+    io::TaskGroup large(rig.primary());
+    large.spawn([&] { EXPECT_OK(pool.reserve_frames(limit, io::after(1s))); });
+    io::yield();
+    EXPECT_CODE(pool.reserve_frames(1, io::after(10ms)), Code::timed_out);
+    small.reset();
+    large.join();
+    EXPECT_OK(pool.reserve_frames(limit, io::now()));
+  });
+}
+
+}  // namespace
+}  // namespace spillway::pool

@@ -1,0 +1,199 @@
+// The pool while memory nodes fail, lie, come and go. Time is simulated, so waits are exact.
+#include "base/testing/status_matchers.h"
+#include "memory/testing/lying_proxy.h"
+#include "pool/testing/simulated_pool.h"
+
+namespace spillway::pool {
+namespace {
+
+using namespace std::chrono_literals;
+using memory::Health;
+using memory::Lie;
+
+Health health_of(SimulatedPool& rig, size_t node) { return rig.pool().memory_nodes()[node].health; }
+
+TEST(MemoryNodeFailure, TheChangedPagesOfADeadNodeAreRebuiltAndRefilledElsewhere) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.work_for(500ms));
+    rig.kill_node(1);
+    EXPECT_LT(must(rig.work_for(20ms)), 30ms);
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_GT(rig.statistics().refilled_pages, 40);
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+  });
+}
+
+TEST(MemoryNodeFailure, AFrozenNodeHoldsUpNothingAndIsUsedAgainWhenItWakes) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    rig.machine(2).pause();
+    EXPECT_LT(must(rig.work_for(3s)), 30ms);
+    ASSERT_OK(io::sleep_for(17s));
+    rig.machine(2).resume();
+    ASSERT_OK(rig.work_for(1s));
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_EQ(health_of(rig, 2), Health::up);
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+  });
+}
+
+TEST(MemoryNodeFailure, ASlowNodeIsAvoidedWithoutFlapping) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    rig.simulation().network().slow_down("memory-0", {7ms, 8ms});
+    ASSERT_OK(rig.work_for(500ms));
+    EXPECT_EQ(health_of(rig, 0), Health::late);
+    EXPECT_LT(must(rig.work_for(1s)), 7ms);
+    rig.simulation().network().slow_down("memory-0", {});
+    ASSERT_OK(rig.work_for(1s));
+    EXPECT_EQ(health_of(rig, 0), Health::up);
+  });
+}
+
+TEST(MemoryNodeFailure, WhenAllNodesAreSlowTheirLoadDoesNotFallOnStorage) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    rig.simulation().network().slow_down("primary", {4ms, 6ms});
+    ASSERT_OK(rig.work_for(1s));
+    const uint64_t before = rig.statistics().storage_reads;
+    ASSERT_OK(rig.work_for(2s));
+    EXPECT_EQ(rig.statistics().storage_reads, before);
+  });
+}
+
+TEST(MemoryNodeFailure, NodesThatAllRestartEmptyRefillByThemselvesAtTheirPace) {
+  SimulatedPool::run({.refill_pages_per_second = 100}, [](SimulatedPool& rig) {
+    for (size_t node = 0; node < 4; ++node) rig.kill_node(node);
+    for (size_t node = 0; node < 4; ++node) rig.start_node(node);
+    ASSERT_OK(io::sleep_for(2s));
+    EXPECT_LE(rig.statistics().refilled_pages, 200);
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+  });
+}
+
+TEST(MemoryNodeFailure, NodesTooSmallForTheDataAreNotRefilledInCircles) {
+  SimulatedPool::run({.node_pages = 40}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.work_for(1s));
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_EQ(rig.statistics().refilled_pages, 0);
+    EXPECT_GT(rig.storage_reads_to_check_all(), 100);
+  });
+}
+
+TEST(Membership, ANewNodeGetsItsShareFromTheOthersAndNotFromStorage) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    rig.add_node();
+    rig.announce_members();
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_NEAR(rig.pages_on(4), 400 / 5, 35);
+    EXPECT_LE(rig.statistics().refilled_pages, rig.pages_on(4));  // The rest went there on eviction.
+    ASSERT_OK(rig.pages().check_all());
+    EXPECT_EQ(rig.storage().pages_read(), 0);
+  });
+}
+
+TEST(Membership, ADrainedNodeLeavesWithoutAReadFromStorage) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    rig.members().back().draining = true;
+    rig.announce_members();
+    ASSERT_OK(rig.work_for(300ms));
+    ASSERT_OK(rig.wait_until_balanced());
+    rig.members().pop_back();
+    rig.announce_members();
+    rig.kill_node(3);
+    ASSERT_OK(rig.pages().check_all());
+    EXPECT_EQ(rig.storage().pages_read(), 0);
+  });
+}
+
+TEST(Takeover, ANewPrimaryUsesTheWarmCopiesAndRefusesTheStaleOnes) {
+  SimulatedPool::run({.refill_pages_per_second = 0}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.work_for(300ms));
+    rig.simulation().network().isolate("memory-0");
+    ASSERT_OK(rig.work_for(300ms));
+    rig.simulation().network().reset_connections("memory-0");
+    rig.simulation().network().heal();
+    rig.take_over();
+    EXPECT_LT(rig.storage_reads_to_check_all(), 150);
+    EXPECT_GT(rig.statistics().remote_copies_rejected, 20);
+  });
+}
+
+TEST(Takeover, ANewPrimaryFindsOutWhichCopiesAreMissingAndRefillsThose) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    const uint64_t lost = rig.pages_on(0);
+    rig.kill_node(0);
+    rig.start_node(0);
+    rig.take_over();
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_LE(rig.statistics().refilled_pages, lost + 32);
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+  });
+}
+
+class LyingNode : public testing::TestWithParam<Lie> {};
+
+TEST_P(LyingNode, NeverChangesAnAnswer) {
+  SimulatedPool::run({.pages = 100, .memory_nodes = 1}, [](SimulatedPool& rig) {
+    io::Machine& host = rig.simulation().add_machine("liar");
+    memory::LyingProxy liar(host,
+                            {{"liar", 7000}, rig.members()[0].address, SimulatedPool::cluster, GetParam()});
+    rig.members()[0].address = liar.address();
+    rig.announce_members();
+    EXPECT_LT(must(rig.work_for(3s)), 30ms);
+    EXPECT_OK(rig.pages().check_all());
+    EXPECT_GT(liar.lies_told(), 0);
+    if (GetParam() < Lie::silence)
+      EXPECT_GT(rig.statistics().remote_copies_rejected, liar.lies_told() * 9 / 10);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(, LyingNode,
+                         testing::Values(Lie::old_version, Lie::other_page, Lie::half_written,
+                                         Lie::flipped_bit, Lie::cut_short, Lie::silence, Lie::nonsense));
+
+void inflict_a_fault(SimulatedPool& rig) {
+  io::Random& random = rig.simulation().random();
+  const size_t node = random.below(3);
+  io::Machine& machine = rig.machine(node);
+  io::SimulatedNetwork& network = rig.simulation().network();
+  const std::vector<std::function<void()>> faults{
+      [&] { machine.is_up() ? rig.kill_node(node) : rig.start_node(node); },
+      [&] { machine.is_paused() || !machine.is_up() ? machine.resume() : machine.pause(); },
+      [&] { network.cut_one_way(machine.name(), "primary"); },
+      [&] { network.cut_one_way("primary", machine.name()); },
+      [&] { network.heal(); },
+      [&] { network.reset_connections(machine.name()); },
+      [&] { network.slow_down(machine.name(), {0ms, random.between(0ms, 30ms)}); },
+      [&] {
+        rig.members()[node].draining = random.chance(0.5);
+        rig.announce_members();
+      },
+      [&] { rig.take_over(); },
+  };
+  faults[random.below(faults.size())]();
+}
+
+class RandomFaults : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomFaults, EveryReadSeesTheLatestChangeAndNoneWaitsLong) {
+  const uint64_t seed = GetParam();
+  SimulatedPool::run({.seed = seed,
+                      .frames = 16 + seed % 3 * 16,
+                      .pages = 80,
+                      .memory_nodes = 3,
+                      .node_pages = 20 + seed % 2 * 80},
+                     [](SimulatedPool& rig) {
+                       for (int fault = 0; fault < 15; ++fault) {
+                         inflict_a_fault(rig);
+                         const auto longest_wait =
+                             rig.work_for(rig.simulation().random().between(1ms, 150ms));
+                         ASSERT_OK(longest_wait);
+                         ASSERT_LT(*longest_wait, 250ms);
+                       }
+                       EXPECT_OK(rig.pages().check_all());
+                     });
+}
+
+INSTANTIATE_TEST_SUITE_P(, RandomFaults, testing::Range<uint64_t>(0, 100));
+
+}  // namespace
+}  // namespace spillway::pool
