@@ -1,0 +1,1 @@
+spillway_library(storage LINKS spillway_log TEST_LINKS spillway_log_testing spillway_io_testing)

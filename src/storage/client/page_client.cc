@@ -1,0 +1,218 @@
+#include "storage/client/page_client.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Enough to keep slow storage busy, and few enough that a queue there is no cause to ask elsewhere.
+constexpr size_t places = 384;
+constexpr size_t background_places = 64;
+// When demands fill this many places, a background read counts as several.
+constexpr size_t crowded_places = 128;
+constexpr size_t crowded_background_weight = 8;
+
+constexpr io::Duration first_guess_of_latency = 3ms;
+constexpr io::Duration longest_counted_latency = 250ms;
+constexpr int latency_smoothing = 16;
+constexpr io::Duration least_patience = 3ms;
+
+constexpr io::Duration longest_connect = 1s;
+constexpr io::Duration reconnect_delay = 50ms;
+constexpr io::Duration longest_silence = 3s;
+
+}  // namespace
+
+PageClient::PageClient(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes)
+    : environment_(environment),
+      cluster_(cluster),
+      places_(places),
+      background_places_(background_places),
+      usual_latency_(first_guess_of_latency) {
+  set_nodes(nodes);
+}
+
+PageClient::~PageClient() { set_nodes({}); }
+
+void PageClient::set_nodes(const std::vector<io::Address>& nodes) {
+  std::map<io::Address, std::unique_ptr<Link>> dropped;  // Their tasks need the latch in order to end.
+  const std::lock_guard lock(latch_);
+  dropped.swap(links_);
+  for (const io::Address& address : nodes) {
+    if (links_.insert(dropped.extract(address)).inserted || links_.contains(address)) continue;
+    Link& link = *(links_[address] = std::make_unique<Link>(environment_));
+    link.task.spawn_on(links_.size(), [this, address, &link] { keep_connected(address, link.replica); });
+  }
+}
+
+Status PageClient::read(PageId id, Lsn version, page::Page& out, page::ReadPriority priority,
+                        io::Deadline deadline) {
+  size_t weight = 0;
+  if (priority == page::ReadPriority::background) {
+    weight = places - places_.available() < crowded_places ? 1 : crowded_background_weight;
+    RETURN_IF_ERROR(background_places_.acquire(weight, deadline));
+  }
+  const absl::Cleanup leave = [&] {
+    if (weight > 0) background_places_.release(weight);
+  };
+
+  const io::Instant start = io::now();
+  const Status status =
+      call(MessageKind::read_page, bytes_of(PageRequest{id, version}), deadline, [&](Bytes image) {
+        RETURN_IF_ERROR(out.read_image(image));
+        return out.expect(id, version);
+      });
+  if (!status.ok())
+    return status.with_context(fmt::format("reading page {} at {} from storage", id, version));
+  out.seal();
+  pages_read_.add();
+  read_time_.record(io::now() - start);
+  return {};
+}
+
+Status PageClient::read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) {
+  for (size_t done = 0; done < out.size(); done += VersionsRequest::max_count) {
+    const std::span<Lsn> part = out.subspan(done, std::min(out.size() - done, VersionsRequest::max_count));
+    const VersionsRequest request{first + done, part.size(), settled_end};
+    const Status status = call(MessageKind::read_versions, bytes_of(request), deadline, [&](Bytes items) {
+      if (items.size() != part.size_bytes()) return error(Code::corrupt, "a list has the wrong length");
+      copy_bytes(reinterpret_cast<char*>(part.data()), items);
+      return Status();
+    });
+    RETURN_IF_ERROR(status.with_context("reading the versions of pages from storage"));
+  }
+  return {};
+}
+
+Status PageClient::call(MessageKind kind, Bytes request, io::Deadline deadline, Accept accept) {
+  RETURN_IF_ERROR(places_.acquire(deadline));
+  const absl::Cleanup leave = [this] { places_.release(); };
+
+  std::unique_lock lock(latch_);
+  const RequestId id{++serial_};
+  const std::string payload = encode_request(id, request);
+  Call call{.message = {io::type_of(kind), payload}};
+  calls_.emplace(id, &call);
+  Status status = await_answer(call, lock, deadline, accept);
+  calls_.erase(id);
+  return status;
+}
+
+Status PageClient::await_answer(Call& call, std::unique_lock<Latch>& lock, io::Deadline deadline,
+                                Accept accept) {
+  while (true) {
+    const bool sent = send_to_another(call);
+    const Status waited = call.caller.wait(lock, std::min(deadline, io::after(patience())));
+    while (call.answer) {
+      const std::string answer = *std::exchange(call.answer, std::nullopt);
+      lock.unlock();
+      const Status accepted = accept(answer);
+      lock.lock();
+      if (accepted.ok()) return {};
+      call.failure = accepted;
+    }
+    if (call.failure.is(Code::conflict)) return call.failure;
+    if (waited.is(Code::cancelled)) return waited;
+    if (io::now() >= deadline) {
+      return error(Code::timed_out, "no storage node answered in time{}{}", call.failure.ok() ? "" : ": ",
+                   call.failure.message());
+    }
+    // Every store has had its chance, and we have waited: those that have answered get another.
+    if (!sent && !waited.ok()) {
+      call.attempts.erase(std::remove_if(call.attempts.begin(), call.attempts.end(),
+                                         [](const Call::Attempt& attempt) { return attempt.is_answered; }),
+                          call.attempts.end());
+    }
+  }
+}
+
+bool PageClient::send_to_another(Call& call) {
+  const io::Instant now = io::now();
+  Replica* best = nullptr;
+  for (const auto& [address, link] : links_) {
+    Replica& replica = link->replica;
+    if (replica.channel() == nullptr || call.attempt_on(replica) != nullptr) continue;
+    if (best == nullptr || replica.rank(now, patience()) < best->rank(now, patience())) best = &replica;
+  }
+  if (best == nullptr || !best->channel()->try_send(call.message)) return false;
+  best->sent(now);
+  if (!call.attempts.empty()) repeats_.add();
+  call.attempts.push_back({best->connection(), now});
+  return true;
+}
+
+PageClient::Call::Attempt* PageClient::Call::attempt_on(const Replica& replica) {
+  const auto found = std::ranges::find(attempts, replica.connection(), &Attempt::connection);
+  return found == attempts.end() ? nullptr : &*found;
+}
+
+io::Duration PageClient::patience() const { return least_patience + 2 * usual_latency_; }
+
+void PageClient::keep_connected(const io::Address& address, Replica& replica) {
+  do {
+    const auto channel = io::Channel::connect(environment_, address, cluster_, io::Service::pages,
+                                              io::after(longest_connect), page_channel_limits);
+    if (!channel.ok()) continue;
+    std::unique_lock lock(latch_);
+    replica.connected(**channel, ++serial_);
+    lock.unlock();
+    receive_replies(**channel, replica).ignore();  // The log's writer reports on the nodes' health.
+    lock.lock();
+    replica.disconnected();
+    lock.unlock();
+  } while (io::sleep_for(reconnect_delay).ok());
+}
+
+Status PageClient::receive_replies(io::Channel& channel, Replica& replica) {
+  while (true) {
+    const Result<io::Message> message = channel.receive(io::after(longest_silence));
+    if (message.status().is(Code::timed_out)) {
+      // TCP can take minutes to recover after a partition. A new connection is quicker.
+      const std::lock_guard lock(latch_);
+      if (replica.silence(io::now()) < longest_silence / 2) continue;
+    }
+    RETURN_IF_ERROR(message.status());
+    ASSIGN_OR_RETURN(const Reply reply, Reply::parse(*message));
+    deliver(reply, replica);
+  }
+}
+
+void PageClient::deliver(const Reply& reply, Replica& replica) {
+  std::string content(reply.content);
+  const io::Instant now = io::now();
+  const std::lock_guard lock(latch_);
+  replica.answered(now);
+  if (reply.refusal.is(Code::unavailable)) {
+    replica.refused(now);
+    refusals_.add();
+  }
+
+  const auto found = calls_.find(reply.id);
+  Call::Attempt* const attempt = found == calls_.end() ? nullptr : found->second->attempt_on(replica);
+  if (attempt == nullptr) return;
+  Call& call = *found->second;
+  attempt->is_answered = true;
+  if (reply.refusal.ok()) {
+    const io::Duration latency = std::min(now - attempt->sent_at, longest_counted_latency);
+    usual_latency_ += (latency - usual_latency_) / latency_smoothing;
+    call.answer = std::move(content);
+  } else {
+    call.failure = reply.refusal;
+  }
+  call.caller.wake_one();
+}
+
+void PageClient::report(MetricsVisitor& visitor) const {
+  visitor.counter("page_client_reads_total", "Pages read from storage nodes.", pages_read_.value());
+  visitor.counter("page_client_repeats_total", "Requests that were also sent to another storage node.",
+                  repeats_.value());
+  visitor.counter("page_client_refusals_total", "Requests that a storage node could not answer.",
+                  refusals_.value());
+  visitor.histogram("page_client_read_seconds", "Time to read a page from storage.", read_time_);
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,93 @@
+// PageClient is the primary's way to the page stores. Tasks on any worker may call it, and what they
+// ask for in one turn shares a message.
+//   C1. A page is returned only if its checksum, id and version are right (R2).
+//   C2. A request goes to the least busy store, and to another as well if the answer is late. So a
+//       dead, frozen or lagging store costs milliseconds.
+//   C3. The requests under way are bounded, and background ones get few of the places.
+// It is made and destroyed in a task.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/metrics.h"
+#include "io/sync.h"
+#include "page/page_source.h"
+#include "storage/client/replica.h"
+#include "storage/service/protocol.h"
+
+namespace spillway::storage {
+
+class PageClient final : public page::PageSource {
+ public:
+  // It connects in the background, and again whenever a connection is lost.
+  PageClient(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes);
+  ~PageClient() override;
+
+  // After a storage node has been replaced.
+  void set_nodes(const std::vector<io::Address>& nodes);
+
+  Status read(PageId id, Lsn version, page::Page& out, page::ReadPriority priority,
+              io::Deadline deadline) override;
+  Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) override;
+
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  struct Link {
+    explicit Link(io::Environment& environment) : task(environment) {}
+    Replica replica;
+    io::TaskGroup task;
+  };
+
+  // One request, on its caller's stack.
+  struct Call {
+    struct Attempt {
+      uint64_t connection;
+      io::Instant sent_at;
+      bool is_answered = false;
+    };
+
+    Attempt* attempt_on(const Replica& replica);
+
+    io::Message message;
+    absl::InlinedVector<Attempt, 3> attempts;
+    std::optional<std::string> answer;
+    Status failure;
+    io::WaitQueue caller;
+  };
+  using Accept = absl::FunctionRef<Status(Bytes answer)>;
+
+  Status call(MessageKind kind, Bytes request, io::Deadline deadline, Accept accept);
+  Status await_answer(Call& call, std::unique_lock<Latch>& lock, io::Deadline deadline, Accept accept);
+  bool send_to_another(Call& call);
+  io::Duration patience() const;
+
+  void keep_connected(const io::Address& address, Replica& replica);
+  Status receive_replies(io::Channel& channel, Replica& replica);
+  void deliver(const Reply& reply, Replica& replica);
+
+  io::Environment& environment_;
+  const ClusterId cluster_;
+  io::Semaphore places_;
+  io::Semaphore background_places_;
+
+  Counter pages_read_;
+  Counter repeats_;
+  Counter refusals_;
+  Histogram read_time_;
+
+  Latch latch_;
+  absl::flat_hash_map<RequestId, Call*> calls_;
+  uint64_t serial_ = 0;  // Numbers requests and connections.
+  io::Duration usual_latency_;
+  std::map<io::Address, std::unique_ptr<Link>> links_;
+};
+
+}  // namespace spillway::storage

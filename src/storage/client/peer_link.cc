@@ -1,0 +1,63 @@
+#include "storage/client/peer_link.h"
+
+namespace spillway::storage {
+namespace {
+
+constexpr io::Duration longest_connect = std::chrono::seconds(1);
+constexpr io::Duration longest_silence = std::chrono::seconds(3);
+
+}  // namespace
+
+Result<PeerLink> PeerLink::connect(io::Environment& environment, const io::Address& address,
+                                   ClusterId cluster) {
+  ASSIGN_OR_RETURN(auto channel, io::Channel::connect(environment, address, cluster, io::Service::page_peer,
+                                                      io::after(longest_connect), page_channel_limits));
+  return PeerLink(std::move(channel));
+}
+
+Result<std::vector<ExtentId>> PeerLink::list_extents(Lsn position) {
+  RETURN_IF_ERROR(send(MessageKind::list_extents, bytes_of(ExtentRequest{.position = position})));
+  ASSIGN_OR_RETURN(const Reply reply, receive());
+  Decoder in(reply.content);
+  std::vector<ExtentId> ids;
+  while (!in.at_end()) ids.push_back(in.get<ExtentId>());
+  if (reply.kind != MessageKind::list) in.fail();
+  RETURN_IF_ERROR(in.finish("list of extents"));
+  return ids;
+}
+
+Status PeerLink::copy_extent(ExtentId extent, Lsn position, const Layout& layout, TakePage take) {
+  RETURN_IF_ERROR(send(MessageKind::copy_extent, bytes_of(ExtentRequest{extent, position})));
+  const auto page = std::make_unique<page::Page>();
+  for (PageId least = layout.first_page(extent);; least = page->id() + 1) {
+    ASSIGN_OR_RETURN(const Reply reply, receive());
+    if (reply.kind == MessageKind::list) return {};
+    RETURN_IF_ERROR(page->read_image(reply.content));
+    if (page->id() < least || layout.extent_of(page->id()) != extent || page->is_slice()) {
+      return error(Code::corrupt, "page {} does not belong here in a copy of extent {}", page->id(), extent);
+    }
+    RETURN_IF_ERROR(take(*page, reply.content));
+  }
+}
+
+Status PeerLink::read_latest_page(PageId id, Lsn at_least, page::Page& out) {
+  RETURN_IF_ERROR(send(MessageKind::read_latest_page, bytes_of(PageRequest{id, at_least})));
+  ASSIGN_OR_RETURN(const Reply reply, receive());
+  RETURN_IF_ERROR(out.read_image(reply.content));
+  return out.expect(id, std::max(at_least, out.lsn()));
+}
+
+Status PeerLink::send(MessageKind kind, Bytes request) {
+  request_ = RequestId{raw(request_) + 1};
+  return channel_->send({io::type_of(kind), encode_request(request_, request)}, io::after(longest_silence));
+}
+
+Result<Reply> PeerLink::receive() {
+  ASSIGN_OR_RETURN(const io::Message message, channel_->receive(io::after(longest_silence)));
+  ASSIGN_OR_RETURN(Reply reply, Reply::parse(message));
+  if (reply.id != request_) return error(Code::invalid_argument, "a page store answered another request");
+  RETURN_IF_ERROR(reply.refusal);
+  return reply;
+}
+
+}  // namespace spillway::storage

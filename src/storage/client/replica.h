@@ -1,0 +1,50 @@
+// Replica is what the page client knows about one page store. It does no I/O, and the client's latch
+// guards it.
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+
+#include "io/channel.h"
+
+namespace spillway::storage {
+
+class Replica {
+ public:
+  Replica() = default;
+
+  void connected(io::Channel& channel, uint64_t connection) { *this = Replica(&channel, connection); }
+  void disconnected() { *this = Replica(); }
+
+  void sent(io::Instant now) {
+    if (unanswered_++ == 0) heard_at_ = now;
+  }
+  void answered(io::Instant now) {
+    if (unanswered_ > 0) --unanswered_;
+    heard_at_ = now;
+  }
+  // It is behind, or being seeded, and probably will be for a while.
+  void refused(io::Instant now) { avoided_until_ = now + std::chrono::milliseconds(200); }
+
+  io::Channel* channel() const { return channel_; }
+  // Different for each connection that the client has made.
+  uint64_t connection() const { return connection_; }
+  io::Duration silence(io::Instant now) const { return unanswered_ > 0 ? now - heard_at_ : io::Duration(); }
+
+  // Lower is better. Requests that others have answered meanwhile still count, so a slow store gets
+  // few, and a frozen one none, with no need to probe it.
+  auto rank(io::Instant now, io::Duration patience) const {
+    return std::tuple(silence(now) > patience, now < avoided_until_, unanswered_);
+  }
+
+ private:
+  Replica(io::Channel* channel, uint64_t connection) : channel_(channel), connection_(connection) {}
+
+  io::Channel* channel_ = nullptr;
+  uint64_t connection_ = 0;
+  size_t unanswered_ = 0;
+  io::Instant heard_at_;
+  io::Instant avoided_until_;
+};
+
+}  // namespace spillway::storage

@@ -1,0 +1,49 @@
+// PageReader builds pages for whoever asks: the primary, a peer, or the store itself. It runs on the
+// store's worker.
+//   P1. A page takes at most max_runs_per_extent disk reads, which are made at the same time.
+//   P2. It answers only from extents that are present, and reports the damage that it meets.
+// A request for what has not been applied yet waits until the deadline, and fails as unavailable.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+
+#include "storage/extents/extent_table.h"
+
+namespace spillway::storage {
+
+class PageReader {
+ public:
+  PageReader(ExtentTable& table, BlockFile& file) : table_(table), file_(file) {}
+
+  // Fails as conflict if an image of a later version has replaced that one.
+  Status read_exactly(PageId id, Lsn version, page::Page& out, io::Deadline deadline);
+  Status read_latest(PageId id, Lsn at_least, page::Page& out, io::Deadline deadline);
+
+  // These three tell the state at `position`, or at any later time.
+  Status read_versions(PageId first, Lsn position, std::span<Lsn> out, io::Deadline deadline);
+  Result<std::vector<ExtentId>> list_extents(Lsn position, io::Deadline deadline);
+  // Passes on an image of each page, in order.
+  Status scan_extent(ExtentId id, Lsn position, io::Deadline deadline,
+                     absl::FunctionRef<Status(Bytes image)> take);
+
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  Status read(PageId id, Lsn at_least, Lsn limit, page::Page& out, io::Deadline deadline);
+  Status build(Extent& extent, Slot slot, Lsn limit, page::Page& out);
+  Result<std::shared_ptr<Extent>> wait_for_version(PageId id, Lsn version, io::Deadline deadline);
+  Status wait_for_position(Lsn position, io::Deadline deadline);
+  Status wait_for_more_log(Lsn wanted, io::Deadline deadline);
+
+  ExtentTable& table_;
+  BlockFile& file_;
+
+  Counter rebuilds_;
+  Counter rebuild_disk_reads_;
+  Counter rebuild_bytes_;
+  Histogram rebuild_time_;
+};
+
+}  // namespace spillway::storage

@@ -1,0 +1,36 @@
+// RunWriter makes a Run, one paced block at a time. It does not sync: the checkpointer does, before
+// a manifest names the run. If it is dropped unfinished, its blocks are free again.
+#pragma once
+
+#include "storage/files/pacer.h"
+#include "storage/files/run.h"
+
+namespace spillway::storage {
+
+class RunWriter {
+ public:
+  RunWriter(BlockFile& file, Pacer& pacer, uint64_t run_id)
+      : pacer_(pacer), run_id_(run_id), lease_(file), block_(file.block_bytes()) {}
+
+  // In the order of slots.
+  Status add(Slot slot, const Fragment& fragment);
+  Result<std::shared_ptr<const Run>> finish(const Versions& versions);
+
+ private:
+  struct Stored {
+    uint32_t offset;
+    uint32_t size;
+  };
+
+  Result<Stored> append(Slot slot, Bytes body);
+  Status write_block();
+
+  Pacer& pacer_;
+  const uint64_t run_id_;
+  BlockFile::Lease lease_;
+  io::AlignedBuffer block_;
+  size_t filled_ = 0;
+  std::vector<Run::Place> places_;
+};
+
+}  // namespace spillway::storage

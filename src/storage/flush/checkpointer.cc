@@ -1,0 +1,104 @@
+#include "storage/flush/checkpointer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A checkpoint costs three syncs. It is taken early only to win this fraction of the log's limit, or
+// of the file.
+constexpr io::Duration usual_interval = 1s;
+constexpr uint64_t log_divisor = 32;
+constexpr uint64_t file_divisor = 100;
+
+}  // namespace
+
+Checkpointer::Checkpointer(const StoreOptions& options, ExtentTable& table, BlockFile& file,
+                           ManifestFiles manifests, log::RedoFeed& feed)
+    : options_(options),
+      table_(table),
+      file_(file),
+      manifests_(std::move(manifests)),
+      feed_(feed),
+      replay_from_(manifests_.found().replay_from),
+      checkpoint_(table.is_sound() ? manifests_.found().checkpoint : Lsn{}),
+      written_revision_(table.revision()) {
+  describe(named_);
+}
+
+void Checkpointer::run() {
+  bool is_failing = false;
+  while (!io::is_cancelled()) {
+    tell_log();
+    if (!is_due()) {
+      table_.runs_changed.wait(io::after(usual_interval / 4)).ignore();
+      continue;
+    }
+    const Status status = take_checkpoint();
+    if (!status.ok()) {
+      if (!is_failing) spdlog::error("cannot take a checkpoint: {}", status);
+      io::sleep_for(usual_interval).ignore();
+    }
+    is_failing = !status.ok();
+  }
+}
+
+bool Checkpointer::is_due() const {
+  const Lsn flushed = table_.flushed();
+  const uint64_t log_won = flushed - (table_.is_sound() ? checkpoint_ : replay_from_);
+  if (log_won == 0 && table_.revision() == written_revision_) return false;
+  uint64_t disk_won = 0;
+  for (const auto& run : named_) disk_won += run.use_count() == 1 ? run->disk_bytes() : 0;
+  return io::now() - written_at_ >= usual_interval || log_won > options_.log_limit_bytes / log_divisor ||
+         disk_won > file_.size_bytes() / file_divisor;
+}
+
+Status Checkpointer::take_checkpoint() {
+  RunSet runs;
+  const Manifest manifest = describe(runs);
+  const uint64_t revision = table_.revision();
+  named_.insert(runs.begin(), runs.end());  // A write that fails may still take effect.
+  RETURN_IF_ERROR(file_.sync());
+  RETURN_IF_ERROR(manifests_.write(manifest));
+
+  named_ = std::move(runs);
+  replay_from_ = manifest.replay_from;
+  checkpoint_ = manifest.checkpoint;
+  written_revision_ = revision;
+  written_at_ = io::now();
+  return {};
+}
+
+Manifest Checkpointer::describe(RunSet& named) const {
+  Manifest manifest{.replay_from = table_.flushed(), .knows_all_extents = table_.knows_all_extents()};
+  manifest.checkpoint = table_.is_sound() ? manifest.replay_from : checkpoint_;
+  for (const auto& [id, extent] : table_.extents()) {
+    manifest.extents.push_back({.id = id, .is_missing = extent->state() != Extent::State::present});
+    for (const auto& run : extent->runs()) {
+      manifest.extents.back().runs.push_back(run->descriptor());
+      named.insert(run);
+    }
+  }
+  return manifest;
+}
+
+// A record takes less room in a buffer than in the log. A whole group more is promised, so that the
+// largest commit goes through even where the buffer is tiny.
+uint64_t Checkpointer::promised_memory_bytes() const { return options_.buffer_bytes + page::max_group_bytes; }
+
+void Checkpointer::tell_log() {
+  const uint64_t room = promised_memory_bytes() - std::min(promised_memory_bytes(), table_.buffered_bytes());
+  feed_.report(
+      {.replay_from = replay_from_, .checkpoint = checkpoint_, .can_apply_until = table_.applied() + room});
+}
+
+bool Checkpointer::has_room_for_redo() const {
+  const uint64_t for_new_buffers = options_.buffer_bytes / 8;
+  return table_.buffered_bytes() < promised_memory_bytes() + for_new_buffers;
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,130 @@
+#include "storage/flush/flush_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "page/page.h"
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Fractions of a resource at which its pressure is zero and one.
+struct Span {
+  double start;
+  double full;
+
+  double pressure(uint64_t used, uint64_t whole) const {
+    return (static_cast<double>(used) / static_cast<double>(whole) - start) / (full - start);
+  }
+};
+constexpr Span memory_span{0.65, 0.85};
+constexpr Span lag_span{0.25, 0.45};
+constexpr Span disk_span{1.18, 1.26};
+
+// A store with few pages would otherwise be over its share of disk from rounding to blocks alone.
+constexpr uint64_t least_counted_blocks = 16;
+
+constexpr io::Duration longest_age = 60s;
+constexpr io::Duration quiet_time = 2s;
+constexpr double slowest_bytes_per_second = 48 * MiB;
+constexpr double doublings_at_full_pressure = 6;
+
+// A random read takes the disk as long as merging this much, read and written in sequence.
+constexpr uint64_t merged_bytes_per_read = 16 * KiB;
+
+// The extent with the greatest positive score.
+template <typename Score>
+std::optional<ExtentId> best(std::span<const ExtentSurvey> extents, Score score) {
+  std::optional<ExtentId> chosen;
+  double highest = 0;
+  for (const ExtentSurvey& extent : extents) {
+    if (const double value = extent.can_flush ? static_cast<double>(score(extent)) : 0; value > highest) {
+      highest = value;
+      chosen = extent.id;
+    }
+  }
+  return chosen;
+}
+
+FlushPlan relieve_memory(std::span<const ExtentSurvey> extents, const StoreOptions& options) {
+  uint64_t total = 0;
+  for (const ExtentSurvey& extent : extents) total += extent.memory_bytes;
+  return {.extent = best(extents, [](const ExtentSurvey& extent) { return extent.memory_bytes; }),
+          .pressure = memory_span.pressure(total, options.buffer_bytes)};
+}
+
+FlushPlan relieve_lag(std::span<const ExtentSurvey> extents, const StoreOptions& options) {
+  const auto pressure_of = [&](const ExtentSurvey& extent) {
+    return lag_span.pressure(extent.lag_bytes, options.log_limit_bytes);
+  };
+  FlushPlan plan{.extent = best(extents, pressure_of), .pressure = -1};
+  for (const ExtentSurvey& extent : extents) plan.pressure = std::max(plan.pressure, pressure_of(extent));
+  return plan;
+}
+
+FlushPlan relieve_disk(std::span<const ExtentSurvey> extents, const StoreOptions& options) {
+  uint64_t disk_bytes = 0;
+  uint64_t page_bytes = 0;
+  for (const ExtentSurvey& extent : extents) {
+    disk_bytes += extent.disk_bytes;
+    page_bytes += extent.pages * page::page_bytes;
+  }
+  const auto bloat = [](const ExtentSurvey& extent) {
+    return extent.runs < 2 ? 0 : static_cast<double>(extent.disk_bytes) / static_cast<double>(extent.pages);
+  };
+  page_bytes = std::max(page_bytes, least_counted_blocks * options.layout.block_bytes);
+  return {
+      .extent = best(extents, bloat), .fold = true, .pressure = disk_span.pressure(disk_bytes, page_bytes)};
+}
+
+// Without pressure the checkpoint still advances, so that a restart has little to replay.
+FlushPlan tidy_up(std::span<const ExtentSurvey> extents, io::Duration idle) {
+  const io::Duration least_age = idle > quiet_time ? 0s : longest_age;
+  return {.extent =
+              best(extents, [&](const ExtentSurvey& extent) { return (extent.age - least_age).count(); })};
+}
+
+}  // namespace
+
+double FlushPlan::bytes_per_second() const {
+  return slowest_bytes_per_second * std::exp2(doublings_at_full_pressure * std::min(pressure, 1.0));
+}
+
+FlushPlan plan_flush(std::span<const ExtentSurvey> extents, io::Duration idle, const StoreOptions& options) {
+  FlushPlan plan = tidy_up(extents, idle);
+  double highest = 0;
+  for (const FlushPlan& relief :
+       {relieve_memory(extents, options), relieve_lag(extents, options), relieve_disk(extents, options)}) {
+    if (relief.extent && relief.pressure > plan.pressure) plan = relief;
+    highest = std::max(highest, relief.pressure);
+  }
+  plan.pressure = highest;  // The flushes that are under way may be the ones that relieve it.
+
+  // The checkpoint stands still until repairs are durable.
+  if (const auto repaired = best(extents, [](const ExtentSurvey& extent) { return extent.holds_repairs; })) {
+    return {.extent = repaired, .pressure = plan.pressure};
+  }
+  return plan;
+}
+
+size_t runs_to_keep(std::span<const uint64_t> run_bytes, uint64_t buffered_bytes, uint64_t scattered_reads,
+                    const Layout& layout) {
+  const bool is_full = run_bytes.size() >= max_runs_per_extent;
+  uint64_t merged_bytes = buffered_bytes;
+  uint64_t paid_by_reads = scattered_reads * merged_bytes_per_read;
+  size_t kept = run_bytes.size();
+  for (; kept > 0; --kept) {
+    const uint64_t bytes = run_bytes[kept - 1];
+    // Once a merge is forced, it takes in every run of like size, so that the next one is far off.
+    const bool is_forced = kept >= max_runs_per_extent || (is_full && bytes <= merged_bytes * 3 / 2);
+    const bool is_small = bytes <= layout.block_bytes / 2;
+    if (!is_forced && !is_small && bytes > paid_by_reads) break;
+    paid_by_reads -= std::min(bytes, paid_by_reads);
+    merged_bytes += bytes;
+  }
+  return kept;
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,47 @@
+// What the flusher does next, and how fast. These are pure functions of a survey of the store.
+//
+// Three things have a bound: buffered memory, checkpoint lag and disk space. Each has a pressure,
+// which is zero where it starts to matter and one close to its bound. The highest pressure picks the
+// extent that relieves it most, one extent at a time, which staggers the extents by itself. It also
+// sets the pace, so the flusher settles at the lowest speed that keeps up.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "io/clock.h"
+#include "storage/store_options.h"
+
+namespace spillway::storage {
+
+struct ExtentSurvey {
+  ExtentId id{};
+  bool can_flush = true;
+  bool holds_repairs = false;
+  uint64_t memory_bytes = 0;
+  uint64_t lag_bytes = 0;  // How much log its buffered changes pin,
+  io::Duration age{};      // and for how long they have.
+  uint64_t disk_bytes = 0;
+  uint64_t pages = 0;
+  size_t runs = 0;
+};
+
+struct FlushPlan {
+  std::optional<ExtentId> extent;
+  bool fold = false;  // Into one run of images, to win disk space.
+  double pressure = 0;
+
+  double bytes_per_second() const;
+  size_t flushes_at_once() const { return pressure > 0.5 ? 2 : 1; }
+};
+
+// `idle` is how long ago the log last grew.
+FlushPlan plan_flush(std::span<const ExtentSurvey> extents, io::Duration idle, const StoreOptions& options);
+
+// How many of an extent's runs, oldest first, to leave as they are when flushing `buffered_bytes`.
+// The others are merged into the new run.
+size_t runs_to_keep(std::span<const uint64_t> run_bytes, uint64_t buffered_bytes, uint64_t scattered_reads,
+                    const Layout& layout);
+
+}  // namespace spillway::storage

@@ -1,0 +1,55 @@
+// Flusher turns buffered redo into runs, and runs into fewer runs. It decides on the store's worker,
+// and writes on another, so that a merge delays neither the log's redo nor a read.
+//   F1. A flush that fails changes nothing, and is tried again: when the disk has room, or when the
+//       damaged pages that it met have been repaired.
+#pragma once
+
+#include <atomic>
+
+#include "storage/extents/extent_table.h"
+#include "storage/files/pacer.h"
+#include "storage/flush/flush_policy.h"
+
+namespace spillway::storage {
+
+class Flusher {
+ public:
+  Flusher(io::Environment& environment, const StoreOptions& options, ExtentTable& table, BlockFile& file);
+
+  // Until the task is cancelled.
+  void run();
+
+  // Any thread may call these.
+  void set_paused(bool paused) { paused_ = paused; }
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  struct Damage {
+    Slot slot;
+    Status reason;
+  };
+
+  std::vector<ExtentSurvey> survey() const;
+  void start_flush(const std::shared_ptr<Extent>& extent, bool fold, io::TaskGroup& flushes);
+  Status flush(Extent& extent, const Extent::Frozen& frozen, size_t kept_runs);
+  Result<std::shared_ptr<const Run>> write_run(const Extent::Frozen& frozen, size_t kept_runs,
+                                               std::vector<Damage>& damage);
+
+  io::Environment& environment_;
+  const StoreOptions& options_;
+  ExtentTable& table_;
+  BlockFile& file_;
+
+  Pacer pacer_{FlushPlan().bytes_per_second()};
+  std::atomic<bool> paused_ = false;
+  size_t under_way_ = 0;
+  Signal flush_ended_;
+  io::Instant resting_until_;
+  bool is_failing_ = false;
+
+  Counter flushes_;
+  Counter folds_;
+  Counter failures_;
+};
+
+}  // namespace spillway::storage

@@ -1,0 +1,137 @@
+#include "storage/service/page_service.h"
+
+#include <spdlog/spdlog.h>
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t most_requests_at_once = 1024;
+constexpr size_t most_request_bytes = 64;
+constexpr io::Duration primary_patience = 20ms;
+constexpr io::Duration peer_patience = 500ms;
+constexpr io::Duration longest_send = 5s;
+
+template <Plain Body>
+Result<Body> parse(Bytes bytes) {
+  Decoder in(bytes);
+  const auto body = in.get<Body>();
+  RETURN_IF_ERROR(in.finish("request for pages"));
+  return body;
+}
+
+template <Plain Item>
+Bytes bytes_of_all(const std::vector<Item>& items) {
+  return {reinterpret_cast<const char*>(items.data()), items.size() * sizeof(Item)};
+}
+
+}  // namespace
+
+void PageService::serve(io::Channel& channel, Answer answer) {
+  io::Semaphore room(most_requests_at_once);
+  io::TaskGroup requests(environment_);
+  while (room.acquire(io::no_deadline).ok()) {
+    const Result<io::Message> message = channel.receive(io::no_deadline);
+    if (!message.ok()) return;
+    Decoder in(message->payload.substr(0, most_request_bytes));
+    Request request{channel, static_cast<MessageKind>(message->type), in.get<RequestId>(),
+                    std::string(in.rest())};
+    requests.spawn([this, &room, answer, request = std::move(request)] {
+      handle(request, answer);
+      room.release();
+    });
+  }
+}
+
+void PageService::handle(const Request& request, Answer answer) {
+  const Status status = (this->*answer)(request);
+  if (status.ok()) return;
+  refusals_.add();
+  const Status sent = send_refusal(request.channel, request.id, status, io::after(longest_send));
+  if (status.is(Code::invalid_argument) && request.channel.is_open()) {
+    spdlog::warn("closing the connection from {}: {}", request.channel.peer(), status);
+    request.channel.flush(io::after(longest_send)).ignore();
+    request.channel.close();
+  }
+  if (!sent.ok()) request.channel.close();  // The caller would wait for a reply that never comes.
+}
+
+Status PageService::answer_primary(const Request& request) {
+  if (!feed_.admitted()) return error(Code::unavailable, "this node is still catching up");
+  switch (request.kind) {
+    case MessageKind::read_page:
+      return read_page(request);
+    case MessageKind::read_versions:
+      return read_versions(request);
+    default:
+      return error(Code::invalid_argument, "unknown request {} from a primary", raw(request.kind));
+  }
+}
+
+Status PageService::answer_peer(const Request& request) {
+  switch (request.kind) {
+    case MessageKind::read_latest_page:
+      return read_latest_page(request);
+    case MessageKind::list_extents:
+      return list_extents(request);
+    case MessageKind::copy_extent:
+      return copy_extent(request);
+    default:
+      return error(Code::invalid_argument, "unknown request {} from a page store", raw(request.kind));
+  }
+}
+
+Status PageService::read_page(const Request& request) {
+  ASSIGN_OR_RETURN(const auto wanted, parse<PageRequest>(request.body));
+  page::Page page;
+  RETURN_IF_ERROR(reader_.read_exactly(wanted.page, wanted.version, page, io::after(primary_patience)));
+  std::string image;
+  page.write_image(image);
+  RETURN_IF_ERROR(slow_storage_.hold_back_page());
+  pages_sent_.add();
+  return send_page(request.channel, request.id, image, io::after(longest_send));
+}
+
+Status PageService::read_versions(const Request& request) {
+  ASSIGN_OR_RETURN(const auto wanted, parse<VersionsRequest>(request.body));
+  if (wanted.count > VersionsRequest::max_count) {
+    return error(Code::invalid_argument, "a request for {} versions is too large", wanted.count);
+  }
+  std::vector<Lsn> versions(wanted.count);
+  RETURN_IF_ERROR(
+      reader_.read_versions(wanted.first, wanted.position, versions, io::after(primary_patience)));
+  return send_list(request.channel, request.id, bytes_of_all(versions), io::after(longest_send));
+}
+
+Status PageService::read_latest_page(const Request& request) {
+  ASSIGN_OR_RETURN(const auto wanted, parse<PageRequest>(request.body));
+  page::Page page;
+  RETURN_IF_ERROR(reader_.read_latest(wanted.page, wanted.version, page, io::after(peer_patience)));
+  std::string image;
+  page.write_image(image);
+  return send_page(request.channel, request.id, image, io::after(longest_send));
+}
+
+Status PageService::list_extents(const Request& request) {
+  ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
+  ASSIGN_OR_RETURN(const auto ids, reader_.list_extents(wanted.position, io::after(peer_patience)));
+  return send_list(request.channel, request.id, bytes_of_all(ids), io::after(longest_send));
+}
+
+Status PageService::copy_extent(const Request& request) {
+  ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
+  RETURN_IF_ERROR(
+      reader_.scan_extent(wanted.extent, wanted.position, io::after(peer_patience), [&](Bytes image) {
+        io::yield();
+        return send_page(request.channel, request.id, image, io::after(longest_send));
+      }));
+  return send_list(request.channel, request.id, {}, io::after(longest_send));
+}
+
+void PageService::report(MetricsVisitor& visitor) const {
+  visitor.counter("store_pages_sent_total", "Pages sent to a primary.", pages_sent_.value());
+  visitor.counter("store_refusals_total", "Requests that this node could not answer.", refusals_.value());
+}
+
+}  // namespace spillway::storage

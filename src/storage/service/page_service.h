@@ -1,0 +1,60 @@
+// PageService answers primaries and other page stores. It runs on the store's worker.
+//   V1. A primary is answered only once the node has been admitted (P5). A peer is answered at any
+//       time, because what it asks for names the position that the answer must have reached.
+//   V2. A request that cannot be answered soon is refused, so that the caller turns elsewhere.
+//   V3. A malformed request ends its connection, and nothing else.
+#pragma once
+
+#include "log/redo_feed.h"
+#include "storage/extents/page_reader.h"
+#include "storage/service/protocol.h"
+#include "storage/service/slow_storage.h"
+#include "storage/store_options.h"
+
+namespace spillway::storage {
+
+class PageService {
+ public:
+  PageService(io::Environment& environment, const StoreOptions& options, PageReader& reader,
+              const log::RedoFeed& feed)
+      : environment_(environment),
+        reader_(reader),
+        feed_(feed),
+        slow_storage_(options.slow_pages_per_second) {}
+
+  // Each until the channel fails.
+  void serve_primary(io::Channel& channel) { serve(channel, &PageService::answer_primary); }
+  void serve_peer(io::Channel& channel) { serve(channel, &PageService::answer_peer); }
+
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  struct Request {
+    io::Channel& channel;
+    MessageKind kind;
+    RequestId id;
+    std::string body;
+  };
+  using Answer = Status (PageService::*)(const Request&);
+
+  void serve(io::Channel& channel, Answer answer);
+  void handle(const Request& request, Answer answer);
+  Status answer_primary(const Request& request);
+  Status answer_peer(const Request& request);
+
+  Status read_page(const Request& request);
+  Status read_versions(const Request& request);
+  Status read_latest_page(const Request& request);
+  Status list_extents(const Request& request);
+  Status copy_extent(const Request& request);
+
+  io::Environment& environment_;
+  PageReader& reader_;
+  const log::RedoFeed& feed_;
+  SlowStorage slow_storage_;
+
+  Counter pages_sent_;
+  Counter refusals_;
+};
+
+}  // namespace spillway::storage

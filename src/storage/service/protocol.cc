@@ -1,0 +1,50 @@
+#include "storage/service/protocol.h"
+
+namespace spillway::storage {
+
+Result<Reply> Reply::parse(const io::Message& message) {
+  Decoder in(message.payload);
+  Reply reply{.id = in.get<RequestId>(), .kind = static_cast<MessageKind>(message.type)};
+  switch (reply.kind) {
+    case MessageKind::page:
+      reply.content = message.attachment;
+      break;
+    case MessageKind::list:
+      reply.content = in.get_raw(in.rest().size());
+      break;
+    case MessageKind::refusal: {
+      // Only a conflict tells the caller something about the page. All else is about this node.
+      const Code code = in.get<Code>() == Code::conflict ? Code::conflict : Code::unavailable;
+      reply.refusal = Status(code, std::string(in.get_sized()));
+      break;
+    }
+    default:
+      in.fail();
+  }
+  RETURN_IF_ERROR(in.finish("reply from a page store"));
+  return reply;
+}
+
+std::string encode_request(RequestId id, Bytes request) {
+  std::string payload;
+  Encoder(payload).put(id).put_raw(request);
+  return payload;
+}
+
+Status send_page(io::Channel& channel, RequestId id, Bytes image, io::Deadline deadline) {
+  return channel.send({io::type_of(MessageKind::page), bytes_of(id), image}, deadline);
+}
+
+Status send_list(io::Channel& channel, RequestId id, Bytes items, io::Deadline deadline) {
+  std::string payload;
+  Encoder(payload).put(id).put_raw(items);
+  return channel.send({io::type_of(MessageKind::list), payload}, deadline);
+}
+
+Status send_refusal(io::Channel& channel, RequestId id, const Status& reason, io::Deadline deadline) {
+  std::string payload;
+  Encoder(payload).put(id).put(reason.code()).put_sized(reason.message());
+  return channel.send({io::type_of(MessageKind::refusal), payload}, deadline);
+}
+
+}  // namespace spillway::storage

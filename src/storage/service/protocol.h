@@ -1,0 +1,65 @@
+// The messages of the page service. docs/page-store.md describes the exchanges. Every request begins
+// with a number of the caller's choice, and so does every reply to it. Replies come in any order.
+#pragma once
+
+#include <cstdint>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "io/channel.h"
+#include "storage/files/layout.h"
+
+namespace spillway::storage {
+
+enum class MessageKind : io::MessageType {
+  // From a primary.
+  read_page = 1,  // PageRequest, for exactly that version; answered by `page`.
+  read_versions,  // VersionsRequest; answered by `list`.
+  // From another page store.
+  read_latest_page,  // PageRequest, for that version or a later one; answered by `page`.
+  list_extents,      // ExtentRequest without an extent; answered by `list`.
+  copy_extent,       // ExtentRequest; answered by a `page` for each, and an empty `list`.
+
+  page = 64,  // With the image as the attachment.
+  list,       // With the items after the number.
+  refusal,    // With a Code and a text after the number. It may take the place of any reply.
+};
+
+enum class RequestId : uint64_t {};
+
+struct PageRequest {
+  PageId page;
+  Lsn version;
+};
+
+struct VersionsRequest {
+  static constexpr uint64_t max_count = 64 * 1024;
+
+  PageId first;
+  uint64_t count;
+  Lsn position;
+};
+
+struct ExtentRequest {
+  ExtentId extent;
+  Lsn position;
+};
+
+inline constexpr io::ChannelLimits page_channel_limits{.message_bytes = 4 * MiB, .send_queue_bytes = 2 * MiB};
+
+// A reply, taken apart. It points into the message.
+struct Reply {
+  RequestId id{};
+  MessageKind kind{};
+  Bytes content;   // The image, or the items.
+  Status refusal;  // Success, unless it is one.
+
+  static Result<Reply> parse(const io::Message& message);
+};
+
+std::string encode_request(RequestId id, Bytes request);
+Status send_page(io::Channel& channel, RequestId id, Bytes image, io::Deadline deadline);
+Status send_list(io::Channel& channel, RequestId id, Bytes items, io::Deadline deadline);
+Status send_refusal(io::Channel& channel, RequestId id, const Status& reason, io::Deadline deadline);
+
+}  // namespace spillway::storage
