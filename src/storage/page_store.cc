@@ -36,8 +36,7 @@ Result<std::unique_ptr<PageStore>> PageStore::open(io::Environment& environment,
 
 PageStore::PageStore(io::Environment& environment, StoreOptions options, std::unique_ptr<BlockFile> file,
                      std::unique_ptr<ExtentTable> table, ManifestFiles manifests, log::RedoFeed& feed)
-    : environment_(environment),
-      options_(std::move(options)),
+    : options_(std::move(options)),
       file_(std::move(file)),
       table_(std::move(table)),
       reader_(*table_, *file_),

@@ -52,7 +52,6 @@ class PageStore {
   Figures take_figures() const;
   void keep_figures_fresh();
 
-  io::Environment& environment_;
   const StoreOptions options_;
   const std::unique_ptr<BlockFile> file_;
   const std::unique_ptr<ExtentTable> table_;

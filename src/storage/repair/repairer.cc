@@ -146,7 +146,7 @@ std::vector<io::Address> Repairer::peers_in_order() {
   std::vector<io::Address> addresses = feed_.peers();
   if (addresses.empty()) return addresses;
   std::ranges::rotate(addresses, addresses.begin() + static_cast<ptrdiff_t>(++turn_ % addresses.size()));
-  std::ranges::stable_partition(addresses, [this](const io::Address& address) {
+  std::ranges::partition(addresses, [this](const io::Address& address) {
     const std::optional<io::Instant> failed_at = peers_[address].failed_at;
     return !failed_at || io::now() - *failed_at > grudge;
   });
