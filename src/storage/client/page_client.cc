@@ -53,8 +53,7 @@ Status PageClient::read(PageId id, Lsn version, page::Page& out, page::ReadPrior
                         io::Deadline deadline) {
   size_t weight = 0;
   if (priority == page::ReadPriority::background) {
-    weight = places - places_.available() < crowded_places ? 1 : crowded_background_weight;
-    RETURN_IF_ERROR(background_places_.acquire(weight, deadline));
+    ASSIGN_OR_RETURN(weight, take_background_places(deadline));
   }
   const absl::Cleanup leave = [&] {
     if (weight > 0) background_places_.release(weight);
@@ -72,6 +71,15 @@ Status PageClient::read(PageId id, Lsn version, page::Page& out, page::ReadPrior
   pages_read_.add();
   read_time_.record(io::now() - start);
   return {};
+}
+
+// Reads are weighed one at a time, when their turn has come: the crowd may arrive while they queue.
+Result<size_t> PageClient::take_background_places(io::Deadline deadline) {
+  RETURN_IF_ERROR(background_turn_.lock_until(deadline));
+  const std::lock_guard turn(background_turn_, std::adopt_lock);
+  const size_t weight = places - places_.available() < crowded_places ? 1 : crowded_background_weight;
+  RETURN_IF_ERROR(background_places_.acquire(weight, deadline));
+  return weight;
 }
 
 Status PageClient::read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) {

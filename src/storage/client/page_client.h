@@ -64,6 +64,7 @@ class PageClient final : public page::PageSource {
   };
   using Accept = absl::FunctionRef<Status(Bytes answer)>;
 
+  Result<size_t> take_background_places(io::Deadline deadline);
   Status call(MessageKind kind, Bytes request, io::Deadline deadline, Accept accept);
   Status await_answer(Call& call, std::unique_lock<Latch>& lock, io::Deadline deadline, Accept accept);
   bool send_to_another(Call& call);
@@ -77,6 +78,7 @@ class PageClient final : public page::PageSource {
   const ClusterId cluster_;
   io::Semaphore places_;
   io::Semaphore background_places_;
+  io::Mutex background_turn_;
 
   Counter pages_read_;
   Counter repeats_;

@@ -1,0 +1,149 @@
+#include "storage/testing/store_story.h"
+
+namespace spillway::storage {
+namespace {
+
+constexpr uint64_t page_count = 50;
+
+void write_each_page(SimulatedStores& stores) {
+  for (PageId id{}; raw(id) < page_count; id = id + 1) stores.append(stores.model().change(id));
+  pass(5ms);
+}
+
+// Simulated time is exact, so these tests may judge by it.
+struct Reads {
+  uint64_t count = 0;
+  io::Duration shortest = io::Duration::max();
+  io::Duration longest{};
+};
+
+void start_readers(SimulatedStores& stores, PageClient& client, io::TaskGroup& tasks, size_t readers,
+                   page::ReadPriority priority, Reads& reads) {
+  for (size_t reader = 0; reader < readers; ++reader) {
+    tasks.spawn([&, priority] {
+      while (true) {
+        const PageId id{stores.simulation().random().below(page_count)};
+        const io::Instant start = io::now();
+        page::Page page;
+        const Status status = client.read(id, stores.model().version(id), page, priority, io::after(10s));
+        if (io::is_cancelled()) return;
+        ASSERT_OK(status);
+        reads = {reads.count + 1, std::min(reads.shortest, io::now() - start),
+                 std::max(reads.longest, io::now() - start)};
+      }
+    });
+  }
+}
+
+Reads read_for(SimulatedStores& stores, PageClient& client, size_t readers, io::Duration time) {
+  Reads reads;
+  io::TaskGroup tasks(stores.simulation().environment());
+  start_readers(stores, client, tasks, readers, page::ReadPriority::demand, reads);
+  pass(time);
+  tasks.cancel_and_join();
+  return reads;
+}
+
+StoreOptions slow_options() {
+  StoreOptions options = SimulatedStores::small_options();
+  options.slow_pages_per_second = 10'000;
+  return options;
+}
+
+TEST(PageClient, SpreadsReadsOverTheStores) {
+  with_stores([](SimulatedStores& stores) {
+    write_each_page(stores);
+    const Reads reads = read_for(stores, *stores.connect(), 12, 30ms);
+    for (size_t node = 0; node < 3; ++node)
+      EXPECT_GT(stores.metric(node, "store_pages_sent_total"), reads.count / 4);
+  });
+}
+
+TEST(PageClient, AFailingStoreCostsMillisecondsAndFewRepeats) {
+  const std::vector<void (*)(SimulatedStores&)> faults = {
+      [](SimulatedStores& stores) { stores.machine(0).pause(); },
+      [](SimulatedStores& stores) { stores.crash(0); },
+      [](SimulatedStores& stores) { stores.simulation().network().isolate("store-0"); },
+      [](SimulatedStores& stores) { stores.simulation().network().slow_down("store-0", {100ms, 100ms}); },
+      [](SimulatedStores& stores) { stores.feed(0).hold(true); },
+  };
+  for (const auto fault : faults) {
+    with_stores(
+        [&](SimulatedStores& stores) {
+          write_each_page(stores);
+          const auto client = stores.connect();
+          fault(stores);
+          write_each_page(stores);
+
+          const Reads reads = read_for(stores, *client, 8, 1s);
+          EXPECT_GT(reads.count, 2000);
+          EXPECT_LT(reads.longest, 15ms);
+          EXPECT_LT(metric_of(*client, "page_client_repeats_total"), reads.count / 20);
+        },
+        slow_options());
+  }
+}
+
+TEST(PageClient, WaitsForTheFirstStoreToComeBack) {
+  with_stores([](SimulatedStores& stores) {
+    write_each_page(stores);
+    const auto client = stores.connect();
+    for (size_t node = 0; node < 3; ++node) stores.crash(node);
+    EXPECT_CODE(stores.check_page(*client, PageId{1}, 1s), Code::timed_out);
+
+    io::TaskGroup reader(stores.simulation().environment());
+    reader.spawn([&] { EXPECT_OK(stores.check_page(*client, PageId{1})); });
+    pass(1s);
+    ASSERT_OK(stores.start(1));
+    reader.join();
+  });
+}
+
+TEST(PageClient, FollowsAChangeOfNodes) {
+  with_stores([](SimulatedStores& stores) {
+    write_each_page(stores);
+    const auto client = stores.connect({0, 1});
+    client->set_nodes({stores.address(1), stores.address(2)});
+    stores.crash(1);
+    EXPECT_OK(stores.check_page(*client, PageId{1}));
+    EXPECT_EQ(stores.metric(0, "store_pages_sent_total"), 0);
+  });
+}
+
+TEST(SlowStorage, AddsThreeMillisecondsAndCapsTheRate) {
+  with_stores(
+      [](SimulatedStores& stores) {
+        write_each_page(stores);
+        const auto client = stores.connect();
+        const Reads alone = read_for(stores, *client, 1, 100ms);
+        EXPECT_GE(alone.shortest, 3ms);
+        EXPECT_LT(alone.longest, 4ms);
+
+        const Reads crowd = read_for(stores, *client, 600, 400ms);
+        EXPECT_LE(crowd.count, 30'000 * 0.4);
+        EXPECT_GT(crowd.count, 28'000 * 0.4);
+      },
+      slow_options());
+}
+
+TEST(PageClient, BackgroundReadsGiveWayToDemands) {
+  with_stores(
+      [](SimulatedStores& stores) {
+        write_each_page(stores);
+        const auto client = stores.connect();
+        Reads background;
+        io::TaskGroup refill(stores.simulation().environment());
+        start_readers(stores, *client, refill, 500, page::ReadPriority::background, background);
+
+        EXPECT_LT(read_for(stores, *client, 4, 100ms).longest, 6ms);
+        EXPECT_GT(background.count, 1000);
+
+        background = {};
+        const Reads demands = read_for(stores, *client, 500, 200ms);
+        EXPECT_LT(background.count, demands.count / 20);
+      },
+      slow_options());
+}
+
+}  // namespace
+}  // namespace spillway::storage

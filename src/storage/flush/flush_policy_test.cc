@@ -1,0 +1,65 @@
+#include "storage/flush/flush_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+const StoreOptions options{.log_limit_bytes = 1000 * MiB, .buffer_bytes = 100 * MiB};
+
+ExtentSurvey calm(uint64_t id) {
+  return {.id = ExtentId{id},
+          .memory_bytes = MiB,
+          .lag_bytes = MiB,
+          .age = 1s,
+          .disk_bytes = 32 * MiB,
+          .pages = 2048,
+          .runs = 3};
+}
+
+TEST(FlushPolicy, WithoutPressureItFlushesOnlyWhenTheLogIsQuietOrABufferIsOld) {
+  std::vector extents{calm(0), calm(1)};
+  EXPECT_FALSE(plan_flush(extents, 0s, options).extent);
+  EXPECT_TRUE(plan_flush(extents, 5s, options).extent);
+  extents[1].age = 2min;
+  EXPECT_EQ(plan_flush(extents, 0s, options).extent, ExtentId{1});
+}
+
+TEST(FlushPolicy, TheHighestPressurePicksTheExtentAndSetsThePace) {
+  std::vector extents{calm(0), calm(1), calm(2)};
+  extents[0].memory_bytes = 66 * MiB;
+  const FlushPlan for_memory = plan_flush(extents, 0s, options);
+  EXPECT_EQ(for_memory.extent, ExtentId{0});
+
+  extents[1].lag_bytes = 350 * MiB;
+  const FlushPlan for_lag = plan_flush(extents, 0s, options);
+  EXPECT_EQ(for_lag.extent, ExtentId{1});
+  EXPECT_FALSE(for_lag.fold);
+  EXPECT_GT(for_lag.bytes_per_second(), for_memory.bytes_per_second());
+
+  extents[2].disk_bytes = 60 * MiB;
+  const FlushPlan for_disk = plan_flush(extents, 0s, options);
+  EXPECT_EQ(for_disk.extent, ExtentId{2});
+  EXPECT_TRUE(for_disk.fold);
+}
+
+TEST(FlushPolicy, AnExtentThatCannotBeFlushedDoesNotHoldUpTheOthers) {
+  std::vector extents{calm(0), calm(1)};
+  extents[0].can_flush = false;
+  extents[0].lag_bytes = 900 * MiB;
+  extents[1].memory_bytes = 70 * MiB;
+  EXPECT_EQ(plan_flush(extents, 0s, options).extent, ExtentId{1});
+}
+
+TEST(FlushPolicy, RunsAreMergedOnlyAtTheLimitOrWhenReadsPayForIt) {
+  std::vector<uint64_t> runs{32 * MiB, MiB, MiB, MiB};
+  EXPECT_EQ(runs_to_keep(runs, MiB, 0, {}), 4);
+  EXPECT_EQ(runs_to_keep(runs, MiB, 200, {}), 1);
+  runs.resize(max_runs_per_extent, MiB);
+  EXPECT_EQ(runs_to_keep(runs, MiB, 0, {}), 1);
+}
+
+}  // namespace
+}  // namespace spillway::storage

@@ -1,0 +1,210 @@
+#include "storage/testing/store_story.h"
+
+namespace spillway::storage {
+namespace {
+
+constexpr auto demand = page::ReadPriority::demand;
+
+TEST(PageStore, ServesPagesFromMemoryAndThenFromRuns) {
+  with_stores([](SimulatedStores& stores) {
+    stores.write(4, 50);
+    EXPECT_OK(stores.check_all_pages(0));
+    EXPECT_EQ(stores.metric(0, "store_disk_reads_total"), 0);
+
+    ASSERT_TRUE(stores.await_checkpoint(0));
+    EXPECT_OK(stores.check_all_pages(0));
+    EXPECT_GT(stores.metric(0, "store_disk_reads_total"), 0);
+  });
+}
+
+TEST(PageStore, ARestartReplaysOnlyFromTheCheckpoint) {
+  with_stores([](SimulatedStores& stores) {
+    stores.write(4000, 100);
+    const Lsn checkpoint = stores.feed(0).progress().checkpoint;
+    ASSERT_GT(checkpoint, Lsn{0});
+    ASSERT_LT(checkpoint, stores.model().end());
+    for (size_t node = 0; node < 3; ++node) stores.crash(node);
+
+    stores.feed(0).free_up_to(checkpoint);
+    ASSERT_OK(stores.start(0));
+    EXPECT_OK(stores.check_all_pages(0));
+  });
+}
+
+TEST(PageStore, ReadsLagAndDiskStayBoundedHoweverLongTheLogIs) {
+  StoreOptions options = SimulatedStores::small_options();
+  options.layout = {.extent_pages = 256, .block_bytes = 32 * KiB};
+  options.log_limit_bytes = 1 * MiB;
+  constexpr uint64_t pages = 512;
+  with_stores(
+      [&](SimulatedStores& stores) {
+        stores.crash(1);
+        stores.crash(2);
+        for (PageId id{}; raw(id) < pages; id = id + 1) stores.append(stores.model().format(id, 100));
+        ASSERT_TRUE(stores.await_checkpoint(0));
+        double most_runs = 0;
+        for (int round = 0; round < 60; ++round) {
+          stores.write(1000, pages);
+          most_runs = std::max(most_runs, stores.metric(0, "store_most_runs"));
+          ASSERT_LT(stores.model().end() - stores.feed(0).progress().checkpoint,
+                    options.log_limit_bytes * 6 / 10);
+          ASSERT_LT(stores.metric(0, "store_run_bytes"), 1.3 * pages * page::page_bytes);
+        }
+        EXPECT_EQ(most_runs, max_runs_per_extent);
+        EXPECT_GT(stores.metric(0, "store_folds_total"), 0);
+
+        const auto client = stores.connect({0});
+        stores.store(0).set_flusher_paused(true);
+        pass(1s);
+        for (PageId id{}; raw(id) < pages; id = id + 1) {
+          const double reads_before = stores.metric(0, "store_disk_reads_total");
+          ASSERT_OK(stores.check_page(*client, id));
+          ASSERT_LE(stores.metric(0, "store_disk_reads_total") - reads_before, 8);
+        }
+      },
+      options);
+}
+
+TEST(PageStore, AHotPageIsNotRebuiltFromAllItsRedo) {
+  StoreOptions options = SimulatedStores::small_options();
+  options.log_limit_bytes = 1 * GiB;
+  with_stores(
+      [](SimulatedStores& stores) {
+        stores.write(10'000, 1);
+        pass(10ms);
+        EXPECT_OK(stores.check_page(*stores.connect({0}), PageId{0}));
+
+        EXPECT_EQ(stores.metric(0, "store_flushes_total"), 0);
+        EXPECT_LT(stores.metric(0, "store_rebuild_bytes_total"), 64 * KiB);
+        EXPECT_LT(stores.metric(0, "store_buffered_bytes"), 64 * KiB);
+      },
+      options);
+}
+
+TEST(PageStore, ServesAnEarlierVersionUntilItHasBeenFoldedAndThenSaysSo) {
+  with_stores([](SimulatedStores& stores) {
+    const PageId id{3};
+    stores.append(stores.model().format(id, 0));
+    stores.append(stores.model().change(id));
+    const Lsn earlier = stores.model().version(id);
+    stores.append(stores.model().change(id));
+
+    const auto client = stores.connect({0});
+    page::Page page;
+    ASSERT_OK(client->read(id, earlier, page, demand, io::after(1s)));
+    EXPECT_EQ(page.lsn(), earlier);
+
+    ASSERT_TRUE(stores.await_checkpoint(0));
+    EXPECT_CODE(client->read(id, earlier, page, demand, io::after(1s)), Code::conflict);
+  });
+}
+
+TEST(PageStore, ListsNoVersionsBeforeItHasAppliedTheSettledEnd) {
+  with_stores([](SimulatedStores& stores) {
+    stores.write(100, 10);
+    stores.feed(0).hold(true);
+    stores.append(stores.model().change(PageId{1}));
+
+    std::array<Lsn, 10> versions{};
+    EXPECT_CODE(stores.connect({0})->read_versions(PageId{0}, stores.model().end(), versions, io::after(1s)),
+                Code::timed_out);
+    stores.feed(0).hold(false);
+    EXPECT_OK(stores.check_all_pages(0));
+  });
+}
+
+TEST(PageStore, AnswersNoPrimaryUntilItIsAdmitted) {
+  with_stores([](SimulatedStores& stores) {
+    stores.append(stores.model().change(PageId{1}));
+    stores.feed(0).admit(false);
+    EXPECT_CODE(stores.check_page(*stores.connect({0}), PageId{1}, 1s), Code::timed_out);
+    stores.feed(0).admit(true);
+    EXPECT_OK(stores.check_all_pages(0));
+  });
+}
+
+TEST(PageStore, WithItsFlusherStalledItServesAllThatItPromisedToApply) {
+  with_stores([](SimulatedStores& stores) {
+    stores.crash(1);
+    stores.crash(2);
+    stores.store(0).set_flusher_paused(true);
+    PageId next{};
+    const auto add_page = [&] { stores.append(stores.model().format(std::exchange(next, next + 1), 100)); };
+    while (stores.model().end() + page::page_bytes < stores.feed(0).progress().can_apply_until) {
+      add_page();
+      pass(3ms);
+    }
+    EXPECT_OK(stores.check_all_pages(0));
+
+    for (int more = 0; more < 500; ++more) add_page();
+    pass(1s);
+    EXPECT_LT(stores.metric(0, "store_applied_position"), raw(stores.model().end()));
+    EXPECT_EQ(stores.feed(0).progress().checkpoint, Lsn{0});
+
+    stores.store(0).set_flusher_paused(false);
+    EXPECT_TRUE(stores.await_checkpoint(0));
+  });
+}
+
+TEST(PageStore, AFullDiskHoldsTheCheckpointUntilThereIsRoom) {
+  with_stores([](SimulatedStores& stores) {
+    stores.write(200, 20);
+    ASSERT_TRUE(stores.await_checkpoint(0));
+    io::SimulatedDisk& disk = stores.machine(0).disk();
+    disk.set_capacity(disk.used_bytes());
+
+    stores.write(2000, 300);
+    pass(5s);
+    EXPECT_LT(stores.feed(0).progress().checkpoint, stores.model().end());
+    EXPECT_OK(stores.check_all_pages(0));
+
+    disk.set_capacity(1 * GiB);
+    EXPECT_TRUE(stores.await_checkpoint(0));
+    EXPECT_OK(stores.check_all_pages(0));
+  });
+}
+
+TEST(PageStore, AFailedSyncStopsTheNode) {
+  with_stores([](SimulatedStores& stores) {
+    stores.machine(0).disk().fail_next_sync();
+    stores.write(100, 20);
+    pass(5s);
+    EXPECT_FALSE(stores.machine(0).halt_reason().ok());
+    EXPECT_EQ(stores.feed(0).progress().checkpoint, Lsn{0});
+  });
+}
+
+TEST(PageStore, RefusesTheFilesOfAnotherClusterAndLeavesThemAlone) {
+  with_stores([](SimulatedStores& stores) {
+    stores.write(200, 20);
+    ASSERT_TRUE(stores.await_checkpoint(0));
+    for (size_t node = 0; node < 3; ++node) stores.crash(node);
+    stores.feed(0).free_up_to(stores.model().end());
+
+    stores.options().cluster = ClusterId{8};
+    EXPECT_CODE(stores.start(0), Code::invalid_argument);
+    stores.options().cluster = SimulatedStores::cluster;
+    ASSERT_OK(stores.start(0));
+    EXPECT_OK(stores.check_all_pages(0));
+  });
+}
+
+TEST(PageStore, AMalformedRequestEndsOnlyItsOwnConnection) {
+  with_stores([](SimulatedStores& stores) {
+    stores.write(100, 20);
+    const std::string too_many = encode_request(RequestId{1}, bytes_of(VersionsRequest{.count = UINT64_MAX}));
+    for (const io::Message& message : {io::Message{io::type_of(MessageKind::read_page), "short"},
+                                       io::Message{io::type_of(MessageKind::read_versions), too_many},
+                                       io::Message{999, "of no known kind"}}) {
+      const auto channel = must(io::Channel::connect(stores.simulation().environment(), stores.address(0),
+                                                     stores.cluster, io::Service::pages, io::after(1s)));
+      ASSERT_OK(channel->send(message, io::after(1s)));
+      EXPECT_FALSE(must(Reply::parse(must(channel->receive(io::after(1s))))).refusal.ok());
+      EXPECT_CODE(channel->receive(io::after(1s)), Code::unavailable);
+    }
+    EXPECT_OK(stores.check_all_pages(0));
+  });
+}
+
+}  // namespace
+}  // namespace spillway::storage

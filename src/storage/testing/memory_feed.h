@@ -1,0 +1,56 @@
+// MemoryFeed stands in for the log of one node, in a simulation. The test decides what it yields and
+// what it has freed.
+#pragma once
+
+#include <string>
+
+#include "log/redo_feed.h"
+#include "page/redo.h"
+#include "storage/extents/signal.h"
+
+namespace spillway::storage {
+
+class MemoryFeed final : public log::RedoFeed {
+ public:
+  explicit MemoryFeed(std::vector<io::Address> peers) : peers_(std::move(peers)) {}
+
+  void append(Bytes groups) {
+    log_.append(groups);
+    changed_.notify();
+  }
+  // While it is held, it yields nothing.
+  void hold(bool held) {
+    held_ = held;
+    changed_.notify();
+  }
+  void free_up_to(Lsn position) { oldest_ = std::max(oldest_, position); }
+  void admit(bool admitted) { admitted_ = admitted; }
+  const log::StoreProgress& progress() const { return progress_; }
+
+  Status read(Lsn from, std::string& groups, io::Deadline deadline) override {
+    while (from >= oldest_ && (held_ || raw(from) >= log_.size())) RETURN_IF_ERROR(changed_.wait(deadline));
+    if (from < oldest_) return error(Code::not_found, "the log starts at {}", oldest_);
+    size_t end = raw(from);
+    while (end < log_.size() && end - raw(from) < batch_bytes)
+      end += load<page::GroupHeader>(&log_[end]).size;
+    groups = log_.substr(raw(from), end - raw(from));
+    return {};
+  }
+  Lsn oldest() const override { return oldest_; }
+  void report(const log::StoreProgress& progress) override { progress_ = progress; }
+  bool admitted() const override { return admitted_; }
+  std::vector<io::Address> peers() const override { return peers_; }
+
+ private:
+  static constexpr size_t batch_bytes = 160 * KiB;
+
+  const std::vector<io::Address> peers_;
+  std::string log_;
+  Lsn oldest_{};
+  bool held_ = false;
+  bool admitted_ = true;
+  log::StoreProgress progress_;
+  Signal changed_;
+};
+
+}  // namespace spillway::storage

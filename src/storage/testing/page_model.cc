@@ -1,0 +1,85 @@
+#include "storage/testing/page_model.h"
+
+#include <set>
+
+#include "base/check.h"
+#include "page/apply.h"
+
+namespace spillway::storage {
+namespace {
+
+// With these, a page cannot overflow.
+constexpr size_t most_rows = 100;
+constexpr size_t longest_value = 140;
+
+std::string key_of(size_t row) { return fmt::format("{:04}", row); }
+
+}  // namespace
+
+std::string PageModel::change(PageId id) {
+  add_change(id);
+  return finish_group();
+}
+
+std::string PageModel::format(PageId id, size_t rows) {
+  add_format(id, rows);
+  return finish_group();
+}
+
+std::string PageModel::change_at_random(uint64_t page_count) {
+  std::set<PageId> ids{PageId{random_.below(page_count)}, PageId{random_.below(page_count)}};
+  if (random_.chance(0.3)) ids.insert(PageId{0});
+  for (const PageId id : ids) {
+    if (random_.chance(0.01)) {
+      add_format(id, random_.below(most_rows));
+    } else {
+      add_change(id);
+    }
+  }
+  return finish_group();
+}
+
+bool PageModel::matches(const page::Page& page) const {
+  std::string expected;
+  std::string actual;
+  pages_.at(page.id()).write_image(expected);
+  page.write_image(actual);
+  return actual == expected;
+}
+
+void PageModel::add_format(PageId id, size_t rows) {
+  group_.begin_format(id, {});
+  for (size_t row = 0; row < std::min(rows, most_rows); ++row)
+    group_.add_entry({key_of(row), random_value()});
+}
+
+void PageModel::add_change(PageId id) {
+  if (!pages_.contains(id)) return add_format(id, random_.below(most_rows));
+  const page::Page& page = pages_.at(id);
+  const std::string key = key_of(random_.below(most_rows));
+  group_.begin_change(page);
+  if (const std::optional<Bytes> value = page.find(key); !value) {
+    group_.insert(key, random_value());
+  } else if (random_.chance(0.2)) {
+    group_.erase(key, *value);
+  } else {
+    group_.update(key, *value, random_value());
+  }
+}
+
+std::string PageModel::finish_group() {
+  std::string group(group_.finish());
+  group_.clear();
+  page::RecordReader records(group, end_);
+  while (const std::optional<page::Record> record = records.next()) {
+    CHECK_OK(page::apply(*record, pages_[record->page]));
+  }
+  end_ += group.size();
+  return group;
+}
+
+std::string PageModel::random_value() {
+  return std::string(random_.below(longest_value), static_cast<char>('a' + random_.below(26)));
+}
+
+}  // namespace spillway::storage

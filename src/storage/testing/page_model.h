@@ -1,0 +1,39 @@
+// PageModel makes up redo, and knows what the pages must look like after it.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "io/random.h"
+#include "page/group_builder.h"
+
+namespace spillway::storage {
+
+class PageModel {
+ public:
+  explicit PageModel(uint64_t seed) : random_(seed) {}
+
+  // Each returns one group, which is to go at end(). A page is formatted the first time.
+  std::string change(PageId id);
+  std::string format(PageId id, size_t rows);
+  // A few pages below `page_count`. Page 0 is hot, and now and then a page is formatted anew.
+  std::string change_at_random(uint64_t page_count);
+
+  Lsn end() const { return end_; }
+  const std::map<PageId, page::Page>& pages() const { return pages_; }
+  Lsn version(PageId id) const { return pages_.at(id).lsn(); }
+  bool matches(const page::Page& page) const;
+
+ private:
+  void add_format(PageId id, size_t rows);
+  void add_change(PageId id);
+  std::string finish_group();
+  std::string random_value();
+
+  io::Random random_;
+  page::GroupBuilder group_;
+  Lsn end_{};
+  std::map<PageId, page::Page> pages_;
+};
+
+}  // namespace spillway::storage
