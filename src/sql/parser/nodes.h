@@ -23,6 +23,8 @@ NodeList items_of(const Node& list);
 std::string_view string_of(const Node& node);
 // The last part of a dotted name.
 inline std::string_view last_name(NodeList name) { return string_of(*name.back()); }
+// The same, for the name of a type, function or operator, all of which lie in pg_catalog.
+std::string_view builtin_name(NodeList name);
 // The name of the node's message, such as "CreateTrigStmt", for errors.
 std::string_view kind_name(const Node& node);
 

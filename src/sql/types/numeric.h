@@ -23,10 +23,11 @@ struct Numeric {
 
 enum class Rounding : uint8_t { kHalfAwayFromZero, kTowardZero, kDown, kUp };
 
-Numeric parse_numeric(std::string_view text);
-// Rounds to `scale` as it reads, so the text may hold any number of decimals.
-Numeric parse_numeric(std::string_view text, int scale);
+// Given a scale, this rounds as it reads, so that the text may hold any number of decimals.
+Numeric parse_numeric(std::string_view text, std::optional<int> scale = std::nullopt);
+Numeric parse_binary_numeric(std::string_view bytes, std::optional<int> scale);
 void append_numeric(const Numeric& number, std::string& out);
+void append_binary_numeric(const Numeric& number, std::string& out);
 
 Numeric add(const Numeric& left, const Numeric& right);
 Numeric subtract(const Numeric& left, const Numeric& right);
@@ -42,6 +43,8 @@ Numeric rescale(const Numeric& number, int scale, Rounding rounding = Rounding::
 Numeric constrain(const Numeric& number, int precision, int scale);
 // Drops trailing zero decimals, so that equal numbers become identical.
 Numeric trim_scale(Numeric number);
+
+[[noreturn]] void numeric_overflow();
 
 std::optional<int64_t> round_to_int64(const Numeric& number);
 int digit_count(Int128 coefficient);

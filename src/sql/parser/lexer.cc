@@ -1,0 +1,122 @@
+#include "sql/parser/lexer.h"
+
+namespace spillway::sql {
+namespace {
+
+using enum TokenKind;
+
+constexpr auto starts_word = [](char next) { return is_letter(next) || next == '_' || (next & 0x80) != 0; };
+constexpr auto continues_tag = [](char next) { return starts_word(next) || is_digit(next); };
+constexpr auto continues_word = [](char next) { return continues_tag(next) || next == '$'; };
+constexpr auto continues_line = [](char next) { return next != '\n' && next != '\r'; };
+
+}  // namespace
+
+Token Lexer::next() {
+  skip_spaces_and_comments();
+  const char* start = scanner_.rest().data();
+  const TokenKind kind = scan();
+  return {kind, {start, scanner_.rest().data()}};
+}
+
+void Lexer::skip_spaces_and_comments() {
+  while (true) {
+    scanner_.skip_spaces();
+    if (scanner_.rest().starts_with("--")) {
+      scanner_.take_while(continues_line);
+    } else if (scanner_.rest().starts_with("/*")) {
+      skip_block_comment();
+    } else {
+      return;
+    }
+  }
+}
+
+void Lexer::skip_block_comment() {
+  size_t depth = 0;
+  do {
+    const bool opens = scanner_.rest().starts_with("/*");
+    const bool closes = scanner_.rest().starts_with("*/");
+    depth = depth + (opens ? 1 : 0) - (closes ? 1 : 0);
+    scanner_.take(opens || closes ? 2 : 1);
+  } while (depth > 0 && !scanner_.done());
+}
+
+TokenKind Lexer::scan() {
+  if (scanner_.done()) return kEnd;
+  const char first = scanner_.peek();
+  if ((first | 0x20) == 'e' && scanner_.peek(1) == '\'') {
+    scanner_.take(2);
+    scan_string(/*backslash_escapes=*/true);
+    return kOtherString;
+  }
+  if (starts_word(first)) {
+    scanner_.take_while(continues_word);
+    return kWord;
+  }
+  if (is_digit(first) || (first == '.' && is_digit(scanner_.peek(1)))) return scan_number();
+  scanner_.take(1);
+  if (first == '\'') return scan_string(/*backslash_escapes=*/false);
+  if (first == '$') return scan_after_dollar();
+  if (first != '"') return kSymbol;
+  scanner_.take_while([](char next) { return next != '"'; });
+  scanner_.take(1);
+  return kQuotedName;
+}
+
+TokenKind Lexer::scan_number() {
+  TokenKind kind = kInteger;
+  scanner_.digits();
+  if (scanner_.skip('.')) {
+    scanner_.digits();
+    kind = kDecimal;
+  }
+  const size_t marker_bytes = scanner_.peek(1) == '+' || scanner_.peek(1) == '-' ? 2 : 1;
+  if ((scanner_.peek() | 0x20) == 'e' && is_digit(scanner_.peek(marker_bytes))) {
+    scanner_.take(marker_bytes);
+    scanner_.digits();
+    kind = kDecimal;
+  }
+  return kind;
+}
+
+TokenKind Lexer::scan_string(bool backslash_escapes) {
+  for (TokenKind kind = kPlainString;; kind = kOtherString) {
+    scanner_.take_while([&](char next) { return next != '\'' && !(backslash_escapes && next == '\\'); });
+    if (scanner_.done()) return kOtherString;
+    if (scanner_.take(1) == "\\") {
+      scanner_.take(1);
+    } else if (!scanner_.skip('\'') && !skip_string_continuation()) {
+      return kind;
+    }
+  }
+}
+
+// Two strings with a line break between them are one, and the second keeps the first one's escapes.
+bool Lexer::skip_string_continuation() {
+  TextScanner ahead = scanner_;
+  bool line_broken = false;
+  while (true) {
+    line_broken |= !std::ranges::all_of(ahead.take_while(is_space), continues_line);
+    if (!ahead.rest().starts_with("--")) break;
+    ahead.take_while(continues_line);
+  }
+  if (!line_broken || !ahead.skip('\'')) return false;
+  scanner_ = ahead;
+  return true;
+}
+
+TokenKind Lexer::scan_after_dollar() {
+  if (!scanner_.digits().empty()) return kParameter;
+  const char* dollar = scanner_.rest().data() - 1;
+  TextScanner ahead = scanner_;
+  ahead.take_while(continues_tag);
+  if (!ahead.skip('$')) return kSymbol;
+  const std::string_view quote(dollar, ahead.rest().data());
+  ahead.take(ahead.rest().find(quote));
+  ahead.take(quote.size());
+  scanner_ = ahead;
+  return kOtherString;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,15 @@
+// libpg_query recurses over the tree that it built without watching its stack, so the depth of a
+// statement has to be bounded before the parser sees it.
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+namespace spillway::sql {
+
+// A bound, from the tokens alone, on the constructs that lie on one path of the parse tree. Long
+// lists count for little: values, ANDs, ORs, WHENs and statements are siblings in the tree.
+// Counting may stop once the bound has reached `enough`.
+size_t nesting_bound(std::string_view sql, size_t enough);
+
+}  // namespace spillway::sql

@@ -1,0 +1,80 @@
+#include "sql/parser/normalizer.h"
+
+#include <fmt/format.h>
+
+#include <limits>
+#include <optional>
+
+#include "sql/parser/lexer.h"
+
+namespace spillway::sql {
+namespace {
+
+using enum TokenKind;
+
+// A statement with more is a bulk load, which would only push useful plans out of the cache.
+constexpr size_t kMostLiterals = 1000;
+
+// After any other token, a literal may belong to the syntax: DATE '...', ESCAPE '!'.
+bool expects_expression(const Token& previous) {
+  if (previous.kind == kSymbol) return std::string_view("(,=<>+-*/%|").find(previous.text[0]) != std::string_view::npos;
+  return previous.is("and") || previous.is("between") || previous.is("like") || previous.is("limit") ||
+         previous.is("offset");
+}
+
+// The type that PostgreSQL gives to the literal, if the token is one that can be replaced.
+std::optional<Type> literal_type(const Token& token) {
+  if (token.kind == kPlainString) return TypeId::kUnknown;
+  if (token.kind == kDecimal) return TypeId::kNumeric;
+  if (token.kind != kInteger) return std::nullopt;
+  // The type of a number at the edge of a range depends on a minus sign that may precede it.
+  constexpr int64_t kEdgeOfInt4 = int64_t{std::numeric_limits<int32_t>::max()} + 1;
+  const int64_t number = saturated_value(token.text);
+  if (number == kEdgeOfInt4 || number == std::numeric_limits<int64_t>::max()) return std::nullopt;
+  return number < kEdgeOfInt4 ? TypeId::kInt4 : TypeId::kInt8;
+}
+
+}  // namespace
+
+bool Normalizer::normalize(std::string_view sql) {
+  key_.clear();
+  types_.clear();
+  literals_.clear();
+  Lexer lexer(sql);
+  Token previous = lexer.next();
+  if (!previous.is("select") && !previous.is("insert") && !previous.is("update") && !previous.is("delete")) {
+    return false;
+  }
+  const char* copied_to = sql.data();
+  bool may_replace = true;
+  for (Token token = lexer.next(); token.kind != kEnd; previous = token, token = lexer.next()) {
+    if (token.kind == kParameter || previous.is(';') || literals_.size() > kMostLiterals) return false;
+    // In ORDER BY, GROUP BY and DISTINCT ON, a number may be the position of a column.
+    if (token.is("by") || (token.is("on") && previous.is("distinct"))) may_replace = false;
+    const std::optional<Type> type = may_replace ? literal_type(token) : std::nullopt;
+    if (!type || !expects_expression(previous)) continue;
+    const bool quoted = token.kind == kPlainString;
+    replace({copied_to, token.text.begin()}, quoted ? token.text.substr(1, token.text.size() - 2) : token.text, *type);
+    copied_to = token.text.end();
+    // "1x" is an error and "'1'x" is not, so they must not both become "$1x" or "$1 x".
+    if (copied_to != sql.end() && (is_digit(*copied_to) || is_letter(*copied_to) || *copied_to == '.')) return false;
+  }
+  key_.append(copied_to, sql.end());
+  text_bytes_ = key_.size();
+  key_ += '\0';
+  for (const Type type : types_) key_ += static_cast<char>(type.id);
+  return sql.find('\0') == std::string_view::npos;
+}
+
+void Normalizer::replace(std::string_view preceding_text, std::string_view literal, Type type) {
+  types_.push_back(type);
+  literals_.push_back(literal);
+  key_ += preceding_text;
+  // "AND'x'" must not become the name "AND$1".
+  if (is_letter(key_.back())) key_ += ' ';
+  key_ += '$';
+  const fmt::format_int number(literals_.size());
+  key_.append(number.data(), number.size());
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,78 @@
+#include "sql/types/compare.h"
+
+#include <absl/hash/hash.h>
+#include <absl/numeric/int128.h>
+
+#include <cmath>
+
+#include "sql/types/array.h"
+#include "sql/types/utf8.h"
+
+namespace spillway::sql {
+namespace {
+
+using enum TypeId;
+
+template <typename Number>
+int order(Number left, Number right) {
+  return (left > right) - (left < right);
+}
+
+// NaN equals itself and follows every number.
+int compare_floating(double left, double right) {
+  if (std::isnan(left) || std::isnan(right)) return order(std::isnan(left), std::isnan(right));
+  return order(left, right);
+}
+
+int compare_arrays(Type element, Array left, Array right) {
+  for (size_t index = 0; index < std::min(left.size(), right.size()); ++index) {
+    if (const int result = compare(element, left[index], right[index]); result != 0) return result;
+  }
+  return order(left.size(), right.size());
+}
+
+}  // namespace
+
+int compare(Type type, Value left, Value right) {
+  if (left.is_null() || right.is_null()) return order(left.is_null(), right.is_null());
+  if (is_ordered_as_integer(type)) return order(left.integer(), right.integer());
+  if (type.is_array) return compare_arrays(type.element(), Array(left), Array(right));
+  switch (type.id) {
+    case kNumeric:
+      return compare(left.numeric(), right.numeric());
+    case kFloat8:
+      return compare_floating(left.floating(), right.floating());
+    case kInterval:
+      return order(left.interval().span_micros(), right.interval().span_micros());
+    case kChar:
+      return order(without_padding(left.bytes()).compare(without_padding(right.bytes())), 0);
+    default:
+      return order(left.bytes().compare(right.bytes()), 0);
+  }
+}
+
+uint64_t hash(Type type, Value value, uint64_t seed) {
+  if (value.is_null()) return absl::HashOf(seed);
+  if (is_ordered_as_integer(type)) return absl::HashOf(seed, value.integer());
+  if (type.is_array) {
+    const Array array(value);
+    for (size_t index = 0; index < array.size(); ++index) seed = hash(type.element(), array[index], seed);
+    return seed;
+  }
+  switch (type.id) {
+    case kNumeric: {
+      const Numeric number = trim_scale(value.numeric());
+      return absl::HashOf(seed, absl::int128(number.coefficient), number.scale);
+    }
+    case kFloat8:
+      return std::isnan(value.floating()) ? seed : absl::HashOf(seed, value.floating());
+    case kInterval:
+      return absl::HashOf(seed, absl::int128(value.interval().span_micros()));
+    case kChar:
+      return absl::HashOf(seed, without_padding(value.bytes()));
+    default:
+      return absl::HashOf(seed, value.bytes());
+  }
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,27 @@
+// Making a value fit a type's range, and its modifier: varchar(n), numeric(p, s) and the like.
+#pragma once
+
+#include "sql/types/arena.h"
+#include "sql/types/type.h"
+#include "sql/types/value.h"
+
+namespace spillway::sql {
+
+// A string that is too long is cut by an explicit cast, and refused anywhere else.
+enum class Excess : uint8_t { kRefuse, kCut };
+
+Value apply_modifier(Type type, Value value, Excess excess, Arena& arena);
+
+constexpr bool is_in_range(TypeId integer_type, int64_t number) {
+  if (integer_type == TypeId::kInt2) return number == static_cast<int16_t>(number);
+  return integer_type != TypeId::kInt4 || number == static_cast<int32_t>(number);
+}
+
+[[noreturn]] void integer_out_of_range(TypeId integer_type);
+
+inline Value checked_integer(TypeId integer_type, int64_t number) {
+  if (!is_in_range(integer_type, number)) integer_out_of_range(integer_type);
+  return Value::of_integer(number);
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+namespace spillway::sql {
+
+// The units that an interval literal, date_trunc and EXTRACT name, from small to large.
+enum class TimeUnit : uint8_t {
+  kMicrosecond,
+  kMillisecond,
+  kSecond,
+  kMinute,
+  kHour,
+  kDay,
+  kWeek,
+  kMonth,
+  kQuarter,
+  kYear,
+  kDecade,
+  kCentury,
+  kMillennium,
+};
+
+// Takes all of PostgreSQL's spellings, in either case.
+std::optional<TimeUnit> time_unit_named(std::string_view name);
+
+// For units up to a week.
+int64_t micros_in(TimeUnit unit);
+// For units from a month up.
+int32_t months_in(TimeUnit unit);
+
+}  // namespace spillway::sql
