@@ -9,6 +9,8 @@
 
 namespace spillway::sql {
 
+class Binder;
+
 // The running state of one aggregate over one group. A new one stands for no rows.
 struct Accumulator {
   Int128 sum = 0;
@@ -41,6 +43,8 @@ struct AggregateCall {
 };
 
 bool is_aggregate_name(std::string_view name);
+// Chooses the overload and converts the argument. `arguments` is empty for count(*).
+AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Binder& binder);
 bool equivalent(const AggregateCall& left, const AggregateCall& right);
 
 }  // namespace spillway::sql

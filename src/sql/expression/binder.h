@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sql/expression/aggregate.h"
+#include "sql/expression/casts.h"
 #include "sql/expression/expression.h"
 #include "sql/parser/nodes.h"
 
@@ -42,8 +43,6 @@ struct ParameterTypes {
   void check_all_known() const;
 };
 
-enum class Coercion : uint8_t { kImplicit, kAssignment, kExplicit };
-
 class Binder {
  public:
   Binder(Arena& arena, ParameterTypes& parameters) : arena_(arena), parameters_(parameters) {}
@@ -64,6 +63,8 @@ class Binder {
   Type unify(std::span<const Expression*> expressions, std::string_view construct);
 
   const Expression* apply_operator(std::string_view symbol, const Expression* left, const Expression* right);
+
+  const Expression* parameter(int32_t number);
 
   Arena& arena() { return arena_; }
 

@@ -1,14 +1,12 @@
 // What an expression may use while it is evaluated.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <span>
 #include <string>
 #include <string_view>
-#include <utility>
-#include <vector>
 
 #include "sql/types/arena.h"
 #include "sql/types/time_zone.h"
@@ -55,23 +53,21 @@ class External {
 class StatementCache {
  public:
   void clear() {
+    if (results_.empty()) return;
     results_.clear();
     arena_.reset();
   }
 
-  const Value* find(const void* owner) const {
-    for (const auto& [known_owner, value] : results_) {
-      if (known_owner == owner) return &value;
-    }
-    return nullptr;
-  }
-
-  Value keep(const void* owner, Value value) {
-    return results_.emplace_back(owner, value.copy_to(arena_)).second;
+  // Calls `compute` only if there is no result for `owner` yet.
+  Value once(const void* owner, absl::FunctionRef<Value()> compute) {
+    if (const auto found = results_.find(owner); found != results_.end()) return found->second;
+    const Value result = compute().copy_to(arena_);
+    results_.emplace(owner, result);
+    return result;
   }
 
  private:
-  std::vector<std::pair<const void*, Value>> results_;
+  absl::flat_hash_map<const void*, Value> results_;
   Arena arena_;
 };
 

@@ -51,6 +51,9 @@ enum class Comparison : uint8_t {
 Comparison mirrored(Comparison comparison);
 std::string_view symbol_of(Comparison comparison);
 
+// Whether a node gives the same result for the same arguments: always, within a statement, or not.
+enum class Stability : uint8_t { kImmutable, kStable, kVolatile };
+
 // What the value of an expression, with all its arguments, depends on.
 struct Dependencies {
   bool columns : 1 = false;
@@ -81,6 +84,8 @@ struct Expression {
 
   ExpressionKind kind = ExpressionKind::kConstant;
   Comparison comparison = Comparison::kEqual;
+  Stability stability = Stability::kImmutable;
+  bool is_strict = false;  // NULL if any argument is.
   Dependencies depends_on = {};
   uint32_t index = 0;
   Type type = {};
@@ -88,6 +93,7 @@ struct Expression {
   Expressions arguments = {};
   Value constant = {};
   std::string_view name = {};  // Of a column, operator or function.
+  const Expression* element = nullptr;  // Converts each element of an array, which it reads as column 0.
   const Subquery* subquery = nullptr;
   const External* external = nullptr;
   uint32_t weight = 1;  // The nodes that one evaluation may visit; subtrees can be shared.

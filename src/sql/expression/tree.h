@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,7 +20,7 @@ const Expression* make_external(const External& function, std::string_view name,
                                 Expressions arguments, Arena& arena);
 // TRUE if there are no conditions.
 const Expression* make_conjunction(Expressions conditions, Arena& arena);
-// Adds the arguments' dependencies and weight to those of `node`.
+// Works out the node's dependencies and weight.
 const Expression* make_node(Expression node, Expressions arguments, Arena& arena);
 
 // The conditions that must all hold for `condition` to hold: itself, unless it is an AND.

@@ -1,5 +1,6 @@
 #include "sql/parser/nodes.h"
 
+#include <array>
 #include <cstring>
 #include <vector>
 

@@ -13,6 +13,12 @@ constexpr size_t kLargestSharedBlockBytes = size_t{256} * 1024;
 
 }  // namespace
 
+void check_value_size(size_t bytes) {
+  if (bytes > kMaxValueBytes) {
+    fail(sqlstate::kProgramLimitExceeded, "a value of {} bytes exceeds the limit of {}", bytes, kMaxValueBytes);
+  }
+}
+
 std::string_view Arena::copy(std::string_view bytes) {
   char* start = allocate(bytes.size());
   std::ranges::copy(bytes, start);
@@ -20,9 +26,7 @@ std::string_view Arena::copy(std::string_view bytes) {
 }
 
 char* Arena::allocate_in_new_block(size_t bytes) {
-  if (bytes > kMaxValueBytes) {
-    fail(sqlstate::kProgramLimitExceeded, "a value of {} bytes exceeds the limit of {}", bytes, kMaxValueBytes);
-  }
+  check_value_size(bytes);
   const size_t usual_bytes = std::clamp(2 * reserved_bytes_, kSmallestBlockBytes, kLargestSharedBlockBytes);
   const size_t block_bytes = std::max(usual_bytes, rounded(bytes));
   blocks_.push_back({std::make_unique_for_overwrite<char[]>(block_bytes), block_bytes});

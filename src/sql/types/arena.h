@@ -15,9 +15,12 @@ namespace spillway::sql {
 // No single value may be larger, which keeps one statement from exhausting the primary's memory.
 inline constexpr size_t kMaxValueBytes = size_t{64} << 20;
 
+// Fails with 54000 above the limit.
+void check_value_size(size_t bytes);
+
 class Arena {
  public:
-  // Aligned for any type up to 8 bytes. Fails with 54000 above kMaxValueBytes.
+  // Aligned for any type up to 8 bytes. Checks the size.
   char* allocate(size_t bytes) {
     if (bytes >= free_bytes_ || blocks_.empty()) return allocate_in_new_block(bytes);
     char* start = next_;

@@ -1,4 +1,5 @@
 #include <charconv>
+#include <array>
 #include <cmath>
 
 #include "sql/types/array_codec.h"

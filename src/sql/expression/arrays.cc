@@ -1,0 +1,71 @@
+#include "sql/expression/arrays.h"
+
+#include <algorithm>
+
+#include "sql/expression/tree.h"
+#include "sql/types/array.h"
+#include "sql/types/compare.h"
+
+namespace spillway::sql {
+namespace {
+
+std::vector<Value> elements_of(Array array) {
+  std::vector<Value> elements(array.size());
+  for (size_t index = 0; index < elements.size(); ++index) elements[index] = array[index];
+  return elements;
+}
+
+Value build_array(const Expression& node, EvaluationContext& context) {
+  std::vector<Value> elements;
+  elements.reserve(node.arguments.size());
+  for (const Expression* element : node.arguments) elements.push_back(element->evaluate(context));
+  return Array::pack(elements, *context.arena);
+}
+
+Value convert_array(const Expression& node, EvaluationContext& context) {
+  const Value array = node.argument(0).evaluate(context);
+  if (array.is_null()) return array;
+  std::vector<Value> elements = elements_of(Array(array));
+  for (Value& element : elements) element = convert_element(*node.element, element, context);
+  return Array::pack(elements, *context.arena);
+}
+
+// An IN list of parameters would otherwise be built again for each row of a scan.
+template <Evaluator kBuild>
+Value built_once_if_possible(const Expression& node, EvaluationContext& context) {
+  if (node.depends_on.none() || !node.depends_on.same_for_all_rows()) return kBuild(node, context);
+  return context.cache->once(&node, [&] { return kBuild(node, context); });
+}
+
+}  // namespace
+
+const Expression* make_array(Type element, Expressions elements, Arena& arena) {
+  return make_node({.kind = ExpressionKind::kFunction,
+                    .type = element.array(),
+                    .evaluator = built_once_if_possible<build_array>,
+                    .name = "ARRAY"},
+                   elements, arena);
+}
+
+const Expression* make_array_cast(const Expression* array, const Expression* conversion, Arena& arena) {
+  return make_node({.kind = ExpressionKind::kCast,
+                    .stability = conversion->depends_on.statement ? Stability::kStable : Stability::kImmutable,
+                    .is_strict = true,
+                    .type = conversion->type.array(),
+                    .evaluator = built_once_if_possible<convert_array>,
+                    .element = conversion},
+                   {&array, 1}, arena);
+}
+
+Value convert_element(const Expression& conversion, Value element, EvaluationContext context) {
+  context.row = &element;
+  return conversion.evaluate(context);
+}
+
+Value sorted_array(Type element, Value array, Arena& arena) {
+  std::vector<Value> elements = elements_of(Array(array));
+  std::ranges::sort(elements, [&](Value left, Value right) { return compare(element, left, right) < 0; });
+  return Array::pack(elements, arena);
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,190 @@
+#include "sql/expression/casts.h"
+
+#include <cmath>
+
+#include "sql/expression/arrays.h"
+#include "sql/expression/strict.h"
+#include "sql/expression/tree.h"
+#include "sql/types/codec.h"
+#include "sql/types/datetime.h"
+#include "sql/types/error.h"
+#include "sql/types/modifier.h"
+#include "sql/types/utf8.h"
+
+namespace spillway::sql {
+namespace {
+
+using enum Coercion;
+using enum Stability;
+using enum TypeId;
+
+struct Cast {
+  Coercion coercion;
+  Evaluator evaluator;
+  Stability stability = kImmutable;
+};
+
+Value unchanged(const Expression& node, EvaluationContext& context) { return node.argument(0).evaluate(context); }
+
+Value narrow_integer(Call call, int64_t number) { return checked_integer(call.result_type(), number); }
+Numeric integer_to_numeric(int64_t number) { return {number}; }
+double integer_to_floating(int64_t number) { return static_cast<double>(number); }
+bool integer_to_boolean(int64_t number) { return number != 0; }
+int64_t oid_to_int4(int64_t oid) { return static_cast<int32_t>(oid); }
+
+int64_t integer_to_oid(Call call, int64_t number) {
+  const auto oid = static_cast<uint32_t>(number);
+  if (call.argument_type(0).is(kInt8) && oid != number) integer_out_of_range(kOid);
+  return oid;
+}
+
+Value numeric_to_integer(Call call, Numeric number) {
+  const std::optional<int64_t> whole = round_to_int64(number);
+  if (!whole) integer_out_of_range(call.result_type());
+  return checked_integer(call.result_type(), *whole);
+}
+
+Value floating_to_integer(Call call, double number) {
+  const double whole = std::rint(number);
+  if (!(whole >= -0x1p63 && whole < 0x1p63)) integer_out_of_range(call.result_type());
+  return checked_integer(call.result_type(), static_cast<int64_t>(whole));
+}
+
+Numeric floating_to_numeric(double number) { return parse_numeric(fmt::format("{:.15g}", number)); }
+
+std::string_view boolean_to_text(bool truth) { return truth ? "true" : "false"; }
+
+Value through_text(Call call, Value value) {
+  std::string text;
+  append_text(call.argument_type(0), value, call.time().zone, text);
+  return parse_text(call.node.type, call.arena().copy(text), call.time(), call.arena());
+}
+
+Value between_strings(Call call, std::string_view text) {
+  if (call.argument_type(0).is(kChar)) text = without_padding(text);
+  return call.result_type() == kName ? parse_text(kName, text, {}, call.arena()) : Value::of_bytes(text);
+}
+
+int64_t between_moments(Call call, int64_t moment) {
+  const Type from = call.argument_type(0);
+  const TypeId to = call.result_type();
+  const TimeZone zone = from.is(kTimestampTz) || to == kTimestampTz ? call.time().zone : TimeZone();
+  if (from.is(kDate)) return start_of_date(moment, zone);
+  if (to == kDate) return date_of_timestamp(moment, zone);
+  return to == kTimestamp ? local_timestamp(moment, zone) : instant_of_timestamp(moment, zone);
+}
+
+template <Excess kExcess>
+Value enforce_modifier(Call call, Value value) {
+  return apply_modifier(call.node.type, value, kExcess, call.arena());
+}
+
+Value read_literal_once(const Expression& node, EvaluationContext& context) {
+  return context.cache->once(&node, [&] { return strict<through_text>(node, context); });
+}
+
+std::optional<Cast> cast_between_numbers(Type from, Type to) {
+  if (is_integer(from)) {
+    if (is_subtype(from, to)) return Cast{kImplicit, unchanged};
+    if (is_integer(to)) return Cast{kAssignment, strict<narrow_integer>};
+    if (to.is(kOid)) return Cast{kImplicit, strict<integer_to_oid>};
+    return Cast{kImplicit, to.is(kNumeric) ? strict<integer_to_numeric> : strict<integer_to_floating>};
+  }
+  if (from.is(kOid) && to.is(kInt4)) return Cast{kAssignment, strict<oid_to_int4>};
+  if (from.is(kOid) && to.is(kInt8)) return Cast{kAssignment, unchanged};
+  if (from.is(kOid) || to.is(kOid)) return std::nullopt;
+  if (to.is(kFloat8)) return Cast{kImplicit, strict<through_text>};
+  if (to.is(kNumeric)) return Cast{kAssignment, strict<floating_to_numeric>};
+  return Cast{kAssignment, from.is(kNumeric) ? strict<numeric_to_integer> : strict<floating_to_integer>};
+}
+
+// For two different types that are not both arrays.
+std::optional<Cast> find_cast(Type from, Type to) {
+  const TypeCategory source = category_of(from);
+  const TypeCategory target = category_of(to);
+  if (source == target && source == TypeCategory::kNumber) return cast_between_numbers(from, to);
+  if (source == target && source == TypeCategory::kString) {
+    return Cast{from.is(kName) && !to.is(kText) ? kAssignment : kImplicit, strict<between_strings>};
+  }
+  if (source == target && source == TypeCategory::kDateTime) {
+    return Cast{from.is(kDate) || to.is(kTimestampTz) ? kImplicit : kAssignment, strict<between_moments>,
+                from.is(kTimestampTz) || to.is(kTimestampTz) ? kStable : kImmutable};
+  }
+  if (from.is(kBool) && to.is(kInt4)) return Cast{kExplicit, unchanged};
+  if (from.is(kInt4) && to.is(kBool)) return Cast{kExplicit, strict<integer_to_boolean>};
+  if (from.is(kBool) && target == TypeCategory::kString && !to.is(kName)) return Cast{kAssignment, strict<boolean_to_text>};
+  if (source != TypeCategory::kString && target != TypeCategory::kString) return std::nullopt;
+  const auto follows_settings = [](Type type) {
+    return type.is_array || type.is(kInterval) || category_of(type) == TypeCategory::kDateTime;
+  };
+  return Cast{target == TypeCategory::kString ? kAssignment : kExplicit, strict<through_text>,
+              follows_settings(from) || follows_settings(to) ? kStable : kImmutable};
+}
+
+const Expression* wrap(const Expression* operand, Type to, Evaluator evaluator, Stability stability, Arena& arena) {
+  return make_node(
+      {.kind = ExpressionKind::kCast, .stability = stability, .is_strict = true, .type = to, .evaluator = evaluator},
+      {&operand, 1}, arena);
+}
+
+bool depends_on_session(Type type, std::string_view text, Value in_utc_at_zero, Arena& arena) {
+  if (category_of(type.element()) != TypeCategory::kDateTime) return false;
+  const TimeContext elsewhere{TimeZone::fixed(1), 1000 * kMicrosPerDay};
+  const Value other = parse_text(type, text, elsewhere, arena);
+  return type.is_array ? other.bytes() != in_utc_at_zero.bytes() : other.integer() != in_utc_at_zero.integer();
+}
+
+}  // namespace
+
+bool is_subtype(Type from, Type to) {
+  if (from.is_array != to.is_array) return false;
+  if (is_integer(from.element()) && is_integer(to.element())) return declared_size(from.id) <= declared_size(to.id);
+  return from.id == to.id || (to.id == kText && (from.id == kVarchar || from.id == kName));
+}
+
+bool can_cast(Type from, Type to, Coercion coercion) {
+  if (from.is(kUnknown) || from.unmodified() == to.unmodified()) return true;
+  if (from.is_array && to.is_array) return can_cast(from.element(), to.element(), coercion);
+  const std::optional<Cast> cast = find_cast(from, to);
+  return cast && cast->coercion <= coercion;
+}
+
+const Expression* make_cast(const Expression* operand, Type to, Coercion coercion, Arena& arena) {
+  if (operand->type.unmodified() != to.unmodified() && !(operand->type.is_array && to.is_array)) {
+    const Cast cast = find_cast(operand->type, to).value();
+    operand = wrap(operand, to.unmodified(), cast.evaluator, cast.stability, arena);
+  }
+  if (operand->type == to) return operand;
+  if (to.is_array) {
+    const Expression* element = make_column(0, operand->type.element(), "", arena);
+    return make_array_cast(operand, make_cast(element, to.element(), coercion, arena), arena);
+  }
+  if (to.modifier == Type::kNoModifier) {
+    return coercion == kExplicit ? wrap(operand, to, unchanged, kImmutable, arena) : operand;
+  }
+  return wrap(operand, to,
+              coercion == kExplicit ? strict<enforce_modifier<Excess::kCut>> : strict<enforce_modifier<Excess::kRefuse>>,
+              kImmutable, arena);
+}
+
+const Expression* make_literal(const Expression& quoted, Type type, Arena& arena) {
+  if (quoted.constant.is_null()) return make_constant(type, Value::null(), arena);
+  const Value value = parse_text(type, quoted.constant.bytes(), {}, arena);
+  if (!depends_on_session(type, quoted.constant.bytes(), value, arena)) return make_constant(type, value, arena);
+  return wrap(&quoted, type, read_literal_once, kStable, arena);
+}
+
+std::optional<Type> common_type(Expressions expressions) {
+  Type chosen;
+  for (const Expression* expression : expressions) {
+    const Type type = expression->type.unmodified();
+    if (type.is(kUnknown)) continue;
+    if (!chosen.is(kUnknown) && (category_of(type) != category_of(chosen) || type.is_array != chosen.is_array)) {
+      return std::nullopt;
+    }
+    if (!is_preferred(chosen) && can_cast(chosen, type, kImplicit) && !can_cast(type, chosen, kImplicit)) chosen = type;
+  }
+  return chosen.is(kUnknown) ? kText : chosen;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,160 @@
+#include "sql/expression/comparison.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "sql/expression/arrays.h"
+#include "sql/expression/tree.h"
+#include "sql/types/array.h"
+#include "sql/types/compare.h"
+
+namespace spillway::sql {
+namespace {
+
+using enum Comparison;
+using enum ExpressionKind;
+
+template <typename Holds>
+Value compare_integers(const Expression& node, EvaluationContext& context) {
+  const Value left = node.argument(0).evaluate(context);
+  const Value right = node.argument(1).evaluate(context);
+  if (left.is_null() || right.is_null()) return Value::null();
+  return Value::of_bool(Holds()(left.integer(), right.integer()));
+}
+
+template <typename Holds>
+Value compare_values(const Expression& node, EvaluationContext& context) {
+  const Value left = node.argument(0).evaluate(context);
+  const Value right = node.argument(1).evaluate(context);
+  if (left.is_null() || right.is_null()) return Value::null();
+  return Value::of_bool(Holds()(compare(node.argument(0).type, left, right), 0));
+}
+
+struct ComparisonFacts {
+  std::string_view symbol;
+  Comparison mirrored;
+  bool (*holds)(int order);
+  Evaluator for_integers;
+  Evaluator for_values;
+};
+
+template <typename Holds>
+constexpr ComparisonFacts facts(std::string_view symbol, Comparison mirrored) {
+  return {symbol, mirrored, [](int order) { return Holds()(order, 0); }, compare_integers<Holds>, compare_values<Holds>};
+}
+
+constexpr std::array kComparisons = {
+    facts<std::equal_to<>>("=", kEqual), facts<std::not_equal_to<>>("<>", kNotEqual),
+    facts<std::less<>>("<", kGreater),   facts<std::less_equal<>>("<=", kGreaterOrEqual),
+    facts<std::greater<>>(">", kLess),   facts<std::greater_equal<>>(">=", kLessOrEqual),
+};
+
+const ComparisonFacts& facts_of(Comparison comparison) { return kComparisons[static_cast<size_t>(comparison)]; }
+
+// An OR (for ANY) or an AND (for ALL) of the comparisons with each element.
+Value quantify_by_scan(const Expression& node, EvaluationContext& context) {
+  const Value left = node.argument(0).evaluate(context);
+  const Value right = node.argument(1).evaluate(context);
+  if (right.is_null()) return Value::null();
+  const bool deciding = node.kind == kAny;
+  const Array array(right);
+  Value result = Value::of_bool(!deciding);
+  for (size_t index = 0, size = array.size(); index < size; ++index) {
+    const Value element = array[index];
+    if (left.is_null() || element.is_null()) {
+      result = Value::null();
+    } else if (facts_of(node.comparison).holds(compare(node.argument(0).type, left, element)) == deciding) {
+      return Value::of_bool(deciding);
+    }
+  }
+  return result;
+}
+
+// IN and NOT IN over a sorted array, whose NULLs come last.
+Value quantify_by_search(const Expression& node, EvaluationContext& context) {
+  const Value left = node.argument(0).evaluate(context);
+  const Array array(node.argument(1).evaluate(context));
+  const bool deciding = node.kind == kAny;
+  if (array.size() == 0) return Value::of_bool(!deciding);
+  if (left.is_null()) return left;
+  for (size_t begin = 0, end = array.size(); begin < end;) {
+    const size_t middle = (begin + end) / 2;
+    const int order = compare(node.argument(0).type, left, array[middle]);
+    if (order == 0) return Value::of_bool(deciding);
+    if (order < 0) {
+      end = middle;
+    } else {
+      begin = middle + 1;
+    }
+  }
+  return array[array.size() - 1].is_null() ? Value::null() : Value::of_bool(!deciding);
+}
+
+Value evaluate_is_distinct(const Expression& node, EvaluationContext& context) {
+  const Value left = node.argument(0).evaluate(context);
+  return Value::of_bool(compare(node.argument(0).type, left, node.argument(1).evaluate(context)) != 0);
+}
+
+template <int kDirection>
+Value evaluate_extreme(const Expression& node, EvaluationContext& context) {
+  Value best;
+  for (const Expression* choice : node.arguments) {
+    const Value value = choice->evaluate(context);
+    if (!value.is_null() && (best.is_null() || compare(node.type, value, best) * kDirection > 0)) best = value;
+  }
+  return best;
+}
+
+}  // namespace
+
+Comparison mirrored(Comparison comparison) { return facts_of(comparison).mirrored; }
+std::string_view symbol_of(Comparison comparison) { return facts_of(comparison).symbol; }
+
+std::optional<Comparison> comparison_with_symbol(std::string_view symbol) {
+  const auto* found = std::ranges::find(kComparisons, symbol, &ComparisonFacts::symbol);
+  if (found == kComparisons.end()) return std::nullopt;
+  return static_cast<Comparison>(found - kComparisons.begin());
+}
+
+const Expression* make_comparison(Comparison comparison, const Expression* left, const Expression* right, Arena& arena) {
+  const ComparisonFacts& facts = facts_of(comparison);
+  return make_node({.kind = kComparison,
+                    .comparison = comparison,
+                    .is_strict = true,
+                    .type = TypeId::kBool,
+                    .evaluator = is_ordered_as_integer(left->type) ? facts.for_integers : facts.for_values,
+                    .name = facts.symbol},
+                   std::array{left, right}, arena);
+}
+
+const Expression* make_quantified(ExpressionKind kind, Comparison comparison, const Expression* left,
+                                  const Expression* array, Arena& arena) {
+  const bool is_membership = comparison == (kind == kAny ? kEqual : kNotEqual);
+  const bool is_known = array->kind == kConstant && !array->constant.is_null();
+  if (is_membership && is_known) {
+    array = make_constant(array->type, sorted_array(array->type.element(), array->constant, arena), arena);
+  }
+  const bool is_sorted = is_known || (array->kind == kSubquery && array->element != nullptr);
+  return make_node({.kind = kind,
+                    .comparison = comparison,
+                    .type = TypeId::kBool,
+                    .evaluator = is_membership && is_sorted ? quantify_by_search : quantify_by_scan,
+                    .name = symbol_of(comparison)},
+                   std::array{left, array}, arena);
+}
+
+const Expression* make_is_distinct(const Expression* left, const Expression* right, Arena& arena) {
+  return make_node({.kind = kOperator, .type = TypeId::kBool, .evaluator = evaluate_is_distinct, .name = "IS DISTINCT FROM"},
+                   std::array{left, right}, arena);
+}
+
+const Expression* make_extreme(Extreme extreme, Type type, Expressions choices, Arena& arena) {
+  const bool least = extreme == Extreme::kLeast;
+  return make_node({.kind = kFunction,
+                    .type = type,
+                    .evaluator = least ? evaluate_extreme<-1> : evaluate_extreme<1>,
+                    .name = least ? "LEAST" : "GREATEST"},
+                   choices, arena);
+}
+
+}  // namespace spillway::sql

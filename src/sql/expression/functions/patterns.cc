@@ -1,0 +1,95 @@
+#include <absl/strings/ascii.h>
+
+#include "sql/expression/routine.h"
+#include "sql/expression/strict.h"
+#include "sql/types/error.h"
+#include "sql/types/utf8.h"
+
+namespace spillway::sql {
+namespace {
+
+using enum TypeId;
+using Text = std::string_view;
+
+enum class Matching : uint8_t { kExactCase, kAnyCase, kBytes };
+
+template <Matching kMatching>
+Text after_one(Text text) {
+  return text.substr(kMatching == Matching::kBytes ? 1 : first_characters(text, 1).size());
+}
+
+// Takes the pattern's next literal byte, which may be escaped.
+char take_literal(Text& pattern) {
+  if (pattern[0] == '\\') pattern.remove_prefix(1);
+  if (pattern.empty()) fail(sqlstate::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
+  const char literal = pattern[0];
+  pattern.remove_prefix(1);
+  return literal;
+}
+
+// Only the latest % ever needs another try, so this neither recurses nor takes exponential time.
+template <Matching kMatching>
+bool matches(Text text, Text pattern) {
+  const auto fold = [](char byte) { return kMatching == Matching::kAnyCase ? absl::ascii_tolower(byte) : byte; };
+  std::optional<std::pair<Text, Text>> retry;
+  while (!text.empty()) {
+    if (pattern.starts_with('%')) {
+      pattern.remove_prefix(1);
+      if (pattern.empty()) return true;
+      retry = {text, pattern};
+    } else if (pattern.starts_with('_')) {
+      pattern.remove_prefix(1);
+      text = after_one<kMatching>(text);
+    } else if (!pattern.empty() && fold(take_literal(pattern)) == fold(text[0])) {
+      text.remove_prefix(1);
+    } else if (retry) {
+      retry->first = after_one<kMatching>(retry->first);
+      std::tie(text, pattern) = *retry;
+    } else {
+      return false;
+    }
+  }
+  return pattern.find_first_not_of('%') == Text::npos;
+}
+
+template <Matching kMatching>
+bool differs(Text text, Text pattern) {
+  return !matches<kMatching>(text, pattern);
+}
+
+// The parser turns an ESCAPE clause into this call, which rewrites the pattern to use backslashes.
+std::string like_escape(Text pattern, Text escape) {
+  if (character_count(escape) > 1) fail(sqlstate::kInvalidEscapeSequence, "invalid escape string");
+  std::string rewritten;
+  for (bool escaped = false; !pattern.empty();) {
+    const Text character = first_characters(pattern, 1);
+    pattern.remove_prefix(character.size());
+    const bool escapes = !escaped && character == escape;
+    if (escapes || (!escaped && character == "\\")) rewritten += '\\';
+    if (!escapes) rewritten += character;
+    escaped = escapes;
+  }
+  return rewritten;
+}
+
+}  // namespace
+
+Routines pattern_routines() {
+  using enum Matching;
+  Routines all = {
+      {"~~", {kBytea, kBytea}, kBool, strict<matches<kBytes>>},
+      {"!~~", {kBytea, kBytea}, kBool, strict<differs<kBytes>>},
+      {"like_escape", {kText, kText}, kText, strict<like_escape>},
+      {"like_escape", {kBytea, kBytea}, kBytea, nullptr},
+  };
+  // Here alone the padding of a char(n) counts.
+  for (const TypeId subject : {kText, kChar, kName}) {
+    all.push_back({"~~", {subject, kText}, kBool, strict<matches<kExactCase>>});
+    all.push_back({"!~~", {subject, kText}, kBool, strict<differs<kExactCase>>});
+    all.push_back({"~~*", {subject, kText}, kBool, strict<matches<kAnyCase>>});
+    all.push_back({"!~~*", {subject, kText}, kBool, strict<differs<kAnyCase>>});
+  }
+  return all;
+}
+
+}  // namespace spillway::sql

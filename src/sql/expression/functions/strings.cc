@@ -1,0 +1,214 @@
+#include <absl/strings/ascii.h>
+#include <openssl/evp.h>
+
+#include "sql/expression/routine.h"
+#include "sql/expression/strict.h"
+#include "sql/types/byte_string.h"
+#include "sql/types/error.h"
+#include "sql/types/utf8.h"
+
+namespace spillway::sql {
+namespace {
+
+using enum TypeId;
+using Text = std::string_view;
+
+int64_t length(Text text) { return static_cast<int64_t>(character_count(text)); }
+int64_t unpadded_length(Text text) { return length(without_padding(text)); }
+int64_t byte_length(Text bytes) { return std::ssize(bytes); }
+
+Text first(Text text, int64_t count) { return first_characters(text, std::max<int64_t>(count, 0)); }
+Text after_first(Text text, int64_t count) { return text.substr(first(text, count).size()); }
+Text left(Text text, int64_t count) { return first(text, count < 0 ? length(text) + count : count); }
+Text right(Text text, int64_t count) { return after_first(text, count < 0 ? -count : length(text) - count); }
+
+// Positions before the first character count towards the length.
+int64_t visible_length(int64_t start, int64_t count) {
+  if (count < 0) fail(sqlstate::kSubstringError, "negative substring length not allowed");
+  return std::max<int64_t>(count + std::min<int64_t>(start - 1, 0), 0);
+}
+
+Text text_from(Text text, int64_t start) { return after_first(text, start - 1); }
+Text text_between(Text text, int64_t start, int64_t count) { return first(text_from(text, start), visible_length(start, count)); }
+Text bytes_from(Text bytes, int64_t start) { return bytes.substr(std::clamp<int64_t>(start - 1, 0, std::ssize(bytes))); }
+Text bytes_between(Text bytes, int64_t start, int64_t count) { return bytes_from(bytes, start).substr(0, visible_length(start, count)); }
+
+Text concatenate(Call call, Text head, Text tail) {
+  char* joined = call.arena().allocate(head.size() + tail.size());
+  return {joined, std::ranges::copy(tail, std::ranges::copy(head, joined).out).out};
+}
+
+Text repeat(Call call, Text text, int64_t times) {
+  if (times <= 0 || text.empty()) return "";
+  char* const start = call.arena().allocate(text.size() * times);
+  char* end = std::ranges::copy(text, start).out;
+  for (size_t missing = text.size() * (times - 1); missing > 0;) {
+    const size_t step = std::min<size_t>(missing, end - start);
+    end = std::copy_n(start, step, end);
+    missing -= step;
+  }
+  return {start, end};
+}
+
+// The C locale knows no letters beyond ASCII.
+template <char (*kConvert)(unsigned char)>
+Text change_case(Call call, Text text) {
+  char* changed = call.arena().allocate(text.size());
+  return {changed, std::ranges::transform(text, changed, kConvert).out};
+}
+
+Text last_character(Text text) {
+  size_t start = text.size() - 1;
+  while (is_continuation_byte(text[start])) --start;
+  return text.substr(start);
+}
+
+std::string reverse(Text text) {
+  std::string reversed;
+  for (; !text.empty(); text.remove_suffix(last_character(text).size())) reversed += last_character(text);
+  return reversed;
+}
+
+Text trim_left(Text text, Text characters) {
+  while (!text.empty() && characters.find(first(text, 1)) != Text::npos) text = after_first(text, 1);
+  return text;
+}
+
+Text trim_right(Text text, Text characters) {
+  while (!text.empty() && characters.find(last_character(text)) != Text::npos) text.remove_suffix(last_character(text).size());
+  return text;
+}
+
+Text trim_both(Text text, Text characters) { return trim_left(trim_right(text, characters), characters); }
+
+template <Text (*kTrim)(Text, Text)>
+Text trim_spaces(Text text) {
+  return kTrim(text, " ");
+}
+
+template <bool kOnLeft>
+Text pad(Call call, Text text, int64_t width, Text filler) {
+  const int64_t missing = width - length(text);
+  if (missing <= 0 || filler.empty()) return first(text, width);
+  const Text padding = first(repeat(call, filler, missing / length(filler) + 1), missing);
+  return kOnLeft ? concatenate(call, padding, text) : concatenate(call, text, padding);
+}
+
+template <bool kOnLeft>
+Text pad_with_spaces(Call call, Text text, int64_t width) {
+  return pad<kOnLeft>(call, text, width, " ");
+}
+
+int64_t position(Text text, Text sought) {
+  const size_t found = text.find(sought);
+  return found == Text::npos ? 0 : length(text.substr(0, found)) + 1;
+}
+
+bool starts_with(Text text, Text prefix) { return text.starts_with(prefix); }
+
+std::string replace(Text text, Text sought, Text replacement) {
+  std::string replaced;
+  for (size_t found = 0; !sought.empty() && (found = text.find(sought)) != Text::npos;) {
+    replaced.append(text.substr(0, found)).append(replacement);
+    text.remove_prefix(found + sought.size());
+    check_value_size(replaced.size());
+  }
+  return replaced.append(text);
+}
+
+Text split_part(Text text, Text separator, int64_t field) {
+  if (field == 0) fail(sqlstate::kInvalidParameterValue, "field position must not be zero");
+  const auto end_of_field = [&](Text rest) { return separator.empty() ? Text::npos : rest.find(separator); };
+  const auto skip_field = [&](Text& rest) {
+    const size_t end = end_of_field(rest);
+    rest = end == Text::npos ? "" : rest.substr(end + separator.size());
+    return end != Text::npos;
+  };
+  if (field < 0) {
+    field += 2;
+    for (Text rest = text; skip_field(rest);) ++field;
+  }
+  while (field > 1 && skip_field(text)) --field;
+  return field == 1 ? text.substr(0, end_of_field(text)) : "";
+}
+
+std::string digest(Text bytes, const EVP_MD* algorithm) {
+  std::string result(EVP_MD_size(algorithm), '\0');
+  if (EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<uint8_t*>(result.data()), nullptr, algorithm, nullptr) != 1) {
+    fail(sqlstate::kInternalError, "OpenSSL could not compute the hash");
+  }
+  return result;
+}
+
+std::string encode(Text bytes, Text format) {
+  if (format != "hex") unsupported(fmt::format("encoding \"{}\"", format));
+  std::string text;
+  append_hex(bytes, text);
+  return text;
+}
+
+Text decode(Call call, Text text, Text format) {
+  if (format != "hex") unsupported(fmt::format("encoding \"{}\"", format));
+  return parse_hex(text, call.arena());
+}
+
+std::string md5(Text bytes) { return encode(digest(bytes, EVP_md5()), "hex"); }
+std::string sha256(Text bytes) { return digest(bytes, EVP_sha256()); }
+
+}  // namespace
+
+Routines string_routines() {
+  Routines all = {
+      {"||", {kText, kText}, kText, strict<concatenate>},
+      {"||", {kBytea, kBytea}, kBytea, strict<concatenate>},
+      {"btrim", {kText}, kText, strict<trim_spaces<trim_both>>},
+      {"btrim", {kText, kText}, kText, strict<trim_both>},
+      {"btrim", {kBytea, kBytea}, kBytea, nullptr},
+      {"decode", {kText, kText}, kBytea, strict<decode>},
+      {"encode", {kBytea, kText}, kText, strict<encode>},
+      {"left", {kText, kInt4}, kText, strict<left>},
+      {"length", {kBytea}, kInt4, strict<byte_length>},
+      {"lower", {kText}, kText, strict<change_case<absl::ascii_tolower>>},
+      {"lpad", {kText, kInt4}, kText, strict<pad_with_spaces<true>>},
+      {"lpad", {kText, kInt4, kText}, kText, strict<pad<true>>},
+      {"ltrim", {kText}, kText, strict<trim_spaces<trim_left>>},
+      {"ltrim", {kText, kText}, kText, strict<trim_left>},
+      {"ltrim", {kBytea, kBytea}, kBytea, nullptr},
+      {"md5", {kText}, kText, strict<md5>},
+      {"md5", {kBytea}, kText, strict<md5>},
+      {"octet_length", {kText}, kInt4, strict<byte_length>},
+      {"octet_length", {kChar}, kInt4, strict<byte_length>},
+      {"octet_length", {kBytea}, kInt4, strict<byte_length>},
+      {"position", {kText, kText}, kInt4, strict<position>},
+      {"position", {kBytea, kBytea}, kInt4, nullptr},
+      {"repeat", {kText, kInt4}, kText, strict<repeat>},
+      {"replace", {kText, kText, kText}, kText, strict<replace>},
+      {"reverse", {kText}, kText, strict<reverse>},
+      {"right", {kText, kInt4}, kText, strict<right>},
+      {"rpad", {kText, kInt4}, kText, strict<pad_with_spaces<false>>},
+      {"rpad", {kText, kInt4, kText}, kText, strict<pad<false>>},
+      {"rtrim", {kText}, kText, strict<trim_spaces<trim_right>>},
+      {"rtrim", {kText, kText}, kText, strict<trim_right>},
+      {"rtrim", {kBytea, kBytea}, kBytea, nullptr},
+      {"sha256", {kBytea}, kBytea, strict<sha256>},
+      {"split_part", {kText, kText, kInt4}, kText, strict<split_part>},
+      {"starts_with", {kText, kText}, kBool, strict<starts_with>},
+      {"strpos", {kText, kText}, kInt4, strict<position>},
+      {"substring", {kText, kText}, kText, nullptr},
+      {"substring", {kText, kText, kText}, kText, nullptr},
+      {"upper", {kText}, kText, strict<change_case<absl::ascii_toupper>>},
+  };
+  for (const std::string_view name : {"length", "char_length", "character_length"}) {
+    all.push_back({name, {kText}, kInt4, strict<length>});
+    all.push_back({name, {kChar}, kInt4, strict<unpadded_length>});
+  }
+  for (const std::string_view name : {"substr", "substring"}) {
+    all.push_back({name, {kText, kInt4}, kText, strict<text_from>});
+    all.push_back({name, {kText, kInt4, kInt4}, kText, strict<text_between>});
+    all.push_back({name, {kBytea, kInt4}, kBytea, strict<bytes_from>});
+    all.push_back({name, {kBytea, kInt4, kInt4}, kBytea, strict<bytes_between>});
+  }
+  return all;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,47 @@
+// The built-in operators and functions, and the choice among those that share a name.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "sql/expression/expression.h"
+
+namespace spillway::sql {
+
+class Binder;
+
+struct Routine {
+  std::string_view name;
+  std::vector<TypeId> parameters;
+  TypeId result;
+  // Strict. Null for an overload that PostgreSQL has and we lack: it must still take part in the
+  // choice, or a call would quietly mean something else.
+  Evaluator evaluator;
+  Stability stability = Stability::kImmutable;
+};
+
+using Routines = std::vector<Routine>;
+
+Routines number_routines();
+Routines string_routines();
+Routines pattern_routines();
+Routines datetime_routines();
+Routines calendar_routines();
+Routines session_routines();
+
+std::span<const Routine> routines_named(std::string_view name);
+
+// Whether PostgreSQL 15 has a function of this name that is meant to be called from SQL.
+bool is_postgres_function(std::string_view name);
+
+// `kind` is kOperator or kFunction. Null if no candidate fits; 42725 if no single one fits best.
+const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::span<const Routine> candidates,
+                              Expressions arguments);
+[[noreturn]] void no_such_routine(ExpressionKind kind, std::string_view name, Expressions arguments);
+
+// Converts an argument for a parameter, without a cast where its values fit as they are.
+const Expression* pass_as(const Expression* argument, Type parameter, Binder& binder);
+const Expression* make_call(ExpressionKind kind, const Routine& routine, Expressions arguments, Binder& binder);
+
+}  // namespace spillway::sql

@@ -1,0 +1,86 @@
+#include "sql/expression/subquery.h"
+
+#include <algorithm>
+
+#include "sql/expression/arrays.h"
+#include "sql/expression/tree.h"
+#include "sql/types/array.h"
+#include "sql/types/compare.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+namespace {
+
+// The subquery gets an arena of its own: it may reset it, and the caller's holds live values.
+void run(const Expression& node, EvaluationContext context, absl::FunctionRef<bool(Value)> consume) {
+  Arena scratch;
+  context.arena = &scratch;
+  node.subquery->run(context, consume);
+}
+
+Value find_any_row(const Expression& node, EvaluationContext& context, Arena& /*results*/) {
+  bool found = false;
+  run(node, context, [&](Value) {
+    found = true;
+    return false;
+  });
+  return Value::of_bool(found);
+}
+
+Value find_only_row(const Expression& node, EvaluationContext& context, Arena& results) {
+  std::optional<Value> only;
+  run(node, context, [&](Value value) {
+    if (only) fail(sqlstate::kCardinalityViolation, "more than one row returned by a subquery used as an expression");
+    only = value.copy_to(results);
+    return true;
+  });
+  return only.value_or(Value::null());
+}
+
+Value collect_rows(const Expression& node, EvaluationContext& context, Arena& results) {
+  EvaluationContext converting = context;
+  converting.arena = &results;
+  std::vector<Value> rows;
+  run(node, context, [&](Value value) {
+    rows.push_back(convert_element(*node.element, value.copy_to(results), converting));
+    if (rows.size() * sizeof(Value) + results.reserved_bytes() > kMaxValueBytes) {
+      fail(sqlstate::kProgramLimitExceeded, "the result of a subquery exceeds {} bytes", kMaxValueBytes);
+    }
+    return true;
+  });
+  std::ranges::sort(rows, [&](Value left, Value right) { return compare(node.element->type, left, right) < 0; });
+  return Array::pack(rows, results);
+}
+
+template <auto kCompute>
+Value once(const Expression& node, EvaluationContext& context) {
+  Arena results;
+  return context.cache->once(node.subquery, [&] { return kCompute(node, context, results); });
+}
+
+const Expression* make_subquery(const Subquery& subquery, Type type, Evaluator evaluator, const Expression* element,
+                                Arena& arena) {
+  return make_node({.kind = ExpressionKind::kSubquery,
+                    .stability = Stability::kStable,
+                    .type = type,
+                    .evaluator = evaluator,
+                    .element = element,
+                    .subquery = &subquery},
+                   {}, arena);
+}
+
+}  // namespace
+
+const Expression* make_exists(const Subquery& subquery, Arena& arena) {
+  return make_subquery(subquery, TypeId::kBool, once<find_any_row>, nullptr, arena);
+}
+
+const Expression* make_scalar_subquery(const Subquery& subquery, Type type, Arena& arena) {
+  return make_subquery(subquery, type, once<find_only_row>, nullptr, arena);
+}
+
+const Expression* make_subquery_set(const Subquery& subquery, const Expression* conversion, Arena& arena) {
+  return make_subquery(subquery, conversion->type.array(), once<collect_rows>, conversion, arena);
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,68 @@
+#include "sql/expression/testing/evaluate.h"
+
+#include "sql/expression/tree.h"
+#include "sql/types/codec.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+namespace {
+
+class FixedHost : public FunctionHost {
+ public:
+  int64_t clock_timestamp() override { return 0; }
+  uint64_t random_bits() override { return 0; }
+  std::string setting(std::string_view name) override { return std::string(name); }
+  std::string set_setting(std::string_view, std::string_view value, bool) override { return std::string(value); }
+  std::string database_name() override { return "test"; }
+  int32_t backend_id() override { return 1; }
+};
+
+std::string evaluate_or_throw(std::string_view sql, const EvaluationOptions& options) {
+  const ParseTree tree(fmt::format("SELECT {}", sql));
+  if (first_output(tree) == nullptr) unsupported("this statement");
+  Arena arena;
+  ParameterTypes types{{options.parameter_types.begin(), options.parameter_types.end()}, /*may_grow=*/false};
+  Binder binder(arena, types);
+  EmptyScope scope;
+  const Expression* expression = fold_constants(*binder.resolve(binder.bind(*first_output(tree), scope)), arena);
+  types.check_all_known();
+
+  std::vector<Value> parameters;
+  for (const Type type : types.types) {
+    parameters.push_back(parse_text(type, options.parameters[parameters.size()], options.time, arena));
+  }
+  StatementCache cache;
+  FixedHost host;
+  EvaluationContext context{
+      .parameters = parameters.data(), .arena = &arena, .time = &options.time, .cache = &cache, .host = &host};
+  const Value value = expression->evaluate(context);
+  std::string text = value.is_null() ? "NULL" : "";
+  if (!value.is_null()) append_text(expression->type, value, options.time.zone, text);
+  return fmt::format("{}::{}{}", text, internal_name(expression->type.id), expression->type.is_array ? "[]" : "");
+}
+
+}  // namespace
+
+const Expression* EmptyScope::column(std::string_view, std::string_view name) {
+  fail(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
+}
+
+const Expression* EmptyScope::aggregate(const AggregateCall&) { unsupported("an aggregate"); }
+PlannedSubquery EmptyScope::subquery(const PgQuery__SelectStmt&) { unsupported("a subquery"); }
+
+const Node* first_output(const ParseTree& tree) {
+  if (tree.statements().empty()) return nullptr;
+  const Node& statement = *tree.statements()[0].node;
+  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT || statement.select_stmt->n_target_list == 0) return nullptr;
+  return statement.select_stmt->target_list[0]->res_target->val;
+}
+
+std::string evaluate_sql(std::string_view expression, const EvaluationOptions& options) {
+  try {
+    return evaluate_or_throw(expression, options);
+  } catch (const SqlError& error) {
+    return std::string(error.state.code);
+  }
+}
+
+}  // namespace spillway::sql
