@@ -16,7 +16,8 @@ namespace {
 using enum TypeId;
 
 Value kept(const Accumulator& accumulator) {
-  return accumulator.value.has_bytes() ? accumulator.value.relocated(accumulator.value_bytes.data()) : accumulator.value;
+  return accumulator.value.has_bytes() ? accumulator.value.relocated(accumulator.value_bytes.data())
+                                       : accumulator.value;
 }
 
 void keep(Accumulator& accumulator, Value value) {
@@ -27,7 +28,9 @@ void keep(Accumulator& accumulator, Value value) {
 void add_nothing(const AggregateCall&, Accumulator&, Value) {}
 
 // Fewer than 2^63 numbers of 64 bits cannot overflow 128.
-void add_integer(const AggregateCall&, Accumulator& accumulator, Value input) { accumulator.sum += input.integer(); }
+void add_integer(const AggregateCall&, Accumulator& accumulator, Value input) {
+  accumulator.sum += input.integer();
+}
 
 void add_numeric(const AggregateCall&, Accumulator& accumulator, Value input) {
   const Numeric sum = add({accumulator.sum, accumulator.scale}, input.numeric());
@@ -45,13 +48,15 @@ void add_floating(const AggregateCall&, Accumulator& accumulator, Value input) {
 }
 
 void add_interval(const AggregateCall&, Accumulator& accumulator, Value input) {
-  const Interval sum = add(accumulator.count == 0 ? Interval() : kept(accumulator).interval(), input.interval());
+  const Interval sum =
+      add(accumulator.count == 0 ? Interval() : kept(accumulator).interval(), input.interval());
   keep(accumulator, Value::of_bytes({reinterpret_cast<const char*>(&sum), sizeof(sum)}));
 }
 
 template <int kDirection>
 void add_extreme(const AggregateCall& call, Accumulator& accumulator, Value input) {
-  if (accumulator.count == 0 || compare(call.type, input, kept(accumulator)) * kDirection > 0) keep(accumulator, input);
+  if (accumulator.count == 0 || compare(call.type, input, kept(accumulator)) * kDirection > 0)
+    keep(accumulator, input);
 }
 
 Value finish_count(const AggregateCall&, const Accumulator& accumulator, Arena&) {
@@ -75,7 +80,8 @@ Value finish_average(const AggregateCall& call, const Accumulator& accumulator, 
   const auto count = static_cast<double>(accumulator.count);
   if (call.type.is(kFloat8)) return Value::of_floating(accumulator.value.floating() / count);
   if (call.type.is(kInterval)) return Value::of_interval(divide(kept(accumulator).interval(), count), arena);
-  return Value::of_numeric(divide(Numeric{accumulator.sum, accumulator.scale}, Numeric{accumulator.count}), arena);
+  return Value::of_numeric(divide(Numeric{accumulator.sum, accumulator.scale}, Numeric{accumulator.count}),
+                           arena);
 }
 
 auto summing_step(Type input) {
@@ -85,7 +91,8 @@ auto summing_step(Type input) {
 
 Routines overloads_of(std::string_view name) {
   Routines overloads;
-  const auto add_overloads = [&](std::initializer_list<TypeId> inputs, std::optional<TypeId> result = std::nullopt) {
+  const auto add_overloads = [&](std::initializer_list<TypeId> inputs,
+                                 std::optional<TypeId> result = std::nullopt) {
     for (const TypeId input : inputs) overloads.push_back({name, {input}, result.value_or(input), nullptr});
   };
   if (name == "sum" || name == "avg") {
@@ -93,7 +100,8 @@ Routines overloads_of(std::string_view name) {
     add_overloads({kInt8, kNumeric}, kNumeric);
     add_overloads({kFloat8, kInterval});
   } else if (name == "min" || name == "max") {
-    add_overloads({kInt2, kInt4, kInt8, kOid, kNumeric, kFloat8, kText, kChar, kDate, kTimestamp, kTimestampTz, kInterval});
+    add_overloads({kInt2, kInt4, kInt8, kOid, kNumeric, kFloat8, kText, kChar, kDate, kTimestamp,
+                   kTimestampTz, kInterval});
   } else if (name != "count") {
     add_overloads({kBool});
   }
@@ -103,14 +111,17 @@ Routines overloads_of(std::string_view name) {
 }  // namespace
 
 bool is_aggregate_name(std::string_view name) {
-  constexpr std::array<std::string_view, 8> kNames = {"count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every"};
+  constexpr std::array<std::string_view, 8> kNames = {"count", "sum",      "avg",     "min",
+                                                      "max",   "bool_and", "bool_or", "every"};
   return std::ranges::count(kNames, name) > 0;
 }
 
 AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Binder& binder) {
-  AggregateCall call{.name = binder.arena().copy(name), .type = kInt8, .step = add_nothing, .finish = finish_count};
+  AggregateCall call{
+      .name = binder.arena().copy(name), .type = kInt8, .step = add_nothing, .finish = finish_count};
   if (name == "count" && arguments.size() <= 1) {
-    call.argument = arguments.empty() ? make_constant(kInt4, Value::of_integer(1), binder.arena()) : arguments[0];
+    call.argument =
+        arguments.empty() ? make_constant(kInt4, Value::of_integer(1), binder.arena()) : arguments[0];
     return call;
   }
   const Routines overloads = overloads_of(name);
@@ -130,8 +141,9 @@ AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Bi
 }
 
 bool equivalent(const AggregateCall& left, const AggregateCall& right) {
-  const bool same_filter =
-      left.filter == nullptr || right.filter == nullptr ? left.filter == right.filter : equivalent(*left.filter, *right.filter);
+  const bool same_filter = left.filter == nullptr || right.filter == nullptr
+                               ? left.filter == right.filter
+                               : equivalent(*left.filter, *right.filter);
   return left.name == right.name && left.distinct == right.distinct && same_filter &&
          equivalent(*left.argument, *right.argument) && !left.argument->depends_on.is_volatile;
 }

@@ -48,13 +48,14 @@ const Expression* make_array(Type element, Expressions elements, Arena& arena) {
 }
 
 const Expression* make_array_cast(const Expression* array, const Expression* conversion, Arena& arena) {
-  return make_node({.kind = ExpressionKind::kCast,
-                    .stability = conversion->depends_on.statement ? Stability::kStable : Stability::kImmutable,
-                    .is_strict = true,
-                    .type = conversion->type.array(),
-                    .evaluator = built_once_if_possible<convert_array>,
-                    .element = conversion},
-                   {&array, 1}, arena);
+  return make_node(
+      {.kind = ExpressionKind::kCast,
+       .stability = conversion->depends_on.statement ? Stability::kStable : Stability::kImmutable,
+       .is_strict = true,
+       .type = conversion->type.array(),
+       .evaluator = built_once_if_possible<convert_array>,
+       .element = conversion},
+      {&array, 1}, arena);
 }
 
 Value convert_element(const Expression& conversion, Value element, EvaluationContext context) {

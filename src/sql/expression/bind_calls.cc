@@ -37,7 +37,8 @@ const Expression* NodeBinder::call_function(std::string_view name, Expressions a
   if (const Expression* planned = scope_.function(name, arguments)) return planned;
   if (const Expression* concatenation = make_concat(name, arguments, binder_)) return concatenation;
   if (const std::optional<Type> type = conversion_named(name); type && arguments.size() == 1) {
-    if (const Expression* converted = binder_.coerce(arguments[0], *type, Coercion::kExplicit)) return converted;
+    if (const Expression* converted = binder_.coerce(arguments[0], *type, Coercion::kExplicit))
+      return converted;
   }
   const std::span<const Routine> candidates = routines_named(name);
   if (candidates.empty() && is_postgres_function(name)) unsupported(fmt::format("function {}", name));

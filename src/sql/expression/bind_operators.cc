@@ -19,14 +19,16 @@ using enum TypeId;
 constexpr size_t kMostRowFields = 32;
 
 bool is_row(const Node& node) { return node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR; }
-bool is_null_literal(const Node& node) { return node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->isnull; }
+bool is_null_literal(const Node& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->isnull;
+}
 
 // The type in which two values are compared.
 Type comparison_type(std::string_view symbol, const Expression* left, const Expression* right) {
   static const Routines comparisons = [] {
     Routines all;
-    for (const TypeId id : {kInt4, kInt8, kInt2, kText, kChar, kName, kNumeric, kFloat8, kOid, kBool, kBytea, kUuid,
-                            kDate, kTimestamp, kTimestampTz, kInterval}) {
+    for (const TypeId id : {kInt4, kInt8, kInt2, kText, kChar, kName, kNumeric, kFloat8, kOid, kBool, kBytea,
+                            kUuid, kDate, kTimestamp, kTimestampTz, kInterval}) {
       all.push_back({.parameters = {id, id}, .result = kBool});
     }
     return all;
@@ -48,15 +50,20 @@ const Expression* call_operator(std::string_view symbol, Expressions operands, B
   if (symbol != "||") no_such_routine(kOperator, symbol, operands);
 
   if (operands[0]->type.is_array || operands[1]->type.is_array) unsupported("concatenating arrays");
-  const auto is_text = [](const Expression* operand) { return can_cast(operand->type, kText, Coercion::kImplicit); };
+  const auto is_text = [](const Expression* operand) {
+    return can_cast(operand->type, kText, Coercion::kImplicit);
+  };
   if (std::ranges::none_of(operands, is_text)) no_such_routine(kOperator, symbol, operands);
-  const auto as_text = [&](const Expression* operand) { return binder.coerce(operand, kText, Coercion::kExplicit); };
+  const auto as_text = [&](const Expression* operand) {
+    return binder.coerce(operand, kText, Coercion::kExplicit);
+  };
   return call_operator(symbol, std::array{as_text(operands[0]), as_text(operands[1])}, binder);
 }
 
 }  // namespace
 
-const Expression* Binder::apply_operator(std::string_view symbol, const Expression* left, const Expression* right) {
+const Expression* Binder::apply_operator(std::string_view symbol, const Expression* left,
+                                         const Expression* right) {
   const std::optional<Comparison> comparison = comparison_with_symbol(symbol);
   if (!comparison) return call_operator(symbol, std::array{left, right}, *this);
   const Type type = comparison_type(symbol, left, right);
@@ -70,7 +77,8 @@ const Expression* NodeBinder::bind_operation(const PgQuery__AExpr& operation) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
     case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
     case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
-      if (operation.lexpr == nullptr) return call_operator(symbol, std::array{bind(*operation.rexpr)}, binder_);
+      if (operation.lexpr == nullptr)
+        return call_operator(symbol, std::array{bind(*operation.rexpr)}, binder_);
       return bind_binary(symbol, *operation.lexpr, *operation.rexpr);
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL: {
@@ -94,7 +102,8 @@ const Expression* NodeBinder::bind_operation(const PgQuery__AExpr& operation) {
 }
 
 const Expression* NodeBinder::bind_binary(std::string_view symbol, const Node& left, const Node& right) {
-  if (is_row(left) && is_row(right) && comparison_with_symbol(symbol)) return compare_rows(symbol, left, right);
+  if (is_row(left) && is_row(right) && comparison_with_symbol(symbol))
+    return compare_rows(symbol, left, right);
   const Expression* first = bind(left);
   return binder_.apply_operator(symbol, first, bind(right));
 }
@@ -102,7 +111,8 @@ const Expression* NodeBinder::bind_binary(std::string_view symbol, const Node& l
 const Expression* NodeBinder::compare_rows(std::string_view symbol, const Node& left, const Node& right) {
   const Operands lefts = bind_all(nodes(left.row_expr->args, left.row_expr->n_args));
   const Operands rights = bind_all(nodes(right.row_expr->args, right.row_expr->n_args));
-  if (lefts.size() != rights.size()) fail(sqlstate::kSyntaxError, "unequal number of entries in row expressions");
+  if (lefts.size() != rights.size())
+    fail(sqlstate::kSyntaxError, "unequal number of entries in row expressions");
   if (lefts.empty() || lefts.size() > kMostRowFields) unsupported("comparing rows of this many fields");
   Operands fields;
   for (size_t index = 0; index < lefts.size(); ++index) {
@@ -118,9 +128,11 @@ const Expression* NodeBinder::compare_rows(std::string_view symbol, const Node& 
     const auto field = [&](Comparison comparison) {
       return make_comparison(comparison, fields[index]->arguments[0], fields[index]->arguments[1], arena_);
     };
-    result = make_connective(kOr, std::array{field(less ? Comparison::kLess : Comparison::kGreater), result}, arena_);
+    result = make_connective(kOr, std::array{field(less ? Comparison::kLess : Comparison::kGreater), result},
+                             arena_);
     result = make_connective(
-        kAnd, std::array{field(less ? Comparison::kLessOrEqual : Comparison::kGreaterOrEqual), result}, arena_);
+        kAnd, std::array{field(less ? Comparison::kLessOrEqual : Comparison::kGreaterOrEqual), result},
+        arena_);
   }
   return result;
 }
@@ -143,7 +155,8 @@ const Expression* NodeBinder::bind_between(const PgQuery__AExpr& between) {
   const std::array reversed = {binder_.apply_operator(negated ? "<" : ">=", subject, high),
                                binder_.apply_operator(negated ? ">" : "<=", subject, low)};
   return make_connective(negated ? kAnd : kOr,
-                         std::array{forward, make_connective(negated ? kOr : kAnd, reversed, arena_)}, arena_);
+                         std::array{forward, make_connective(negated ? kOr : kAnd, reversed, arena_)},
+                         arena_);
 }
 
 // As in PostgreSQL, the items that use no column share one type if they can; the others are
@@ -161,7 +174,9 @@ const Expression* NodeBinder::bind_in(std::string_view symbol, const Node& left,
   Operands listed = {subject};
   std::ranges::copy_if(separate, std::back_inserter(listed), is_listable);
   const std::optional<Type> type = listed.size() > 2 ? common_type(listed) : std::nullopt;
-  const auto converts = [&](const Expression* item) { return can_cast(item->type, *type, Coercion::kImplicit); };
+  const auto converts = [&](const Expression* item) {
+    return can_cast(item->type, *type, Coercion::kImplicit);
+  };
   if (type && !type->is_array && std::ranges::all_of(listed, converts)) {
     listed.erase(listed.begin());
     for (const Expression*& item : listed) item = binder_.coerce(item, *type, Coercion::kImplicit);
@@ -179,7 +194,8 @@ const Expression* NodeBinder::quantify(ExpressionKind kind, std::string_view sym
   }
   const Type type = comparison_type(symbol, left, make_column(0, array->type.element(), "", arena_));
   left = pass_as(left, type, binder_);
-  return make_quantified(kind, *comparison_with_symbol(symbol), left, pass_as(array, type.array(), binder_), arena_);
+  return make_quantified(kind, *comparison_with_symbol(symbol), left, pass_as(array, type.array(), binder_),
+                         arena_);
 }
 
 const Expression* NodeBinder::bind_is_distinct(const Node& left, const Node& right) {
@@ -199,18 +215,21 @@ const Expression* NodeBinder::bind_nullif(const Node& left, const Node& right) {
   // any two kinds of moment, and none for varchar.
   if (category_of(subject->type) != TypeCategory::kDateTime) subject = equal->arguments[0];
   if (subject->type.is(kVarchar)) subject = binder_.coerce(subject, kText, Coercion::kImplicit);
-  return make_case(subject->type, std::array{equal, make_constant(subject->type, Value::null(), arena_), subject}, arena_);
+  return make_case(subject->type,
+                   std::array{equal, make_constant(subject->type, Value::null(), arena_), subject}, arena_);
 }
 
 const Expression* NodeBinder::bind_subquery(const PgQuery__SubLink& link) {
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK) unsupported("ARRAY(subquery)");
   const PlannedSubquery planned = scope_.subquery(*link.subselect->select_stmt);
-  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) return make_exists(*planned.subquery, arena_);
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK)
+    return make_exists(*planned.subquery, arena_);
   const Expression* left = link.testexpr == nullptr ? nullptr : bind(*link.testexpr);
   if (planned.column_types.size() != 1) fail(sqlstate::kSyntaxError, "subquery must return only one column");
   if (left == nullptr) return make_scalar_subquery(*planned.subquery, planned.column_types[0], arena_);
 
-  const std::string_view symbol = link.n_oper_name == 0 ? "=" : builtin_name(nodes(link.oper_name, link.n_oper_name));
+  const std::string_view symbol =
+      link.n_oper_name == 0 ? "=" : builtin_name(nodes(link.oper_name, link.n_oper_name));
   const Expression* column = make_column(0, planned.column_types[0], "", arena_);
   const Type type = comparison_type(symbol, left, column);
   const Expression* set = make_subquery_set(*planned.subquery, pass_as(column, type, binder_), arena_);

@@ -29,6 +29,7 @@ const Expression* make_number(std::string_view text, Arena& arena) {
 const Expression* Binder::bind(const Node& node, Scope& scope) { return NodeBinder(*this, scope).bind(node); }
 
 const Expression* NodeBinder::bind(const Node& node) {
+  if (const Expression* intercepted = scope_.intercept(node)) return intercepted;
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_A_CONST:
       return bind_constant(*node.a_const);
@@ -45,8 +46,9 @@ const Expression* NodeBinder::bind(const Node& node) {
     case PG_QUERY__NODE__NODE_BOOL_EXPR:
       return bind_connective(*node.bool_expr);
     case PG_QUERY__NODE__NODE_NULL_TEST:
-      return make_null_test(node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL ? kIsNull : kIsNotNull,
-                            bind(*node.null_test->arg), arena_);
+      return make_null_test(
+          node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL ? kIsNull : kIsNotNull,
+          bind(*node.null_test->arg), arena_);
     case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
       return bind_boolean_test(*node.boolean_test);
     case PG_QUERY__NODE__NODE_CASE_EXPR:
@@ -107,7 +109,8 @@ const Expression* NodeBinder::bind_column(const PgQuery__ColumnRef& reference) {
 const Expression* NodeBinder::bind_cast(const PgQuery__TypeCast& cast) {
   const Type type = resolve_type(*cast.type_name);
   const bool types_an_array = type.is_array && cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR;
-  return types_an_array ? bind_array(*cast.arg->a_array_expr, type.element()) : cast_explicitly(bind(*cast.arg), type);
+  return types_an_array ? bind_array(*cast.arg->a_array_expr, type.element())
+                        : cast_explicitly(bind(*cast.arg), type);
 }
 
 const Expression* NodeBinder::cast_explicitly(const Expression* operand, Type type) {
@@ -122,7 +125,8 @@ const Expression* NodeBinder::bind_array(const PgQuery__AArrayExpr& array, std::
     if (item->type.is_array) unsupported("an array with several dimensions");
     if (element) item = cast_explicitly(item, *element);
   }
-  if (!element && elements.empty()) fail(sqlstate::kIndeterminateDatatype, "cannot determine type of empty array");
+  if (!element && elements.empty())
+    fail(sqlstate::kIndeterminateDatatype, "cannot determine type of empty array");
   return make_array(element ? *element : binder_.unify(elements, "ARRAY"), elements, arena_);
 }
 
@@ -176,7 +180,8 @@ const Expression* NodeBinder::bind_case(const PgQuery__CaseExpr& choice) {
     conditions.push_back(binder_.require(test, kBool, "CASE/WHEN"));
     results.push_back(bind(*node->case_when->result));
   }
-  results[0] = choice.defresult != nullptr ? bind(*choice.defresult) : make_constant(kUnknown, Value::null(), arena_);
+  results[0] =
+      choice.defresult != nullptr ? bind(*choice.defresult) : make_constant(kUnknown, Value::null(), arena_);
   const Type type = binder_.unify(results, "CASE");
 
   Operands branches;

@@ -18,7 +18,8 @@ std::string name_of(Type type) { return to_string(type.unmodified()); }
 void ParameterTypes::check_all_known() const {
   const auto unknown = std::ranges::find(types, TypeId::kUnknown, &Type::id);
   if (unknown == types.end()) return;
-  fail(sqlstate::kIndeterminateDatatype, "could not determine data type of parameter ${}", unknown - types.begin() + 1);
+  fail(sqlstate::kIndeterminateDatatype, "could not determine data type of parameter ${}",
+       unknown - types.begin() + 1);
 }
 
 const Expression* Binder::parameter(int32_t number) {
@@ -60,8 +61,8 @@ const Expression* Binder::require(const Expression* expression, Type type, std::
 
 const Expression* Binder::assign(const Expression* expression, Type type, std::string_view column) {
   if (const Expression* converted = coerce(expression, type, Coercion::kAssignment)) return converted;
-  fail(sqlstate::kDatatypeMismatch, "column \"{}\" is of type {} but expression is of type {}", column, name_of(type),
-       name_of(expression->type));
+  fail(sqlstate::kDatatypeMismatch, "column \"{}\" is of type {} but expression is of type {}", column,
+       name_of(type), name_of(expression->type));
 }
 
 Type Binder::unify(std::span<const Expression*> expressions, std::string_view construct) {
@@ -69,13 +70,16 @@ Type Binder::unify(std::span<const Expression*> expressions, std::string_view co
   if (!type) fail(sqlstate::kDatatypeMismatch, "{} types cannot be matched", construct);
   for (const Expression*& expression : expressions) {
     if (!can_cast(expression->type, *type, Coercion::kImplicit)) {
-      fail(sqlstate::kCannotCoerce, "{} could not convert type {} to {}", construct, name_of(expression->type),
-           name_of(*type));
+      fail(sqlstate::kCannotCoerce, "{} could not convert type {} to {}", construct,
+           name_of(expression->type), name_of(*type));
     }
     expression = coerce(expression, *type, Coercion::kImplicit);
   }
-  const auto has_first_type = [&](const Expression* expression) { return expression->type == expressions[0]->type; };
-  return !expressions.empty() && std::ranges::all_of(expressions, has_first_type) ? expressions[0]->type : *type;
+  const auto has_first_type = [&](const Expression* expression) {
+    return expression->type == expressions[0]->type;
+  };
+  return !expressions.empty() && std::ranges::all_of(expressions, has_first_type) ? expressions[0]->type
+                                                                                  : *type;
 }
 
 }  // namespace spillway::sql

@@ -30,6 +30,8 @@ class Scope {
   // The arguments were bound in this same scope, and hold no aggregate.
   virtual const Expression* aggregate(const AggregateCall& call) = 0;
   virtual PlannedSubquery subquery(const PgQuery__SelectStmt& select) = 0;
+  // Asked first for every node, so that a scope can add constructs; null leaves it to the binder.
+  virtual const Expression* intercept(const Node& /*node*/) { return nullptr; }
   // Asked before the built-in functions; null leaves the call to them.
   virtual const Expression* function(std::string_view /*name*/, Expressions /*arguments*/) { return nullptr; }
 };

@@ -24,7 +24,9 @@ struct Cast {
   Stability stability = kImmutable;
 };
 
-Value unchanged(const Expression& node, EvaluationContext& context) { return node.argument(0).evaluate(context); }
+Value unchanged(const Expression& node, EvaluationContext& context) {
+  return node.argument(0).evaluate(context);
+}
 
 Value narrow_integer(Call call, int64_t number) { return checked_integer(call.result_type(), number); }
 Numeric integer_to_numeric(int64_t number) { return {number}; }
@@ -62,7 +64,8 @@ Value through_text(Call call, Value value) {
 
 Value between_strings(Call call, std::string_view text) {
   if (call.argument_type(0).is(kChar)) text = without_padding(text);
-  return call.result_type() == kName ? parse_text(kName, text, {}, call.arena()) : Value::of_bytes(text);
+  const bool has_fixed_size = declared_size(call.node.type) > 0;
+  return has_fixed_size ? parse_text(call.node.type, text, {}, call.arena()) : Value::of_bytes(text);
 }
 
 int64_t between_moments(Call call, int64_t moment) {
@@ -104,7 +107,8 @@ std::optional<Cast> find_cast(Type from, Type to) {
   const TypeCategory target = category_of(to);
   if (source == target && source == TypeCategory::kNumber) return cast_between_numbers(from, to);
   if (source == target && source == TypeCategory::kString) {
-    return Cast{from.is(kName) && !to.is(kText) ? kAssignment : kImplicit, strict<between_strings>};
+    const bool leaves_catalog = (from.is(kName) || from.is(kSingleChar)) && !to.is(kText);
+    return Cast{leaves_catalog || to.is(kSingleChar) ? kAssignment : kImplicit, strict<between_strings>};
   }
   if (source == target && source == TypeCategory::kDateTime) {
     return Cast{from.is(kDate) || to.is(kTimestampTz) ? kImplicit : kAssignment, strict<between_moments>,
@@ -112,7 +116,8 @@ std::optional<Cast> find_cast(Type from, Type to) {
   }
   if (from.is(kBool) && to.is(kInt4)) return Cast{kExplicit, unchanged};
   if (from.is(kInt4) && to.is(kBool)) return Cast{kExplicit, strict<integer_to_boolean>};
-  if (from.is(kBool) && target == TypeCategory::kString && !to.is(kName)) return Cast{kAssignment, strict<boolean_to_text>};
+  if (from.is(kBool) && target == TypeCategory::kString && !to.is(kName))
+    return Cast{kAssignment, strict<boolean_to_text>};
   if (source != TypeCategory::kString && target != TypeCategory::kString) return std::nullopt;
   const auto follows_settings = [](Type type) {
     return type.is_array || type.is(kInterval) || category_of(type) == TypeCategory::kDateTime;
@@ -121,25 +126,32 @@ std::optional<Cast> find_cast(Type from, Type to) {
               follows_settings(from) || follows_settings(to) ? kStable : kImmutable};
 }
 
-const Expression* wrap(const Expression* operand, Type to, Evaluator evaluator, Stability stability, Arena& arena) {
-  return make_node(
-      {.kind = ExpressionKind::kCast, .stability = stability, .is_strict = true, .type = to, .evaluator = evaluator},
-      {&operand, 1}, arena);
+const Expression* wrap(const Expression* operand, Type to, Evaluator evaluator, Stability stability,
+                       Arena& arena) {
+  return make_node({.kind = ExpressionKind::kCast,
+                    .stability = stability,
+                    .is_strict = true,
+                    .type = to,
+                    .evaluator = evaluator},
+                   {&operand, 1}, arena);
 }
 
 bool depends_on_session(Type type, std::string_view text, Value in_utc_at_zero, Arena& arena) {
   if (category_of(type.element()) != TypeCategory::kDateTime) return false;
   const TimeContext elsewhere{TimeZone::fixed(1), 1000 * kMicrosPerDay};
   const Value other = parse_text(type, text, elsewhere, arena);
-  return type.is_array ? other.bytes() != in_utc_at_zero.bytes() : other.integer() != in_utc_at_zero.integer();
+  return type.is_array ? other.bytes() != in_utc_at_zero.bytes()
+                       : other.integer() != in_utc_at_zero.integer();
 }
 
 }  // namespace
 
 bool is_subtype(Type from, Type to) {
   if (from.is_array != to.is_array) return false;
-  if (is_integer(from.element()) && is_integer(to.element())) return declared_size(from.id) <= declared_size(to.id);
-  return from.id == to.id || (to.id == kText && (from.id == kVarchar || from.id == kName));
+  if (is_integer(from.element()) && is_integer(to.element()))
+    return declared_size(from.id) <= declared_size(to.id);
+  return from.id == to.id ||
+         (to.id == kText && (from.id == kVarchar || from.id == kName || from.id == kSingleChar));
 }
 
 bool can_cast(Type from, Type to, Coercion coercion) {
@@ -163,14 +175,16 @@ const Expression* make_cast(const Expression* operand, Type to, Coercion coercio
     return coercion == kExplicit ? wrap(operand, to, unchanged, kImmutable, arena) : operand;
   }
   return wrap(operand, to,
-              coercion == kExplicit ? strict<enforce_modifier<Excess::kCut>> : strict<enforce_modifier<Excess::kRefuse>>,
+              coercion == kExplicit ? strict<enforce_modifier<Excess::kCut>>
+                                    : strict<enforce_modifier<Excess::kRefuse>>,
               kImmutable, arena);
 }
 
 const Expression* make_literal(const Expression& quoted, Type type, Arena& arena) {
   if (quoted.constant.is_null()) return make_constant(type, Value::null(), arena);
   const Value value = parse_text(type, quoted.constant.bytes(), {}, arena);
-  if (!depends_on_session(type, quoted.constant.bytes(), value, arena)) return make_constant(type, value, arena);
+  if (!depends_on_session(type, quoted.constant.bytes(), value, arena))
+    return make_constant(type, value, arena);
   return wrap(&quoted, type, read_literal_once, kStable, arena);
 }
 
@@ -179,10 +193,12 @@ std::optional<Type> common_type(Expressions expressions) {
   for (const Expression* expression : expressions) {
     const Type type = expression->type.unmodified();
     if (type.is(kUnknown)) continue;
-    if (!chosen.is(kUnknown) && (category_of(type) != category_of(chosen) || type.is_array != chosen.is_array)) {
+    if (!chosen.is(kUnknown) &&
+        (category_of(type) != category_of(chosen) || type.is_array != chosen.is_array)) {
       return std::nullopt;
     }
-    if (!is_preferred(chosen) && can_cast(chosen, type, kImplicit) && !can_cast(type, chosen, kImplicit)) chosen = type;
+    if (!is_preferred(chosen) && can_cast(chosen, type, kImplicit) && !can_cast(type, chosen, kImplicit))
+      chosen = type;
   }
   return chosen.is(kUnknown) ? kText : chosen;
 }

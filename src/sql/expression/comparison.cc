@@ -40,7 +40,8 @@ struct ComparisonFacts {
 
 template <typename Holds>
 constexpr ComparisonFacts facts(std::string_view symbol, Comparison mirrored) {
-  return {symbol, mirrored, [](int order) { return Holds()(order, 0); }, compare_integers<Holds>, compare_values<Holds>};
+  return {symbol, mirrored, [](int order) { return Holds()(order, 0); }, compare_integers<Holds>,
+          compare_values<Holds>};
 }
 
 constexpr std::array kComparisons = {
@@ -49,7 +50,9 @@ constexpr std::array kComparisons = {
     facts<std::greater<>>(">", kLess),   facts<std::greater_equal<>>(">=", kLessOrEqual),
 };
 
-const ComparisonFacts& facts_of(Comparison comparison) { return kComparisons[static_cast<size_t>(comparison)]; }
+const ComparisonFacts& facts_of(Comparison comparison) {
+  return kComparisons[static_cast<size_t>(comparison)];
+}
 
 // An OR (for ANY) or an AND (for ALL) of the comparisons with each element.
 Value quantify_by_scan(const Expression& node, EvaluationContext& context) {
@@ -100,7 +103,8 @@ Value evaluate_extreme(const Expression& node, EvaluationContext& context) {
   Value best;
   for (const Expression* choice : node.arguments) {
     const Value value = choice->evaluate(context);
-    if (!value.is_null() && (best.is_null() || compare(node.type, value, best) * kDirection > 0)) best = value;
+    if (!value.is_null() && (best.is_null() || compare(node.type, value, best) * kDirection > 0))
+      best = value;
   }
   return best;
 }
@@ -116,7 +120,8 @@ std::optional<Comparison> comparison_with_symbol(std::string_view symbol) {
   return static_cast<Comparison>(found - kComparisons.begin());
 }
 
-const Expression* make_comparison(Comparison comparison, const Expression* left, const Expression* right, Arena& arena) {
+const Expression* make_comparison(Comparison comparison, const Expression* left, const Expression* right,
+                                  Arena& arena) {
   const ComparisonFacts& facts = facts_of(comparison);
   return make_node({.kind = kComparison,
                     .comparison = comparison,
@@ -144,7 +149,10 @@ const Expression* make_quantified(ExpressionKind kind, Comparison comparison, co
 }
 
 const Expression* make_is_distinct(const Expression* left, const Expression* right, Arena& arena) {
-  return make_node({.kind = kOperator, .type = TypeId::kBool, .evaluator = evaluate_is_distinct, .name = "IS DISTINCT FROM"},
+  return make_node({.kind = kOperator,
+                    .type = TypeId::kBool,
+                    .evaluator = evaluate_is_distinct,
+                    .name = "IS DISTINCT FROM"},
                    std::array{left, right}, arena);
 }
 

@@ -10,7 +10,8 @@ namespace spillway::sql {
 
 std::optional<Comparison> comparison_with_symbol(std::string_view symbol);
 
-const Expression* make_comparison(Comparison comparison, const Expression* left, const Expression* right, Arena& arena);
+const Expression* make_comparison(Comparison comparison, const Expression* left, const Expression* right,
+                                  Arena& arena);
 // kAny or kAll.
 const Expression* make_quantified(ExpressionKind kind, Comparison comparison, const Expression* left,
                                   const Expression* array, Arena& arena);

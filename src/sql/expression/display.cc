@@ -53,14 +53,17 @@ std::string to_string(const Expression& expression) {
       return display_case(expression.arguments);
     case kAny:
     case kAll:
-      return fmt::format("({} {} {} ({}))", argument(0), name, expression.kind == kAny ? "ANY" : "ALL", argument(1));
+      return fmt::format("({} {} {} ({}))", argument(0), name, expression.kind == kAny ? "ANY" : "ALL",
+                         argument(1));
     case kCoalesce:
     case kFunction:
     case kExternal:
       return fmt::format("{}({})", name, joined(expression.arguments, ", "));
     default:
-      if (expression.arguments.size() > 1) return fmt::format("({})", joined(expression.arguments, fmt::format(" {} ", name)));
-      return name.starts_with("IS ") ? fmt::format("({} {})", argument(0), name) : fmt::format("({} {})", name, argument(0));
+      if (expression.arguments.size() > 1)
+        return fmt::format("({})", joined(expression.arguments, fmt::format(" {} ", name)));
+      return name.starts_with("IS ") ? fmt::format("({} {})", argument(0), name)
+                                     : fmt::format("({} {})", name, argument(0));
   }
 }
 

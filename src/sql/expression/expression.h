@@ -92,7 +92,7 @@ struct Expression {
   Evaluator evaluator = nullptr;
   Expressions arguments = {};
   Value constant = {};
-  std::string_view name = {};  // Of a column, operator or function.
+  std::string_view name = {};           // Of a column, operator or function.
   const Expression* element = nullptr;  // Converts each element of an array, which it reads as column 0.
   const Subquery* subquery = nullptr;
   const External* external = nullptr;

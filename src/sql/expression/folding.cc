@@ -12,7 +12,9 @@ namespace {
 using enum ExpressionKind;
 
 bool is_constant(const Expression* expression) { return expression->kind == kConstant; }
-bool is_null(const Expression* expression) { return is_constant(expression) && expression->constant.is_null(); }
+bool is_null(const Expression* expression) {
+  return is_constant(expression) && expression->constant.is_null();
+}
 
 const Expression* fold_connective(const Expression& node, Arena& arena) {
   const bool deciding = node.kind == kOr;
@@ -67,10 +69,12 @@ const Expression* fold_constants(const Expression& root, Arena& arena) {
   if (root.kind == kConstant || root.kind == kColumn || root.kind == kParameter) return &root;
   if (root.kind == kAnd || root.kind == kOr) return fold_connective(root, arena);
   const std::vector<const Expression*> arguments = folded_arguments(root, arena);
-  if (root.is_strict && std::ranges::any_of(arguments, is_null)) return make_constant(root.type, Value::null(), arena);
-  const Expression* node = root.kind == kAny || root.kind == kAll
-                               ? make_quantified(root.kind, root.comparison, arguments[0], arguments[1], arena)
-                               : make_node(root, arguments, arena);
+  if (root.is_strict && std::ranges::any_of(arguments, is_null))
+    return make_constant(root.type, Value::null(), arena);
+  const Expression* node =
+      root.kind == kAny || root.kind == kAll
+          ? make_quantified(root.kind, root.comparison, arguments[0], arguments[1], arena)
+          : make_node(root, arguments, arena);
   return node->depends_on.none() ? make_constant(root.type, evaluate_now(*node, arena), arena) : node;
 }
 

@@ -52,9 +52,10 @@ Value evaluate_coalesce(const Expression& node, EvaluationContext& context) {
   return Value::null();
 }
 
-const Expression* make_test(ExpressionKind kind, std::string_view name, Evaluator evaluator, Expressions arguments,
-                            Arena& arena) {
-  return make_node({.kind = kind, .type = TypeId::kBool, .evaluator = evaluator, .name = name}, arguments, arena);
+const Expression* make_test(ExpressionKind kind, std::string_view name, Evaluator evaluator,
+                            Expressions arguments, Arena& arena) {
+  return make_node({.kind = kind, .type = TypeId::kBool, .evaluator = evaluator, .name = name}, arguments,
+                   arena);
 }
 
 }  // namespace
@@ -76,7 +77,8 @@ const Expression* make_not(const Expression* condition, Arena& arena) {
 }
 
 const Expression* make_null_test(ExpressionKind kind, const Expression* operand, Arena& arena) {
-  return make_test(kind, kind == kIsNull ? "IS NULL" : "IS NOT NULL", evaluate_null_test, {&operand, 1}, arena);
+  return make_test(kind, kind == kIsNull ? "IS NULL" : "IS NOT NULL", evaluate_null_test, {&operand, 1},
+                   arena);
 }
 
 const Expression* make_truth_test(bool truth, const Expression* condition, Arena& arena) {
@@ -89,7 +91,8 @@ const Expression* make_case(Type type, Expressions branches, Arena& arena) {
 }
 
 const Expression* make_coalesce(Type type, Expressions choices, Arena& arena) {
-  return make_node({.kind = kCoalesce, .type = type, .evaluator = evaluate_coalesce, .name = "COALESCE"}, choices, arena);
+  return make_node({.kind = kCoalesce, .type = type, .evaluator = evaluate_coalesce, .name = "COALESCE"},
+                   choices, arena);
 }
 
 }  // namespace spillway::sql

@@ -38,7 +38,8 @@ class NodeBinder {
   const Expression* bind_in(std::string_view symbol, const Node& left, NodeList items);
   const Expression* bind_is_distinct(const Node& left, const Node& right);
   const Expression* bind_nullif(const Node& left, const Node& right);
-  const Expression* quantify(ExpressionKind kind, std::string_view symbol, const Expression* left, const Expression* array);
+  const Expression* quantify(ExpressionKind kind, std::string_view symbol, const Expression* left,
+                             const Expression* array);
   const Expression* bind_subquery(const PgQuery__SubLink& link);
 
   // bind_calls.cc

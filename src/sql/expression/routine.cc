@@ -43,7 +43,9 @@ void guess_categories(Candidates& candidates, Expressions arguments) {
   Candidates kept = candidates;
   for (size_t position = 0; position < arguments.size(); ++position) {
     if (!is_unknown(arguments[position])) continue;
-    const auto category_at = [&](const Routine* routine) { return category_of(routine->parameters[position]); };
+    const auto category_at = [&](const Routine* routine) {
+      return category_of(routine->parameters[position]);
+    };
     TypeCategory category = TypeCategory::kString;
     if (std::ranges::count(candidates, category, category_at) == 0) {
       category = category_at(candidates[0]);
@@ -53,7 +55,9 @@ void guess_categories(Candidates& candidates, Expressions arguments) {
       return category_at(routine) == category && is_preferred(routine->parameters[position]);
     };
     const bool has_best = std::ranges::any_of(candidates, is_best);
-    std::erase_if(kept, [&](const Routine* routine) { return has_best ? !is_best(routine) : category_at(routine) != category; });
+    std::erase_if(kept, [&](const Routine* routine) {
+      return has_best ? !is_best(routine) : category_at(routine) != category;
+    });
   }
   if (!kept.empty()) candidates = kept;
 }
@@ -80,8 +84,8 @@ bool accepts(const Routine& routine, Expressions arguments) {
 std::span<const Routine> routines_named(std::string_view name) {
   static const auto by_name = [] {
     absl::flat_hash_map<std::string_view, Routines> all;
-    for (const Routines& group : {number_routines(), string_routines(), pattern_routines(), datetime_routines(),
-                                  calendar_routines(), session_routines()}) {
+    for (const Routines& group : {number_routines(), string_routines(), pattern_routines(),
+                                  datetime_routines(), calendar_routines(), session_routines()}) {
       for (const Routine& routine : group) all[routine.name].push_back(routine);
     }
     return all;
@@ -98,23 +102,27 @@ const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::s
     if (!accepts(routine, arguments)) continue;
     // Beside an operator, a literal is first taken to have the type of the other side.
     const auto is_known = [&](TypeId parameter) { return known == parameter; };
-    if (kind == ExpressionKind::kOperator && std::ranges::all_of(routine.parameters, is_known)) return &routine;
+    if (kind == ExpressionKind::kOperator && std::ranges::all_of(routine.parameters, is_known))
+      return &routine;
     remaining.push_back(&routine);
   }
   if (remaining.empty()) return nullptr;
 
   keep_best(remaining, arguments, [](Type argument, Type parameter) { return argument.is(parameter.id); });
   keep_best(remaining, arguments, [](Type argument, Type parameter) {
-    return argument.is(parameter.id) || (is_preferred(parameter) && category_of(parameter) == category_of(argument));
+    return argument.is(parameter.id) ||
+           (is_preferred(parameter) && category_of(parameter) == category_of(argument));
   });
   guess_categories(remaining, arguments);
   if (remaining.size() > 1 && known && std::ranges::any_of(arguments, is_unknown)) {
     std::erase_if(remaining, [&](const Routine* routine) {
-      return !std::ranges::all_of(routine->parameters,
-                                  [&](TypeId parameter) { return can_cast(*known, parameter, Coercion::kImplicit); });
+      return !std::ranges::all_of(routine->parameters, [&](TypeId parameter) {
+        return can_cast(*known, parameter, Coercion::kImplicit);
+      });
     });
   }
-  if (remaining.size() != 1) fail(sqlstate::kAmbiguousFunction, "{} is not unique", describe(kind, name, arguments));
+  if (remaining.size() != 1)
+    fail(sqlstate::kAmbiguousFunction, "{} is not unique", describe(kind, name, arguments));
   return remaining[0];
 }
 
@@ -125,13 +133,16 @@ void no_such_routine(ExpressionKind kind, std::string_view name, Expressions arg
 }
 
 const Expression* pass_as(const Expression* argument, Type parameter, Binder& binder) {
-  return is_subtype(argument->type, parameter) ? argument : binder.coerce(argument, parameter, Coercion::kImplicit);
+  return is_subtype(argument->type, parameter) ? argument
+                                               : binder.coerce(argument, parameter, Coercion::kImplicit);
 }
 
-const Expression* make_call(ExpressionKind kind, const Routine& routine, Expressions arguments, Binder& binder) {
+const Expression* make_call(ExpressionKind kind, const Routine& routine, Expressions arguments,
+                            Binder& binder) {
   if (routine.evaluator == nullptr) unsupported(describe(kind, routine.name, arguments));
   std::vector<const Expression*> passed;
-  for (const Expression* argument : arguments) passed.push_back(pass_as(argument, routine.parameters[passed.size()], binder));
+  for (const Expression* argument : arguments)
+    passed.push_back(pass_as(argument, routine.parameters[passed.size()], binder));
   return make_node({.kind = kind,
                     .stability = routine.stability,
                     .is_strict = true,

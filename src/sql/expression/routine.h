@@ -42,6 +42,7 @@ const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::s
 
 // Converts an argument for a parameter, without a cast where its values fit as they are.
 const Expression* pass_as(const Expression* argument, Type parameter, Binder& binder);
-const Expression* make_call(ExpressionKind kind, const Routine& routine, Expressions arguments, Binder& binder);
+const Expression* make_call(ExpressionKind kind, const Routine& routine, Expressions arguments,
+                            Binder& binder);
 
 }  // namespace spillway::sql

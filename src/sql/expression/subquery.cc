@@ -30,7 +30,8 @@ Value find_any_row(const Expression& node, EvaluationContext& context, Arena& /*
 Value find_only_row(const Expression& node, EvaluationContext& context, Arena& results) {
   std::optional<Value> only;
   run(node, context, [&](Value value) {
-    if (only) fail(sqlstate::kCardinalityViolation, "more than one row returned by a subquery used as an expression");
+    if (only)
+      fail(sqlstate::kCardinalityViolation, "more than one row returned by a subquery used as an expression");
     only = value.copy_to(results);
     return true;
   });
@@ -48,7 +49,8 @@ Value collect_rows(const Expression& node, EvaluationContext& context, Arena& re
     }
     return true;
   });
-  std::ranges::sort(rows, [&](Value left, Value right) { return compare(node.element->type, left, right) < 0; });
+  std::ranges::sort(rows,
+                    [&](Value left, Value right) { return compare(node.element->type, left, right) < 0; });
   return Array::pack(rows, results);
 }
 
@@ -58,8 +60,8 @@ Value once(const Expression& node, EvaluationContext& context) {
   return context.cache->once(node.subquery, [&] { return kCompute(node, context, results); });
 }
 
-const Expression* make_subquery(const Subquery& subquery, Type type, Evaluator evaluator, const Expression* element,
-                                Arena& arena) {
+const Expression* make_subquery(const Subquery& subquery, Type type, Evaluator evaluator,
+                                const Expression* element, Arena& arena) {
   return make_node({.kind = ExpressionKind::kSubquery,
                     .stability = Stability::kStable,
                     .type = type,

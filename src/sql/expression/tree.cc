@@ -50,8 +50,8 @@ const Expression* make_column(uint32_t index, Type type, std::string_view name, 
   return make_node({.kind = kColumn, .index = index, .type = type, .name = arena.copy(name)}, {}, arena);
 }
 
-const Expression* make_external(const External& function, std::string_view name, Type type, Expressions arguments,
-                                Arena& arena) {
+const Expression* make_external(const External& function, std::string_view name, Type type,
+                                Expressions arguments, Arena& arena) {
   const auto call = [](const Expression& self, EvaluationContext& context) {
     return self.external->evaluate(self, context);
   };
@@ -77,22 +77,24 @@ bool equivalent(const Expression& left, const Expression& right) {
   if (left.kind != right.kind || left.type != right.type || left.index != right.index) return false;
   if (left.kind == kColumn) return true;
   if (left.kind == kConstant) return identical(left.type, left.constant, right.constant);
-  return left.comparison == right.comparison && left.evaluator == right.evaluator && left.name == right.name &&
-         left.subquery == right.subquery && left.external == right.external &&
-         std::ranges::equal(left.arguments, right.arguments,
-                            [](const Expression* one, const Expression* other) { return equivalent(*one, *other); });
+  return left.comparison == right.comparison && left.evaluator == right.evaluator &&
+         left.name == right.name && left.subquery == right.subquery && left.external == right.external &&
+         std::ranges::equal(
+             left.arguments, right.arguments,
+             [](const Expression* one, const Expression* other) { return equivalent(*one, *other); });
 }
 
 void visit(const Expression& root, absl::FunctionRef<bool(const Expression&)> visitor) {
   if (!visitor(root)) return;
-  for (const Expression* argument : root.arguments) visit(*argument, visitor);
+  for (const Expression* argument : root.arguments) sql::visit(*argument, visitor);
 }
 
 const Expression* rewrite(const Expression& root, Arena& arena,
                           absl::FunctionRef<const Expression*(const Expression&)> replacement) {
   if (const Expression* replaced = replacement(root)) return replaced;
   std::vector<const Expression*> arguments;
-  for (const Expression* argument : root.arguments) arguments.push_back(rewrite(*argument, arena, replacement));
+  for (const Expression* argument : root.arguments)
+    arguments.push_back(rewrite(*argument, arena, replacement));
   if (std::ranges::equal(arguments, root.arguments)) return &root;
   if (root.kind == kAny || root.kind == kAll) {
     return make_quantified(root.kind, root.comparison, arguments[0], arguments[1], arena);

@@ -24,8 +24,10 @@ const ProtobufCMessage* content_of(const Node& node) {
 
 void walk_message(const ProtobufCMessage* message, absl::FunctionRef<bool(const Node&)> visit) {
   if (message == nullptr) return;
-  if (message->descriptor == &pg_query__node__descriptor) return walk(*reinterpret_cast<const Node*>(message), visit);
-  for (const ProtobufCFieldDescriptor& field : std::span(message->descriptor->fields, message->descriptor->n_fields)) {
+  if (message->descriptor == &pg_query__node__descriptor)
+    return walk(*reinterpret_cast<const Node*>(message), visit);
+  for (const ProtobufCFieldDescriptor& field :
+       std::span(message->descriptor->fields, message->descriptor->n_fields)) {
     if (field.type != PROTOBUF_C_TYPE_MESSAGE) continue;
     if (field.label == PROTOBUF_C_LABEL_REPEATED) {
       const std::span children(member_at<const ProtobufCMessage* const*>(*message, field.offset),
@@ -43,10 +45,22 @@ struct ColumnName {
 };
 
 std::string_view name_of_value_function(PgQuery__SQLValueFunctionOp function) {
-  constexpr std::array<std::string_view, 16> kNames = {
-      "", "current_date", "current_time", "current_time", "current_timestamp", "current_timestamp", "localtime",
-      "localtime", "localtimestamp", "localtimestamp", "current_role", "current_user", "user", "session_user",
-      "current_catalog", "current_schema"};
+  constexpr std::array<std::string_view, 16> kNames = {"",
+                                                       "current_date",
+                                                       "current_time",
+                                                       "current_time",
+                                                       "current_timestamp",
+                                                       "current_timestamp",
+                                                       "localtime",
+                                                       "localtime",
+                                                       "localtimestamp",
+                                                       "localtimestamp",
+                                                       "current_role",
+                                                       "current_user",
+                                                       "user",
+                                                       "session_user",
+                                                       "current_catalog",
+                                                       "current_schema"};
   return kNames.at(function);
 }
 
@@ -79,7 +93,8 @@ ColumnName name_of(const Node* node) {
     case PG_QUERY__NODE__NODE_CASE_EXPR:
       return unless_firm(name_of(node->case_expr->defresult), "case");
     case PG_QUERY__NODE__NODE_A_EXPR:
-      return node->a_expr->kind == PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF ? ColumnName{"nullif", true} : ColumnName{};
+      return node->a_expr->kind == PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF ? ColumnName{"nullif", true}
+                                                                         : ColumnName{};
     case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
       return {"array", true};
     case PG_QUERY__NODE__NODE_A_INDIRECTION:
@@ -102,7 +117,8 @@ ColumnName name_of(const Node* node) {
 }  // namespace
 
 NodeList items_of(const Node& list) {
-  return list.node_case == PG_QUERY__NODE__NODE_LIST ? nodes(list.list->items, list.list->n_items) : NodeList();
+  return list.node_case == PG_QUERY__NODE__NODE_LIST ? nodes(list.list->items, list.list->n_items)
+                                                     : NodeList();
 }
 
 std::string_view string_of(const Node& node) {

@@ -17,7 +17,8 @@ constexpr size_t kMostLiterals = 1000;
 
 // After any other token, a literal may belong to the syntax: DATE '...', ESCAPE '!'.
 bool expects_expression(const Token& previous) {
-  if (previous.kind == kSymbol) return std::string_view("(,=<>+-*/%|").find(previous.text[0]) != std::string_view::npos;
+  if (previous.kind == kSymbol)
+    return std::string_view("(,=<>+-*/%|").find(previous.text[0]) != std::string_view::npos;
   return previous.is("and") || previous.is("between") || previous.is("like") || previous.is("limit") ||
          previous.is("offset");
 }
@@ -54,10 +55,12 @@ bool Normalizer::normalize(std::string_view sql) {
     const std::optional<Type> type = may_replace ? literal_type(token) : std::nullopt;
     if (!type || !expects_expression(previous)) continue;
     const bool quoted = token.kind == kPlainString;
-    replace({copied_to, token.text.begin()}, quoted ? token.text.substr(1, token.text.size() - 2) : token.text, *type);
+    replace({copied_to, token.text.begin()},
+            quoted ? token.text.substr(1, token.text.size() - 2) : token.text, *type);
     copied_to = token.text.end();
     // "1x" is an error and "'1'x" is not, so they must not both become "$1x" or "$1 x".
-    if (copied_to != sql.end() && (is_digit(*copied_to) || is_letter(*copied_to) || *copied_to == '.')) return false;
+    if (copied_to != sql.end() && (is_digit(*copied_to) || is_letter(*copied_to) || *copied_to == '.'))
+      return false;
   }
   key_.append(copied_to, sql.end());
   text_bytes_ = key_.size();

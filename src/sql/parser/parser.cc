@@ -56,12 +56,12 @@ const PgQuery__ParseResult& parse(const char* text, Arena& arena) {
     error.position = result.error->cursorpos;
     throw error;
   }
-  ProtobufCAllocator allocator{
-      .alloc = [](void* owner, size_t bytes) -> void* {
-        return bytes > kMaxValueBytes ? nullptr : static_cast<Arena*>(owner)->allocate(bytes);
-      },
-      .free = [](void*, void*) {},
-      .allocator_data = &arena};
+  ProtobufCAllocator allocator{.alloc = [](void* owner, size_t bytes) -> void* {
+                                 return bytes > kMaxValueBytes ? nullptr
+                                                               : static_cast<Arena*>(owner)->allocate(bytes);
+                               },
+                               .free = [](void*, void*) {},
+                               .allocator_data = &arena};
   const PgQuery__ParseResult* tree = pg_query__parse_result__unpack(
       &allocator, result.parse_tree.len, reinterpret_cast<const uint8_t*>(result.parse_tree.data));
   if (tree == nullptr) fail(sqlstate::kProgramLimitExceeded, "statement is too large");
@@ -90,7 +90,8 @@ ParseTree::ParseTree(std::string_view text) {
   for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
     const size_t bytes = statement->stmt_len > 0 ? statement->stmt_len : std::string_view::npos;
     statements_.push_back(
-        {statement->stmt, trimmed(std::string_view(terminated, text.size()).substr(statement->stmt_location, bytes))});
+        {statement->stmt,
+         trimmed(std::string_view(terminated, text.size()).substr(statement->stmt_location, bytes))});
   }
 }
 
@@ -106,7 +107,8 @@ std::string deparse_expression(const Node& expression) {
   const auto deparse = [&] { return pg_query_deparse_protobuf({packed.size(), packed.data()}); };
   const PgQueryDeparseResult result = std::async(std::launch::async, deparse).get();
   const absl::Cleanup free_result = [&] { pg_query_free_deparse_result(result); };
-  if (result.error != nullptr) unsupported(fmt::format("storing this expression ({})", result.error->message));
+  if (result.error != nullptr)
+    unsupported(fmt::format("storing this expression ({})", result.error->message));
   return result.query + kPrefix.size();
 }
 

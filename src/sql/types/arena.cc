@@ -15,7 +15,8 @@ constexpr size_t kLargestSharedBlockBytes = size_t{256} * 1024;
 
 void check_value_size(size_t bytes) {
   if (bytes > kMaxValueBytes) {
-    fail(sqlstate::kProgramLimitExceeded, "a value of {} bytes exceeds the limit of {}", bytes, kMaxValueBytes);
+    fail(sqlstate::kProgramLimitExceeded, "a value of {} bytes exceeds the limit of {}", bytes,
+         kMaxValueBytes);
   }
 }
 

@@ -30,7 +30,8 @@ Value read_fixed_size(TypeId id, NetworkReader& reader, Arena& arena) {
       return Value::of_integer(is_finite_timestamp(timestamp) ? checked_timestamp(timestamp) : timestamp);
     }
     case kInterval:
-      return Value::of_interval({reader.read<int64_t>(), reader.read<int32_t>(), reader.read<int32_t>()}, arena);
+      return Value::of_interval({reader.read<int64_t>(), reader.read<int32_t>(), reader.read<int32_t>()},
+                                arena);
     case kUuid:
       return Value::of_bytes(reader.take(kUuidBytes));
     default:  // A bigint, or the bits of a double.
@@ -43,7 +44,9 @@ Value read_fixed_size(TypeId id, NetworkReader& reader, Arena& arena) {
 Value parse_binary(Type type, std::string_view bytes, Arena& arena) {
   if (type.is_array) return parse_binary_array(type.element(), bytes, arena);
   if (type.id == kBytea) return Value::of_bytes(bytes);
-  if (type.id == kUnknown || category_of(type) == TypeCategory::kString) return parse_text(type, bytes, {}, arena);
+  if (type.id == kSingleChar && bytes.starts_with('\0')) return Value::of_bytes("");
+  if (type.id == kUnknown || category_of(type) == TypeCategory::kString)
+    return parse_text(type, bytes, {}, arena);
   Value value;
   if (type.id == kNumeric) {
     const bool has_scale = type.modifier != Type::kNoModifier;
@@ -73,6 +76,8 @@ void append_binary(Type type, Value value, std::string& out) {
     case kTimestamp:
     case kTimestampTz:
       return append_network<int64_t>(value.integer(), out);
+    case kSingleChar:
+      return out.push_back(value.bytes().empty() ? '\0' : value.bytes()[0]);
     case kNumeric:
       return append_binary_numeric(value.numeric(), out);
     case kInterval:

@@ -5,8 +5,8 @@
 namespace spillway::sql {
 namespace {
 
-constexpr int64_t kFirstDate = -2'451'545;              // 4714-11-24 BC.
-constexpr int64_t kEndOfDates = 2'145'031'949;          // 5874898-01-01.
+constexpr int64_t kFirstDate = -2'451'545;             // 4714-11-24 BC.
+constexpr int64_t kEndOfDates = 2'145'031'949;         // 5874898-01-01.
 constexpr int64_t kEndOfTimestampDates = 106'751'983;  // 294277-01-01.
 
 // Moves the calendar day and leaves the time on the clock alone.
@@ -14,8 +14,8 @@ template <typename Move>
 int64_t move_day(int64_t timestamp, const TimeZone& zone, Move move) {
   const int64_t local = zone.to_local(timestamp);
   const int64_t date = move(floor_divide(local, kMicrosPerDay));
-  return instant_of_timestamp(checked_timestamp(Int128{date} * kMicrosPerDay + floor_modulo(local, kMicrosPerDay)),
-                              zone);
+  return instant_of_timestamp(
+      checked_timestamp(Int128{date} * kMicrosPerDay + floor_modulo(local, kMicrosPerDay)), zone);
 }
 
 int64_t add_months(int64_t date, int32_t months) {
@@ -61,7 +61,8 @@ int64_t add_interval(int64_t timestamp, const Interval& interval, const TimeZone
   if (interval.months != 0) {
     timestamp = move_day(timestamp, zone, [&](int64_t date) { return add_months(date, interval.months); });
   }
-  if (interval.days != 0) timestamp = move_day(timestamp, zone, [&](int64_t date) { return date + interval.days; });
+  if (interval.days != 0)
+    timestamp = move_day(timestamp, zone, [&](int64_t date) { return date + interval.days; });
   return checked_timestamp(Int128{timestamp} + interval.micros);
 }
 

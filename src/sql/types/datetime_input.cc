@@ -16,14 +16,16 @@ struct Moment {
 
   bool is_finite() const { return is_finite_date(date); }
   int64_t local() const {
-    return is_finite() ? checked_timestamp(Int128{date} * kMicrosPerDay + clock_micros) : start_of_date(date, {});
+    return is_finite() ? checked_timestamp(Int128{date} * kMicrosPerDay + clock_micros)
+                       : start_of_date(date, {});
   }
 };
 
 std::optional<Moment> moment_named(std::string_view word, const TimeContext& time) {
   if (equals_ignoring_case(word, "infinity")) return Moment{.date = kInfiniteDate};
   if (equals_ignoring_case(word, "-infinity")) return Moment{.date = ~kInfiniteDate};
-  if (equals_ignoring_case(word, "epoch")) return Moment{.date = date_of(absl::CivilDay(1970)), .zone = TimeZone()};
+  if (equals_ignoring_case(word, "epoch"))
+    return Moment{.date = date_of(absl::CivilDay(1970)), .zone = TimeZone()};
   const int64_t now = time.zone.to_local(time.transaction_start);
   const int64_t today = floor_divide(now, kMicrosPerDay);
   if (equals_ignoring_case(word, "today")) return Moment{.date = today};

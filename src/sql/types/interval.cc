@@ -42,12 +42,14 @@ Interval from_fractional(double months, double days, double micros) {
 }  // namespace
 
 Interval add(const Interval& left, const Interval& right) {
-  return {narrowed<int64_t>(Int128{left.micros} + right.micros), narrowed<int32_t>(Int128{left.days} + right.days),
+  return {narrowed<int64_t>(Int128{left.micros} + right.micros),
+          narrowed<int32_t>(Int128{left.days} + right.days),
           narrowed<int32_t>(Int128{left.months} + right.months)};
 }
 
 Interval subtract(const Interval& left, const Interval& right) {
-  return {narrowed<int64_t>(Int128{left.micros} - right.micros), narrowed<int32_t>(Int128{left.days} - right.days),
+  return {narrowed<int64_t>(Int128{left.micros} - right.micros),
+          narrowed<int32_t>(Int128{left.days} - right.days),
           narrowed<int32_t>(Int128{left.months} - right.months)};
 }
 

@@ -25,7 +25,8 @@ class IntervalParser {
     }
     if (units_seen_ == 0) reject();
     if (micros_ != static_cast<int64_t>(micros_) || days_ != static_cast<int32_t>(days_)) overflow();
-    if (months_ != static_cast<int32_t>(months_)) fail(sqlstate::kDatetimeFieldOverflow, "interval out of range");
+    if (months_ != static_cast<int32_t>(months_))
+      fail(sqlstate::kDatetimeFieldOverflow, "interval out of range");
     return {static_cast<int64_t>(micros_), static_cast<int32_t>(days_), static_cast<int32_t>(months_)};
   }
 
@@ -100,7 +101,8 @@ class IntervalParser {
       if (found == std::string_view::npos) unsupported("this form of ISO 8601 interval");
       scanner_.take(1);
       units_seen_ = 0;  // This notation may repeat a unit.
-      add(amount, in_time ? std::array{kHour, kMinute, kSecond}[found] : std::array{kYear, kMonth, kWeek, kDay}[found]);
+      add(amount, in_time ? std::array{kHour, kMinute, kSecond}[found]
+                          : std::array{kYear, kMonth, kWeek, kDay}[found]);
     }
   }
 

@@ -36,7 +36,8 @@ Value apply_modifier(Type type, Value value, Excess excess, Arena& arena) {
     case TypeId::kChar:
       return Value::of_bytes(pad(limit_length(type, value.bytes(), excess), maximum_length(type), arena));
     case TypeId::kNumeric:
-      return Value::of_numeric(constrain(value.numeric(), numeric_precision(type), numeric_scale(type)), arena);
+      return Value::of_numeric(constrain(value.numeric(), numeric_precision(type), numeric_scale(type)),
+                               arena);
     default:
       return Value::of_integer(round_timestamp(value.integer(), type.modifier));
   }

@@ -10,11 +10,13 @@ namespace spillway::sql {
 namespace {
 
 // For the rare intermediate result that 128 bits cannot hold.
-using Wide = boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>, boost::multiprecision::et_off>;
+using Wide =
+    boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>, boost::multiprecision::et_off>;
 
 constexpr auto kPowersOfTen = [] {
   std::array<Int128, Numeric::kMaxDigits + 1> powers{1};
-  for (size_t exponent = 1; exponent < powers.size(); ++exponent) powers[exponent] = powers[exponent - 1] * 10;
+  for (size_t exponent = 1; exponent < powers.size(); ++exponent)
+    powers[exponent] = powers[exponent - 1] * 10;
   return powers;
 }();
 constexpr Int128 kLimit = kPowersOfTen.back();
@@ -54,8 +56,9 @@ Integer rounded_quotient(const Integer& dividend, const Integer& divisor, Roundi
   if (remainder == 0) return quotient;
   const bool negative = (dividend < 0) != (divisor < 0);
   const auto absolute = [](const Integer& number) { return number < 0 ? -number : number; };
-  const bool away = rounding == Rounding::kHalfAwayFromZero ? 2 * absolute(remainder) >= absolute(divisor)
-                                                            : rounding == (negative ? Rounding::kDown : Rounding::kUp);
+  const bool away = rounding == Rounding::kHalfAwayFromZero
+                        ? 2 * absolute(remainder) >= absolute(divisor)
+                        : rounding == (negative ? Rounding::kDown : Rounding::kUp);
   return away ? quotient + (negative ? -1 : 1) : quotient;
 }
 
@@ -79,7 +82,8 @@ int quotient_scale(const Numeric& left, const Numeric& right) {
   const LeadingGroup dividend = leading_group(left);
   const LeadingGroup divisor = leading_group(right);
   const int weight = dividend.weight - divisor.weight - (dividend.digits <= divisor.digits ? 1 : 0);
-  return std::min(std::max({kLeastSignificantDigits - 4 * weight, left.scale, right.scale}), Numeric::kMaxScale);
+  return std::min(std::max({kLeastSignificantDigits - 4 * weight, left.scale, right.scale}),
+                  Numeric::kMaxScale);
 }
 
 void check_divisor(const Numeric& divisor) {
@@ -96,7 +100,8 @@ void numeric_overflow() {
 Int128 power_of_ten(int exponent) { return kPowersOfTen[exponent]; }
 
 int digit_count(Int128 coefficient) {
-  return static_cast<int>(std::ranges::upper_bound(kPowersOfTen, magnitude(coefficient)) - kPowersOfTen.begin());
+  return static_cast<int>(std::ranges::upper_bound(kPowersOfTen, magnitude(coefficient)) -
+                          kPowersOfTen.begin());
 }
 
 Numeric add(const Numeric& left, const Numeric& right) {
@@ -104,11 +109,14 @@ Numeric add(const Numeric& left, const Numeric& right) {
   if (left.scale == right.scale && !__builtin_add_overflow(left.coefficient, right.coefficient, &sum)) {
     return checked(sum, left.scale);
   }
-  return with_aligned(left, right,
-                      [](const auto& first, const auto& second, int scale) { return checked(first + second, scale); });
+  return with_aligned(left, right, [](const auto& first, const auto& second, int scale) {
+    return checked(first + second, scale);
+  });
 }
 
-Numeric subtract(const Numeric& left, const Numeric& right) { return add(left, {-right.coefficient, right.scale}); }
+Numeric subtract(const Numeric& left, const Numeric& right) {
+  return add(left, {-right.coefficient, right.scale});
+}
 
 Numeric multiply(const Numeric& left, const Numeric& right) {
   Int128 product = 0;
@@ -121,31 +129,39 @@ Numeric divide(const Numeric& left, const Numeric& right) {
   const int scale = quotient_scale(left, right);
   return with_shifted(left.coefficient, scale - left.scale + right.scale, right.coefficient, 0,
                       [&](const auto& dividend, const auto& divisor) {
-                        return checked(rounded_quotient(dividend, divisor, Rounding::kHalfAwayFromZero), scale);
+                        return checked(rounded_quotient(dividend, divisor, Rounding::kHalfAwayFromZero),
+                                       scale);
                       });
 }
 
 Numeric divide_to_integer(const Numeric& left, const Numeric& right) {
   check_divisor(right);
-  return with_aligned(left, right, [](const auto& first, const auto& second, int) { return checked(first / second, 0); });
+  return with_aligned(left, right,
+                      [](const auto& first, const auto& second, int) { return checked(first / second, 0); });
 }
 
 Numeric modulo(const Numeric& left, const Numeric& right) {
   check_divisor(right);
-  return with_aligned(left, right,
-                      [](const auto& first, const auto& second, int scale) { return checked(first % second, scale); });
+  return with_aligned(left, right, [](const auto& first, const auto& second, int scale) {
+    return checked(first % second, scale);
+  });
 }
 
 int compare(const Numeric& left, const Numeric& right) {
-  const auto order = [](const auto& first, const auto& second, int) { return (first > second) - (first < second); };
-  return left.scale == right.scale ? order(left.coefficient, right.coefficient, 0) : with_aligned(left, right, order);
+  const auto order = [](const auto& first, const auto& second, int) {
+    return (first > second) - (first < second);
+  };
+  return left.scale == right.scale ? order(left.coefficient, right.coefficient, 0)
+                                   : with_aligned(left, right, order);
 }
 
 Numeric rescale(const Numeric& number, int scale, Rounding rounding) {
   if (scale == number.scale) return number;
-  const Numeric rounded = with_shifted(
-      number.coefficient, std::max(scale - number.scale, 0), 1, std::max(number.scale - scale, 0),
-      [&](const auto& dividend, const auto& divisor) { return checked(rounded_quotient(dividend, divisor, rounding), scale); });
+  const Numeric rounded =
+      with_shifted(number.coefficient, std::max(scale - number.scale, 0), 1,
+                   std::max(number.scale - scale, 0), [&](const auto& dividend, const auto& divisor) {
+                     return checked(rounded_quotient(dividend, divisor, rounding), scale);
+                   });
   return scale >= 0 ? rounded : rescale(rounded, 0);
 }
 
@@ -159,7 +175,8 @@ Numeric constrain(const Numeric& number, int precision, int scale) {
 }
 
 Numeric trim_scale(Numeric number) {
-  while (number.scale > 0 && number.coefficient % 10 == 0) number = {number.coefficient / 10, number.scale - 1};
+  while (number.scale > 0 && number.coefficient % 10 == 0)
+    number = {number.coefficient / 10, number.scale - 1};
   return number;
 }
 

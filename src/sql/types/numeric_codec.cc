@@ -27,7 +27,8 @@ constexpr uint16_t kLargestBinaryScale = 0x3fff;
 }
 
 // The number whole.decimals times 10^exponent, rounded to `scale`.
-Numeric assemble(int sign, std::string_view whole, std::string_view decimals, int64_t exponent, int64_t scale) {
+Numeric assemble(int sign, std::string_view whole, std::string_view decimals, int64_t exponent,
+                 int64_t scale) {
   if (scale > Numeric::kMaxScale) numeric_overflow();
   const auto written = static_cast<int64_t>(whole.size() + decimals.size());
   const auto digit_at = [&](int64_t position) {
@@ -92,7 +93,8 @@ Numeric parse_binary_numeric(std::string_view bytes, std::optional<int> scale) {
   std::string digits;
   for (int group = 0; group < groups; ++group) {
     const auto value = reader.read<uint16_t>();
-    if (value > 9999) fail(sqlstate::kInvalidBinaryRepresentation, "invalid digit in external \"numeric\" value");
+    if (value > 9999)
+      fail(sqlstate::kInvalidBinaryRepresentation, "invalid digit in external \"numeric\" value");
     fmt::format_to(std::back_inserter(digits), "{:04}", value);
   }
   reader.expect_end();

@@ -1,5 +1,5 @@
-#include <charconv>
 #include <array>
+#include <charconv>
 #include <cmath>
 
 #include "sql/types/array_codec.h"
@@ -43,7 +43,8 @@ int64_t parse_integer(TypeId id, std::string_view text) {
 
 int64_t parse_oid(std::string_view text) {
   const int64_t number = parse_integer(kOid, text);
-  if (number != static_cast<uint32_t>(number) && number != static_cast<int32_t>(number)) reject_size(kOid, text);
+  if (number != static_cast<uint32_t>(number) && number != static_cast<int32_t>(number))
+    reject_size(kOid, text);
   return static_cast<uint32_t>(number);
 }
 
@@ -59,7 +60,8 @@ double parse_floating(std::string_view text) {
 bool parse_boolean(std::string_view text) {
   const std::string_view word = trimmed(text);
   const auto abbreviates = [&](std::string_view whole) {
-    return equals_ignoring_case(word, whole.substr(0, std::max<size_t>(word.size(), whole[0] == 'o' ? 2 : 1)));
+    return equals_ignoring_case(word,
+                                whole.substr(0, std::max<size_t>(word.size(), whole[0] == 'o' ? 2 : 1)));
   };
   if (abbreviates("true") || abbreviates("yes") || abbreviates("on") || word == "1") return true;
   if (abbreviates("false") || abbreviates("no") || abbreviates("off") || word == "0") return false;
@@ -94,8 +96,13 @@ Value parse_unmodified(Type type, std::string_view text, const TimeContext& time
     case kBytea:
       return Value::of_bytes(parse_bytea(text, arena));
     case kUuid:
-      if (const std::optional<std::string_view> bytes = parse_uuid(text, arena)) return Value::of_bytes(*bytes);
+      if (const std::optional<std::string_view> bytes = parse_uuid(text, arena))
+        return Value::of_bytes(*bytes);
       reject(kUuid, text);
+    case kSingleChar:
+      if (!text.empty() && (text[0] == '\\' || (text[0] & 0x80) != 0))
+        unsupported("a \"char\" that is not plain ASCII");
+      return Value::of_bytes(text.substr(0, 1));
     case kName:
       return Value::of_bytes(clip_name(text));
     default:

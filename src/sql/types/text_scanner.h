@@ -12,7 +12,9 @@
 namespace spillway::sql {
 
 constexpr bool is_digit(char character) { return character >= '0' && character <= '9'; }
-constexpr bool is_space(char character) { return character == ' ' || (character >= '\t' && character <= '\r'); }
+constexpr bool is_space(char character) {
+  return character == ' ' || (character >= '\t' && character <= '\r');
+}
 constexpr bool is_letter(char character) { return (character | 0x20) >= 'a' && (character | 0x20) <= 'z'; }
 
 constexpr std::string_view trimmed(std::string_view text) {

@@ -38,7 +38,8 @@ std::optional<TimeUnit> time_unit_named(std::string_view name) {
   if (name.empty()) return std::nullopt;
   for (size_t unit = 0; unit < kUnits.size(); ++unit) {
     for (const std::string_view spelling : kUnits[unit].spellings) {
-      if (equals_ignoring_case(name.substr(0, kSignificantLetters), spelling)) return static_cast<TimeUnit>(unit);
+      if (equals_ignoring_case(name.substr(0, kSignificantLetters), spelling))
+        return static_cast<TimeUnit>(unit);
     }
   }
   return std::nullopt;

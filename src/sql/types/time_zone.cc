@@ -57,7 +57,8 @@ std::optional<TimeZone> TimeZone::find(std::string_view name) {
   if (const std::optional<int32_t> seconds_east = parse_seconds_east(name)) return fixed(*seconds_east);
   const auto found = zone_names_by_lower_case().find(absl::AsciiStrToLower(std::string(name)));
   absl::TimeZone rules;
-  if (found == zone_names_by_lower_case().end() || !absl::LoadTimeZone(found->second, &rules)) return std::nullopt;
+  if (found == zone_names_by_lower_case().end() || !absl::LoadTimeZone(found->second, &rules))
+    return std::nullopt;
   TimeZone zone;
   zone.rules_ = rules;
   return zone;
@@ -71,14 +72,18 @@ TimeZone TimeZone::fixed(int32_t seconds_east) {
 
 int32_t TimeZone::seconds_east_at(int64_t instant) const {
   if (!rules_) return fixed_seconds_east_;
-  return rules_->At(absl::FromUnixSeconds(floor_divide(instant, kMicrosPerSecond) + kUnixSecondsAt2000)).offset;
+  return rules_->At(absl::FromUnixSeconds(floor_divide(instant, kMicrosPerSecond) + kUnixSecondsAt2000))
+      .offset;
 }
 
-int64_t TimeZone::to_local(int64_t instant) const { return instant + seconds_east_at(instant) * kMicrosPerSecond; }
+int64_t TimeZone::to_local(int64_t instant) const {
+  return instant + seconds_east_at(instant) * kMicrosPerSecond;
+}
 
 int64_t TimeZone::to_instant(int64_t local) const {
   if (!rules_) return local - fixed_seconds_east_ * kMicrosPerSecond;
-  const absl::TimeZone::TimeInfo instants = rules_->At(absl::CivilSecond(2000) + floor_divide(local, kMicrosPerSecond));
+  const absl::TimeZone::TimeInfo instants =
+      rules_->At(absl::CivilSecond(2000) + floor_divide(local, kMicrosPerSecond));
   const int64_t seconds = absl::ToUnixSeconds(std::max(instants.pre, instants.post)) - kUnixSecondsAt2000;
   return seconds * kMicrosPerSecond + floor_modulo(local, kMicrosPerSecond);
 }

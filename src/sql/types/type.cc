@@ -39,19 +39,72 @@ constexpr auto kTypes = std::to_array<TypeFacts>({
     {kOid, 1028, 4, kNumber, "oid", "oid"},
     {kTimestamp, 1115, 8, kDateTime, "timestamp", "timestamp without time zone"},
     {kTimestampTz, 1185, 8, kDateTime, "timestamptz", "timestamp with time zone"},
+    {kSingleChar, 1002, 1, kString, "char", "\"char\""},
     {kUuid, 2951, 16, kOther, "uuid", "uuid"},
     {kUnknown, 705, -2, kOther, "unknown", "unknown"},
 });
 
 // Types that PostgreSQL has and we lack get a different error from types that nobody has.
-constexpr auto kMissingTypes = std::to_array<std::string_view>(
-    {"aclitem", "bit", "box", "char", "cid", "cidr", "circle", "datemultirange", "daterange", "float4", "inet",
-     "int2vector", "int4multirange", "int4range", "int8multirange", "int8range", "json", "jsonb", "jsonpath",
-     "line", "lseg", "macaddr", "macaddr8", "money", "nummultirange", "numrange", "oidvector", "path", "pg_lsn",
-     "pg_snapshot", "point", "polygon", "record", "refcursor", "regclass", "regcollation", "regconfig",
-     "regdictionary", "regnamespace", "regoper", "regoperator", "regproc", "regprocedure", "regrole", "regtype",
-     "tid", "time", "timetz", "tsmultirange", "tsquery", "tsrange", "tstzmultirange", "tstzrange", "tsvector",
-     "txid_snapshot", "unknown", "varbit", "void", "xid", "xid8", "xml"});
+constexpr auto kMissingTypes = std::to_array<std::string_view>({"aclitem",
+                                                                "bit",
+                                                                "box",
+                                                                "cid",
+                                                                "cidr",
+                                                                "circle",
+                                                                "datemultirange",
+                                                                "daterange",
+                                                                "float4",
+                                                                "inet",
+                                                                "int2vector",
+                                                                "int4multirange",
+                                                                "int4range",
+                                                                "int8multirange",
+                                                                "int8range",
+                                                                "json",
+                                                                "jsonb",
+                                                                "jsonpath",
+                                                                "line",
+                                                                "lseg",
+                                                                "macaddr",
+                                                                "macaddr8",
+                                                                "money",
+                                                                "nummultirange",
+                                                                "numrange",
+                                                                "oidvector",
+                                                                "path",
+                                                                "pg_lsn",
+                                                                "pg_snapshot",
+                                                                "point",
+                                                                "polygon",
+                                                                "record",
+                                                                "refcursor",
+                                                                "regclass",
+                                                                "regcollation",
+                                                                "regconfig",
+                                                                "regdictionary",
+                                                                "regnamespace",
+                                                                "regoper",
+                                                                "regoperator",
+                                                                "regproc",
+                                                                "regprocedure",
+                                                                "regrole",
+                                                                "regtype",
+                                                                "tid",
+                                                                "time",
+                                                                "timetz",
+                                                                "tsmultirange",
+                                                                "tsquery",
+                                                                "tsrange",
+                                                                "tstzmultirange",
+                                                                "tstzrange",
+                                                                "tsvector",
+                                                                "txid_snapshot",
+                                                                "unknown",
+                                                                "varbit",
+                                                                "void",
+                                                                "xid",
+                                                                "xid8",
+                                                                "xml"});
 
 const TypeFacts& facts_of(TypeId id) {
   const auto* found = std::ranges::find(kTypes, id, &TypeFacts::id);
@@ -95,7 +148,8 @@ int32_t encode_modifier(TypeId id, std::span<const int32_t> modifiers) {
       return numeric_modifier(modifiers);
     case kTimestamp:
     case kTimestampTz:
-      if (only_modifier(modifiers) < 0) fail(sqlstate::kInvalidParameterValue, "precision must not be negative");
+      if (only_modifier(modifiers) < 0)
+        fail(sqlstate::kInvalidParameterValue, "precision must not be negative");
       return std::min(modifiers[0], kMostDecimals);
     case kInterval:
       unsupported("an interval with fields or a precision");
@@ -106,7 +160,15 @@ int32_t encode_modifier(TypeId id, std::span<const int32_t> modifiers) {
 
 }  // namespace
 
-uint32_t oid_of(Type type) { return type.is_array ? facts_of(type.id).array_oid : static_cast<uint32_t>(type.id); }
+std::vector<TypeId> all_type_ids() {
+  std::vector<TypeId> ids;
+  for (const TypeFacts& facts : kTypes) ids.push_back(facts.id);
+  return ids;
+}
+
+uint32_t oid_of(Type type) {
+  return type.is_array ? facts_of(type.id).array_oid : static_cast<uint32_t>(type.id);
+}
 
 std::optional<Type> type_with_oid(uint32_t oid) {
   for (const TypeFacts& facts : kTypes) {

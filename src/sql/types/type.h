@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace spillway::sql {
 
@@ -13,6 +14,7 @@ namespace spillway::sql {
 enum class TypeId : uint16_t {
   kBool = 16,
   kBytea = 17,
+  kSingleChar = 18,  // "char", which PostgreSQL's catalogs use for one-letter codes.
   kName = 19,
   kInt8 = 20,
   kInt2 = 21,
@@ -52,6 +54,8 @@ struct Type {
   bool is_array = false;           // One dimension, counted from 1. For expressions, not columns.
   int32_t modifier = kNoModifier;  // Encoded as in the protocol's RowDescription.
 };
+
+std::vector<TypeId> all_type_ids();
 
 uint32_t oid_of(Type type);
 std::optional<Type> type_with_oid(uint32_t oid);

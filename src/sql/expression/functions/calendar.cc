@@ -15,8 +15,8 @@ using enum TypeId;
 constexpr int kMicrosecondDecimals = 6;
 
 [[noreturn]] void reject_unit(std::string_view name) {
-  for (const std::string_view known : {"timezone", "timezone_hour", "timezone_minute", "julian", "epoch", "dow",
-                                       "isodow", "doy", "isoyear"}) {
+  for (const std::string_view known : {"timezone", "timezone_hour", "timezone_minute", "julian", "epoch",
+                                       "dow", "isodow", "doy", "isoyear"}) {
     if (equals_ignoring_case(name, known)) unsupported(fmt::format("unit \"{}\" for this type", name));
   }
   fail(sqlstate::kInvalidParameterValue, "unit \"{}\" not recognized", name);
@@ -91,7 +91,8 @@ int64_t calendar_field(std::string_view name, int64_t date) {
 Numeric date_field(Call /*call*/, std::string_view name, Value value) {
   const int64_t date = value.integer();
   if (!is_finite_date(date)) unsupported("a field of an infinite date");
-  if (equals_ignoring_case(name, "epoch")) return {(date - date_of(absl::CivilDay(1970))) * (kMicrosPerDay / kMicrosPerSecond)};
+  if (equals_ignoring_case(name, "epoch"))
+    return {(date - date_of(absl::CivilDay(1970))) * (kMicrosPerDay / kMicrosPerSecond)};
   return {calendar_field(name, date)};
 }
 
@@ -99,7 +100,8 @@ Numeric timestamp_field(Call call, std::string_view name, Value value) {
   const Type type = call.argument_type(1);
   const int64_t moment = type.is(kDate) ? start_of_date(value.integer(), {}) : value.integer();
   if (!is_finite_timestamp(moment)) unsupported("a field of an infinite timestamp");
-  if (equals_ignoring_case(name, "epoch")) return {Int128{moment} - timestamp_from_unix_micros(0), kMicrosecondDecimals};
+  if (equals_ignoring_case(name, "epoch"))
+    return {Int128{moment} - timestamp_from_unix_micros(0), kMicrosecondDecimals};
   const int64_t local = type.is(kTimestampTz) ? call.time().zone.to_local(moment) : moment;
   const std::optional<TimeUnit> unit = time_unit_named(name);
   if (unit && *unit < kDay) return clock_field(*unit, floor_modulo(local, kMicrosPerDay));
@@ -112,7 +114,8 @@ Numeric interval_field(Call /*call*/, std::string_view name, Value value) {
   if (equals_ignoring_case(name, "epoch")) {
     constexpr int64_t kMicrosPerYear = 1461 * kMicrosPerDay / 4;
     const Int128 years = interval.months / kMonthsPerYear;
-    return {years * kMicrosPerYear + Interval{interval.micros, interval.days, months}.span_micros(), kMicrosecondDecimals};
+    return {years * kMicrosPerYear + Interval{interval.micros, interval.days, months}.span_micros(),
+            kMicrosecondDecimals};
   }
   const TimeUnit unit = unit_named(name);
   if (unit < kDay) return clock_field(unit, interval.micros);

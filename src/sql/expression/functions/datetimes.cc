@@ -1,10 +1,9 @@
 // Arithmetic on dates, timestamps and intervals.
-#include "sql/types/datetime.h"
-
 #include <cmath>
 
 #include "sql/expression/routine.h"
 #include "sql/expression/strict.h"
+#include "sql/types/datetime.h"
 #include "sql/types/error.h"
 #include "sql/types/text_scanner.h"
 
@@ -13,7 +12,9 @@ namespace {
 
 using enum TypeId;
 
-int64_t add_days(int64_t date, int64_t days) { return is_finite_date(date) ? checked_date(date + days) : date; }
+int64_t add_days(int64_t date, int64_t days) {
+  return is_finite_date(date) ? checked_date(date + days) : date;
+}
 int64_t add_to_days(int64_t days, int64_t date) { return add_days(date, days); }
 int64_t subtract_days(int64_t date, int64_t days) { return add_days(date, -days); }
 

@@ -156,8 +156,8 @@ Routines floating_routines() {
 
 Routines number_routines() {
   Routines all;
-  for (const Routines& group : {integer_routines<kInt2>(), integer_routines<kInt4>(), integer_routines<kInt8>(),
-                                numeric_routines(), floating_routines()}) {
+  for (const Routines& group : {integer_routines<kInt2>(), integer_routines<kInt4>(),
+                                integer_routines<kInt8>(), numeric_routines(), floating_routines()}) {
     all.insert(all.end(), group.begin(), group.end());
   }
   return all;

@@ -21,7 +21,8 @@ Text after_one(Text text) {
 // Takes the pattern's next literal byte, which may be escaped.
 char take_literal(Text& pattern) {
   if (pattern[0] == '\\') pattern.remove_prefix(1);
-  if (pattern.empty()) fail(sqlstate::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
+  if (pattern.empty())
+    fail(sqlstate::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
   const char literal = pattern[0];
   pattern.remove_prefix(1);
   return literal;
@@ -30,7 +31,9 @@ char take_literal(Text& pattern) {
 // Only the latest % ever needs another try, so this neither recurses nor takes exponential time.
 template <Matching kMatching>
 bool matches(Text text, Text pattern) {
-  const auto fold = [](char byte) { return kMatching == Matching::kAnyCase ? absl::ascii_tolower(byte) : byte; };
+  const auto fold = [](char byte) {
+    return kMatching == Matching::kAnyCase ? absl::ascii_tolower(byte) : byte;
+  };
   std::optional<std::pair<Text, Text>> retry;
   while (!text.empty()) {
     if (pattern.starts_with('%')) {

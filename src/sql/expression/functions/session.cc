@@ -16,14 +16,17 @@ int64_t clock_timestamp(Call call) { return call.host().clock_timestamp(); }
 double random_fraction(Call call) { return static_cast<double>(call.host().random_bits() >> 11) * 0x1p-53; }
 
 Text random_uuid(Call call) {
-  auto bytes = std::bit_cast<std::array<char, kUuidBytes>>(std::array{call.host().random_bits(), call.host().random_bits()});
+  auto bytes = std::bit_cast<std::array<char, kUuidBytes>>(
+      std::array{call.host().random_bits(), call.host().random_bits()});
   bytes[6] = static_cast<char>((bytes[6] & 0x0f) | 0x40);  // Version 4,
   bytes[8] = static_cast<char>((bytes[8] & 0x3f) | 0x80);  // of RFC 4122's variant.
   return call.arena().copy(Text(bytes.data(), bytes.size()));
 }
 
 std::string current_setting(Call call, Text name) { return call.host().setting(name); }
-std::string set_config(Call call, Text name, Text value, bool local) { return call.host().set_setting(name, value, local); }
+std::string set_config(Call call, Text name, Text value, bool local) {
+  return call.host().set_setting(name, value, local);
+}
 std::string session_user(Call call) { return call.host().setting("session_authorization"); }
 std::string version(Call call) { return "PostgreSQL " + call.host().setting("server_version"); }
 std::string current_database(Call call) { return call.host().database_name(); }

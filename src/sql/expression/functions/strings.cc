@@ -29,9 +29,15 @@ int64_t visible_length(int64_t start, int64_t count) {
 }
 
 Text text_from(Text text, int64_t start) { return after_first(text, start - 1); }
-Text text_between(Text text, int64_t start, int64_t count) { return first(text_from(text, start), visible_length(start, count)); }
-Text bytes_from(Text bytes, int64_t start) { return bytes.substr(std::clamp<int64_t>(start - 1, 0, std::ssize(bytes))); }
-Text bytes_between(Text bytes, int64_t start, int64_t count) { return bytes_from(bytes, start).substr(0, visible_length(start, count)); }
+Text text_between(Text text, int64_t start, int64_t count) {
+  return first(text_from(text, start), visible_length(start, count));
+}
+Text bytes_from(Text bytes, int64_t start) {
+  return bytes.substr(std::clamp<int64_t>(start - 1, 0, std::ssize(bytes)));
+}
+Text bytes_between(Text bytes, int64_t start, int64_t count) {
+  return bytes_from(bytes, start).substr(0, visible_length(start, count));
+}
 
 Text concatenate(Call call, Text head, Text tail) {
   char* joined = call.arena().allocate(head.size() + tail.size());
@@ -75,7 +81,8 @@ Text trim_left(Text text, Text characters) {
 }
 
 Text trim_right(Text text, Text characters) {
-  while (!text.empty() && characters.find(last_character(text)) != Text::npos) text.remove_suffix(last_character(text).size());
+  while (!text.empty() && characters.find(last_character(text)) != Text::npos)
+    text.remove_suffix(last_character(text).size());
   return text;
 }
 
@@ -134,7 +141,8 @@ Text split_part(Text text, Text separator, int64_t field) {
 
 std::string digest(Text bytes, const EVP_MD* algorithm) {
   std::string result(EVP_MD_size(algorithm), '\0');
-  if (EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<uint8_t*>(result.data()), nullptr, algorithm, nullptr) != 1) {
+  if (EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<uint8_t*>(result.data()), nullptr, algorithm,
+                 nullptr) != 1) {
     fail(sqlstate::kInternalError, "OpenSSL could not compute the hash");
   }
   return result;

@@ -12,7 +12,9 @@ class FixedHost : public FunctionHost {
   int64_t clock_timestamp() override { return 0; }
   uint64_t random_bits() override { return 0; }
   std::string setting(std::string_view name) override { return std::string(name); }
-  std::string set_setting(std::string_view, std::string_view value, bool) override { return std::string(value); }
+  std::string set_setting(std::string_view, std::string_view value, bool) override {
+    return std::string(value);
+  }
   std::string database_name() override { return "test"; }
   int32_t backend_id() override { return 1; }
 };
@@ -24,7 +26,8 @@ std::string evaluate_or_throw(std::string_view sql, const EvaluationOptions& opt
   ParameterTypes types{{options.parameter_types.begin(), options.parameter_types.end()}, /*may_grow=*/false};
   Binder binder(arena, types);
   EmptyScope scope;
-  const Expression* expression = fold_constants(*binder.resolve(binder.bind(*first_output(tree), scope)), arena);
+  const Expression* expression =
+      fold_constants(*binder.resolve(binder.bind(*first_output(tree), scope)), arena);
   types.check_all_known();
 
   std::vector<Value> parameters;
@@ -33,12 +36,16 @@ std::string evaluate_or_throw(std::string_view sql, const EvaluationOptions& opt
   }
   StatementCache cache;
   FixedHost host;
-  EvaluationContext context{
-      .parameters = parameters.data(), .arena = &arena, .time = &options.time, .cache = &cache, .host = &host};
+  EvaluationContext context{.parameters = parameters.data(),
+                            .arena = &arena,
+                            .time = &options.time,
+                            .cache = &cache,
+                            .host = &host};
   const Value value = expression->evaluate(context);
   std::string text = value.is_null() ? "NULL" : "";
   if (!value.is_null()) append_text(expression->type, value, options.time.zone, text);
-  return fmt::format("{}::{}{}", text, internal_name(expression->type.id), expression->type.is_array ? "[]" : "");
+  return fmt::format("{}::{}{}", text, internal_name(expression->type.id),
+                     expression->type.is_array ? "[]" : "");
 }
 
 }  // namespace
@@ -53,7 +60,8 @@ PlannedSubquery EmptyScope::subquery(const PgQuery__SelectStmt&) { unsupported("
 const Node* first_output(const ParseTree& tree) {
   if (tree.statements().empty()) return nullptr;
   const Node& statement = *tree.statements()[0].node;
-  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT || statement.select_stmt->n_target_list == 0) return nullptr;
+  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT || statement.select_stmt->n_target_list == 0)
+    return nullptr;
   return statement.select_stmt->target_list[0]->res_target->val;
 }
 
