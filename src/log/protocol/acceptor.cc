@@ -1,0 +1,63 @@
+#include "log/protocol/acceptor.h"
+
+namespace spillway::log {
+
+Acceptor::Acceptor(AcceptorState state, Incarnation incarnation, io::Duration lease, io::Instant now)
+    : state_(std::move(state)), incarnation_(incarnation), lease_(lease) {
+  // The last incarnation may have granted one with its last breath (A4).
+  grant_lease(now);
+}
+
+Standing Acceptor::standing() const {
+  if (admitted_) return Standing::admitted;
+  return state_.incomplete ? Standing::incomplete : Standing::restarted;
+}
+
+Members Acceptor::peers() const {
+  if (adopted() == Epoch{}) return {};
+  Members peers = state_.membership.everyone();
+  std::erase(peers, state_.self);
+  return peers;
+}
+
+bool Acceptor::promise(Epoch epoch, WriterId writer) {
+  if (epoch <= state_.promised) return false;
+  state_.promised = epoch;
+  state_.promised_to = writer;
+  return true;
+}
+
+Result<Lsn> Acceptor::cut_for(const Elected& elected, Lsn end, Lsn durable) const {
+  const Lsn cut = std::min(end, state_.history.agreement_with(elected.history).value_or(durable));
+  if (cut >= durable && (durable <= elected.history.entries.back().start || adopted() == elected.epoch())) return cut;
+  return error(Code::corrupt, "the writer of epoch {} lacks log that is durable up to {}", elected.epoch(), durable);
+}
+
+AcceptorState Acceptor::state_after(const Elected& elected) const {
+  AcceptorState state = state_;
+  // The promise may have gone to a candidate that lost this epoch.
+  state.promised = elected.epoch();
+  state.promised_to = elected.writer;
+  if (adopted() != elected.epoch()) state.history = elected.history;
+  if (elected.membership.is_newer_than(state.membership)) state.membership = elected.membership;
+  state.self = elected.recipient;
+  return state;
+}
+
+void Acceptor::admit() {
+  admitted_ = true;
+  state_.incomplete = false;
+}
+
+void Acceptor::start_afresh(Incarnation incarnation) {
+  incarnation_ = incarnation;
+  admitted_ = false;
+  state_.incomplete = true;
+}
+
+void Acceptor::on_resign(const Resign& resign) {
+  // Until it is admitted, it may have forgotten a later writer, whose lease must stand.
+  if (admitted_ && follows(resign.epoch)) lease_end_ = {};
+}
+
+}  // namespace spillway::log

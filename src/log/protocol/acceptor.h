@@ -1,0 +1,67 @@
+// Acceptor holds a keeper's rules for whom to follow. It does no I/O: the caller must have state() on
+// disk before anything that depends on it leaves the node.
+//   A1. It promises each epoch to one candidate, and follows no epoch below its promise.
+//   A2. Its log is a prefix of the log of the writer whose history it has adopted. The log is cut
+//       once for each epoch, on adoption, and never before a durable position.
+//   A3. It starts without a vote, and gets one only from a writer that has seen this incarnation.
+//   A4. lease_remaining() covers every lease that this keeper has granted, in any incarnation.
+#pragma once
+
+#include <tuple>
+
+#include "base/status.h"
+#include "log/protocol/messages.h"
+
+namespace spillway::log {
+
+struct AcceptorState {
+  Epoch promised{};
+  WriterId promised_to{};
+  EpochHistory history;
+  Membership membership;
+  io::Address self;  // As the last writer has addressed it.
+  bool incomplete = false;
+
+  static auto fields(auto& s) {
+    return std::tie(s.promised, s.promised_to, s.history, s.membership, s.self, s.incomplete);
+  }
+  bool operator==(const AcceptorState&) const = default;
+};
+
+class Acceptor {
+ public:
+  Acceptor(AcceptorState state, Incarnation incarnation, io::Duration lease, io::Instant now);
+
+  const AcceptorState& state() const { return state_; }
+  Incarnation incarnation() const { return incarnation_; }
+  Standing standing() const;
+  Epoch adopted() const { return state_.history.last_epoch(); }
+  bool follows(Epoch epoch) const { return epoch != Epoch{} && state_.promised == epoch && adopted() == epoch; }
+  Members peers() const;
+
+  // True if the state has changed.
+  bool promise(Epoch epoch, WriterId writer);
+
+  // Where a log that ends at `end` must be cut before the new writer may add to it.
+  Result<Lsn> cut_for(const Elected& elected, Lsn end, Lsn durable) const;
+  AcceptorState state_after(const Elected& elected) const;
+  void adopt(const Elected& elected) { state_ = state_after(elected); }
+
+  bool accepts(const Admit& admit) const { return follows(admit.epoch) && admit.incarnation == incarnation_; }
+  void admit();
+  // For a keeper that has to give up part of its log.
+  void start_afresh(Incarnation incarnation);
+
+  void grant_lease(io::Instant now) { lease_end_ = now + lease_; }
+  void on_resign(const Resign& resign);
+  io::Duration lease_remaining(io::Instant now) const { return std::max(lease_end_, now) - now; }
+
+ private:
+  AcceptorState state_;
+  Incarnation incarnation_;
+  bool admitted_ = false;
+  io::Duration lease_;
+  io::Instant lease_end_;
+};
+
+}  // namespace spillway::log

@@ -1,0 +1,142 @@
+#include "log/protocol/commit_tracker.h"
+
+#include <fmt/format.h>
+
+namespace spillway::log {
+namespace {
+
+// An answer to an older round gives a lease that has ended anyway.
+constexpr size_t rounds_remembered = 256;
+
+// The writer trusts a lease for only this much of its length, since clocks run at different rates.
+constexpr int lease_percent = 90;
+
+}  // namespace
+
+CommitTracker::CommitTracker(const Mandate& mandate, Lsn marker_end, io::Instant now)
+    : epoch_(mandate.epoch()),
+      inherited_end_(mandate.inherited_end()),
+      marker_end_(marker_end),
+      released_(marker_end),
+      durable_(mandate.durable),
+      round_starts_{now},
+      membership_(mandate.membership),
+      released_before_membership_(marker_end) {}
+
+const CommitTracker::Keeper& CommitTracker::keeper(const io::Address& node) const {
+  static const Keeper unknown;
+  const auto entry = keepers_.find(node);
+  return entry == keepers_.end() ? unknown : entry->second;
+}
+
+void CommitTracker::begin_round(io::Instant now) {
+  roll_.begin_round();
+  round_starts_.push_back(now);
+  while (round_starts_.size() > rounds_remembered) round_starts_.pop_front();
+}
+
+Status CommitTracker::on_report(const io::Address& node, const Report& report, io::Instant now) {
+  if (!membership_.contains(node)) return error(Code::not_found, "it is no longer a member");
+  if (report.promised > epoch_) fenced_by_ = std::max(fenced_by_, report.promised);
+  if (fenced_by_ != Epoch{}) return error(Code::fenced, "epoch {} has been superseded by {}", epoch_, fenced_by_);
+  if (roll_.is_alias(node, report)) return error(Code::invalid_argument, "it is a member at another address");
+  const bool in_order = report.synced <= report.received && report.received <= released_ &&
+                        report.start <= report.durable && report.durable <= report.synced;
+  if (report.adopted != epoch_ || !in_order) return error(Code::invalid_argument, "it reports a log that is not ours");
+
+  Keeper& keeper = keepers_[node];
+  if (roll_.note(node, report)) {
+    round_starts_.push_back(now);
+    keeper = {.may_have_acknowledged = released_};
+  }
+  keeper.report = report;
+  keeper.contact = Contact::connected;
+  note_round(keeper, report);
+  // Nobody frees log, or calls it durable, unless some writer has said so.
+  durable_ = std::max(durable_, report.durable);
+  checkpoint_ = std::max(checkpoint_, report.start);
+  draw_conclusions();
+  step_membership();
+  return {};
+}
+
+void CommitTracker::on_disconnect(const io::Address& node) { keepers_[node].contact = Contact::lost; }
+
+void CommitTracker::note_round(Keeper& keeper, const Report& report) {
+  if (report.round > round() || report.round == Round{} || !keeper.votes()) return;
+  const uint64_t age = raw(round()) - raw(report.round);
+  if (age >= round_starts_.size()) return;
+  const io::Instant asked_at = round_starts_[round_starts_.size() - 1 - age];
+  keeper.lease_end = std::max(keeper.lease_end, asked_at + report.lease * lease_percent / 100);
+}
+
+void CommitTracker::draw_conclusions() {
+  const Lsn synced = membership_.majority(
+      [&](const io::Address& node) { return keeper(node).votes() ? report_of(node).synced : Lsn{}; });
+  if (synced >= marker_end_) durable_ = std::max(durable_, synced);
+
+  const Lsn checkpoint = membership_.majority([&](const io::Address& node) { return report_of(node).checkpoint; });
+  if (checkpoint <= durable_) checkpoint_ = std::max(checkpoint_, checkpoint);
+
+  for (auto& [node, keeper] : keepers_) {
+    if (keeper.votes() || keeper.knows_latest_epoch || keeper.report.incarnation == Incarnation{}) continue;
+    keeper.knows_latest_epoch = roll_.is_proof(membership_);
+  }
+}
+
+std::optional<Incarnation> CommitTracker::admission_due(const io::Address& node) const {
+  const Keeper& candidate = keeper(node);
+  const Report& report = candidate.report;
+  if (candidate.votes() || !candidate.knows_latest_epoch) return std::nullopt;
+  if (report.membership_version != membership_.version) return std::nullopt;
+  if (report.synced < candidate.may_have_acknowledged || report.checkpoint < report.start) return std::nullopt;
+  return report.incarnation;
+}
+
+Lsn CommitTracker::slowest() const {
+  Lsn slowest = max_lsn;
+  for (const Members* members : {&membership_.voters, &membership_.incoming}) {
+    for (const io::Address& node : *members) slowest = std::min(slowest, report_of(node).synced);
+  }
+  return slowest;
+}
+
+io::Instant CommitTracker::lease_end() const {
+  return membership_.majority([&](const io::Address& node) { return keeper(node).lease_end; });
+}
+
+CommitTracker::Space CommitTracker::space() const {
+  const auto [refuse_from, shortage] = membership_.majority([&](const io::Address& node) {
+    const Report& report = report_of(node);
+    return std::pair(keeper(node).votes() ? report.refuse_from : Lsn{}, report.shortage);
+  });
+  const Lsn slow_from = membership_.majority(
+      [&](const io::Address& node) { return keeper(node).votes() ? report_of(node).slow_from : Lsn{}; });
+  return {std::min(slow_from, refuse_from), refuse_from, shortage};
+}
+
+bool CommitTracker::has_lost_inheritance() const {
+  return std::ranges::none_of(membership_.everyone(), [&](const io::Address& node) {
+    const Keeper& holder = keeper(node);
+    return holder.contact == Contact::not_yet ||
+           (holder.contact == Contact::connected && holder.report.synced >= inherited_end_);
+  });
+}
+
+std::string CommitTracker::obstacle() const {
+  const auto is_connected = [&](const io::Address& node) { return keeper(node).contact == Contact::connected; };
+  std::vector<std::string> reasons;
+  for (const io::Address& node : membership_.everyone()) {
+    const Keeper& member = keeper(node);
+    if (!is_connected(node) || (member.votes() && member.report.round < Round{raw(round()) - 1})) {
+      reasons.push_back(fmt::format("waiting for storage node {}", node));
+    } else if (!member.votes()) {
+      reasons.push_back(fmt::format("{} {} and {}", node,
+                                    member.report.standing == Standing::restarted ? "has restarted" : "has lost its data",
+                                    member.knows_latest_epoch ? "is catching up" : "cannot vouch for itself"));
+    }
+  }
+  return fmt::format("no majority of the storage nodes: {}", fmt::join(reasons, "; "));
+}
+
+}  // namespace spillway::log

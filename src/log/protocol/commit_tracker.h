@@ -1,0 +1,101 @@
+// CommitTracker draws an elected writer's conclusions from the keepers' reports. It does no I/O.
+//   K1. A position is durable when a majority of admitted keepers have synced it in this epoch, and
+//       it lies beyond this epoch's marker. Inherited log becomes durable only with the marker.
+//   K2. The lease ends before that of a majority of the keepers, each timed from before it was asked.
+//   K3. A keeper is admitted when (a) a proof, gathered since it started, shows that no later writer
+//       was elected, (b) it has synced all that was sent before it started, and (c) its pages and its
+//       log together hold everything.
+//   K4. The membership changes one step at a time. A step is committed when a majority of the new
+//       version know it, and have synced all that was sent before it.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "log/protocol/election.h"
+#include "log/protocol/roll_call.h"
+
+namespace spillway::log {
+
+class CommitTracker {
+ public:
+  struct Space {
+    Lsn slow_from{};
+    Lsn refuse_from{};
+    Shortage shortage{};
+
+    bool operator==(const Space&) const = default;
+  };
+
+  CommitTracker(const Mandate& mandate, Lsn marker_end, io::Instant now);
+
+  void begin_round(io::Instant now);
+  // Before anything up to `end` is sent to any keeper.
+  void on_release(Lsn end) { released_ = end; }
+  Status on_report(const io::Address& node, const Report& report, io::Instant now);
+  void on_disconnect(const io::Address& node);
+
+  Round round() const { return roll_.round(); }
+  const Membership& membership() const { return membership_; }
+  Lsn released() const { return released_; }
+  Lsn durable() const { return durable_; }
+  Lsn checkpoint() const { return checkpoint_; }
+  Lsn slowest() const;
+  io::Instant lease_end() const;
+  Space space() const;
+  // Not zero once a later writer may exist.
+  Epoch fenced_by() const { return fenced_by_; }
+
+  // The incarnation of `node` that has earned its vote, and does not know so yet.
+  std::optional<Incarnation> admission_due(const io::Address& node) const;
+  // Whether no keeper that can still be reached holds the inherited log.
+  bool has_lost_inheritance() const;
+  // The last report of `node`, or an empty one.
+  const Report& report_of(const io::Address& node) const { return keeper(node).report; }
+  // For people: why there is no majority.
+  std::string obstacle() const;
+
+  Status begin_replacement(const io::Address& leaving, const io::Address& joining);
+  bool is_membership_settled() const { return !membership_.is_joint() && !wanted_ && is_membership_committed(); }
+
+ private:
+  enum class Contact : uint8_t { not_yet, connected, lost };
+
+  struct Keeper {
+    Report report;
+    Contact contact = Contact::not_yet;
+    io::Instant lease_end;
+    Lsn may_have_acknowledged{};
+    bool knows_latest_epoch = false;
+
+    bool votes() const { return report.standing == Standing::admitted; }
+  };
+
+  const Keeper& keeper(const io::Address& node) const;
+  void note_round(Keeper& keeper, const Report& report);
+  void draw_conclusions();
+  bool is_membership_committed() const;
+  void step_membership();
+  void set_membership(Members voters, Members incoming);
+
+  const Epoch epoch_;
+  const Lsn inherited_end_;
+  const Lsn marker_end_;
+  Lsn released_;
+  Lsn durable_;
+  Lsn checkpoint_{};
+  Epoch fenced_by_{};
+  std::map<io::Address, Keeper> keepers_;
+
+  RollCall roll_;
+  std::deque<io::Instant> round_starts_;  // The last is the current round's.
+
+  Membership membership_;
+  Lsn released_before_membership_;
+  std::optional<Members> wanted_;
+};
+
+}  // namespace spillway::log

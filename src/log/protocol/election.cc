@@ -1,0 +1,74 @@
+#include "log/protocol/election.h"
+
+#include <fmt/format.h>
+
+namespace spillway::log {
+namespace {
+
+LogTip tip_of(const Ballot& ballot) { return ballot.history.tip_at(ballot.report.synced); }
+
+}  // namespace
+
+void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now) {
+  if (mandate_ || is_lost_) return;
+  if (ballot.membership.is_newer_than(membership_)) membership_ = ballot.membership;
+  const Report& report = ballot.report;
+  if (!membership_.contains(node) || roll_.is_alias(node, report)) return;
+
+  if (!is_surveying()) {
+    if (report.promised < epoch_) return;  // It answers the survey.
+    is_lost_ = report.promised > epoch_ || ballot.promised_to != writer_;
+    if (is_lost_) return;
+  }
+  roll_.note(node, report);
+  ballots_[node] = {std::move(ballot), now};
+  if (!roll_.is_proof(membership_)) return;
+  if (is_surveying()) {
+    ask_for_promises();
+  } else {
+    decide();
+  }
+}
+
+void Election::on_disconnect(const io::Address& node) {
+  roll_.forget(node);
+  ballots_.erase(node);
+}
+
+void Election::ask_for_promises() {
+  for (const auto& [node, received] : ballots_) epoch_ = std::max(epoch_, received.ballot.report.promised);
+  epoch_ = next(epoch_);
+  roll_.forget_all();
+  ballots_.clear();
+}
+
+void Election::decide() {
+  const Ballot* best = nullptr;
+  Mandate mandate{.writer = writer_, .membership = membership_};
+  for (const auto& [node, received] : ballots_) {
+    if (!roll_.counts(node)) continue;
+    const Ballot& ballot = received.ballot;
+    if (best == nullptr || tip_of(ballot) > tip_of(*best)) best = &ballot;
+    mandate.durable = std::max(mandate.durable, ballot.report.durable);
+    mandate.earlier_leases_end = std::max(mandate.earlier_leases_end, received.at + ballot.lease_remaining);
+  }
+  if (best->report.synced < mandate.durable) {
+    contradiction_ = fmt::format("the log was durable up to {}, but the latest copy ends at {}: more than a "
+                                 "minority of the storage nodes have lost data",
+                                 mandate.durable, best->report.synced);
+    return;
+  }
+  // Keepers that have just started assume a lease, but before the first epoch there was nobody to hold one.
+  if (epoch_ == Epoch{1}) mandate.earlier_leases_end = {};
+  mandate.history = best->history.continued(epoch_, best->report.synced, mandate.durable);
+  mandate.membership.epoch = epoch_;
+  mandate_ = std::move(mandate);
+}
+
+std::string Election::obstacle() const {
+  if (!contradiction_.empty()) return contradiction_;
+  if (!membership_.voters.empty()) return roll_.explain(membership_);
+  return fmt::format("waiting for a storage node that holds the database, among {}", fmt::join(seeds_, ", "));
+}
+
+}  // namespace spillway::log

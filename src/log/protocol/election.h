@@ -1,0 +1,68 @@
+// Election is a candidate's side of taking over the log. It does no I/O: the caller sends request()
+// to each of nodes(), again whenever it changes, and brings back the ballots.
+//   L1. It asks for no promise until a survey has shown that it could win, so a candidate that is
+//       cut off from the majority deposes nobody.
+//   L2. It wins only with promises that are a proof (see RollCall). So an epoch has one winner, and
+//       no lower epoch commits anything afterwards.
+//   L3. The winner continues the log with the greatest tip, which holds every commit.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "log/protocol/messages.h"
+#include "log/protocol/roll_call.h"
+
+namespace spillway::log {
+
+// What a winner starts from.
+struct Mandate {
+  WriterId writer{};
+  EpochHistory history;  // Its last entry is the new epoch, which starts where the chosen log ends.
+  Membership membership;
+  Lsn durable{};  // As far as any voter had been told.
+  io::Instant earlier_leases_end;
+
+  Epoch epoch() const { return history.last_epoch(); }
+  Lsn inherited_end() const { return history.entries.back().start; }
+};
+
+class Election {
+ public:
+  Election(WriterId writer, Members seeds) : writer_(writer), seeds_(std::move(seeds)) {}
+
+  Members nodes() const { return membership_.voters.empty() ? seeds_ : membership_.everyone(); }
+  Vote request() const { return {epoch_, writer_, roll_.round()}; }
+
+  void on_ballot(const io::Address& node, Ballot ballot, io::Instant now);
+  void on_disconnect(const io::Address& node);
+
+  const std::optional<Mandate>& mandate() const { return mandate_; }
+  // A rival has asked for the same or a higher epoch. Begin another Election after a random pause.
+  bool is_lost() const { return is_lost_; }
+  // For people: why it is not decided yet.
+  std::string obstacle() const;
+
+ private:
+  struct Received {
+    Ballot ballot;
+    io::Instant at;
+  };
+
+  bool is_surveying() const { return epoch_ == Epoch{}; }
+  void ask_for_promises();
+  void decide();
+
+  const WriterId writer_;
+  const Members seeds_;
+  Membership membership_;
+  Epoch epoch_{};
+  RollCall roll_;
+  std::map<io::Address, Received> ballots_;
+  std::optional<Mandate> mandate_;
+  bool is_lost_ = false;
+  std::string contradiction_;
+};
+
+}  // namespace spillway::log

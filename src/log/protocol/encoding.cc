@@ -1,0 +1,73 @@
+#include "log/protocol/encoding.h"
+
+namespace spillway::log::encoding {
+namespace {
+
+// Far beyond any real value, and low enough that no sum of two overflows.
+constexpr uint64_t greatest_number = uint64_t{1} << 62;
+constexpr io::Duration longest_duration = std::chrono::hours(1);
+constexpr size_t longest_host_name = 255;
+
+void write_members(Encoder& out, const Members& members) {
+  out.put(static_cast<uint8_t>(members.size()));
+  for (const io::Address& member : members) write(out, member);
+}
+
+void read_members(Decoder& in, Members& members) {
+  members.resize(in.get<uint8_t>());
+  for (io::Address& member : members) read(in, member);
+}
+
+}  // namespace
+
+void write(Encoder& out, bool value) { out.put(static_cast<uint8_t>(value)); }
+void write(Encoder& out, const std::string& value) { out.put_sized(value); }
+void write(Encoder& out, const io::Address& value) { out.put_sized(value.host).put(value.port); }
+void write(Encoder& out, const EpochHistory& value) { out.put_vector(value.entries); }
+
+void write(Encoder& out, const Membership& value) {
+  out.put(value.epoch).put(value.version);
+  write_members(out, value.voters);
+  write_members(out, value.incoming);
+}
+
+void read(Decoder& in, bool& value) { value = in.get<uint8_t>() != 0; }
+void read(Decoder& in, std::string& value) { value = in.get_sized(); }
+
+void read(Decoder& in, io::Address& value) {
+  value.host = in.get_sized();
+  value.port = in.get<uint16_t>();
+  if (value.host.size() > longest_host_name) in.fail();
+}
+
+void read(Decoder& in, EpochHistory& value) {
+  value.entries = in.get_vector<EpochHistory::Entry>();
+  if (!value.is_valid()) in.fail();
+  if (value.entries.empty()) return;
+  if (raw(value.last_epoch()) > greatest_number || raw(value.entries.back().start) > greatest_number) in.fail();
+}
+
+void read(Decoder& in, Membership& value) {
+  read(in, value.epoch);
+  value.version = in.get<uint64_t>();
+  read_members(in, value.voters);
+  read_members(in, value.incoming);
+  if (!value.is_valid()) in.fail();
+}
+
+void read(Decoder& in, io::Duration& value) {
+  value = in.get<io::Duration>();
+  if (value < io::Duration::zero() || value > longest_duration) in.fail();
+}
+
+void read(Decoder& in, Epoch& value) {
+  value = in.get<Epoch>();
+  if (raw(value) > greatest_number) in.fail();
+}
+
+void read(Decoder& in, Lsn& value) {
+  value = in.get<Lsn>();
+  if (raw(value) > greatest_number) in.fail();
+}
+
+}  // namespace spillway::log::encoding

@@ -1,0 +1,58 @@
+// Membership says which keepers hold the log. A member is known by its address.
+//   M1. While `incoming` is set the configuration is joint: every decision needs a majority of
+//       `voters` and a majority of `incoming`. So the quorums of consecutive versions overlap.
+//   M2. Only an elected writer makes a new version, and only when the last one is committed. Of two
+//       memberships, the one with the greater (epoch, version) counts.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+#include "base/ids.h"
+#include "io/network.h"
+
+namespace spillway::log {
+
+using Members = std::vector<io::Address>;
+
+inline constexpr size_t max_voters = 7;
+
+inline bool includes(const Members& members, const io::Address& node) {
+  return std::ranges::find(members, node) != members.end();
+}
+
+struct Membership {
+  Epoch epoch{};
+  uint64_t version = 0;
+  Members voters;  // Empty on a keeper that has lost its disk.
+  Members incoming;
+
+  bool is_valid() const;
+  bool is_joint() const { return !incoming.empty(); }
+  bool is_newer_than(const Membership& other) const;
+  bool contains(const io::Address& node) const { return includes(voters, node) || includes(incoming, node); }
+  Members everyone() const;
+
+  // The greatest value that a majority has reached. With booleans: whether a majority says yes.
+  template <typename ValueOf>
+  auto majority(ValueOf value_of) const {
+    const auto among_voters = majority_among(voters, value_of);
+    return is_joint() ? std::min(among_voters, majority_among(incoming, value_of)) : among_voters;
+  }
+
+  bool operator==(const Membership&) const = default;
+
+ private:
+  template <typename ValueOf>
+  static auto majority_among(const Members& members, ValueOf value_of) {
+    absl::InlinedVector<std::invoke_result_t<ValueOf, const io::Address&>, max_voters> values;
+    for (const io::Address& member : members) values.push_back(value_of(member));
+    std::ranges::sort(values, std::greater());
+    return values[members.size() / 2];
+  }
+};
+
+}  // namespace spillway::log

@@ -1,0 +1,182 @@
+// What writers and keepers say to each other. docs/log-protocol.md explains the exchanges, and
+// log/protocol/encoding.h turns each message's fields() into bytes, in that order.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <tuple>
+
+#include "base/ids.h"
+#include "io/clock.h"
+#include "log/protocol/epoch_history.h"
+#include "log/protocol/membership.h"
+
+namespace spillway::log {
+
+// Both are random. A keeper draws a new incarnation whenever it may have forgotten something.
+enum class Incarnation : uint64_t {};
+enum class WriterId : uint64_t {};
+
+// A writer numbers its requests in rounds. An answer that names a round was given after it began.
+enum class Round : uint64_t {};
+constexpr Round next(Round round) { return Round{raw(round) + 1}; }
+
+enum class MessageKind : uint16_t { vote = 1, ballot, elected, append, admit, resign, report, refusal, fetch, fetched };
+
+// How far a keeper's word can be trusted.
+enum class Standing : uint8_t {
+  incomplete,  // It knows that it has lost something.
+  restarted,   // Its disk looks whole, but so would an old copy.
+  admitted,    // It holds all that it ever promised or acknowledged.
+  last = admitted,
+};
+
+// Why a keeper would like the writer to slow down.
+enum class Shortage : uint8_t { log_limit, page_store, disk, last = disk };
+
+// Keeper to writer: after every sync, and in answer to every new round.
+struct Report {
+  static constexpr MessageKind kind = MessageKind::report;
+
+  Incarnation incarnation{};
+  Standing standing{};
+  Epoch promised{};
+  Epoch adopted{};
+  uint64_t membership_version = 0;
+  Round round{};
+  io::Duration lease{};  // What it grants with each round.
+
+  Lsn start{};       // Its log is freed before this.
+  Lsn checkpoint{};  // Of its page store.
+  Lsn durable{};     // As far as it has been told.
+  Lsn synced{};
+  Lsn received{};
+
+  Lsn room{};  // It cannot store anything beyond.
+  Lsn slow_from{};
+  Lsn refuse_from{};
+  Shortage shortage{};
+
+  static auto fields(auto& m) {
+    return std::tie(m.incarnation, m.standing, m.promised, m.adopted, m.membership_version, m.round, m.lease,
+                    m.start, m.checkpoint, m.durable, m.synced, m.received, m.room, m.slow_from,
+                    m.refuse_from, m.shortage);
+  }
+};
+
+// Candidate to keeper: promise to follow no lower epoch. With epoch zero it only asks for a Ballot.
+struct Vote {
+  static constexpr MessageKind kind = MessageKind::vote;
+
+  Epoch epoch{};
+  WriterId writer{};
+  Round round{};
+
+  static auto fields(auto& m) { return std::tie(m.epoch, m.writer, m.round); }
+  bool operator==(const Vote&) const = default;
+};
+
+// The answer to a Vote, given once the promise is on disk.
+struct Ballot {
+  static constexpr MessageKind kind = MessageKind::ballot;
+
+  Report report;
+  WriterId promised_to{};
+  io::Duration lease_remaining{};
+  EpochHistory history;
+  Membership membership;
+
+  static auto fields(auto& m) {
+    return std::tie(m.report, m.promised_to, m.lease_remaining, m.history, m.membership);
+  }
+};
+
+// Writer to keeper, first on every connection and again when the membership changes: cut your log
+// where it leaves this history.
+struct Elected {
+  static constexpr MessageKind kind = MessageKind::elected;
+
+  WriterId writer{};
+  EpochHistory history;
+  Membership membership;
+  io::Address recipient;
+
+  Epoch epoch() const { return history.last_epoch(); }
+  static auto fields(auto& m) { return std::tie(m.writer, m.history, m.membership, m.recipient); }
+};
+
+// Writer to keeper, with whole groups attached, or with none as a heartbeat.
+struct Append {
+  static constexpr MessageKind kind = MessageKind::append;
+
+  Epoch epoch{};
+  Round round{};
+  Lsn start{};  // Of the groups.
+  Lsn durable{};
+  Lsn checkpoint{};   // Of a majority: the log before it may be freed (R9).
+  Lsn slowest{};      // The log after it is still of use to some member.
+  Lsn fetch_until{};  // If not zero, the writer no longer has what the keeper needs; its peers do.
+
+  static auto fields(auto& m) {
+    return std::tie(m.epoch, m.round, m.start, m.durable, m.checkpoint, m.slowest, m.fetch_until);
+  }
+};
+
+// Writer to keeper: you have caught up with whatever you may have forgotten.
+struct Admit {
+  static constexpr MessageKind kind = MessageKind::admit;
+
+  Epoch epoch{};
+  Incarnation incarnation{};
+
+  static auto fields(auto& m) { return std::tie(m.epoch, m.incarnation); }
+};
+
+// Writer to keeper: I answer no more reads.
+struct Resign {
+  static constexpr MessageKind kind = MessageKind::resign;
+
+  Epoch epoch{};
+
+  static auto fields(auto& m) { return std::tie(m.epoch); }
+};
+
+// A keeper's last word before it hangs up on a request that it cannot take.
+struct Refusal {
+  static constexpr MessageKind kind = MessageKind::refusal;
+
+  std::string reason;
+
+  static auto fields(auto& m) { return std::tie(m.reason); }
+};
+
+// Keeper to keeper: send these bytes of the log, or as many of the first of them as you can.
+struct Fetch {
+  static constexpr MessageKind kind = MessageKind::fetch;
+
+  Epoch adopted{};
+  Lsn durable{};  // As far as the asker has been told.
+  Lsn from{};
+  Lsn until{};
+
+  static auto fields(auto& m) { return std::tie(m.adopted, m.durable, m.from, m.until); }
+};
+
+enum class FetchOutcome : uint8_t {
+  found,
+  freed,    // A majority have checkpointed beyond it.
+  absent,   // The peer follows the same writer, and its log ends earlier.
+  unknown,  // The peer follows another writer, or its copy is damaged.
+  last = unknown,
+};
+
+struct Fetched {
+  static constexpr MessageKind kind = MessageKind::fetched;
+
+  FetchOutcome outcome{};
+  std::string bytes;
+
+  static auto fields(auto& m) { return std::tie(m.outcome, m.bytes); }
+};
+
+}  // namespace spillway::log
