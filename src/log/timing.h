@@ -16,8 +16,6 @@ struct Timing {
   io::Duration heartbeat = std::chrono::milliseconds(50);
   // A connection that stays silent for this long is dropped and made again.
   io::Duration silence = std::chrono::seconds(2);
-  // After this long without a majority, the writer refuses commits instead of queueing them.
-  io::Duration unavailable_after = std::chrono::seconds(3);
 };
 
 }  // namespace spillway::log

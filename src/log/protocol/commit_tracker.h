@@ -53,6 +53,7 @@ class CommitTracker {
   std::optional<Incarnation> admission_due(const io::Address& node) const;
   // Whether no keeper that can still be reached holds the inherited log.
   bool has_lost_inheritance() const;
+  bool is_voting(const io::Address& node) const { return keeper(node).contact == Contact::connected && keeper(node).votes(); }
   // The last report of `node`, or an empty one.
   const Report& report_of(const io::Address& node) const { return keeper(node).report; }
   // For people: why there is no majority.

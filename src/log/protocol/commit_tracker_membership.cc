@@ -12,7 +12,7 @@ Status CommitTracker::begin_replacement(const io::Address& leaving, const io::Ad
   }
   std::ranges::replace(wanted, leaving, joining);
   const bool others_suffice = Membership{.voters = wanted}.majority([&](const io::Address& node) {
-    return keeper(node).contact == Contact::connected && keeper(node).votes();
+    return is_voting(node);
   });
   if (!others_suffice) {
     return error(Code::unavailable, "without {}, too few storage nodes are up to go on while {} catches up", leaving,

@@ -34,6 +34,9 @@ enum class Standing : uint8_t {
 // Why a keeper would like the writer to slow down.
 enum class Shortage : uint8_t { log_limit, page_store, disk, last = disk };
 
+// Commits stop this far short of a keeper's room, so that a full log can still change writers (R10).
+inline constexpr uint64_t room_kept_for_markers = 2048;
+
 // Keeper to writer: after every sync, and in answer to every new round.
 struct Report {
   static constexpr MessageKind kind = MessageKind::report;

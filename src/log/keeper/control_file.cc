@@ -1,0 +1,99 @@
+#include "log/keeper/control_file.h"
+
+#include "base/checksum.h"
+#include "base/units.h"
+#include "log/keeper/durability.h"
+#include "log/protocol/encoding.h"
+
+namespace spillway::log {
+namespace {
+
+constexpr uint64_t magic = 0x474f4c4c4c495053;  // "SPILLLOG"
+constexpr uint32_t format_version = 1;
+constexpr size_t copy_size = 32 * KiB;
+constexpr size_t copy_count = 2;
+
+// Every format version keeps this header, so that each can recognise the others.
+struct Header {
+  uint32_t checksum;  // Of the rest of the header, and of the state.
+  uint32_t version;
+  uint64_t magic;
+  ClusterId cluster;
+  uint64_t sequence;
+  uint64_t state_bytes;
+};
+static_assert(sizeof(Header) == 40 && Plain<Header>);
+
+uint32_t checksum_of(Bytes copy, size_t state_bytes) {
+  return crc32c(copy.substr(0, sizeof(Header) + state_bytes).substr(sizeof(uint32_t)));
+}
+
+bool is_plausible(const ControlState& state) {
+  return state.segment_bytes > 0 && state.segment_bytes % io::block_size == 0 && state.segment_bytes <= GiB &&
+         state.start <= state.durable && state.durable <= state.base;
+}
+
+}  // namespace
+
+ControlFile::ControlFile(io::Environment& environment, ClusterId cluster, std::string directory)
+    : environment_(environment), cluster_(cluster), directory_(std::move(directory)) {}
+
+Result<std::optional<ControlState>> ControlFile::load() {
+  Result<std::unique_ptr<io::File>> file = environment_.disk().open(path(), {.direct = true});
+  if (file.status().is(Code::not_found)) return std::optional<ControlState>();
+  ASSIGN_OR_RETURN(file_, std::move(file));
+  ASSIGN_OR_RETURN(Copy first, load_copy(0));
+  ASSIGN_OR_RETURN(Copy second, load_copy(1));
+  sequence_ = std::max(first.sequence, second.sequence);
+  first_to_write_ = first.sequence > second.sequence ? 1 : 0;
+  return first.sequence > second.sequence ? std::move(first.state) : std::move(second.state);
+}
+
+Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
+  io::AlignedBuffer buffer(copy_size);
+  if (!file_->read(index * copy_size, buffer.span()).ok()) return Copy();
+  const auto header = spillway::load<Header>(buffer.data());
+  if (header.magic != magic || header.state_bytes > copy_size - sizeof header) return Copy();
+  if (header.checksum != checksum_of(buffer.bytes(), header.state_bytes)) return Copy();
+  if (header.version != format_version) {
+    return error(Code::invalid_argument, "{} has format version {}, and this program reads only version {}", path(),
+                 header.version, format_version);
+  }
+  if (header.cluster != cluster_) {
+    return error(Code::invalid_argument, "{} belongs to cluster {:016x}, not to {:016x}", path(), raw(header.cluster),
+                 raw(cluster_));
+  }
+  ASSIGN_OR_RETURN(ControlState state,
+                   decode<ControlState>(buffer.bytes().substr(sizeof header, header.state_bytes), path()));
+  if (!is_plausible(state)) return error(Code::invalid_argument, "malformed {}", path());
+  return Copy{header.sequence, std::move(state)};
+}
+
+Status ControlFile::create() {
+  io::Disk& disk = environment_.disk();
+  ASSIGN_OR_RETURN(file_, disk.open(path(), {.create = true, .direct = true}));
+  RETURN_IF_ERROR(file_->allocate(copy_count * copy_size));
+  RETURN_IF_ERROR(halt_on_failure(environment_, file_->sync()));
+  RETURN_IF_ERROR(halt_on_failure(environment_, disk.sync_directory(directory_)));
+  is_allocated_ = true;
+  return {};
+}
+
+Status ControlFile::save(const ControlState& state) {
+  const std::string encoded = encode(state);
+  if (sizeof(Header) + encoded.size() > copy_size) {
+    return error(Code::too_large, "a history of {} epochs does not fit into {}", state.acceptor.history.entries.size(),
+                 path());
+  }
+  if (!is_allocated_) RETURN_IF_ERROR(create());
+  io::AlignedBuffer buffer(sizeof(Header) + encoded.size());
+  store(buffer.data(), Header{0, format_version, magic, cluster_, ++sequence_, encoded.size()});
+  copy_bytes(buffer.data() + sizeof(Header), encoded);
+  store(buffer.data(), checksum_of(buffer.bytes(), encoded.size()));
+  for (const size_t index : {first_to_write_, 1 - first_to_write_}) {
+    RETURN_IF_ERROR(halt_on_failure(environment_, file_->write_durably(index * copy_size, buffer.bytes())));
+  }
+  return {};
+}
+
+}  // namespace spillway::log

@@ -1,0 +1,56 @@
+// ControlFile holds what a keeper must remember beside the log itself. docs/log-format.md draws it.
+//   C1. It has two copies, written one after the other. So a crash leaves the old or the new state,
+//       and damage to one copy loses nothing.
+//   C2. It is overwritten in place, so a full disk cannot keep a keeper from voting.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/environment.h"
+#include "log/protocol/acceptor.h"
+
+namespace spillway::log {
+
+struct ControlState {
+  uint64_t segment_bytes = 0;
+  AcceptorState acceptor;
+  Lsn start{};    // The log before it is freed.
+  Lsn durable{};  // On a majority, at least up to here.
+  Lsn base{};     // The log reaches at least up to here, and recovery looks for its end from here.
+
+  static auto fields(auto& s) { return std::tie(s.segment_bytes, s.acceptor, s.start, s.durable, s.base); }
+  bool operator==(const ControlState&) const = default;
+};
+
+class ControlFile {
+ public:
+  ControlFile(io::Environment& environment, ClusterId cluster, std::string directory);
+
+  // Nothing if the file is missing, or both copies are damaged. One that belongs to another cluster
+  // or format version is an error.
+  Result<std::optional<ControlState>> load();
+  // Creates the file if need be. If the write itself fails, the node halts.
+  Status save(const ControlState& state);
+
+ private:
+  struct Copy {
+    uint64_t sequence = 0;
+    std::optional<ControlState> state;
+  };
+
+  std::string path() const { return directory_ + "/control"; }
+  Result<Copy> load_copy(size_t index);
+  Status create();
+
+  io::Environment& environment_;
+  const ClusterId cluster_;
+  const std::string directory_;
+  std::unique_ptr<io::File> file_;
+  bool is_allocated_ = false;
+  uint64_t sequence_ = 0;
+  size_t first_to_write_ = 0;  // Never the only good copy.
+};
+
+}  // namespace spillway::log

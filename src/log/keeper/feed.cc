@@ -1,0 +1,76 @@
+#include "log/keeper/feed.h"
+
+#include <mutex>
+
+#include "log/groups.h"
+#include "log/wire.h"
+
+namespace spillway::log {
+namespace {
+
+// Each read wakes two threads. A reader that keeps up would otherwise do so for every sync.
+constexpr io::Duration pause_after_small_read = std::chrono::milliseconds(1);
+
+}  // namespace
+
+Feed::Feed(io::Environment& environment, Replica& replica)
+    : environment_(environment), replica_(replica), keeper_worker_(io::worker_index()) {
+  publish();
+}
+
+void Feed::publish() {
+  oldest_ = replica_.start();
+  admitted_ = replica_.acceptor().standing() == Standing::admitted;
+  Members peers = replica_.acceptor().peers();
+  const std::lock_guard guard(latch_);
+  peers_.swap(peers);
+}
+
+StoreProgress Feed::progress() const {
+  const std::lock_guard guard(latch_);
+  return progress_;
+}
+
+void Feed::report(const StoreProgress& progress) {
+  const std::lock_guard guard(latch_);
+  progress_ = progress;
+}
+
+std::vector<io::Address> Feed::peers() const {
+  const std::lock_guard guard(latch_);
+  return peers_;
+}
+
+Status Feed::read(Lsn from, std::string& groups, io::Deadline deadline) {
+  if (io::now() < next_read_at_) RETURN_IF_ERROR(io::sleep_until(std::min(next_read_at_, deadline)));
+  Status status;
+  io::TaskGroup on_keeper(environment_);
+  on_keeper.spawn_on(keeper_worker_, [&] { status = read_on_keeper(from, groups, deadline); });
+  on_keeper.join();
+  if (groups.size() < batch_bytes / 2) next_read_at_ = io::after(pause_after_small_read);
+  return status;
+}
+
+Status Feed::read_on_keeper(Lsn from, std::string& groups, io::Deadline deadline) {
+  groups.clear();
+  for (;;) {
+    RETURN_IF_ERROR(replica_.progress().wait_until(deadline, [&] { return replica_.durable() > from; }));
+    if (from < replica_.start()) {
+      return error(Code::not_found, "the log at {} is freed; it starts at {}", from, replica_.start());
+    }
+    const Lsn durable = replica_.durable();
+    const Lsn until = std::min(durable, from + std::max(batch_bytes, first_group_size(groups)));
+    const Lsn reached = replica_.read(from + groups.size(), until, groups);
+    if (const size_t whole = reached == durable ? groups.size() : whole_groups_size(groups); whole > 0) {
+      groups.resize(whole);
+      return {};
+    }
+    if (reached < until) {
+      RETURN_IF_ERROR(replica_.progress().wait(deadline));  // For the repair.
+    } else if (first_group_size(groups) == 0) {
+      return error(Code::corrupt, "no group begins at position {} of the log", from);
+    }
+  }
+}
+
+}  // namespace spillway::log

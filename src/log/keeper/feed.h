@@ -1,0 +1,40 @@
+// Feed is the keeper's side of the RedoFeed: the one door between the keeper's worker and the others.
+#pragma once
+
+#include <atomic>
+
+#include "base/latch.h"
+#include "log/keeper/replica.h"
+#include "log/redo_feed.h"
+
+namespace spillway::log {
+
+class Feed final : public RedoFeed {
+ public:
+  // On the keeper's worker, as is publish().
+  Feed(io::Environment& environment, Replica& replica);
+  void publish();
+  StoreProgress progress() const;
+
+  Status read(Lsn from, std::string& groups, io::Deadline deadline) override;
+  Lsn oldest() const override { return oldest_.load(); }
+  void report(const StoreProgress& progress) override;
+  bool admitted() const override { return admitted_.load(); }
+  std::vector<io::Address> peers() const override;
+
+ private:
+  Status read_on_keeper(Lsn from, std::string& groups, io::Deadline deadline);
+
+  io::Environment& environment_;
+  Replica& replica_;
+  const size_t keeper_worker_;
+  io::Instant next_read_at_;
+
+  std::atomic<Lsn> oldest_{};
+  std::atomic<bool> admitted_ = false;
+  mutable Latch latch_;
+  StoreProgress progress_;
+  Members peers_;
+};
+
+}  // namespace spillway::log

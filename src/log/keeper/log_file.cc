@@ -1,0 +1,176 @@
+#include "log/keeper/log_file.h"
+
+#include <mutex>
+
+#include "log/groups.h"
+#include "log/keeper/durability.h"
+
+namespace spillway::log {
+namespace {
+
+constexpr size_t longest_stretch_blocks = 512;
+
+void make_room(io::AlignedBuffer& buffer, size_t bytes) {
+  if (buffer.size() >= bytes) return;
+  io::AlignedBuffer larger(std::bit_ceil(bytes));
+  copy_bytes(larger.data(), buffer.bytes());
+  buffer = std::move(larger);
+}
+
+}  // namespace
+
+LogFile::LogFile(io::Environment& environment, ClusterId cluster, Segments& segments, size_t cache_bytes)
+    : environment_(environment), cluster_(cluster), segments_(segments), cache_bytes_(cache_bytes) {}
+
+LogFile::Stretch LogFile::stretch_for(Lsn from, Lsn until) const {
+  const uint64_t start = round_down(raw(from), block_payload);
+  until = std::min({until, Lsn{start + longest_stretch_blocks * block_payload},
+                    segments_.start_of(segments_.index_of(from) + 1)});
+  const uint64_t blocks = (round_up(raw(until), block_payload) - start) / block_payload;
+  return {sector_of(Lsn{start}), blocks * io::block_size, until};
+}
+
+Sector LogFile::sector_in(io::AlignedBuffer& buffer, const Stretch& stretch, uint64_t number) const {
+  return {buffer.data() + (number - stretch.first_sector) * sector_bytes, cluster_, number};
+}
+
+// What cannot be read is damaged like anything else, so it is loaded as zeros.
+void LogFile::load(const Stretch& stretch, io::AlignedBuffer& buffer) {
+  make_room(buffer, stretch.bytes);
+  const std::span<char> blocks = buffer.span().first(stretch.bytes);
+  const auto file = segments_.find(segments_.index_of(start_of_sector(stretch.first_sector)));
+  if (file != nullptr && file->read(segments_.file_offset_of(stretch.first_sector), blocks).ok()) return;
+  std::ranges::fill(blocks, 0);
+}
+
+void LogFile::recover(Lsn base, Epoch adopted) {
+  base_ = base;
+  stamp_ = stamp_of(adopted);
+  Lsn end = base;
+  if (adopted != Epoch{}) {
+    end = furthest_claim(base);
+    std::string last_write;
+    read_from_disk(end, segments_.end_of_last(), last_write);
+    end += whole_groups_size(last_write);
+  }
+  restart_at(end);
+}
+
+Lsn LogFile::furthest_claim(Lsn from) {
+  Lsn furthest = from;
+  io::AlignedBuffer buffer;
+  while (from < segments_.end_of_last()) {
+    const Stretch stretch = stretch_for(from, max_lsn);
+    load(stretch, buffer);
+    for (uint64_t number = sector_of(from); start_of_sector(number) < stretch.until; ++number) {
+      const std::optional<Sector::Content> content = sector_in(buffer, stretch, number).content();
+      if (content && content->stamp == stamp_) furthest = std::max(furthest, content->synced);
+    }
+    from = stretch.until;
+  }
+  return furthest;
+}
+
+Lsn LogFile::read(Lsn from, Lsn until, std::string& out) {
+  CHECK(until <= synced_);
+  // The cache moves on while the disk is being read.
+  while (from < until && (from < recent_.start() || until > recent_.end())) {
+    const Lsn wanted = from < recent_.start() ? std::min(until, recent_.start()) : until;
+    from = read_from_disk(from, wanted, out);
+    if (from < wanted) return from;
+  }
+  if (from >= until) return from;
+  out.resize(out.size() + (until - from));
+  recent_.copy(from, std::span(out).last(until - from));
+  return until;
+}
+
+Lsn LogFile::read_from_disk(Lsn from, Lsn until, std::string& out) {
+  io::AlignedBuffer buffer;
+  while (from < until) {
+    const Stretch stretch = stretch_for(from, until);
+    load(stretch, buffer);
+    while (from < stretch.until) {
+      const Sector sector = sector_in(buffer, stretch, sector_of(from));
+      const std::optional<Sector::Content> content = sector.content();
+      if (!content || content->first > from) return from;
+      const Lsn end = std::min({content->end, until, content->stamp == stamp_ ? max_lsn : base_});
+      if (end <= from) return from;
+      out += sector.payload(from, end);
+      from = end;
+    }
+  }
+  return from;
+}
+
+// The write buffer holds what the stretch's first and last sectors held before.
+Status LogFile::store(const Stretch& stretch, Lsn from, LogSource source, Lsn claimed_synced) {
+  while (from < stretch.until) {
+    const uint64_t number = sector_of(from);
+    const Lsn end = std::min(stretch.until, start_of_sector(number + 1));
+    sector_in(write_buffer_, stretch, number).store({from, end, stamp_, claimed_synced}, source, std::max(synced_, from));
+    from = end;
+  }
+  const auto file = segments_.find(segments_.index_of(start_of_sector(stretch.first_sector)));
+  if (file == nullptr) return error(Code::not_found, "the log segment for position {} is missing", stretch.until);
+  const Bytes blocks = write_buffer_.bytes().substr(0, stretch.bytes);
+  return halt_on_failure(environment_, file->write_durably(segments_.file_offset_of(stretch.first_sector), blocks));
+}
+
+Status LogFile::sync() {
+  const std::lock_guard guard(writing_);
+  const Lsn target = received();
+  const auto from_memory = [&](Lsn position, std::span<char> out) { recent_.copy(position, out); };
+  for (Lsn from = synced_; from < target;) {
+    if (!buffer_holds_last_block_) load(stretch_for(from, from + 1), write_buffer_);
+    const Stretch stretch = stretch_for(from, target);
+    make_room(write_buffer_, stretch.bytes);
+    const size_t used_bytes = (sector_of(Lsn{raw(stretch.until) - 1}) + 1 - stretch.first_sector) * sector_bytes;
+    std::memset(write_buffer_.data() + used_bytes, 0, stretch.bytes - used_bytes);
+    RETURN_IF_ERROR(store(stretch, from, from_memory, synced_));
+    std::memmove(write_buffer_.data(), write_buffer_.data() + stretch.bytes - io::block_size, io::block_size);
+    buffer_holds_last_block_ = true;
+    from = stretch.until;
+  }
+  synced_ = target;
+  if (raw(synced_) > cache_bytes_) recent_.drop_before(Lsn{raw(synced_) - cache_bytes_});
+  return {};
+}
+
+Status LogFile::patch(Lsn from, Bytes bytes) {
+  const std::lock_guard guard(writing_);
+  const Lsn start = from;
+  const Lsn until = std::min(start + bytes.size(), synced_);
+  const auto from_peer = [&](Lsn position, std::span<char> out) {
+    copy_bytes(out.data(), bytes.substr(position - start, out.size()));
+  };
+  buffer_holds_last_block_ = false;
+  while (from < until) {
+    const Stretch stretch = stretch_for(from, until);
+    load(stretch, write_buffer_);
+    RETURN_IF_ERROR(store(stretch, from, from_peer, Lsn{}));
+    from = stretch.until;
+  }
+  return {};
+}
+
+void LogFile::cut(Lsn end, Epoch adopted) {
+  const std::lock_guard guard(writing_);
+  CHECK(end <= synced_);
+  base_ = end;
+  stamp_ = stamp_of(adopted);
+  restart_at(end);
+}
+
+void LogFile::skip_to(Lsn position) {
+  const std::lock_guard guard(writing_);
+  if (position > synced_) restart_at(position);
+}
+
+void LogFile::restart_at(Lsn position) {
+  synced_ = position;
+  recent_.restart_at(position);
+  buffer_holds_last_block_ = false;
+}
+
+}  // namespace spillway::log

@@ -1,0 +1,74 @@
+// LogFile is a keeper's copy of the log, on disk and, for its most recent part, in memory. Only the
+// tasks of one worker may call it.
+//   F1. synced() and received() lie between groups, and everything before synced() is on disk.
+//   F2. Beyond the `base` given at recovery or at the last cut, only sectors count that were written
+//       in the adopted epoch. So one write of the control file cuts the log, atomically.
+//   F3. Each sector says how far the log had been synced when it was written. A bad sector before
+//       such a point is damage, and is left to be patched. Only a bad sector after it ends the log.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "io/sync.h"
+#include "log/keeper/recent_log.h"
+#include "log/keeper/segments.h"
+
+namespace spillway::log {
+
+class LogFile {
+ public:
+  LogFile(io::Environment& environment, ClusterId cluster, Segments& segments, size_t cache_bytes);
+
+  // Finds the end of a log that is known to reach at least to `base`.
+  void recover(Lsn base, Epoch adopted);
+
+  Lsn synced() const { return synced_; }
+  Lsn received() const { return recent_.end(); }
+
+  // Takes whole groups into memory. Their segments must exist.
+  void append(Bytes groups) { recent_.append(groups); }
+  // Writes all that had been received when it was called. If that fails, the node halts.
+  Status sync();
+
+  // Adds synced log to `out`, up to `until` or the first damage. Returns how far it got.
+  Lsn read(Lsn from, Lsn until, std::string& out);
+  // Overwrites synced log with the same bytes from a peer.
+  Status patch(Lsn from, Bytes bytes);
+
+  // Both take effect on disk when the control file says the same.
+  void cut(Lsn end, Epoch adopted);
+  void skip_to(Lsn position);
+
+ private:
+  // Whole blocks of one segment, in a buffer.
+  struct Stretch {
+    uint64_t first_sector;
+    size_t bytes;
+    Lsn until;  // The end of the part of the log that it is wanted for.
+  };
+
+  Stretch stretch_for(Lsn from, Lsn until) const;
+  Sector sector_in(io::AlignedBuffer& buffer, const Stretch& stretch, uint64_t number) const;
+  void load(const Stretch& stretch, io::AlignedBuffer& buffer);
+  Status store(const Stretch& stretch, Lsn from, LogSource source, Lsn claimed_synced);
+  Lsn read_from_disk(Lsn from, Lsn until, std::string& out);
+  Lsn furthest_claim(Lsn from);
+  void restart_at(Lsn position);
+
+  io::Environment& environment_;
+  const ClusterId cluster_;
+  Segments& segments_;
+  const size_t cache_bytes_;
+
+  RecentLog recent_;
+  Lsn synced_{};
+  Lsn base_{};
+  uint32_t stamp_ = 0;
+
+  io::Mutex writing_;
+  io::AlignedBuffer write_buffer_;
+  bool buffer_holds_last_block_ = false;
+};
+
+}  // namespace spillway::log

@@ -1,0 +1,112 @@
+#include "log/keeper/mender.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/groups.h"
+#include "log/wire.h"
+
+namespace spillway::log {
+
+Fetched answer_fetch(Replica& replica, const Fetch& request) {
+  const Epoch adopted = replica.acceptor().adopted();
+  const bool same_writer = adopted == request.adopted;
+  if (request.from < replica.start()) return {FetchOutcome::freed};
+  const Lsn shared_until = same_writer ? replica.synced() : std::min(replica.durable(), request.durable);
+  if (request.from >= shared_until) return {same_writer ? FetchOutcome::absent : FetchOutcome::unknown};
+
+  Fetched fetched{FetchOutcome::found};
+  replica.read(request.from, std::min({request.until, request.from + batch_bytes, shared_until}), fetched.bytes);
+  // The log may have been cut and written again while the disk was being read.
+  if (fetched.bytes.empty() || adopted != replica.acceptor().adopted()) return {FetchOutcome::unknown};
+  return fetched;
+}
+
+Mender::Mender(io::Environment& environment, const KeeperOptions& options, Replica& replica,
+               const Housekeeper& housekeeper)
+    : timing_(options.timing), replica_(replica), housekeeper_(housekeeper), peers_(environment, options) {}
+
+void Mender::run() {
+  io::Instant next_complaint_at = io::after(timing_.silence);
+  while (!io::is_cancelled()) {
+    const auto has_work = [&] { return replica_.damage() || is_behind(); };
+    if (!replica_.needs_peers().wait_until(io::after(timing_.silence), has_work).ok()) {
+      peers_.hang_up();
+      next_complaint_at = io::after(timing_.silence);
+      continue;
+    }
+    const bool was_behind = is_behind();
+    Status status = replica_.damage() ? repair(*replica_.damage()) : Status();
+    if (was_behind) status = catch_up();
+    if (status.ok()) continue;
+    if (io::now() >= next_complaint_at) {
+      spdlog::warn("waiting for a peer: {}", status);
+      next_complaint_at = io::after(5 * timing_.silence);
+    }
+    io::sleep_for(timing_.heartbeat / 5).ignore();
+  }
+}
+
+PeerClient::Answer Mender::fetch(Lsn from, Lsn until) {
+  const Acceptor& acceptor = replica_.acceptor();
+  return peers_.fetch(acceptor.peers(), {acceptor.adopted(), replica_.guidance().durable, from, until});
+}
+
+Status Mender::catch_up() {
+  const Epoch epoch = replica_.acceptor().adopted();
+  const Lsn from = replica_.received();
+  const Lsn until = replica_.guidance().fetch_until;
+  std::string bytes;
+  size_t whole = 0;
+  while (whole == 0 && from + bytes.size() < until) {
+    const Lsn next = from + bytes.size();
+    const PeerClient::Answer answer = fetch(next, std::min(until, next + batch_bytes));
+    if (!replica_.acceptor().follows(epoch)) return error(Code::fenced, "the writer of epoch {} is gone", epoch);
+    if (answer.bytes.empty()) return do_without(next, answer);
+    bytes += answer.bytes;
+    ASSIGN_OR_RETURN(whole, checked_groups_size(bytes));
+  }
+  if (whole == 0 && from < until) return error(Code::invalid_argument, "no group ends at {}", until);
+  fetched_bytes_.add(whole);
+  return replica_.append(epoch, from, Bytes(bytes).substr(0, whole), io::after(timing_.silence));
+}
+
+Status Mender::repair(Lsn suspect) {
+  const Epoch adopted = replica_.acceptor().adopted();
+  suspect = std::clamp(suspect, replica_.start(), replica_.synced());
+  const Lsn until = std::min(suspect + batch_bytes, replica_.synced());
+  std::string intact;
+  const Lsn damaged = replica_.read(suspect, until, intact);
+  if (damaged == until) replica_.set_damage(std::nullopt);
+  if (damaged == until || adopted != replica_.acceptor().adopted()) return {};
+
+  const PeerClient::Answer answer = fetch(damaged, until);
+  if (adopted != replica_.acceptor().adopted() || damaged < replica_.start()) return {};
+  if (!answer.bytes.empty()) {
+    spdlog::warn("the log was damaged at position {}, and is repaired from a peer", damaged);
+    repairs_.add();
+    return replica_.patch(adopted, damaged, answer.bytes);
+  }
+  if (answer.all_absent && damaged >= replica_.guidance().durable && !replica_.acceptor().peers().empty()) {
+    spdlog::warn("the log is damaged at position {}, which no peer has reached: it was never committed", damaged);
+    return replica_.abandon_tail();
+  }
+  return do_without(damaged, answer);
+}
+
+Status Mender::do_without(Lsn position, const PeerClient::Answer& answer) {
+  if (position < housekeeper_.freeable()) return replica_.free_before(housekeeper_.freeable());
+  const Lsn checkpoint = replica_.guidance().checkpoint;
+  if (position >= checkpoint || (!answer.some_freed && !answer.all_answered)) {
+    return error(Code::unavailable, "none of {} has sent the log at position {}",
+                 fmt::join(replica_.acceptor().peers(), ", "), position);
+  }
+  spdlog::info("no peer has the log at {} any more: going on from {}, with their pages", position, checkpoint);
+  return replica_.free_before(checkpoint);
+}
+
+void Mender::report(MetricsVisitor& visitor) const {
+  visitor.counter("log_fetched_bytes_total", "Log that was fetched from peers to catch up", fetched_bytes_.value());
+  visitor.counter("log_repairs_total", "Damaged parts of the log that a peer replaced", repairs_.value());
+}
+
+}  // namespace spillway::log

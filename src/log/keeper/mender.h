@@ -1,0 +1,41 @@
+// Mender gets from the peers what this keeper's log lacks: a tail that it has missed, or a damaged part.
+//   M1. A peer answers only with log that is ours too: it follows the same writer, which has fenced
+//       every earlier one there, or both sides know the bytes to be durable.
+//   M2. Damaged log is given up only if a majority's checkpoint has made it needless, or if every peer
+//       says that it never had it. The keeper then loses its vote until it has caught up.
+#pragma once
+
+#include "base/metrics.h"
+#include "log/keeper/housekeeper.h"
+#include "log/keeper/peer_client.h"
+#include "log/keeper/replica.h"
+
+namespace spillway::log {
+
+// The peer's side.
+Fetched answer_fetch(Replica& replica, const Fetch& request);
+
+class Mender {
+ public:
+  Mender(io::Environment& environment, const KeeperOptions& options, Replica& replica, const Housekeeper& housekeeper);
+
+  void run();
+  // Any thread may call it.
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  bool is_behind() const { return replica_.guidance().fetch_until > replica_.received(); }
+  PeerClient::Answer fetch(Lsn from, Lsn until);
+  Status catch_up();
+  Status repair(Lsn suspect);
+  Status do_without(Lsn position, const PeerClient::Answer& answer);
+
+  const Timing timing_;
+  Replica& replica_;
+  const Housekeeper& housekeeper_;
+  PeerClient peers_;
+  Counter fetched_bytes_;
+  Counter repairs_;
+};
+
+}  // namespace spillway::log

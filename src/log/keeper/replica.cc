@@ -1,0 +1,208 @@
+#include "log/keeper/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
+namespace spillway::log {
+namespace {
+
+constexpr uint64_t largest_segment_bytes = 16 * MiB;
+constexpr uint64_t fewest_segments = 16;
+constexpr uint64_t most_unsynced_bytes = 16 * MiB;
+
+}  // namespace
+
+ControlState Replica::empty_state(const KeeperOptions& options, Members members) {
+  const uint64_t segment_bytes = std::min(largest_segment_bytes, options.limit_bytes / fewest_segments);
+  const bool incomplete = members.empty();
+  return {.segment_bytes = io::align_down(segment_bytes),
+          .acceptor = {.membership = {.voters = std::move(members)}, .incomplete = incomplete}};
+}
+
+Replica::Replica(io::Environment& environment, const KeeperOptions& options, ControlFile control, ControlState state)
+    : environment_(environment),
+      control_(std::move(control)),
+      saved_(std::move(state)),
+      acceptor_(saved_.acceptor, Incarnation{environment.random() | 1}, options.timing.lease, io::now()),
+      segments_(environment, options.directory, saved_.segment_bytes),
+      log_(environment, options.cluster, segments_, options.cache_bytes),
+      guidance_{.durable = saved_.durable} {
+  if (options.trust_disk && !saved_.acceptor.incomplete) acceptor_.admit();
+}
+
+Status Replica::recover() {
+  RETURN_IF_ERROR(segments_.open());
+  log_.recover(saved_.base, acceptor_.adopted());
+  // Also makes sure that both copies of the control file are good, and durable.
+  return save(current_state());
+}
+
+ControlState Replica::current_state() const {
+  return {saved_.segment_bytes, acceptor_.state(), start(), durable(), synced()};
+}
+
+Status Replica::save(ControlState state) {
+  RETURN_IF_ERROR(control_.save(state));
+  saved_ = std::move(state);
+  return {};
+}
+
+void Replica::finish_step() {
+  on_step_();
+  progress_.notify();
+  needs_space_.notify();
+}
+
+Status Replica::check_follows(Epoch epoch) const {
+  if (acceptor_.follows(epoch)) [[likely]] return {};
+  if (epoch >= acceptor_.state().promised) return error(Code::invalid_argument, "epoch {} has not been announced", epoch);
+  return error(Code::fenced, "epoch {} has been superseded by {}", epoch, acceptor_.state().promised);
+}
+
+Status Replica::promise(const Vote& vote) {
+  const std::lock_guard guard(stepping_);
+  acceptor_.promise(vote.epoch, vote.writer);
+  return saved_.acceptor == acceptor_.state() ? Status() : save(current_state());
+}
+
+Status Replica::adopt(const Elected& elected) {
+  if (elected.epoch() == Epoch{} || elected.membership.voters.empty()) {
+    return error(Code::invalid_argument, "a writer needs an epoch and a membership");
+  }
+  const std::lock_guard guard(stepping_);
+  if (elected.epoch() < acceptor_.state().promised) return check_follows(elected.epoch());
+  if (elected.epoch() != acceptor_.adopted()) {
+    RETURN_IF_ERROR(begin_epoch(elected));
+  } else if (acceptor_.state_after(elected) != saved_.acceptor) {
+    ControlState state = current_state();
+    state.acceptor = acceptor_.state_after(elected);
+    RETURN_IF_ERROR(save(std::move(state)));
+  }
+  acceptor_.adopt(elected);
+  acceptor_.grant_lease(io::now());
+  finish_step();
+  return {};
+}
+
+Status Replica::begin_epoch(const Elected& elected) {
+  acceptor_.promise(elected.epoch(), elected.writer);
+  RETURN_IF_ERROR(log_.sync());
+  ControlState state = current_state();
+  ASSIGN_OR_RETURN(state.base, acceptor_.cut_for(elected, synced(), durable()));
+  state.acceptor = acceptor_.state_after(elected);
+  if (state.base < synced()) {
+    spdlog::info("epoch {} cuts the log from {} back to {}", elected.epoch(), synced(), state.base);
+  }
+  // Segments that have outlived their control file are kept until a writer has been found without them.
+  if (acceptor_.adopted() == Epoch{} && state.acceptor.incomplete) RETURN_IF_ERROR(segments_.remove_all());
+  RETURN_IF_ERROR(save(std::move(state)));
+  log_.cut(saved_.base, elected.epoch());
+  guidance_ = {.durable = saved_.durable};
+  wanted_end_ = {};
+  return {};
+}
+
+Status Replica::heed(const Append& append) {
+  RETURN_IF_ERROR(check_follows(append.epoch));
+  if (append.checkpoint > append.durable) return error(Code::invalid_argument, "a checkpoint beyond the durable log");
+  acceptor_.grant_lease(io::now());
+  const Lsn durable_before = durable();
+  guidance_ = {std::max(guidance_.durable, append.durable), std::max(guidance_.checkpoint, append.checkpoint),
+               append.slowest, append.fetch_until};
+  if (durable() > durable_before) progress_.notify();
+  if (guidance_.fetch_until > received()) needs_peers_.notify();
+  return {};
+}
+
+Status Replica::admit(const Admit& admit) {
+  const std::lock_guard guard(stepping_);
+  if (!acceptor_.accepts(admit) || acceptor_.standing() == Standing::admitted) return {};
+  acceptor_.admit();
+  spdlog::info("admitted in epoch {}, with the log up to {}", admit.epoch, synced());
+  if (saved_.acceptor != acceptor_.state()) RETURN_IF_ERROR(save(current_state()));
+  finish_step();
+  return {};
+}
+
+Status Replica::append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadline) {
+  const Lsn end = start + groups.size();
+  const auto has_room = [&] {
+    return end <= segments_.end_of_run(received()) && received() - synced() < most_unsynced_bytes;
+  };
+  if (start <= received() && !has_room()) {
+    wanted_end_ = std::max(wanted_end_, end);
+    needs_space_.notify();
+    const Status waited = progress_.wait_until(deadline, [&] { return !acceptor_.follows(epoch) || has_room(); });
+    if (waited.is(Code::timed_out)) return error(Code::disk_full, "no room for the log up to {}", end);
+    RETURN_IF_ERROR(waited);
+  }
+  RETURN_IF_ERROR(check_follows(epoch));
+  if (start > received()) return error(Code::invalid_argument, "the log ends at {}, not at {}", received(), start);
+  if (end <= received()) return {};
+  if (segments_.index_of(end) != segments_.index_of(received())) needs_space_.notify();
+  log_.append(groups.substr(received() - start));
+  needs_sync_.notify();
+  return {};
+}
+
+Status Replica::wait_for_unsynced() {
+  return needs_sync_.wait_until(io::no_deadline, [&] { return received() > synced(); });
+}
+
+Status Replica::sync() {
+  RETURN_IF_ERROR(log_.sync());
+  progress_.notify();
+  return {};
+}
+
+Lsn Replica::read(Lsn from, Lsn until, std::string& out) {
+  const Lsn reached = log_.read(from, until, out);
+  if (reached < until) {
+    damage_ = reached;
+    needs_peers_.notify();
+  }
+  return reached;
+}
+
+Status Replica::patch(Epoch adopted, Lsn from, Bytes bytes) {
+  const std::lock_guard guard(stepping_);
+  if (adopted != acceptor_.adopted() || from < start()) return {};
+  for (uint64_t index = segments_.index_of(from); segments_.start_of(index) < from + bytes.size(); ++index) {
+    RETURN_IF_ERROR(segments_.provide(index, [] { return true; }));
+  }
+  RETURN_IF_ERROR(log_.patch(from, bytes));
+  progress_.notify();
+  return {};
+}
+
+Status Replica::abandon_tail() {
+  const std::lock_guard guard(stepping_);
+  acceptor_.start_afresh(Incarnation{environment_.random() | 1});
+  finish_step();
+  RETURN_IF_ERROR(log_.sync());
+  log_.cut(durable(), acceptor_.adopted());
+  return save(current_state());
+}
+
+Status Replica::free_before(Lsn position) {
+  const std::lock_guard guard(stepping_);
+  if (position <= start() || position > guidance_.durable) return {};
+  ControlState state = current_state();
+  state.start = position;
+  state.durable = std::max(state.durable, position);
+  state.base = std::max(state.base, position);
+  RETURN_IF_ERROR(control_.save(state));
+  log_.skip_to(position);
+  saved_ = std::move(state);
+  finish_step();
+  return {};
+}
+
+Status Replica::save_progress() {
+  const std::lock_guard guard(stepping_);
+  ControlState state = current_state();
+  return state == saved_ ? Status() : save(std::move(state));
+}
+
+}  // namespace spillway::log

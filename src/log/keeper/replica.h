@@ -1,0 +1,102 @@
+// Replica is a keeper's durable state, and every step that changes it: the Acceptor decides, the
+// control file records, and the log follows. Only the tasks of one worker may call it.
+//   R1. start() <= durable() <= synced() <= received(), and all lie between groups.
+//   R2. Nothing is added to the log except for the writer that it follows at that very moment.
+//   R3. One step at a time changes the control file, and has it on disk before it returns.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "log/keeper/control_file.h"
+#include "log/keeper/log_file.h"
+#include "log/keeper/options.h"
+#include "log/signal.h"
+
+namespace spillway::log {
+
+class Replica {
+ public:
+  // What its writer has told it. See Append.
+  struct Guidance {
+    Lsn durable{};
+    Lsn checkpoint{};
+    Lsn slowest{};
+    Lsn fetch_until{};
+  };
+
+  // The state of a keeper that holds nothing. With no members, it has lost its disk.
+  static ControlState empty_state(const KeeperOptions& options, Members members);
+
+  Replica(io::Environment& environment, const KeeperOptions& options, ControlFile control, ControlState state);
+  Status recover();
+  // Called after each step that may have changed start(), the standing or the membership.
+  void on_step(std::function<void()> observer) { on_step_ = std::move(observer); }
+
+  const Acceptor& acceptor() const { return acceptor_; }
+  const Guidance& guidance() const { return guidance_; }
+  Segments& segments() { return segments_; }
+  const Segments& segments() const { return segments_; }
+  Lsn start() const { return saved_.start; }
+  Lsn durable() const { return std::min(guidance_.durable, synced()); }
+  Lsn synced() const { return log_.synced(); }
+  Lsn received() const { return log_.received(); }
+
+  // For the writer's requests. They fail as fenced if it has been superseded.
+  Status promise(const Vote& vote);
+  Status adopt(const Elected& elected);
+  Status heed(const Append& append);
+  Status admit(const Admit& admit);
+  void on_resign(const Resign& resign) { acceptor_.on_resign(resign); }
+
+  // Adds whole, checked groups, less any that it has already. Waits for room on the disk.
+  Status append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadline);
+  Status wait_for_unsynced();
+  Status sync();
+  // How far appends that are waiting need segments.
+  Lsn wanted_end() const { return std::max(wanted_end_, received()); }
+
+  // Adds synced log to `out`, up to `until` or the first damage, which it notes. Returns how far it got.
+  Lsn read(Lsn from, Lsn until, std::string& out);
+  std::optional<Lsn> damage() const { return damage_; }
+  void set_damage(std::optional<Lsn> position) { damage_ = position; }
+  Status patch(Epoch adopted, Lsn from, Bytes bytes);
+  // Cuts off what is not known to be durable, and gives up the vote.
+  Status abandon_tail();
+
+  // Moves the start up to a durable position, which may even lie beyond the end.
+  Status free_before(Lsn position);
+  // Shortens the next recovery, and lets it tell damage to the latest write from a torn one.
+  Status save_progress();
+  Lsn saved_end() const { return saved_.base; }
+
+  Signal& progress() { return progress_; }        // synced(), durable(), start() or the segments changed.
+  Signal& needs_space() { return needs_space_; }  // wanted_end() has reached another segment.
+  Signal& needs_peers() { return needs_peers_; }  // There is damage, or something to fetch.
+
+ private:
+  Status check_follows(Epoch epoch) const;
+  ControlState current_state() const;
+  Status save(ControlState state);
+  Status begin_epoch(const Elected& elected);
+  void finish_step();
+
+  io::Environment& environment_;
+  ControlFile control_;
+  ControlState saved_;
+  Acceptor acceptor_;
+  Segments segments_;
+  LogFile log_;
+  Guidance guidance_;
+  Lsn wanted_end_{};
+  std::optional<Lsn> damage_;
+
+  io::Mutex stepping_;
+  std::function<void()> on_step_ = [] {};
+  Signal progress_;
+  Signal needs_sync_;
+  Signal needs_space_;
+  Signal needs_peers_;
+};
+
+}  // namespace spillway::log

@@ -1,0 +1,120 @@
+#include "log/keeper/segments.h"
+
+#include <charconv>
+#include <mutex>
+
+#include "base/units.h"
+#include "log/keeper/durability.h"
+
+namespace spillway::log {
+namespace {
+
+constexpr std::string_view segment_extension = ".log";
+constexpr std::string_view spare_extension = ".spare";
+
+// Small enough that a commit's write does not queue for long behind one.
+constexpr size_t zeros_at_once = 256 * KiB;
+
+std::optional<uint64_t> index_in(std::string_view name, std::string_view extension) {
+  uint64_t index = 0;
+  const auto [rest, failure] = std::from_chars(name.begin(), name.end(), index, 16);
+  if (failure != std::errc() || std::string_view(rest, name.end()) != extension) return std::nullopt;
+  return index;
+}
+
+}  // namespace
+
+Segments::Segments(io::Environment& environment, std::string directory, uint64_t segment_bytes)
+    : environment_(environment), directory_(std::move(directory)), segment_bytes_(segment_bytes) {}
+
+std::string Segments::path_of(uint64_t index, std::string_view extension) const {
+  return fmt::format("{}/{:012x}{}", directory_, index, extension);
+}
+
+Status Segments::open() {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.disk().list(directory_));
+  for (const std::string& name : names) {
+    if (const auto index = index_in(name, spare_extension)) spares_.push_back(*index);
+    if (const auto index = index_in(name, segment_extension)) {
+      // One that is short and cannot grow counts as missing.
+      if (Status opened = open_segment(*index); !opened.ok() && !opened.is(Code::disk_full)) return opened;
+    }
+  }
+  // A process that was killed may have left writes and names that are visible, but not durable.
+  return halt_on_failure(environment_, environment_.disk().sync_directory(directory_));
+}
+
+Status Segments::open_segment(uint64_t index) {
+  ASSIGN_OR_RETURN(std::unique_ptr<io::File> file,
+                   environment_.disk().open(path_of(index, segment_extension), {.direct = true}));
+  ASSIGN_OR_RETURN(const uint64_t size, file->size());
+  if (size < segment_bytes_) RETURN_IF_ERROR(file->allocate(segment_bytes_));
+  RETURN_IF_ERROR(halt_on_failure(environment_, file->sync()));
+  files_[index] = std::move(file);
+  return {};
+}
+
+std::shared_ptr<io::File> Segments::find(uint64_t index) const {
+  const auto entry = files_.find(index);
+  return entry == files_.end() ? nullptr : entry->second;
+}
+
+Lsn Segments::end_of_run(Lsn position) const {
+  uint64_t index = index_of(position);
+  while (files_.contains(index)) ++index;
+  return std::max(position, start_of(index));
+}
+
+Status Segments::provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
+  const std::lock_guard guard(changing_);
+  if (files_.contains(index)) return {};
+  if (spares_.empty()) RETURN_IF_ERROR(make_spare(index, in_a_hurry));
+
+  io::Disk& disk = environment_.disk();
+  const std::string spare = path_of(spares_.back(), spare_extension);
+  spares_.pop_back();
+  RETURN_IF_ERROR(disk.rename(spare, path_of(index, segment_extension)));
+  RETURN_IF_ERROR(halt_on_failure(environment_, disk.sync_directory(directory_)));
+  return open_segment(index);
+}
+
+Status Segments::make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
+  const std::string path = path_of(index, spare_extension);
+  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file,
+                   environment_.disk().open(path, {.create = true, .direct = true}));
+  Status status = file->allocate(segment_bytes_);
+  const io::AlignedBuffer zeros(std::min<size_t>(zeros_at_once, segment_bytes_));
+  for (uint64_t offset = 0; status.ok() && offset < segment_bytes_ && !in_a_hurry(); offset += zeros.size()) {
+    status = file->write(offset, zeros.bytes().substr(0, segment_bytes_ - offset));
+  }
+  if (!status.ok()) {
+    environment_.disk().remove(path).ignore();
+    return status;
+  }
+  spares_.push_back(index);
+  return {};
+}
+
+Status Segments::retire_before(uint64_t index, size_t spares_to_keep) {
+  const std::lock_guard guard(changing_);
+  io::Disk& disk = environment_.disk();
+  while (!files_.empty() && files_.begin()->first < index) {
+    const uint64_t oldest = files_.begin()->first;
+    files_.erase(files_.begin());
+    RETURN_IF_ERROR(disk.rename(path_of(oldest, segment_extension), path_of(oldest, spare_extension)));
+    if (std::ranges::find(spares_, oldest) == spares_.end()) spares_.push_back(oldest);
+  }
+  while (spares_.size() > spares_to_keep) {
+    const uint64_t spare = spares_.back();
+    spares_.pop_back();
+    RETURN_IF_ERROR(disk.remove(path_of(spare, spare_extension)));
+  }
+  return {};
+}
+
+Status Segments::remove_all() {
+  RETURN_IF_ERROR(retire_before(UINT64_MAX, 0));
+  return halt_on_failure(environment_, environment_.disk().sync_directory(directory_));
+}
+
+}  // namespace spillway::log

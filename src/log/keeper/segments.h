@@ -1,0 +1,56 @@
+// Segments are the files of a keeper's log: all of one size, and numbered by their place in the log.
+// A file that is no longer needed becomes a spare and is used again, because overwriting blocks
+// changes no metadata, and so syncs several times faster than filling new ones.
+//   G1. A segment has its full size and a durable name before find() returns it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/environment.h"
+#include "io/sync.h"
+#include "log/keeper/sector.h"
+
+namespace spillway::log {
+
+class Segments {
+ public:
+  Segments(io::Environment& environment, std::string directory, uint64_t segment_bytes);
+  Status open();
+
+  uint64_t segment_bytes() const { return segment_bytes_; }
+  uint64_t payload_bytes() const { return segment_bytes_ / sector_bytes * sector_payload; }
+  uint64_t index_of(Lsn position) const { return raw(position) / payload_bytes(); }
+  Lsn start_of(uint64_t index) const { return Lsn{index * payload_bytes()}; }
+  uint64_t file_offset_of(uint64_t sector) const { return sector * sector_bytes % segment_bytes_; }
+
+  // Null if it is missing. It can still be read after it has been retired, but holds other sectors then.
+  std::shared_ptr<io::File> find(uint64_t index) const;
+  // The end of the unbroken run of segments in which `position` lies, or else `position`.
+  Lsn end_of_run(Lsn position) const;
+  Lsn end_of_last() const { return files_.empty() ? Lsn{} : start_of(files_.rbegin()->first + 1); }
+  uint64_t disk_bytes() const { return (files_.size() + spares_.size()) * segment_bytes_; }
+
+  // Makes sure that it exists. A new file is filled with zeros for as long as there is no hurry.
+  Status provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry);
+  Status retire_before(uint64_t index, size_t spares_to_keep);
+  Status remove_all();
+
+ private:
+  std::string path_of(uint64_t index, std::string_view extension) const;
+  Status open_segment(uint64_t index);
+  Status make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry);
+
+  io::Environment& environment_;
+  const std::string directory_;
+  const uint64_t segment_bytes_;
+  io::Mutex changing_;
+  std::map<uint64_t, std::shared_ptr<io::File>> files_;
+  std::vector<uint64_t> spares_;
+};
+
+}  // namespace spillway::log

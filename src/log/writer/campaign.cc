@@ -1,0 +1,96 @@
+#include "log/writer/campaign.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "io/random.h"
+#include "log/signal.h"
+#include "log/wire.h"
+
+namespace spillway::log {
+namespace {
+
+// One election, with a task for each node, so that none waits for another.
+class Campaign {
+ public:
+  Campaign(io::Environment& environment, const WriterOptions& options)
+      : environment_(environment),
+        options_(options),
+        election_(WriterId{environment.random()}, options.nodes),
+        tasks_(environment) {}
+
+  // Fails as a conflict if a rival got in the way.
+  Result<Mandate> run(io::Deadline deadline) {
+    io::Instant next_complaint_at = io::after(options_.timing.silence);
+    while (!election_.mandate()) {
+      if (election_.is_lost()) return error(Code::conflict, "another writer is trying to take over");
+      if (io::now() >= deadline) return error(Code::unavailable, "{}", obstacle());
+      if (io::now() >= next_complaint_at) {
+        spdlog::warn("cannot take over the log yet: {}", obstacle());
+        next_complaint_at = io::after(5 * options_.timing.silence);
+      }
+      canvass_new_nodes();
+      if (Status waited = changed_.wait(std::min(deadline, next_complaint_at)); waited.is(Code::cancelled)) return waited;
+    }
+    return *election_.mandate();
+  }
+
+ private:
+  void canvass_new_nodes() {
+    for (const io::Address& node : election_.nodes()) {
+      if (!failures_.try_emplace(node).second) continue;
+      tasks_.spawn([this, node] {
+        do {
+          failures_[node] = canvass(node);
+          election_.on_disconnect(node);
+        } while (io::sleep_for(options_.timing.heartbeat).ok());
+      });
+    }
+  }
+
+  Status canvass(const io::Address& node) {
+    const Timing& timing = options_.timing;
+    ASSIGN_OR_RETURN(const std::unique_ptr<io::Channel> channel,
+                     io::Channel::connect(environment_, node, options_.cluster, io::Service::log,
+                                          io::after(timing.silence), channel_limits));
+    for (;;) {
+      const Vote request = election_.request();
+      RETURN_IF_ERROR(send(*channel, request, io::after(timing.silence)));
+      ASSIGN_OR_RETURN(Ballot ballot, receive<Ballot>(*channel, io::after(timing.silence)));
+      failures_[node] = {};
+      election_.on_ballot(node, std::move(ballot), io::now());
+      changed_.notify();
+      changed_.wait_until(io::after(timing.heartbeat), [&] { return election_.request() != request; }).ignore();
+    }
+  }
+
+  std::string obstacle() const {
+    std::string text = election_.obstacle();
+    for (const auto& [node, failure] : failures_) {
+      if (!failure.ok()) text += fmt::format("; {}: {}", node, failure.message());
+    }
+    return text;
+  }
+
+  io::Environment& environment_;
+  const WriterOptions& options_;
+  Election election_;
+  std::map<io::Address, Status> failures_;
+  Signal changed_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace
+
+Result<Mandate> campaign(io::Environment& environment, const WriterOptions& options, io::Deadline deadline) {
+  io::Random random(environment.random());
+  for (;;) {
+    Result<Mandate> mandate = Campaign(environment, options).run(deadline);
+    if (!mandate.status().is(Code::conflict)) return mandate;
+    if (io::now() >= deadline) return error(Code::unavailable, "{}", mandate.status().message());
+    RETURN_IF_ERROR(io::sleep_for(random.between({}, 4 * options.timing.heartbeat)));
+  }
+}
+
+}  // namespace spillway::log

@@ -1,0 +1,114 @@
+#include "log/writer/link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/groups.h"
+#include "log/wire.h"
+
+namespace spillway::log {
+namespace {
+
+constexpr uint64_t most_unacknowledged_bytes = 8 * MiB;
+
+}  // namespace
+
+Link::Link(const Context& context, io::Address keeper)
+    : context_(context), keeper_(std::move(keeper)), task_(context.environment) {
+  task_.spawn([this] { run(); });
+}
+
+void Link::run() {
+  do {
+    const Status ended = converse();
+    // Destroying a channel suspends, and nobody may send on it meanwhile.
+    std::exchange(connection_, {});
+    if (ended.is(Code::cancelled) || ended.is(Code::fenced)) return;
+    if (!std::exchange(is_lost_, true)) spdlog::warn("storage node {} is not taking the log: {}", keeper_, ended);
+    context_.on_disconnect(keeper_);
+  } while (io::sleep_for(context_.options.timing.heartbeat).ok());
+}
+
+Status Link::converse() {
+  const WriterOptions& options = context_.options;
+  ASSIGN_OR_RETURN(connection_.channel,
+                   io::Channel::connect(context_.environment, keeper_, options.cluster, io::Service::log,
+                                        io::after(options.timing.silence), channel_limits));
+  send_elected();
+  for (;;) {
+    ASSIGN_OR_RETURN(const Report report, receive<Report>(*connection_.channel, io::after(options.timing.silence)));
+    connection_.has_reported = true;
+    connection_.next = std::max(connection_.next, report.received);
+    RETURN_IF_ERROR(context_.on_report(keeper_, report));
+    if (std::exchange(is_lost_, false)) spdlog::info("storage node {} is back, at position {}", keeper_, report.synced);
+  }
+}
+
+void Link::send_elected() {
+  const Mandate& mandate = context_.mandate;
+  const Membership& membership = context_.tracker.membership();
+  if (try_send(*connection_.channel, Elected{mandate.writer, mandate.history, membership, keeper_})) {
+    connection_.membership_version = membership.version;
+  }
+}
+
+void Link::ship() {
+  if (!connection_.has_reported) return;
+  const CommitTracker& tracker = context_.tracker;
+  if (connection_.membership_version != tracker.membership().version) send_elected();
+  if (const auto due = tracker.admission_due(keeper_); due && *due != connection_.admitted) {
+    if (try_send(*connection_.channel, Admit{context_.mandate.epoch(), *due})) connection_.admitted = *due;
+  }
+  for (Bytes groups = next_groups(); !groups.empty(); groups = next_groups()) {
+    if (!send_append(groups)) return;
+  }
+  if (connection_.round != tracker.round()) send_append({});
+}
+
+void Link::announce_durable() {
+  if (connection_.has_reported && connection_.durable != context_.tracker.durable()) send_append({});
+}
+
+bool Link::send_append(Bytes groups) {
+  const CommitTracker& tracker = context_.tracker;
+  const Append append{context_.mandate.epoch(), tracker.round(),   connection_.next, tracker.durable(),
+                      tracker.checkpoint(),     tracker.slowest(), fetch_until()};
+  if (!try_send(*connection_.channel, append, groups)) return false;
+  connection_.next += groups.size();
+  connection_.round = append.round;
+  connection_.durable = append.durable;
+  return true;
+}
+
+Lsn Link::fetch_until() const {
+  const Lsn next = connection_.next;
+  const Lsn inherited_end = context_.mandate.inherited_end();
+  if (next == inherited_end || next >= context_.tail.oldest()) return {};
+  return std::max(inherited_end, context_.tracker.durable());
+}
+
+Bytes Link::next_groups() {
+  const Lsn from = connection_.next;
+  const Lsn released = context_.tracker.released();
+  if (from == released) return {};
+  const Report& report = context_.tracker.report_of(keeper_);
+  if (from == context_.mandate.inherited_end()) return from + epoch_marker().size() <= report.room ? epoch_marker() : Bytes();
+  if (from + room_kept_for_markers >= report.room || from - report.synced >= most_unacknowledged_bytes) return {};
+  if (connection_.channel->queued_bytes() >= channel_limits.send_queue_bytes) return {};
+
+  const size_t allowed = std::min(released - from, report.room - from - room_kept_for_markers);
+  const auto read = [&](size_t size) {
+    if (buffer_.size() < size) buffer_.resize(size);
+    return context_.tail.read(from, std::span(buffer_).first(size)) ? Bytes(buffer_).substr(0, size) : Bytes();
+  };
+  const Bytes bytes = read(std::min(allowed, batch_bytes));
+  if (from + bytes.size() == released) return bytes;
+  if (const size_t whole = whole_groups_size(bytes); whole > 0) return bytes.substr(0, whole);
+  const size_t large_group = first_group_size(bytes);
+  return large_group > 0 && large_group <= allowed ? read(large_group) : Bytes();
+}
+
+void Link::resign() {
+  if (connection_.has_reported) try_send(*connection_.channel, Resign{context_.mandate.epoch()});
+}
+
+}  // namespace spillway::log

@@ -1,0 +1,65 @@
+// Link is the writer's connection to one keeper. It makes itself again whenever it breaks.
+//   L1. Sending never waits. What a keeper cannot take now it is sent later, or fetches from its peers.
+//   L2. It sends whole groups, without a gap, and no further than the keeper has room for.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "io/channel.h"
+#include "log/protocol/commit_tracker.h"
+#include "log/writer.h"
+
+namespace spillway::log {
+
+class Link {
+ public:
+  // What all of a writer's links share.
+  struct Context {
+    io::Environment& environment;
+    const WriterOptions& options;
+    const Mandate& mandate;
+    const CommitTracker& tracker;
+    const Tail& tail;
+    std::function<Status(const io::Address&, const Report&)> on_report;
+    std::function<void(const io::Address&)> on_disconnect;
+  };
+
+  Link(const Context& context, io::Address keeper);
+
+  // Sends the log that has been released, and whatever else the keeper must hear at once.
+  void ship();
+  // Also sends the durable position, if there was no log to take it along.
+  void announce_durable();
+
+  void resign();
+
+ private:
+  // Everything that starts afresh with a connection.
+  struct Connection {
+    std::unique_ptr<io::Channel> channel;
+    bool has_reported = false;
+    Lsn next{};
+    uint64_t membership_version = 0;
+    Incarnation admitted{};
+    Round round{};
+    Lsn durable{};
+  };
+
+  void run();
+  Status converse();
+  void send_elected();
+  bool send_append(Bytes groups);
+  Bytes next_groups();
+  Lsn fetch_until() const;
+
+  const Context& context_;
+  const io::Address keeper_;
+  Connection connection_;
+  bool is_lost_ = false;
+  std::string buffer_;
+  io::TaskGroup task_;
+};
+
+}  // namespace spillway::log

@@ -1,0 +1,238 @@
+#include "log/writer/replicator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
+#include "log/groups.h"
+
+namespace spillway::log {
+namespace {
+
+// One batch is being synced while the next travels. More would only be more messages: a keeper
+// syncs all that has arrived at once.
+constexpr size_t batches_in_flight = 2;
+// On a long link, waiting for a batch to finish would cost more than a message does.
+constexpr io::Duration longest_hold = std::chrono::microseconds(500);
+// The next commit usually takes the durable position along before this has passed.
+constexpr io::Duration announcement_delay = std::chrono::milliseconds(1);
+
+SpaceLimit limit_for(const CommitTracker::Space& space) {
+  switch (space.shortage) {
+    case Shortage::log_limit:
+      return {space.slow_from, space.refuse_from, Code::overloaded,
+              "the log is at its limit, because the checkpoint is not keeping up"};
+    case Shortage::page_store:
+      return {space.slow_from, space.refuse_from, Code::overloaded, "the storage nodes' flushers are not keeping up"};
+    case Shortage::disk:
+      return {space.slow_from, space.refuse_from, Code::disk_full, "the disks of the storage nodes are full"};
+  }
+  UNREACHABLE();
+}
+
+}  // namespace
+
+Replicator::Replicator(io::Environment& environment, WriterOptions options, Mandate mandate)
+    : options_(std::move(options)),
+      mandate_(std::move(mandate)),
+      tail_(mandate_.inherited_end() + epoch_marker().size(), options_.tail_bytes),
+      tracker_(mandate_, tail_.start(), io::now()),
+      link_context_{environment,
+                    options_,
+                    mandate_,
+                    tracker_,
+                    tail_,
+                    [this](const io::Address& keeper, const Report& report) { return on_report(keeper, report); },
+                    [this](const io::Address& keeper) {
+                      tracker_.on_disconnect(keeper);
+                      reported_.notify();
+                    }},
+      tasks_(environment) {
+  match_links_to_members();
+  tasks_.spawn([this] { release_batches(); });
+  tasks_.spawn([this] { keep_time(); });
+}
+
+Replicator::~Replicator() {
+  tail_.fail(error(Code::unavailable, "the log writer has stopped"));
+  tasks_.cancel_and_join();
+  // Only a writer that has waited out its predecessors' leases may say that there is none.
+  if (is_settled_) {
+    for (const auto& [keeper, link] : links_) link->resign();
+    // Channels write at the end of a turn.
+    io::yield();
+    io::yield();
+  }
+  while (!links_.empty()) links_.extract(links_.begin());
+}
+
+Status Replicator::settle(io::Deadline deadline) {
+  const auto is_marker_durable = [&] { return tracker_.durable() >= tail_.start() && space_.has_value(); };
+  const Status waited = reported_.wait_until(
+      deadline, [&] { return is_marker_durable() || fenced_.is_set() || tracker_.has_lost_inheritance(); });
+  if (waited.is(Code::timed_out)) return error(Code::unavailable, "{}", tracker_.obstacle());
+  RETURN_IF_ERROR(waited);
+  RETURN_IF_ERROR(tail_.failure());
+  if (!is_marker_durable()) return error(Code::conflict, "no storage node has the log that was chosen any more");
+
+  RETURN_IF_ERROR(io::sleep_until(mandate_.earlier_leases_end));
+  RETURN_IF_ERROR(tail_.failure());
+  is_settled_ = true;
+  summarise();
+  return {};
+}
+
+void Replicator::release_batches() {
+  while (tail_.wait_for_appends_after(tracker_.released(), io::no_deadline).ok()) {
+    if (batches_.size() >= batches_in_flight) {
+      const auto has_room = [&] { return batches_.size() < batches_in_flight; };
+      const Status waited = batch_finished_.wait_until(batches_.back().released_at + longest_hold, has_room);
+      if (waited.is(Code::cancelled)) return;
+    }
+    batches_.push_back({tail_.end(), io::now()});
+    tracker_.on_release(batches_.back().end);
+    ship();
+    io::yield_until_end_of_turn();
+  }
+}
+
+void Replicator::keep_time() {
+  io::Instant next_round_at = io::now();
+  while (!fenced_.is_set()) {
+    const Status woken = fell_idle_.wait(next_round_at);
+    if (woken.is(Code::cancelled) || (woken.ok() && !io::sleep_for(announcement_delay).ok())) return;
+    if (const io::Instant now = io::now(); now >= next_round_at) {
+      next_round_at = now + options_.timing.heartbeat;
+      tracker_.begin_round(now);
+      update_space_limit(now);
+      ship();
+      summarise();
+      match_links_to_members();
+    }
+    for (const auto& [keeper, link] : links_) link->announce_durable();
+  }
+}
+
+Status Replicator::on_report(const io::Address& keeper, const Report& report) {
+  const io::Instant now = io::now();
+  const Status status = tracker_.on_report(keeper, report, now);
+  reported_.notify();
+  if (status.is(Code::fenced) && !fenced_.is_set()) {
+    spdlog::warn("another primary is taking over the log: {}", status.message());
+    tail_.fail(status);
+    fenced_.set();
+  }
+  RETURN_IF_ERROR(status);
+  tail_.extend_lease(tracker_.lease_end());
+  if (tracker_.durable() > tail_.durable()) on_durable(now);
+  update_space_limit(now);
+  ship();
+  return {};
+}
+
+void Replicator::on_durable(io::Instant now) {
+  tail_.advance_durable(tracker_.durable());
+  while (!batches_.empty() && batches_.front().end <= tracker_.durable()) {
+    batch_time_.record(now - batches_.front().released_at);
+    batches_.pop_front();
+  }
+  batch_finished_.notify();
+  if (batches_.empty()) fell_idle_.notify();
+}
+
+void Replicator::update_space_limit(io::Instant now) {
+  if (now >= tracker_.lease_end()) {
+    // Refusing a commit is kinder than taking it and not knowing its fate.
+    const std::string obstacle = tracker_.obstacle();
+    if (space_ && is_settled_) spdlog::error("commits must wait: {}", obstacle);
+    space_.reset();
+    tail_.set_space_limit({no_lsn, no_lsn, Code::unavailable, obstacle});
+  } else if (const CommitTracker::Space space = tracker_.space(); space != space_) {
+    if (!space_ && is_settled_) spdlog::info("a majority of the storage nodes is back");
+    space_ = space;
+    tail_.set_space_limit(limit_for(space));
+  }
+}
+
+void Replicator::ship() {
+  for (const auto& [keeper, link] : links_) link->ship();
+}
+
+void Replicator::match_links_to_members() {
+  const Members members = tracker_.membership().everyone();
+  for (const io::Address& member : members) {
+    if (!links_.contains(member)) links_.emplace(member, std::make_unique<Link>(link_context_, member));
+  }
+  // Destroying a link suspends, so it must be out of the map by then.
+  const auto former = std::ranges::find_if(links_, [&](const auto& entry) { return !includes(members, entry.first); });
+  if (former != links_.end()) links_.extract(former);
+}
+
+Status Replicator::replace_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline) {
+  RETURN_IF_ERROR(tail_.failure());
+  RETURN_IF_ERROR(tracker_.begin_replacement(leaving, joining));
+  spdlog::info("replacing storage node {} with {}", leaving, joining);
+  const Status waited =
+      reported_.wait_until(deadline, [&] { return tracker_.is_membership_settled() || fenced_.is_set(); });
+  RETURN_IF_ERROR(tail_.failure());
+  if (waited.is(Code::timed_out)) {
+    return error(Code::timed_out, "{} has not caught up yet: it has the log up to {} of {}", joining,
+                 tracker_.report_of(joining).synced, tracker_.durable());
+  }
+  RETURN_IF_ERROR(waited);
+  summarise();
+  if (tracker_.membership().contains(joining)) return {};
+  return error(Code::conflict, "another replacement was made instead");
+}
+
+Status Replicator::wait_until_fenced(io::Deadline deadline) {
+  RETURN_IF_ERROR(fenced_.wait(deadline));
+  return tail_.failure();
+}
+
+void Replicator::summarise() {
+  Summary summary{.voters = tracker_.membership().voters, .checkpoint = tracker_.checkpoint()};
+  for (const io::Address& node : tracker_.membership().everyone()) {
+    const Report& report = tracker_.report_of(node);
+    summary.nodes.push_back({node, tracker_.is_voting(node), report.start, report.synced});
+  }
+  const std::lock_guard guard(summary_latch_);
+  std::swap(summary_, summary);
+}
+
+Members Replicator::nodes() const {
+  const std::lock_guard guard(summary_latch_);
+  return summary_.voters;
+}
+
+Lsn Replicator::checkpoint() const {
+  const std::lock_guard guard(summary_latch_);
+  return summary_.checkpoint;
+}
+
+void Replicator::report(MetricsVisitor& visitor) const {
+  const Summary summary = [&] {
+    const std::lock_guard guard(summary_latch_);
+    return summary_;
+  }();
+  const Lsn end = tail_.end();
+  uint64_t log_bytes = 0;
+  for (const NodeSummary& node : summary.nodes) {
+    if (node.votes) log_bytes = std::max(log_bytes, node.synced - node.start);
+    visitor.gauge("storage_node_voting", "One if the storage node is connected and admitted", node.votes,
+                  {{"node", node.address.to_string()}});
+  }
+  for (const NodeSummary& node : summary.nodes) {
+    visitor.gauge("storage_node_lag_bytes", "Log that the storage node has not synced",
+                  static_cast<double>(end - node.synced), {{"node", node.address.to_string()}});
+  }
+  visitor.gauge("log_epoch", "The epoch of this writer", static_cast<double>(raw(epoch())));
+  visitor.gauge("log_end_bytes", "The position of the end of the log", static_cast<double>(raw(end)));
+  visitor.gauge("log_bytes", "The most log that a storage node keeps now", static_cast<double>(log_bytes));
+  visitor.gauge("checkpoint_lag_bytes", "Log after the checkpoint of a majority",
+                static_cast<double>(end - summary.checkpoint));
+  visitor.histogram("log_batch_seconds", "Time from sending a batch of log to its being durable", batch_time_);
+  tail_.report(visitor);
+}
+
+}  // namespace spillway::log

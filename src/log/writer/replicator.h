@@ -1,0 +1,85 @@
+// Replicator runs one epoch of a Writer: it releases what is appended to the Tail in batches, keeps a
+// Link to each member, and passes the CommitTracker's conclusions on to the Tail. It lives on one worker.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "base/latch.h"
+#include "io/sync.h"
+#include "log/signal.h"
+#include "log/writer/link.h"
+
+namespace spillway::log {
+
+class Replicator {
+ public:
+  Replicator(io::Environment& environment, WriterOptions options, Mandate mandate);
+  ~Replicator();
+
+  // Commits the marker, and waits out earlier leases. Fails as a conflict if the inherited log can no
+  // longer be had: a new election will then choose another.
+  Status settle(io::Deadline deadline);
+  Status replace_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
+
+  // Any thread may call the rest.
+  Epoch epoch() const { return mandate_.epoch(); }
+  Tail& tail() { return tail_; }
+  Status wait_until_fenced(io::Deadline deadline);
+  Members nodes() const;
+  Lsn checkpoint() const;
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  struct Batch {
+    Lsn end;
+    io::Instant released_at;
+  };
+
+  struct NodeSummary {
+    io::Address address;
+    bool votes = false;
+    Lsn start{};
+    Lsn synced{};
+  };
+
+  // For other threads.
+  struct Summary {
+    Members voters;
+    std::vector<NodeSummary> nodes;
+    Lsn checkpoint{};
+  };
+
+  void release_batches();
+  void keep_time();
+  Status on_report(const io::Address& keeper, const Report& report);
+  void on_durable(io::Instant now);
+  void update_space_limit(io::Instant now);
+  void ship();
+  void match_links_to_members();
+  void summarise();
+
+  const WriterOptions options_;
+  const Mandate mandate_;
+  Tail tail_;
+  CommitTracker tracker_;
+  const Link::Context link_context_;
+
+  bool is_settled_ = false;
+  std::deque<Batch> batches_;  // Released, and not yet durable.
+  std::optional<CommitTracker::Space> space_;  // Nothing while there is no majority.
+  Signal reported_;
+  Signal batch_finished_;
+  Signal fell_idle_;
+  io::Event fenced_;
+
+  mutable Latch summary_latch_;
+  Summary summary_;
+  Histogram batch_time_;
+
+  std::map<io::Address, std::unique_ptr<Link>> links_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::log
