@@ -120,7 +120,7 @@ Status Keeper::on_vote(Session& session, const Vote& vote) {
   RETURN_IF_ERROR(replica_->promise(vote));
   const Acceptor& acceptor = replica_->acceptor();
   const AcceptorState& state = acceptor.state();
-  const Ballot ballot{make_report(vote.round), state.promised_to, acceptor.lease_remaining(io::now()), state.history,
+  const Ballot ballot{make_report(vote.round), state.promised_to, acceptor.lease_remaining(io::now()), acceptor.has_writer(io::now()), state.history,
                       state.membership};
   return send(session.channel, ballot, io::after(timing_.silence));
 }

@@ -13,7 +13,8 @@
 #include "base/metrics.h"
 #include "base/units.h"
 #include "io/environment.h"
-#include "log/timing.h"
+#include "log/keeper/options.h"
+#include "storage/store_options.h"
 
 namespace spillway::storage {
 
@@ -31,7 +32,11 @@ struct NodeOptions {
   // older copy. The node then votes at once. For when a node that the others wait for is gone for good.
   bool trust_disk = false;
 
+  // Tests make these small, to reach in milliseconds what otherwise takes gigabytes.
   log::Timing timing;
+  size_t log_cache_bytes = log::KeeperOptions().cache_bytes;
+  uint64_t store_buffer_bytes = StoreOptions().buffer_bytes;
+  Layout layout;
 };
 
 class Node {
@@ -39,7 +44,7 @@ class Node {
   static constexpr size_t recommended_workers = 3;
 
   // Makes the directory of one member of a new cluster. Do so for each of `nodes`, with the same list,
-  // before starting them. Fails as already_exists unless the directory is missing or empty.
+  // before starting them. Fails as already_exists if the directory holds a node.
   static Status create(io::Environment& environment, const NodeOptions& options,
                        const std::vector<io::Address>& nodes);
 
@@ -50,11 +55,14 @@ class Node {
   bool is_admitted() const;
   io::Address address() const;
   void report(MetricsVisitor& visitor) const;
+  // For drills: what a stalled disk does to the flusher.
+  void set_flusher_paused(bool paused);
 
  private:
   struct Parts;
-  explicit Node(std::unique_ptr<Parts> parts);
+  Node(io::Environment& environment, std::unique_ptr<Parts> parts);
 
+  io::Environment& environment_;
   std::unique_ptr<Parts> parts_;
 };
 

@@ -8,7 +8,7 @@ PeerClient::PeerClient(io::Environment& environment, const KeeperOptions& option
     : environment_(environment), cluster_(options.cluster), timing_(options.timing), patience_(timing_.silence / 8) {}
 
 PeerClient::Answer PeerClient::fetch(Members peers, const Fetch& request) {
-  std::ranges::stable_partition(peers, [&](const io::Address& peer) { return peer == last_helpful_; });
+  std::ranges::partition(peers, [&](const io::Address& peer) { return peer == last_helpful_; });
   Answer answer;
   bool some_timed_out = false;
   for (const io::Address& peer : peers) {

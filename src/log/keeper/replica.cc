@@ -62,7 +62,7 @@ Status Replica::check_follows(Epoch epoch) const {
 
 Status Replica::promise(const Vote& vote) {
   const std::lock_guard guard(stepping_);
-  acceptor_.promise(vote.epoch, vote.writer);
+  acceptor_.promise(vote.epoch, vote.writer, io::now());
   return saved_.acceptor == acceptor_.state() ? Status() : save(current_state());
 }
 
@@ -86,7 +86,7 @@ Status Replica::adopt(const Elected& elected) {
 }
 
 Status Replica::begin_epoch(const Elected& elected) {
-  acceptor_.promise(elected.epoch(), elected.writer);
+  acceptor_.promise(elected.epoch(), elected.writer, io::now());
   RETURN_IF_ERROR(log_.sync());
   ControlState state = current_state();
   ASSIGN_OR_RETURN(state.base, acceptor_.cut_for(elected, synced(), durable()));

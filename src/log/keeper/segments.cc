@@ -1,5 +1,6 @@
 #include "log/keeper/segments.h"
 
+#include <algorithm>
 #include <charconv>
 #include <mutex>
 

@@ -5,7 +5,7 @@ namespace spillway::log {
 Acceptor::Acceptor(AcceptorState state, Incarnation incarnation, io::Duration lease, io::Instant now)
     : state_(std::move(state)), incarnation_(incarnation), lease_(lease) {
   // The last incarnation may have granted one with its last breath (A4).
-  grant_lease(now);
+  lease_end_ = now + lease_;
 }
 
 Standing Acceptor::standing() const {
@@ -20,11 +20,11 @@ Members Acceptor::peers() const {
   return peers;
 }
 
-bool Acceptor::promise(Epoch epoch, WriterId writer) {
-  if (epoch <= state_.promised) return false;
+void Acceptor::promise(Epoch epoch, WriterId writer, io::Instant now) {
+  if (epoch <= state_.promised) return;
   state_.promised = epoch;
   state_.promised_to = writer;
-  return true;
+  writer_heard_until_ = now + lease_;
 }
 
 Result<Lsn> Acceptor::cut_for(const Elected& elected, Lsn end, Lsn durable) const {
@@ -57,7 +57,7 @@ void Acceptor::start_afresh(Incarnation incarnation) {
 
 void Acceptor::on_resign(const Resign& resign) {
   // Until it is admitted, it may have forgotten a later writer, whose lease must stand.
-  if (admitted_ && follows(resign.epoch)) lease_end_ = {};
+  if (admitted_ && follows(resign.epoch)) writer_heard_until_ = lease_end_ = {};
 }
 
 }  // namespace spillway::log

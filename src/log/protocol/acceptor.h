@@ -39,8 +39,8 @@ class Acceptor {
   bool follows(Epoch epoch) const { return epoch != Epoch{} && state_.promised == epoch && adopted() == epoch; }
   Members peers() const;
 
-  // True if the state has changed.
-  bool promise(Epoch epoch, WriterId writer);
+  void promise(Epoch epoch, WriterId writer, io::Instant now);
+  bool has_writer(io::Instant now) const { return now < writer_heard_until_; }
 
   // Where a log that ends at `end` must be cut before the new writer may add to it.
   Result<Lsn> cut_for(const Elected& elected, Lsn end, Lsn durable) const;
@@ -52,7 +52,7 @@ class Acceptor {
   // For a keeper that has to give up part of its log.
   void start_afresh(Incarnation incarnation);
 
-  void grant_lease(io::Instant now) { lease_end_ = now + lease_; }
+  void grant_lease(io::Instant now) { writer_heard_until_ = lease_end_ = now + lease_; }
   void on_resign(const Resign& resign);
   io::Duration lease_remaining(io::Instant now) const { return std::max(lease_end_, now) - now; }
 
@@ -62,6 +62,7 @@ class Acceptor {
   bool admitted_ = false;
   io::Duration lease_;
   io::Instant lease_end_;
+  io::Instant writer_heard_until_;
 };
 
 }  // namespace spillway::log

@@ -86,11 +86,12 @@ struct Ballot {
   Report report;
   WriterId promised_to{};
   io::Duration lease_remaining{};
+  bool has_writer = false;  // It has heard from a writer or a candidate within a lease's time.
   EpochHistory history;
   Membership membership;
 
   static auto fields(auto& m) {
-    return std::tie(m.report, m.promised_to, m.lease_remaining, m.history, m.membership);
+    return std::tie(m.report, m.promised_to, m.lease_remaining, m.has_writer, m.history, m.membership);
   }
 };
 

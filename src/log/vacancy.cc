@@ -1,0 +1,89 @@
+#include "log/vacancy.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "log/signal.h"
+#include "log/wire.h"
+
+namespace spillway::log {
+namespace {
+
+class Poll {
+ public:
+  Poll(io::Environment& environment, ClusterId cluster, const Members& seeds, io::Deadline deadline)
+      : environment_(environment), cluster_(cluster), deadline_(deadline), tasks_(environment) {
+    for (const io::Address& node : seeds) ask(node);
+  }
+
+  Result<bool> outcome() {
+    RETURN_IF_ERROR(answered_.wait_until(io::no_deadline, [&] {
+      return majority_says(Answer::vacant) || majority_says(Answer::led) || nodes_that(Answer::awaited).empty() ||
+             (!could_be_vacant() && !nodes_that(Answer::led).empty());
+    }));
+    if (majority_says(Answer::vacant)) return true;
+    if (!nodes_that(Answer::led).empty()) return false;
+    return error(Code::unavailable, "no majority of the storage nodes answers: waiting for {}",
+                 fmt::join(nodes_that(Answer::none), " and "));
+  }
+
+ private:
+  enum class Answer : uint8_t { awaited, none, led, vacant };
+
+  void ask(const io::Address& node) {
+    if (!answers_.try_emplace(node, Answer::awaited).second) return;
+    tasks_.spawn([this, node] {
+      const Result<Ballot> ballot = survey(node);
+      answers_[node] = !ballot.ok() ? Answer::none : ballot->has_writer ? Answer::led : Answer::vacant;
+      if (ballot.ok() && ballot->membership.is_newer_than(membership_)) {
+        membership_ = ballot->membership;
+        for (const io::Address& member : membership_.everyone()) ask(member);
+      }
+      answered_.notify();
+    });
+  }
+
+  Result<Ballot> survey(const io::Address& node) {
+    ASSIGN_OR_RETURN(const std::unique_ptr<io::Channel> channel,
+                     io::Channel::connect(environment_, node, cluster_, io::Service::log, deadline_));
+    RETURN_IF_ERROR(send(*channel, Vote(), deadline_));
+    return receive<Ballot>(*channel, deadline_);
+  }
+
+  bool majority_says(Answer answer) const {
+    return !membership_.voters.empty() &&
+           membership_.majority([&](const io::Address& node) { return answers_.at(node) == answer; });
+  }
+
+  bool could_be_vacant() const {
+    return membership_.voters.empty() || membership_.majority([&](const io::Address& node) {
+      return answers_.at(node) == Answer::vacant || answers_.at(node) == Answer::awaited;
+    });
+  }
+
+  Members nodes_that(Answer answer) const {
+    Members nodes;
+    for (const auto& [node, given] : answers_) {
+      if (given == answer) nodes.push_back(node);
+    }
+    return nodes;
+  }
+
+  io::Environment& environment_;
+  const ClusterId cluster_;
+  const io::Deadline deadline_;
+  Membership membership_;
+  std::map<io::Address, Answer> answers_;
+  Signal answered_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace
+
+Result<bool> is_vacant(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes,
+                       io::Deadline deadline) {
+  return Poll(environment, cluster, nodes, deadline).outcome();
+}
+
+}  // namespace spillway::log

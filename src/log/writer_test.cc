@@ -1,0 +1,200 @@
+// Commits, failover and leases, told as stories of real keepers on simulated machines.
+#include <gmock/gmock.h>
+
+#include "log/testing/simulated_keepers.h"
+#include "log/vacancy.h"
+
+namespace spillway::log {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+using Commit = KeeperStory;
+using Failover = KeeperStory;
+using Lease = KeeperStory;
+
+TEST_F(Commit, ReachesEveryPageStore) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    ASSERT_OK(primary.commit("one"));
+    ASSERT_OK(primary.commit("two"));
+    for (size_t node = 0; node < 3; ++node) EXPECT_THAT(keepers.durable_log(node), ElementsAre("one", "two"));
+  });
+}
+
+TEST_F(Commit, IsNeitherAcknowledgedNorFedWithoutAMajority) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.cut(primary, {1, 2});
+    EXPECT_CODE(primary.commit("lonely"), Code::timed_out);
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre());
+    network().heal();
+    EXPECT_THAT(keepers.durable_log(2), ElementsAre("lonely"));
+  });
+}
+
+TEST_F(Commit, IsRefusedWithoutAMajorityAndNamesTheMissingNodes) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.cut(primary, {1, 2});
+    pass(1s);
+    const Status refused = primary.commit("refused");
+    EXPECT_CODE(refused, Code::unavailable);
+    EXPECT_THAT(refused.to_string(), HasSubstr("storage-1"));
+    EXPECT_THAT(refused.to_string(), HasSubstr("storage-2"));
+    network().heal();
+    pass(3s);
+    EXPECT_OK(primary.commit("taken"));
+  });
+}
+
+TEST_F(Commit, DoesNotWaitForAFrozenOrASlowNode) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.node(0).machine.pause();
+    for (int count = 0; count < 500; ++count) ASSERT_OK(primary.commit(std::string(1000, 'a'), 3ms));
+    keepers.node(0).machine.resume();
+    EXPECT_EQ(keepers.durable_log(0).size(), 500);
+
+    keepers.node(1).machine.disk().set_delay({300ms, 300ms});
+    for (int count = 0; count < 100; ++count) ASSERT_OK(primary.commit("b", 3ms));
+  });
+}
+
+TEST_F(Commit, OutlivesTwoOfFiveNodes) {
+  run({.nodes = 5}, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.crash(0);
+    keepers.crash(3);
+    ASSERT_OK(primary.commit("three are enough"));
+    primary.crash();
+    keepers.elect();
+    EXPECT_THAT(keepers.durable_log(4), ElementsAre("three are enough"));
+  });
+}
+
+TEST_F(Commit, TakesAGroupOfTheGreatestSize) {
+  run({.limit_bytes = 128 * MiB, .tail_bytes = 64 * MiB}, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    const std::string huge(page::max_group_bytes - sizeof(page::GroupHeader), 'h');
+    keepers.crash(2);
+    ASSERT_OK(primary.commit("small"));
+    ASSERT_OK(primary.commit(huge));
+    keepers.start(2);
+    primary.crash();
+    keepers.elect();
+    const std::vector<std::string> log = keepers.durable_log(2);
+    EXPECT_TRUE(log.size() == 2 && log[1] == huge);
+  });
+}
+
+TEST_F(Failover, KeepsACommitThatOnlyOneSurvivorHolds) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    keepers.cut(first, {2});
+    ASSERT_OK(first.commit("paid"));
+    first.crash();
+    keepers.crash(0);
+    ASSERT_OK(keepers.elect().commit("next"));
+    EXPECT_THAT(keepers.durable_log(2), ElementsAre("paid", "next"));
+  });
+}
+
+TEST_F(Failover, FencesTheOldWriter) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    first.machine().pause();
+    ASSERT_OK(keepers.elect().commit("new"));
+    first.machine().resume();
+    EXPECT_CODE(first.commit("old"), Code::fenced);
+    EXPECT_CODE(first.writer().wait_until_fenced(io::after(1s)), Code::fenced);
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("new"));
+  });
+}
+
+TEST_F(Failover, ByACandidateThatCannotWinDeposesNobody) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    SimulatedPrimary& candidate = keepers.add_primary();
+    keepers.cut(candidate, {1, 2});
+    EXPECT_CODE(candidate.take_over(), Code::unavailable);
+    EXPECT_OK(primary.commit("still here"));
+  });
+}
+
+TEST_F(Failover, ChoosesAgainWhenTheOnlyHolderOfTheChosenLogDies) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    keepers.cut(first, {1, 2});
+    ASSERT_OK(first.append("never committed"));
+    pass(10ms);
+    first.crash();
+    network().cut("storage-0", "storage-1");
+    network().cut("storage-0", "storage-2");
+    network().slow_down("storage-2", {50ms, 50ms});  // So that the holder is among the voters.
+
+    SimulatedPrimary& second = keepers.add_primary();
+    io::TaskGroup meanwhile(keepers.node(1).machine);
+    meanwhile.spawn([&] {
+      pass(2s);
+      keepers.crash(0);
+    });
+    ASSERT_OK(second.take_over());
+    EXPECT_EQ(second.writer().epoch(), Epoch{3});
+    EXPECT_THAT(keepers.durable_log(1), ElementsAre());
+  });
+}
+
+TEST_F(Lease, EndsBeforeASuccessorCanCommit) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    keepers.cut(first, {0, 1, 2});
+    EXPECT_OK(first.confirm_read(0ms));
+    ASSERT_OK(keepers.add_primary().take_over());
+    EXPECT_CODE(first.confirm_read(), Code::timed_out);
+  });
+}
+
+TEST_F(Lease, IsHonouredAcrossRestartsOfEveryKeeper) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    keepers.cut(first, {0, 1, 2});
+    for (size_t node = 0; node < 3; ++node) keepers.restart(node);
+    EXPECT_OK(first.confirm_read(0ms));
+    ASSERT_OK(keepers.add_primary().take_over());
+    EXPECT_CODE(first.confirm_read(), Code::timed_out);
+  });
+}
+
+TEST_F(Lease, IsHandedBackByAWriterThatStops) {
+  run([&](SimulatedKeepers& keepers) {
+    keepers.elect().stop();
+    const io::Instant stopped_at = io::now();
+    ASSERT_OK(keepers.add_primary().take_over());
+    EXPECT_LT(io::now() - stopped_at, 100ms);
+  });
+}
+
+TEST_F(Lease, TellsAStandbyWhetherTheLogIsVacant) {
+  run([&](SimulatedKeepers& keepers) {
+    io::Machine& standby = keepers.add_primary().machine();
+    const auto ask = [&] {
+      return standby.run([&] { return is_vacant(standby, keepers.cluster, {keepers.node(0).address}, io::after(1s)); });
+    };
+    EXPECT_TRUE(must(ask()));
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.cut(primary, {0});
+    pass(2s);
+    EXPECT_FALSE(must(ask()));
+    primary.crash();
+    keepers.node(2).machine.pause();
+    pass(1100ms);
+    EXPECT_TRUE(must(ask()));
+    keepers.crash(1);
+    EXPECT_CODE(ask(), Code::unavailable);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::log
