@@ -10,7 +10,8 @@ namespace {
 
 Status check(const KeeperOptions& options) {
   if (options.limit_bytes >= KeeperOptions::least_limit_bytes) return {};
-  return error(Code::invalid_argument, "the log limit must be at least {}", format_size(KeeperOptions::least_limit_bytes));
+  return error(Code::invalid_argument, "the log limit must be at least {}",
+               format_size(KeeperOptions::least_limit_bytes));
 }
 
 template <typename T>
@@ -23,12 +24,14 @@ Result<T> decode_message(const io::Message& message) {
 Status Keeper::create(io::Environment& environment, const KeeperOptions& options, const Members& members) {
   RETURN_IF_ERROR(check(options));
   if (members.empty() || !Membership{.voters = members}.is_valid()) {
-    return error(Code::invalid_argument, "a cluster needs 1 to {} storage nodes, each at its own address", max_voters);
+    return error(Code::invalid_argument, "a cluster needs 1 to {} storage nodes, each at its own address",
+                 max_voters);
   }
   RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, environment.disk().list(options.directory));
   if (!names.empty()) return error(Code::already_exists, "{} is not empty", options.directory);
-  return ControlFile(environment, options.cluster, options.directory).save(Replica::empty_state(options, members));
+  return ControlFile(environment, options.cluster, options.directory)
+      .save(Replica::empty_state(options, members));
 }
 
 Result<std::unique_ptr<Keeper>> Keeper::open(io::Environment& environment, const KeeperOptions& options) {
@@ -37,7 +40,8 @@ Result<std::unique_ptr<Keeper>> Keeper::open(io::Environment& environment, const
   ControlFile control(environment, options.cluster, options.directory);
   ASSIGN_OR_RETURN(std::optional<ControlState> state, control.load());
   if (!state) {
-    spdlog::warn("{} holds no readable log, so this node will copy everything from its peers", options.directory);
+    spdlog::warn("{} holds no readable log, so this node will copy everything from its peers",
+                 options.directory);
     state = Replica::empty_state(options, {});
   }
   auto replica = std::make_unique<Replica>(environment, options, std::move(control), *std::move(state));
@@ -67,8 +71,10 @@ Keeper::Keeper(io::Environment& environment, const KeeperOptions& options, std::
 }
 
 void Keeper::serve(io::ChannelServer& server) {
-  server.serve_on(worker_, io::Service::log, [this](io::Channel& channel) { serve_writer(channel); }, channel_limits);
-  server.serve_on(worker_, io::Service::log_peer, [this](io::Channel& channel) { serve_peer(channel); }, channel_limits);
+  server.serve_on(
+      worker_, io::Service::log, [this](io::Channel& channel) { serve_writer(channel); }, channel_limits);
+  server.serve_on(
+      worker_, io::Service::log_peer, [this](io::Channel& channel) { serve_peer(channel); }, channel_limits);
 }
 
 void Keeper::serve_writer(io::Channel& channel) {
@@ -120,8 +126,8 @@ Status Keeper::on_vote(Session& session, const Vote& vote) {
   RETURN_IF_ERROR(replica_->promise(vote));
   const Acceptor& acceptor = replica_->acceptor();
   const AcceptorState& state = acceptor.state();
-  const Ballot ballot{make_report(vote.round), state.promised_to, acceptor.lease_remaining(io::now()), acceptor.has_writer(io::now()), state.history,
-                      state.membership};
+  const Ballot ballot{make_report(vote.round),        state.promised_to, acceptor.lease_remaining(io::now()),
+                      acceptor.has_writer(io::now()), state.history,     state.membership};
   return send(session.channel, ballot, io::after(timing_.silence));
 }
 
@@ -135,10 +141,13 @@ Status Keeper::on_elected(Session& session, const Elected& elected) {
 Status Keeper::on_append(Session& session, const Append& append, Bytes groups) {
   ASSIGN_OR_RETURN(const size_t whole, checked_groups_size(groups));
   if (whole != groups.size()) return error(Code::invalid_argument, "an append ends inside a group");
-  if (session.incarnation == Incarnation{}) return error(Code::invalid_argument, "an append from an unknown writer");
+  if (session.incarnation == Incarnation{})
+    return error(Code::invalid_argument, "an append from an unknown writer");
   RETURN_IF_ERROR(replica_->heed(append));
-  if (!groups.empty()) RETURN_IF_ERROR(replica_->append(append.epoch, append.start, groups, io::after(timing_.silence / 2)));
-  if (std::exchange(session.round, append.round) != append.round) try_send(session.channel, make_report(session.round));
+  if (!groups.empty())
+    RETURN_IF_ERROR(replica_->append(append.epoch, append.start, groups, io::after(timing_.silence / 2)));
+  if (std::exchange(session.round, append.round) != append.round)
+    try_send(session.channel, make_report(session.round));
   return {};
 }
 
@@ -214,7 +223,8 @@ void Keeper::report(MetricsVisitor& visitor) const {
   gauge("log_end_bytes", "The position up to which this node has synced the log", raw(synced));
   gauge("log_bytes", "Log that this node keeps", synced - start);
   gauge("checkpoint_lag_bytes", "Log after this node's checkpoint", synced - checkpoint);
-  visitor.counter("log_refusals_total", "Log requests that were malformed or found no room", refusals_.value());
+  visitor.counter("log_refusals_total", "Log requests that were malformed or found no room",
+                  refusals_.value());
   visitor.histogram("log_sync_seconds", "Time to write and sync a batch of log", sync_time_);
   mender_.report(visitor);
 }

@@ -19,8 +19,8 @@ class Poll {
 
   Result<bool> outcome() {
     RETURN_IF_ERROR(answered_.wait_until(io::no_deadline, [&] {
-      return majority_says(Answer::vacant) || majority_says(Answer::led) || nodes_that(Answer::awaited).empty() ||
-             (!could_be_vacant() && !nodes_that(Answer::led).empty());
+      return majority_says(Answer::vacant) || majority_says(Answer::led) ||
+             nodes_that(Answer::awaited).empty() || (!could_be_vacant() && !nodes_that(Answer::led).empty());
     }));
     if (majority_says(Answer::vacant)) return true;
     if (!nodes_that(Answer::led).empty()) return false;

@@ -26,9 +26,11 @@ Result<std::unique_ptr<Replicator>> win_and_settle(io::Environment& environment,
 Result<std::unique_ptr<Writer>> Writer::take_over(io::Environment& environment, const WriterOptions& options,
                                                   io::Deadline deadline) {
   if (options.nodes.empty()) return error(Code::invalid_argument, "no storage nodes were given");
-  ASSIGN_OR_RETURN(std::unique_ptr<Replicator> replicator,
-                   io::run_task(environment, options.worker, [&] { return win_and_settle(environment, options, deadline); }));
-  spdlog::info("took over the log in epoch {}, at position {}", replicator->epoch(), replicator->tail().start());
+  ASSIGN_OR_RETURN(std::unique_ptr<Replicator> replicator, io::run_task(environment, options.worker, [&] {
+                     return win_and_settle(environment, options, deadline);
+                   }));
+  spdlog::info("took over the log in epoch {}, at position {}", replicator->epoch(),
+               replicator->tail().start());
   return std::unique_ptr<Writer>(new Writer(environment, options.worker, std::move(replicator)));
 }
 
@@ -47,7 +49,8 @@ Lsn Writer::checkpoint() const { return replicator_->checkpoint(); }
 void Writer::report(MetricsVisitor& visitor) const { replicator_->report(visitor); }
 
 Status Writer::replace_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline) {
-  return io::run_task(environment_, worker_, [&] { return replicator_->replace_node(leaving, joining, deadline); });
+  return io::run_task(environment_, worker_,
+                      [&] { return replicator_->replace_node(leaving, joining, deadline); });
 }
 
 }  // namespace spillway::log

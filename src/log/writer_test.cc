@@ -3,6 +3,7 @@
 
 #include "log/testing/simulated_keepers.h"
 #include "log/vacancy.h"
+#include "page/redo.h"
 
 namespace spillway::log {
 namespace {
@@ -180,7 +181,8 @@ TEST_F(Lease, TellsAStandbyWhetherTheLogIsVacant) {
   run([&](SimulatedKeepers& keepers) {
     io::Machine& standby = keepers.add_primary().machine();
     const auto ask = [&] {
-      return standby.run([&] { return is_vacant(standby, keepers.cluster, {keepers.node(0).address}, io::after(1s)); });
+      return standby.run(
+          [&] { return is_vacant(standby, keepers.cluster, {keepers.node(0).address}, io::after(1s)); });
     };
     EXPECT_TRUE(must(ask()));
     SimulatedPrimary& primary = keepers.elect();

@@ -48,7 +48,8 @@ struct Node::Parts {
   std::unique_ptr<io::ChannelServer> server;
 };
 
-Status Node::create(io::Environment& environment, const NodeOptions& options, const std::vector<io::Address>& nodes) {
+Status Node::create(io::Environment& environment, const NodeOptions& options,
+                    const std::vector<io::Address>& nodes) {
   RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, environment.disk().list(options.directory));
   for (const char* part : {"log", "pages"}) {
@@ -61,7 +62,8 @@ Status Node::create(io::Environment& environment, const NodeOptions& options, co
 
 Result<std::unique_ptr<Node>> Node::start(io::Environment& environment, const NodeOptions& options) {
   std::unique_ptr<Node> node(new Node(environment, std::make_unique<Parts>()));
-  RETURN_IF_ERROR(io::run_task(environment, keeper_worker, [&] { return node->parts_->open(environment, options); }));
+  RETURN_IF_ERROR(
+      io::run_task(environment, keeper_worker, [&] { return node->parts_->open(environment, options); }));
   return node;
 }
 

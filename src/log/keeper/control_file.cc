@@ -56,12 +56,12 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
   if (header.magic != magic || header.state_bytes > copy_size - sizeof header) return Copy();
   if (header.checksum != checksum_of(buffer.bytes(), header.state_bytes)) return Copy();
   if (header.version != format_version) {
-    return error(Code::invalid_argument, "{} has format version {}, and this program reads only version {}", path(),
-                 header.version, format_version);
+    return error(Code::invalid_argument, "{} has format version {}, and this program reads only version {}",
+                 path(), header.version, format_version);
   }
   if (header.cluster != cluster_) {
-    return error(Code::invalid_argument, "{} belongs to cluster {:016x}, not to {:016x}", path(), raw(header.cluster),
-                 raw(cluster_));
+    return error(Code::invalid_argument, "{} belongs to cluster {:016x}, not to {:016x}", path(),
+                 raw(header.cluster), raw(cluster_));
   }
   ASSIGN_OR_RETURN(ControlState state,
                    decode<ControlState>(buffer.bytes().substr(sizeof header, header.state_bytes), path()));
@@ -82,8 +82,8 @@ Status ControlFile::create() {
 Status ControlFile::save(const ControlState& state) {
   const std::string encoded = encode(state);
   if (sizeof(Header) + encoded.size() > copy_size) {
-    return error(Code::too_large, "a history of {} epochs does not fit into {}", state.acceptor.history.entries.size(),
-                 path());
+    return error(Code::too_large, "a history of {} epochs does not fit into {}",
+                 state.acceptor.history.entries.size(), path());
   }
   if (!is_allocated_) RETURN_IF_ERROR(create());
   io::AlignedBuffer buffer(sizeof(Header) + encoded.size());

@@ -16,7 +16,8 @@ Housekeeper::Housekeeper(const KeeperOptions& options, Replica& replica, const F
     : timing_(options.timing),
       replica_(replica),
       feed_(feed),
-      segment_limit_(std::max(options.limit_bytes / replica.segments().segment_bytes(), segments_ahead + 1)) {}
+      segment_limit_(std::max(options.limit_bytes / replica.segments().segment_bytes(), segments_ahead + 1)) {
+}
 
 void Housekeeper::run() {
   do {
@@ -27,31 +28,35 @@ void Housekeeper::run() {
 void Housekeeper::tidy() {
   Status status = free_old_log();
   if (status.ok()) status = provide_segments();
-  if (!status.ok() && !is_disk_full_) spdlog::error("the log cannot grow, so writes will be refused: {}", status);
+  if (!status.ok() && !is_disk_full_)
+    spdlog::error("the log cannot grow, so writes will be refused: {}", status);
   if (status.ok() && is_disk_full_) spdlog::info("the log can grow again");
   is_disk_full_ = !status.ok();
 }
 
 Lsn Housekeeper::freeable() const {
-  const Lsn unneeded = std::min({replica_.guidance().checkpoint, feed_.progress().replay_from, replica_.durable()});
+  const Lsn unneeded =
+      std::min({replica_.guidance().checkpoint, feed_.progress().replay_from, replica_.durable()});
   return std::max(unneeded, replica_.start());
 }
 
 Status Housekeeper::free_old_log() {
   Segments& segments = replica_.segments();
   const Lsn slowest = replica_.guidance().slowest;
-  const bool has_plenty = !is_disk_full_ && replica_.wanted_end() - replica_.start() < capacity_bytes() / 4 * 3;
+  const bool has_plenty =
+      !is_disk_full_ && replica_.wanted_end() - replica_.start() < capacity_bytes() / 4 * 3;
   const Lsn target = has_plenty && slowest >= replica_.start() ? std::min(freeable(), slowest) : freeable();
 
-  const bool is_far_ahead =
-      segments.index_of(replica_.synced()) >= segments.index_of(replica_.saved_end()) + segments_between_saves;
+  const bool is_far_ahead = segments.index_of(replica_.synced()) >=
+                            segments.index_of(replica_.saved_end()) + segments_between_saves;
   if (segments.index_of(target) > segments.index_of(replica_.start())) {
     RETURN_IF_ERROR(replica_.free_before(target));
   } else if (is_far_ahead || io::now() >= next_save_at_) {
     next_save_at_ = io::after(time_between_saves);
     RETURN_IF_ERROR(replica_.save_progress());
   }
-  return segments.retire_before(segments.index_of(replica_.start()), std::max(segment_limit_ / 2, segments_ahead));
+  return segments.retire_before(segments.index_of(replica_.start()),
+                                std::max(segment_limit_ / 2, segments_ahead));
 }
 
 Status Housekeeper::provide_segments() {
@@ -80,11 +85,14 @@ void Housekeeper::describe_room(Report& report) const {
   const Segments& segments = replica_.segments();
   report.room = segments.start_of(segments.index_of(freeable()) + segment_limit_);
   report.shortage = Shortage::log_limit;
-  if (const Lsn provided = segments.end_of_run(replica_.received()); is_disk_full_ && provided < report.room) {
+  if (const Lsn provided = segments.end_of_run(replica_.received());
+      is_disk_full_ && provided < report.room) {
     report.room = provided;
     report.shortage = Shortage::disk;
   }
-  const auto before = [](Lsn position, uint64_t bytes) { return Lsn{raw(position) - std::min(raw(position), bytes)}; };
+  const auto before = [](Lsn position, uint64_t bytes) {
+    return Lsn{raw(position) - std::min(raw(position), bytes)};
+  };
   report.refuse_from = before(report.room, room_kept_for_markers);
   report.slow_from = before(report.refuse_from, capacity_bytes() / 4);
 

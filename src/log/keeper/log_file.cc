@@ -108,13 +108,16 @@ Status LogFile::store(const Stretch& stretch, Lsn from, LogSource source, Lsn cl
   while (from < stretch.until) {
     const uint64_t number = sector_of(from);
     const Lsn end = std::min(stretch.until, start_of_sector(number + 1));
-    sector_in(write_buffer_, stretch, number).store({from, end, stamp_, claimed_synced}, source, std::max(synced_, from));
+    sector_in(write_buffer_, stretch, number)
+        .store({from, end, stamp_, claimed_synced}, source, std::max(synced_, from));
     from = end;
   }
   const auto file = segments_.find(segments_.index_of(start_of_sector(stretch.first_sector)));
-  if (file == nullptr) return error(Code::not_found, "the log segment for position {} is missing", stretch.until);
+  if (file == nullptr)
+    return error(Code::not_found, "the log segment for position {} is missing", stretch.until);
   const Bytes blocks = write_buffer_.bytes().substr(0, stretch.bytes);
-  return halt_on_failure(environment_, file->write_durably(segments_.file_offset_of(stretch.first_sector), blocks));
+  return halt_on_failure(environment_,
+                         file->write_durably(segments_.file_offset_of(stretch.first_sector), blocks));
 }
 
 Status LogFile::sync() {
@@ -125,7 +128,8 @@ Status LogFile::sync() {
     if (!buffer_holds_last_block_) load(stretch_for(from, from + 1), write_buffer_);
     const Stretch stretch = stretch_for(from, target);
     make_room(write_buffer_, stretch.bytes);
-    const size_t used_bytes = (sector_of(Lsn{raw(stretch.until) - 1}) + 1 - stretch.first_sector) * sector_bytes;
+    const size_t used_bytes =
+        (sector_of(Lsn{raw(stretch.until) - 1}) + 1 - stretch.first_sector) * sector_bytes;
     std::memset(write_buffer_.data() + used_bytes, 0, stretch.bytes - used_bytes);
     RETURN_IF_ERROR(store(stretch, from, from_memory, synced_));
     std::memmove(write_buffer_.data(), write_buffer_.data() + stretch.bytes - io::block_size, io::block_size);

@@ -15,7 +15,8 @@ Fetched answer_fetch(Replica& replica, const Fetch& request) {
   if (request.from >= shared_until) return {same_writer ? FetchOutcome::absent : FetchOutcome::unknown};
 
   Fetched fetched{FetchOutcome::found};
-  replica.read(request.from, std::min({request.until, request.from + batch_bytes, shared_until}), fetched.bytes);
+  replica.read(request.from, std::min({request.until, request.from + batch_bytes, shared_until}),
+               fetched.bytes);
   // The log may have been cut and written again while the disk was being read.
   if (fetched.bytes.empty() || adopted != replica.acceptor().adopted()) return {FetchOutcome::unknown};
   return fetched;
@@ -60,7 +61,8 @@ Status Mender::catch_up() {
   while (whole == 0 && from + bytes.size() < until) {
     const Lsn next = from + bytes.size();
     const PeerClient::Answer answer = fetch(next, std::min(until, next + batch_bytes));
-    if (!replica_.acceptor().follows(epoch)) return error(Code::fenced, "the writer of epoch {} is gone", epoch);
+    if (!replica_.acceptor().follows(epoch))
+      return error(Code::fenced, "the writer of epoch {} is gone", epoch);
     if (answer.bytes.empty()) return do_without(next, answer);
     bytes += answer.bytes;
     ASSIGN_OR_RETURN(whole, checked_groups_size(bytes));
@@ -87,7 +89,8 @@ Status Mender::repair(Lsn suspect) {
     return replica_.patch(adopted, damaged, answer.bytes);
   }
   if (answer.all_absent && damaged >= replica_.guidance().durable && !replica_.acceptor().peers().empty()) {
-    spdlog::warn("the log is damaged at position {}, which no peer has reached: it was never committed", damaged);
+    spdlog::warn("the log is damaged at position {}, which no peer has reached: it was never committed",
+                 damaged);
     return replica_.abandon_tail();
   }
   return do_without(damaged, answer);
@@ -100,12 +103,14 @@ Status Mender::do_without(Lsn position, const PeerClient::Answer& answer) {
     return error(Code::unavailable, "none of {} has sent the log at position {}",
                  fmt::join(replica_.acceptor().peers(), ", "), position);
   }
-  spdlog::info("no peer has the log at {} any more: going on from {}, with their pages", position, checkpoint);
+  spdlog::info("no peer has the log at {} any more: going on from {}, with their pages", position,
+               checkpoint);
   return replica_.free_before(checkpoint);
 }
 
 void Mender::report(MetricsVisitor& visitor) const {
-  visitor.counter("log_fetched_bytes_total", "Log that was fetched from peers to catch up", fetched_bytes_.value());
+  visitor.counter("log_fetched_bytes_total", "Log that was fetched from peers to catch up",
+                  fetched_bytes_.value());
   visitor.counter("log_repairs_total", "Damaged parts of the log that a peer replaced", repairs_.value());
 }
 

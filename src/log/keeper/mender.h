@@ -17,7 +17,8 @@ Fetched answer_fetch(Replica& replica, const Fetch& request);
 
 class Mender {
  public:
-  Mender(io::Environment& environment, const KeeperOptions& options, Replica& replica, const Housekeeper& housekeeper);
+  Mender(io::Environment& environment, const KeeperOptions& options, Replica& replica,
+         const Housekeeper& housekeeper);
 
   void run();
   // Any thread may call it.

@@ -5,7 +5,10 @@
 namespace spillway::log {
 
 PeerClient::PeerClient(io::Environment& environment, const KeeperOptions& options)
-    : environment_(environment), cluster_(options.cluster), timing_(options.timing), patience_(timing_.silence / 8) {}
+    : environment_(environment),
+      cluster_(options.cluster),
+      timing_(options.timing),
+      patience_(timing_.silence / 8) {}
 
 PeerClient::Answer PeerClient::fetch(Members peers, const Fetch& request) {
   std::ranges::partition(peers, [&](const io::Address& peer) { return peer == last_helpful_; });
@@ -35,8 +38,8 @@ Result<Fetched> PeerClient::ask(const io::Address& peer, const Fetch& request) {
   const io::Deadline deadline = io::after(patience_);
   std::unique_ptr<io::Channel>& channel = channels_[peer];
   if (channel == nullptr) {
-    ASSIGN_OR_RETURN(channel,
-                     io::Channel::connect(environment_, peer, cluster_, io::Service::log_peer, deadline, channel_limits));
+    ASSIGN_OR_RETURN(channel, io::Channel::connect(environment_, peer, cluster_, io::Service::log_peer,
+                                                   deadline, channel_limits));
   }
   RETURN_IF_ERROR(send(*channel, request, deadline));
   ASSIGN_OR_RETURN(Fetched fetched, receive<Fetched>(*channel, deadline));

@@ -20,7 +20,8 @@ ControlState Replica::empty_state(const KeeperOptions& options, Members members)
           .acceptor = {.membership = {.voters = std::move(members)}, .incomplete = incomplete}};
 }
 
-Replica::Replica(io::Environment& environment, const KeeperOptions& options, ControlFile control, ControlState state)
+Replica::Replica(io::Environment& environment, const KeeperOptions& options, ControlFile control,
+                 ControlState state)
     : environment_(environment),
       control_(std::move(control)),
       saved_(std::move(state)),
@@ -55,8 +56,10 @@ void Replica::finish_step() {
 }
 
 Status Replica::check_follows(Epoch epoch) const {
-  if (acceptor_.follows(epoch)) [[likely]] return {};
-  if (epoch >= acceptor_.state().promised) return error(Code::invalid_argument, "epoch {} has not been announced", epoch);
+  if (acceptor_.follows(epoch)) [[likely]]
+    return {};
+  if (epoch >= acceptor_.state().promised)
+    return error(Code::invalid_argument, "epoch {} has not been announced", epoch);
   return error(Code::fenced, "epoch {} has been superseded by {}", epoch, acceptor_.state().promised);
 }
 
@@ -105,7 +108,8 @@ Status Replica::begin_epoch(const Elected& elected) {
 
 Status Replica::heed(const Append& append) {
   RETURN_IF_ERROR(check_follows(append.epoch));
-  if (append.checkpoint > append.durable) return error(Code::invalid_argument, "a checkpoint beyond the durable log");
+  if (append.checkpoint > append.durable)
+    return error(Code::invalid_argument, "a checkpoint beyond the durable log");
   acceptor_.grant_lease(io::now());
   const Lsn durable_before = durable();
   guidance_ = {std::max(guidance_.durable, append.durable), std::max(guidance_.checkpoint, append.checkpoint),
@@ -133,12 +137,14 @@ Status Replica::append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadli
   if (start <= received() && !has_room()) {
     wanted_end_ = std::max(wanted_end_, end);
     needs_space_.notify();
-    const Status waited = progress_.wait_until(deadline, [&] { return !acceptor_.follows(epoch) || has_room(); });
+    const Status waited =
+        progress_.wait_until(deadline, [&] { return !acceptor_.follows(epoch) || has_room(); });
     if (waited.is(Code::timed_out)) return error(Code::disk_full, "no room for the log up to {}", end);
     RETURN_IF_ERROR(waited);
   }
   RETURN_IF_ERROR(check_follows(epoch));
-  if (start > received()) return error(Code::invalid_argument, "the log ends at {}, not at {}", received(), start);
+  if (start > received())
+    return error(Code::invalid_argument, "the log ends at {}, not at {}", received(), start);
   if (end <= received()) return {};
   if (segments_.index_of(end) != segments_.index_of(received())) needs_space_.notify();
   log_.append(groups.substr(received() - start));

@@ -28,7 +28,8 @@ class Replica {
   // The state of a keeper that holds nothing. With no members, it has lost its disk.
   static ControlState empty_state(const KeeperOptions& options, Members members);
 
-  Replica(io::Environment& environment, const KeeperOptions& options, ControlFile control, ControlState state);
+  Replica(io::Environment& environment, const KeeperOptions& options, ControlFile control,
+          ControlState state);
   Status recover();
   // Called after each step that may have changed start(), the standing or the membership.
   void on_step(std::function<void()> observer) { on_step_ = std::move(observer); }

@@ -19,7 +19,8 @@ uint32_t Sector::checksum() const {
 
 std::optional<Sector::Content> Sector::content() const {
   const auto header = load<SectorHeader>(bytes_);
-  if (header.first >= header.end || header.end > sector_payload || header.checksum != checksum()) return std::nullopt;
+  if (header.first >= header.end || header.end > sector_payload || header.checksum != checksum())
+    return std::nullopt;
   const uint64_t limit = raw(start()) + sector_payload;
   const bool says = header.unsynced_bytes != says_nothing && header.unsynced_bytes <= limit;
   return Content{start() + header.first, start() + header.end, header.stamp,
@@ -42,12 +43,13 @@ void Sector::store(Content added, LogSource source, Lsn keep_until) {
   std::fill(place_of(kept.end), place_of(limit), 0);
 
   const bool says = added.synced != Lsn{} && limit - added.synced < says_nothing;
-  spillway::store(bytes_, SectorHeader{
-                              .first = static_cast<uint16_t>(kept.first - start()),
-                              .end = static_cast<uint16_t>(kept.end - start()),
-                              .stamp = added.stamp,
-                              .unsynced_bytes = says ? static_cast<uint32_t>(limit - added.synced) : says_nothing,
-                          });
+  spillway::store(bytes_,
+                  SectorHeader{
+                      .first = static_cast<uint16_t>(kept.first - start()),
+                      .end = static_cast<uint16_t>(kept.end - start()),
+                      .stamp = added.stamp,
+                      .unsynced_bytes = says ? static_cast<uint32_t>(limit - added.synced) : says_nothing,
+                  });
   spillway::store(bytes_, checksum());
 }
 

@@ -19,9 +19,9 @@ namespace spillway::log {
 
 struct SectorHeader {
   uint32_t checksum;
-  uint16_t first;  // The payload is valid from here,
-  uint16_t end;    // to here.
-  uint32_t stamp;  // The low bits of the epoch that the keeper had adopted.
+  uint16_t first;           // The payload is valid from here,
+  uint16_t end;             // to here.
+  uint32_t stamp;           // The low bits of the epoch that the keeper had adopted.
   uint32_t unsynced_bytes;  // The log had been synced up to this far before the end of the sector.
 };
 
@@ -48,7 +48,8 @@ class Sector {
     Lsn synced{};  // Zero if it does not say.
   };
 
-  Sector(char* bytes, ClusterId cluster, uint64_t number) : bytes_(bytes), cluster_(cluster), number_(number) {}
+  Sector(char* bytes, ClusterId cluster, uint64_t number)
+      : bytes_(bytes), cluster_(cluster), number_(number) {}
 
   // Nothing if it is damaged, stale or was never written.
   std::optional<Content> content() const;

@@ -36,7 +36,9 @@ class Acceptor {
   Incarnation incarnation() const { return incarnation_; }
   Standing standing() const;
   Epoch adopted() const { return state_.history.last_epoch(); }
-  bool follows(Epoch epoch) const { return epoch != Epoch{} && state_.promised == epoch && adopted() == epoch; }
+  bool follows(Epoch epoch) const {
+    return epoch != Epoch{} && state_.promised == epoch && adopted() == epoch;
+  }
   Members peers() const;
 
   void promise(Epoch epoch, WriterId writer, io::Instant now);

@@ -38,11 +38,13 @@ void CommitTracker::begin_round(io::Instant now) {
 Status CommitTracker::on_report(const io::Address& node, const Report& report, io::Instant now) {
   if (!membership_.contains(node)) return error(Code::not_found, "it is no longer a member");
   if (report.promised > epoch_) fenced_by_ = std::max(fenced_by_, report.promised);
-  if (fenced_by_ != Epoch{}) return error(Code::fenced, "epoch {} has been superseded by {}", epoch_, fenced_by_);
+  if (fenced_by_ != Epoch{})
+    return error(Code::fenced, "epoch {} has been superseded by {}", epoch_, fenced_by_);
   if (roll_.is_alias(node, report)) return error(Code::invalid_argument, "it is a member at another address");
   const bool in_order = report.synced <= report.received && report.received <= released_ &&
                         report.start <= report.durable && report.durable <= report.synced;
-  if (report.adopted != epoch_ || !in_order) return error(Code::invalid_argument, "it reports a log that is not ours");
+  if (report.adopted != epoch_ || !in_order)
+    return error(Code::invalid_argument, "it reports a log that is not ours");
 
   Keeper& keeper = keepers_[node];
   if (roll_.note(node, report)) {
@@ -75,7 +77,8 @@ void CommitTracker::draw_conclusions() {
       [&](const io::Address& node) { return keeper(node).votes() ? report_of(node).synced : Lsn{}; });
   if (synced >= marker_end_) durable_ = std::max(durable_, synced);
 
-  const Lsn checkpoint = membership_.majority([&](const io::Address& node) { return report_of(node).checkpoint; });
+  const Lsn checkpoint =
+      membership_.majority([&](const io::Address& node) { return report_of(node).checkpoint; });
   if (checkpoint <= durable_) checkpoint_ = std::max(checkpoint_, checkpoint);
 
   for (auto& [node, keeper] : keepers_) {
@@ -89,7 +92,8 @@ std::optional<Incarnation> CommitTracker::admission_due(const io::Address& node)
   const Report& report = candidate.report;
   if (candidate.votes() || !candidate.knows_latest_epoch) return std::nullopt;
   if (report.membership_version != membership_.version) return std::nullopt;
-  if (report.synced < candidate.may_have_acknowledged || report.checkpoint < report.start) return std::nullopt;
+  if (report.synced < candidate.may_have_acknowledged || report.checkpoint < report.start)
+    return std::nullopt;
   return report.incarnation;
 }
 
@@ -124,16 +128,19 @@ bool CommitTracker::has_lost_inheritance() const {
 }
 
 std::string CommitTracker::obstacle() const {
-  const auto is_connected = [&](const io::Address& node) { return keeper(node).contact == Contact::connected; };
+  const auto is_connected = [&](const io::Address& node) {
+    return keeper(node).contact == Contact::connected;
+  };
   std::vector<std::string> reasons;
   for (const io::Address& node : membership_.everyone()) {
     const Keeper& member = keeper(node);
     if (!is_connected(node) || (member.votes() && member.report.round < Round{raw(round()) - 1})) {
       reasons.push_back(fmt::format("waiting for storage node {}", node));
     } else if (!member.votes()) {
-      reasons.push_back(fmt::format("{} {} and {}", node,
-                                    member.report.standing == Standing::restarted ? "has restarted" : "has lost its data",
-                                    member.knows_latest_epoch ? "is catching up" : "cannot vouch for itself"));
+      reasons.push_back(
+          fmt::format("{} {} and {}", node,
+                      member.report.standing == Standing::restarted ? "has restarted" : "has lost its data",
+                      member.knows_latest_epoch ? "is catching up" : "cannot vouch for itself"));
     }
   }
   return fmt::format("no majority of the storage nodes: {}", fmt::join(reasons, "; "));

@@ -53,14 +53,18 @@ class CommitTracker {
   std::optional<Incarnation> admission_due(const io::Address& node) const;
   // Whether no keeper that can still be reached holds the inherited log.
   bool has_lost_inheritance() const;
-  bool is_voting(const io::Address& node) const { return keeper(node).contact == Contact::connected && keeper(node).votes(); }
+  bool is_voting(const io::Address& node) const {
+    return keeper(node).contact == Contact::connected && keeper(node).votes();
+  }
   // The last report of `node`, or an empty one.
   const Report& report_of(const io::Address& node) const { return keeper(node).report; }
   // For people: why there is no majority.
   std::string obstacle() const;
 
   Status begin_replacement(const io::Address& leaving, const io::Address& joining);
-  bool is_membership_settled() const { return !membership_.is_joint() && !wanted_ && is_membership_committed(); }
+  bool is_membership_settled() const {
+    return !membership_.is_joint() && !wanted_ && is_membership_committed();
+  }
 
  private:
   enum class Contact : uint8_t { not_yet, connected, lost };

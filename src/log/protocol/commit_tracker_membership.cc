@@ -6,17 +6,18 @@ namespace spillway::log {
 Status CommitTracker::begin_replacement(const io::Address& leaving, const io::Address& joining) {
   Members wanted = membership_.voters;
   if (includes(wanted, joining) && !includes(wanted, leaving)) return {};  // A repeated call.
-  if (!includes(wanted, leaving)) return error(Code::not_found, "{} is not a storage node of this cluster", leaving);
+  if (!includes(wanted, leaving))
+    return error(Code::not_found, "{} is not a storage node of this cluster", leaving);
   if (includes(wanted, joining)) {
-    return error(Code::already_exists, "{} is a member already; with an empty directory it refills by itself", joining);
+    return error(Code::already_exists, "{} is a member already; with an empty directory it refills by itself",
+                 joining);
   }
   std::ranges::replace(wanted, leaving, joining);
-  const bool others_suffice = Membership{.voters = wanted}.majority([&](const io::Address& node) {
-    return is_voting(node);
-  });
+  const bool others_suffice =
+      Membership{.voters = wanted}.majority([&](const io::Address& node) { return is_voting(node); });
   if (!others_suffice) {
-    return error(Code::unavailable, "without {}, too few storage nodes are up to go on while {} catches up", leaving,
-                 joining);
+    return error(Code::unavailable, "without {}, too few storage nodes are up to go on while {} catches up",
+                 leaving, joining);
   }
   wanted_ = std::move(wanted);
   step_membership();

@@ -53,9 +53,10 @@ void Election::decide() {
     mandate.earlier_leases_end = std::max(mandate.earlier_leases_end, received.at + ballot.lease_remaining);
   }
   if (best->report.synced < mandate.durable) {
-    contradiction_ = fmt::format("the log was durable up to {}, but the latest copy ends at {}: more than a "
-                                 "minority of the storage nodes have lost data",
-                                 mandate.durable, best->report.synced);
+    contradiction_ = fmt::format(
+        "the log was durable up to {}, but the latest copy ends at {}: more than a "
+        "minority of the storage nodes have lost data",
+        mandate.durable, best->report.synced);
     return;
   }
   // Keepers that have just started assume a lease, but before the first epoch there was nobody to hold one.

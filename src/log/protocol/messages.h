@@ -21,7 +21,18 @@ enum class WriterId : uint64_t {};
 enum class Round : uint64_t {};
 constexpr Round next(Round round) { return Round{raw(round) + 1}; }
 
-enum class MessageKind : uint16_t { vote = 1, ballot, elected, append, admit, resign, report, refusal, fetch, fetched };
+enum class MessageKind : uint16_t {
+  vote = 1,
+  ballot,
+  elected,
+  append,
+  admit,
+  resign,
+  report,
+  refusal,
+  fetch,
+  fetched
+};
 
 // How far a keeper's word can be trusted.
 enum class Standing : uint8_t {

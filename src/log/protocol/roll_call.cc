@@ -58,9 +58,10 @@ std::string RollCall::explain(const Membership& membership) const {
     }
   }
   if (silent.empty()) {
-    return fmt::format("storage nodes {} have lost their data, and the others cannot prove that they hold "
-                       "every commit: bring back one of those disks, or restore a backup",
-                       fmt::join(incomplete, " and "));
+    return fmt::format(
+        "storage nodes {} have lost their data, and the others cannot prove that they hold "
+        "every commit: bring back one of those disks, or restore a backup",
+        fmt::join(incomplete, " and "));
   }
   const std::string needed = fmt::format("waiting for storage node {}", fmt::join(silent, " and "));
   restarted.insert(restarted.end(), incomplete.begin(), incomplete.end());

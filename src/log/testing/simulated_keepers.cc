@@ -46,13 +46,16 @@ void follow_feed(SimulatedKeepers::Node& node, RedoFeed& feed) {
 
 std::string group_of(Bytes text) {
   std::string group;
-  Encoder(group).put(page::GroupHeader{0, static_cast<uint32_t>(sizeof(page::GroupHeader) + text.size())}).put_raw(text);
+  Encoder(group)
+      .put(page::GroupHeader{0, static_cast<uint32_t>(sizeof(page::GroupHeader) + text.size())})
+      .put_raw(text);
   store(group.data(), crc32c(Bytes(group).substr(sizeof(uint32_t))));
   return group;
 }
 
 Status SimulatedPrimary::take_over(io::Duration patience) {
-  ASSIGN_OR_RETURN(writer_, machine_.run([&] { return Writer::take_over(machine_, options_, io::after(patience)); }));
+  ASSIGN_OR_RETURN(writer_,
+                   machine_.run([&] { return Writer::take_over(machine_, options_, io::after(patience)); }));
   return {};
 }
 
@@ -97,7 +100,10 @@ size_t SimulatedKeepers::add_node() {
 }
 
 KeeperOptions SimulatedKeepers::keeper_options() const {
-  return {.cluster = cluster, .directory = directory, .limit_bytes = options_.limit_bytes, .cache_bytes = 4 * KiB};
+  return {.cluster = cluster,
+          .directory = directory,
+          .limit_bytes = options_.limit_bytes,
+          .cache_bytes = 4 * KiB};
 }
 
 void SimulatedKeepers::start(size_t index) {
@@ -137,7 +143,8 @@ void SimulatedKeepers::roll_back(size_t index, const Backup& backup) {
 
 void SimulatedKeepers::damage_log(size_t index, Lsn position) {
   const uint64_t segment_bytes = Replica::empty_state(keeper_options(), {}).segment_bytes;
-  const uint64_t offset = sector_of(position) * sector_bytes + sizeof(SectorHeader) + raw(position) % sector_payload;
+  const uint64_t offset =
+      sector_of(position) * sector_bytes + sizeof(SectorHeader) + raw(position) % sector_payload;
   node(index).machine.disk().flip_bits(fmt::format("{}/{:012x}.log", directory, offset / segment_bytes),
                                        offset % segment_bytes);
   node(index).fed.clear();
@@ -146,7 +153,8 @@ void SimulatedKeepers::damage_log(size_t index, Lsn position) {
 SimulatedPrimary& SimulatedKeepers::add_primary() {
   WriterOptions options{.cluster = cluster, .tail_bytes = options_.tail_bytes};
   for (size_t index = 0; index < options_.nodes; ++index) options.nodes.push_back(node(index).address);
-  return primaries_.emplace_back(simulation_.add_machine(fmt::format("primary-{}", primaries_.size())), options);
+  return primaries_.emplace_back(simulation_.add_machine(fmt::format("primary-{}", primaries_.size())),
+                                 options);
 }
 
 SimulatedPrimary& SimulatedKeepers::elect() {
@@ -157,7 +165,8 @@ SimulatedPrimary& SimulatedKeepers::elect() {
 }
 
 void SimulatedKeepers::cut(SimulatedPrimary& primary, std::initializer_list<size_t> indexes) {
-  for (const size_t index : indexes) simulation_.network().cut(primary.machine().name(), node(index).machine.name());
+  for (const size_t index : indexes)
+    simulation_.network().cut(primary.machine().name(), node(index).machine.name());
 }
 
 double SimulatedKeepers::metric(size_t index, std::string_view name) {
@@ -176,7 +185,8 @@ std::vector<std::string> SimulatedKeepers::durable_log(size_t index) {
 }
 
 std::unique_ptr<io::Channel> SimulatedKeepers::connect(size_t index, io::Service service) {
-  return must(io::Channel::connect(simulation_.environment(), node(index).address, cluster, service, io::after(1s)));
+  return must(
+      io::Channel::connect(simulation_.environment(), node(index).address, cluster, service, io::after(1s)));
 }
 
 Ballot SimulatedKeepers::survey(size_t index) {

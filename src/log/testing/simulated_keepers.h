@@ -25,7 +25,8 @@ std::string group_of(Bytes text);
 // A Writer on a machine of its own.
 class SimulatedPrimary {
  public:
-  SimulatedPrimary(io::Machine& machine, WriterOptions options) : machine_(machine), options_(std::move(options)) {}
+  SimulatedPrimary(io::Machine& machine, WriterOptions options)
+      : machine_(machine), options_(std::move(options)) {}
   ~SimulatedPrimary() { crash(); }
 
   Status take_over(io::Duration patience = 10s);
@@ -99,7 +100,9 @@ class SimulatedKeepers {
   // Cuts the links between a primary and the given nodes.
   void cut(SimulatedPrimary& primary, std::initializer_list<size_t> indexes);
 
-  bool is_admitted(size_t index) { return node(index).keeper != nullptr && node(index).keeper->feed().admitted(); }
+  bool is_admitted(size_t index) {
+    return node(index).keeper != nullptr && node(index).keeper->feed().admitted();
+  }
   double metric(size_t index, std::string_view name);
   // What the node's page store has been fed, once the cluster has had a moment to catch up.
   std::vector<std::string> durable_log(size_t index);

@@ -31,7 +31,8 @@ class Campaign {
         next_complaint_at = io::after(5 * options_.timing.silence);
       }
       canvass_new_nodes();
-      if (Status waited = changed_.wait(std::min(deadline, next_complaint_at)); waited.is(Code::cancelled)) return waited;
+      if (Status waited = changed_.wait(std::min(deadline, next_complaint_at)); waited.is(Code::cancelled))
+        return waited;
     }
     return *election_.mandate();
   }
@@ -61,7 +62,8 @@ class Campaign {
       failures_[node] = {};
       election_.on_ballot(node, std::move(ballot), io::now());
       changed_.notify();
-      changed_.wait_until(io::after(timing.heartbeat), [&] { return election_.request() != request; }).ignore();
+      changed_.wait_until(io::after(timing.heartbeat), [&] { return election_.request() != request; })
+          .ignore();
     }
   }
 

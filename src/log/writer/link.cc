@@ -23,7 +23,8 @@ void Link::run() {
     // Destroying a channel suspends, and nobody may send on it meanwhile.
     std::exchange(connection_, {});
     if (ended.is(Code::cancelled) || ended.is(Code::fenced)) return;
-    if (!std::exchange(is_lost_, true)) spdlog::warn("storage node {} is not taking the log: {}", keeper_, ended);
+    if (!std::exchange(is_lost_, true))
+      spdlog::warn("storage node {} is not taking the log: {}", keeper_, ended);
     context_.on_disconnect(keeper_);
   } while (io::sleep_for(context_.options.timing.heartbeat).ok());
 }
@@ -35,11 +36,13 @@ Status Link::converse() {
                                         io::after(options.timing.silence), channel_limits));
   send_elected();
   for (;;) {
-    ASSIGN_OR_RETURN(const Report report, receive<Report>(*connection_.channel, io::after(options.timing.silence)));
+    ASSIGN_OR_RETURN(const Report report,
+                     receive<Report>(*connection_.channel, io::after(options.timing.silence)));
     connection_.has_reported = true;
     connection_.next = std::max(connection_.next, report.received);
     RETURN_IF_ERROR(context_.on_report(keeper_, report));
-    if (std::exchange(is_lost_, false)) spdlog::info("storage node {} is back, at position {}", keeper_, report.synced);
+    if (std::exchange(is_lost_, false))
+      spdlog::info("storage node {} is back, at position {}", keeper_, report.synced);
   }
 }
 
@@ -91,14 +94,17 @@ Bytes Link::next_groups() {
   const Lsn released = context_.tracker.released();
   if (from == released) return {};
   const Report& report = context_.tracker.report_of(keeper_);
-  if (from == context_.mandate.inherited_end()) return from + epoch_marker().size() <= report.room ? epoch_marker() : Bytes();
-  if (from + room_kept_for_markers >= report.room || from - report.synced >= most_unacknowledged_bytes) return {};
+  if (from == context_.mandate.inherited_end())
+    return from + epoch_marker().size() <= report.room ? epoch_marker() : Bytes();
+  if (from + room_kept_for_markers >= report.room || from - report.synced >= most_unacknowledged_bytes)
+    return {};
   if (connection_.channel->queued_bytes() >= channel_limits.send_queue_bytes) return {};
 
   const size_t allowed = std::min(released - from, report.room - from - room_kept_for_markers);
   const auto read = [&](size_t size) {
     if (buffer_.size() < size) buffer_.resize(size);
-    return context_.tail.read(from, std::span(buffer_).first(size)) ? Bytes(buffer_).substr(0, size) : Bytes();
+    return context_.tail.read(from, std::span(buffer_).first(size)) ? Bytes(buffer_).substr(0, size)
+                                                                    : Bytes();
   };
   const Bytes bytes = read(std::min(allowed, batch_bytes));
   if (from + bytes.size() == released) return bytes;

@@ -23,7 +23,8 @@ SpaceLimit limit_for(const CommitTracker::Space& space) {
       return {space.slow_from, space.refuse_from, Code::overloaded,
               "the log is at its limit, because the checkpoint is not keeping up"};
     case Shortage::page_store:
-      return {space.slow_from, space.refuse_from, Code::overloaded, "the storage nodes' flushers are not keeping up"};
+      return {space.slow_from, space.refuse_from, Code::overloaded,
+              "the storage nodes' flushers are not keeping up"};
     case Shortage::disk:
       return {space.slow_from, space.refuse_from, Code::disk_full, "the disks of the storage nodes are full"};
   }
@@ -37,16 +38,17 @@ Replicator::Replicator(io::Environment& environment, WriterOptions options, Mand
       mandate_(std::move(mandate)),
       tail_(mandate_.inherited_end() + epoch_marker().size(), options_.tail_bytes),
       tracker_(mandate_, tail_.start(), io::now()),
-      link_context_{environment,
-                    options_,
-                    mandate_,
-                    tracker_,
-                    tail_,
-                    [this](const io::Address& keeper, const Report& report) { return on_report(keeper, report); },
-                    [this](const io::Address& keeper) {
-                      tracker_.on_disconnect(keeper);
-                      reported_.notify();
-                    }},
+      link_context_{
+          environment,
+          options_,
+          mandate_,
+          tracker_,
+          tail_,
+          [this](const io::Address& keeper, const Report& report) { return on_report(keeper, report); },
+          [this](const io::Address& keeper) {
+            tracker_.on_disconnect(keeper);
+            reported_.notify();
+          }},
       tasks_(environment) {
   match_links_to_members();
   tasks_.spawn([this] { release_batches(); });
@@ -73,7 +75,8 @@ Status Replicator::settle(io::Deadline deadline) {
   if (waited.is(Code::timed_out)) return error(Code::unavailable, "{}", tracker_.obstacle());
   RETURN_IF_ERROR(waited);
   RETURN_IF_ERROR(tail_.failure());
-  if (!is_marker_durable()) return error(Code::conflict, "no storage node has the log that was chosen any more");
+  if (!is_marker_durable())
+    return error(Code::conflict, "no storage node has the log that was chosen any more");
 
   RETURN_IF_ERROR(io::sleep_until(mandate_.earlier_leases_end));
   RETURN_IF_ERROR(tail_.failure());
@@ -164,11 +167,13 @@ void Replicator::match_links_to_members() {
     if (!links_.contains(member)) links_.emplace(member, std::make_unique<Link>(link_context_, member));
   }
   // Destroying a link suspends, so it must be out of the map by then.
-  const auto former = std::ranges::find_if(links_, [&](const auto& entry) { return !includes(members, entry.first); });
+  const auto former =
+      std::ranges::find_if(links_, [&](const auto& entry) { return !includes(members, entry.first); });
   if (former != links_.end()) links_.extract(former);
 }
 
-Status Replicator::replace_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline) {
+Status Replicator::replace_node(const io::Address& leaving, const io::Address& joining,
+                                io::Deadline deadline) {
   RETURN_IF_ERROR(tail_.failure());
   RETURN_IF_ERROR(tracker_.begin_replacement(leaving, joining));
   spdlog::info("replacing storage node {} with {}", leaving, joining);
@@ -231,7 +236,8 @@ void Replicator::report(MetricsVisitor& visitor) const {
   visitor.gauge("log_bytes", "The most log that a storage node keeps now", static_cast<double>(log_bytes));
   visitor.gauge("checkpoint_lag_bytes", "Log after the checkpoint of a majority",
                 static_cast<double>(end - summary.checkpoint));
-  visitor.histogram("log_batch_seconds", "Time from sending a batch of log to its being durable", batch_time_);
+  visitor.histogram("log_batch_seconds", "Time from sending a batch of log to its being durable",
+                    batch_time_);
   tail_.report(visitor);
 }
 

@@ -67,7 +67,7 @@ class Replicator {
   const Link::Context link_context_;
 
   bool is_settled_ = false;
-  std::deque<Batch> batches_;  // Released, and not yet durable.
+  std::deque<Batch> batches_;                  // Released, and not yet durable.
   std::optional<CommitTracker::Space> space_;  // Nothing while there is no majority.
   Signal reported_;
   Signal batch_finished_;

@@ -23,7 +23,8 @@ TestCluster::TestCluster(io::Environment& environment, std::string directory, Te
       options_(std::move(options)),
       id_(ClusterId{environment.random()}),
       nodes_(options_.nodes) {
-  while (addresses_.size() < nodes_.size()) addresses_.push_back(free_address(environment, options_.host, addresses_));
+  while (addresses_.size() < nodes_.size())
+    addresses_.push_back(free_address(environment, options_.host, addresses_));
   for (size_t index = 0; index < nodes_.size(); ++index) {
     CHECK_OK(Node::create(environment, node_options(index), addresses_));
     start(index);
@@ -38,6 +39,8 @@ NodeOptions TestCluster::node_options(size_t index) const {
           .timing = options_.timing};
 }
 
-void TestCluster::start(size_t index) { nodes_[index] = must(Node::start(environment_, node_options(index))); }
+void TestCluster::start(size_t index) {
+  nodes_[index] = must(Node::start(environment_, node_options(index)));
+}
 
 }  // namespace spillway::storage

@@ -29,7 +29,9 @@ class TestCluster {
 
   ClusterId id() const { return id_; }
   const std::vector<io::Address>& addresses() const { return addresses_; }
-  log::WriterOptions writer_options() const { return {.cluster = id_, .nodes = addresses_, .timing = options_.timing}; }
+  log::WriterOptions writer_options() const {
+    return {.cluster = id_, .nodes = addresses_, .timing = options_.timing};
+  }
 
   Node& node(size_t index) { return *nodes_[index]; }
   void stop(size_t index) { nodes_[index].reset(); }
