@@ -1,0 +1,57 @@
+#include "txn/locks/lock_manager.h"
+
+namespace spillway::txn {
+namespace {
+
+// An attempt looks at every locker, so it is not made for every row.
+constexpr size_t rows_between_attempts = 1024;
+
+}  // namespace
+
+LockManager::LockManager(size_t max_row_locks, uint64_t seed)
+    : escalation_rows_(max_row_locks / 8),
+      memory_(max_row_locks * sizeof(RowHold)),
+      rows_(waits_, max_row_locks / 8, seed),
+      trees_(waits_, lockers_) {}
+
+Status LockManager::lock_row(Locker& locker, TreeLock& lock, RowName row, LockWait wait,
+                             const Interrupt& interrupt) {
+  if (TreeLocks::held(locker, lock) >= TreeMode::all_rows) return {};
+  if (!locker.memory.is_free()) [[unlikely]] {
+    ASSIGN_OR_RETURN(const bool escalated, escalate(locker, lock, wait, interrupt));
+    if (escalated) return {};
+  }
+  locker.worker.store(io::worker_index(), std::memory_order_relaxed);
+  RETURN_IF_ERROR(rows_.acquire(locker, row, wait, interrupt));
+  locker.memory.set(memory_, locker.rows.size() * sizeof(RowHold));
+  return {};
+}
+
+Result<bool> LockManager::escalate(Locker& locker, TreeLock& lock, LockWait wait,
+                                   const Interrupt& interrupt) {
+  const size_t rows = locker.rows.size();
+  if (memory_.exhausted()) {
+    RETURN_IF_ERROR(trees_.acquire(locker, lock, TreeMode::all_rows, wait, interrupt));
+  } else if (rows < escalation_rows_ || rows % rows_between_attempts != 0 ||
+             !trees_.acquire(locker, lock, TreeMode::all_rows, LockWait::no_wait, interrupt).ok()) {
+    return false;
+  }
+  escalations_.add();
+  return true;
+}
+
+void LockManager::release_since(Locker& locker, LockMark mark) {
+  rows_.release(locker, mark.rows);
+  locker.memory.set(memory_, locker.rows.size() * sizeof(RowHold));
+  trees_.release(locker, mark.trees);
+}
+
+void LockManager::report(MetricsVisitor& visitor) const {
+  waits_.report(visitor);
+  visitor.gauge("row_lock_bytes", "Memory that large transactions use for row locks",
+                static_cast<double>(memory_.used_bytes()));
+  visitor.counter("lock_escalations_total", "Times that a transaction locked all rows of a tree",
+                  escalations_.value());
+}
+
+}  // namespace spillway::txn

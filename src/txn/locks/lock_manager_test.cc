@@ -1,0 +1,191 @@
+#include "txn/locks/lock_manager.h"
+
+#include <gmock/gmock.h>
+
+#include <array>
+#include <numeric>
+
+#include "base/testing/status_matchers.h"
+#include "io/random.h"
+#include "io/real/environment.h"
+#include "io/sim/simulation.h"
+
+namespace spillway::txn {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr size_t max_row_locks = 16384;
+
+// One tree and its locks.
+struct Table {
+  LockManager locks{max_row_locks, 1};
+  TreeLock lock;
+};
+
+struct Client {
+  explicit Client(Table& table) : table(table), locker(table.locks.new_locker()) {}
+  ~Client() { release(); }
+
+  Status lock_tree(TreeMode mode, LockWait wait = LockWait::wait) {
+    return table.locks.lock_tree(*locker, table.lock, mode, wait, interrupt);
+  }
+  Status lock_row(int row, LockWait wait = LockWait::wait) {
+    RETURN_IF_ERROR(lock_tree(TreeMode::write, wait));
+    const RowName name = table.locks.watch_row(first_tree, bytes_of(row)).name;
+    return table.locks.lock_row(*locker, table.lock, name, wait, interrupt);
+  }
+  Status lock_rows(int first, int count) {
+    for (int row = first; row < first + count; ++row) RETURN_IF_ERROR(lock_row(row));
+    return {};
+  }
+  void release() { table.locks.release_since(*locker, {}); }
+
+  Table& table;
+  LockerLoan locker;
+  Interrupt interrupt;
+};
+
+class Locks : public testing::Test {
+ protected:
+  void run(absl::AnyInvocable<void(io::TaskGroup&)> story) {
+    simulation_.run([&] {
+      io::TaskGroup others(simulation_.environment());
+      story(others);
+      others.join();
+    });
+  }
+  static void let_others_run() { CHECK_OK(io::sleep_for(50ms)); }
+
+  io::Simulation simulation_{1};
+  Table table_;
+  Client alice_{table_};
+  Client bob_{table_};
+  Client carol_{table_};
+};
+
+TEST_F(Locks, SleepersAreServedInOrderOfArrival) {
+  std::vector<int> served;
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_row(1));
+    for (int arrival = 0; arrival < 4; ++arrival) {
+      others.spawn([&, arrival] {
+        Client client(table_);
+        ASSERT_OK(client.lock_row(1));
+        served.push_back(arrival);
+      });
+      let_others_run();
+    }
+    EXPECT_TRUE(served.empty());
+    alice_.release();
+  });
+  EXPECT_THAT(served, ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(Locks, ASleeperIsOvertakenOnlyABoundedNumberOfTimes) {
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_row(1));
+    others.spawn([&] { ASSERT_OK(bob_.lock_row(1)); });
+    let_others_run();
+    uint32_t overtakes = 0;
+    for (alice_.release(); overtakes < 1000 && alice_.lock_row(1, LockWait::no_wait).ok(); alice_.release()) {
+      ++overtakes;
+    }
+    EXPECT_EQ(overtakes, RowLocks::max_overtakes);
+  });
+}
+
+TEST_F(Locks, ASleeperThatGivesUpPassesItsTurnOn) {
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_row(1));
+    bob_.interrupt.begin_statement({.lock_timeout = 200ms});
+    others.spawn([&] { EXPECT_CODE(bob_.lock_row(1), Code::lock_unavailable); });
+    let_others_run();
+    others.spawn([&] { EXPECT_OK(carol_.lock_row(1)); });
+    ASSERT_OK(io::sleep_for(1s));
+    alice_.release();
+  });
+}
+
+TEST_F(Locks, ACycleOverRowsAndATreeLosesExactlyOneMember) {
+  int deadlocks = 0;
+  const auto finish = [&](Client& client, const Status& status) {
+    deadlocks += status.is(Code::deadlock) ? 1 : 0;
+    client.release();
+  };
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_row(1));
+    ASSERT_OK(bob_.lock_row(2));
+    ASSERT_OK(carol_.lock_row(3));
+    others.spawn([&] { finish(alice_, alice_.lock_row(2)); });
+    others.spawn([&] { finish(bob_, bob_.lock_row(3)); });
+    let_others_run();
+    EXPECT_EQ(deadlocks, 0);
+    finish(carol_, carol_.lock_tree(TreeMode::exclusive));
+  });
+  EXPECT_EQ(deadlocks, 1);
+}
+
+TEST_F(Locks, NewcomersQueueBehindAnExclusiveRequestButItsBlockersDoNot) {
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_tree(TreeMode::read));
+    others.spawn([&] { EXPECT_OK(bob_.lock_tree(TreeMode::exclusive)); });
+    let_others_run();
+    EXPECT_CODE(carol_.lock_tree(TreeMode::read, LockWait::no_wait), Code::lock_unavailable);
+    EXPECT_OK(alice_.lock_row(1, LockWait::no_wait));
+    alice_.release();
+  });
+}
+
+TEST_F(Locks, VeryManyRowsBecomeALockOnAllRowsThatLetsReadersPass) {
+  run([&](io::TaskGroup&) {
+    ASSERT_OK(alice_.lock_rows(0, 4 * max_row_locks));
+    EXPECT_LT(alice_.locker->rows.size(), max_row_locks / 4);
+    EXPECT_OK(bob_.lock_tree(TreeMode::read, LockWait::no_wait));
+    EXPECT_CODE(bob_.lock_row(-1, LockWait::no_wait), Code::lock_unavailable);
+  });
+}
+
+TEST_F(Locks, TwoLargeWritersDoNotDeadlockWhileThereIsMemory) {
+  run([&](io::TaskGroup&) {
+    ASSERT_OK(bob_.lock_row(-1));
+    EXPECT_OK(alice_.lock_rows(0, max_row_locks / 3));
+    EXPECT_OK(bob_.lock_rows(max_row_locks, max_row_locks / 3));
+  });
+}
+
+TEST(LockStress, ThreadsExcludeEachOtherAndEveryDeadlockIsBroken) {
+  constexpr int clients = 12;
+  constexpr int rounds = 300;
+  Table table;
+  std::array<int, 6> counters{};  // Guarded by nothing but the locks under test.
+  const auto add_to_two_rows = [&](Client& client, io::Random& random) -> Status {
+    const std::array rows{random.below(counters.size()), random.below(counters.size())};
+    if (random.chance(0.02)) RETURN_IF_ERROR(client.lock_tree(TreeMode::all_rows));
+    for (const size_t row : rows) RETURN_IF_ERROR(client.lock_row(static_cast<int>(row)));
+    const int before = counters[rows[0]];
+    if (random.chance(0.2)) io::yield();
+    counters[rows[0]] = before + 1;
+    ++counters[rows[1]];
+    return {};
+  };
+  io::RealEnvironment environment({.workers = 4});
+  io::TaskGroup tasks(environment);
+  for (int index = 0; index < clients; ++index) {
+    tasks.spawn_on(index, [&, index] {
+      io::Random random(index);
+      Client client(table);
+      for (int done = 0; done < rounds; client.release()) {
+        const Status status = add_to_two_rows(client, random);
+        ASSERT_TRUE(status.ok() || status.is(Code::deadlock));
+        done += status.ok() ? 1 : 0;
+      }
+    });
+  }
+  tasks.join();
+  EXPECT_EQ(std::accumulate(counters.begin(), counters.end(), 0), 2 * clients * rounds);
+}
+
+}  // namespace
+}  // namespace spillway::txn

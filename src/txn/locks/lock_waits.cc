@@ -1,0 +1,74 @@
+#include "txn/locks/lock_waits.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <mutex>
+
+namespace spillway::txn {
+namespace {
+
+// Most waits on a hot row are over by then, and never touch the graph's latch.
+constexpr auto long_wait_threshold = std::chrono::milliseconds(5);
+
+bool waits_for_itself(const Locker& start, const ListBlockers& list_blockers) {
+  std::vector<Locker*> frontier;
+  absl::flat_hash_set<const Locker*> visited;
+  list_blockers(frontier);
+  while (!frontier.empty()) {
+    const Locker* blocker = frontier.back();
+    frontier.pop_back();
+    if (blocker == &start) return true;
+    if (blocker->long_wait != nullptr && visited.insert(blocker).second) (*blocker->long_wait)(frontier);
+  }
+  return false;
+}
+
+}  // namespace
+
+Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::FunctionRef<bool()> try_take,
+                       ListBlockers list_blockers) {
+  const io::Instant start = io::now();
+  const io::Deadline lock_deadline = interrupt.lock_deadline();
+  io::Deadline join_time = start + long_wait_threshold;
+  const absl::Cleanup finish = [&] {
+    if (join_time == io::no_deadline) leave_graph(locker);
+    wait_time_.record(io::now() - start);
+  };
+
+  while (true) {
+    locker.wakeup.reset();
+    if (try_take()) return {};
+    RETURN_IF_ERROR(interrupt.check());
+    const io::Instant now = io::now();
+    if (now >= lock_deadline) return error(Code::lock_unavailable, "timed out waiting for a lock");
+    if (now >= join_time) {
+      RETURN_IF_ERROR(join_graph(locker, list_blockers));
+      join_time = io::no_deadline;
+    }
+    // Whatever ends the sleep, the checks above give the better message.
+    locker.wakeup.wait(std::min({join_time, lock_deadline, interrupt.deadline()})).ignore();
+  }
+}
+
+Status LockWaits::join_graph(Locker& locker, const ListBlockers& list_blockers) {
+  const std::lock_guard guard(graph_latch_);
+  if (waits_for_itself(locker, list_blockers)) {
+    deadlocks_.add();
+    return error(Code::deadlock, "deadlock detected");
+  }
+  locker.long_wait = &list_blockers;
+  return {};
+}
+
+void LockWaits::leave_graph(Locker& locker) {
+  const std::lock_guard guard(graph_latch_);
+  locker.long_wait = nullptr;
+}
+
+void LockWaits::report(MetricsVisitor& visitor) const {
+  visitor.histogram("lock_wait_seconds", "Time that transactions slept waiting for a lock", wait_time_);
+  visitor.counter("deadlocks_total", "Lock waits that failed because of a deadlock", deadlocks_.value());
+}
+
+}  // namespace spillway::txn

@@ -1,0 +1,35 @@
+// LockWaits puts lockers to sleep, and finds deadlocks among them. Any thread may call it.
+//   W1. A wait that has lasted a moment joins the graph of long waits and looks for a cycle, once.
+//       That suffices: the last member of a cycle to join sees all of it, and is the one to fail.
+//   W2. No deadlock is reported that does not exist. A member of the graph releases nothing before
+//       it has left, and cannot leave during a search.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "base/latch.h"
+#include "base/metrics.h"
+#include "base/status.h"
+#include "txn/interrupt.h"
+#include "txn/locks/locker.h"
+
+namespace spillway::txn {
+
+class LockWaits {
+ public:
+  // Returns once `try_take` succeeds, which is asked at first and after each wake of the locker.
+  Status wait(Locker& locker, const Interrupt& interrupt, absl::FunctionRef<bool()> try_take,
+              ListBlockers list_blockers);
+
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  Status join_graph(Locker& locker, const ListBlockers& list_blockers);
+  void leave_graph(Locker& locker);
+
+  Latch graph_latch_;
+  Histogram wait_time_;
+  Counter deadlocks_;
+};
+
+}  // namespace spillway::txn

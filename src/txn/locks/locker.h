@@ -1,0 +1,60 @@
+// A Locker is the holder of one transaction's locks. It is separate from the transaction so that a
+// commit can leave its locks to a background task (txn/janitor.h). One task uses it at a time.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "base/latch.h"
+#include "io/wakeup.h"
+#include "txn/budget.h"
+
+namespace spillway::txn {
+
+struct Locker;
+class TreeLock;
+
+// A hash of a tree and a key. Two rows with the same name merely share a lock.
+enum class RowName : uint64_t {};
+
+struct RowHold {
+  RowName name;
+  Locker* owner;
+  RowHold* next_in_bucket;
+};
+
+// Each mode allows all that the ones before it do.
+enum class TreeMode : uint8_t {
+  none,
+  read,       // Keeps the tree from being dropped or truncated.
+  write,      // May lock rows.
+  all_rows,   // As if it had locked every row. Readers go on.
+  exclusive,  // Nobody else uses the tree.
+};
+
+struct TreeHold {
+  TreeLock* lock;
+  TreeMode mode;
+};
+
+// Appends the lockers that a request is waiting for.
+using ListBlockers = absl::FunctionRef<void(std::vector<Locker*>&)>;
+
+struct alignas(cache_line_bytes) Locker {
+  // Both in the order in which they were taken, so that a savepoint is a pair of sizes.
+  std::deque<RowHold> rows;
+  std::vector<TreeHold> trees;  // Changed, or read by others, only under `latch`.
+  Latch latch;
+
+  BudgetShare memory;
+  std::atomic<size_t> worker = 0;
+  io::Wakeup wakeup;  // Only says "look again".
+
+  const ListBlockers* long_wait = nullptr;  // Belongs to LockWaits.
+};
+
+}  // namespace spillway::txn

@@ -1,0 +1,163 @@
+#include "txn/locks/row_locks.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <bit>
+#include <mutex>
+
+#include "io/task.h"
+
+namespace spillway::txn {
+namespace {
+
+// Some tens of microseconds: several times what a commit takes, and about what a sleep would cost.
+constexpr uint32_t spin_steps = 600;
+
+void relax_processor() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#else
+  asm volatile("yield");
+#endif
+}
+
+void rouse(Locker* locker) {
+  if (locker != nullptr) locker->wakeup.wake(io::Urgency::urgent);
+}
+
+}  // namespace
+
+Locker* RowLocks::Bucket::holder_of(RowName name) const {
+  for (const RowHold* hold = holds; hold != nullptr; hold = hold->next_in_bucket) {
+    if (hold->name == name) return hold->owner;
+  }
+  return nullptr;
+}
+
+RowLocks::Sleeper* RowLocks::Bucket::first_sleeper(RowName name) const {
+  Sleeper* sleeper = sleepers.first();
+  while (sleeper != nullptr && sleeper->hold->name != name) sleeper = sleeper->next;
+  return sleeper;
+}
+
+void RowLocks::Bucket::link(RowHold& hold) {
+  hold.next_in_bucket = holds;
+  holds = &hold;
+}
+
+void RowLocks::Bucket::unlink(const RowHold& hold) {
+  RowHold** link = &holds;
+  while (*link != &hold) link = &(*link)->next_in_bucket;
+  *link = hold.next_in_bucket;
+  releases.store(releases.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+}
+
+void RowLocks::Bucket::grant(Sleeper& sleeper) {
+  sleepers.erase(sleeper);
+  link(*sleeper.hold);
+  sleeper.granted = true;
+}
+
+// Offers a free lock to its first sleeper. Returns whom to rouse once the latch is released.
+Locker* RowLocks::Bucket::pass_on(RowName name) {
+  Sleeper* first = first_sleeper(name);
+  if (first == nullptr) return nullptr;
+  if (first->overtakes >= max_overtakes) grant(*first);
+  return std::exchange(first->roused, true) ? nullptr : first->hold->owner;
+}
+
+RowLocks::RowLocks(LockWaits& waits, size_t expected_locks, uint64_t seed)
+    : waits_(waits), seed_(seed), buckets_(std::bit_ceil(expected_locks)) {}
+
+RowName RowLocks::name_of(TreeId tree, Bytes key) const {
+  return RowName{XXH3_64bits_withSeed(key.data(), key.size(), seed_) + raw(tree) * 0x9e3779b97f4a7c15};
+}
+
+Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Interrupt& interrupt) {
+  Bucket& bucket = bucket_of(name);
+  RowHold& hold = locker.rows.emplace_back(RowHold{.name = name, .owner = &locker});
+  const Locker* holder = try_acquire(bucket, hold);
+  if (holder == nullptr) [[likely]]
+    return {};
+
+  Status status;
+  if (holder != &locker) {
+    if (wait == LockWait::no_wait) {
+      status = error(Code::lock_unavailable, "another transaction has locked the row");
+    } else {
+      const bool holder_may_be_running = holder->worker.load(std::memory_order_relaxed) != io::worker_index();
+      if (holder_may_be_running && spin(bucket, hold)) return {};
+      status = sleep(bucket, hold, interrupt);
+      if (status.ok()) return {};
+    }
+  }
+  locker.rows.pop_back();
+  return status;
+}
+
+// Returns the holder that is in the way, if any.
+Locker* RowLocks::try_acquire(Bucket& bucket, RowHold& hold) {
+  const std::lock_guard guard(bucket.latch);
+  if (Locker* holder = bucket.holder_of(hold.name)) return holder;
+  if (Sleeper* first = bucket.first_sleeper(hold.name)) ++first->overtakes;
+  bucket.link(hold);
+  return nullptr;
+}
+
+bool RowLocks::spin(Bucket& bucket, RowHold& hold) {
+  uint32_t seen = bucket.releases.load(std::memory_order_relaxed) - 1;
+  for (uint32_t step = 0; step < spin_steps; ++step) {
+    const uint32_t releases = bucket.releases.load(std::memory_order_relaxed);
+    if (std::exchange(seen, releases) != releases && try_acquire(bucket, hold) == nullptr) return true;
+    relax_processor();
+  }
+  return false;
+}
+
+Status RowLocks::sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt) {
+  Sleeper sleeper;
+  sleeper.hold = &hold;
+  {
+    const std::lock_guard guard(bucket.latch);
+    bucket.sleepers.push_back(sleeper);
+  }
+  const auto try_take = [&] {
+    const std::lock_guard guard(bucket.latch);
+    sleeper.roused = false;
+    if (bucket.holder_of(hold.name) == nullptr && bucket.first_sleeper(hold.name) == &sleeper) {
+      bucket.grant(sleeper);
+    }
+    return sleeper.granted;
+  };
+  const auto list_blockers = [&](std::vector<Locker*>& blockers) {
+    const std::lock_guard guard(bucket.latch);
+    Locker* holder = bucket.holder_of(hold.name);
+    if (holder != nullptr && !sleeper.granted) blockers.push_back(holder);
+  };
+  Status status = waits_.wait(*hold.owner, interrupt, try_take, list_blockers);
+  if (status.ok()) return {};
+
+  std::unique_lock guard(bucket.latch);
+  if (sleeper.granted) return {};
+  bucket.sleepers.erase(sleeper);
+  Locker* next = bucket.holder_of(hold.name) == nullptr ? bucket.pass_on(hold.name) : nullptr;
+  guard.unlock();
+  rouse(next);
+  return status;
+}
+
+void RowLocks::release(Locker& locker, size_t kept) {
+  // Newest first: transactions tend to lock their hottest row last.
+  for (; locker.rows.size() > kept; locker.rows.pop_back()) {
+    const RowHold& hold = locker.rows.back();
+    Bucket& bucket = bucket_of(hold.name);
+    std::unique_lock guard(bucket.latch);
+    bucket.unlink(hold);
+    Locker* next = bucket.pass_on(hold.name);
+    guard.unlock();
+    rouse(next);
+  }
+}
+
+}  // namespace spillway::txn

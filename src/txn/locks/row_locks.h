@@ -1,0 +1,73 @@
+// RowLocks holds the exclusive locks on keys. Any thread may call it.
+//   R1. Sleepers get a lock in the order in which they came.
+//   R2. A running transaction may take a free lock while the first sleeper is still waking up, but
+//       only max_overtakes times; then the lock is handed to the sleeper. A lock is held for
+//       microseconds and a wake-up takes a hundred, so strict order would leave a hot row idle
+//       most of the time (journal/hot-rows.md).
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/latch.h"
+#include "io/intrusive_list.h"
+#include "spillway/transaction.h"
+#include "txn/interrupt.h"
+#include "txn/locks/lock_waits.h"
+#include "txn/locks/locker.h"
+
+namespace spillway::txn {
+
+class RowLocks {
+ public:
+  static constexpr uint32_t max_overtakes = 32;
+
+  // The seed keeps clients from choosing keys that collide.
+  RowLocks(LockWaits& waits, size_t expected_locks, uint64_t seed);
+
+  RowName name_of(TreeId tree, Bytes key) const;
+
+  // Changes whenever this lock, or one of its few neighbours, is released.
+  uint32_t releases(RowName name) { return bucket_of(name).releases.load(std::memory_order_acquire); }
+
+  // A lock that the locker did not have yet becomes the last of its `rows`.
+  Status acquire(Locker& locker, RowName name, LockWait wait, const Interrupt& interrupt);
+  // Releases all but the first `kept` of the locker's rows.
+  void release(Locker& locker, size_t kept);
+
+ private:
+  struct Sleeper : io::ListLinks<Sleeper> {
+    RowHold* hold = nullptr;
+    uint32_t overtakes = 0;
+    bool roused = false;
+    bool granted = false;
+  };
+
+  struct alignas(32) Bucket {
+    Latch latch;
+    std::atomic<uint32_t> releases = 0;
+    RowHold* holds = nullptr;
+    io::IntrusiveList<Sleeper> sleepers;
+
+    Locker* holder_of(RowName name) const;
+    Sleeper* first_sleeper(RowName name) const;
+    void link(RowHold& hold);
+    void unlink(const RowHold& hold);
+    void grant(Sleeper& sleeper);
+    Locker* pass_on(RowName name);
+  };
+
+  Bucket& bucket_of(RowName name) { return buckets_[raw(name) & (buckets_.size() - 1)]; }
+  static Locker* try_acquire(Bucket& bucket, RowHold& hold);
+  static bool spin(Bucket& bucket, RowHold& hold);
+  Status sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt);
+
+  LockWaits& waits_;
+  const uint64_t seed_;
+  std::vector<Bucket> buckets_;
+};
+
+}  // namespace spillway::txn
