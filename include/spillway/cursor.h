@@ -3,7 +3,8 @@
 //       transaction had written when they were made.
 //   V2. They take no row locks, and neither wait for writers nor hold them up.
 //   V3. They stay usable across later statements. Once their transaction has ended, or rolled back
-//       to a savepoint older than they are, they fail. They must not outlive the Transaction object.
+//       to a savepoint older than they are, they fail (a cursor, after the rows that it has already read).
+//       They must not outlive the Transaction object.
 #pragma once
 
 #include <memory>

@@ -15,15 +15,20 @@
 #include "base/ids.h"
 #include "base/metrics.h"
 #include "io/environment.h"
+#include "memory/member.h"
 #include "spillway/status.h"
 #include "spillway/transaction.h"
 
 namespace spillway {
 
+namespace txn {
+struct DatabaseParts;
+}
+
 struct DatabaseOptions {
   ClusterId cluster{};
   std::vector<io::Address> storage_nodes;
-  std::vector<io::Address> memory_nodes;  // May be empty, and may change later.
+  std::vector<memory::Member> memory_nodes;  // May be empty, and may change later.
   uint64_t local_cache_bytes = uint64_t{64} << 20;
   uint64_t log_tail_bytes = uint64_t{128} << 20;  // Recent redo, which is also the old versions.
   std::string temporary_directory = "/var/tmp";   // For the versions that old snapshots need.
@@ -41,6 +46,8 @@ struct Statistics {
   uint64_t remote_copies_rejected = 0;
   uint64_t checkpoint_lag_bytes = 0;
   uint64_t log_bytes = 0;
+  uint64_t pages_to_refill = 0;  // That their memory nodes lack.
+  bool is_balanced = false;      // There are none, so a memory node that is draining may go.
 };
 
 struct VerifyReport {
@@ -61,7 +68,13 @@ class Database {
   Status wait_until_deposed(io::Deadline deadline);
 
   // Only the pages of the nodes that come or go are moved.
-  void set_memory_nodes(const std::vector<io::Address>& nodes);
+  void set_memory_nodes(const std::vector<memory::Member>& nodes);
+  std::vector<memory::MemberStatus> memory_nodes() const;
+
+  std::vector<io::Address> storage_nodes() const;
+  // Makes `joining`, a running node with an empty directory, a member instead of `leaving`. After a
+  // timeout the change goes on, and the call may be repeated.
+  Status replace_storage_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
 
   // Walks every tree and checks every page. Fails as corrupt, naming the first damaged one.
   Result<VerifyReport> verify();
@@ -71,11 +84,11 @@ class Database {
 
  private:
   friend class Transaction;
-  struct Parts;
+  friend struct txn::DatabaseParts;
 
-  explicit Database(std::unique_ptr<Parts> parts);
+  explicit Database(std::unique_ptr<txn::DatabaseParts> parts);
 
-  std::unique_ptr<Parts> parts_;
+  std::unique_ptr<txn::DatabaseParts> parts_;
 };
 
 }  // namespace spillway

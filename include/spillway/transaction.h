@@ -117,6 +117,10 @@ class Transaction {
   // snapshot is a conflict.
   Result<bool> get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait = LockWait::wait);
 
+  // Locks the whole tree exclusively and reads its latest rows, whatever the isolation level. It is
+  // for work that must miss no committed row, such as building an index.
+  Result<Cursor> scan_for_update(TreeId tree);
+
   // Starts to fetch the leaf that holds `key`, and returns at once. Only a hint; it needs no open
   // transaction.
   void prefetch(TreeId tree, Bytes key);

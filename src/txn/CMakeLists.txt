@@ -1,0 +1,1 @@
+spillway_library(txn LINKS spillway_btree TEST_LINKS spillway_log_testing spillway_memory_testing)

@@ -1,0 +1,32 @@
+// Backend is what a primary has from storage: a log that it alone may extend, and the pages that
+// result. Tests of this and higher layers put one in their own process (txn/testing).
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/metrics.h"
+#include "io/environment.h"
+#include "log/tail.h"
+#include "page/page_source.h"
+
+namespace spillway::txn {
+
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  virtual Epoch epoch() const = 0;
+  virtual log::Tail& tail() = 0;
+  virtual page::PageSource& pages() = 0;
+  virtual Lsn checkpoint() const = 0;
+  virtual Status wait_until_deposed(io::Deadline deadline) = 0;
+
+  virtual std::vector<io::Address> nodes() const = 0;
+  virtual Status replace_node(const io::Address& leaving, const io::Address& joining,
+                              io::Deadline deadline) = 0;
+
+  virtual void report(MetricsVisitor& visitor) const = 0;
+};
+
+}  // namespace spillway::txn

@@ -1,0 +1,42 @@
+#include "spillway/cursor.h"
+
+#include "txn/reads/reader.h"
+#include "txn/reads/scan.h"
+
+namespace spillway {
+namespace {
+
+// Where a cursor stands when it has no rows.
+constexpr Cursor::Row no_row;
+
+}  // namespace
+
+void Cursor::Release::operator()(txn::Scan* scan) const { scan->view().reader().release(scan); }
+
+Cursor::Cursor(txn::Scan* scan) : scan_(scan), row_(&no_row), batch_end_(&no_row + 1) {}
+
+Result<bool> Cursor::next_batch() {
+  row_ = &no_row;
+  batch_end_ = &no_row + 1;
+  ASSIGN_OR_RETURN(const std::span<const Row> rows, scan_->next_batch());
+  if (rows.empty()) return false;
+  row_ = rows.data();
+  batch_end_ = row_ + rows.size();
+  return true;
+}
+
+void View::Release::operator()(txn::ReadView* view) const { view->reader().release(view); }
+
+Result<bool> View::get(TreeId tree, Bytes key, std::string& value) const {
+  txn::Reader& reader = view_->reader();
+  return reader.context().gate().pass(reader.get(*view_, tree, key, value));
+}
+
+Result<Cursor> View::scan(TreeId tree, const KeyRange& range, Direction direction) const {
+  txn::Reader& reader = view_->reader();
+  const Result<txn::Scan*> scan = reader.open_scan(*view_, tree, range, direction);
+  if (!scan.ok()) return reader.context().gate().pass(scan.status());
+  return Cursor(*scan);
+}
+
+}  // namespace spillway

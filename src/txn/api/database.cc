@@ -1,0 +1,75 @@
+#include "spillway/database.h"
+
+#include "txn/api/database_parts.h"
+
+namespace spillway {
+
+Result<std::unique_ptr<Database>> txn::DatabaseParts::assemble(io::Environment& environment,
+                                                               std::unique_ptr<Backend> backend,
+                                                               const DatabaseOptions& options,
+                                                               const Limits& limits, io::Deadline deadline) {
+  auto parts = std::make_unique<DatabaseParts>();
+  const Epoch epoch = backend->epoch();
+  log::Tail& tail = backend->tail();
+  parts->backend = std::move(backend);
+  const pool::PoolOptions pool_options{
+      .cluster = options.cluster, .epoch = epoch, .cache_bytes = options.local_cache_bytes};
+  parts->pool = std::make_unique<pool::BufferPool>(environment, tail, parts->backend->pages(), pool_options);
+  parts->pool->set_memory_nodes(options.memory_nodes);
+  const EngineOptions engine_options{
+      .epoch = epoch, .temporary_directory = options.temporary_directory, .limits = limits};
+  ASSIGN_OR_RETURN(parts->engine, Engine::open(environment, tail, *parts->pool, engine_options, deadline));
+  return std::unique_ptr<Database>(new Database(std::move(parts)));
+}
+
+Database::Database(std::unique_ptr<txn::DatabaseParts> parts) : parts_(std::move(parts)) {}
+Database::~Database() = default;
+
+Epoch Database::epoch() const { return parts_->backend->epoch(); }
+Status Database::wait_until_deposed(io::Deadline deadline) {
+  return parts_->backend->wait_until_deposed(deadline);
+}
+
+void Database::set_memory_nodes(const std::vector<memory::Member>& nodes) {
+  parts_->pool->set_memory_nodes(nodes);
+}
+std::vector<memory::MemberStatus> Database::memory_nodes() const { return parts_->pool->memory_nodes(); }
+std::vector<io::Address> Database::storage_nodes() const { return parts_->backend->nodes(); }
+
+Status Database::replace_storage_node(const io::Address& leaving, const io::Address& joining,
+                                      io::Deadline deadline) {
+  return parts_->backend->replace_node(leaving, joining, deadline);
+}
+
+Result<VerifyReport> Database::verify() {
+  ASSIGN_OR_RETURN(const btree::TreeSummary summary, parts_->engine->forest().verify(io::no_deadline));
+  return VerifyReport{.trees = parts_->engine->catalog().size(),
+                      .pages = summary.leaves + summary.inner_nodes,
+                      .entries = summary.entries};
+}
+
+Statistics Database::statistics() const {
+  const pool::PoolStatistics pool = parts_->pool->statistics();
+  const Lsn checkpoint = parts_->backend->checkpoint();
+  const uint64_t lag_bytes = std::max(parts_->backend->tail().end(), checkpoint) - checkpoint;
+  return {.data_bytes = parts_->engine->forest().allocated_pages() * page::page_bytes,
+          .local_cache_bytes = pool.local_cache_bytes,
+          .commits = parts_->engine->counters().commits.value(),
+          .local_hits = pool.local_hits,
+          .remote_reads = pool.remote_reads,
+          .storage_reads = pool.storage_reads,
+          .evictions = pool.evictions,
+          .remote_copies_rejected = pool.remote_copies_rejected,
+          .checkpoint_lag_bytes = lag_bytes,
+          .log_bytes = lag_bytes,
+          .pages_to_refill = pool.pages_to_refill,
+          .is_balanced = pool.is_balanced};
+}
+
+void Database::report(MetricsVisitor& visitor) const {
+  parts_->backend->report(visitor);
+  parts_->pool->report(visitor);
+  parts_->engine->report(visitor);
+}
+
+}  // namespace spillway

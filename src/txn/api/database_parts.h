@@ -1,0 +1,24 @@
+// What a Database is made of. Each part is built on those above it.
+#pragma once
+
+#include <memory>
+
+#include "pool/buffer_pool.h"
+#include "spillway/database.h"
+#include "txn/api/backend.h"
+#include "txn/engine.h"
+
+namespace spillway::txn {
+
+struct DatabaseParts {
+  static Result<std::unique_ptr<Database>> assemble(io::Environment& environment,
+                                                    std::unique_ptr<Backend> backend,
+                                                    const DatabaseOptions& options, const Limits& limits,
+                                                    io::Deadline deadline);
+
+  std::unique_ptr<Backend> backend;
+  std::unique_ptr<pool::BufferPool> pool;
+  std::unique_ptr<Engine> engine;
+};
+
+}  // namespace spillway::txn

@@ -1,0 +1,82 @@
+// Opens a Database on real storage nodes.
+#include <bit>
+
+#include "log/writer.h"
+#include "storage/client/page_client.h"
+#include "txn/api/database_parts.h"
+
+namespace spillway {
+namespace {
+
+constexpr uint64_t least_tail_bytes = 1 * MiB;
+
+class StorageNodes final : public txn::Backend {
+ public:
+  StorageNodes(io::Environment& environment, ClusterId cluster, std::unique_ptr<log::Writer> writer)
+      : writer_(std::move(writer)), pages_(environment, cluster, writer_->nodes()), tasks_(environment) {
+    tasks_.spawn([this] { follow_membership(); });
+  }
+
+  Epoch epoch() const override { return writer_->epoch(); }
+  log::Tail& tail() override { return writer_->tail(); }
+  page::PageSource& pages() override { return pages_; }
+  Lsn checkpoint() const override { return writer_->checkpoint(); }
+
+  Status wait_until_deposed(io::Deadline deadline) override {
+    Status reason = writer_->wait_until_fenced(deadline);
+    return reason.is(Code::timed_out) || reason.is(Code::cancelled) ? reason : Status();
+  }
+
+  std::vector<io::Address> nodes() const override { return writer_->nodes(); }
+  Status replace_node(const io::Address& leaving, const io::Address& joining,
+                      io::Deadline deadline) override {
+    return writer_->replace_node(leaving, joining, deadline);
+  }
+
+  void report(MetricsVisitor& visitor) const override {
+    writer_->report(visitor);
+    pages_.report(visitor);
+  }
+
+ private:
+  // A replacement may have been begun by an earlier primary, or outlast the call that asked for it.
+  void follow_membership() {
+    std::vector<io::Address> known;
+    while (io::sleep_for(std::chrono::milliseconds(200)).ok()) {
+      const std::vector<io::Address> members = writer_->nodes();
+      if (std::exchange(known, members) != members) pages_.set_nodes(members);
+    }
+  }
+
+  const std::unique_ptr<log::Writer> writer_;
+  storage::PageClient pages_;
+  io::TaskGroup tasks_;
+};
+
+Status check(const DatabaseOptions& options) {
+  if (options.storage_nodes.empty()) return error(Code::invalid_argument, "a database needs storage nodes");
+  if (options.local_cache_bytes < pool::PoolOptions::least_cache_bytes) {
+    return error(Code::invalid_argument, "the local cache must be at least {}",
+                 format_size(pool::PoolOptions::least_cache_bytes));
+  }
+  if (options.log_tail_bytes < least_tail_bytes || !std::has_single_bit(options.log_tail_bytes)) {
+    return error(Code::invalid_argument, "the log tail must be a power of two, and at least {}",
+                 format_size(least_tail_bytes));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Database>> Database::open(io::Environment& environment, const DatabaseOptions& options,
+                                                 io::Deadline deadline) {
+  RETURN_IF_ERROR(check(options));
+  const log::WriterOptions writer_options{
+      .cluster = options.cluster, .nodes = options.storage_nodes, .tail_bytes = options.log_tail_bytes};
+  ASSIGN_OR_RETURN(std::unique_ptr<log::Writer> writer,
+                   log::Writer::take_over(environment, writer_options, deadline));
+  auto backend = std::make_unique<StorageNodes>(environment, options.cluster, std::move(writer));
+  return txn::DatabaseParts::assemble(environment, std::move(backend), options, txn::Limits{}, deadline);
+}
+
+}  // namespace spillway

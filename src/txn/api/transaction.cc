@@ -1,0 +1,105 @@
+#include "spillway/transaction.h"
+
+#include "txn/api/database_parts.h"
+#include "txn/session.h"
+
+namespace spillway {
+namespace {
+
+template <typename Outcome>
+Outcome answer(txn::Session& session, Outcome outcome) {
+  return session.context().gate().pass(std::move(outcome));
+}
+
+}  // namespace
+
+Transaction::Transaction(Database& database, Confirmation confirmation)
+    : session_(std::make_unique<txn::Session>(*database.parts_->engine, confirmation)) {}
+Transaction::Transaction(Transaction&&) noexcept = default;
+Transaction& Transaction::operator=(Transaction&&) noexcept = default;
+Transaction::~Transaction() = default;
+
+Status Transaction::begin(const TransactionOptions& options) { return session_->begin(options); }
+Status Transaction::set_options(const TransactionOptions& options) { return session_->set_options(options); }
+bool Transaction::is_open() const { return session_->context().is_open(); }
+Status Transaction::commit(const std::function<void()>& on_placed) {
+  return answer(*session_, session_->commit(on_placed));
+}
+void Transaction::rollback() { session_->rollback(); }
+Status Transaction::confirm() { return session_->context().gate().confirm(); }
+
+Result<Savepoint> Transaction::savepoint() { return session_->savepoint(); }
+Status Transaction::rollback_to(Savepoint savepoint) { return session_->rollback_to(savepoint); }
+Status Transaction::release(Savepoint savepoint) { return session_->release(savepoint); }
+
+void Transaction::begin_statement(const StatementLimits& limits) {
+  session_->context().interrupt().begin_statement(limits);
+}
+void Transaction::cancel() { session_->context().cancel(); }
+Status Transaction::check_interrupt() const { return session_->context().interrupt().check(); }
+
+Result<View> Transaction::view() {
+  ASSIGN_OR_RETURN(txn::ReadView* const view,
+                   session_->reader().open_view(txn::Reader::Freshness::by_isolation));
+  return View(view);
+}
+
+// These two lock first, so that a snapshot taken now includes whatever they had to wait for.
+Result<bool> Transaction::get(TreeId tree, Bytes key, std::string& value) {
+  RETURN_IF_ERROR(lock_tree(tree, LockMode::shared));
+  ASSIGN_OR_RETURN(const View now, view());
+  return now.get(tree, key, value);
+}
+
+Result<Cursor> Transaction::scan(TreeId tree, const KeyRange& range, Direction direction) {
+  RETURN_IF_ERROR(lock_tree(tree, LockMode::shared));
+  ASSIGN_OR_RETURN(const View now, view());
+  return now.scan(tree, range, direction);
+}
+
+Result<Cursor> Transaction::scan_for_update(TreeId tree) {
+  RETURN_IF_ERROR(lock_tree(tree, LockMode::exclusive));
+  ASSIGN_OR_RETURN(txn::ReadView* const latest, session_->reader().open_view(txn::Reader::Freshness::latest));
+  return View(latest).scan(tree);
+}
+
+Result<bool> Transaction::get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait) {
+  return answer(*session_, session_->writer().get_for_update(tree, key, value, wait));
+}
+
+void Transaction::prefetch(TreeId tree, Bytes key) { session_->reader().prefetch(tree, key); }
+
+Result<InsertOutcome> Transaction::insert(TreeId tree, Bytes key, Bytes value) {
+  RETURN_IF_ERROR(session_->make_room());
+  return answer(*session_, session_->writer().insert(tree, key, value));
+}
+
+Status Transaction::put(TreeId tree, Bytes key, Bytes value) {
+  RETURN_IF_ERROR(session_->make_room());
+  return answer(*session_, session_->writer().put(tree, key, value));
+}
+
+Status Transaction::erase(TreeId tree, Bytes key) {
+  RETURN_IF_ERROR(session_->make_room());
+  return answer(*session_, session_->writer().erase(tree, key));
+}
+
+Result<TreeId> Transaction::create_tree() { return session_->writer().create_tree(); }
+
+Status Transaction::drop_tree(TreeId tree) {
+  return answer(*session_, session_->writer().replace_tree(tree, txn::Draft::Kind::drop));
+}
+
+Status Transaction::truncate_tree(TreeId tree) {
+  return answer(*session_, session_->writer().replace_tree(tree, txn::Draft::Kind::replacement));
+}
+
+Status Transaction::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
+  return answer(*session_, session_->lock_tree(tree, mode, wait));
+}
+
+Status Transaction::lock_key(TreeId tree, Bytes key, LockWait wait) {
+  return answer(*session_, session_->writer().lock_key(tree, key, wait));
+}
+
+}  // namespace spillway

@@ -1,0 +1,27 @@
+#include "txn/gate.h"
+
+#include <utility>
+
+namespace spillway::txn {
+namespace {
+
+// Either way a client hears within five seconds that storage is away.
+constexpr io::Duration patience = std::chrono::milliseconds(4500);
+constexpr io::Duration patience_after_refusal = patience - log::Admission::patience;
+
+}  // namespace
+
+Status Gate::confirm() {
+  const io::Deadline deadline =
+      io::after(std::exchange(is_impatient_, false) ? patience_after_refusal : patience);
+  Status status = engine_.tail().confirm(dependency(), deadline);
+  const bool had_commit = std::exchange(has_unconfirmed_commit_, false);
+  if (status.ok()) [[likely]]
+    return {};
+  if (status.is(Code::timed_out))
+    status = error(Code::unavailable, "a majority of the storage nodes does not answer");
+  return had_commit ? error(Code::outcome_unknown, "the commit may or may not survive: {}", status.message())
+                    : status;
+}
+
+}  // namespace spillway::txn

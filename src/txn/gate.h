@@ -1,0 +1,48 @@
+// Gate stands between a session and its client. It knows how much of the log the session has
+// seen, in all its transactions, and lets nothing out before that is safe.
+//   G1. After confirm(), all that was seen is durable (R5), and the lease was valid at some moment
+//       after it was read (R6).
+//   G2. A commit that has its place in the log is never reported as refused.
+#pragma once
+
+#include <algorithm>
+
+#include "spillway/transaction.h"
+#include "txn/engine.h"
+
+namespace spillway::txn {
+
+class Gate {
+ public:
+  Gate(Engine& engine, Confirmation confirmation)
+      : engine_(engine), is_automatic_(confirmation == Confirmation::automatic) {}
+
+  // Takes a position or a record's LSN.
+  void depend_on(Lsn lsn) { dependency_ = std::max(dependency_, lsn); }
+  Lsn dependency() const { return std::max(dependency_, engine_.published()); }
+
+  void note_commit(Lsn position) {
+    depend_on(position);
+    has_unconfirmed_commit_ = true;
+  }
+  // The client has waited for the log once already, and should not have to wait as long again.
+  void note_refused_commit() { is_impatient_ = true; }
+
+  Status confirm();
+
+  // What a call may return, given what it would like to.
+  template <typename Outcome>
+  Outcome pass(Outcome outcome) {
+    if (is_automatic_) RETURN_IF_ERROR(confirm());
+    return outcome;
+  }
+
+ private:
+  Engine& engine_;
+  const bool is_automatic_;
+  Lsn dependency_ = no_lsn;
+  bool has_unconfirmed_commit_ = false;
+  bool is_impatient_ = false;
+};
+
+}  // namespace spillway::txn

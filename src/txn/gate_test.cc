@@ -1,0 +1,130 @@
+#include "txn/testing/story.h"
+
+namespace spillway::txn {
+namespace {
+
+class EarlyRelease : public Story {
+ protected:
+  // Leaves a commit that has its place in the log and has released its locks, but is not durable.
+  void place_undurable(absl::FunctionRef<Status(Client&)> work) {
+    database().storage().pause();
+    Client writer = client(Confirmation::deferred);
+    CHECK_OK(work(writer.start()));
+    CHECK_OK(writer.commit());
+  }
+  void place_undurable(const Rows& rows) {
+    place_undurable([&](Client& writer) { return writer.put_all(rows); });
+  }
+};
+
+TEST_F(EarlyRelease, APlainReadSeesOnlyWhatIsDurableAndDoesNotWait) {
+  tell([&] {
+    commit_rows({{"a", "durable"}});
+    place_undurable({{"a", "not yet"}});
+    EXPECT_EQ(client().start().value("a"), "durable");
+  });
+}
+
+TEST_F(EarlyRelease, ALockedReadAnswersOnlyOnceWhatItSawIsDurable) {
+  tell([&] {
+    place_undurable({{"a", "not yet"}});
+    std::optional<std::string> answer;
+    meanwhile([&] {
+      std::string value;
+      ASSERT_TRUE(must(client().start().get_for_update(first_tree, "a", value)));
+      answer = value;
+    });
+    EXPECT_EQ(answer, std::nullopt);
+    database().storage().resume();
+    join_others();
+    EXPECT_EQ(answer, "not yet");
+  });
+}
+
+TEST_F(EarlyRelease, ADuplicateKeyIsNotConfirmedWhileItCouldStillVanish) {
+  tell([&] {
+    place_undurable({{"a", "not yet"}});
+    Client rival = client(Confirmation::deferred);
+    EXPECT_EQ(must(rival.start().insert(first_tree, "a", "again")), InsertOutcome::exists);
+    rival.rollback();
+    EXPECT_CODE(rival.confirm(), Code::unavailable);
+    database().storage().resume();
+    EXPECT_OK(rival.confirm());
+  });
+}
+
+TEST_F(EarlyRelease, NorIsAConflictOrAMissingTree) {
+  tell([&] {
+    const TreeId tree = commit_new_tree();
+    Client loser = client(Confirmation::deferred), visitor = client(Confirmation::deferred);
+    loser.start(Isolation::snapshot).rows();
+    place_undurable({{"a", "not yet"}});
+    EXPECT_CODE(loser.put(first_tree, "a", "mine"), Code::conflict);
+    EXPECT_CODE(loser.confirm(), Code::unavailable);
+
+    EXPECT_OK(visitor.confirm());
+    place_undurable([&](Client& writer) { return writer.drop_tree(tree); });
+    EXPECT_CODE(visitor.start().scan(tree), Code::not_found);
+    EXPECT_CODE(visitor.confirm(), Code::unavailable);
+  });
+}
+
+TEST_F(EarlyRelease, ALockShowsAllThatItsLastHolderDid) {
+  tell([&] {
+    const TreeId tree = commit_new_tree();
+    commit_rows({{"mutex", ""}});
+    std::string value;
+    place_undurable([&](Client& holder) {
+      RETURN_IF_ERROR(holder.get_for_update(first_tree, "mutex", value).status());
+      return holder.put(tree, "guarded", "new");
+    });
+    Client next = client(Confirmation::deferred);
+    ASSERT_OK(next.start().get_for_update(first_tree, "mutex", value));
+    EXPECT_EQ(next.value("guarded", tree), "new");
+    EXPECT_CODE(next.confirm(), Code::unavailable);
+  });
+}
+
+TEST_F(EarlyRelease, ADeferredSessionReadsItsOwnCommits) {
+  tell([&] {
+    database().storage().pause();
+    Client writer = client(Confirmation::deferred);
+    ASSERT_OK(writer.start().put(first_tree, "a", "mine"));
+    ASSERT_OK(writer.commit());
+    EXPECT_EQ(writer.start().value("a"), "mine");
+  });
+}
+
+TEST_F(EarlyRelease, APlacedCommitIsUnknownAndALaterOneIsRefused) {
+  tell([&] {
+    database().storage().pause();
+    meanwhile([&] {
+      Client placed = client();
+      ASSERT_OK(placed.start().put(first_tree, "placed", ""));
+      EXPECT_CODE(placed.commit(), Code::outcome_unknown);
+    });
+    {
+      Client late = client();
+      ASSERT_OK(late.start().put(first_tree, "late", ""));
+      database().crash();
+      EXPECT_CODE(late.commit(), Code::fenced);
+    }
+    join_others();
+    database().recover();
+    EXPECT_EQ(committed_rows(), Rows());
+  });
+}
+
+TEST_F(EarlyRelease, ADeposedPrimaryAnswersNoRead) {
+  tell([&] {
+    commit_rows({{"a", "1"}});
+    database().crash();
+    std::string value;
+    EXPECT_CODE(client().start().get(first_tree, "a", value), Code::fenced);
+    EXPECT_CODE(read_all(client().start().scan(first_tree)), Code::fenced);
+    database().recover();
+  });
+}
+
+}  // namespace
+}  // namespace spillway::txn

@@ -1,0 +1,190 @@
+#include "txn/testing/story.h"
+
+namespace spillway::txn {
+namespace {
+
+using namespace std::chrono_literals;
+using Isolations = Story;
+
+TEST_F(Isolations, WritesArePrivateUntilCommitAndDoNotHoldUpReaders) {
+  tell([&] {
+    commit_rows({{"a", "1"}, {"b", "1"}});
+    Client writer = client(), reader = client();
+    ASSERT_OK(writer.start().put(first_tree, "a", "2"));
+    ASSERT_OK(writer.erase(first_tree, "b"));
+    EXPECT_EQ(writer.rows(), (Rows{{"a", "2"}}));
+    EXPECT_EQ(reader.start().rows(), (Rows{{"a", "1"}, {"b", "1"}}));
+    ASSERT_OK(writer.commit());
+    EXPECT_EQ(reader.rows(), (Rows{{"a", "2"}}));
+  });
+}
+
+TEST_F(Isolations, ALockedReadWaitsAndThenSeesTheLatestVersion) {
+  tell([&] {
+    commit_rows({{"changed", "1"}, {"erased", "1"}});
+    Client holder = client();
+    ASSERT_OK(holder.start().put(first_tree, "changed", "2"));
+    ASSERT_OK(holder.erase(first_tree, "erased"));
+    std::string changed, erased;
+    meanwhile([&] { EXPECT_TRUE(must(client().start().get_for_update(first_tree, "changed", changed))); });
+    meanwhile([&] { EXPECT_FALSE(must(client().start().get_for_update(first_tree, "erased", erased))); });
+    ASSERT_OK(holder.commit());
+    join_others();
+    EXPECT_EQ(changed, "2");
+  });
+}
+
+TEST_F(Isolations, AnInsertWaitsForARivalAndWinsOnlyIfThatRollsBack) {
+  tell([&] {
+    Client winner = client(), quitter = client();
+    ASSERT_OK(winner.start().insert(first_tree, "a", "first"));
+    ASSERT_OK(quitter.start().insert(first_tree, "b", "first"));
+    meanwhile([&] {
+      Client late = client();
+      EXPECT_EQ(must(late.start().insert(first_tree, "a", "second")), InsertOutcome::exists);
+      EXPECT_EQ(must(late.insert(first_tree, "b", "second")), InsertOutcome::inserted);
+      EXPECT_OK(late.commit());
+    });
+    ASSERT_OK(winner.commit());
+    let_others_run();
+    quitter.rollback();
+    join_others();
+    EXPECT_EQ(committed_rows(), (Rows{{"a", "first"}, {"b", "second"}}));
+  });
+}
+
+TEST_F(Isolations, ASnapshotStandsStillAndTheFirstWriterWins) {
+  tell([&] {
+    commit_rows({{"changed", "1"}, {"rewritten", "1"}, {"untouched", "1"}});
+    Client old = client();
+    const Rows before = old.start(Isolation::snapshot).rows();
+    commit_rows({{"changed", "2"}, {"new", "2"}, {"rewritten", "1"}});
+
+    std::string value;
+    EXPECT_EQ(old.rows(), before);
+    EXPECT_CODE(old.get_for_update(first_tree, "changed", value), Code::conflict);
+    EXPECT_CODE(old.put(first_tree, "rewritten", "3"), Code::conflict);
+    EXPECT_FALSE(must(old.get_for_update(first_tree, "new", value)));
+    EXPECT_EQ(must(old.insert(first_tree, "new", "3")), InsertOutcome::exists_after_snapshot);
+    EXPECT_OK(old.put(first_tree, "untouched", "3"));
+    EXPECT_EQ(must(read_all(old.scan_for_update(first_tree))),
+              (Rows{{"changed", "2"}, {"new", "2"}, {"rewritten", "1"}, {"untouched", "3"}}));
+  });
+}
+
+TEST_F(Isolations, OnlySerializableRefusesWriteSkew) {
+  tell([&] {
+    for (const Isolation level : {Isolation::snapshot, Isolation::serializable}) {
+      commit_rows({{"alice", "on call"}, {"bob", "on call"}});
+      Client alice = client(), bob = client();
+      ASSERT_EQ(alice.start(level).value("bob"), "on call");
+      ASSERT_EQ(bob.start(level).value("alice"), "on call");
+      ASSERT_OK(alice.put(first_tree, "alice", "away"));
+      ASSERT_OK(bob.put(first_tree, "bob", "away"));
+      EXPECT_OK(alice.commit());
+      EXPECT_CODE(bob.commit(), level == Isolation::serializable ? Code::conflict : Code::ok);
+    }
+  });
+}
+
+TEST_F(Isolations, SerializableSeesPhantomsInsideItsRangesOnly) {
+  tell([&] {
+    const auto commit_after_insert_of = [&](const Rows& rows) {
+      Client reader = client();
+      CHECK_OK(read_all(reader.start(Isolation::serializable).scan(first_tree, {"b", "d"})).status());
+      CHECK_OK(reader.put(first_tree, "summary", "counted"));
+      commit_rows(rows);
+      return reader.commit();
+    };
+    EXPECT_OK(commit_after_insert_of({{"a", "before"}, {"d", "after"}}));
+    EXPECT_CODE(commit_after_insert_of({{"c", "inside"}}), Code::conflict);
+  });
+}
+
+TEST_F(Isolations, SerializableForgetsNoReadHoweverManyThereAre) {
+  tell([&] {
+    Client reader = client();
+    reader.start(Isolation::serializable);
+    for (uint64_t number = 0; number < 60'000; number += 2) reader.value(key_of(number));
+    EXPECT_LT(database().metric("transaction_memory_bytes"), 1.1 * MiB);
+    ASSERT_OK(reader.put(first_tree, "summary", "counted"));
+    commit_rows({{key_of(1234), "phantom"}});
+    EXPECT_CODE(reader.commit(), Code::conflict);
+  });
+}
+
+TEST_F(Isolations, AViewIgnoresItsOwnTransactionsLaterWrites) {
+  tell([&] {
+    commit_rows(numbered_rows(0, 100));
+    Client writer = client();
+    ASSERT_OK(writer.start().put_all(numbered_rows(100, 100)));
+    Cursor cursor = must(writer.scan(first_tree));
+    uint64_t seen = 0;
+    for (; must(cursor.next()); ++seen)
+      ASSERT_OK(writer.put(first_tree, key_of(1000 + seen), cursor.value()));
+    EXPECT_EQ(seen, 200);
+
+    const View view = must(writer.view());
+    ASSERT_OK(writer.commit());
+    EXPECT_CODE(view.scan(first_tree), Code::invalid_argument);
+  });
+}
+
+TEST_F(Isolations, RollingBackToASavepointUndoesWritesAndReleasesLocks) {
+  tell([&] {
+    Client writer = client(), other = client();
+    ASSERT_OK(writer.start().put(first_tree, "kept", "1"));
+    const Savepoint savepoint = must(writer.savepoint());
+    ASSERT_OK(writer.put_all({{"kept", "2"}, {"undone", "2"}}));
+    const Savepoint later = must(writer.savepoint());
+    ASSERT_OK(writer.rollback_to(savepoint));
+
+    EXPECT_EQ(writer.rows(), (Rows{{"kept", "1"}}));
+    EXPECT_CODE(writer.rollback_to(later), Code::not_found);
+    EXPECT_OK(other.start().lock_key(first_tree, "undone", LockWait::no_wait));
+    EXPECT_CODE(other.lock_key(first_tree, "kept", LockWait::no_wait), Code::lock_unavailable);
+  });
+}
+
+TEST_F(Isolations, AWaitEndsByDeadlockTimeoutOrCancellation) {
+  tell([&] {
+    Client alice = client(), bob = client();
+    ASSERT_OK(alice.start().put(first_tree, "a", "alice"));
+    ASSERT_OK(bob.start().put(first_tree, "b", "bob"));
+
+    bob.begin_statement({.lock_timeout = 10ms});
+    EXPECT_CODE(bob.put(first_tree, "a", "bob"), Code::lock_unavailable);
+    bob.begin_statement({.timeout = 10ms});
+    EXPECT_CODE(bob.put(first_tree, "a", "bob"), Code::timed_out);
+    bob.begin_statement();
+    meanwhile([&] { EXPECT_CODE(bob.put(first_tree, "a", "bob"), Code::cancelled); });
+    bob.cancel();
+    join_others();
+
+    bob.begin_statement();
+    meanwhile([&] { EXPECT_OK(alice.put(first_tree, "b", "alice")); });
+    EXPECT_CODE(bob.put(first_tree, "a", "bob"), Code::deadlock);
+    bob.rollback();
+    join_others();
+  });
+}
+
+TEST_F(Isolations, MisuseIsAnErrorAndChangesNothing) {
+  tell([&] {
+    Client user = client();
+    EXPECT_CODE(user.put(first_tree, "a", "1"), Code::invalid_argument);
+    ASSERT_OK(user.begin({.read_only = true}));
+    EXPECT_CODE(user.put(first_tree, "a", "1"), Code::read_only);
+    ASSERT_OK(user.set_options({}));
+    EXPECT_CODE(user.put(TreeId{99}, "a", "1"), Code::not_found);
+    EXPECT_CODE(user.put(first_tree, std::string(max_key_bytes + 1, 'k'), "1"), Code::too_large);
+    EXPECT_CODE(user.put(first_tree, "a", std::string(max_value_bytes + 1, 'v')), Code::too_large);
+    EXPECT_CODE(user.drop_tree(first_tree), Code::not_permitted);
+    EXPECT_EQ(user.rows(), Rows());
+    EXPECT_CODE(user.set_options({.isolation = Isolation::snapshot}), Code::invalid_argument);
+    EXPECT_OK(user.commit());
+  });
+}
+
+}  // namespace
+}  // namespace spillway::txn

@@ -1,0 +1,232 @@
+#include "txn/testing/story.h"
+#include "txn/writes/staging.h"
+
+namespace spillway::txn {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Large : public Story {
+ protected:
+  const TestOptions tiny_{.frames = 48, .tail_bytes = 1 * MiB, .limits = tiny_limits};
+
+  uint64_t data_bytes() {
+    let_others_run();
+    return database()->statistics().data_bytes;
+  }
+
+  // Starts a commit, and pauses the log at a moment when its overlay is durable but not yet folded.
+  void stall_in_mid_fold(Client& loader, const Rows& rows, Code outcome) {
+    CHECK_OK(loader.start().put_all(rows));
+    meanwhile([&, outcome] {
+      const auto note_end = [&] { commit_end_ = database().storage().tail().end(); };
+      io::TaskGroup watcher(machine());
+      watcher.spawn([&] {
+        while (database().storage().tail().durable() < commit_end_) io::yield();
+        database().storage().pause();
+      });
+      EXPECT_CODE(loader.commit(note_end), outcome);
+    });
+  }
+
+ private:
+  Lsn commit_end_ = max_lsn;
+};
+
+TEST_F(Large, TheLongestValueRoundTripsThroughATinyPoolAndItsPagesAreFreed) {
+  tell(tiny_, [&] {
+    const std::string key(max_key_bytes, 'k');
+    std::string value(max_value_bytes, ' ');
+    for (size_t index = 0; index < value.size(); ++index) value[index] = static_cast<char>(index % 251);
+    commit_rows({{key, value}, {"neighbour", "short"}});
+    database().recover();
+    EXPECT_TRUE(committed_rows() == (Rows{{key, value}, {"neighbour", "short"}}));
+
+    commit_rows({{key, "short now"}});
+    let_others_run();
+    EXPECT_LT(must(database()->verify()).entries, 10);
+  });
+}
+
+TEST_F(Large, ASmallChangeToALongValueMakesLittleRedoAndStillConflicts) {
+  tell([&] {
+    std::string value(100 * KiB, 'v');
+    commit_rows({{"a", value}});
+    Client old = client();
+    old.start(Isolation::snapshot).value("a");
+
+    const Lsn before = database().storage().tail().end();
+    value[50 * KiB] = 'w';
+    commit_rows({{"a", value}});
+    EXPECT_LT(database().storage().tail().end() - before, 2 * KiB);
+    EXPECT_CODE(old.erase(first_tree, "a"), Code::conflict);
+  });
+}
+
+TEST_F(Large, ALoadFarLargerThanMemoryAppearsAllAtOnce) {
+  tell(tiny_, [&] {
+    commit_rows({{"", "already there"}});
+    Rows rows = numbered_rows(0, 30'000);
+    Client loader = client();
+    ASSERT_OK(loader.start().put_all(rows));
+    EXPECT_LT(database().metric("transaction_memory_bytes"), 64 * KiB);
+    rows[""] = "already there";
+
+    bool is_committed = false;
+    meanwhile([&] {
+      while (!is_committed) {
+        const size_t seen = committed_rows().size();
+        ASSERT_TRUE(seen == 1 || seen == rows.size()) << seen;
+        ASSERT_OK(io::sleep_for(100ms));
+      }
+    });
+    ASSERT_OK(loader.commit());
+    is_committed = true;
+    join_others();
+    EXPECT_EQ(database().metric("overlays_folded_total"), 1);
+    EXPECT_TRUE(committed_rows() == rows);
+  });
+}
+
+TEST_F(Large, ALoadIntoAnEmptyTreeIsSwappedInAndOldSnapshotsMissIt) {
+  tell(tiny_, [&] {
+    Client old = client();
+    old.start(Isolation::serializable).rows();
+    commit_rows(numbered_rows(0, 5000));
+    EXPECT_EQ(database().metric("overlays_folded_total"), 0);
+    EXPECT_TRUE(committed_rows() == numbered_rows(0, 5000));
+    EXPECT_EQ(old.rows(), Rows());
+    EXPECT_CODE(old.put(first_tree, key_of(1), "lost update"), Code::conflict);
+  });
+}
+
+TEST_F(Large, AnUnfinishedLoadLeavesNothingAfterRollbackOrCrash) {
+  tell(tiny_, [&] {
+    const uint64_t empty_bytes = data_bytes();
+    {
+      Client loader = client();
+      ASSERT_OK(loader.start().put_all(numbered_rows(0, 5000)));
+      EXPECT_GT(data_bytes(), empty_bytes);
+      loader.rollback();
+      EXPECT_EQ(data_bytes(), empty_bytes);
+
+      ASSERT_OK(loader.start().put_all(numbered_rows(0, 5000)));
+      database().crash();
+    }
+    database().recover();
+    EXPECT_EQ(committed_rows(), Rows());
+    EXPECT_EQ(data_bytes(), empty_bytes);
+  });
+}
+
+TEST_F(Large, ACrashInMidFoldLosesNothingAndRecoveryFinishesIt) {
+  tell(tiny_, [&] {
+    commit_rows({{key_of(0), "old"}});
+    const Rows rows = numbered_rows(0, 900, 2000);
+    {
+      Client loader = client();
+      stall_in_mid_fold(loader, rows, Code::outcome_unknown);
+      ASSERT_EQ(database().metric("overlays_folded_total"), 0);
+      database().crash();
+      join_others();
+    }
+    database().recover();
+    EXPECT_EQ(database().metric("overlay_folds_in_background"), 1);
+    EXPECT_TRUE(committed_rows() == rows);
+    commit_rows({{key_of(899), "newer"}});
+    let_others_run();
+    EXPECT_EQ(client().start().value(key_of(899)), "newer");
+  });
+}
+
+TEST_F(Large, AFoldThatStorageRefusesIsFinishedLaterUnderTheSameLocks) {
+  tell({.frames = 512, .tail_bytes = 1 * MiB, .limits = tiny_limits}, [&] {
+    commit_rows({{key_of(0), "old"}});
+    Client loader = client(), other = client(Confirmation::deferred);
+    stall_in_mid_fold(loader, numbered_rows(0, 900, 2000), Code::ok);
+    join_others();
+    ASSERT_EQ(database().metric("overlay_folds_in_background"), 1);
+
+    std::string value;
+    EXPECT_CODE(other.start().get_for_update(first_tree, key_of(899), value, LockWait::no_wait),
+                Code::lock_unavailable);
+    database().storage().resume();
+    EXPECT_TRUE(must(other.get_for_update(first_tree, key_of(899), value)));
+  });
+}
+
+TEST_F(Large, SixteenLoadsIntoOneTreeNeverDeadlock) {
+  tell({.frames = 64, .limits = {.write_set_bytes = 64 * KiB, .row_locks = 1 << 16}}, [&] {
+    io::TaskGroup loaders(machine());
+    for (uint64_t index = 0; index < 16; ++index)
+      loaders.spawn([&, index] { commit_rows(numbered_rows(index * 1250, 1250)); });
+    loaders.join();
+    EXPECT_TRUE(committed_rows() == numbered_rows(0, 20'000));
+  });
+}
+
+TEST_F(Large, TooManySavepointsBetweenSpilledWritesIsAClearError) {
+  tell(tiny_, [&] {
+    Client writer = client();
+    writer.start();
+    Status status;
+    for (uint64_t number = 0; status.ok() && number < 10 * max_layers; ++number) {
+      must(writer.savepoint());
+      status = writer.put(first_tree, key_of(number), std::string(1000, 'v'));
+    }
+    EXPECT_CODE(status, Code::too_large);
+    EXPECT_OK(writer.commit());
+    EXPECT_GE(committed_rows().size(), max_layers);
+  });
+}
+
+TEST_F(Large, ASnapshotOutlivesTheTailUntilItsHistoryOutgrowsItsBound) {
+  tell({.tail_bytes = 1 * MiB, .limits = {.row_locks = 8192, .history_bytes = 8 * MiB}}, [&] {
+    const auto churn = [&](int rounds) {
+      for (int round = 0; round < rounds; ++round) commit_rows({{"a", std::string(4000, 'a' + round % 26)}});
+    };
+    commit_rows({{"a", "original"}});
+    Client old = client();
+    old.start(Isolation::snapshot).rows();
+    churn(500);
+    EXPECT_GT(database().metric("history_file_bytes"), 2 * MiB);
+    EXPECT_EQ(old.rows(), (Rows{{"a", "original"}}));
+
+    churn(1000);
+    EXPECT_CODE(read_all(old.scan(first_tree)), Code::snapshot_too_old);
+    let_others_run();
+    EXPECT_EQ(database().metric("history_file_bytes"), 0);
+  });
+}
+
+TEST_F(Large, TreesComeAndGoWithTheirTransactions) {
+  tell([&] {
+    const uint64_t empty_bytes = data_bytes();
+    TreeId kept{}, abandoned{};
+    {
+      Client user = client(), old = client();
+      abandoned = must(user.start().create_tree());
+      user.rollback();
+      old.start(Isolation::snapshot).rows();
+      kept = commit_new_tree();
+      commit_rows(numbered_rows(0, 1000), kept);
+      EXPECT_CODE(read_all(old.scan(kept)), Code::conflict);
+    }
+    database().recover();
+
+    Client user = client();
+    EXPECT_CODE(user.start().scan(abandoned), Code::not_found);
+    ASSERT_OK(user.truncate_tree(kept));
+    EXPECT_EQ(user.rows(kept), Rows());
+    user.rollback();
+    EXPECT_EQ(user.start().rows(kept).size(), 1000);
+    ASSERT_OK(user.drop_tree(kept));
+    meanwhile([&] { EXPECT_CODE(client().start().scan(kept), Code::not_found); });
+    ASSERT_OK(user.commit());
+    join_others();
+    EXPECT_EQ(data_bytes(), empty_bytes);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::txn

@@ -1,0 +1,20 @@
+// The bounds on what transactions may use. docs/transactions.md says what happens at each.
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace spillway::txn {
+
+struct Limits {
+  // Beyond either of these, private writes move from memory into staging trees.
+  size_t write_set_bytes = 24 * MiB;
+  size_t all_write_sets_bytes = 112 * MiB;
+  // Of all transactions together.
+  size_t row_locks = size_t{1} << 21;
+  // How far behind the end of the log a snapshot may fall.
+  uint64_t history_bytes = 8 * GiB;
+};
+
+}  // namespace spillway::txn

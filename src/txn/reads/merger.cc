@@ -1,0 +1,97 @@
+#include "txn/reads/merger.h"
+
+#include <algorithm>
+
+namespace spillway::txn {
+namespace {
+
+constexpr size_t most_bytes_copied = 32 * KiB;
+
+}  // namespace
+
+void Merger::start(btree::Forest& forest, const Stack& stack, page::KeySpan keys, btree::Order order) {
+  order_ = order;
+  depends_on_ = no_lsn;
+  sources_.assign(1 + stack.parts().size(), {.has_more = true});
+  sources_.front().has_more = stack.draft() != nullptr;
+  if (stack.draft() != nullptr) {
+    lower_ = keys.lower;
+    upper_ = keys.upper;
+  }
+  while (readers_.size() < stack.parts().size()) readers_.push_back(forest.range_reader());
+  for (size_t index = 0; const Stack::Part& part : stack.parts()) {
+    readers_[index++].start(part.root, keys, order, stack.position_of(part));
+  }
+}
+
+bool Merger::is_finished() const { return std::ranges::none_of(sources_, &Source::is_active); }
+
+Result<std::span<const page::Entry>> Merger::next(const Stack& stack, size_t wanted, io::Deadline deadline) {
+  RETURN_IF_ERROR(refill(stack, wanted, deadline));
+  if (std::ranges::count_if(sources_, &Source::is_active) == 1) {
+    return std::exchange(std::ranges::find_if(sources_, &Source::is_active)->pending, {});
+  }
+  return merge();
+}
+
+Status Merger::refill(const Stack& stack, size_t wanted, io::Deadline deadline) {
+  if (sources_.front().pending.empty() && sources_.front().has_more) copy_from_memory(stack, wanted);
+  for (size_t index = 0; index < stack.parts().size(); ++index) {
+    Source& source = sources_[1 + index];
+    if (!source.pending.empty() || !source.has_more) continue;
+    btree::RangeReader& reader = readers_[index];
+    ASSIGN_OR_RETURN(source.pending, reader.next(wanted, deadline));
+    source.has_more = !reader.is_finished();
+    if (const Stack::Part& part = stack.parts()[index]; !part.is_own) {
+      depends_on_ = std::max(depends_on_, std::min(reader.leaf_version(), stack.position_of(part)));
+    }
+  }
+  return {};
+}
+
+void Merger::copy_from_memory(const Stack& stack, size_t wanted) {
+  const Draft::Rows& rows = stack.draft()->rows;
+  const bool ascends = order_ == btree::Order::ascending;
+  auto first = rows.lower_bound(lower_);
+  auto end = rows.lower_bound(upper_);
+  copies_.clear();
+  copied_.clear();
+  while (first != end && copied_.size() < wanted && copies_.used_bytes() < most_bytes_copied) {
+    const auto& [key, row] = ascends ? *first++ : *--end;
+    if (const Version* version = row.as_of(stack.step())) {
+      copied_.push_back({copies_.copy(key), copies_.copy(version->stored_value())});
+    }
+  }
+  sources_.front() = {.pending = copied_, .has_more = first != end};
+  if (first == end) return;
+  if (ascends) {
+    lower_ = first->first;
+  } else {
+    upper_ = end->first;
+  }
+}
+
+// It stops when a source runs dry, because that source's next key could be the next of all.
+std::span<const page::Entry> Merger::merge() {
+  const bool ascends = order_ == btree::Order::ascending;
+  merged_.clear();
+  while (true) {
+    const page::Entry* next = nullptr;
+    for (const Source& source : sources_) {
+      if (source.pending.empty()) {
+        if (source.has_more) return merged_;
+        continue;
+      }
+      const page::Entry& head = source.pending.front();
+      if (next == nullptr || (ascends ? head.key < next->key : head.key > next->key)) next = &head;
+    }
+    if (next == nullptr) return merged_;
+    merged_.push_back(*next);
+    for (Source& source : sources_) {
+      if (!source.pending.empty() && source.pending.front().key == next->key)
+        source.pending = source.pending.subspan(1);
+    }
+  }
+}
+
+}  // namespace spillway::txn

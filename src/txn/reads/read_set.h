@@ -1,0 +1,52 @@
+// The ranges of keys that a serializable transaction has read, absent keys included.
+//   S1. It may grow to cover keys that were not read, which costs a needless conflict. It never
+//       loses one. That is how its memory stays bounded.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "btree/history.h"
+#include "page/key_span.h"
+#include "txn/budget.h"
+
+namespace spillway::txn {
+
+class ReadSet {
+ public:
+  explicit ReadSet(Budget& budget) : budget_(budget) {}
+  ~ReadSet() { clear(); }
+
+  // `keys` must have an upper bound.
+  void add(RootId root, page::KeySpan keys);
+  void add_key(RootId root, Bytes key);
+  bool empty() const { return ranges_.empty(); }
+  void clear();
+
+  // Call it after the last add(), and before validate().
+  void prepare() { normalise(false); }
+  // Fails as a conflict if the log between the two positions changes one of the keys.
+  Status validate(btree::History& history, Lsn from, Lsn to) const;
+
+ private:
+  struct Range {
+    RootId root;
+    std::string lower;
+    std::string upper;
+
+    size_t memory_bytes() const { return sizeof(Range) + lower.size() + upper.size(); }
+  };
+
+  void push(Range range);
+  void normalise(bool coarsen);
+  bool contains(RootId root, Bytes key) const;
+
+  Budget& budget_;
+  BudgetShare share_;
+  std::vector<Range> ranges_;
+  size_t normal_count_ = 0;  // How many there were when they were last sorted.
+  size_t memory_bytes_ = 0;
+};
+
+}  // namespace spillway::txn

@@ -1,0 +1,85 @@
+// Reader takes a session's snapshots, and serves the reads that lock no row.
+//   D1. A snapshot is the durable end of the log, so that reading never waits for the log, unless
+//       the session already depends on something later. Then it is the very end.
+//   D2. Every live view is covered by the session's SnapshotSlot.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "txn/context.h"
+#include "txn/reads/stack.h"
+
+namespace spillway::txn {
+
+class Reader;
+class Scan;
+
+// What a View or a Cursor reads through.
+class ReadView {
+ public:
+  Reader& reader() const { return *reader_; }
+  void retain() { ++references_; }
+
+ private:
+  friend class Reader;
+
+  Reader* reader_ = nullptr;
+  Lsn position_ = no_lsn;
+  Lsn pinned_ = no_lsn;
+  Step step_{};
+  uint32_t references_ = 0;
+  bool is_live_ = false;
+};
+
+class Reader {
+ public:
+  explicit Reader(Context& context);
+  ~Reader();
+
+  Context& context() { return context_; }
+
+  // The one snapshot of a transaction that is not read committed, taken by the first call.
+  Lsn transaction_snapshot();
+  std::optional<Lsn> transaction_snapshot_if_taken() const { return snapshot_; }
+  bool has_begun_reading() const { return has_begun_reading_; }
+
+  enum class Freshness : uint8_t { by_isolation, latest };
+  Result<ReadView*> open_view(Freshness freshness);
+  void release(ReadView* view);
+
+  Result<bool> get(const ReadView& view, TreeId tree, Bytes key, std::string& value);
+  Result<Scan*> open_scan(ReadView& view, TreeId tree, const KeyRange& range, Direction direction);
+  void release(Scan* scan);
+  void prefetch(TreeId tree, Bytes key);
+
+  // Checks that the view and the tree can still be read.
+  Result<Tree*> enter(const ReadView& view, TreeId tree);
+  Result<Stack> stack_of(const ReadView& view, const Tree& tree) {
+    return stack_at(tree, view.position_, view.step_);
+  }
+  Result<Stack> stack_at(const Tree& tree, Lsn position, Step step);
+  // Null unless reads of this stack must be validated at commit.
+  ReadSet* read_set_for(const Tree& tree, const Stack& stack);
+
+  void list_steps_of_views(std::vector<Step>& steps) const;
+  void end_views_after(Step step);
+  void end_transaction();
+
+ private:
+  Lsn new_snapshot(Lsn durable) const;
+  void update_pin();
+
+  Context& context_;
+  Snapshots::Loan slot_;
+  std::optional<Lsn> snapshot_;
+  bool has_begun_reading_ = false;
+  std::vector<TreeId> trees_read_;
+  std::vector<ReadView*> live_views_;  // Oldest first.
+  std::vector<std::unique_ptr<ReadView>> idle_views_;
+  std::vector<std::unique_ptr<Scan>> idle_scans_;
+  std::string stored_key_;
+};
+
+}  // namespace spillway::txn

@@ -1,0 +1,106 @@
+#include "txn/reads/scan.h"
+
+namespace spillway::txn {
+namespace {
+
+// Batches start small, for the many scans that want a few rows.
+constexpr size_t first_batch_rows = 16;
+constexpr size_t small_batch_rows = 64;
+constexpr size_t largest_batch_rows = 1024;
+constexpr size_t batches_between_yields = 8;
+
+// A bound that is longer than any key selects the same keys when it is cut to one byte more.
+Bytes clip(Bytes bound) { return bound.substr(0, max_key_bytes + 1); }
+
+}  // namespace
+
+void Scan::start(ReadView& view, TreeId tree, const KeyRange& range, Direction direction) {
+  view_ = &view;
+  tree_ = tree;
+  order_ = direction == Direction::forward ? btree::Order::ascending : btree::Order::descending;
+  make_row_key(clip(range.begin), lower_);
+  if (range.end) {
+    make_row_key(clip(*range.end), upper_);
+  } else {
+    upper_ = chunk_prefix;
+  }
+  is_finished_ = lower_ >= upper_;
+  wanted_ = first_batch_rows;
+  batches_ = 0;
+  row_count_ = 0;
+  merger_spill_count_.reset();
+}
+
+bool Scan::has_small_buffers() const { return rows_.size() <= small_batch_rows && long_value_.empty(); }
+
+Result<std::span<const Cursor::Row>> Scan::next_batch() {
+  Status status;
+  while (status.ok() && row_count_ == 0 && !is_finished_) status = advance();
+  if (!status.ok()) merger_spill_count_.reset();
+  RETURN_IF_ERROR(view_->reader().context().gate().pass(std::move(status)));
+  return std::span<const Cursor::Row>(rows_.data(), std::exchange(row_count_, 0));
+}
+
+Status Scan::advance() {
+  Reader& reader = view_->reader();
+  Context& context = reader.context();
+  if (++batches_ % batches_between_yields == 0) io::yield();
+  ASSIGN_OR_RETURN(const Tree* const tree, reader.enter(*view_, tree_));
+  ASSIGN_OR_RETURN(const Stack stack, reader.stack_of(*view_, *tree));
+  const uint64_t spill_count = stack.draft() == nullptr ? 0 : context.writes().spill_count();
+  if (merger_spill_count_ != spill_count) {
+    merger_.start(context.engine().forest(), stack, {lower_, upper_}, order_);
+    merger_spill_count_ = spill_count;
+    entries_ = {};
+  }
+  if (entries_.empty()) {
+    ASSIGN_OR_RETURN(entries_, merger_.next(stack, wanted_, context.deadline()));
+    context.gate().depend_on(merger_.depends_on());
+    wanted_ = std::min(wanted_ * 4, largest_batch_rows);
+  }
+
+  ASSIGN_OR_RETURN(const size_t taken, take_rows(stack, context.deadline()));
+  is_finished_ = taken == entries_.size() && merger_.is_finished();
+  if (taken > 0 || is_finished_) {
+    const page::KeySpan passed = is_finished_ ? page::KeySpan{lower_, upper_} : pass(entries_[taken - 1].key);
+    if (ReadSet* reads = reader.read_set_for(*tree, stack)) reads->add(stack.base(), passed);
+  }
+  is_finished_ = is_finished_ || lower_ >= upper_;
+  entries_ = entries_.subspan(taken);
+  return {};
+}
+
+// A long value needs a buffer, so it ends the batch. Returns how many entries were used.
+Result<size_t> Scan::take_rows(const Stack& stack, io::Deadline deadline) {
+  if (rows_.size() < entries_.size()) rows_.resize(entries_.size());
+  Cursor::Row* row = rows_.data();
+  size_t taken = 0;
+  for (const page::Entry& entry : entries_) {
+    ++taken;
+    const Tag tag = tag_of(entry.value);
+    if (tag == Tag::whole) [[likely]] {
+      *row++ = {key_of_row(entry.key), payload_of(entry.value)};
+    } else if (tag == Tag::chunked) {
+      long_value_ = entry.value;
+      RETURN_IF_ERROR(stack.unpack(key_of_row(entry.key), long_value_, deadline));
+      *row++ = {key_of_row(entry.key), long_value_};
+      break;
+    }
+  }
+  row_count_ = row - rows_.data();
+  return taken;
+}
+
+// Takes the keys up to and including `last_key` off the range, and returns them.
+page::KeySpan Scan::pass(Bytes last_key) {
+  if (order_ == btree::Order::ascending) {
+    boundary_.swap(lower_);
+    lower_.assign(last_key).push_back('\0');
+    return {boundary_, lower_};
+  }
+  boundary_.swap(upper_);
+  upper_ = last_key;
+  return {upper_, boundary_};
+}
+
+}  // namespace spillway::txn

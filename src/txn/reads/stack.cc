@@ -1,0 +1,60 @@
+#include "txn/reads/stack.h"
+
+namespace spillway::txn {
+
+Stack::Stack(btree::Forest& forest, const Draft* draft, Step step)
+    : forest_(&forest), draft_(draft), step_(step) {
+  if (draft == nullptr) return;
+  for (auto layer = draft->layers.rbegin(); layer != draft->layers.rend(); ++layer) {
+    if (layer->first_step <= step) parts_.push_back({layer->root, true});
+  }
+}
+
+void Stack::add_committed(const Layout& layout, Lsn position) {
+  for (const RootId overlay : layout.overlays) parts_.push_back({overlay, false});
+  parts_.push_back({layout.base, false});
+  base_ = layout.base;
+  position_ = position;
+}
+
+Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadline deadline) const {
+  if (draft_ != nullptr) {
+    const auto row = draft_->rows.find(stored_key);
+    if (const Version* version = row == draft_->rows.end() ? nullptr : row->second.as_of(step_)) {
+      stored_value.assign(version->stored_value());
+      return Found{.exists = tag_of(stored_value) != Tag::erased, .is_own = true};
+    }
+  }
+  Found found;
+  for (const Part& part : parts_) {
+    ASSIGN_OR_RETURN(const btree::Lookup lookup,
+                     forest_->get(part.root, stored_key, position_of(part), stored_value, deadline));
+    if (!part.is_own) {
+      found.depends_on = std::max(found.depends_on, std::min(lookup.leaf_version, position_));
+      found.leaf = lookup.leaf;
+    }
+    if (lookup.found) {
+      found.exists = tag_of(stored_value) != Tag::erased;
+      found.is_own = part.is_own;
+      break;
+    }
+  }
+  return found;
+}
+
+Status Stack::gather_chunks(Bytes key, std::string& value, io::Deadline deadline) const {
+  const size_t size = chunks_of(value).size;
+  ChunkKeys chunks(key);
+  std::string chunk;
+  value.clear();
+  value.reserve(size);
+  for (size_t index = 0; index < chunks.count_for(size); ++index) {
+    ASSIGN_OR_RETURN(const Found found, find(chunks.key(index), chunk, deadline));
+    if (!found.exists) break;
+    value.append(payload_of(chunk));
+  }
+  if (value.size() != size) return error(Code::corrupt, "a long value has lost some of its chunks");
+  return {};
+}
+
+}  // namespace spillway::txn

@@ -1,0 +1,106 @@
+#include "txn/session.h"
+
+#include <algorithm>
+
+namespace spillway::txn {
+
+Session::Session(Engine& engine, Confirmation confirmation)
+    : context_(engine, confirmation), reader_(context_), writer_(context_, reader_), committer_(context_) {}
+
+Status Session::begin(const TransactionOptions& options) {
+  if (context_.is_open()) return error(Code::invalid_argument, "a transaction is open already");
+  context_.open(options);
+  return {};
+}
+
+Status Session::set_options(const TransactionOptions& options) {
+  RETURN_IF_ERROR(context_.check_open());
+  const bool has_begun = reader_.has_begun_reading() || !context_.writes().empty();
+  if (has_begun && options.isolation != context_.options().isolation) {
+    return error(Code::invalid_argument, "the isolation level cannot change after the first read or write");
+  }
+  context_.set_options(options);
+  return {};
+}
+
+Status Session::commit(const std::function<void()>& on_placed) {
+  RETURN_IF_ERROR(context_.check_open());
+  Engine& engine = context_.engine();
+  const Result<Lsn> placed = place();
+  if (!placed.ok()) {
+    context_.gate().note_refused_commit();
+  } else if (*placed != no_lsn) {
+    context_.gate().note_commit(*placed);
+    engine.counters().commits.add();
+  }
+  if (placed.ok() && on_placed) {
+    engine.publish(*placed);
+    on_placed();
+  }
+  reader_.end_transaction();
+  committer_.finish();
+  rollback();
+  return placed.status();
+}
+
+Result<Lsn> Session::place() {
+  // A transaction that only reads takes its place in the serial order at its snapshot.
+  if (context_.writes().empty()) return no_lsn;
+  return committer_.place(reader_.transaction_snapshot_if_taken());
+}
+
+void Session::rollback() {
+  if (!context_.is_open()) return;
+  context_.close();
+  reader_.end_transaction();
+  writer_.forget_row();
+  savepoints_.clear();
+}
+
+Result<Savepoint> Session::savepoint() {
+  RETURN_IF_ERROR(context_.check_open());
+  const Savepoint name{++savepoints_made_};
+  savepoints_.push_back(
+      {name, context_.writes().prepare_for_rollback(), LockManager::mark(context_.locker())});
+  return name;
+}
+
+Result<std::vector<Session::Mark>::iterator> Session::find(Savepoint savepoint) {
+  const auto mark = std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), savepoint, &Mark::name);
+  if (mark == savepoints_.rend()) return error(Code::not_found, "the savepoint does not exist");
+  return std::prev(mark.base());
+}
+
+Status Session::rollback_to(Savepoint savepoint) {
+  ASSIGN_OR_RETURN(const auto mark, find(savepoint));
+  reader_.end_views_after(mark->step);
+  writer_.forget_row();
+  context_.writes().roll_back_to(mark->step);
+  context_.engine().locks().release_since(context_.locker(), mark->locks);
+  savepoints_.erase(std::next(mark), savepoints_.end());
+  return {};
+}
+
+Status Session::release(Savepoint savepoint) {
+  ASSIGN_OR_RETURN(const auto mark, find(savepoint));
+  savepoints_.erase(mark, savepoints_.end());
+  return {};
+}
+
+Status Session::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
+  RETURN_IF_ERROR(context_.enter());
+  if (mode == LockMode::shared) return context_.use_tree(tree, TreeMode::read, wait).status();
+  context_.note_lock();
+  return context_.use_tree(tree, TreeMode::exclusive, wait).status();
+}
+
+Status Session::spill() {
+  std::vector<Step> marks;
+  reader_.list_steps_of_views(marks);
+  for (const Mark& mark : savepoints_) marks.push_back(mark.step);
+  std::ranges::sort(marks);
+  context_.engine().counters().spills.add();
+  return context_.writes().spill(marks, context_.interrupt());
+}
+
+}  // namespace spillway::txn

@@ -1,0 +1,58 @@
+// Session is the inside of a Transaction object: one transaction after another, from beginning to end.
+//   S1. Locks are released as soon as the commit has its place in the log. That is safe because
+//       whoever sees its rows then depends on it, and their Gate waits for that (R5).
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "txn/context.h"
+#include "txn/reads/reader.h"
+#include "txn/writes/committer.h"
+#include "txn/writes/writer.h"
+
+namespace spillway::txn {
+
+class Session {
+ public:
+  Session(Engine& engine, Confirmation confirmation);
+  ~Session() { rollback(); }
+
+  Context& context() { return context_; }
+  Reader& reader() { return reader_; }
+  Writer& writer() { return writer_; }
+
+  Status begin(const TransactionOptions& options);
+  Status set_options(const TransactionOptions& options);
+  Status commit(const std::function<void()>& on_placed);
+  void rollback();
+
+  Result<Savepoint> savepoint();
+  Status rollback_to(Savepoint savepoint);
+  Status release(Savepoint savepoint);
+
+  Status lock_tree(TreeId tree, LockMode mode, LockWait wait);
+
+  // Call it before each write. It keeps the write sets within their bounds.
+  Status make_room() { return context_.writes().should_spill() ? spill() : Status(); }
+
+ private:
+  struct Mark {
+    Savepoint name;
+    Step step;
+    LockMark locks;
+  };
+
+  Status spill();
+  Result<Lsn> place();
+  Result<std::vector<Mark>::iterator> find(Savepoint savepoint);
+
+  Context context_;
+  Reader reader_;
+  Writer writer_;
+  Committer committer_;
+  std::vector<Mark> savepoints_;
+  uint32_t savepoints_made_ = 0;
+};
+
+}  // namespace spillway::txn

@@ -1,0 +1,85 @@
+#include "txn/testing/test_database.h"
+
+#include "base/testing/status_matchers.h"
+#include "txn/api/database_parts.h"
+
+namespace spillway::txn {
+namespace {
+
+class InProcessBackend final : public Backend {
+ public:
+  InProcessBackend(log::InProcessStorage& storage, Epoch epoch) : storage_(storage), epoch_(epoch) {}
+
+  Epoch epoch() const override { return epoch_; }
+  log::Tail& tail() override { return storage_.tail(); }
+  page::PageSource& pages() override { return storage_; }
+  Lsn checkpoint() const override { return storage_.tail().durable(); }
+
+  Status wait_until_deposed(io::Deadline deadline) override {
+    Status status = tail().wait_durable(max_lsn, deadline);
+    return status.is(Code::fenced) ? Status() : status;
+  }
+
+  std::vector<io::Address> nodes() const override { return {}; }
+  Status replace_node(const io::Address& leaving, const io::Address&, io::Deadline) override {
+    return error(Code::not_found, "{} is not a storage node", leaving.to_string());
+  }
+
+  void report(MetricsVisitor& visitor) const override { storage_.tail().report(visitor); }
+
+ private:
+  log::InProcessStorage& storage_;
+  const Epoch epoch_;
+};
+
+struct MetricFinder final : MetricsVisitor {
+  void counter(std::string_view name, std::string_view help, uint64_t value, Labels labels) override {
+    gauge(name, help, static_cast<double>(value), labels);
+  }
+  void gauge(std::string_view name, std::string_view, double value, Labels) override {
+    if (name == wanted) found = value;
+  }
+  void histogram(std::string_view, std::string_view, const Histogram&, Labels) override {}
+
+  std::string_view wanted;
+  std::optional<double> found;
+};
+
+}  // namespace
+
+TestDatabase::TestDatabase(io::Environment& environment, TestOptions options)
+    : environment_(environment), options_(std::move(options)), storage_(environment, options_.tail_bytes) {
+  open();
+}
+
+void TestDatabase::open() {
+  epoch_ = next(epoch_);
+  const DatabaseOptions options{.cluster = test_cluster,
+                                .memory_nodes = options_.memory_nodes,
+                                .local_cache_bytes = options_.frames * page::page_bytes};
+  CHECK_OK(environment_.disk().create_directories(options.temporary_directory));
+  database_ = must(DatabaseParts::assemble(environment_, std::make_unique<InProcessBackend>(storage_, epoch_),
+                                           options, options_.limits, io::no_deadline));
+}
+
+void TestDatabase::crash() {
+  storage_.pause();
+  storage_.tail().fail(error(Code::fenced, "the primary has crashed"));
+}
+
+void TestDatabase::recover() {
+  crash();
+  database_.reset();
+  storage_.restart();
+  open();
+}
+
+double TestDatabase::metric(std::string_view name) const {
+  MetricFinder finder;
+  finder.wanted = name;
+  database_->report(finder);
+  CHECK(finder.found.has_value());
+  return *finder.found;
+}
+
+}  // namespace spillway::txn

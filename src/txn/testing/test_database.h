@@ -1,0 +1,51 @@
+// A real Database whose storage lies in the test's own process. Make and use it inside a task.
+#pragma once
+
+#include <memory>
+
+#include "base/units.h"
+#include "log/testing/in_process_storage.h"
+#include "spillway/database.h"
+#include "txn/limits.h"
+
+namespace spillway::txn {
+
+struct TestOptions {
+  size_t frames = 1024;
+  size_t tail_bytes = 16 * MiB;
+  Limits limits{.row_locks = size_t{1} << 18};
+  std::vector<memory::Member> memory_nodes;
+};
+
+// Makes a few kilobytes and a thousand rows count as large.
+inline constexpr Limits tiny_limits{.write_set_bytes = 16 * KiB, .row_locks = 8192};
+
+inline constexpr ClusterId test_cluster{7};
+
+class TestDatabase {
+ public:
+  explicit TestDatabase(io::Environment& environment, TestOptions options = {});
+
+  Database& operator*() { return *database_; }
+  Database* operator->() { return database_.get(); }
+  log::InProcessStorage& storage() { return storage_; }
+
+  // As a crash of the primary does: nothing more becomes durable, and every wait for the log fails.
+  void crash();
+  // Opens a new Database on what is durable. All Transaction objects must be gone.
+  void recover();
+
+  // The value of a counter or gauge.
+  double metric(std::string_view name) const;
+
+ private:
+  void open();
+
+  io::Environment& environment_;
+  const TestOptions options_;
+  log::InProcessStorage storage_;
+  Epoch epoch_{0};
+  std::unique_ptr<Database> database_;
+};
+
+}  // namespace spillway::txn

@@ -1,0 +1,48 @@
+#include "txn/trees/bulk_writer.h"
+
+#include "txn/stored_format.h"
+#include "txn/writes/arena.h"
+
+namespace spillway::txn {
+
+void BulkWriter::add(Bytes key, Bytes stored_value) {
+  const bool erases = erasures_ == Erasures::apply && tag_of(stored_value) == Tag::erased;
+  mutations_.push_back({target_, key, erases ? std::nullopt : std::optional(stored_value)});
+  bytes_ += key.size() + stored_value.size();
+}
+
+Status BulkWriter::flush() {
+  for (std::span<const btree::Mutation> rest = mutations_; !rest.empty();) {
+    RETURN_IF_ERROR(interrupt_.check());
+    const size_t count = std::min(rest.size(), keys_per_group_);
+    const Result<Lsn> applied = store_.apply(rest.first(count), interrupt_.deadline());
+    if (applied.status().is(Code::too_large) && count > 1) {
+      keys_per_group_ = count / 2;
+      continue;
+    }
+    RETURN_IF_ERROR(applied.status());
+    rest = rest.subspan(count);
+    io::yield();
+  }
+  mutations_.clear();
+  bytes_ = 0;
+  return {};
+}
+
+Status BulkWriter::copy_from(RootId source) {
+  btree::RangeReader reader = store_.forest().range_reader();
+  reader.start(source, {}, btree::Order::ascending, max_lsn);
+  Arena copies;
+  while (!reader.is_finished()) {
+    ASSIGN_OR_RETURN(const std::span<const page::Entry> entries,
+                     reader.next(most_keys_per_group, interrupt_.deadline()));
+    for (const page::Entry& entry : entries) add(copies.copy(entry.key), copies.copy(entry.value));
+    if (is_full()) {
+      RETURN_IF_ERROR(flush());
+      copies.clear();
+    }
+  }
+  return flush();
+}
+
+}  // namespace spillway::txn

@@ -1,0 +1,111 @@
+#include "txn/trees/catalog.h"
+
+#include <shared_mutex>
+
+#include "base/codec.h"
+
+namespace spillway::txn {
+namespace {
+
+struct CatalogEntry {
+  TreeId tree;
+  RootId root;
+  bool is_overlay;
+};
+
+// A tree's base comes before its overlays.
+Result<std::vector<CatalogEntry>> read_entries(btree::Forest& forest, page::KeySpan keys, Lsn position,
+                                               io::Deadline deadline) {
+  constexpr size_t batch_entries = 256;
+  std::vector<CatalogEntry> decoded;
+  btree::RangeReader reader = forest.range_reader();
+  reader.start(catalog_root, keys, btree::Order::ascending, position);
+  while (!reader.is_finished()) {
+    ASSIGN_OR_RETURN(const std::span<const page::Entry> entries, reader.next(batch_entries, deadline));
+    for (const page::Entry& entry : entries) {
+      Decoder key(entry.key);
+      const TreeId tree{__builtin_bswap64(key.get<uint64_t>())};
+      const bool is_overlay = !key.at_end();
+      Decoder root(is_overlay ? key.rest() : entry.value);
+      decoded.push_back({tree, root.get<RootId>(), is_overlay});
+      if (!key.ok() || !root.ok()) return error(Code::corrupt, "bad catalog entry {}", to_hex(entry.key));
+    }
+  }
+  return decoded;
+}
+
+}  // namespace
+
+std::string base_key(TreeId tree) { return std::string(bytes_of(__builtin_bswap64(raw(tree)))); }
+std::string overlay_key(TreeId tree, RootId overlay) { return base_key(tree).append(bytes_of(overlay)); }
+std::string end_of_entries(TreeId tree) { return base_key(TreeId{raw(tree) + 1}); }
+
+// Each primary numbers its trees from its own epoch, so no counter needs to be stored.
+Catalog::Catalog(btree::Forest& forest, Epoch epoch)
+    : forest_(forest), next_id_((raw(epoch) << 32) + raw(first_tree) + 1) {}
+
+Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
+  ASSIGN_OR_RETURN(std::vector<CatalogEntry> entries, read_entries(forest_, {}, max_lsn, deadline));
+  if (entries.empty()) {
+    ASSIGN_OR_RETURN(const RootId root, forest_.create_tree(deadline));
+    const std::string key = base_key(first_tree);
+    const btree::Mutation mutation{catalog_root, key, bytes_of(root)};
+    RETURN_IF_ERROR(forest_.apply({&mutation, 1}, deadline).status());
+    entries.push_back({first_tree, root, false});
+  }
+  Recovered recovered{.roots_in_use = {catalog_root}};
+  for (const CatalogEntry& entry : entries) {
+    recovered.roots_in_use.push_back(entry.root);
+    if (!entry.is_overlay) {
+      add(std::make_shared<Tree>(entry.tree, entry.root));
+    } else if (TreeHandle tree = find(entry.tree)) {
+      tree->unsettle();
+      recovered.overlays.push_back({std::move(tree), entry.root});
+    } else {
+      return error(Code::corrupt, "the catalog has an overlay for the missing tree {}", raw(entry.tree));
+    }
+  }
+  return recovered;
+}
+
+TreeHandle Catalog::find(TreeId id) const {
+  const std::shared_lock guard(latch_);
+  const auto found = trees_.find(id);
+  return found == trees_.end() ? nullptr : found->second;
+}
+
+size_t Catalog::size() const {
+  const std::shared_lock guard(latch_);
+  return trees_.size();
+}
+
+TreeHandle Catalog::new_tree() { return std::make_shared<Tree>(TreeId{next_id_++}, no_root); }
+
+void Catalog::add(const TreeHandle& tree) {
+  const std::lock_guard guard(latch_);
+  trees_.emplace(tree->id(), tree);
+}
+
+void Catalog::remove(TreeId id) {
+  const std::lock_guard guard(latch_);
+  trees_.erase(id);
+}
+
+Result<Layout> Catalog::layout_at(const Tree& tree, Lsn position, io::Deadline deadline) {
+  if (const std::optional<RootId> root = tree.sole_root_at(position)) [[likely]]
+    return Layout{.base = *root};
+  ASSIGN_OR_RETURN(
+      const std::vector<CatalogEntry> entries,
+      read_entries(forest_, {base_key(tree.id()), end_of_entries(tree.id())}, position, deadline));
+  Layout layout;
+  for (const CatalogEntry& entry : entries) {
+    if (entry.is_overlay) {
+      layout.overlays.push_back(entry.root);
+    } else {
+      layout.base = entry.root;
+    }
+  }
+  return layout;
+}
+
+}  // namespace spillway::txn

@@ -1,0 +1,68 @@
+// The catalog maps each Tree to its physical trees. It is itself the Forest's first tree, so a
+// commit changes it atomically with the rows, and a snapshot sees it as it was. Any task may call it.
+//   tree id              -> the root of its base
+//   tree id, overlay root -> nothing
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <string>
+#include <vector>
+
+#include "btree/forest.h"
+#include "txn/trees/tree.h"
+
+namespace spillway::txn {
+
+inline constexpr RootId catalog_root = btree::first_root;
+
+std::string base_key(TreeId tree);
+std::string overlay_key(TreeId tree, RootId overlay);
+// The first key after all of the tree's entries.
+std::string end_of_entries(TreeId tree);
+
+// Rows of a committed transaction that are not all in the base yet. They hide the base's.
+struct Overlay {
+  TreeHandle tree;
+  RootId root;
+};
+
+// No two overlays hold the same key, since their transactions keep their locks.
+struct Layout {
+  RootId base = no_root;
+  absl::InlinedVector<RootId, 2> overlays;
+};
+
+class Catalog {
+ public:
+  struct Recovered {
+    std::vector<RootId> roots_in_use;
+    std::vector<Overlay> overlays;  // Their trees are unsettled.
+  };
+
+  Catalog(btree::Forest& forest, Epoch epoch);
+
+  // Reads the catalog, and makes first_tree if this is a new database.
+  Result<Recovered> recover(io::Deadline deadline);
+
+  // Null if there is no such tree.
+  TreeHandle find(TreeId id) const;
+  size_t size() const;
+
+  // A tree that does not exist yet, and that nobody can find before add().
+  TreeHandle new_tree();
+  void add(const TreeHandle& tree);
+  void remove(TreeId id);
+
+  // The base is no_root if the tree did not exist then.
+  Result<Layout> layout_at(const Tree& tree, Lsn position, io::Deadline deadline);
+
+ private:
+  btree::Forest& forest_;
+  std::atomic<uint64_t> next_id_;
+  mutable Latch latch_;
+  absl::flat_hash_map<TreeId, TreeHandle> trees_;
+};
+
+}  // namespace spillway::txn

@@ -1,0 +1,69 @@
+// A Tree is what the API calls a tree. Its rows lie in one physical tree, the base, which
+// truncation or a bulk load may replace. For a while after a large commit, some lie in an overlay.
+// The catalog (catalog.h) has the truth about both, at every position of the log; this is a cache.
+//   E1. Whoever commits a change to the tree's catalog entries calls unsettle() before, and
+//       settle() when the change is over or has failed.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "base/ids.h"
+#include "base/latch.h"
+#include "spillway/keys.h"
+#include "txn/locks/tree_locks.h"
+#include "txn/trees/tree_store.h"
+
+namespace spillway::txn {
+
+class Tree {
+ public:
+  Tree(TreeId id, RootId base) : id_(id), base_(base) {}
+
+  TreeId id() const { return id_; }
+  TreeLock& lock() { return lock_; }
+
+  // As last committed. It stands still for a holder of the lock in mode `write`.
+  RootId base() const { return base_.load(); }
+  bool exists() const { return base() != no_root; }
+  bool is_settled() const { return settled_from_.load() != max_lsn; }
+
+  // The base, if it is certain that at `position` it was the whole tree.
+  std::optional<RootId> sole_root_at(Lsn position) const {
+    const Lsn settled_from = settled_from_.load();
+    const RootId root = base();
+    if (position < settled_from || settled_from != settled_from_.load()) return std::nullopt;
+    return root;
+  }
+
+  void unsettle() {
+    const std::lock_guard guard(latch_);
+    ++changes_under_way_;
+    settled_from_ = max_lsn;
+  }
+
+  void set_base(RootId root) { base_ = root; }
+
+  // `position` is the end of the change's last group, or no_lsn if nothing was changed.
+  void settle(Lsn position) {
+    const std::lock_guard guard(latch_);
+    last_change_ = std::max(last_change_, position);
+    if (--changes_under_way_ == 0) settled_from_ = last_change_;
+  }
+
+ private:
+  const TreeId id_;
+  std::atomic<RootId> base_;
+  std::atomic<Lsn> settled_from_ = no_lsn;
+  TreeLock lock_;
+
+  Latch latch_;
+  size_t changes_under_way_ = 0;
+  Lsn last_change_ = no_lsn;
+};
+
+using TreeHandle = std::shared_ptr<Tree>;
+
+}  // namespace spillway::txn

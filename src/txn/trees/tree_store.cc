@@ -1,0 +1,79 @@
+#include "txn/trees/tree_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <mutex>
+
+namespace spillway::txn {
+namespace {
+
+constexpr auto reclaim_interval = std::chrono::milliseconds(50);
+constexpr auto retry_interval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+Status retry_until_done(std::string_view what, absl::FunctionRef<Status()> work) {
+  for (bool first = true;; first = false) {
+    const Status status = work();
+    if (status.ok()) return {};
+    RETURN_IF_ERROR(io::sleep_for(retry_interval));
+    if (first) spdlog::warn("cannot {} now, and will keep trying: {}", what, status);
+  }
+}
+
+void TreeStore::start_reclaiming(std::vector<RootId> in_use) {
+  std::ranges::sort(in_use);
+  tasks_.spawn([this, in_use = std::move(in_use)] {
+    if (!retry_until_done("list the trees", [&] { return discard_orphans(in_use); }).ok()) return;
+    orphans_known_.set();
+    while (io::sleep_for(reclaim_interval).ok()) {
+      retry_until_done("free the pages of a tree", [this] { return destroy_unused(); }).ignore();
+    }
+  });
+}
+
+Result<RootId> TreeStore::create(io::Deadline deadline) {
+  RETURN_IF_ERROR(orphans_known_.wait(deadline));
+  return forest_.create_tree(deadline);
+}
+
+void TreeStore::discard(RootId root, Lsn unused_from) {
+  const std::lock_guard guard(latch_);
+  discarded_.push_back({root, unused_from});
+}
+
+size_t TreeStore::discarded_count() const {
+  const std::lock_guard guard(latch_);
+  return discarded_.size();
+}
+
+Status TreeStore::discard_orphans(std::span<const RootId> in_use) {
+  ASSIGN_OR_RETURN(const std::vector<RootId> all, forest_.list_trees(io::no_deadline));
+  for (const RootId root : all) {
+    if (!std::ranges::binary_search(in_use, root)) discard(root);
+  }
+  return {};
+}
+
+Status TreeStore::destroy_unused() {
+  if (discarded_count() == 0) return {};
+  const Lsn horizon = snapshots_.horizon();
+  // Others only append, so an index stays valid while the latch is released.
+  std::unique_lock guard(latch_);
+  for (size_t index = 0; index < discarded_.size();) {
+    const Discarded tree = discarded_[index];
+    if (tree.unused_from > horizon) {
+      ++index;
+      continue;
+    }
+    guard.unlock();
+    RETURN_IF_ERROR(forest_.destroy_tree(tree.root, io::no_deadline));
+    guard.lock();
+    discarded_[index] = discarded_.back();
+    discarded_.pop_back();
+  }
+  return {};
+}
+
+}  // namespace spillway::txn

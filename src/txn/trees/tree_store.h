@@ -1,0 +1,65 @@
+// TreeStore is the way by which transactions change the Forest. It also owns the lifetime of the
+// physical trees. Any task may call it.
+//   P1. A discarded tree is destroyed in the background, once no snapshot can read it.
+//   P2. After a crash, the trees that the catalog does not name are destroyed too. So a transaction
+//       may fill a tree of its own without recording it anywhere.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "btree/forest.h"
+#include "io/sync.h"
+#include "txn/reads/snapshots.h"
+#include "txn/reads/spilled_history.h"
+
+namespace spillway::txn {
+
+inline constexpr RootId no_root{0};
+
+class TreeStore {
+ public:
+  TreeStore(io::Environment& environment, btree::Forest& forest, SpilledHistory& history,
+            Snapshots& snapshots)
+      : forest_(forest), history_(history), snapshots_(snapshots), tasks_(environment) {}
+
+  // Until this has listed the trees that the last primary left, create() waits.
+  void start_reclaiming(std::vector<RootId> in_use);
+
+  btree::Forest& forest() { return forest_; }
+
+  template <typename... Validator>
+  Result<Lsn> apply(std::span<const btree::Mutation> mutations, io::Deadline deadline,
+                    Validator... validator) {
+    history_.keep_up();
+    return forest_.apply(mutations, deadline, validator...);
+  }
+
+  Result<RootId> create(io::Deadline deadline);
+  // Snapshots before `unused_from` may still read the tree. It never suspends.
+  void discard(RootId root, Lsn unused_from = no_lsn);
+
+  size_t discarded_count() const;
+
+ private:
+  struct Discarded {
+    RootId root;
+    Lsn unused_from;
+  };
+
+  Status discard_orphans(std::span<const RootId> in_use);
+  Status destroy_unused();
+
+  btree::Forest& forest_;
+  SpilledHistory& history_;
+  Snapshots& snapshots_;
+  io::Event orphans_known_;
+  mutable Latch latch_;
+  std::vector<Discarded> discarded_;
+  io::TaskGroup tasks_;
+};
+
+// Background work fails while storage is away or full. This repeats it, until the task is cancelled.
+Status retry_until_done(std::string_view what, absl::FunctionRef<Status()> work);
+
+}  // namespace spillway::txn

@@ -1,0 +1,176 @@
+#include "txn/writes/committer.h"
+
+#include <algorithm>
+
+namespace spillway::txn {
+namespace {
+
+constexpr size_t mutations_kept_allocated = 128;
+// The log stands still while this much of it, at most, is checked against a read set.
+constexpr uint64_t bytes_validated_under_latch = 4 * KiB;
+constexpr int most_validation_rounds = 4;
+
+// A commit takes no heed of the statement's limits. Its waits are bounded by the layers below.
+const Interrupt never;
+
+}  // namespace
+
+Result<Lsn> Committer::place(std::optional<Lsn> validate_since) {
+  const std::span<Draft> drafts = context_.writes().drafts();
+  const auto is_staged = [](const Draft& draft) { return !draft.layers.empty(); };
+  if (std::ranges::none_of(drafts, is_staged)) [[likely]] {
+    Result<Lsn> placed = attempt(validate_since);
+    if (!placed.status().is(Code::too_large)) [[likely]]
+      return placed;
+  }
+  context_.engine().counters().spills.add();
+  RETURN_IF_ERROR(context_.writes().spill({}, never));
+  return attempt(validate_since);
+}
+
+Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
+  Status planned;
+  for (Draft& draft : context_.writes().drafts()) {
+    if (!draft.superseded && planned.ok()) planned = plan(draft);
+  }
+  if (!changes_.empty()) [[unlikely]]
+    announce_changes();
+
+  Result<Lsn> placed = planned.ok() ? apply(validate_since) : planned;
+  if (placed.ok() && !changes_.empty()) context_.engine().publish(*placed);
+  for (const TreeChange& change : changes_) {
+    if (placed.ok()) {
+      install(change, *placed);
+    } else {
+      abandon(change);
+    }
+  }
+  changes_.clear();
+  catalog_bytes_.clear();
+  mutations_.clear();
+  if (mutations_.capacity() > mutations_kept_allocated) mutations_.shrink_to_fit();
+  return placed;
+}
+
+Status Committer::plan(Draft& draft) {
+  const Tree& tree = *draft.tree;
+  if (draft.kind == Draft::Kind::drop) {
+    if (tree.exists()) changes_.push_back({.draft = &draft, .new_base = no_root});
+    return {};
+  }
+  ASSIGN_OR_RETURN(const bool swaps, may_become_base(draft));
+  if (swaps) {
+    changes_.push_back({.draft = &draft, .new_base = draft.layers.front().root});
+    return {};
+  }
+
+  TreeChange change{.draft = &draft, .new_base = tree.base()};
+  if (draft.kind == Draft::Kind::replacement) {
+    ASSIGN_OR_RETURN(change.new_base, context_.engine().store().create(io::no_deadline));
+    change.owns_new_base = true;
+  }
+  if (!draft.layers.empty()) change.overlay = draft.layers.front().root;
+  if (change.owns_new_base || change.overlay != no_root) changes_.push_back(change);
+  add_rows(draft, change.new_base);
+  return {};
+}
+
+Result<bool> Committer::may_become_base(const Draft& draft) {
+  if (draft.layers.empty() || draft.layers.front().has_erasures) return false;
+  if (draft.kind == Draft::Kind::replacement) return true;
+  if (TreeLocks::held(context_.locker(), draft.tree->lock()) < TreeMode::all_rows) return false;
+  btree::RangeReader reader = context_.engine().forest().range_reader();
+  reader.start(draft.tree->base(), {}, btree::Order::ascending, max_lsn);
+  while (!reader.is_finished()) {
+    ASSIGN_OR_RETURN(const std::span<const page::Entry> entries, reader.next(1, io::no_deadline));
+    if (!entries.empty()) return false;
+  }
+  return true;
+}
+
+void Committer::add_rows(const Draft& draft, RootId root) {
+  for (const auto& [key, row] : draft.rows) {
+    if (row.newest == nullptr) continue;
+    const Bytes value = row.newest->stored_value();
+    mutations_.push_back(
+        {root, key, tag_of(value) == Tag::erased ? std::nullopt : std::optional(value), row.leaf_hint});
+  }
+}
+
+// From here on readers ask the catalog, and so agree with the log whatever becomes of the commit.
+void Committer::announce_changes() {
+  std::ranges::sort(changes_, {}, [](const TreeChange& change) { return change.draft->tree->id(); });
+  for (const TreeChange& change : changes_) {
+    Tree& tree = *change.draft->tree;
+    tree.unsettle();
+    if (!tree.exists()) context_.engine().catalog().add(context_.handle_of(tree));
+    if (change.new_base != tree.base()) {
+      const Bytes root = catalog_bytes_.copy(bytes_of(change.new_base));
+      mutations_.push_back({catalog_root, catalog_bytes_.copy(base_key(tree.id())),
+                            change.new_base == no_root ? std::nullopt : std::optional(root)});
+    }
+    if (change.overlay != no_root) {
+      mutations_.push_back(
+          {catalog_root, catalog_bytes_.copy(overlay_key(tree.id(), change.overlay)), Bytes()});
+    }
+  }
+}
+
+Result<Lsn> Committer::apply(std::optional<Lsn> validate_since) {
+  Engine& engine = context_.engine();
+  ReadSet& reads = context_.reads();
+  if (mutations_.empty()) return no_lsn;
+  if (!validate_since || reads.empty()) [[likely]]
+    return engine.store().apply(mutations_, io::no_deadline);
+
+  Lsn validated = *validate_since;
+  const auto validate_until = [&](btree::History& history, Lsn end) {
+    const Status status = reads.validate(history, std::exchange(validated, end), end);
+    return status.is(Code::conflict) ? context_.conflict(status.message()) : status;
+  };
+  reads.prepare();
+  for (int round = 0; round < most_validation_rounds; ++round) {
+    if (engine.tail().end() - validated <= bytes_validated_under_latch) break;
+    RETURN_IF_ERROR(validate_until(engine.history(), engine.tail().end()));
+  }
+  btree::TailHistory recent(engine.tail());
+  const auto validate_the_rest = [&](Lsn end) { return validate_until(recent, end); };
+  return engine.store().apply(mutations_, io::no_deadline, btree::Validator(validate_the_rest));
+}
+
+void Committer::install(const TreeChange& change, Lsn position) {
+  Engine& engine = context_.engine();
+  Tree& tree = *change.draft->tree;
+  if (change.new_base != no_root) change.draft->layers.clear();  // The catalog owns that tree now.
+  if (const RootId old_base = tree.base(); old_base != change.new_base) {
+    tree.set_base(change.new_base);
+    if (old_base != no_root) engine.store().discard(old_base, position);
+  }
+  if (change.overlay != no_root) {
+    overlays_.push_back({context_.handle_of(tree), change.overlay});
+  } else {
+    tree.settle(position);
+  }
+  if (!tree.exists()) engine.catalog().remove(tree.id());
+}
+
+void Committer::abandon(const TreeChange& change) {
+  Tree& tree = *change.draft->tree;
+  if (change.owns_new_base) context_.engine().store().discard(change.new_base);
+  tree.settle(no_lsn);
+  if (!tree.exists()) context_.engine().catalog().remove(tree.id());
+}
+
+void Committer::finish() {
+  if (overlays_.empty()) [[likely]]
+    return;
+  const Result<Lsn> folded = context_.engine().folder().fold(overlays_);
+  if (folded.ok()) {
+    // Otherwise the next transaction could take the folding for a concurrent change.
+    context_.gate().depend_on(*folded);
+  } else {
+    context_.hand_over(std::exchange(overlays_, {}));
+  }
+}
+
+}  // namespace spillway::txn

@@ -1,0 +1,51 @@
+// Committer gives a transaction's writes their place in the log: one atomic group.
+//   K1. Whatever can wait or fail comes before that group, and changes nothing that others see (R10).
+//   K2. Writes that do not fit into the group are staged first, and the group changes the catalog
+//       instead: the staged tree becomes the base if that is empty, and otherwise an overlay.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "txn/context.h"
+
+namespace spillway::txn {
+
+class Committer {
+ public:
+  explicit Committer(Context& context) : context_(context) {}
+
+  // On success, returns the position after the commit, or no_lsn if it was empty. On failure, nothing is
+  // committed. With a snapshot, it is a conflict if anything in the read set has changed since.
+  Result<Lsn> place(std::optional<Lsn> validate_since);
+
+  // After place() has succeeded, and before the locks are released: folds the overlays.
+  void finish();
+
+ private:
+  // What the commit does to one tree's catalog entries.
+  struct TreeChange {
+    Draft* draft;
+    RootId new_base;  // no_root if it is dropped.
+    RootId overlay = no_root;
+    bool owns_new_base = false;  // It was made for this attempt.
+  };
+
+  Result<Lsn> attempt(std::optional<Lsn> validate_since);
+  Status plan(Draft& draft);
+  Result<bool> may_become_base(const Draft& draft);
+  void add_rows(const Draft& draft, RootId root);
+  void announce_changes();
+  Result<Lsn> apply(std::optional<Lsn> validate_since);
+  void install(const TreeChange& change, Lsn position);
+  void abandon(const TreeChange& change);
+
+  Context& context_;
+  std::vector<btree::Mutation> mutations_;
+  std::vector<TreeChange> changes_;
+  Arena catalog_bytes_;
+  std::vector<Overlay> overlays_;
+};
+
+}  // namespace spillway::txn

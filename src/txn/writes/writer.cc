@@ -1,0 +1,238 @@
+#include "txn/writes/writer.h"
+
+namespace spillway::txn {
+namespace {
+
+// Gives back the locks of a call that turns out not to need them.
+class LockScope {
+ public:
+  LockScope(Context& context, Writer& writer)
+      : context_(context), writer_(writer), mark_(LockManager::mark(context.locker())) {}
+  LockScope(const LockScope&) = delete;
+  LockScope& operator=(const LockScope&) = delete;
+  ~LockScope() {
+    if (is_kept_) return;
+    context_.engine().locks().release_since(context_.locker(), mark_);
+    writer_.forget_row();
+  }
+
+  void keep() { is_kept_ = true; }
+
+ private:
+  Context& context_;
+  Writer& writer_;
+  const LockMark mark_;
+  bool is_kept_ = false;
+};
+
+}  // namespace
+
+Status Writer::enter(Bytes key, Bytes value) {
+  RETURN_IF_ERROR(context_.enter());
+  if (context_.options().read_only) return error(Code::read_only, "the transaction is read-only");
+  if (key.size() > max_key_bytes) {
+    return error(Code::too_large, "a key of {} bytes is over the limit of {}", key.size(), max_key_bytes);
+  }
+  if (value.size() > max_value_bytes) {
+    return error(Code::too_large, "a value of {} bytes is over the limit of {}", value.size(),
+                 max_value_bytes);
+  }
+  return {};
+}
+
+Status Writer::choose_row(TreeId tree, Bytes key, LockWait wait) {
+  forget_row();
+  ASSIGN_OR_RETURN(row_.tree, context_.use_tree(tree, TreeMode::write, wait));
+  make_row_key(key, row_.stored_key);
+  row_.changed_since_snapshot = false;
+  if (uses_one_snapshot()) reader_.transaction_snapshot();
+  return {};
+}
+
+Stack Writer::latest_stack() const {
+  Stack stack(context_.engine().forest(), context_.writes().draft_of(*row_.tree), latest_step);
+  if (stack.needs_committed()) stack.add_committed({.base = row_.tree->base()}, max_lsn);
+  return stack;
+}
+
+Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, IfAbsent if_absent,
+                             LockWait wait) {
+  LockManager& locks = context_.engine().locks();
+  const RowWatch watch = locks.watch_row(row_.tree->id(), key_of_row(row_.stored_key));
+  const bool may_be_in_overlay = !row_.tree->is_settled();
+  ASSIGN_OR_RETURN(row_.found, stack.find(row_.stored_key, stored_value, context_.deadline()));
+
+  const bool is_mine_already = row_.found.is_own || !stack.needs_committed();
+  if (!is_mine_already && (row_.found.exists || if_absent == IfAbsent::lock || may_be_in_overlay)) {
+    RETURN_IF_ERROR(
+        locks.lock_row(context_.locker(), row_.tree->lock(), watch.name, wait, context_.interrupt()));
+    context_.note_lock();
+    if (locks.may_have_changed(watch)) {
+      ASSIGN_OR_RETURN(row_.found, stack.find(row_.stored_key, stored_value, context_.deadline()));
+    }
+    if (uses_one_snapshot()) {
+      ASSIGN_OR_RETURN(row_.changed_since_snapshot, has_changed_since_snapshot());
+    }
+  }
+  row_.chunks = row_.found.exists ? chunks_of(stored_value) : ChunkedValue{};
+  return {};
+}
+
+Result<bool> Writer::has_changed_since_snapshot() {
+  Engine& engine = context_.engine();
+  const Lsn snapshot = reader_.transaction_snapshot();
+  ASSIGN_OR_RETURN(const Layout then, engine.catalog().layout_at(*row_.tree, snapshot, context_.deadline()));
+  if (then.base != row_.tree->base())
+    return context_.conflict("the tree was replaced after the snapshot was taken");
+  if (row_.found.depends_on < snapshot) return false;
+  return engine.forest().has_changed_since(then.base, row_.stored_key, snapshot, context_.deadline(),
+                                           row_.found.leaf);
+}
+
+Result<bool> Writer::exists_in_snapshot(std::string& scratch) {
+  ASSIGN_OR_RETURN(const Stack stack,
+                   reader_.stack_at(*row_.tree, reader_.transaction_snapshot(), latest_step));
+  ASSIGN_OR_RETURN(const Found found, stack.find(row_.stored_key, scratch, context_.deadline()));
+  context_.gate().depend_on(found.depends_on);
+  if (!found.is_own) note_read(stack);
+  return found.exists;
+}
+
+void Writer::note_read(const Stack& stack) {
+  if (ReadSet* reads = reader_.read_set_for(*row_.tree, stack)) reads->add_key(stack.base(), row_.stored_key);
+}
+
+Status Writer::refuse_changed_row() {
+  return row_.changed_since_snapshot ? context_.conflict("a concurrent transaction has changed the row")
+                                     : Status();
+}
+
+Result<bool> Writer::get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait) {
+  RETURN_IF_ERROR(enter({}, {}));
+  if (key.size() > max_key_bytes) return false;
+  LockScope locks(context_, *this);
+  RETURN_IF_ERROR(choose_row(tree, key, wait));
+  if (uses_one_snapshot()) {
+    ASSIGN_OR_RETURN(const bool exists, exists_in_snapshot(value));
+    if (!exists) return false;
+  }
+  const Stack stack = latest_stack();
+  RETURN_IF_ERROR(read_and_lock(stack, value, uses_one_snapshot() ? IfAbsent::lock : IfAbsent::leave, wait));
+  RETURN_IF_ERROR(refuse_changed_row());
+  context_.gate().depend_on(row_.found.depends_on);
+  if (!row_.found.exists) return false;
+  RETURN_IF_ERROR(stack.unpack(key_of_row(row_.stored_key), value, context_.deadline()));
+  locks.keep();
+  row_.is_locked = true;
+  return true;
+}
+
+Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value) {
+  RETURN_IF_ERROR(enter(key, value));
+  LockScope locks(context_, *this);
+  RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
+  const Stack stack = latest_stack();
+  RETURN_IF_ERROR(read_and_lock(stack, scratch_, IfAbsent::lock, LockWait::wait));
+  context_.gate().depend_on(row_.found.depends_on);
+  if (row_.found.exists && row_.changed_since_snapshot &&
+      context_.options().isolation == Isolation::snapshot) {
+    return InsertOutcome::exists_after_snapshot;
+  }
+  RETURN_IF_ERROR(refuse_changed_row());
+  // A lock that is kept to the end vouches for the read by itself.
+  if (!row_.found.is_own && (row_.found.exists || context_.writes().may_roll_back())) note_read(stack);
+  if (row_.found.exists) return InsertOutcome::exists;
+  write_value(value);
+  locks.keep();
+  return InsertOutcome::inserted;
+}
+
+Status Writer::lock_for_write(TreeId tree, Bytes key) {
+  if (row_.is_locked && row_.tree->id() == tree && key_of_row(row_.stored_key) == key) return {};
+  LockScope locks(context_, *this);
+  RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
+  RETURN_IF_ERROR(read_and_lock(latest_stack(), scratch_, IfAbsent::lock, LockWait::wait));
+  RETURN_IF_ERROR(refuse_changed_row());
+  locks.keep();
+  return {};
+}
+
+Status Writer::put(TreeId tree, Bytes key, Bytes value) {
+  RETURN_IF_ERROR(enter(key, value));
+  RETURN_IF_ERROR(lock_for_write(tree, key));
+  write_value(value);
+  return {};
+}
+
+Status Writer::erase(TreeId tree, Bytes key) {
+  RETURN_IF_ERROR(enter(key, {}));
+  RETURN_IF_ERROR(lock_for_write(tree, key));
+  if (row_.found.exists) {
+    context_.writes().write(*row_.tree, row_.stored_key, {}, Tag::erased, row_.found.leaf);
+    erase_chunks(0);
+  }
+  forget_row();
+  return {};
+}
+
+void Writer::write_value(Bytes value) {
+  WriteSet& writes = context_.writes();
+  size_t chunk_count = 0;
+  if (fits_in_row(key_of_row(row_.stored_key), value)) [[likely]] {
+    writes.write(*row_.tree, row_.stored_key, value, Tag::whole, row_.found.leaf);
+  } else {
+    const ChunkedValue chunked{.size = static_cast<uint32_t>(value.size()),
+                               .revision = row_.chunks.revision + 1};
+    writes.write(*row_.tree, row_.stored_key, bytes_of(chunked), Tag::chunked, row_.found.leaf);
+    ChunkKeys chunks(key_of_row(row_.stored_key));
+    for (size_t offset = 0; offset < value.size(); offset += chunks.chunk_bytes()) {
+      writes.write(*row_.tree, chunks.key(chunk_count++), value.substr(offset, chunks.chunk_bytes()),
+                   Tag::whole);
+    }
+  }
+  erase_chunks(chunk_count);
+  forget_row();
+}
+
+// Those of the row's old value, from the given one on.
+void Writer::erase_chunks(size_t first) {
+  if (row_.chunks.size == 0) [[likely]]
+    return;
+  ChunkKeys chunks(key_of_row(row_.stored_key));
+  for (size_t index = first; index < chunks.count_for(row_.chunks.size); ++index) {
+    context_.writes().write(*row_.tree, chunks.key(index), {}, Tag::erased);
+  }
+}
+
+Status Writer::lock_key(TreeId tree_id, Bytes key, LockWait wait) {
+  RETURN_IF_ERROR(context_.enter());
+  LockScope scope(context_, *this);
+  ASSIGN_OR_RETURN(Tree* const tree, context_.use_tree(tree_id, TreeMode::write, wait));
+  LockManager& locks = context_.engine().locks();
+  const RowName name = locks.watch_row(tree_id, key).name;
+  RETURN_IF_ERROR(locks.lock_row(context_.locker(), tree->lock(), name, wait, context_.interrupt()));
+  context_.note_lock();
+  scope.keep();
+  return {};
+}
+
+Result<TreeId> Writer::create_tree() {
+  RETURN_IF_ERROR(enter({}, {}));
+  ASSIGN_OR_RETURN(Tree* const tree, context_.use_new_tree());
+  context_.writes().begin_draft(*tree, Draft::Kind::replacement);
+  return tree->id();
+}
+
+Status Writer::replace_tree(TreeId tree_id, Draft::Kind kind) {
+  RETURN_IF_ERROR(enter({}, {}));
+  if (tree_id == first_tree && kind == Draft::Kind::drop) {
+    return error(Code::not_permitted, "the first tree cannot be dropped");
+  }
+  ASSIGN_OR_RETURN(Tree* const tree, context_.use_tree(tree_id, TreeMode::exclusive));
+  context_.note_lock();
+  context_.writes().begin_draft(*tree, kind);
+  forget_row();
+  return {};
+}
+
+}  // namespace spillway::txn

@@ -1,0 +1,63 @@
+// Writer serves the calls that lock rows or change trees.
+//   U1. A row is read before it is locked, so that nobody holds a lock while its own page is
+//       fetched. It is read again only if its lock changed hands in between.
+//   U2. Under the lock the base is the whole truth about the row (overlay_folder.h, O2).
+#pragma once
+
+#include <string>
+
+#include "txn/context.h"
+#include "txn/reads/reader.h"
+
+namespace spillway::txn {
+
+class Writer {
+ public:
+  Writer(Context& context, Reader& reader) : context_(context), reader_(reader) {}
+
+  Result<bool> get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait);
+  Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value);
+  Status put(TreeId tree, Bytes key, Bytes value);
+  Status erase(TreeId tree, Bytes key);
+  Status lock_key(TreeId tree, Bytes key, LockWait wait);
+
+  Result<TreeId> create_tree();
+  Status replace_tree(TreeId tree, Draft::Kind kind);
+
+  // Call it whenever locks are released or writes are undone.
+  void forget_row() { row_.is_locked = false; }
+
+ private:
+  // The row in hand. It is kept, since a write so often follows a locked read.
+  struct Row {
+    Tree* tree = nullptr;
+    std::string stored_key;
+    Found found;
+    ChunkedValue chunks;
+    bool changed_since_snapshot = false;
+    bool is_locked = false;
+  };
+  enum class IfAbsent : uint8_t { lock, leave };
+
+  Status enter(Bytes key, Bytes value);
+  Status choose_row(TreeId tree, Bytes key, LockWait wait);
+  Status lock_for_write(TreeId tree, Bytes key);
+  Stack latest_stack() const;
+  Status read_and_lock(const Stack& stack, std::string& stored_value, IfAbsent if_absent, LockWait wait);
+  Result<bool> has_changed_since_snapshot();
+  Result<bool> exists_in_snapshot(std::string& scratch);
+  void note_read(const Stack& stack);
+  Status refuse_changed_row();
+
+  void write_value(Bytes value);
+  void erase_chunks(size_t first);
+
+  bool uses_one_snapshot() const { return context_.options().isolation != Isolation::read_committed; }
+
+  Context& context_;
+  Reader& reader_;
+  Row row_;
+  std::string scratch_;
+};
+
+}  // namespace spillway::txn
