@@ -48,10 +48,10 @@ class Client : public RowSink {
   // For DEALLOCATE and DISCARD. An empty name means all. False if there is no such statement.
   virtual bool deallocate(std::string_view statement_name) = 0;
 
-  virtual void begin_copy_in(size_t columns) = 0;
-  // Valid until the next call. Nothing at the end of the data.
+  virtual void begin_copy_in(size_t columns, bool binary) = 0;
+  // Valid until the next call. Empty if no data came for a while; nothing at its end.
   virtual std::optional<Bytes> read_copy_data() = 0;
-  virtual void begin_copy_out(size_t columns) = 0;
+  virtual void begin_copy_out(size_t columns, bool binary) = 0;
   virtual void write_copy_data(Bytes line) = 0;
   virtual void end_copy_out() = 0;
 };

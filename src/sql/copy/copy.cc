@@ -1,0 +1,198 @@
+#include "sql/copy/copy.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "sql/catalog/engine_errors.h"
+#include "sql/copy/decoder.h"
+#include "sql/copy/encoder.h"
+#include "sql/planner/row_inserter.h"
+#include "sql/planner/select.h"
+#include "sql/types/codec.h"
+
+namespace spillway::sql {
+namespace {
+
+bool is_binary(const CopyFormat& format) { return format.kind == CopyFormat::Kind::binary; }
+
+class CopyFrom final : public Command {
+ public:
+  CopyFrom(Planner& planner, const Table& table, const std::vector<size_t>& columns, CopyFormat format)
+      : table_(table), format_(std::move(format)), inserter_(planner, table, columns) {
+    for (const size_t column : columns) types_.push_back(table.columns[column].type);
+  }
+
+  Completion run(Execution& execution, RowSink&) const override {
+    execution.client().begin_copy_in(types_.size(), is_binary(format_));
+    Load load{.decoder = CopyDecoder::create(format_), .values = std::vector<Value>(types_.size())};
+    while (const std::optional<Bytes> piece = execution.client().read_copy_data()) {
+      or_fail(execution.transaction().check_interrupt());
+      load.decoder->append(*piece);
+      insert_whole_rows(execution, load);
+    }
+    load.decoder->finish();
+    insert_whole_rows(execution, load);
+    return {"COPY", load.rows};
+  }
+
+ private:
+  struct Load {
+    std::unique_ptr<CopyDecoder> decoder;
+    std::vector<Value> values;
+    Arena arena;
+    uint64_t rows = 0;
+  };
+
+  void insert_whole_rows(Execution& execution, Load& load) const {
+    size_t column = types_.size();
+    try {
+      for (; load.decoder->next(); ++load.rows) {
+        load.arena.reset();
+        for (column = 0; column < types_.size(); ++column) {
+          load.values[column] = parse(types_[column], load.decoder->fields()[column], execution, load.arena);
+        }
+        inserter_.insert(execution, load.values);
+      }
+    } catch (SqlError& error) {
+      error.context = fmt::format("COPY {}, line {}", table_.name, load.decoder->line_number());
+      if (column < types_.size()) error.context += ", column " + format_.columns[column].name;
+      throw;
+    }
+  }
+
+  Value parse(Type type, const CopyField& field, const Execution& execution, Arena& arena) const {
+    if (!field) return Value::null();
+    return is_binary(format_) ? parse_binary(type, *field, arena)
+                              : parse_text(type, *field, execution.time(), arena);
+  }
+
+  const Table& table_;
+  CopyFormat format_;
+  RowInserter inserter_;
+  std::vector<Type> types_;
+};
+
+class CopySink final : public RowSink {
+ public:
+  CopySink(Execution& execution, const CopyFormat& format, std::span<const ResultColumn> columns)
+      : execution_(execution),
+        format_(format),
+        encoder_(format),
+        columns_(columns),
+        spellings_(columns.size()),
+        fields_(columns.size()) {
+    execution_.client().begin_copy_out(columns.size(), is_binary(format));
+    encoder_.append_header(line_);
+    // Some drivers expect the binary header in one message with the first row.
+    if (!is_binary(format)) send_line();
+  }
+
+  void row(std::span<const Value> values) override {
+    for (size_t i = 0; i < values.size(); ++i) fields_[i] = spell(columns_[i].type, values[i], spellings_[i]);
+    encoder_.append_row(fields_, line_);
+    send_line();
+    ++rows_;
+  }
+
+  Completion finish() {
+    encoder_.append_trailer(line_);
+    send_line();
+    execution_.client().end_copy_out();
+    return {"COPY", rows_};
+  }
+
+ private:
+  CopyField spell(Type type, Value value, std::string& spelling) const {
+    if (value.is_null()) return std::nullopt;
+    spelling.clear();
+    if (is_binary(format_)) {
+      append_binary(type, value, spelling);
+    } else {
+      append_text(type, value, execution_.time().zone, spelling);
+    }
+    return spelling;
+  }
+
+  void send_line() {
+    if (!line_.empty()) execution_.client().write_copy_data(line_);
+    line_.clear();
+  }
+
+  Execution& execution_;
+  const CopyFormat& format_;
+  CopyEncoder encoder_;
+  std::span<const ResultColumn> columns_;
+  std::vector<std::string> spellings_;
+  std::vector<CopyField> fields_;
+  std::string line_;
+  uint64_t rows_ = 0;
+};
+
+class CopyTo final : public Command {
+ public:
+  CopyTo(std::unique_ptr<Command> query, CopyFormat format)
+      : query_(std::move(query)), format_(std::move(format)) {}
+
+  Completion run(Execution& execution, RowSink&) const override {
+    CopySink sink(execution, format_, query_->columns().value());
+    query_->run(execution, sink);
+    return sink.finish();
+  }
+
+ private:
+  std::unique_ptr<Command> query_;
+  CopyFormat format_;
+};
+
+std::vector<size_t> listed_columns(const PgQuery__CopyStmt& statement, const Table& table) {
+  std::vector<size_t> columns(statement.n_attlist == 0 ? table.columns.size() : 0);
+  std::iota(columns.begin(), columns.end(), 0);
+  for (const Node* item : nodes(statement.attlist, statement.n_attlist)) {
+    const std::string_view name = string_of(*item);
+    const std::optional<size_t> column = table.find_column(name);
+    if (!column)
+      fail(sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", name, table.name);
+    if (std::ranges::count(columns, *column) > 0) {
+      fail(sqlstate::kDuplicateColumn, R"(column "{}" specified more than once)", name);
+    }
+    columns.push_back(*column);
+  }
+  return columns;
+}
+
+std::unique_ptr<Command> plan_copy_from(const PgQuery__CopyStmt& statement, Planner& planner) {
+  if (statement.where_clause != nullptr) unsupported("COPY with WHERE");
+  const Table& table = planner.use_table(*statement.relation);
+  const std::vector<size_t> columns = listed_columns(statement, table);
+  std::vector<std::string> names;
+  for (const size_t column : columns) names.push_back(table.columns[column].name);
+  planner.plan().writes_as = "COPY FROM";
+  return std::make_unique<CopyFrom>(planner, table, columns, copy_format_of(statement, names));
+}
+
+std::unique_ptr<Command> plan_source(const PgQuery__CopyStmt& statement, Planner& planner) {
+  if (statement.relation != nullptr) {
+    const Table& table = planner.use_table(*statement.relation);
+    return plan_table_scan(planner, table, listed_columns(statement, table));
+  }
+  if (statement.query->node_case != PG_QUERY__NODE__NODE_SELECT_STMT)
+    unsupported("COPY of anything but a SELECT");
+  return plan_select(*statement.query->select_stmt, planner);
+}
+
+}  // namespace
+
+std::unique_ptr<Command> plan_copy(const PgQuery__CopyStmt& statement, Planner& planner) {
+  if (*statement.filename != '\0' || statement.is_program) {
+    unsupported(R"(COPY with a file or program on the server (use psql's \copy))");
+  }
+  planner.plan().is_query = true;
+  if (statement.is_from) return plan_copy_from(statement, planner);
+
+  std::unique_ptr<Command> source = plan_source(statement, planner);
+  std::vector<std::string> names;
+  for (const ResultColumn& column : source->columns().value()) names.push_back(column.name);
+  return std::make_unique<CopyTo>(std::move(source), copy_format_of(statement, names));
+}
+
+}  // namespace spillway::sql

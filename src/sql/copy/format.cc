@@ -1,0 +1,177 @@
+#include "sql/copy/format.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <map>
+
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+namespace {
+
+using Kind = CopyFormat::Kind;
+
+// Hands out each option once, so that what is left over was not understood.
+class Options {
+ public:
+  explicit Options(NodeList list) {
+    for (const Node* node : list) {
+      if (!arguments_.emplace(node->def_elem->defname, node->def_elem->arg).second) {
+        fail(sqlstate::kSyntaxError, "conflicting or redundant options");
+      }
+    }
+  }
+
+  // A null node stands for an option that was named without an argument.
+  std::optional<const Node*> take(std::string_view name) {
+    const auto entry = arguments_.extract(name);
+    return entry ? std::optional(entry.mapped()) : std::nullopt;
+  }
+
+  std::optional<std::string> take_text(std::string_view name) {
+    const auto argument = take(name);
+    if (!argument) return std::nullopt;
+    if (*argument == nullptr) fail(sqlstate::kSyntaxError, "{} requires a parameter", name);
+    return text_of(**argument);
+  }
+
+  // "true", "false", or another word in lower case.
+  std::string take_switch(std::string_view name) {
+    const auto argument = take(name);
+    std::string word = !argument ? "false" : *argument ? absl::AsciiStrToLower(text_of(**argument)) : "true";
+    if (word == "on" || word == "1") return "true";
+    return word == "off" || word == "0" ? "false" : word;
+  }
+
+  char take_character(std::string_view name, char otherwise) {
+    const std::string text = take_text(name).value_or(std::string(1, otherwise));
+    if (text.size() != 1)
+      fail(sqlstate::kFeatureNotSupported, "COPY {} must be a single one-byte character", name);
+    return text[0];
+  }
+
+  void refuse(std::initializer_list<std::string_view> names, SqlState state, std::string_view when) const {
+    for (const std::string_view name : names) {
+      if (arguments_.contains(name)) fail(state, "COPY option {} cannot be used {}", name, when);
+    }
+  }
+
+  void check_all_taken() const {
+    if (!arguments_.empty())
+      fail(sqlstate::kSyntaxError, R"(option "{}" not recognized)", arguments_.begin()->first);
+  }
+
+ private:
+  static std::string text_of(const Node& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_BOOLEAN) return node.boolean->boolval ? "true" : "false";
+    if (node.node_case == PG_QUERY__NODE__NODE_INTEGER) return std::to_string(node.integer->ival);
+    return std::string(string_of(node));
+  }
+
+  std::map<std::string_view, const Node*> arguments_;
+};
+
+Kind take_kind(Options& options) {
+  const std::string name = options.take_text("format").value_or("text");
+  if (name == "text") return Kind::text;
+  if (name == "csv") return Kind::csv;
+  if (name == "binary") return Kind::binary;
+  fail(sqlstate::kInvalidParameterValue, R"(COPY format "{}" not recognized)", name);
+}
+
+CopyFormat::Header take_header(Options& options, bool is_from) {
+  const std::string word = options.take_switch("header");
+  if (word == "false") return CopyFormat::Header::absent;
+  if (word == "true") return CopyFormat::Header::present;
+  if (word != "match") fail(sqlstate::kSyntaxError, R"(header requires a Boolean value or "match")");
+  if (!is_from) fail(sqlstate::kFeatureNotSupported, R"(cannot use "match" with HEADER in COPY TO)");
+  return CopyFormat::Header::must_match;
+}
+
+void take_columns(Options& options, std::string_view name, bool CopyFormat::Column::* flag,
+                  CopyFormat& format) {
+  const auto argument = options.take(name);
+  if (!argument) return;
+  const auto kind = *argument ? (*argument)->node_case : PG_QUERY__NODE__NODE__NOT_SET;
+  if (kind == PG_QUERY__NODE__NODE_A_STAR && name == "force_quote") {
+    for (CopyFormat::Column& column : format.columns) column.*flag = true;
+    return;
+  }
+  if (kind != PG_QUERY__NODE__NODE_LIST) {
+    fail(sqlstate::kInvalidParameterValue, R"(argument to option "{}" must be a list of column names)", name);
+  }
+  for (const Node* item : items_of(**argument)) {
+    const auto column = std::ranges::find(format.columns, string_of(*item), &CopyFormat::Column::name);
+    if (column == format.columns.end()) {
+      fail(sqlstate::kInvalidColumnReference, R"({} column "{}" not referenced by COPY)", name,
+           string_of(*item));
+    }
+    (*column).*flag = true;
+  }
+}
+
+void check_unambiguous(const CopyFormat& format) {
+  const auto refuse_if = [](bool wrong, SqlState state, std::string_view what) {
+    if (wrong) fail(state, "COPY {}", what);
+  };
+  const bool csv = format.kind == Kind::csv;
+  const char delimiter = format.delimiter;
+  const bool means_an_escape = delimiter == '\\' || delimiter == '.' || absl::ascii_islower(delimiter) ||
+                               absl::ascii_isdigit(delimiter);
+  refuse_if(delimiter == '\n' || delimiter == '\r', sqlstate::kInvalidParameterValue,
+            "delimiter cannot be newline or carriage return");
+  refuse_if(format.null.find_first_of("\r\n") != std::string::npos, sqlstate::kInvalidParameterValue,
+            "null representation cannot use newline or carriage return");
+  refuse_if(!csv && means_an_escape, sqlstate::kInvalidParameterValue,
+            "delimiter cannot be a backslash, a period, a digit or a lower-case letter");
+  refuse_if(csv && delimiter == format.quote, sqlstate::kInvalidParameterValue,
+            "delimiter and quote must be different");
+  refuse_if(format.null.find(delimiter) != std::string::npos, sqlstate::kFeatureNotSupported,
+            "delimiter must not appear in the NULL specification");
+  refuse_if(csv && format.null.find(format.quote) != std::string::npos, sqlstate::kFeatureNotSupported,
+            "quote character must not appear in the NULL specification");
+}
+
+}  // namespace
+
+CopyFormat copy_format_of(const PgQuery__CopyStmt& statement, std::span<const std::string> column_names) {
+  Options options(nodes(statement.options, statement.n_options));
+  CopyFormat format{.kind = take_kind(options), .header = take_header(options, statement.is_from)};
+  for (const std::string& name : column_names) format.columns.push_back({.name = name});
+
+  const bool csv = format.kind == Kind::csv;
+  if (format.kind == Kind::binary) {
+    options.refuse({"delimiter", "null"}, sqlstate::kSyntaxError, "in BINARY mode");
+    if (format.header != CopyFormat::Header::absent) unsupported("HEADER in BINARY mode");
+  }
+  if (!csv) {
+    options.refuse({"quote", "escape", "force_quote", "force_null", "force_not_null"},
+                   sqlstate::kFeatureNotSupported, "outside CSV mode");
+  }
+  if (statement.is_from) {
+    options.refuse({"force_quote"}, sqlstate::kFeatureNotSupported, "with COPY FROM");
+  } else {
+    options.refuse({"force_null", "force_not_null"}, sqlstate::kFeatureNotSupported, "with COPY TO");
+  }
+
+  format.delimiter = options.take_character("delimiter", csv ? ',' : '\t');
+  format.quote = options.take_character("quote", '"');
+  format.escape = options.take_character("escape", format.quote);
+  format.null = options.take_text("null").value_or(csv ? "" : "\\N");
+  take_columns(options, "force_quote", &CopyFormat::Column::force_quote, format);
+  take_columns(options, "force_null", &CopyFormat::Column::force_null, format);
+  take_columns(options, "force_not_null", &CopyFormat::Column::force_not_null, format);
+  // FREEZE spares PostgreSQL a later vacuum. Our rows never need one.
+  if (const std::string word = options.take_switch("freeze"); word != "true" && word != "false") {
+    fail(sqlstate::kSyntaxError, "freeze requires a Boolean value");
+  }
+  const std::string encoding = absl::AsciiStrToLower(options.take_text("encoding").value_or("utf8"));
+  if (encoding != "utf8" && encoding != "utf-8") unsupported("COPY in an encoding other than UTF8");
+
+  options.check_all_taken();
+  check_unambiguous(format);
+  return format;
+}
+
+}  // namespace spillway::sql
