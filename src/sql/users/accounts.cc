@@ -1,0 +1,64 @@
+#include "sql/users/accounts.h"
+
+#include "base/codec.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr Bytes first_key = "u";
+constexpr Bytes end_key = "v";
+constexpr size_t max_name_bytes = 63;
+
+// A longer name can come only from a startup message. Cut here, it still matches no account.
+std::string key_of(std::string_view name) {
+  return std::string(first_key).append(name.substr(0, max_name_bytes + 1));
+}
+
+Result<std::optional<Account>> decode(std::string_view name, Bytes value) {
+  Decoder decoder(value);
+  const auto access = decoder.get<Access>();
+  const auto password = PasswordVerifier::parse(decoder.rest());
+  if (!password || access >= Access::administrator)
+    return error(Code::corrupt, "the record of a user is damaged");
+  return Account{{std::string(name), access}, *password};
+}
+
+}  // namespace
+
+Result<std::optional<Account>> find_account(Database& database, std::string_view name) {
+  Transaction transaction(database);
+  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
+  std::string value;
+  ASSIGN_OR_RETURN(const bool found, transaction.get(first_tree, key_of(name), value));
+  return found ? decode(name, value) : std::nullopt;
+}
+
+Result<std::optional<Account>> lock_account(Transaction& transaction, std::string_view name) {
+  RETURN_IF_ERROR(transaction.lock_key(first_tree, key_of(name)));
+  std::string value;
+  ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, key_of(name), value));
+  return found ? decode(name, value) : std::nullopt;
+}
+
+Status put_account(Transaction& transaction, const Account& account) {
+  std::string value;
+  Encoder(value).put(account.user.access).put_raw(account.password.to_string());
+  return transaction.put(first_tree, key_of(account.user.name), value);
+}
+
+Status erase_account(Transaction& transaction, std::string_view name) {
+  return transaction.erase(first_tree, key_of(name));
+}
+
+Result<std::vector<User>> list_users(Transaction& transaction) {
+  ASSIGN_OR_RETURN(Cursor cursor, transaction.scan(first_tree, {first_key, end_key}));
+  std::vector<User> users;
+  while (true) {
+    ASSIGN_OR_RETURN(const bool found, cursor.next());
+    if (!found) return users;
+    ASSIGN_OR_RETURN(const auto account, decode(cursor.key().substr(first_key.size()), cursor.value()));
+    users.push_back(account.value().user);
+  }
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,19 @@
+// The statements that manage users. They are the administrator's, except that a writer may change
+// their own password. A change applies from the user's next login.
+//   CREATE USER name PASSWORD '...' [IN ROLE pg_write_all_data]     Otherwise it may only read.
+//   ALTER USER name PASSWORD '...'
+//   GRANT pg_write_all_data TO name, and REVOKE ... FROM name
+//   DROP USER [IF EXISTS] name
+#pragma once
+
+#include <memory>
+
+#include "sql/executor/command.h"
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+// For a CreateRoleStmt, AlterRoleStmt, GrantRoleStmt or DropRoleStmt.
+std::unique_ptr<Command> plan_user_statement(const Node& statement, Planner& planner);
+
+}  // namespace spillway::sql
