@@ -1,0 +1,260 @@
+#include "sql/system/contents.h"
+
+#include "sql/catalog/counter.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/settings/settings.h"
+#include "sql/system/row_writer.h"
+#include "sql/types/array.h"
+#include "sql/users/accounts.h"
+
+namespace spillway::sql::system {
+namespace {
+
+constexpr int64_t btree_method = 403;
+constexpr int64_t default_collation = 100;
+constexpr int64_t utf8_encoding = 6;
+
+int64_t collation_of(Type type) {
+  return category_of(type.element()) == TypeCategory::kString ? default_collation : 0;
+}
+
+template <typename Number>
+Value array_over(const Index& index, RowWriter& writer, Number number) {
+  Row numbers;
+  for (const IndexColumn& column : index.columns) numbers.push_back(Value::of_integer(number(column)));
+  return Array::pack(numbers, writer.evaluation().arena());
+}
+
+Value column_numbers(const Index& index, RowWriter& writer) {
+  return array_over(index, writer, [](const IndexColumn& column) { return column.column + 1; });
+}
+
+// Calls `visit` with each table, each of its columns, and the column's number.
+template <typename Visit>
+void for_each_column(RowWriter& writer, Visit visit) {
+  for (const Table* table : writer.tables()) {
+    for (size_t i = 0; i < table->columns.size(); ++i) visit(*table, table->columns[i], i + 1);
+  }
+}
+
+void add_class(RowWriter& writer, Field oid, std::string_view name, std::string_view kind, size_t columns) {
+  // We keep no statistics, for which -1 rows is PostgreSQL's word.
+  writer.add({oid,
+              {"relname", name},
+              {"relkind", kind},
+              {"relnatts", columns},
+              {"relnamespace", oids::public_schema},
+              {"relowner", oids::administrator},
+              {"reltuples", Value::of_floating(-1)},
+              {"relpersistence", "p"},
+              {"relreplident", kind == "r" ? "d" : "n"}});
+}
+
+void add_attribute(RowWriter& writer, Field relation, std::string_view name, Type type, size_t number) {
+  writer.add({relation,
+              {"attname", name},
+              {"attnum", number},
+              {"atttypid", oid_of(type)},
+              {"atttypmod", type.modifier},
+              {"attlen", declared_size(type)},
+              {"attcollation", collation_of(type)},
+              {"attstattarget", -1},
+              {"attstorage", "p"},
+              {"attislocal", true}});
+}
+
+void add_type(RowWriter& writer, Type type, std::string_view name) {
+  writer.add({{"oid", oid_of(type)},
+              {"typname", name},
+              {"typnamespace", oids::catalog_schema},
+              {"typowner", oids::administrator},
+              {"typlen", declared_size(type)},
+              {"typtype", "b"},
+              {"typisdefined", true},
+              {"typdelim", ","},
+              {"typtypmod", -1},
+              {"typcollation", collation_of(type)}});
+}
+
+}  // namespace
+
+void fill_classes(RowWriter& writer) {
+  for (const Relation& relation : all_relations()) {
+    add_class(writer, {"oid", relation.oid}, relation.name, "r", relation.columns().size());
+    writer.amend({{"relnamespace", oids::catalog_schema}});
+  }
+  for (const Table* table : writer.tables()) {
+    add_class(writer, {"oid", table->id}, table->name, "r", table->columns.size());
+    writer.amend({{"relhasindex", !table->indexes.empty()}, {"relchecks", table->checks.size()}});
+    for (const Index& index : table->indexes) {
+      add_class(writer, {"oid", index.id}, index.name, "i", index.columns.size());
+      writer.amend({{"relam", btree_method}});
+    }
+  }
+  for_each_column(writer, [&](const Table&, const Column& column, size_t) {
+    if (column.sequence)
+      add_class(writer, {"oid", column.sequence->counter->id()}, column.sequence->name, "S", 0);
+  });
+}
+
+void fill_attributes(RowWriter& writer) {
+  for (const Relation& relation : all_relations()) {
+    size_t number = 0;
+    for (const ResultColumn& column : relation.columns()) {
+      add_attribute(writer, {"attrelid", relation.oid}, column.name, column.type.unmodified(), ++number);
+    }
+  }
+  for_each_column(writer, [&](const Table& table, const Column& column, size_t number) {
+    add_attribute(writer, {"attrelid", table.id}, column.name, column.type, number);
+    writer.amend({{"attnotnull", column.not_null}, {"atthasdef", !column.default_text.empty()}});
+    if (column.identity != Identity::kNone)
+      writer.amend({{"attidentity", column.identity == Identity::kAlways ? "a" : "d"}});
+  });
+  for (const Table* table : writer.tables()) {
+    for (const Index& index : table->indexes) {
+      for (size_t i = 0; i < index.columns.size(); ++i) {
+        const Column& column = table->columns[index.columns[i].column];
+        add_attribute(writer, {"attrelid", index.id}, column.name, column.type, i + 1);
+      }
+    }
+  }
+}
+
+void fill_defaults(RowWriter& writer) {
+  for_each_column(writer, [&](const Table& table, const Column& column, size_t number) {
+    if (!column.default_text.empty())
+      writer.add({{"adrelid", table.id}, {"adnum", number}, {"adbin", column.default_text}});
+  });
+}
+
+void fill_indexes(RowWriter& writer) {
+  const auto option = [](const IndexColumn& column) {
+    return (column.descending ? 1 : 0) | (column.nulls_first ? 2 : 0);
+  };
+  for (const Table* table : writer.tables()) {
+    for (const Index& index : table->indexes) {
+      writer.add({{"indexrelid", index.id},
+                  {"indrelid", table->id},
+                  {"indnatts", index.columns.size()},
+                  {"indnkeyatts", index.columns.size()},
+                  {"indisunique", index.is_unique()},
+                  {"indisprimary", index.is_primary()},
+                  {"indimmediate", true},
+                  {"indisvalid", true},
+                  {"indisready", true},
+                  {"indislive", true},
+                  {"indkey", column_numbers(index, writer)},
+                  {"indoption", array_over(index, writer, option)}});
+    }
+  }
+}
+
+void fill_constraints(RowWriter& writer) {
+  for (const Table* table : writer.tables()) {
+    const auto add = [&](ObjectId id, std::string_view name, std::string_view kind) {
+      writer.add({{"oid", id},
+                  {"conname", name},
+                  {"contype", kind},
+                  {"conrelid", table->id},
+                  {"connamespace", oids::public_schema},
+                  {"convalidated", true}});
+    };
+    for (const Index& index : table->indexes) {
+      if (!index.is_constraint()) continue;
+      add(index.id, index.name, index.is_primary() ? "p" : "u");
+      writer.amend({{"conindid", index.id}, {"conkey", column_numbers(index, writer)}});
+    }
+    for (const Check& check : table->checks) {
+      add(check.id, check.name, "c");
+      writer.amend({{"conbin", check.text}});
+    }
+  }
+}
+
+void fill_sequences(RowWriter& writer) {
+  for_each_column(writer, [&](const Table&, const Column& column, size_t) {
+    if (!column.sequence) return;
+    const Sequence& sequence = *column.sequence;
+    writer.add({{"seqrelid", sequence.counter->id()},
+                {"seqtypid", oid_of(column.type)},
+                {"seqstart", sequence.start},
+                {"seqincrement", sequence.increment},
+                {"seqmax", sequence.maximum},
+                {"seqmin", sequence.minimum},
+                {"seqcache", 1}});
+  });
+}
+
+// Only that of a sequence on its column.
+void fill_dependencies(RowWriter& writer) {
+  for_each_column(writer, [&](const Table& table, const Column& column, size_t number) {
+    if (!column.sequence) return;
+    writer.add({{"classid", oids::pg_class},
+                {"objid", column.sequence->counter->id()},
+                {"refclassid", oids::pg_class},
+                {"refobjid", table.id},
+                {"refobjsubid", number},
+                {"deptype", column.identity == Identity::kNone ? "a" : "i"}});
+  });
+}
+
+void fill_roles(RowWriter& writer) {
+  const auto add = [&](int64_t oid, std::string_view name) {
+    writer.add(
+        {{"oid", oid}, {"rolname", name}, {"rolcanlogin", true}, {"rolinherit", true}, {"rolconnlimit", -1}});
+  };
+  add(oids::administrator, administrator_name);
+  writer.amend({{"rolsuper", true}, {"rolcreaterole", true}});
+  // Nothing refers to a user, so their numbers need only differ.
+  int64_t oid = oids::administrator;
+  for (const User& user : or_fail(list_users(writer.evaluation().execution().transaction()))) {
+    add(++oid, user.name);
+    const Value setting = Value::of_bytes("transaction_read_only=on");
+    if (user.access == Access::read_only)
+      writer.amend({{"rolconfig", Array::pack({&setting, 1}, writer.evaluation().arena())}});
+  }
+}
+
+void fill_settings(RowWriter& writer) {
+  const Settings& settings = writer.evaluation().execution().settings();
+  for (const Parameter& parameter : all_parameters()) {
+    writer.add({{"name", parameter.name}, {"setting", settings.value_of(parameter)}});
+  }
+}
+
+void fill_databases(RowWriter& writer) {
+  writer.add({{"oid", 1},
+              {"datname", writer.evaluation().execution().settings().database()},
+              {"datdba", oids::administrator},
+              {"encoding", utf8_encoding},
+              {"datlocprovider", "c"},
+              {"datallowconn", true},
+              {"datcollate", "C"},
+              {"datctype", "C"}});
+}
+
+void fill_types(RowWriter& writer) {
+  for (const Type type : all_type_ids()) {
+    if (type.is(TypeId::kUnknown)) continue;
+    const std::string name(internal_name(type.id));
+    add_type(writer, type, name);
+    writer.amend({{"typarray", oid_of(type.array())}, {"typinput", name + "in"}});
+    add_type(writer, type.array(), "_" + name);
+    writer.amend({{"typelem", oid_of(type)}, {"typinput", "array_in"}});
+  }
+}
+
+void fill_namespaces(RowWriter& writer) {
+  writer.add({{"oid", oids::catalog_schema}, {"nspname", "pg_catalog"}, {"nspowner", oids::administrator}});
+  writer.add({{"oid", oids::public_schema}, {"nspname", "public"}, {"nspowner", oids::administrator}});
+}
+
+void fill_access_methods(RowWriter& writer) {
+  writer.add({{"oid", btree_method}, {"amname", "btree"}, {"amtype", "i"}});
+}
+
+void fill_collations(RowWriter& writer) {
+  writer.add({{"oid", default_collation}, {"collname", "default"}, {"collnamespace", oids::catalog_schema}});
+}
+
+}  // namespace spillway::sql::system

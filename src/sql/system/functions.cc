@@ -1,0 +1,197 @@
+#include "sql/system/functions.h"
+
+#include <algorithm>
+
+#include "sql/catalog/schema.h"
+#include "sql/settings/settings.h"
+#include "sql/system/object_names.h"
+#include "sql/system/relations.h"
+#include "sql/types/array.h"
+#include "sql/types/codec.h"
+
+namespace spillway::sql::system {
+namespace {
+
+using Arguments = std::span<const Value>;
+using enum TypeId;
+
+constexpr Type text_array = Type(kText).array();
+
+std::string column_list(const Table& table, const Index& index) {
+  std::string list;
+  for (const IndexColumn& column : index.columns) {
+    list += (list.empty() ? "" : ", ") + quote_identifier(table.columns[column.column].name);
+    if (column.descending) list += " DESC";
+    if (column.nulls_first != column.descending) list += column.nulls_first ? " NULLS FIRST" : " NULLS LAST";
+  }
+  return list;
+}
+
+// The index or check with this OID, and its table.
+template <typename Part>
+std::pair<const Table*, const Part*> find_part(Evaluation& evaluation, std::vector<Part> Table::* parts,
+                                               Value oid) {
+  for (const auto& [id, table] : evaluation.schema().tables()) {
+    const auto found = std::ranges::find((*table).*parts, static_cast<ObjectId>(oid.integer()), &Part::id);
+    if (found != ((*table).*parts).end()) return {table.get(), &*found};
+  }
+  return {};
+}
+
+Value index_definition(Evaluation& evaluation, Arguments values) {
+  const auto [table, index] = find_part(evaluation, &Table::indexes, values[0]);
+  if (index == nullptr) return Value::null();
+  if (const auto position = static_cast<size_t>(values[1].integer()); position != 0) {
+    if (position > index->columns.size()) return evaluation.text("");
+    return evaluation.text(quote_identifier(table->columns[index->columns[position - 1].column].name));
+  }
+  return evaluation.text(fmt::format("CREATE {}INDEX {} ON {}{} USING btree ({})",
+                                     index->is_unique() ? "UNIQUE " : "", quote_identifier(index->name),
+                                     values[2].is_true() ? "" : "public.", quote_identifier(table->name),
+                                     column_list(*table, *index)));
+}
+
+Value constraint_definition(Evaluation& evaluation, Arguments values) {
+  if (const Check* check = find_part(evaluation, &Table::checks, values[0]).second) {
+    return evaluation.text(fmt::format("CHECK ({})", check->text));
+  }
+  const auto [table, index] = find_part(evaluation, &Table::indexes, values[0]);
+  if (index == nullptr || !index->is_constraint()) return Value::null();
+  return evaluation.text(
+      fmt::format("{} ({})", index->is_primary() ? "PRIMARY KEY" : "UNIQUE", column_list(*table, *index)));
+}
+
+Value format_type(Evaluation& evaluation, Arguments values) {
+  std::optional<Type> type = type_with_oid(values[0].integer());
+  if (!type) return evaluation.text("???");
+  const bool takes_modifier = type->id == kChar || type->id == kVarchar || type->id == kNumeric ||
+                              type->id == kTimestamp || type->id == kTimestampTz;
+  if (takes_modifier && !values[1].is_null() && values[1].integer() >= 0)
+    type->modifier = static_cast<int32_t>(values[1].integer());
+  return evaluation.text(to_string(*type));
+}
+
+Value table_is_visible(Evaluation& evaluation, Arguments values) {
+  const Row* row = find_row(evaluation, "pg_class", values[0]);
+  if (row == nullptr) return Value::null();
+  return Value::of_bool((*row)[2].integer() == oids::catalog_schema ||
+                        evaluation.execution().settings().searches_public());
+}
+
+Value current_schemas(Evaluation& evaluation, Arguments values) {
+  Row schemas;
+  if (values[0].is_true()) schemas.push_back(Value::of_bytes("pg_catalog"));
+  if (evaluation.execution().settings().searches_public()) schemas.push_back(Value::of_bytes("public"));
+  return Array::pack(schemas, evaluation.arena());
+}
+
+Value user_name(Evaluation& evaluation, Arguments values) {
+  for (const Row& row : *find_relation("", "pg_roles")->rows(evaluation)) {
+    if (row.back().integer() == values[0].integer()) return row.front();
+  }
+  return evaluation.text(fmt::format("unknown (OID={})", values[0].integer()));
+}
+
+Value array_position(Evaluation&, Arguments values) {
+  const Array array(values[0]);
+  for (size_t i = 0; i < array.size(); ++i) {
+    if (array[i].is_null() == values[1].is_null() && array[i].bytes() == values[1].bytes()) {
+      return Value::of_integer(static_cast<int64_t>(i) + 1);
+    }
+  }
+  return Value::null();
+}
+
+Value array_to_string(Evaluation& evaluation, Arguments values) {
+  if (values[1].is_null()) return Value::null();
+  const Array array(values[0]);
+  std::string text;
+  std::string_view separator;
+  for (size_t i = 0; i < array.size() && text.size() <= kMaxValueBytes; ++i) {
+    if (!array[i].is_null())
+      text.append(std::exchange(separator, values[1].bytes())).append(array[i].bytes());
+  }
+  return evaluation.text(text);
+}
+
+Value array_upper(Evaluation&, Arguments values) {
+  const auto size = static_cast<int64_t>(Array(values[0]).size());
+  return size > 0 && values[1].integer() == 1 ? Value::of_integer(size) : Value::null();
+}
+
+Value encoding_name(Evaluation& evaluation, Arguments values) {
+  return evaluation.text(values[0].integer() == 6 ? "UTF8" : "");
+}
+Value quoted(Evaluation& evaluation, Arguments values) {
+  return evaluation.text(quote_identifier(values[0].bytes()));
+}
+Value class_named(Evaluation& evaluation, Arguments values) {
+  return find_class(evaluation, values[0].bytes());
+}
+Value first_argument(Evaluation&, Arguments values) { return values[0]; }
+Value no(Evaluation&, Arguments) { return Value::of_bool(false); }
+Value yes(Evaluation&, Arguments) { return Value::of_bool(true); }
+Value nothing(Evaluation&, Arguments) { return Value::null(); }
+Value size_in_bytes(Evaluation&, Arguments) { unsupported("pg_size_pretty"); }
+
+// Each gives NULL if its first argument is NULL. Arguments that are left out are NULL.
+struct Function {
+  std::string_view name;
+  Type result;
+  std::vector<Type> parameters;
+  size_t required;
+  Value (*compute)(Evaluation&, Arguments);
+};
+
+const Function* find_function(std::string_view name) {
+  static const Function functions[] = {
+      {"array_position", kInt4, {text_array, kText}, 2, array_position},
+      {"array_to_string", kText, {text_array, kText}, 2, array_to_string},
+      {"array_upper", kInt4, {Type(kInt8).array(), kInt4}, 2, array_upper},
+      {"current_schemas", Type(kName).array(), {kBool}, 1, current_schemas},
+      {"format_type", kText, {kOid, kInt4}, 2, format_type},
+      {"pg_encoding_to_char", kName, {kInt4}, 1, encoding_name},
+      {"pg_get_constraintdef", kText, {kOid, kBool}, 1, constraint_definition},
+      {"pg_get_expr", kText, {kText, kOid, kBool}, 2, first_argument},  // Expressions are kept as text.
+      {"pg_get_indexdef", kText, {kOid, kInt4, kBool}, 1, index_definition},
+      {"pg_get_userbyid", kName, {kOid}, 1, user_name},
+      {"pg_relation_is_publishable", kBool, {kOid}, 1, no},
+      {"pg_table_is_visible", kBool, {kOid}, 1, table_is_visible},
+      {"pg_type_is_visible", kBool, {kOid}, 1, yes},
+      {"quote_ident", kText, {kText}, 1, quoted},
+      {"to_regclass", *reference_type_named("regclass"), {kText}, 1, class_named},
+      // There are no comments and no extended statistics, and the size of a table is not known.
+      {"col_description", kText, {kOid, kInt4}, 2, nothing},
+      {"obj_description", kText, {kOid, kText}, 1, nothing},
+      {"shobj_description", kText, {kOid, kText}, 2, nothing},
+      {"pg_get_statisticsobjdef_columns", kText, {kOid}, 1, nothing},
+      {"pg_table_size", kInt8, {kOid}, 1, nothing},
+      {"pg_size_pretty", kText, {kInt8}, 1, size_in_bytes},
+  };
+  const Function* found = std::ranges::find(functions, name, &Function::name);
+  return found == std::end(functions) ? nullptr : found;
+}
+
+}  // namespace
+
+bool is_catalog_function(std::string_view name) {
+  return !name.starts_with("array_") && find_function(name) != nullptr;
+}
+
+const Expression* call_catalog_function(Compiler& compiler, std::string_view name, Expressions arguments) {
+  const Function* function = find_function(name);
+  if (function == nullptr) return nullptr;
+  if (arguments.size() < function->required || arguments.size() > function->parameters.size()) {
+    fail(sqlstate::kUndefinedFunction, "function {} does not take {} arguments", name, arguments.size());
+  }
+  ExpressionList coerced;
+  for (const Expression* argument : arguments)
+    coerced.push_back(compiler.coerced(argument, function->parameters[coerced.size()]));
+  return compiler.computed(function->result, coerced, [function](Evaluation& evaluation, Arguments given) {
+    Row values(given.begin(), given.end());
+    values.resize(function->parameters.size());
+    return values[0].is_null() ? Value::null() : function->compute(evaluation, values);
+  });
+}
+
+}  // namespace spillway::sql::system

@@ -1,0 +1,27 @@
+// regclass, regtype and regnamespace: OIDs that are read and written as names. Each is the type oid
+// with a modifier, which is the OID of the relation in which its names are found.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "sql/system/compiler.h"
+
+namespace spillway::sql::system {
+
+std::optional<Type> reference_type_named(std::string_view name);
+
+// From a name or a number.
+const Expression* as_reference(Compiler& compiler, const Expression* value, Type type);
+// A reference as text. Any other expression is returned as it is.
+const Expression* spelt_out(Compiler& compiler, const Expression* value);
+
+// The OID of the relation that this text names, or NULL.
+Value find_class(Evaluation& evaluation, std::string_view name);
+// The row of a catalog relation that has this OID in its first column, or null.
+const Row* find_row(Evaluation& evaluation, std::string_view relation, Value oid);
+
+// In double quotes, if it needs them.
+std::string quote_identifier(std::string_view name);
+
+}  // namespace spillway::sql::system

@@ -1,0 +1,138 @@
+#include "sql/system/relations.h"
+
+#include <algorithm>
+
+#include "sql/system/contents.h"
+
+namespace spillway::sql::system {
+namespace {
+
+constexpr Relation relations[] = {
+    {"pg_am", 2601, "oid oid, amname name, amtype char", fill_access_methods},
+    {"pg_attrdef", 2604, "oid oid, adrelid oid, adnum int2, adbin text", fill_defaults},
+    {"pg_attribute", 1249,
+     "attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, attnum int2, attndims int4, "
+     "atttypmod int4, attstorage char, attcompression char, attnotnull bool, atthasdef bool, attidentity "
+     "char, "
+     "attgenerated char, attisdropped bool, attislocal bool, attinhcount int4, attcollation oid, attacl "
+     "text[], "
+     "attoptions text[], attfdwoptions text[]",
+     fill_attributes},
+    {"pg_auth_members", 1261, "roleid oid, member oid, grantor oid, admin_option bool"},
+    {"pg_class", oids::pg_class,
+     "oid oid, relname name, relnamespace oid, reltype oid, reloftype oid, relowner oid, relam oid, "
+     "reltablespace oid, relpages int4, reltuples float8, reltoastrelid oid, relhasindex bool, relisshared "
+     "bool, "
+     "relpersistence char, relkind char, relnatts int2, relchecks int2, relhasrules bool, relhastriggers "
+     "bool, "
+     "relhassubclass bool, relrowsecurity bool, relforcerowsecurity bool, relreplident char, relispartition "
+     "bool, "
+     "relacl text[], reloptions text[], relpartbound text?",
+     fill_classes},
+    {"pg_collation", 3456, "oid oid, collname name, collnamespace oid", fill_collations},
+    {"pg_constraint", 2606,
+     "oid oid, conname name, connamespace oid, contype char, condeferrable bool, condeferred bool, "
+     "convalidated bool, conrelid oid, contypid oid, conindid oid, conparentid oid, confrelid oid, "
+     "confupdtype char, confdeltype char, conkey int2[], confkey int2[], conbin text?",
+     fill_constraints},
+    {"pg_database", 1262,
+     "oid oid, datname name, datdba oid, encoding int4, datlocprovider char, datistemplate bool, "
+     "datallowconn bool, "
+     "datcollate text, datctype text, daticulocale text?, datacl text[]",
+     fill_databases},
+    {"pg_depend", 2608,
+     "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char",
+     fill_dependencies},
+    {"pg_description", 2609, "objoid oid, classoid oid, objsubid int4, description text"},
+    {"pg_enum", 3501, "oid oid, enumtypid oid, enumsortorder float8, enumlabel name"},
+    {"pg_extension", 3079, "oid oid, extname name, extnamespace oid, extversion text"},
+    {"pg_index", 2610,
+     "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct "
+     "bool, "
+     "indisprimary bool, indisexclusion bool, indimmediate bool, indisclustered bool, indisvalid bool, "
+     "indisready bool, indislive bool, indisreplident bool, indkey int2vector, indoption int2vector, "
+     "indexprs text?, indpred text?",
+     fill_indexes},
+    {"pg_inherits", 2611, "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
+    {"pg_namespace", 2615, "oid oid, nspname name, nspowner oid, nspacl text[]", fill_namespaces},
+    {"pg_partitioned_table", 3350, "partrelid oid, partstrat char"},
+    {"pg_policy", 3256,
+     "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles oid[], polqual text, "
+     "polwithcheck text"},
+    {"pg_publication", 6104, "oid oid, pubname name, puballtables bool"},
+    {"pg_publication_namespace", 6237, "oid oid, pnpubid oid, pnnspid oid"},
+    {"pg_publication_rel", 6106, "oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector"},
+    {"pg_range", 3541, "rngtypid oid, rngsubtype oid, rngmultitypid oid"},
+    {"pg_roles", 12000,
+     "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool, "
+     "rolreplication bool, rolconnlimit int4, rolvaliduntil timestamptz?, rolbypassrls bool, rolconfig "
+     "text[], oid oid",
+     fill_roles},
+    {"pg_sequence", 2224,
+     "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, "
+     "seqcycle bool",
+     fill_sequences},
+    {"pg_settings", 12001, "name text, setting text", fill_settings},
+    {"pg_statistic_ext", 3381,
+     "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int4, stxkind text[]"},
+    {"pg_type", 1247,
+     "oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typtype char, typisdefined bool, "
+     "typdelim char, typrelid oid, typelem oid, typarray oid, typinput text, typnotnull bool, typbasetype "
+     "oid, "
+     "typtypmod int4, typndims int4, typcollation oid, typdefault text?",
+     fill_types},
+};
+
+struct View {
+  std::string_view schema;
+  std::string_view name;
+  std::string_view text;
+};
+
+constexpr View views[] = {
+    {"pg_catalog", "pg_tables", R"(
+      SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
+             relhasindex AS hasindexes
+      FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r')"},
+    {"pg_catalog", "pg_indexes", R"(
+      SELECT 'public'::name AS schemaname, t.relname AS tablename, i.relname AS indexname,
+             pg_get_indexdef(i.oid) AS indexdef
+      FROM pg_catalog.pg_index JOIN pg_catalog.pg_class t ON t.oid = indrelid
+           JOIN pg_catalog.pg_class i ON i.oid = indexrelid)"},
+    {"information_schema", "tables", R"(
+      SELECT current_database() AS table_catalog, schemaname AS table_schema, tablename AS table_name,
+             'BASE TABLE' AS table_type
+      FROM pg_catalog.pg_tables)"},
+    {"information_schema", "columns", R"(
+      SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+             attname AS column_name, attnum::int AS ordinal_position, adbin AS column_default,
+             CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable, format_type(atttypid, NULL) AS data_type
+      FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+           JOIN pg_catalog.pg_attribute ON attrelid = c.oid
+           LEFT JOIN pg_catalog.pg_attrdef ON adrelid = c.oid AND adnum = attnum
+      WHERE relkind = 'r')"},
+};
+
+}  // namespace
+
+std::span<const Relation> all_relations() { return relations; }
+
+const Relation* find_relation(std::string_view schema, std::string_view name) {
+  if (!schema.empty() && schema != "pg_catalog") return nullptr;
+  const Relation* found = std::ranges::find(relations, name, &Relation::name);
+  return found == std::end(relations) ? nullptr : found;
+}
+
+std::string_view find_view(std::string_view schema, std::string_view name) {
+  for (const View& view : views) {
+    if (view.name == name && view.schema == (schema.empty() ? "pg_catalog" : schema)) return view.text;
+  }
+  return {};
+}
+
+bool is_in_catalog(std::string_view schema, std::string_view name) {
+  return schema == "pg_catalog" || schema == "information_schema" || find_relation(schema, name) != nullptr ||
+         !find_view(schema, name).empty();
+}
+
+}  // namespace spillway::sql::system

@@ -1,0 +1,261 @@
+#include <re2/re2.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "sql/expression/tree.h"
+#include "sql/system/functions.h"
+#include "sql/system/object_names.h"
+#include "sql/system/relations.h"
+#include "sql/system/select_scope.h"
+#include "sql/types/array.h"
+
+namespace spillway::sql::system {
+namespace {
+
+using Arguments = std::span<const Value>;
+
+std::string_view name_of(const PgQuery__FuncCall& call) {
+  return last_name(nodes(call.funcname, call.n_funcname));
+}
+
+Value first_column_as_array(const Rows& rows, Arena& arena) {
+  Row elements;
+  for (const Row& row : rows) elements.push_back(row.front());
+  return Array::pack(elements, arena);
+}
+
+Value only_value(const Rows& rows) {
+  if (rows.size() > 1)
+    fail(sqlstate::kCardinalityViolation, "more than one row returned by a subquery used as an expression");
+  return rows.empty() ? Value::null() : rows.front().front();
+}
+
+// RE2 takes linear time and a bounded stack, whatever pattern a client sends.
+bool matches(std::string_view text, std::string_view pattern, bool case_sensitive) {
+  RE2::Options options(RE2::Quiet);
+  options.set_case_sensitive(case_sensitive);
+  options.set_dot_nl(true);
+  const RE2 expression({pattern.data(), pattern.size()}, options);
+  if (!expression.ok()) unsupported(fmt::format("this regular expression ({})", expression.error()));
+  return RE2::PartialMatch({text.data(), text.size()}, expression);
+}
+
+}  // namespace
+
+const Expression* SelectScope::intercept(const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_SUB_LINK:
+      return sublink(*node.sub_link);
+    case PG_QUERY__NODE__NODE_A_EXPR:
+      return special_operator(*node.a_expr);
+    case PG_QUERY__NODE__NODE_TYPE_CAST:
+      return special_cast(*node.type_cast);
+    case PG_QUERY__NODE__NODE_FUNC_CALL:
+      return special_call(*node.func_call);
+    case PG_QUERY__NODE__NODE_A_INDIRECTION:
+      return element(*node.a_indirection);
+    default:
+      return nullptr;
+  }
+}
+
+PlannedSubquery SelectScope::subquery(const PgQuery__SelectStmt&) { UNREACHABLE(); }  // intercept() took it.
+
+const Expression* SelectScope::function(std::string_view name, Expressions arguments) {
+  return call_catalog_function(compiler_, name, arguments);
+}
+
+const Expression* SelectScope::sublink(const PgQuery__SubLink& link) {
+  const Query query = compiler_.query(*link.subselect->select_stmt, this);
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
+    return compiler_.computed(TypeId::kBool, {}, [=](Evaluation& evaluation, Arguments) {
+      return Value::of_bool(!query.run(evaluation)->empty());
+    });
+  }
+  if (query.columns.size() != 1) fail(sqlstate::kSyntaxError, "subquery must return only one column");
+  const Type type = query.columns.front().type;
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
+    return compiler_.computed(
+        type, {}, [=](Evaluation& evaluation, Arguments) { return only_value(*query.run(evaluation)); });
+  }
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK && !type.is_array) {
+    return compiler_.computed(type.unmodified().array(), {}, [=](Evaluation& evaluation, Arguments) {
+      return first_column_as_array(*query.run(evaluation), evaluation.arena());
+    });
+  }
+  if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__ANY_SUBLINK) unsupported("this kind of subquery");
+
+  const Slot candidate = compiler_.add_slots(1);
+  const Expression* test = compiler_.binder().apply_operator(
+      link.n_oper_name == 0 ? "=" : last_name(nodes(link.oper_name, link.n_oper_name)), bind(*link.testexpr),
+      make_column(candidate, type, "", compiler_.arena()));
+  test = compiler_.binder().require(test, TypeId::kBool, "ANY");
+  return compiler_.computed(TypeId::kBool, {}, [=](Evaluation& evaluation, Arguments) {
+    Value verdict = Value::of_bool(false);
+    const SharedRows rows = query.run(evaluation);
+    for (const Row& row : *rows) {
+      evaluation.frame()[candidate] = row.front();
+      const Value outcome = evaluation.value_of(*test);
+      if (outcome.is_true()) return outcome;
+      if (outcome.is_null()) verdict = outcome;
+    }
+    return verdict;
+  });
+}
+
+const Expression* SelectScope::special_operator(const PgQuery__AExpr& operation) {
+  if (operation.kind != PG_QUERY__A__EXPR__KIND__AEXPR_OP || operation.lexpr == nullptr) return nullptr;
+  const std::string_view symbol = last_name(nodes(operation.name, operation.n_name));
+  if (symbol != "~" && symbol != "!~" && symbol != "~*" && symbol != "!~*") return nullptr;
+  const Expression* sides[] = {compiler_.coerced(bind(*operation.lexpr), TypeId::kText),
+                               compiler_.coerced(bind(*operation.rexpr), TypeId::kText)};
+  const bool negated = symbol.starts_with('!');
+  const bool case_sensitive = !symbol.ends_with('*');
+  return compiler_.computed(TypeId::kBool, sides, [=](Evaluation&, Arguments values) {
+    if (values[0].is_null() || values[1].is_null()) return Value::null();
+    return Value::of_bool(matches(values[0].bytes(), values[1].bytes(), case_sensitive) != negated);
+  });
+}
+
+const Expression* SelectScope::special_cast(const PgQuery__TypeCast& cast) {
+  const PgQuery__TypeName& type = *cast.type_name;
+  if (type.n_array_bounds > 0 || type.n_typmods > 0) return nullptr;
+  const std::string_view name = last_name(nodes(type.names, type.n_names));
+  if (const std::optional<Type> reference = reference_type_named(name))
+    return as_reference(compiler_, bind(*cast.arg), *reference);
+  if (name != "text" && name != "varchar" && name != "name") return nullptr;
+  return compiler_.coerced(spelt_out(compiler_, bind(*cast.arg)), type_named(name), Coercion::kExplicit);
+}
+
+const Expression* SelectScope::special_call(const PgQuery__FuncCall& call) {
+  const std::string_view name = name_of(call);
+  if (call.agg_distinct || call.agg_filter != nullptr || call.agg_within_group) return nullptr;
+  if (call.over != nullptr)
+    return name == "row_number" && call.n_args == 0 ? row_number(*call.over) : nullptr;
+  if (name == "array_agg" && call.n_args == 1) return collected(call, false);
+  if (name == "string_agg" && call.n_args == 2) return collected(call, true);
+  if (name == "_pg_expandarray" && call.n_args == 1) return expanded(bind(*call.args[0]));
+  return nullptr;
+}
+
+// A subscript, or a field of what expanded() yields.
+const Expression* SelectScope::element(const PgQuery__AIndirection& indirection) {
+  const Expression* array = bind(*indirection.arg);
+  const Node& selector = *indirection.indirection[0];
+  const std::string_view field = string_of(selector);
+  const Expression* position = nullptr;
+  if (selector.node_case == PG_QUERY__NODE__NODE_A_INDICES && !selector.a_indices->is_slice) {
+    position = bind_clause(selector.a_indices->uidx, TypeId::kInt8, "array subscript");
+  } else if (field == "x" || field == "n") {
+    position = make_constant(TypeId::kInt8, Value::of_integer(field == "x" ? 1 : 2), compiler_.arena());
+  }
+  if (position == nullptr || !array->type.is_array || indirection.n_indirection > 1)
+    unsupported("this subscript or field");
+
+  const Expression* arguments[] = {array, position};
+  const int64_t first = lower_bound_of(array->type);
+  return compiler_.computed(array->type.id, arguments, [=](Evaluation&, Arguments values) {
+    if (values[0].is_null() || values[1].is_null() || values[1].integer() < first) return Value::null();
+    const Array elements(values[0]);
+    const auto index = static_cast<size_t>(values[1].integer() - first);
+    return index < elements.size() ? elements[index] : Value::null();
+  });
+}
+
+// information_schema._pg_expandarray, which repeats its row for each element x at position n.
+// Here it is one more source, whose column is the array {x, n}.
+const Expression* SelectScope::expanded(const Expression* array) {
+  if (!past_where_ || !array->type.is_array || !is_integer(array->type.element()) ||
+      (expanded_array_ != nullptr && !equivalent(*expanded_array_, *array))) {
+    unsupported("this use of _pg_expandarray");
+  }
+  if (std::exchange(expanded_array_, array) == nullptr) {
+    const auto expand = [array](Evaluation& evaluation) {
+      auto rows = std::make_shared<Rows>();
+      const Value value = evaluation.value_of(*array);
+      for (size_t i = 0; !value.is_null() && i < Array(value).size(); ++i) {
+        const Value pair[] = {Array(value)[i], Value::of_integer(static_cast<int64_t>(i) + 1)};
+        evaluation.add(*rows, {Array::pack(pair, evaluation.arena())});
+      }
+      return rows;
+    };
+    add_source({{{"", Type(TypeId::kInt4).array()}}, expand}, "", nullptr);
+  }
+  return compiler_.columns_of(select_->sources.back()).front();
+}
+
+Query SelectScope::series(const PgQuery__RangeFunction& item) {
+  const Node& node = *items_of(*item.functions[0]).front();
+  if (item.n_functions > 1 || item.ordinality || node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL ||
+      name_of(*node.func_call) != "generate_series" || node.func_call->n_args != 2) {
+    unsupported("a function in FROM other than generate_series(first, last)");
+  }
+  const ExpressionList bounds = {compiler_.coerced(bind(*node.func_call->args[0]), TypeId::kInt4),
+                                 compiler_.coerced(bind(*node.func_call->args[1]), TypeId::kInt4)};
+  return {{{item.alias != nullptr ? item.alias->aliasname : "generate_series", TypeId::kInt4}},
+          [=](Evaluation& evaluation) {
+            auto rows = std::make_shared<Rows>();
+            const Row range = evaluation.values_of(bounds);
+            if (range[0].is_null() || range[1].is_null()) return rows;
+            for (int64_t i = range[0].integer(); i <= range[1].integer(); ++i)
+              evaluation.add(*rows, {Value::of_integer(i)});
+            return rows;
+          }};
+}
+
+const Expression* SelectScope::row_number(const PgQuery__WindowDef& window) {
+  if (!past_where_ || select_->numbering || *window.name != '\0' || *window.refname != '\0')
+    unsupported("this use of a window");
+  RowNumbering& numbering = select_->numbering.emplace(RowNumbering{.slot = compiler_.add_slots(1)});
+  for (const Node* key : nodes(window.partition_clause, window.n_partition_clause)) {
+    numbering.partition.push_back({bind_value(*key)});
+  }
+  numbering.order = ordering(nodes(window.order_clause, window.n_order_clause), false);
+  return make_column(numbering.slot, TypeId::kInt8, "row_number", compiler_.arena());
+}
+
+const Expression* SelectScope::aggregate(const AggregateCall& call) {
+  if (call.distinct) unsupported("an aggregate with DISTINCT on the catalog");
+  return over_group(call.type, [call](Evaluation& evaluation, Arguments) {
+    Accumulator accumulator;
+    evaluation.for_each_in_group([&] {
+      if (call.filter == nullptr || evaluation.value_of(*call.filter).is_true()) {
+        call.add(accumulator, evaluation.value_of(*call.argument));
+      }
+    });
+    return call.result(accumulator, evaluation.arena());
+  });
+}
+
+// array_agg and string_agg.
+const Expression* SelectScope::collected(const PgQuery__FuncCall& call, bool as_string) {
+  const Expression* value =
+      as_string ? compiler_.coerced(bind(*call.args[0]), TypeId::kText) : bind_value(*call.args[0]);
+  if (value->type.is_array) unsupported("an array of arrays");
+  const Ordering order = ordering(nodes(call.agg_order, call.n_agg_order), false);
+  const Expression* array =
+      over_group(value->type.unmodified().array(), [=](Evaluation& evaluation, Arguments) {
+        Rows rows;
+        evaluation.for_each_in_group([&] {
+          rows.push_back(key_values(evaluation, order));
+          rows.back().push_back(evaluation.value_of(*value));
+          if (as_string && rows.back().back().is_null()) rows.pop_back();
+        });
+        std::ranges::sort(
+            rows, [&](const Row& left, const Row& right) { return compare_keys(order, left, right) < 0; });
+        for (Row& row : rows) row = {row.back()};
+        return rows.empty() ? Value::null() : first_column_as_array(rows, evaluation.arena());
+      });
+  if (!as_string) return array;
+  const Expression* arguments[] = {array, bind(*call.args[1])};
+  return function("array_to_string", arguments);
+}
+
+const Expression* SelectScope::over_group(Type type, Compiler::Computation computation) {
+  if (!past_where_) fail(sqlstate::kGroupingError, "aggregate functions are not allowed here");
+  select_->is_grouped = true;
+  return compiler_.computed(type, {}, std::move(computation));
+}
+
+}  // namespace spillway::sql::system
