@@ -12,10 +12,8 @@ namespace spillway::pgwire {
 struct ServerOptions {
   io::Address listen;
 
-  // The one user that is configured rather than stored, so that no statement and no restore can
-  // lock the operator out. Without a password everyone is let in as the administrator, whatever
-  // name they give, and the server refuses to listen beyond loopback.
-  std::string administrator = "spillway";
+  // Of the administrator, "spillway". Without one, everyone is let in as an administrator, and the
+  // server refuses to listen beyond loopback.
   std::string password;
 
   // PEM files. With them the server offers TLS, and demands it of clients beyond loopback.

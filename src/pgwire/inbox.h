@@ -1,0 +1,56 @@
+// Inbox cuts what a client sends into messages. One task uses it.
+//   I1. A message's bytes stay in place until the next call of receive() or shrink().
+//   I2. Memory follows the bytes that have arrived, never the length that a client announces.
+//   I3. A large message draws on a budget that all connections share, and must arrive in time.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "io/network.h"
+#include "io/sync.h"
+
+namespace spillway::pgwire {
+
+struct Message {
+  char type;
+  Bytes body;
+};
+
+// The first message of `rest`, if all of it is there. It is removed from `rest`.
+std::optional<Message> take_message(Bytes& rest);
+
+class Inbox {
+ public:
+  Inbox(io::Semaphore& budget_bytes, io::Duration stall_timeout);
+  Inbox(const Inbox&) = delete;
+  Inbox& operator=(const Inbox&) = delete;
+  ~Inbox();
+
+  // The next message, if it is here already.
+  std::optional<Message> take();
+  // Reads until take() has a message. Only after timed_out may it be called again.
+  Status receive(io::Socket& socket, size_t max_body_bytes, io::Deadline deadline);
+
+  // What has arrived but was not taken.
+  Bytes unread() const { return {buffer_.get() + begin_, end_ - begin_}; }
+  // For a client that may now be idle for long.
+  void shrink();
+
+ private:
+  Result<size_t> next_message_bytes(size_t max_body_bytes) const;
+  Status make_room(size_t message_bytes);
+  void move_to_buffer_of(size_t capacity);
+
+  io::Semaphore& budget_bytes_;
+  const io::Duration stall_timeout_;
+  std::unique_ptr<char[]> buffer_;
+  size_t capacity_ = 0;
+  size_t begin_ = 0;
+  size_t end_ = 0;
+  io::Deadline large_message_deadline_ = io::no_deadline;
+};
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,101 @@
+#include "pgwire/reception.h"
+
+#include <spdlog/spdlog.h>
+
+#include "pgwire/failures.h"
+#include "sql/types/utf8.h"
+
+namespace spillway::pgwire {
+namespace {
+
+namespace sqlstate = sql::sqlstate;
+
+sql::Failure apply(const Startup& startup, sql::Settings& settings) {
+  try {
+    sql::check_utf8(startup.user);
+    sql::check_utf8(startup.database);
+    for (const auto& [name, value] : startup.settings) {
+      sql::check_utf8(value);
+      settings.set_initial(name, value);
+    }
+  } catch (const sql::SqlError& error) {
+    return std::make_unique<sql::SqlError>(error);
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Reception::Reception(ServerOptions options, std::optional<TlsAcceptor> tls_acceptor)
+    : options_(std::move(options)),
+      tls_(std::move(tls_acceptor)),
+      authenticator_(options_, tls()),
+      large_message_budget_(options_.large_message_budget_bytes),
+      sessions_(options_.max_connections) {}
+
+void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine) {
+  Link link(std::move(socket), large_message_budget_, options_);
+  const sql::Failure refusal = admit(link, engine);
+  if (!refusal) return;
+  (refusal->state == sqlstate::kInvalidPassword ? wrong_passwords_ : other_refusals_).add();
+  log_refusal(link.socket().peer(), *refusal);
+  link.replies().report(Severity::fatal, *refusal);
+  link.send_replies().ignore();
+}
+
+sql::Failure Reception::admit(Link& link, sql::Engine* engine) {
+  const io::Deadline deadline = io::after(options_.login_timeout);
+  const auto greeting = read_startup(link, tls(), deadline);
+  if (!greeting.ok()) return link_failure(greeting.status());
+  if (const auto* key = std::get_if<CancelKey>(&*greeting)) {
+    sessions_.cancel(*key);
+    return nullptr;
+  }
+  if (engine == nullptr) return failure(sqlstate::kCannotConnectNow, "this node is a standby");
+
+  const auto& startup = std::get<Startup>(*greeting);
+  sql::User user;
+  if (sql::Failure refusal =
+          authenticator_.authenticate(link, engine->database(), startup.user, deadline, user)) {
+    return refusal;
+  }
+  link.replies().authentication(Authentication::ok);
+  sql::Settings settings(std::move(user), startup.database);
+  if (sql::Failure refusal = apply(startup, settings)) return refusal;
+  return serve(link, *engine, std::move(settings));
+}
+
+sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings settings) {
+  const std::optional<CancelKey> key = sessions_.enter();
+  if (!key) {
+    return failure(sqlstate::kTooManyConnections, "too many clients: the limit is {}",
+                   options_.max_connections);
+  }
+  logins_.add();
+  Connection connection(link, engine, std::move(settings), *key);
+  sessions_.route_cancels(*key, connection);
+  connection.serve();
+  sessions_.leave(*key);
+  return nullptr;
+}
+
+// Says nothing that the client sent, since a password is easily typed in place of a name.
+void Reception::log_refusal(const io::Address& peer, const sql::SqlError& refusal) {
+  const bool wrong_password = refusal.state == sqlstate::kInvalidPassword;
+  if (!wrong_password && refusal.state != sqlstate::kTooManyConnections) return;
+  if (io::now() < quiet_until_.load()) return;
+  quiet_until_ = io::after(std::chrono::seconds(1));
+  spdlog::warn(
+      "refused the client at {}: {}", peer,
+      wrong_password ? "wrong user or password" : "too many connections; raise max_connections or pool them");
+}
+
+void Reception::report(MetricsVisitor& visitor) const {
+  visitor.gauge("client_connections", "Clients that are logged in.", static_cast<double>(sessions_.size()));
+  visitor.counter("client_logins_total", "Clients that were let in.", logins_.value());
+  constexpr std::string_view help = "Clients that were turned away.";
+  visitor.counter("client_refusals_total", help, wrong_passwords_.value(), {{"reason", "password"}});
+  visitor.counter("client_refusals_total", help, other_refusals_.value(), {{"reason", "other"}});
+}
+
+}  // namespace spillway::pgwire

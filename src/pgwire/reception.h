@@ -1,0 +1,43 @@
+// Reception takes a new socket through startup and login, and then serves it to the end. Any
+// thread may call it.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/metrics.h"
+#include "pgwire/authenticator.h"
+#include "pgwire/sessions.h"
+#include "pgwire/startup.h"
+
+namespace spillway::pgwire {
+
+class Reception {
+ public:
+  Reception(ServerOptions options, std::optional<TlsAcceptor> tls);
+
+  // Returns when the client is gone. With a null engine, as on a standby, it is turned away.
+  void receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine);
+
+  void cancel_all_statements() { sessions_.cancel_all(); }
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  sql::Failure admit(Link& link, sql::Engine* engine);
+  sql::Failure serve(Link& link, sql::Engine& engine, sql::Settings settings);
+  void log_refusal(const io::Address& peer, const sql::SqlError& refusal);
+  const TlsAcceptor* tls() const { return tls_ ? &*tls_ : nullptr; }
+
+  const ServerOptions options_;
+  const std::optional<TlsAcceptor> tls_;
+  const Authenticator authenticator_;
+  io::Semaphore large_message_budget_;
+  Sessions sessions_;
+
+  Counter logins_;
+  Counter wrong_passwords_;
+  Counter other_refusals_;
+  std::atomic<io::Instant> quiet_until_{};
+};
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,76 @@
+// The bodies of the messages that a client sends. Each decode() accepts any bytes, returns false if
+// they are malformed, and points into them. A request that is decoded again allocates nothing.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "sql/session/session.h"
+
+namespace spillway::pgwire {
+
+// Text or binary for each of several values. The protocol lets one choice, or none, stand for all.
+struct Formats {
+  bool is_binary(size_t index) const { return !codes.empty() && codes[codes.size() == 1 ? 0 : index] == 1; }
+  bool suit(size_t values) const { return codes.size() <= 1 || codes.size() == values; }
+
+  std::vector<uint8_t> codes;
+};
+
+struct StartupRequest {
+  bool decode(Bytes body);  // What follows the protocol's version.
+
+  std::vector<std::pair<std::string_view, std::string_view>> parameters;
+};
+
+struct SaslInitialRequest {
+  bool decode(Bytes body);
+
+  std::string_view mechanism;
+  Bytes response;
+};
+
+// Query, and CopyFail.
+struct TextRequest {
+  bool decode(Bytes body);
+
+  std::string_view text;
+};
+
+struct ParseRequest {
+  bool decode(Bytes body);
+
+  std::string_view statement;
+  std::string_view text;
+  std::vector<uint32_t> parameter_oids;
+};
+
+struct BindRequest {
+  bool decode(Bytes body);
+
+  std::string_view portal;
+  std::string_view statement;
+  Formats parameter_formats;
+  std::vector<sql::RawParameter> parameters;
+  Formats result_formats;
+};
+
+// Describe, and Close.
+struct TargetRequest {
+  bool decode(Bytes body);
+
+  bool is_portal = false;
+  std::string_view name;
+};
+
+struct ExecuteRequest {
+  bool decode(Bytes body);
+
+  std::string_view portal;
+  uint64_t max_rows = 0;  // Zero for all.
+};
+
+}  // namespace spillway::pgwire

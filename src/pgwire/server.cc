@@ -1,0 +1,118 @@
+#include "pgwire/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <numeric>
+
+#include "pgwire/reception.h"
+
+namespace spillway::pgwire {
+namespace {
+
+// Clients that have not logged in yet, or only want to cancel, get this much room beyond the limit.
+constexpr size_t spare_sockets = 1000;
+constexpr auto accept_retry_delay = std::chrono::milliseconds(100);
+
+// The time for which this node leads.
+struct Term {
+  sql::Engine& engine;
+  io::TaskGroup clients;
+};
+
+}  // namespace
+
+struct Server::Parts {
+  Parts(io::Environment& environment, const ServerOptions& options, std::optional<TlsAcceptor> tls,
+        std::unique_ptr<io::Listener> listener)
+      : environment(environment),
+        max_sockets(options.max_connections + spare_sockets),
+        listener(std::move(listener)),
+        reception(options, std::move(tls)),
+        sockets_of_worker(environment.worker_count()),
+        tasks(environment) {}
+
+  void accept_clients() {
+    while (!io::is_cancelled()) {
+      Result<std::unique_ptr<io::Socket>> socket = listener->accept(io::no_deadline);
+      if (socket.ok()) {
+        hand_over(*std::move(socket));
+      } else if (io::sleep_for(accept_retry_delay).ok()) {
+        spdlog::warn("cannot accept a client: {}", socket.status());
+      }
+    }
+  }
+
+  // To the worker with the fewest: taking turns would go wrong once some clients leave.
+  void hand_over(std::unique_ptr<io::Socket> socket) {
+    if (std::accumulate(sockets_of_worker.begin(), sockets_of_worker.end(), size_t{0}) >= max_sockets) return;
+    const size_t worker =
+        std::min_element(sockets_of_worker.begin(), sockets_of_worker.end()) - sockets_of_worker.begin();
+    ++sockets_of_worker[worker];
+
+    const std::scoped_lock lock(term_mutex);
+    auto serve = [this, worker, socket = std::move(socket),
+                  engine = term ? &term->engine : nullptr]() mutable {
+      reception.receive(std::move(socket), engine);
+      --sockets_of_worker[worker];
+    };
+    (term ? term->clients : tasks).spawn_on(worker, std::move(serve), io::StackSize::large);
+  }
+
+  std::unique_ptr<Term> replace_term(std::unique_ptr<Term> next) {
+    const std::scoped_lock lock(term_mutex);
+    return std::exchange(term, std::move(next));
+  }
+
+  io::Environment& environment;
+  const size_t max_sockets;
+  const std::unique_ptr<io::Listener> listener;
+  Reception reception;
+  std::vector<std::atomic<size_t>> sockets_of_worker;
+  std::mutex term_mutex;
+  std::unique_ptr<Term> term;
+  io::TaskGroup tasks;
+};
+
+Result<std::unique_ptr<Server>> Server::start(io::Environment& environment, ServerOptions options) {
+  if (options.password.empty() && !options.listen.is_loopback()) {
+    return error(Code::invalid_argument, "refusing to let clients in at {} without a password",
+                 options.listen);
+  }
+  if (options.certificate_file.empty() != options.key_file.empty()) {
+    return error(Code::invalid_argument, "TLS needs both a certificate and a key");
+  }
+  std::optional<TlsAcceptor> tls;
+  if (!options.certificate_file.empty()) {
+    ASSIGN_OR_RETURN(tls, TlsAcceptor::load(options.certificate_file, options.key_file));
+  }
+  ASSIGN_OR_RETURN(auto listener, environment.network().listen(options.listen));
+  auto parts = std::make_unique<Parts>(environment, options, std::move(tls), std::move(listener));
+  parts->tasks.spawn([&server = *parts] { server.accept_clients(); });
+  return std::unique_ptr<Server>(new Server(std::move(parts)));
+}
+
+Server::Server(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+
+Server::~Server() { stand_by(); }
+
+void Server::lead(sql::Engine& engine) {
+  CHECK(parts_->replace_term(std::unique_ptr<Term>(new Term{engine, io::TaskGroup(parts_->environment)})) ==
+        nullptr);
+}
+
+void Server::stand_by() {
+  const std::unique_ptr<Term> ended = parts_->replace_term(nullptr);
+  if (!ended) return;
+  ended->clients.cancel();
+  // A statement that is computing rather than waiting notices only this.
+  parts_->reception.cancel_all_statements();
+  ended->clients.join();
+}
+
+io::Address Server::address() const { return parts_->listener->address(); }
+
+void Server::report(MetricsVisitor& visitor) const { parts_->reception.report(visitor); }
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,46 @@
+#include "pgwire/sessions.h"
+
+#include "sql/users/password.h"
+
+namespace spillway::pgwire {
+
+std::optional<CancelKey> Sessions::enter() {
+  const auto secret = load<int32_t>(sql::secret_random_bytes(sizeof(int32_t)).data());
+  const std::scoped_lock lock(mutex_);
+  if (entries_.size() >= limit_) return std::nullopt;
+  do {
+    last_id_ = last_id_ % INT32_MAX + 1;
+  } while (!entries_.try_emplace(last_id_, Entry{.secret = secret}).second);
+  return CancelKey{last_id_, secret};
+}
+
+void Sessions::leave(CancelKey key) {
+  const std::scoped_lock lock(mutex_);
+  entries_.erase(key.backend_id);
+}
+
+void Sessions::route_cancels(CancelKey key, Connection& connection) {
+  const std::scoped_lock lock(mutex_);
+  entries_.at(key.backend_id).connection = &connection;
+}
+
+void Sessions::cancel(CancelKey key) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = entries_.find(key.backend_id);
+  if (found == entries_.end() || found->second.secret != key.secret) return;
+  if (found->second.connection != nullptr) found->second.connection->cancel_statement();
+}
+
+void Sessions::cancel_all() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [id, entry] : entries_) {
+    if (entry.connection != nullptr) entry.connection->cancel_statement();
+  }
+}
+
+size_t Sessions::size() const {
+  const std::scoped_lock lock(mutex_);
+  return entries_.size();
+}
+
+}  // namespace spillway::pgwire

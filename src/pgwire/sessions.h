@@ -1,0 +1,41 @@
+// Sessions counts the clients that have logged in, and finds them for cancel requests. Any thread
+// may call it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+#include <optional>
+
+#include "pgwire/connection.h"
+
+namespace spillway::pgwire {
+
+class Sessions {
+ public:
+  explicit Sessions(size_t limit) : limit_(limit) {}
+
+  // Takes a place, if one is free, until leave().
+  std::optional<CancelKey> enter();
+  void leave(CancelKey key);
+  void route_cancels(CancelKey key, Connection& connection);
+
+  // Does nothing unless the key is right.
+  void cancel(CancelKey key);
+  void cancel_all();
+
+  size_t size() const;
+
+ private:
+  struct Entry {
+    int32_t secret = 0;
+    Connection* connection = nullptr;
+  };
+
+  const size_t limit_;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<int32_t, Entry> entries_;
+  int32_t last_id_ = 0;
+};
+
+}  // namespace spillway::pgwire
