@@ -11,6 +11,8 @@
 namespace spillway::txn {
 
 struct DatabaseParts {
+  static Result<std::unique_ptr<Database>> open(io::Environment& environment, const DatabaseOptions& options,
+                                                const Limits& limits, io::Deadline deadline);
   static Result<std::unique_ptr<Database>> assemble(io::Environment& environment,
                                                     std::unique_ptr<Backend> backend,
                                                     const DatabaseOptions& options, const Limits& limits,

@@ -68,15 +68,21 @@ Status check(const DatabaseOptions& options) {
 
 }  // namespace
 
-Result<std::unique_ptr<Database>> Database::open(io::Environment& environment, const DatabaseOptions& options,
-                                                 io::Deadline deadline) {
+Result<std::unique_ptr<Database>> txn::DatabaseParts::open(io::Environment& environment,
+                                                           const DatabaseOptions& options,
+                                                           const Limits& limits, io::Deadline deadline) {
   RETURN_IF_ERROR(check(options));
   const log::WriterOptions writer_options{
       .cluster = options.cluster, .nodes = options.storage_nodes, .tail_bytes = options.log_tail_bytes};
   ASSIGN_OR_RETURN(std::unique_ptr<log::Writer> writer,
                    log::Writer::take_over(environment, writer_options, deadline));
   auto backend = std::make_unique<StorageNodes>(environment, options.cluster, std::move(writer));
-  return txn::DatabaseParts::assemble(environment, std::move(backend), options, txn::Limits{}, deadline);
+  return assemble(environment, std::move(backend), options, limits, deadline);
+}
+
+Result<std::unique_ptr<Database>> Database::open(io::Environment& environment, const DatabaseOptions& options,
+                                                 io::Deadline deadline) {
+  return txn::DatabaseParts::open(environment, options, txn::Limits{}, deadline);
 }
 
 }  // namespace spillway

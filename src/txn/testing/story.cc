@@ -2,6 +2,11 @@
 
 namespace spillway::txn {
 
+uint64_t seed_count(uint64_t usual) {
+  const char* asked = std::getenv("SPILLWAY_SEEDS");
+  return asked == nullptr ? usual : std::stoull(asked);
+}
+
 std::string key_of(uint64_t number) { return fmt::format("{:08}", number); }
 
 Rows numbered_rows(uint64_t first, uint64_t count, size_t value_bytes) {

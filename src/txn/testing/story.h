@@ -15,6 +15,9 @@ namespace spillway::txn {
 
 using Rows = std::map<std::string, std::string>;
 
+// The usual number, unless SPILLWAY_SEEDS asks for a longer search.
+uint64_t seed_count(uint64_t usual);
+
 // Sorts like the number.
 std::string key_of(uint64_t number);
 Rows numbered_rows(uint64_t first, uint64_t count, size_t value_bytes = 100);
