@@ -21,6 +21,10 @@ constexpr io::Duration longest_counted_latency = 250ms;
 constexpr int latency_smoothing = 16;
 constexpr io::Duration least_patience = 3ms;
 
+// Whatever the caller's deadline: if no store says anything, and if they only say that they are behind.
+constexpr io::Duration longest_outage = 4s;
+constexpr io::Duration longest_call = 60s;
+
 constexpr io::Duration longest_connect = 1s;
 constexpr io::Duration reconnect_delay = 50ms;
 constexpr io::Duration longest_silence = 3s;
@@ -97,13 +101,15 @@ Status PageClient::read_versions(PageId first, Lsn settled_end, std::span<Lsn> o
 }
 
 Status PageClient::call(MessageKind kind, Bytes request, io::Deadline deadline, Accept accept) {
+  const io::Instant start = io::now();
+  deadline = std::min(deadline, start + longest_call);
   RETURN_IF_ERROR(places_.acquire(deadline));
   const absl::Cleanup leave = [this] { places_.release(); };
 
   std::unique_lock lock(latch_);
   const RequestId id{++serial_};
   const std::string payload = encode_request(id, request);
-  Call call{.message = {io::type_of(kind), payload}};
+  Call call{.message = {io::type_of(kind), payload}, .start = start};
   calls_.emplace(id, &call);
   Status status = await_answer(call, lock, deadline, accept);
   calls_.erase(id);
@@ -125,6 +131,9 @@ Status PageClient::await_answer(Call& call, std::unique_lock<Latch>& lock, io::D
     }
     if (call.failure.is(Code::conflict)) return call.failure;
     if (waited.is(Code::cancelled)) return waited;
+    if (io::now() - std::max(call.start, last_reply_at_) > longest_outage) {
+      return error(Code::unavailable, "no storage node can be reached");
+    }
     if (io::now() >= deadline) {
       return error(Code::timed_out, "no storage node answered in time{}{}", call.failure.ok() ? "" : ": ",
                    call.failure.message());
@@ -194,6 +203,7 @@ void PageClient::deliver(const Reply& reply, Replica& replica) {
   const io::Instant now = io::now();
   const std::lock_guard lock(latch_);
   replica.answered(now);
+  last_reply_at_ = now;
   if (reply.refusal.is(Code::unavailable)) {
     replica.refused(now);
     refusals_.add();

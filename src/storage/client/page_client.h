@@ -57,6 +57,7 @@ class PageClient final : public page::PageSource {
     Attempt* attempt_on(const Replica& replica);
 
     io::Message message;
+    io::Instant start;
     absl::InlinedVector<Attempt, 3> attempts;
     std::optional<std::string> answer;
     Status failure;
@@ -89,6 +90,7 @@ class PageClient final : public page::PageSource {
   absl::flat_hash_map<RequestId, Call*> calls_;
   uint64_t serial_ = 0;  // Numbers requests and connections.
   io::Duration usual_latency_;
+  io::Instant last_reply_at_;
   std::map<io::Address, std::unique_ptr<Link>> links_;
 };
 

@@ -90,6 +90,7 @@ TEST(PageClient, WaitsForTheFirstStoreToComeBack) {
     const auto client = stores.connect();
     for (size_t node = 0; node < 3; ++node) stores.crash(node);
     EXPECT_CODE(stores.check_page(*client, PageId{1}, 1s), Code::timed_out);
+    EXPECT_CODE(stores.check_page(*client, PageId{1}, 5s), Code::unavailable);
 
     io::TaskGroup reader(stores.simulation().environment());
     reader.spawn([&] { EXPECT_OK(stores.check_page(*client, PageId{1})); });
