@@ -1,2 +1,6 @@
 add_executable(pool_bench pool/main.cc)
 target_link_libraries(pool_bench PRIVATE spillway_pool)
+
+add_executable(storage_bench storage/main.cc storage/node_process.cc storage/redo_load.cc)
+target_include_directories(storage_bench PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(storage_bench PRIVATE spillway_storage)
