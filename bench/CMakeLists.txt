@@ -4,3 +4,6 @@ target_link_libraries(pool_bench PRIVATE spillway_pool)
 add_executable(storage_bench storage/main.cc storage/node_process.cc storage/redo_load.cc)
 target_include_directories(storage_bench PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(storage_bench PRIVATE spillway_storage)
+
+add_executable(engine_bench engine/ledger.cc engine/main.cc engine/node_processes.cc)
+target_link_libraries(engine_bench PRIVATE spillway_txn)

@@ -1,0 +1,218 @@
+// The engine without SQL: this process is the primary, with real storage and memory node processes.
+// It loads a ledger, runs each workload in a closed loop, and audits the books.
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "base/check.h"
+#include "io/real/environment.h"
+#include "ledger.h"
+#include "node_processes.h"
+
+namespace spillway::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Workload {
+  Status (Teller::*transaction)();
+  bool audits_meanwhile = false;
+};
+
+const std::map<std::string, Workload> workloads{
+    {"read", {&Teller::read}},
+    {"transfer", {&Teller::transfer}},
+    {"serializable", {&Teller::serializable_transfer}},
+    {"hot-row", {&Teller::change_hot_row}},
+    {"pay", {&Teller::pay}},
+    {"pay-prefetch", {&Teller::pay_with_prefetch}},
+    {"pay-fee", {&Teller::pay_with_fee}},
+    {"pay-audit", {&Teller::pay, true}},
+};
+
+struct Settings {
+  ClusterShape cluster;
+  uint64_t data_bytes = 6 * GiB;
+  uint64_t cache_bytes = 256 * MiB;
+  size_t workers = 12;
+  size_t clients = 512;
+  int seconds = 10;
+  std::vector<std::string> workloads{"read", "transfer", "hot-row"};
+};
+
+double milliseconds(io::Duration duration) { return io::to_seconds(duration) * 1e3; }
+
+class Run {
+ public:
+  Run(const Settings& settings, const NodeProcesses& nodes, io::Environment& environment, Database& database)
+      : settings_(settings), nodes_(nodes), environment_(environment), database_(database) {}
+
+  Status load() {
+    const io::Instant start = io::now();
+    ASSIGN_OR_RETURN(ledger_, load_ledger(environment_, database_, settings_.data_bytes));
+    fmt::print("loaded {} rows, {}, in {:.1f} s\n", ledger_.account_count,
+               format_size(database_.statistics().data_bytes), io::to_seconds(io::now() - start));
+    return {};
+  }
+
+  Status measure(const std::string& name) {
+    const Workload& workload = workloads.at(name);
+    std::atomic<bool> is_over = false;
+    io::TaskGroup clients(environment_);
+    for (size_t index = 0; index < settings_.clients; ++index) {
+      clients.spawn_on(index, [&] { serve(workload, is_over); });
+    }
+    if (workload.audits_meanwhile)
+      clients.spawn_on(1, [&] {
+        while (!is_over) CHECK_OK(audit());
+      });
+
+    RETURN_IF_ERROR(io::sleep_for(1s));
+    const Sample before = sample();
+    std::string lags;
+    for (int fifth = 0; fifth < 5; ++fifth) {
+      RETURN_IF_ERROR(io::sleep_for(settings_.seconds * 200ms));
+      lags += fmt::format(" {}", database_.statistics().checkpoint_lag_bytes / MiB);
+    }
+    print(name, before, sample(), lags);
+    is_over = true;
+    clients.join();
+    return {};
+  }
+
+  Status audit() {
+    const io::Instant start = io::now();
+    Teller auditor(database_, ledger_, 0);
+    RETURN_IF_ERROR(auditor.audit());
+    const double seconds = io::to_seconds(io::now() - start);
+    if (!has_audited_.exchange(true)) {
+      fmt::print("audited in {:.2f} s, {:.1f} million rows/s\n", seconds,
+                 static_cast<double>(auditor.rows_scanned()) / seconds / 1e6);
+    }
+    return {};
+  }
+
+  Status finish() {
+    has_audited_ = false;
+    RETURN_IF_ERROR(audit());
+    fmt::print("peak memory: primary {}, storage node {}, memory node {}\n",
+               format_size(peak_resident_bytes({getpid()})),
+               format_size(peak_resident_bytes(nodes_.storage())),
+               format_size(peak_resident_bytes(nodes_.memory())));
+    return {};
+  }
+
+ private:
+  struct Sample {
+    io::Instant time;
+    Statistics statistics;
+    Histogram::Totals latency;
+    uint64_t retries;
+    double primary_cpu;
+    double storage_cpu;
+    double memory_cpu;
+  };
+
+  Sample sample() const {
+    return {io::now(),
+            database_.statistics(),
+            latency_.totals(),
+            retries_.value(),
+            cpu_seconds({getpid()}),
+            cpu_seconds(nodes_.storage()),
+            cpu_seconds(nodes_.memory())};
+  }
+
+  void serve(const Workload& workload, const std::atomic<bool>& is_over) {
+    Teller teller(database_, ledger_, environment_.random());
+    while (!is_over.load(std::memory_order_relaxed)) {
+      const io::Instant start = io::now();
+      io::yield();  // A real client would wait for its next request here.
+      const Status outcome = (teller.*workload.transaction)();
+      if (outcome.is(Code::conflict) || outcome.is(Code::deadlock)) {
+        retries_.add();
+        continue;
+      }
+      CHECK_OK(outcome);
+      latency_.record(io::now() - start);
+    }
+  }
+
+  static void print(const std::string& name, const Sample& before, const Sample& after,
+                    const std::string& lags) {
+    const Histogram::Totals latency = after.latency.since(before.latency);
+    const auto count = static_cast<double>(latency.count());
+    const double seconds = io::to_seconds(after.time - before.time);
+    const auto rate = [&](uint64_t Statistics::* counter) {
+      return static_cast<double>(after.statistics.*counter - before.statistics.*counter) / seconds;
+    };
+    const auto cpu_us = [&](double Sample::* cpu) { return (after.*cpu - before.*cpu) / count * 1e6; };
+    fmt::print("{:<13}{:>8.0f}/s  p50 <{:.2f} p99 <{:.2f} p99.9 <{:.2f} ms  retries {}\n", name,
+               count / seconds, milliseconds(latency.percentile(0.5)), milliseconds(latency.percentile(0.99)),
+               milliseconds(latency.percentile(0.999)), after.retries - before.retries);
+    fmt::print(
+        "  a second: {:.0f} evictions, {:.0f} remote and {:.0f} storage reads; checkpoint lag, MiB:{}\n",
+        rate(&Statistics::evictions), rate(&Statistics::remote_reads), rate(&Statistics::storage_reads),
+        lags);
+    fmt::print("  us of CPU each: primary {:.1f}, memory nodes {:.1f}, storage nodes {:.1f}\n",
+               cpu_us(&Sample::primary_cpu), cpu_us(&Sample::memory_cpu), cpu_us(&Sample::storage_cpu));
+    std::fflush(stdout);
+  }
+
+  const Settings& settings_;
+  const NodeProcesses& nodes_;
+  io::Environment& environment_;
+  Database& database_;
+  Ledger ledger_;
+  Histogram latency_;
+  Counter retries_;
+  std::atomic<bool> has_audited_ = false;
+};
+
+Status run_all(const Settings& settings, const NodeProcesses& nodes, io::Environment& environment) {
+  DatabaseOptions options = nodes.options();
+  options.local_cache_bytes = settings.cache_bytes;
+  ASSIGN_OR_RETURN(const std::unique_ptr<Database> database,
+                   Database::open(environment, options, io::after(30s)));
+  Run run(settings, nodes, environment, *database);
+  RETURN_IF_ERROR(run.load());
+  for (const std::string& name : settings.workloads) RETURN_IF_ERROR(run.measure(name));
+  return run.finish();
+}
+
+void declare_options(CLI::App& app, Settings& settings) {
+  const CLI::AsSizeValue size(false);
+  app.option_defaults()->always_capture_default();
+  app.add_option("workloads", settings.workloads)->check(CLI::IsMember(workloads));
+  app.add_option("--data", settings.data_bytes)->transform(size);
+  app.add_option("--local-cache", settings.cache_bytes)->transform(size);
+  app.add_option("--remote-memory", settings.cluster.remote_bytes)->transform(size);
+  app.add_option("--log-limit", settings.cluster.log_limit_bytes)->transform(size);
+  app.add_option("--memory-nodes", settings.cluster.memory_nodes);
+  app.add_option("--slow-storage", settings.cluster.slow_storage);
+  app.add_option("--dir", settings.cluster.directory)->check(CLI::NonexistentPath);
+  app.add_option("--port", settings.cluster.first_port);
+  app.add_option("--workers", settings.workers);
+  app.add_option("--clients", settings.clients);
+  app.add_option("--seconds", settings.seconds);
+}
+
+}  // namespace
+}  // namespace spillway::bench
+
+int main(int argc, char** argv) {
+  using namespace spillway;
+  bench::Settings settings;
+  CLI::App app("Measures the engine without SQL");
+  bench::declare_options(app, settings);
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(spdlog::level::warn);
+
+  const bench::NodeProcesses nodes(settings.cluster);
+  io::RealEnvironment environment({.workers = settings.workers, .thread_name = "primary"});
+  const Status status = environment.run([&] { return bench::run_all(settings, nodes, environment); });
+  if (!status.ok()) fmt::print(stderr, "{}\n", status);
+  return status.ok() ? 0 : 1;
+}
