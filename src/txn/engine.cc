@@ -36,6 +36,8 @@ void Engine::publish(Lsn position) {
 
 void Engine::report(MetricsVisitor& visitor) const {
   visitor.counter("commits_total", "Transactions that wrote and committed", counters_.commits.value());
+  visitor.histogram("commit_seconds", "From the call to commit until it was confirmed",
+                    counters_.commit_time);
   visitor.counter("conflicts_total", "Calls refused because of a concurrent change",
                   counters_.conflicts.value());
   visitor.counter("write_set_spills_total", "Times that private writes left memory",

@@ -30,6 +30,7 @@ class Engine {
     Counter commits;
     Counter conflicts;
     Counter spills;
+    Histogram commit_time;
   };
 
   // This is all of recovery. Uncommitted writes are only ever in private trees, so nothing is

@@ -15,9 +15,11 @@ Status Gate::confirm() {
   const io::Deadline deadline =
       io::after(std::exchange(is_impatient_, false) ? patience_after_refusal : patience);
   Status status = engine_.tail().confirm(dependency(), deadline);
-  const bool had_commit = std::exchange(has_unconfirmed_commit_, false);
-  if (status.ok()) [[likely]]
+  const std::optional<io::Instant> had_commit = std::exchange(unconfirmed_commit_begun_at_, std::nullopt);
+  if (status.ok()) [[likely]] {
+    if (had_commit) engine_.counters().commit_time.record(io::now() - *had_commit);
     return {};
+  }
   if (status.is(Code::timed_out))
     status = error(Code::unavailable, "a majority of the storage nodes does not answer");
   return had_commit ? error(Code::outcome_unknown, "the commit may or may not survive: {}", status.message())

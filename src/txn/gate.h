@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "spillway/transaction.h"
 #include "txn/engine.h"
@@ -21,9 +22,9 @@ class Gate {
   void depend_on(Lsn lsn) { dependency_ = std::max(dependency_, lsn); }
   Lsn dependency() const { return std::max(dependency_, engine_.published()); }
 
-  void note_commit(Lsn position) {
+  void note_commit(Lsn position, io::Instant begun_at) {
     depend_on(position);
-    has_unconfirmed_commit_ = true;
+    if (!unconfirmed_commit_begun_at_) unconfirmed_commit_begun_at_ = begun_at;
   }
   // The client has waited for the log once already, and should not have to wait as long again.
   void note_refused_commit() { is_impatient_ = true; }
@@ -41,7 +42,7 @@ class Gate {
   Engine& engine_;
   const bool is_automatic_;
   Lsn dependency_ = no_lsn;
-  bool has_unconfirmed_commit_ = false;
+  std::optional<io::Instant> unconfirmed_commit_begun_at_;
   bool is_impatient_ = false;
 };
 

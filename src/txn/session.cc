@@ -26,11 +26,12 @@ Status Session::set_options(const TransactionOptions& options) {
 Status Session::commit(const std::function<void()>& on_placed) {
   RETURN_IF_ERROR(context_.check_open());
   Engine& engine = context_.engine();
+  const io::Instant begun_at = io::now();
   const Result<Lsn> placed = place();
   if (!placed.ok()) {
     context_.gate().note_refused_commit();
   } else if (*placed != no_lsn) {
-    context_.gate().note_commit(*placed);
+    context_.gate().note_commit(*placed, begun_at);
     engine.counters().commits.add();
   }
   if (placed.ok() && on_placed) {
