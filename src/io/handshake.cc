@@ -17,7 +17,7 @@ struct Greeting {
   std::array<char, 8> magic;
   uint16_t version;
   Service service;
-  uint32_t reserved;
+  uint32_t uses_tls;
   ClusterId cluster;
   std::array<uint64_t, 2> nonce;
 };
@@ -42,6 +42,7 @@ Greeting make_greeting(Environment& environment, ClusterId cluster, Service serv
   return {.magic = magic,
           .version = format_version,
           .service = service,
+          .uses_tls = environment.credentials().tls.has_value(),
           .cluster = cluster,
           .nonce = {environment.random(), environment.random()}};
 }
@@ -65,6 +66,10 @@ Result<Greeting> exchange_greetings(Socket& socket, const Greeting& ours, Deadli
   if (theirs.cluster != ours.cluster) {
     return error(Code::not_permitted, "the peer is in cluster {:016x}, this node in {:016x}",
                  raw(theirs.cluster), raw(ours.cluster));
+  }
+  if (theirs.uses_tls != ours.uses_tls) {
+    return error(Code::not_permitted, "only {} is set up for TLS",
+                 ours.uses_tls != 0 ? "this node" : "the peer");
   }
   return theirs;
 }
@@ -96,6 +101,8 @@ Status request_service(Environment& environment, std::unique_ptr<Socket>& socket
                        Service service, Deadline deadline) {
   const Greeting client = make_greeting(environment, cluster, service);
   ASSIGN_OR_RETURN(const Greeting server, exchange_greetings(*socket, client, deadline));
+  if (const auto& tls = environment.credentials().tls)
+    RETURN_IF_ERROR(tls->connect(socket, socket->peer().host, deadline));
   RETURN_IF_ERROR(
       socket->write(bytes_of(sign(environment, {Transcript::Prover::client, client, server})), deadline));
   ASSIGN_OR_RETURN(const Answer answer, receive<Answer>(*socket, deadline));
@@ -108,6 +115,7 @@ Result<Service> grant_service(Environment& environment, std::unique_ptr<Socket>&
                               absl::FunctionRef<bool(Service)> is_offered, Deadline deadline) {
   const Greeting server = make_greeting(environment, cluster, Service{});
   ASSIGN_OR_RETURN(const Greeting client, exchange_greetings(*socket, server, deadline));
+  if (const auto& tls = environment.credentials().tls) RETURN_IF_ERROR(tls->accept(socket, deadline));
   ASSIGN_OR_RETURN(const Proof proof, receive<Proof>(*socket, deadline));
   if (!is_signed(environment, {Transcript::Prover::client, client, server}, proof)) {
     socket->write(bytes_of(Answer{.verdict = Verdict::wrong_secret}), deadline).ignore();

@@ -27,6 +27,7 @@ struct Address {
   static Result<Address> parse(std::string_view text);  // "host:port" or "[::1]:port"
   std::string to_string() const;
   bool is_loopback() const;
+  bool is_wildcard() const { return host == "0.0.0.0" || host == "::"; }
 
   auto operator<=>(const Address&) const = default;
 };
@@ -71,7 +72,8 @@ class Network {
 
 template <>
 struct fmt::formatter<spillway::io::Address> : fmt::formatter<std::string> {
-  auto format(const spillway::io::Address& address, fmt::format_context& context) const {
+  template <typename Context>
+ auto format(const spillway::io::Address& address, Context& context) const {
     return fmt::formatter<std::string>::format(address.to_string(), context);
   }
 };

@@ -1,0 +1,59 @@
+// The command line. Files in this folder only declare flags; what a command does lies elsewhere.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cli/target.h"
+
+namespace spillway::cli {
+
+class Commands {
+ public:
+  struct Description {
+    std::string group;
+    std::string name;
+    std::string summary;
+    std::vector<std::string> examples;
+  };
+
+  explicit Commands(CLI::App& app) : app_(app) {}
+
+  // Returns the command, for its flags to be added.
+  CLI::App& add(const Description& description, std::function<Status()> action);
+  // The same, for a command about a running cluster, with the flags that name one.
+  CLI::App& add_for_target(const Description& description, std::function<Status(Target&)> action);
+
+  Status run_chosen() const { return actions_.at(app_.get_subcommands().front()->get_name())(); }
+
+ private:
+  CLI::App& app_;
+  std::map<std::string, std::function<Status()>> actions_;
+};
+
+void add_local_commands(Commands& commands);
+void add_operator_commands(Commands& commands);
+void add_node_commands(Commands& commands);
+
+// Flags whose values are checked as they are read.
+CLI::Option* add_size(CLI::App& command, const std::string& flag, uint64_t& bytes, const std::string& help);
+CLI::Option* add_address(CLI::App& command, const std::string& flag, io::Address& address,
+                         const std::string& help);
+CLI::Option* add_addresses(CLI::App& command, const std::string& flag, std::vector<io::Address>& addresses,
+                           const std::string& help);
+void add_access_flags(CLI::App& command, Access& access);
+
+template <typename Number>
+CLI::Option* add_count(CLI::App& command, const std::string& flag, Number& count, int64_t least, int64_t most,
+                       const std::string& help) {
+  return command.add_option(flag, count, help)
+      ->check(CLI::Range(least, most).description(""))
+      ->type_name("N");
+}
+
+}  // namespace spillway::cli

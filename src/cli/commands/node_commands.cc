@@ -1,0 +1,169 @@
+#include <unistd.h>
+
+#include <array>
+
+#include "cli/commands/commands.h"
+#include "cli/run_node.h"
+#include "cluster/node/database_role.h"
+#include "cluster/node/simple_roles.h"
+#include "io/real/environment.h"
+
+namespace spillway::cli {
+namespace {
+
+using cluster::NodeKind;
+using cluster::NodeSettings;
+
+constexpr const char* group = "One node, as on separate machines";
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, size_t workers) {
+  process.self = {.name = fmt::format("{}-{}", to_string(kind), host_name()), .kind = kind};
+  process.workers = workers;
+  command
+      .add_option("--name", process.self.name,
+                  "Unique in the cluster, and the same after a restart; by default the role and the host")
+      ->type_name("NAME");
+  add_address(command, "--listen", process.self.address, "Where other nodes call this one")->required();
+  add_address(command, "--monitor", process.self.monitor,
+              "For HTTP: metrics and health; by default the next port");
+  add_count(command, "--workers", process.workers, 1, 256, "Threads")->capture_default_str();
+  add_access_flags(command, process.access);
+  command.get_option("--cluster")->required();
+  command.parse_complete_callback([&self = process.self] {
+    if (self.monitor.port == 0)
+      self.monitor = {self.address.host, static_cast<uint16_t>(self.address.port + 1)};
+  });
+}
+
+void add_memory(Commands& commands) {
+  const auto process = std::make_shared<NodeProcess>();
+  CLI::App& command = commands.add(
+      {group,
+       "memory",
+       "Run a memory node, which holds the pages that the primary has evicted",
+       {"spillway memory --config /etc/spillway/spillway.toml --listen 10.0.1.7:7200 --capacity 128GiB"}},
+      [process] { return run_node(*process, cluster::start_memory_role); });
+  add_process_flags(command, *process, NodeKind::memory, 1);
+  add_size(command, "--capacity", process->self.capacity_bytes, "The memory that it gives to pages")
+      ->required();
+  command.get_option("--etcd")->required();
+}
+
+struct StorageFlags {
+  NodeProcess process;
+  storage::NodeOptions options;
+  std::vector<io::Address> founders;
+};
+
+Status run_storage(const StorageFlags& flags) {
+  storage::NodeOptions options = flags.options;
+  options.cluster = flags.process.access.cluster;
+  options.listen = flags.process.self.address;
+  options.directory = flags.process.directory;
+  if (flags.founders.empty()) {
+    return run_node(flags.process, [&](io::Environment& environment, const NodeSettings&) {
+      return cluster::start_storage_role(environment, options);
+    });
+  }
+  io::RealEnvironment environment;
+  RETURN_IF_ERROR(
+      environment.run([&] { return storage::Node::create(environment, options, flags.founders); }));
+  fmt::print("Created an empty database in {}. Now start the node without --create.\n", options.directory);
+  return {};
+}
+
+void add_storage(Commands& commands) {
+  const auto flags = std::make_shared<StorageFlags>();
+  CLI::App& command = commands.add({group,
+                                    "storage",
+                                    "Run a storage node, which keeps the log and builds pages from it",
+                                    {"spillway storage --config /etc/spillway/spillway.toml --create "
+                                     "10.0.0.1:7100,10.0.0.2:7100,10.0.0.3:7100",
+                                     "spillway storage --config /etc/spillway/spillway.toml --listen "
+                                     "10.0.0.1:7100 --dir /var/lib/spillway/storage"}},
+                                   [flags] { return run_storage(*flags); });
+  add_process_flags(command, flags->process, NodeKind::storage, storage::Node::recommended_workers);
+  command
+      .add_option("--dir", flags->process.directory,
+                  "Its data. If that is empty, it copies everything from its peers")
+      ->required()
+      ->type_name("DIR");
+  add_addresses(command, "--create", flags->founders,
+                "Only make the directory of a NEW database with these storage nodes, and exit");
+  add_size(command, "--log-limit", flags->options.log_limit_bytes, "The most log that it keeps")
+      ->default_str("4GiB");
+  add_count(command, "--slow-pages-per-second", flags->options.slow_pages_per_second, 1, 1 << 30,
+            "For benchmarks: send no more pages than this, each 3 ms late");
+  command.add_flag("--trust-disk", flags->options.trust_disk,
+                   "Vote at once: you vouch that the directory is not an old copy");
+}
+
+struct DatabaseFlags {
+  NodeProcess process;
+  cluster::DatabaseSettings settings;
+  std::string password_file;
+};
+
+Status run_database(DatabaseFlags& flags) {
+  flags.settings.directory = flags.process.directory;
+  flags.settings.clients.listen = flags.process.self.clients;
+  if (!flags.password_file.empty()) {
+    ASSIGN_OR_RETURN(flags.settings.clients.password, read_secret(flags.password_file));
+  }
+  return run_node(flags.process, [&](io::Environment& environment, const NodeSettings& node) {
+    return cluster::start_database_role(environment, node, flags.settings);
+  });
+}
+
+void add_database(Commands& commands) {
+  const auto flags = std::make_shared<DatabaseFlags>();
+  CLI::App& command = commands.add({group,
+                                    "database",
+                                    "Run a database node: the primary if it is elected, else a standby",
+                                    {"spillway database --config /etc/spillway/spillway.toml --listen "
+                                     "10.0.2.1:7000 --clients 0.0.0.0:5433"}},
+                                   [flags] { return run_database(*flags); });
+  cluster::DatabaseSettings& settings = flags->settings;
+  add_process_flags(command, flags->process, NodeKind::database, available_cores());
+  add_address(command, "--clients", flags->process.self.clients, "Where PostgreSQL clients connect")
+      ->required();
+  command
+      .add_option("--dir", flags->process.directory, "For temporary files; nothing in it needs to survive")
+      ->required()
+      ->type_name("DIR");
+  add_size(command, "--local-cache", settings.local_cache_bytes, "The memory that it gives to pages")
+      ->required();
+  add_addresses(command, "--storage-nodes", settings.storage_nodes,
+                "Lets it find them even if etcd is down when it first starts");
+  command
+      .add_option("--password-file", flags->password_file, "Of the user \"spillway\"; needed beyond loopback")
+      ->type_name("FILE");
+  add_count(command, "--max-connections", settings.clients.max_connections, 1, 1 << 20, "Of clients")
+      ->capture_default_str();
+  CLI::Option* certificate = command
+                                 .add_option("--client-tls-certificate", settings.clients.certificate_file,
+                                             "Turns on TLS for clients")
+                                 ->type_name("FILE");
+  CLI::Option* key =
+      command.add_option("--client-tls-key", settings.clients.key_file, "That certificate's key")
+          ->type_name("FILE");
+  certificate->needs(key);
+  key->needs(certificate);
+  command.get_option("--etcd")->required();
+}
+
+}  // namespace
+
+void add_node_commands(Commands& commands) {
+  add_database(commands);
+  add_memory(commands);
+  add_storage(commands);
+}
+
+}  // namespace spillway::cli

@@ -1,0 +1,84 @@
+#include "cli/commands/commands.h"
+#include "cli/operations.h"
+#include "cli/status.h"
+
+namespace spillway::cli {
+namespace {
+
+constexpr const char* group = "A running cluster";
+
+void add_status(Commands& commands) {
+  const auto as_json = std::make_shared<bool>();
+  CLI::App& command = commands.add_for_target(
+      {group,
+       "status",
+       "Show the nodes, their health, and where reads are served from",
+       {"spillway status --dir /var/tmp/ledger",
+        "spillway status --config /etc/spillway/spillway.toml --json"}},
+      [as_json](Target& target) { return *as_json ? print_status_as_json(target) : print_status(target); });
+  command.add_flag("--json", *as_json, "For programs");
+}
+
+void add_switchover(Commands& commands) {
+  const auto successor = std::make_shared<std::string>();
+  CLI::App& command =
+      commands.add_for_target({group,
+                               "switchover",
+                               "Make a standby the primary; clients reconnect",
+                               {"spillway switchover --dir /var/tmp/ledger --to database-1"}},
+                              [successor](Target& target) { return switch_over(target, *successor); });
+  command.add_option("--to", *successor, "Which standby; by default any that answers")->type_name("NODE");
+}
+
+void add_memory_commands(Commands& commands) {
+  const auto capacity = std::make_shared<uint64_t>();
+  CLI::App& add =
+      commands.add_for_target({group,
+                               "add-memory",
+                               "Start one more memory node on this machine, and move its share to it",
+                               {"spillway add-memory --dir /var/tmp/ledger --capacity 1GiB"}},
+                              [capacity](Target& target) { return add_memory_node(target, *capacity); });
+  add_size(add, "--capacity", *capacity, "By default as much as the others have");
+
+  const auto name = std::make_shared<std::string>();
+  CLI::App& drain =
+      commands.add_for_target({group,
+                               "drain-memory",
+                               "Move a memory node's pages to the others, and remove it",
+                               {"spillway drain-memory --dir /var/tmp/ledger memory-3"}},
+                              [name](Target& target) { return drain_memory_node(target, *name); });
+  drain.add_option("node", *name, "Its name")->required()->type_name("");
+}
+
+void add_replace_storage(Commands& commands) {
+  struct Flags {
+    std::string leaving;
+    std::string joining;
+  };
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& command = commands.add_for_target(
+      {group,
+       "replace-storage",
+       "Put a new storage node in the place of one that is gone or going",
+       {"spillway replace-storage --dir /var/tmp/ledger storage-1",
+        "spillway replace-storage --config /etc/spillway/spillway.toml storage-b --with storage-d"}},
+      [flags](Target& target) { return replace_storage_node(target, flags->leaving, flags->joining); });
+  command.add_option("node", flags->leaving, "The name of the one that leaves")->required()->type_name("");
+  command
+      .add_option("--with", flags->joining,
+                  "A running storage node with an empty directory; with --dir, a new one by default")
+      ->type_name("NODE");
+}
+
+}  // namespace
+
+void add_operator_commands(Commands& commands) {
+  add_status(commands);
+  add_switchover(commands);
+  add_memory_commands(commands);
+  add_replace_storage(commands);
+  commands.add_for_target(
+      {group, "verify", "Check every page and tree", {"spillway verify --dir /var/tmp/ledger"}}, verify);
+}
+
+}  // namespace spillway::cli

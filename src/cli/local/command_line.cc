@@ -1,0 +1,108 @@
+#include "cli/local/command_line.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "cli/run_node.h"
+
+namespace spillway::cli {
+namespace {
+
+using cluster::NodeKind;
+using cluster::NodeRecord;
+
+// Of all storage nodes together, under --slow-storage.
+constexpr size_t slow_pages_per_second = 30'000;
+
+class CommandLine {
+ public:
+  explicit CommandLine(std::vector<std::string> start) : words_(std::move(start)) {}
+
+  template <typename Value>
+  CommandLine& add(std::string_view flag, const Value& value) {
+    words_.push_back(fmt::format("--{}={}", flag, value));
+    return *this;
+  }
+
+  const std::vector<std::string>& words() const { return words_; }
+
+ private:
+  std::vector<std::string> words_;
+};
+
+CommandLine etcd_command(const Manifest& manifest, const NodeRecord& node) {
+  const io::TlsFiles tls = manifest.access().tls;
+  const std::string client_url =
+      fmt::format("{}://{}", manifest.settings().tls ? "https" : "http", node.monitor);
+  const std::string peer_url = fmt::format("http://{}", node.address);
+  // With the defaults it would start a thread for every core, and take a second to elect itself.
+  CommandLine command({"env", "GOMAXPROCS=2", "etcd"});
+  command.add("name", node.name).add("data-dir", manifest.path(node.name));
+  command.add("listen-client-urls", client_url).add("advertise-client-urls", client_url);
+  command.add("listen-peer-urls", peer_url).add("initial-advertise-peer-urls", peer_url);
+  command.add("initial-cluster", fmt::format("{}={}", node.name, peer_url));
+  command.add("heartbeat-interval", 40).add("election-timeout", 200);
+  command.add("auto-compaction-retention", "1h").add("logger", "zap").add("log-level", "warn");
+  if (manifest.settings().tls) {
+    command.add("cert-file", tls.certificate).add("key-file", tls.key);
+    command.add("trusted-ca-file", tls.authority).add("client-cert-auth", true);
+  }
+  return command;
+}
+
+CommandLine node_command(const Manifest& manifest, const NodeRecord& node) {
+  const Access access = manifest.access();
+  CommandLine command({std::filesystem::read_symlink("/proc/self/exe"), to_string(node.kind)});
+  command.add("name", node.name).add("listen", node.address).add("monitor", node.monitor);
+  command.add("cluster", fmt::format("{:016x}", raw(access.cluster)))
+      .add("etcd", fmt::to_string(fmt::join(access.etcd, ",")));
+  command.add("secret-file", access.secret_file);
+  if (manifest.settings().tls) {
+    command.add("tls-certificate", access.tls.certificate)
+        .add("tls-key", access.tls.key)
+        .add("tls-authority", access.tls.authority);
+  }
+  return command;
+}
+
+CommandLine storage_command(const Manifest& manifest, const NodeRecord& node) {
+  const LocalSettings& settings = manifest.settings();
+  CommandLine command = node_command(manifest, node);
+  command.add("dir", manifest.path(node.name)).add("log-limit", settings.log_limit_bytes);
+  if (settings.slow_storage)
+    command.add("slow-pages-per-second", slow_pages_per_second / settings.storage_nodes);
+  return command;
+}
+
+// The rest of the machine is for the other nodes and for the clients.
+size_t database_workers(const LocalSettings& settings) {
+  return settings.database_workers != 0 ? settings.database_workers
+                                        : std::max<size_t>(2, available_cores() * 3 / 8);
+}
+
+CommandLine database_command(const Manifest& manifest, const NodeRecord& node) {
+  CommandLine command = node_command(manifest, node);
+  command.add("dir", manifest.path(node.name))
+      .add("clients", node.clients)
+      .add("password-file", manifest.path("password"));
+  command.add("storage-nodes", fmt::to_string(fmt::join(manifest.storage_addresses(), ",")));
+  command.add("local-cache", manifest.local_cache_bytes())
+      .add("workers", database_workers(manifest.settings()));
+  if (const io::TlsFiles tls = manifest.access().tls; manifest.settings().tls) {
+    command.add("client-tls-certificate", tls.certificate).add("client-tls-key", tls.key);
+  }
+  return command;
+}
+
+}  // namespace
+
+std::vector<std::string> command_line_for(const Manifest& manifest, const NodeRecord& node) {
+  if (node.kind == NodeKind::etcd) return etcd_command(manifest, node).words();
+  if (node.kind == NodeKind::storage) return storage_command(manifest, node).words();
+  if (node.kind == NodeKind::database) return database_command(manifest, node).words();
+  return node_command(manifest, node).add("capacity", node.capacity_bytes).words();
+}
+
+}  // namespace spillway::cli

@@ -1,0 +1,122 @@
+#include "cli/local/launcher.h"
+
+#include <algorithm>
+#include <csignal>
+
+#include "cli/local/command_line.h"
+#include "cli/local/process.h"
+
+namespace spillway::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::Finding;
+using cluster::NodeKind;
+using cluster::NodeRecord;
+using cluster::NodeState;
+using cluster::Survey;
+
+constexpr io::Duration poll_interval = 20ms;
+constexpr io::Duration survey_time_limit = 1s;
+constexpr io::Duration start_time_limit = 60s;
+constexpr io::Duration settle_time_limit = 3s;
+constexpr io::Duration stop_time_limit = 20s;
+
+Process process_of(const Manifest& manifest, const NodeRecord& node) {
+  return {manifest.directory(), node.name};
+}
+
+Status check_service(const Survey& survey) {
+  if (survey.is_serving()) return {};
+  return error(Code::unavailable, "the database takes no transactions, for want of {}; see `spillway status`",
+               survey.primary() == nullptr ? "a primary" : "storage nodes");
+}
+
+bool signal_and_wait(const Manifest& manifest, const std::vector<NodeRecord>& nodes, int signal) {
+  for (const NodeRecord& node : nodes) process_of(manifest, node).send(signal);
+  const io::Deadline deadline = io::after(stop_time_limit);
+  while (std::ranges::any_of(
+      nodes, [&](const NodeRecord& node) { return process_of(manifest, node).is_running(); })) {
+    if (io::now() > deadline || !io::sleep_for(poll_interval).ok()) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+Status Launcher::start(const std::vector<NodeRecord>& nodes) {
+  RETURN_IF_ERROR(environment_.disk().create_directories(manifest_.path("run")));
+  RETURN_IF_ERROR(environment_.disk().create_directories(manifest_.path("logs")));
+  RETURN_IF_ERROR(start_missing(nodes));
+  RETURN_IF_ERROR(poll(nodes, start_time_limit, [&](const Survey& survey) -> Status {
+    // A node that was killed a moment ago may have seemed to be running.
+    RETURN_IF_ERROR(start_missing(nodes));
+    for (const auto& [record, status, is_primary] : survey.nodes) {
+      if (status.state == NodeState::down && started_.contains(record.name) && check_started(record).ok()) {
+        return error(Code::unavailable, "{} does not answer; see {}", record.name,
+                     process_of(manifest_, record).log_path());
+      }
+    }
+    return {};
+  }));
+  for (const NodeRecord& node : nodes) RETURN_IF_ERROR(check_started(node));
+  return {};
+}
+
+Status Launcher::wait_for_service() {
+  return poll(manifest_.nodes(), start_time_limit, [&](const Survey& survey) -> Status {
+    RETURN_IF_ERROR(start_missing(manifest_.nodes()));
+    return check_service(survey);
+  });
+}
+
+void Launcher::let_settle() {
+  poll(manifest_.nodes(), settle_time_limit, [&](const Survey& survey) -> Status {
+    RETURN_IF_ERROR(check_service(survey));
+    const auto& links = survey.primary()->status.memory_links;
+    for (const auto& [record, status, is_primary] : survey.nodes) {
+      const auto is_in_use = [&](const cluster::MemoryLink& link) {
+        return link.name == record.name && link.answers;
+      };
+      const bool is_settled = record.kind == NodeKind::memory ? std::ranges::any_of(links, is_in_use)
+                                                              : status.state == NodeState::up;
+      if (!is_settled && started_.contains(record.name)) return {Code::unavailable, record.name};
+    }
+    return {};
+  }).ignore();
+}
+
+Status Launcher::start_missing(const std::vector<NodeRecord>& nodes) {
+  for (const NodeRecord& node : nodes) {
+    if (started_.contains(node.name)) continue;
+    ASSIGN_OR_RETURN(const bool started,
+                     process_of(manifest_, node).start(command_line_for(manifest_, node)));
+    if (started) started_.insert(node.name);
+  }
+  return {};
+}
+
+Status Launcher::check_started(const NodeRecord& node) const {
+  const Process process = process_of(manifest_, node);
+  if (!started_.contains(node.name) || process.is_running()) return {};
+  return error(Code::unavailable, "{} has exited. The last line of {}:\n  {}", node.name, process.log_path(),
+               process.last_log_line());
+}
+
+Status Launcher::poll(const std::vector<NodeRecord>& nodes, io::Duration time_limit,
+                      const std::function<Status(const Survey&)>& check) {
+  const io::Deadline deadline = io::after(time_limit);
+  while (true) {
+    Status status = check(cluster::take_survey(environment_, nodes, io::after(survey_time_limit)));
+    if (status.ok() || io::now() > deadline) return status;
+    RETURN_IF_ERROR(io::sleep_for(poll_interval));
+  }
+}
+
+// SIGINT, so that a primary does not hand over to a standby that is stopping too.
+Status stop_nodes(const Manifest& manifest, const std::vector<NodeRecord>& nodes) {
+  if (signal_and_wait(manifest, nodes, SIGINT) || signal_and_wait(manifest, nodes, SIGKILL)) return {};
+  return error(Code::timed_out, "some processes of {} survive even SIGKILL", manifest.directory());
+}
+
+}  // namespace spillway::cli

@@ -1,0 +1,141 @@
+#include "cli/local/manifest.h"
+
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+namespace spillway::cli {
+
+using cluster::NodeKind;
+using cluster::NodeRecord;
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, scale, port, memory_nodes, storage_nodes,
+                                                standbys, local_cache_bytes, remote_memory_bytes,
+                                                log_limit_bytes, slow_storage, tls, database_workers, etcd)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest::Contents, format, cluster, settings, nodes, names_given,
+                                   ports_given)
+
+namespace {
+
+constexpr std::string_view file_name = "cluster.json";
+constexpr const char* loopback = "127.0.0.1";
+
+// Of the reference ledger, which --scale divides.
+constexpr uint64_t full_local_cache_bytes = 64 * GiB;
+constexpr uint64_t full_remote_memory_bytes = 2 * TiB;
+constexpr uint64_t least_cache_bytes = 256 * KiB;
+
+}  // namespace
+
+Manifest::Manifest(const std::string& directory, Contents contents)
+    : directory_((std::filesystem::absolute(directory) / "").lexically_normal().parent_path()),
+      contents_(std::move(contents)) {}
+
+Result<Manifest> Manifest::plan(const std::string& directory, const LocalSettings& settings,
+                                ClusterId cluster) {
+  // The first ports are the clients', so that --port is the one to connect to.
+  const size_t databases = settings.standbys + 1;
+  Manifest manifest(directory, {.cluster = cluster, .settings = settings, .ports_given = databases});
+  if (manifest.local_cache_bytes() < least_cache_bytes) {
+    return error(Code::invalid_argument,
+                 "the local cache would be {}; expected a --local-cache of at least {}",
+                 format_size(manifest.local_cache_bytes()), format_size(least_cache_bytes));
+  }
+  if (manifest.memory_node_bytes() < least_cache_bytes) {
+    return error(Code::invalid_argument,
+                 "each memory node would get {}; expected --remote-memory to give it at least {}",
+                 format_size(manifest.memory_node_bytes()), format_size(least_cache_bytes));
+  }
+  for (size_t i = 0; i < databases; ++i) {
+    RETURN_IF_ERROR(manifest.add_node(NodeKind::database).status());
+    manifest.contents_.nodes.back().clients = {loopback, static_cast<uint16_t>(settings.port + i)};
+  }
+  if (settings.etcd.empty()) RETURN_IF_ERROR(manifest.add_node(NodeKind::etcd).status());
+  for (size_t i = 0; i < settings.storage_nodes; ++i)
+    RETURN_IF_ERROR(manifest.add_node(NodeKind::storage).status());
+  for (size_t i = 0; i < settings.memory_nodes; ++i) {
+    RETURN_IF_ERROR(manifest.add_node(NodeKind::memory, manifest.memory_node_bytes()).status());
+  }
+  return manifest;
+}
+
+Result<Manifest> Manifest::load(const std::string& directory) {
+  const std::string path = fmt::format("{}/{}", directory, file_name);
+  const std::ifstream file(path);
+  if (!file) return error(Code::not_found, "there is no cluster in {}: cannot read {}", directory, path);
+  std::ostringstream text;
+  text << file.rdbuf();
+  ASSIGN_OR_RETURN(Contents contents, cluster::parse_json<Contents>(text.view(), path));
+  if (contents.format != Contents().format) {
+    return error(Code::invalid_argument, "{} has format {}; this version reads {}", path, contents.format,
+                 Contents().format);
+  }
+  return Manifest(directory, std::move(contents));
+}
+
+Status Manifest::save(io::Disk& disk) const {
+  return disk.replace_file(path(file_name), cluster::to_text(contents_, 2) + "\n");
+}
+
+std::vector<NodeRecord> Manifest::nodes(NodeKind kind) const {
+  std::vector<NodeRecord> found = nodes();
+  std::erase_if(found, [&](const NodeRecord& node) { return node.kind != kind; });
+  return found;
+}
+
+std::vector<io::Address> Manifest::storage_addresses() const {
+  std::vector<io::Address> addresses;
+  for (const NodeRecord& node : nodes(NodeKind::storage)) addresses.push_back(node.address);
+  return addresses;
+}
+
+uint64_t Manifest::local_cache_bytes() const {
+  return settings().local_cache_bytes != 0 ? settings().local_cache_bytes
+                                           : full_local_cache_bytes / settings().scale;
+}
+
+uint64_t Manifest::memory_node_bytes() const {
+  const uint64_t total = settings().remote_memory_bytes != 0 ? settings().remote_memory_bytes
+                                                             : full_remote_memory_bytes / settings().scale;
+  return total / std::max<size_t>(settings().memory_nodes, 1);
+}
+
+Access Manifest::access() const {
+  Access access{.cluster = contents_.cluster, .etcd = settings().etcd, .secret_file = path("secret")};
+  for (const NodeRecord& node : nodes(NodeKind::etcd)) access.etcd.push_back(node.monitor);
+  if (settings().tls) access.tls = {path("tls/node.pem"), path("tls/node.key"), path("tls/authority.pem")};
+  return access;
+}
+
+Result<std::string> Manifest::connection_string() const {
+  ASSIGN_OR_RETURN(const std::string password, read_secret(path("password")));
+  std::string text = cluster::connection_string(nodes(NodeKind::database)) + " password=" + password;
+  if (settings().tls) text += fmt::format(" sslmode=verify-full sslrootcert='{}'", access().tls.authority);
+  return text;
+}
+
+Result<NodeRecord> Manifest::add_node(NodeKind kind, uint64_t capacity_bytes) {
+  const std::string stem = to_string(kind);
+  NodeRecord node{.name = fmt::format("{}-{}", stem, contents_.names_given[stem]++),
+                  .kind = kind,
+                  .capacity_bytes = capacity_bytes};
+  ASSIGN_OR_RETURN(node.address, next_address());
+  ASSIGN_OR_RETURN(node.monitor, next_address());
+  return contents_.nodes.emplace_back(std::move(node));
+}
+
+void Manifest::remove_node(const std::string& name) {
+  std::erase_if(contents_.nodes, [&](const NodeRecord& node) { return node.name == name; });
+}
+
+Result<io::Address> Manifest::next_address() {
+  const size_t port = settings().port + contents_.ports_given;
+  if (contents_.ports_given >= most_ports || port > UINT16_MAX) {
+    return error(Code::invalid_argument, "too many nodes: each takes two of the {} ports from --port {} up",
+                 most_ports, settings().port);
+  }
+  ++contents_.ports_given;
+  return io::Address{loopback, static_cast<uint16_t>(port)};
+}
+
+}  // namespace spillway::cli

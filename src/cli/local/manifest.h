@@ -1,0 +1,79 @@
+// A cluster on one machine, as DIR/cluster.json records it. The rest of DIR:
+//   <node>/          a node's data, and nothing else, so that it can be wiped or rolled back
+//   logs/<node>.log  run/<node>.pid  password  secret  tls/
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "cli/access.h"
+#include "cluster/registry/node_record.h"
+#include "io/disk.h"
+
+namespace spillway::cli {
+
+struct LocalSettings {
+  uint64_t scale = 1024;
+  uint16_t port = 5433;
+  size_t memory_nodes = 16;
+  size_t storage_nodes = 3;
+  size_t standbys = 1;
+  uint64_t local_cache_bytes = 0;    // Zero: as the scale says.
+  uint64_t remote_memory_bytes = 0;  // Likewise.
+  uint64_t log_limit_bytes = 4 * GiB;
+  bool slow_storage = false;
+  bool tls = false;
+  size_t database_workers = 0;    // Zero: as suits the machine.
+  std::vector<io::Address> etcd;  // None: it starts its own.
+
+  bool operator==(const LocalSettings&) const = default;
+};
+
+class Manifest {
+ public:
+  static constexpr size_t most_ports = 500;
+
+  // Gives the nodes their names and ports. It touches no disk.
+  static Result<Manifest> plan(const std::string& directory, const LocalSettings& settings,
+                               ClusterId cluster);
+  // not_found if there is no cluster in the directory.
+  static Result<Manifest> load(const std::string& directory);
+  Status save(io::Disk& disk) const;
+
+  const std::string& directory() const { return directory_; }
+  std::string path(std::string_view name) const { return fmt::format("{}/{}", directory_, name); }
+  const LocalSettings& settings() const { return contents_.settings; }
+  const std::vector<cluster::NodeRecord>& nodes() const { return contents_.nodes; }
+  std::vector<cluster::NodeRecord> nodes(cluster::NodeKind kind) const;
+  std::vector<io::Address> storage_addresses() const;
+
+  uint64_t local_cache_bytes() const;
+  uint64_t memory_node_bytes() const;
+  Access access() const;
+  Result<std::string> connection_string() const;
+
+  // Names and ports are never used twice.
+  Result<cluster::NodeRecord> add_node(cluster::NodeKind kind, uint64_t capacity_bytes = 0);
+  void remove_node(const std::string& name);
+
+  struct Contents {
+    unsigned format = 1;
+    ClusterId cluster{};
+    LocalSettings settings;
+    std::vector<cluster::NodeRecord> nodes;
+    std::map<std::string, size_t> names_given;
+    size_t ports_given = 0;
+  };
+
+ private:
+  Manifest(const std::string& directory, Contents contents);
+  Result<io::Address> next_address();
+
+  std::string directory_;
+  Contents contents_;
+};
+
+}  // namespace spillway::cli

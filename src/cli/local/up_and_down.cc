@@ -1,0 +1,114 @@
+#include "cli/local/up_and_down.h"
+
+#include "cli/directory_lock.h"
+#include "cli/local/create.h"
+#include "cli/local/launcher.h"
+#include "cluster/node/control.h"
+#include "io/real/environment.h"
+
+namespace spillway::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::NodeKind;
+using cluster::NodeRecord;
+
+// For another command that is changing the same cluster.
+constexpr io::Duration lock_time_limit = 180s;
+constexpr io::Duration first_election_time_limit = 30s;
+
+std::vector<NodeRecord> all_but_databases(const Manifest& manifest) {
+  std::vector<NodeRecord> nodes = manifest.nodes();
+  std::erase_if(nodes, [](const NodeRecord& node) { return node.kind == NodeKind::database; });
+  return nodes;
+}
+
+// The databases go first, so that they can give the log back.
+Status stop_cluster(const Manifest& manifest) {
+  RETURN_IF_ERROR(stop_nodes(manifest, manifest.nodes(NodeKind::database)));
+  return stop_nodes(manifest, all_but_databases(manifest));
+}
+
+Result<Manifest> create(const std::string& directory, const LocalSettings& settings) {
+  io::RealEnvironment environment;
+  return environment.run([&]() -> Result<Manifest> {
+    ASSIGN_OR_RETURN(Manifest manifest, Manifest::plan(directory, settings, ClusterId{environment.random()}));
+    RETURN_IF_ERROR(check_room_for_cluster(environment, manifest));
+    RETURN_IF_ERROR(create_cluster(environment, manifest));
+    return manifest;
+  });
+}
+
+// The first database is appointed, so that a new cluster's primary is the one at --port.
+Status start_new(io::Environment& environment, const Manifest& manifest, Launcher& launcher) {
+  const NodeRecord first = manifest.nodes(NodeKind::database).front();
+  RETURN_IF_ERROR(launcher.start(all_but_databases(manifest)));
+  RETURN_IF_ERROR(launcher.start({first}));
+  ASSIGN_OR_RETURN(const auto channel,
+                   cluster::open_control(environment, manifest.access().cluster, first.address));
+  RETURN_IF_ERROR(give_order(*channel, cluster::Order{.kind = cluster::OrderKind::take_over},
+                             io::after(first_election_time_limit))
+                      .status());
+  return launcher.start(manifest.nodes());
+}
+
+Status start(io::Environment& environment, const Manifest& manifest, bool is_new) {
+  Launcher launcher(environment, manifest);
+  if (is_new) {
+    if (Status status = start_new(environment, manifest, launcher); !status.ok()) {
+      stop_cluster(manifest).ignore();
+      return status;
+    }
+  } else if (const Status status = launcher.start(manifest.nodes()); !status.ok()) {
+    fmt::print(stderr, "spillway: going on although {}\n", status.message());
+  }
+  RETURN_IF_ERROR(launcher.wait_for_service());
+  launcher.let_settle();
+  return {};
+}
+
+Status introduce(const Manifest& manifest) {
+  ASSIGN_OR_RETURN(const std::string connection_string, manifest.connection_string());
+  uint64_t remote_bytes = 0;
+  for (const NodeRecord& node : manifest.nodes()) remote_bytes += node.capacity_bytes;
+  fmt::print("Spillway is up in {}: {} of local cache, {} on {} memory nodes, {} storage nodes.\n",
+             manifest.directory(), format_size(manifest.local_cache_bytes()), format_size(remote_bytes),
+             manifest.nodes(NodeKind::memory).size(), manifest.nodes(NodeKind::storage).size());
+  fmt::print("Watch it at http://{}/ and connect with:\n",
+             manifest.nodes(NodeKind::database).front().monitor);
+  fmt::print("{}\n", connection_string);
+  return {};
+}
+
+}  // namespace
+
+Status up(const std::string& directory, const LocalSettings& settings) {
+  RETURN_IF_ERROR(Manifest::plan(directory, settings, ClusterId{}).status());
+  {
+    io::RealEnvironment environment;
+    RETURN_IF_ERROR(environment.run([&] { return environment.disk().create_directories(directory); }));
+  }
+  ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(directory, io::after(lock_time_limit)));
+  Result<Manifest> manifest = Manifest::load(directory);
+  const bool is_new = manifest.status().is(Code::not_found);
+  if (is_new) manifest = create(directory, settings);
+  RETURN_IF_ERROR(manifest.status());
+  if (settings != manifest->settings() && settings != LocalSettings()) {
+    fmt::print(stderr, "spillway: {} exists, so it keeps the settings that it had\n", directory);
+  }
+
+  ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(manifest->access()));
+  io::RealEnvironment environment({.credentials = credentials});
+  RETURN_IF_ERROR(environment.run([&] { return start(environment, *manifest, is_new); }));
+  return introduce(*manifest);
+}
+
+Status down(const std::string& directory) {
+  ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(directory, io::after(lock_time_limit)));
+  ASSIGN_OR_RETURN(const Manifest manifest, Manifest::load(directory));
+  RETURN_IF_ERROR(stop_cluster(manifest));
+  fmt::print("Spillway is down. Its data stays in {}.\n", manifest.directory());
+  return {};
+}
+
+}  // namespace spillway::cli

@@ -1,0 +1,14 @@
+// `spillway up` and `spillway down`.
+#pragma once
+
+#include <string>
+
+#include "cli/local/manifest.h"
+
+namespace spillway::cli {
+
+// `settings` count only if the directory holds no cluster yet.
+Status up(const std::string& directory, const LocalSettings& settings);
+Status down(const std::string& directory);
+
+}  // namespace spillway::cli

@@ -1,0 +1,52 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "cli/commands/commands.h"
+#include "cli/config_file.h"
+
+namespace {
+
+constexpr int exit_failed = 1;
+constexpr int exit_bad_usage = 2;
+
+int complain(std::string_view message, int exit_code) {
+  fmt::print(stderr, "spillway: {}\n", message);
+  return exit_code;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  using namespace spillway;
+  std::signal(SIGPIPE, SIG_IGN);
+
+  CLI::App app("Spillway, a transactional database whose buffer pool spills into other machines' memory.",
+               "spillway");
+  app.set_version_flag("--version", "spillway " SPILLWAY_VERSION);
+  app.require_subcommand(0, 1);
+  app.option_defaults()->take_last();  // The command line comes after a configuration file.
+  app.footer(
+      "Example:\n  psql \"$(spillway up --dir /var/tmp/ledger | tail -n 1)\"\n\nEach command has its own "
+      "--help.");
+
+  cli::Commands commands(app);
+  cli::add_local_commands(commands);
+  cli::add_operator_commands(commands);
+  cli::add_node_commands(commands);
+
+  Result<std::vector<std::string>> arguments = cli::expand_config_file({argv + 1, argv + argc});
+  if (!arguments.ok()) return complain(arguments.status().message(), exit_bad_usage);
+  try {
+    std::ranges::reverse(*arguments);  // As the library wants them.
+    app.parse(*arguments);
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& mistake) {
+    return complain(fmt::format("{}\nSee --help.", mistake.what()), exit_bad_usage);
+  }
+  if (app.get_subcommands().empty()) return complain("which command?\n\n" + app.help(), exit_bad_usage);
+  const Status status = commands.run_chosen();
+  return status.ok() ? 0 : complain(status.message(), exit_failed);
+}

@@ -1,0 +1,60 @@
+// The running cluster that an operator's command is about: one made by `spillway up`, known by its
+// directory, or one on separate machines, found through etcd.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cli/local/manifest.h"
+#include "cluster/monitor/survey.h"
+#include "cluster/node/control.h"
+#include "cluster/registry/registry.h"
+
+namespace spillway::cli {
+
+struct TargetOptions {
+  std::string directory;
+  Access access;  // If there is no directory.
+};
+
+class Target {
+ public:
+  // Runs `command` as a task.
+  static Status run(const TargetOptions& options, const std::function<Status(Target&)>& command);
+
+  io::Environment& environment() { return environment_; }
+  cluster::Registry& registry() { return registry_; }
+  // Null for a cluster on separate machines.
+  const Manifest* local() const { return manifest_ ? &*manifest_ : nullptr; }
+
+  // Within 2 s.
+  Result<cluster::Survey> survey();
+  Result<cluster::NodeRecord> find(const std::string& name, cluster::NodeKind kind);
+  Result<std::string> order_primary(const cluster::Order& order);
+
+  // These change a local cluster's manifest, and start or stop the process.
+  Result<cluster::NodeRecord> add_local_node(cluster::NodeKind kind, uint64_t capacity_bytes = 0);
+  // Drops the node from the roster, for any cluster.
+  Status remove_node(const cluster::NodeRecord& node);
+
+ private:
+  Target(io::Environment& environment, const Access& access, std::optional<Manifest> manifest)
+      : environment_(environment),
+        cluster_(access.cluster),
+        registry_(environment, access.etcd, access.cluster),
+        manifest_(std::move(manifest)),
+        etcd_endpoints_(access.etcd.size()) {}
+
+  Result<std::vector<cluster::NodeRecord>> nodes();
+  Status change_manifest(const std::function<Status(Manifest&)>& change);
+
+  io::Environment& environment_;
+  const ClusterId cluster_;
+  cluster::Registry registry_;
+  std::optional<Manifest> manifest_;
+  const size_t etcd_endpoints_;
+};
+
+}  // namespace spillway::cli

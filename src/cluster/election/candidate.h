@@ -1,0 +1,51 @@
+// Candidate decides when a standby should take over. It does no I/O. docs/failover.md has the whole
+// story. A wrong decision costs a pause and never an answer, because taking over fences.
+//   E1. It does nothing while the storage nodes hear a writer, whatever else it cannot reach. So a
+//       standby that is cut off never deposes a primary that works.
+//   E2. With etcd, one standby at a time gets a turn: the one whose claim is accepted.
+//   E3. Without etcd it goes ahead anyway, but later, and each standby at a different time.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/registry/registry.h"
+#include "io/clock.h"
+#include "io/random.h"
+
+namespace spillway::cluster {
+
+class Candidate {
+ public:
+  // Lets a primary that merely lost its storage nodes for a while find them again first.
+  static constexpr io::Duration grace = std::chrono::milliseconds(500);
+  // For another standby to act on its claim.
+  static constexpr io::Duration turn = std::chrono::milliseconds(1500);
+  static constexpr io::Duration least_delay_without_etcd = std::chrono::milliseconds(300);
+  static constexpr io::Duration most_delay_without_etcd = std::chrono::milliseconds(1200);
+
+  struct Observation {
+    io::Instant time;
+    bool log_is_vacant = false;  // A majority of the storage nodes say so.
+    std::optional<Claim> claim;  // None if etcd does not answer.
+  };
+
+  enum class Decision : uint8_t { wait, claim, take_over_without_claim };
+
+  Candidate(std::string name, io::Random& random)
+      : name_(std::move(name)),
+        delay_without_etcd_(random.between(least_delay_without_etcd, most_delay_without_etcd)) {}
+
+  Decision decide(const Observation& observation);
+
+ private:
+  void note(const Claim& claim, io::Instant time);
+
+  const std::string name_;
+  const io::Duration delay_without_etcd_;
+  std::optional<io::Instant> vacant_since_;
+  Revision seen_revision_{};
+  io::Instant rival_has_turn_until_;
+};
+
+}  // namespace spillway::cluster

@@ -1,0 +1,82 @@
+#include "cluster/election/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "log/vacancy.h"
+
+namespace spillway::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr io::Duration poll_interval = 150ms;
+constexpr io::Duration question_time_limit = 700ms;
+constexpr io::Duration longest_isolation = 1s;
+
+}  // namespace
+
+Status Election::wait_for_turn() {
+  io::Random random(environment_.random());
+  Candidate candidate(options_.name, random);
+  appointed_.reset();
+  isolated_since_.reset();
+  for (bool had_majority = true;;) {
+    const Result<bool> vacant = ask_whether_vacant();
+    if (std::exchange(had_majority, vacant.ok()) && !vacant.ok() && !io::is_cancelled()) {
+      spdlog::warn("could not take over now; check the storage nodes: {}", vacant.status());
+    }
+    if (wins_turn(candidate, vacant.ok() && *vacant)) return {};
+    if (Status status = appointed_.wait(io::after(poll_interval)); !status.is(Code::timed_out)) return status;
+  }
+}
+
+bool Election::wins_turn(Candidate& candidate, bool log_is_vacant) {
+  const std::optional<Claim> claim = watcher_.claim();
+  Candidate::Decision decision = candidate.decide({io::now(), log_is_vacant, claim});
+  if (claim && decision == Candidate::Decision::claim) {
+    const Result<bool> won = registry_.replace_claim(*claim, options_.name, Epoch{});
+    if (won.ok()) return *won;
+    // An etcd whose disk is full still answers reads, and is as good as none.
+    decision = candidate.decide({io::now(), log_is_vacant, std::nullopt});
+  }
+  return decision == Candidate::Decision::take_over_without_claim;
+}
+
+Status Election::check_still_leading(Epoch epoch) {
+  const std::optional<Claim> claim = watcher_.claim();
+  if (claim && claim->epoch > epoch)
+    return error(Code::fenced, "{} leads in epoch {}", claim->holder, claim->epoch);
+
+  const io::Instant asked = io::now();
+  if (claim || ask_whether_vacant().ok()) {
+    isolated_since_.reset();
+    return {};
+  }
+  if (!isolated_since_) isolated_since_ = asked;
+  if (io::now() - *isolated_since_ < longest_isolation) return {};
+  return error(Code::unavailable, "neither etcd nor a majority of the storage nodes can be reached");
+}
+
+// The roster may be incomplete while nodes are registering, and the setting may be out of date after
+// a replacement, so both count.
+std::vector<io::Address> Election::storage_nodes() const {
+  const Roster& roster = watcher_.roster();
+  std::vector<io::Address> addresses = options_.storage_nodes;
+  for (const auto& [name, node] : roster.records) {
+    if (roster.intent_for(name) == Intent::remove) std::erase(addresses, node.address);
+  }
+  for (const NodeRecord& node : roster.nodes(NodeKind::storage)) {
+    if (std::ranges::find(addresses, node.address) == addresses.end()) addresses.push_back(node.address);
+  }
+  return addresses;
+}
+
+Result<bool> Election::ask_whether_vacant() {
+  const std::vector<io::Address> nodes = storage_nodes();
+  if (nodes.empty()) return error(Code::unavailable, "no storage node has registered in etcd");
+  return log::is_vacant(environment_, options_.cluster, nodes, io::after(question_time_limit));
+}
+
+}  // namespace spillway::cluster

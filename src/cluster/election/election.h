@@ -1,0 +1,48 @@
+// Election tells a database node when to lead and when to stop. It watches the storage nodes and
+// etcd on behalf of a Candidate. Only tasks of the worker that made it may call it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/election/candidate.h"
+#include "cluster/registry/watcher.h"
+#include "io/wakeup.h"
+
+namespace spillway::cluster {
+
+class Election {
+ public:
+  struct Options {
+    std::string name;
+    ClusterId cluster{};
+    std::vector<io::Address> storage_nodes;  // Needed only if etcd is down when it first starts.
+  };
+
+  Election(io::Environment& environment, Options options, Registry& registry, Watcher& watcher)
+      : environment_(environment), options_(std::move(options)), registry_(registry), watcher_(watcher) {}
+
+  // Fails only if cancelled.
+  Status wait_for_turn();
+  // Ends that wait at once, for a planned switchover.
+  void appoint() { appointed_.wake(); }
+
+  // For a primary, which calls it several times a second. One that is cut off from the storage
+  // nodes cannot be told by them that it was deposed, and would keep clients from its successor.
+  Status check_still_leading(Epoch epoch);
+
+  std::vector<io::Address> storage_nodes() const;
+
+ private:
+  Result<bool> ask_whether_vacant();
+  bool wins_turn(Candidate& candidate, bool log_is_vacant);
+
+  io::Environment& environment_;
+  const Options options_;
+  Registry& registry_;
+  Watcher& watcher_;
+  io::Wakeup appointed_;
+  std::optional<io::Instant> isolated_since_;
+};
+
+}  // namespace spillway::cluster

@@ -1,0 +1,101 @@
+#include "cluster/http/http.h"
+
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
+#include <sstream>
+
+#include "base/units.h"
+#include "io/byte_queue.h"
+
+namespace spillway::cluster {
+namespace {
+
+namespace http = boost::beast::http;
+using namespace std::chrono_literals;
+
+constexpr unsigned http_1_1 = 11;
+constexpr size_t largest_response_bytes = 8 * MiB;
+constexpr size_t most_connections = 128;
+constexpr io::Duration connection_time_limit = 10s;
+
+template <typename Message>
+Status send(io::Socket& socket, Message& message, io::Deadline deadline) {
+  message.keep_alive(false);
+  message.prepare_payload();
+  std::ostringstream text;
+  text << message;
+  return socket.write(text.view(), deadline);
+}
+
+template <bool is_request>
+Result<http::message<is_request, http::string_body>> receive(io::Socket& socket, size_t body_limit,
+                                                             io::Deadline deadline) {
+  http::parser<is_request, http::string_body> parser;
+  parser.body_limit(body_limit);
+  parser.eager(true);
+  io::ByteQueue input;
+  while (!parser.is_done()) {
+    if (input.size() > largest_response_bytes)
+      return error(Code::too_large, "endless HTTP from {}", socket.peer());
+    ASSIGN_OR_RETURN(const size_t count, socket.read_some(input.reserve(4 * KiB), deadline));
+    input.commit(count);
+    boost::system::error_code failure;
+    input.consume(parser.put(boost::asio::const_buffer(input.bytes().data(), input.size()), failure));
+    if (failure && failure != http::error::need_more) {
+      return error(Code::invalid_argument, "bad HTTP from {}: {}", socket.peer(), failure.message());
+    }
+  }
+  return parser.release();
+}
+
+}  // namespace
+
+Result<std::string> fetch(io::Environment& environment, const HttpRequest& request, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(std::unique_ptr<io::Socket> socket,
+                   environment.network().connect(request.server, deadline));
+  if (request.tls != nullptr) RETURN_IF_ERROR(request.tls->connect(socket, request.server.host, deadline));
+  http::request<http::string_body> message(request.body.empty() ? http::verb::get : http::verb::post,
+                                           request.target, http_1_1, request.body);
+  message.set(http::field::host, request.server.to_string());
+  RETURN_IF_ERROR(send(*socket, message, deadline));
+  ASSIGN_OR_RETURN(auto response, receive<false>(*socket, largest_response_bytes, deadline));
+  if (response.result() != http::status::ok) {
+    return error(Code::unavailable, "{} answered {}: {:.200}", request.server, response.result_int(),
+                 response.body());
+  }
+  return std::move(response.body());
+}
+
+HttpServer::HttpServer(io::Environment& environment, std::unique_ptr<io::Listener> listener, Handler handler)
+    : listener_(std::move(listener)), handler_(std::move(handler)), tasks_(environment) {
+  tasks_.spawn([this] { accept_connections(); });
+}
+
+void HttpServer::accept_connections() {
+  while (!io::is_cancelled()) {
+    Result<std::unique_ptr<io::Socket>> socket = listener_->accept(io::no_deadline);
+    if (!socket.ok()) {
+      io::sleep_for(100ms).ignore();
+    } else if (tasks_.size() <= most_connections) {
+      tasks_.spawn([this, socket = *std::move(socket)] { answer(*socket); });
+    }
+  }
+}
+
+void HttpServer::answer(io::Socket& socket) {
+  const io::Deadline deadline = io::after(connection_time_limit);
+  const auto request = receive<true>(socket, 0, deadline);
+  HttpResponse response{.status = 400, .body = "only GET is understood here\n"};
+  if (request.ok() && request->method() == http::verb::get) {
+    const std::string_view target = request->target();
+    response = handler_(target.substr(0, target.find('?')));
+  }
+  http::response<http::string_body> message(http::int_to_status(response.status), http_1_1,
+                                            std::move(response.body));
+  message.set(http::field::content_type, response.content_type);
+  message.set(http::field::cache_control, "no-store");
+  send(socket, message, deadline).ignore();
+}
+
+}  // namespace spillway::cluster

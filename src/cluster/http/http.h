@@ -1,0 +1,45 @@
+// Just enough HTTP/1.1 for etcd's gateway and the nodes' monitoring pages: Boost.Beast over our
+// own sockets, one request to a connection.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "io/environment.h"
+
+namespace spillway::cluster {
+
+struct HttpRequest {
+  io::Address server;
+  std::string target;
+  std::string body;  // With one it is a POST, else a GET.
+  const io::TlsContext* tls = nullptr;
+};
+
+struct HttpResponse {
+  unsigned status = 200;
+  std::string content_type = "text/plain; charset=utf-8";
+  std::string body;
+};
+
+// The body of the answer. Any status but 200 is an error.
+Result<std::string> fetch(io::Environment& environment, const HttpRequest& request, io::Deadline deadline);
+
+// Answers GET requests, on the worker that made it.
+class HttpServer {
+ public:
+  using Handler = std::function<HttpResponse(std::string_view path)>;
+
+  HttpServer(io::Environment& environment, std::unique_ptr<io::Listener> listener, Handler handler);
+
+ private:
+  void accept_connections();
+  void answer(io::Socket& socket);
+
+  const std::unique_ptr<io::Listener> listener_;
+  const Handler handler_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::cluster

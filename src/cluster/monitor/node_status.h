@@ -1,0 +1,57 @@
+// How a node is doing, as it says at /status.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "cluster/json.h"
+#include "spillway/database.h"
+
+namespace spillway {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Statistics, data_bytes, local_cache_bytes, commits,
+                                                local_hits, remote_reads, storage_reads, evictions,
+                                                remote_copies_rejected, checkpoint_lag_bytes, log_bytes,
+                                                pages_to_refill, is_balanced)
+
+}  // namespace spillway
+
+namespace spillway::cluster {
+
+enum class NodeState : uint8_t { down, catching_up, up };
+
+NLOHMANN_JSON_SERIALIZE_ENUM(NodeState, {{NodeState::down, "down"},
+                                         {NodeState::catching_up, "catching-up"},
+                                         {NodeState::up, "up"}})
+
+inline std::string to_string(NodeState state) { return Json(state); }
+
+// A memory node as the primary sees it.
+struct MemoryLink {
+  std::string name;
+  bool answers = false;
+  bool draining = false;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemoryLink, name, answers, draining)
+
+struct NodeStatus {
+  std::string name;
+  NodeState state = NodeState::down;
+  int pid = 0;
+  uint64_t uptime_s = 0;
+  uint64_t resident_bytes = 0;
+  uint64_t held_bytes = 0;  // Of pages, on a memory or storage node.
+
+  // Of a primary.
+  Epoch epoch{};
+  Statistics counters;
+  double commit_p99_ms = 0;  // Over the last second.
+  std::vector<MemoryLink> memory_links;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, pid, uptime_s, resident_bytes,
+                                                held_bytes, epoch, counters, commit_p99_ms, memory_links)
+
+}  // namespace spillway::cluster

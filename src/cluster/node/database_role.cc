@@ -1,0 +1,176 @@
+#include "cluster/node/database_role.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
+#include "cluster/election/election.h"
+#include "cluster/node/control.h"
+#include "cluster/node/primary.h"
+#include "io/channel_server.h"
+#include "io/sync.h"
+#include "pgwire/server.h"
+
+namespace spillway::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr io::Duration take_over_time_limit = 10s;
+constexpr io::Duration check_interval = 100ms;
+
+class DatabaseRole final : public Role {
+ public:
+  DatabaseRole(io::Environment& environment, const NodeSettings& node, const DatabaseSettings& settings,
+               std::unique_ptr<pgwire::Server> clients, std::unique_ptr<io::ChannelServer> control)
+      : environment_(environment),
+        node_(node),
+        settings_(settings),
+        registry_(environment, node.etcd, node.cluster),
+        watcher_(environment, registry_, settings.directory + "/roster.json"),
+        election_(environment, {node.self.name, node.cluster, settings.storage_nodes}, registry_, watcher_),
+        clients_(std::move(clients)),
+        control_(std::move(control)),
+        tasks_(environment) {
+    control_->serve_on(io::worker_index(), io::Service::control, [this](io::Channel& channel) {
+      serve_order(environment_, channel, [this](const Order& order) { return carry_out(order); });
+    });
+    tasks_.spawn([this] { serve_terms(); }, io::StackSize::large);
+  }
+
+  ~DatabaseRole() override { control_->stop(); }
+
+  NodeStatus status() const override {
+    return primary_ ? primary_->status() : NodeStatus{.state = NodeState::up};
+  }
+
+  void report(MetricsVisitor& visitor) const override {
+    visitor.gauge("leading", "1 on the primary, 0 on a standby", primary_ != nullptr);
+    visitor.counter("takeovers_total", "Times that this node became the primary", takeovers_);
+    clients_->report(visitor);
+    if (primary_) primary_->report(visitor);
+  }
+
+  std::vector<NodeRecord> known_nodes() const override { return watcher_.roster().nodes(); }
+
+  void retire() override {
+    if (!primary_) return;
+    const Result<std::string> outcome = hand_over("");
+    spdlog::info("{}", outcome.ok() ? *outcome : outcome.status().message());
+  }
+
+ private:
+  void serve_terms() {
+    while (election_.wait_for_turn().ok()) {
+      if (const Status status = take_over(); !status.ok()) {
+        spdlog::warn("could not take over, and will try again: {}", status);
+        continue;
+      }
+      io::TaskGroup term(environment_);
+      term_ = &term;
+      term.spawn([this] { spdlog::warn("standing by: {}", lead().message()); }, io::StackSize::large);
+      term.join();
+      stand_by();
+    }
+  }
+
+  Status take_over() {
+    spdlog::info("taking over");
+    const io::Instant start = io::now();
+    const DatabaseOptions options{.cluster = node_.cluster,
+                                  .storage_nodes = election_.storage_nodes(),
+                                  .memory_nodes = watcher_.roster().memory_members(),
+                                  .local_cache_bytes = settings_.local_cache_bytes,
+                                  .temporary_directory = settings_.directory};
+    ASSIGN_OR_RETURN(primary_, Primary::open(environment_, options, start + take_over_time_limit));
+    clients_->lead(primary_->engine());
+    watcher_.advertise(node_.self.name, primary_->database().epoch());
+    ++takeovers_;
+    spdlog::info("leading in epoch {}, after {:.3f} s", primary_->database().epoch(),
+                 io::to_seconds(io::now() - start));
+    changed_.notify_all();
+    return {};
+  }
+
+  // Returns why it should stop.
+  Status lead() {
+    Database& database = primary_->database();
+    while (true) {
+      const Status deposed = database.wait_until_deposed(io::after(check_interval));
+      if (io::is_cancelled()) return {Code::cancelled, "asked to"};
+      if (!deposed.is(Code::timed_out)) return {Code::fenced, "another node has taken over"};
+      RETURN_IF_ERROR(election_.check_still_leading(database.epoch()));
+      primary_->use_memory_nodes(watcher_.roster().memory_members());
+    }
+  }
+
+  void stand_by() {
+    std::unique_ptr<Primary> closing = std::move(primary_);
+    watcher_.advertise("", Epoch{});
+    clients_->stand_by();
+    closing.reset();
+    term_ = nullptr;
+    changed_.notify_all();
+  }
+
+  Result<std::string> carry_out(const Order& order) {
+    if (order.kind == OrderKind::take_over) {
+      election_.appoint();
+      RETURN_IF_ERROR(wait_until([this] { return primary_ != nullptr; }));
+      return fmt::format("{} leads now", node_.self.name);
+    }
+    if (!primary_) return error(Code::unavailable, "{} is not the primary", node_.self.name);
+    return order.kind == OrderKind::hand_over ? hand_over(order.successor) : primary_->carry_out(order);
+  }
+
+  // Makes sure that the successor is alive before any client is disturbed.
+  Result<std::string> hand_over(const std::string& successor) {
+    Roster roster = watcher_.roster();  // It may not have seen a standby that has only just started.
+    if (const Result<Roster> news = registry_.read_roster(); news.ok()) roster.merge(*news);
+    for (const NodeRecord& node : roster.nodes(NodeKind::database)) {
+      if (node.name == node_.self.name || (!successor.empty() && node.name != successor)) continue;
+      const Result<std::unique_ptr<io::Channel>> channel =
+          open_control(environment_, node_.cluster, node.address);
+      if (!channel.ok()) continue;
+      if (term_ != nullptr) term_->cancel();
+      RETURN_IF_ERROR(wait_until([this] { return term_ == nullptr; }));
+      return give_order(**channel, {.kind = OrderKind::take_over}, io::after(take_over_time_limit));
+    }
+    return error(Code::unavailable, "no standby{} answers, so nothing was handed over",
+                 successor.empty() ? "" : " named " + successor);
+  }
+
+  template <typename Predicate>
+  Status wait_until(Predicate satisfied) {
+    Latch unshared;  // Everything that it looks at belongs to this worker.
+    std::unique_lock lock(unshared);
+    return changed_.wait(lock, io::after(take_over_time_limit), satisfied);
+  }
+
+  io::Environment& environment_;
+  const NodeSettings node_;
+  const DatabaseSettings settings_;
+  Registry registry_;
+  Watcher watcher_;
+  Election election_;
+  const std::unique_ptr<pgwire::Server> clients_;
+  const std::unique_ptr<io::ChannelServer> control_;
+
+  std::unique_ptr<Primary> primary_;
+  io::TaskGroup* term_ = nullptr;  // From when it leads until it has given the log back.
+  uint64_t takeovers_ = 0;
+  io::Condition changed_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Role>> start_database_role(io::Environment& environment, const NodeSettings& node,
+                                                  const DatabaseSettings& settings) {
+  RETURN_IF_ERROR(environment.disk().create_directories(settings.directory));
+  ASSIGN_OR_RETURN(auto control, io::ChannelServer::listen(environment, node.self.address, node.cluster));
+  ASSIGN_OR_RETURN(auto clients, pgwire::Server::start(environment, settings.clients));
+  return std::make_unique<DatabaseRole>(environment, node, settings, std::move(clients), std::move(control));
+}
+
+}  // namespace spillway::cluster

@@ -1,0 +1,102 @@
+#include "cluster/node/presence.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "cluster/monitor/prometheus.h"
+#include "cluster/monitor/survey.h"
+
+namespace spillway::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view status_page =
+#include "status_page.inc"
+    ;
+
+constexpr io::Duration least_registration_interval = 50ms;
+constexpr io::Duration most_registration_interval = 3s;
+constexpr io::Duration survey_time_limit = 600ms;
+
+uint64_t resident_bytes() {
+  uint64_t mapped_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * getpagesize();
+}
+
+HttpResponse json_response(const Json& json) {
+  return {.content_type = "application/json", .body = to_text(json)};
+}
+
+}  // namespace
+
+Presence::Presence(io::Environment& environment, const NodeSettings& settings, const Role& role,
+                   std::unique_ptr<io::Listener> listener)
+    : environment_(environment),
+      self_(settings.self),
+      role_(role),
+      registry_(environment, settings.etcd, settings.cluster),
+      server_(environment, std::move(listener), [this](std::string_view path) { return answer(path); }),
+      tasks_(environment) {
+  if (!settings.etcd.empty()) tasks_.spawn([this] { stay_registered(); });
+}
+
+// Eagerly at first, since etcd is often starting at the same moment.
+void Presence::stay_registered() {
+  bool warned = false;
+  io::Duration interval = least_registration_interval;
+  do {
+    const Status status = registry_.announce(self_);
+    registered_ = status.ok();
+    interval =
+        registered_ ? most_registration_interval : std::min(interval * 5 / 4, most_registration_interval);
+    if (registered_ && std::exchange(warned, false)) spdlog::info("etcd answers again");
+    if (!registered_ && interval > 1s && !io::is_cancelled() && !std::exchange(warned, true)) {
+      spdlog::warn("{}. Transactions go on, but no node can join until etcd is back", status.message());
+    }
+  } while (io::sleep_for(interval).ok());
+}
+
+HttpResponse Presence::answer(std::string_view path) const {
+  if (path == "/metrics") return {.content_type = "text/plain; version=0.0.4", .body = metrics()};
+  if (path == "/status") return json_response(status());
+  if (path == "/health") {
+    const NodeState state = role_.status().state;
+    return {.status = state == NodeState::up ? 200U : 503U, .body = to_string(state) + "\n"};
+  }
+  if (const std::vector<NodeRecord> nodes = role_.known_nodes(); !nodes.empty()) {
+    if (path == "/") return {.content_type = "text/html; charset=utf-8", .body = std::string(status_page)};
+    if (path == "/cluster")
+      return json_response(describe(take_survey(environment_, nodes, io::after(survey_time_limit))));
+  }
+  return {.status = 404, .body = "try /metrics, /health or /status\n"};
+}
+
+NodeStatus Presence::status() const {
+  NodeStatus status = role_.status();
+  status.name = self_.name;
+  status.pid = getpid();
+  status.uptime_s = static_cast<uint64_t>(io::to_seconds(io::now() - started_));
+  status.resident_bytes = resident_bytes();
+  return status;
+}
+
+std::string Presence::metrics() const {
+  PrometheusText text;
+  MetricsVisitor& visitor = text;
+  const std::string kind = to_string(self_.kind);
+  visitor.gauge("node_ready", "1 if the node is up, 0 while it catches up",
+                role_.status().state == NodeState::up, {{"node", self_.name}, {"kind", kind}});
+  visitor.gauge("node_uptime_seconds", "Since the process started", io::to_seconds(io::now() - started_));
+  visitor.gauge("node_resident_bytes", "Memory that the process holds",
+                static_cast<double>(resident_bytes()));
+  visitor.gauge("etcd_reachable", "1 if the last attempt to register succeeded", registered_);
+  role_.report(visitor);
+  return text.text();
+}
+
+}  // namespace spillway::cluster

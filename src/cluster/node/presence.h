@@ -1,0 +1,38 @@
+// Presence shows a node to the world. It keeps the node's record in etcd, and serves over HTTP:
+//   /metrics   for Prometheus
+//   /health    200 if the node is up, 503 while it catches up
+//   /status    a NodeStatus
+//   /cluster   a survey of all nodes, and / the status page, on database nodes
+// All of it is read-only, and shows neither rows nor secrets.
+#pragma once
+
+#include <memory>
+
+#include "cluster/http/http.h"
+#include "cluster/node/role.h"
+#include "cluster/registry/registry.h"
+
+namespace spillway::cluster {
+
+class Presence {
+ public:
+  Presence(io::Environment& environment, const NodeSettings& settings, const Role& role,
+           std::unique_ptr<io::Listener> listener);
+
+ private:
+  void stay_registered();
+  HttpResponse answer(std::string_view path) const;
+  NodeStatus status() const;
+  std::string metrics() const;
+
+  io::Environment& environment_;
+  const NodeRecord self_;
+  const Role& role_;
+  const io::Instant started_ = io::now();
+  Registry registry_;
+  bool registered_ = false;
+  HttpServer server_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::cluster

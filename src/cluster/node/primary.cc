@@ -1,0 +1,86 @@
+#include "cluster/node/primary.h"
+
+#include "cluster/monitor/readings.h"
+
+namespace spillway::cluster {
+
+using namespace std::chrono_literals;
+
+Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
+                                               io::Deadline deadline) {
+  ASSIGN_OR_RETURN(std::unique_ptr<Database> database, Database::open(environment, options, deadline));
+  ASSIGN_OR_RETURN(
+      std::unique_ptr<sql::Engine> engine,
+      sql::Engine::open(environment, *database, {.temporary_directory = options.temporary_directory}));
+  return std::make_unique<Primary>(environment, std::move(database), std::move(engine), options.memory_nodes);
+}
+
+Primary::Primary(io::Environment& environment, std::unique_ptr<Database> database,
+                 std::unique_ptr<sql::Engine> engine, std::vector<memory::Member> memory_nodes)
+    : environment_(environment),
+      database_(std::move(database)),
+      engine_(std::move(engine)),
+      memory_nodes_(std::move(memory_nodes)),
+      tasks_(environment) {
+  tasks_.spawn([this] { sample_commit_times(); });
+}
+
+void Primary::use_memory_nodes(const std::vector<memory::Member>& members) {
+  if (std::exchange(memory_nodes_, members) != members) database_->set_memory_nodes(members);
+}
+
+// The work belongs to a task of ours, so that it ends before the database does. The caller's frame
+// outlives that task, and does not touch the primary once it has started it.
+Result<std::string> Primary::carry_out(const Order& order) {
+  Result<std::string> outcome = Status(Code::cancelled, "cancelled");
+  io::TaskGroup work(environment_);
+  io::Wakeup finished;
+  tasks_.spawn([&] {
+    work.spawn([&] { outcome = execute(order); }, io::StackSize::large);
+    work.join();
+    finished.wake();
+  });
+  if (!finished.wait(io::no_deadline).ok()) {
+    work.cancel();
+    finished.wait_ignoring_cancellation();
+  }
+  return outcome;
+}
+
+Result<std::string> Primary::execute(const Order& order) {
+  if (order.kind == OrderKind::replace_storage) {
+    RETURN_IF_ERROR(database_->replace_storage_node(order.leaving, order.joining, io::no_deadline));
+    return fmt::format("{} has replaced {}", order.joining, order.leaving);
+  }
+  if (order.kind == OrderKind::verify) {
+    ASSIGN_OR_RETURN(const VerifyReport found, database_->verify());
+    return fmt::format("{} trees, {} pages and {} entries are sound", found.trees, found.pages,
+                       found.entries);
+  }
+  return error(Code::invalid_argument, "this version does not know that order");
+}
+
+NodeStatus Primary::status() const {
+  NodeStatus status{.state = NodeState::up,
+                    .epoch = database_->epoch(),
+                    .counters = database_->statistics(),
+                    .commit_p99_ms = io::to_seconds(recent_commit_p99_) * 1000};
+
+  for (const memory::MemberStatus& node : database_->memory_nodes()) {
+    status.memory_links.push_back({.name = node.member.name,
+                                   .answers = node.health != memory::Health::down,
+                                   .draining = node.member.draining});
+  }
+  return status;
+}
+
+void Primary::sample_commit_times() {
+  Histogram::Totals earlier;
+  while (io::sleep_for(1s).ok()) {
+    const Histogram::Totals totals = Readings(*database_).durations("commit_seconds");
+    const Histogram::Totals recent = totals.since(std::exchange(earlier, totals));
+    recent_commit_p99_ = recent.count() == 0 ? io::Duration{} : recent.percentile(0.99);
+  }
+}
+
+}  // namespace spillway::cluster

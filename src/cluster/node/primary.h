@@ -1,0 +1,47 @@
+// Primary is what a database node has only while it leads: the open database and its SQL engine.
+// Only tasks of the worker that made it may call it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cluster/monitor/node_status.h"
+#include "cluster/node/control.h"
+#include "memory/member.h"
+#include "spillway/database.h"
+#include "sql/session/engine.h"
+
+namespace spillway::cluster {
+
+class Primary {
+ public:
+  static Result<std::unique_ptr<Primary>> open(io::Environment& environment, const DatabaseOptions& options,
+                                               io::Deadline deadline);
+
+  Primary(io::Environment& environment, std::unique_ptr<Database> database,
+          std::unique_ptr<sql::Engine> engine, std::vector<memory::Member> memory_nodes);
+
+  Database& database() { return *database_; }
+  sql::Engine& engine() { return *engine_; }
+
+  void use_memory_nodes(const std::vector<memory::Member>& members);
+  // Fails if the primary is destroyed first.
+  Result<std::string> carry_out(const Order& order);
+
+  NodeStatus status() const;
+  void report(MetricsVisitor& visitor) const { database_->report(visitor); }
+
+ private:
+  Result<std::string> execute(const Order& order);
+  void sample_commit_times();
+
+  io::Environment& environment_;
+  const std::unique_ptr<Database> database_;
+  const std::unique_ptr<sql::Engine> engine_;
+  std::vector<memory::Member> memory_nodes_;
+  io::Duration recent_commit_p99_{};
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::cluster

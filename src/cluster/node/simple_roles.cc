@@ -1,0 +1,58 @@
+#include "cluster/node/simple_roles.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/monitor/readings.h"
+#include "memory/node.h"
+
+namespace spillway::cluster {
+namespace {
+
+class MemoryRole final : public Role {
+ public:
+  explicit MemoryRole(std::unique_ptr<memory::Node> node) : node_(std::move(node)) {}
+
+  NodeStatus status() const override {
+    return {.state = NodeState::up, .held_bytes = Readings(*node_).level("memory_held_bytes")};
+  }
+  void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
+
+ private:
+  const std::unique_ptr<memory::Node> node_;
+};
+
+class StorageRole final : public Role {
+ public:
+  explicit StorageRole(std::unique_ptr<storage::Node> node) : node_(std::move(node)) {}
+
+  NodeStatus status() const override {
+    return {.state = node_->is_admitted() ? NodeState::up : NodeState::catching_up,
+            .held_bytes = Readings(*node_).level("store_file_bytes")};
+  }
+  void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
+  void set_flusher_paused(bool paused) override {
+    spdlog::warn("drill: the flusher {}", paused ? "is paused" : "goes on");
+    node_->set_flusher_paused(paused);
+  }
+
+ private:
+  const std::unique_ptr<storage::Node> node_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, const NodeSettings& settings) {
+  const memory::NodeOptions options{.listen = settings.self.address,
+                                    .cluster = settings.cluster,
+                                    .capacity_bytes = settings.self.capacity_bytes};
+  ASSIGN_OR_RETURN(std::unique_ptr<memory::Node> node, memory::Node::start(environment, options));
+  return std::make_unique<MemoryRole>(std::move(node));
+}
+
+Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment,
+                                                 const storage::NodeOptions& options) {
+  ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, options));
+  return std::make_unique<StorageRole>(std::move(node));
+}
+
+}  // namespace spillway::cluster

@@ -1,0 +1,15 @@
+// The roles that only answer others, and so need nothing from this layer but to be shown.
+#pragma once
+
+#include <memory>
+
+#include "cluster/node/role.h"
+#include "storage/node.h"
+
+namespace spillway::cluster {
+
+Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, const NodeSettings& settings);
+Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment,
+                                                 const storage::NodeOptions& options);
+
+}  // namespace spillway::cluster

@@ -1,0 +1,78 @@
+#include "cluster/registry/etcd.h"
+
+#include <absl/strings/escaping.h>
+
+#include "base/ids.h"
+#include "cluster/http/http.h"
+
+namespace spillway::cluster {
+namespace {
+
+// Short, because a failover that finds etcd frozen waits this long before it goes on without.
+constexpr io::Duration call_time_limit = std::chrono::milliseconds(750);
+
+std::string encode(const std::string& bytes) { return absl::Base64Escape(bytes); }
+
+std::string decode(const std::string& text) {
+  std::string bytes;
+  absl::Base64Unescape(text, &bytes);
+  return bytes;
+}
+
+// The gateway leaves out what is empty, and writes 64-bit numbers as strings.
+std::vector<Etcd::Entry> entries_of(const Json& answer) {
+  std::vector<Etcd::Entry> entries;
+  for (const Json& entry : answer.value("kvs", Json::array())) {
+    entries.push_back({.key = decode(entry.at("key")),
+                       .value = decode(entry.value("value", "")),
+                       .revision = Revision{std::atoll(entry.value("mod_revision", "").c_str())}});
+  }
+  return entries;
+}
+
+}  // namespace
+
+Result<std::optional<Etcd::Entry>> Etcd::get(const std::string& key) {
+  ASSIGN_OR_RETURN(const std::vector<Entry> entries, read_range({{"key", encode(key)}}));
+  return entries.empty() ? std::nullopt : std::optional(entries.front());
+}
+
+Result<std::vector<Etcd::Entry>> Etcd::list(const std::string& prefix) {
+  return read_range({{"key", encode(prefix)}, {"range_end", encode(prefix + '\xff')}});
+}
+
+Status Etcd::put(const std::string& key, const std::string& value) {
+  return call("put", {{"key", encode(key)}, {"value", encode(value)}}).status();
+}
+
+Result<bool> Etcd::put_if_unchanged(const std::string& key, const std::string& value, Revision expected) {
+  const Json condition = {{"key", encode(key)},
+                          {"target", "MOD"},
+                          {"result", "EQUAL"},
+                          {"mod_revision", std::to_string(raw(expected))}};
+  const Json action = {{"request_put", {{"key", encode(key)}, {"value", encode(value)}}}};
+  ASSIGN_OR_RETURN(const std::string answer,
+                   call("txn", {{"compare", Json::array({condition})}, {"success", Json::array({action})}}));
+  return read_json(answer, "answer from etcd",
+                   [](const Json& json) { return json.value("succeeded", false); });
+}
+
+Result<std::vector<Etcd::Entry>> Etcd::read_range(const Json& range) {
+  ASSIGN_OR_RETURN(const std::string answer, call("range", range));
+  return read_json(answer, "answer from etcd", entries_of);
+}
+
+Result<std::string> Etcd::call(const std::string& method, const Json& request) {
+  if (endpoints_.empty()) return error(Code::unavailable, "no etcd was given");
+  const std::optional<io::TlsContext>& tls = environment_.credentials().tls;
+  const HttpRequest post{.server = endpoints_[failures_ % endpoints_.size()],
+                         .target = "/v3/kv/" + method,
+                         .body = to_text(request),
+                         .tls = tls ? &*tls : nullptr};
+  Result<std::string> answer = fetch(environment_, post, io::after(call_time_limit));
+  if (answer.ok()) return answer;
+  ++failures_;
+  return answer.status().with_context("etcd");
+}
+
+}  // namespace spillway::cluster

@@ -1,0 +1,46 @@
+// What a node tells the others about itself.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cluster/json.h"
+
+namespace spillway::cluster {
+
+enum class NodeKind : uint8_t { unknown, etcd, storage, memory, database };
+
+NLOHMANN_JSON_SERIALIZE_ENUM(NodeKind, {{NodeKind::unknown, "unknown"},
+                                        {NodeKind::etcd, "etcd"},
+                                        {NodeKind::storage, "storage"},
+                                        {NodeKind::memory, "memory"},
+                                        {NodeKind::database, "database"}})
+
+inline std::string to_string(NodeKind kind) { return Json(kind); }
+
+struct NodeRecord {
+  std::string name;
+  NodeKind kind = NodeKind::unknown;
+  io::Address address;          // For other nodes.
+  io::Address monitor;          // For HTTP.
+  io::Address clients;          // Of a database node.
+  uint64_t capacity_bytes = 0;  // Of a memory node.
+
+  bool operator==(const NodeRecord&) const = default;
+};
+
+// Missing fields get defaults and unknown ones are skipped, so that versions can be mixed.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, kind, address, monitor, clients,
+                                                capacity_bytes)
+
+// For libpq, without the password.
+std::string connection_string(const std::vector<NodeRecord>& databases);
+
+// What the operator wants of a node.
+enum class Intent : uint8_t { serve, drain, remove };
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Intent,
+                             {{Intent::serve, "serve"}, {Intent::drain, "drain"}, {Intent::remove, "remove"}})
+
+}  // namespace spillway::cluster

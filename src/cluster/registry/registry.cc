@@ -1,0 +1,62 @@
+#include "cluster/registry/registry.h"
+
+namespace spillway::cluster {
+namespace {
+
+constexpr std::string_view nodes_folder = "nodes/";
+constexpr std::string_view intents_folder = "intents/";
+
+// A value that cannot be read is skipped: one bad key must not hide all the other nodes.
+template <typename Value>
+void collect(std::string_view key, const std::string& text, std::string_view folder,
+             std::map<std::string, Value>& values) {
+  if (!key.starts_with(folder)) return;
+  if (const Result<Value> value = parse_json<Value>(text, key); value.ok())
+    values.emplace(key.substr(folder.size()), *value);
+}
+
+}  // namespace
+
+Registry::Registry(io::Environment& environment, std::vector<io::Address> endpoints, ClusterId cluster)
+    : etcd_(environment, std::move(endpoints)),
+      roster_prefix_(fmt::format("/spillway/{:016x}/roster/", raw(cluster))),
+      leader_key_(fmt::format("/spillway/{:016x}/leader", raw(cluster))) {}
+
+Status Registry::announce(const NodeRecord& node) {
+  const std::string key = fmt::format("{}{}{}", roster_prefix_, nodes_folder, node.name);
+  const std::string value = to_text(node);
+  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(key));
+  return entry && entry->value == value ? Status() : etcd_.put(key, value);
+}
+
+Status Registry::set_intent(const std::string& name, Intent intent) {
+  return etcd_.put(fmt::format("{}{}{}", roster_prefix_, intents_folder, name), to_text(intent));
+}
+
+Result<Roster> Registry::read_roster() {
+  ASSIGN_OR_RETURN(const std::vector<Etcd::Entry> entries, etcd_.list(roster_prefix_));
+  Roster roster;
+  for (const Etcd::Entry& entry : entries) {
+    if (!entry.key.starts_with(roster_prefix_)) continue;
+    const std::string_view key = std::string_view(entry.key).substr(roster_prefix_.size());
+    collect(key, entry.value, nodes_folder, roster.records);
+    collect(key, entry.value, intents_folder, roster.intents);
+  }
+  return roster;
+}
+
+Result<Claim> Registry::read_claim() {
+  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(leader_key_));
+  if (!entry) return Claim{};
+  const Result<Claim> claim = read_json(entry->value, "claim", [&](const Json& json) {
+    return Claim{.holder = json.at("holder"), .epoch = json.at("epoch"), .revision = entry->revision};
+  });
+  return claim.ok() ? *claim : Claim{.revision = entry->revision};
+}
+
+Result<bool> Registry::replace_claim(const Claim& previous, const std::string& holder, Epoch epoch) {
+  return etcd_.put_if_unchanged(leader_key_, to_text({{"holder", holder}, {"epoch", epoch}}),
+                                previous.revision);
+}
+
+}  // namespace spillway::cluster

@@ -1,0 +1,45 @@
+#include "cluster/registry/roster.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace spillway::cluster {
+
+void Roster::merge(const Roster& news) {
+  for (const auto& [name, record] : news.records) records[name] = record;
+  for (const auto& [name, intent] : news.intents) intents[name] = intent;
+}
+
+std::vector<NodeRecord> Roster::nodes() const {
+  std::vector<NodeRecord> nodes;
+  for (const auto& [name, record] : records) {
+    if (intent_for(name) != Intent::remove) nodes.push_back(record);
+  }
+  // Shorter names first, which puts memory-2 before memory-10.
+  std::ranges::sort(nodes, {}, [](const NodeRecord& node) { return std::pair(node.name.size(), node.name); });
+  return nodes;
+}
+
+std::vector<NodeRecord> Roster::nodes(NodeKind kind) const {
+  std::vector<NodeRecord> found = nodes();
+  std::erase_if(found, [&](const NodeRecord& node) { return node.kind != kind; });
+  return found;
+}
+
+std::vector<memory::Member> Roster::memory_members() const {
+  std::vector<memory::Member> members;
+  for (const NodeRecord& node : nodes(NodeKind::memory)) {
+    members.push_back({.name = node.name,
+                       .address = node.address,
+                       .capacity_bytes = node.capacity_bytes,
+                       .draining = intent_for(node.name) == Intent::drain});
+  }
+  return members;
+}
+
+Intent Roster::intent_for(const std::string& name) const {
+  const auto found = intents.find(name);
+  return found == intents.end() ? Intent::serve : found->second;
+}
+
+}  // namespace spillway::cluster

@@ -1,0 +1,39 @@
+// Watcher keeps a database node's picture of etcd fresh, so that nobody else ever waits for etcd.
+// It saves the roster to disk, and so a node that starts while etcd is down still finds the others.
+// Only tasks of the worker that made it may call it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/registry/registry.h"
+
+namespace spillway::cluster {
+
+class Watcher {
+ public:
+  // Looks once before it returns.
+  Watcher(io::Environment& environment, Registry& registry, std::string roster_path);
+
+  const Roster& roster() const { return roster_; }
+  // None while etcd does not answer.
+  const std::optional<Claim>& claim() const { return claim_; }
+
+  // Has the claim name us, unless it names a newer epoch. Zero stops that.
+  void advertise(const std::string& holder, Epoch epoch) { own_claim_ = {.holder = holder, .epoch = epoch}; }
+
+ private:
+  void look();
+  Status refresh_claim();
+  Status refresh_roster();
+
+  io::Environment& environment_;
+  Registry& registry_;
+  const std::string roster_path_;
+  Roster roster_;
+  std::optional<Claim> claim_;
+  Claim own_claim_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::cluster

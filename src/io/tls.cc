@@ -1,0 +1,182 @@
+#include "io/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+#include <mutex>
+
+#include "base/check.h"
+#include "base/latch.h"
+#include "base/units.h"
+#include "io/byte_queue.h"
+
+namespace spillway::io {
+namespace {
+
+using Session = std::unique_ptr<SSL, decltype(&SSL_free)>;
+
+// Takes the reason from this thread's queue, which must be empty again before the task suspends.
+Status openssl_error(Code code, std::string_view doing) {
+  std::array<char, 256> reason{};
+  ERR_error_string_n(ERR_get_error(), reason.data(), reason.size());
+  ERR_clear_error();
+  return error(code, "{}: {}", doing, reason.data());
+}
+
+// After the handshake only the writer sends, so the reader and the writer share just the session.
+class TlsSocket final : public Socket {
+ public:
+  TlsSocket(Session session, std::unique_ptr<Socket> plain)
+      : plain_(std::move(plain)), session_(std::move(session)) {
+    SSL_set_bio(session_.get(), incoming_, outgoing_);
+  }
+
+  Status shake_hands(Deadline deadline) {
+    while (true) {
+      const Result<bool> done =
+          attempt([&] { return SSL_do_handshake(session_.get()); }, Code::not_permitted);
+      Status sent = send_records(deadline);  // After a failure, the alert that tells the peer why.
+      if (!done.ok()) return done.status();
+      if (*done || !sent.ok()) return sent;
+      RETURN_IF_ERROR(receive_records(deadline));
+    }
+  }
+
+  Result<size_t> read_some(std::span<char> buffer, Deadline deadline) override {
+    size_t count = 0;
+    const auto decrypt = [&] { return SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &count); };
+    while (true) {
+      ASSIGN_OR_RETURN(const bool done, attempt(decrypt, Code::unavailable));
+      if (done) return count;
+      RETURN_IF_ERROR(receive_records(deadline));
+    }
+  }
+
+  Status write(Bytes bytes, Deadline deadline) override {
+    size_t count = 0;
+    const auto encrypt = [&] {
+      return SSL_write_ex(session_.get(), bytes.data(), std::min(bytes.size(), step_bytes), &count);
+    };
+    while (!bytes.empty()) {
+      RETURN_IF_ERROR(attempt(encrypt, Code::unavailable).status());
+      RETURN_IF_ERROR(send_records(deadline));
+      bytes.remove_prefix(count);
+    }
+    return {};
+  }
+
+  void shutdown() override { plain_->shutdown(); }
+  Address peer() const override { return plain_->peer(); }
+
+ private:
+  // Small enough for 5,000 connections to have buffers of this size, which never shrink.
+  static constexpr size_t step_bytes = 32 * KiB;
+
+  // False if OpenSSL needs more of the peer's bytes.
+  template <typename Call>
+  Result<bool> attempt(Call call, Code failure) {
+    const std::lock_guard lock(latch_);
+    ERR_clear_error();
+    const int result = call();
+    if (result > 0 || SSL_get_error(session_.get(), result) == SSL_ERROR_WANT_READ) return result > 0;
+    return openssl_error(failure, "TLS");
+  }
+
+  Status send_records(Deadline deadline) {
+    std::unique_lock lock(latch_);
+    const size_t size = BIO_ctrl_pending(outgoing_);
+    char* records = sending_.reserve(size).data();
+    BIO_read(outgoing_, records, static_cast<int>(size));
+    lock.unlock();
+    return plain_->write({records, size}, deadline);
+  }
+
+  Status receive_records(Deadline deadline) {
+    std::array<char, step_bytes> records;
+    ASSIGN_OR_RETURN(const size_t size, plain_->read_some(records, deadline));
+    const std::lock_guard lock(latch_);
+    CHECK(BIO_write(incoming_, records.data(), static_cast<int>(size)) > 0);
+    return {};
+  }
+
+  const std::unique_ptr<Socket> plain_;
+  ByteQueue sending_;
+  Latch latch_;
+  const Session session_;
+  BIO* const incoming_ = BIO_new(BIO_s_mem());  // The session owns both.
+  BIO* const outgoing_ = BIO_new(BIO_s_mem());
+};
+
+Status encrypt(Session session, std::unique_ptr<Socket>& socket, Deadline deadline) {
+  auto owner = std::make_unique<TlsSocket>(std::move(session), std::move(socket));
+  TlsSocket& encrypted = *owner;
+  socket = std::move(owner);
+  return encrypted.shake_hands(deadline);
+}
+
+Session make_session(SSL_CTX* context) {
+  Session session(SSL_new(context), SSL_free);
+  CHECK(session != nullptr);
+  return session;
+}
+
+}  // namespace
+
+Result<TlsContext> TlsContext::load(const TlsFiles& files) {
+  TlsContext loaded;
+  loaded.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = loaded.context_.get();
+  CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  // Neither nodes nor database clients resume sessions.
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+
+  const auto unusable = [](std::string_view what, const std::string& file) {
+    return openssl_error(Code::invalid_argument, fmt::format("cannot use the {} '{}'", what, file));
+  };
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
+    return unusable("certificate", files.certificate);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return unusable("key", files.key);
+  }
+  if (files.authority.empty()) return loaded;
+  if (SSL_CTX_load_verify_file(context, files.authority.c_str()) != 1)
+    return unusable("authority", files.authority);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  return loaded;
+}
+
+Status TlsContext::accept(std::unique_ptr<Socket>& socket, Deadline deadline) const {
+  Session session = make_session(context_.get());
+  SSL_set_accept_state(session.get());
+  return encrypt(std::move(session), socket, deadline);
+}
+
+Status TlsContext::connect(std::unique_ptr<Socket>& socket, const std::string& host,
+                           Deadline deadline) const {
+  Session session = make_session(context_.get());
+  SSL_set_connect_state(session.get());
+  if (SSL_set1_host(session.get(), host.c_str()) != 1) return openssl_error(Code::invalid_argument, host);
+  return encrypt(std::move(session), socket, deadline);
+}
+
+std::string TlsContext::certificate_hash() const {
+  X509* certificate = SSL_CTX_get0_certificate(context_.get());
+  int algorithm = NID_undef;
+  if (X509_get_signature_info(certificate, &algorithm, nullptr, nullptr, nullptr) != 1) return {};
+  if (algorithm == NID_md5 || algorithm == NID_sha1) algorithm = NID_sha256;
+  const EVP_MD* digest = EVP_get_digestbynid(algorithm);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> hash{};
+  unsigned size = 0;
+  if (digest == nullptr || X509_digest(certificate, digest, hash.data(), &size) != 1) return {};
+  return {hash.begin(), hash.begin() + size};
+}
+
+}  // namespace spillway::io

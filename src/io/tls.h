@@ -1,0 +1,40 @@
+// TLS 1.2 and later over any socket. OpenSSL sees only memory, so all waiting is done by tasks.
+// The sockets that it makes keep the guarantees of io/network.h. Any thread may call it.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "io/network.h"
+
+struct ssl_ctx_st;
+
+namespace spillway::io {
+
+// In PEM format.
+struct TlsFiles {
+  std::string certificate;
+  std::string key;
+  std::string authority;  // If given, every peer must show a certificate that it has signed.
+};
+
+class TlsContext {
+ public:
+  static Result<TlsContext> load(const TlsFiles& files);
+
+  // Both shake hands over `socket`, and then replace it with one that encrypts.
+  Status accept(std::unique_ptr<Socket>& socket, Deadline deadline) const;
+  // The peer's certificate must name `host`.
+  Status connect(std::unique_ptr<Socket>& socket, const std::string& host, Deadline deadline) const;
+
+  // RFC 5929's tls-server-end-point. Empty if the certificate's signature names no hash.
+  std::string certificate_hash() const;
+
+ private:
+  TlsContext() = default;
+
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+}  // namespace spillway::io

@@ -1,0 +1,19 @@
+import contextlib
+
+import pytest
+
+from harness import Cluster
+
+
+@pytest.fixture
+def start_cluster():
+    """For a test that needs a cluster of its own: start_cluster(memory_nodes=0, standbys=2)."""
+    with contextlib.ExitStack() as clusters:
+        yield lambda **flags: clusters.enter_context(Cluster(**flags))
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    """Shared by the tests of one file, which must leave its nodes alone."""
+    with Cluster() as shared:
+        yield shared

@@ -1,0 +1,111 @@
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import urllib.request
+from pathlib import Path
+
+import psycopg
+
+from .ports import PortBlock
+from .waiting import eventually
+
+ROOT = Path(__file__).resolve().parents[2]
+SPILLWAY = Path(os.environ.get("SPILLWAY", ROOT / "build" / "spillway"))
+
+# Flags of `spillway up`. Small enough for several clusters at once on two cores.
+SMALL = dict(memory_nodes=2, local_cache="16MiB", remote_memory="256MiB", log_limit="256MiB", database_workers=3)
+
+
+def run_spillway(*arguments, check=True):
+    done = subprocess.run([SPILLWAY, *map(str, arguments)], capture_output=True, text=True, timeout=300)
+    assert not check or done.returncode == 0, f"spillway {arguments[0]}: {done.stderr}"
+    return done
+
+
+class Cluster:
+    """A cluster in a temporary directory: `with Cluster(standbys=2, slow_storage=True) as cluster`.
+
+    The keywords are flags of `spillway up`; None leaves one out."""
+
+    def __init__(self, **flags):
+        self._ports = PortBlock()
+        self._flags = SMALL | {"port": self._ports.first} | flags
+        self.directory = Path(tempfile.mkdtemp(prefix="spillway-test-"))
+        self.dsn = None
+
+    def __enter__(self):
+        flags = [f"--{name.replace('_', '-')}={value}" for name, value in self._flags.items() if value is not None]
+        try:
+            self.up(*flags)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.run("down", check=False)
+        print(self.logs())  # pytest shows it if the test has failed.
+        shutil.rmtree(self.directory)
+        self._ports.release()
+
+    def run(self, command, *arguments, check=True):
+        return run_spillway(command, "--dir", self.directory, *arguments, check=check)
+
+    def up(self, *flags):
+        self.dsn = self.run("up", *flags).stdout.splitlines()[-1]
+
+    def status(self):
+        return json.loads(self.run("status", "--json").stdout)
+
+    def counters(self):
+        return self.status()["counters"]
+
+    def nodes(self, role):
+        return [node for node in self.status()["nodes"] if node["role"] == role]
+
+    def node(self, name):
+        return next(node for node in self.status()["nodes"] if node["name"] == name)
+
+    def primary(self):
+        return eventually(lambda: self.nodes("primary"))[0]
+
+    def signal(self, name, number):
+        os.kill(int((self.directory / "run" / f"{name}.pid").read_text()), number)
+
+    def kill(self, name):
+        self.signal(name, signal.SIGKILL)
+        eventually(lambda: self.node(name)["pid"] is None)
+
+    def fetch(self, name, path):
+        with urllib.request.urlopen(self.node(name)["metrics_url"].replace("/metrics", path), timeout=30) as page:
+            return page.read().decode()
+
+    def metrics(self, name):
+        """By name with labels, as Prometheus writes them."""
+        samples = (line.rsplit(" ", 1) for line in self.fetch(name, "/metrics").splitlines() if line[:1] != "#")
+        return {series: float(value) for series, value in samples}
+
+    def logs(self):
+        logs = sorted((self.directory / "logs").glob("*.log"))
+        return "\n".join(line for log in logs if not log.name.startswith("etcd")
+                         for line in log.read_text(errors="replace").splitlines()[-40:])
+
+    def connect(self, **options):
+        """In autocommit mode, to whichever node leads. It waits for a failover to end."""
+        return eventually(lambda: psycopg.connect(self.dsn, **{"autocommit": True} | options),
+                          tolerate=psycopg.OperationalError)
+
+    def sql(self, text, parameters=None):
+        """On a connection of its own. Returns the rows, if the statement has any."""
+        with self.connect() as connection:
+            cursor = connection.execute(text, parameters)
+            return cursor.fetchall() if cursor.description else None
+
+    def login(self):
+        """For clients that cannot read a libpq string: host, port, user, password and dbname of the primary."""
+        settings = psycopg.conninfo.conninfo_to_dict(self.dsn)
+        host, port = self.primary()["client_address"].rsplit(":", 1)
+        return {"host": host, "port": int(port)} | {key: settings[key] for key in ("user", "password", "dbname")}
