@@ -27,11 +27,18 @@ size_t whole_groups_size(Bytes bytes) {
 }
 
 Result<size_t> checked_groups_size(Bytes bytes) {
-  for (size_t whole = 0;;) {
+  size_t whole = 0;
+  for (;;) {
     ASSIGN_OR_RETURN(const size_t size, page::check_group(bytes.substr(whole)));
-    if (size == 0) return whole;
+    if (size == 0) break;
     whole += size;
   }
+  // Once durable, a group that cannot be taken apart would stop every page store for good.
+  page::RecordReader records(bytes.substr(0, whole), Lsn{});
+  while (records.next()) {
+  }
+  RETURN_IF_ERROR(records.status());
+  return whole;
 }
 
 }  // namespace spillway::log

@@ -15,7 +15,7 @@ size_t first_group_size(Bytes bytes);
 // How many of `bytes`, from the start, are whole groups by their headers.
 size_t whole_groups_size(Bytes bytes);
 
-// The same, but each of those groups must also pass its checksum.
+// The same, but each of those groups must also pass its checksum and consist of whole records.
 Result<size_t> checked_groups_size(Bytes bytes);
 
 }  // namespace spillway::log

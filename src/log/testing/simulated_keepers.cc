@@ -25,6 +25,15 @@ class MetricFinder final : public MetricsVisitor {
   std::optional<double> value_;
 };
 
+constexpr size_t text_per_record = 32 * KiB;
+
+std::string text_of(Bytes group) {
+  std::string text;
+  page::RecordReader records(group, Lsn{});
+  while (const std::optional<page::Record> record = records.next()) text += record->payload;
+  return text;
+}
+
 void follow_feed(SimulatedKeepers::Node& node, RedoFeed& feed) {
   std::string groups;
   for (Lsn applied = node.checkpoint; !io::is_cancelled();) {
@@ -35,7 +44,7 @@ void follow_feed(SimulatedKeepers::Node& node, RedoFeed& feed) {
     if (!read.ok()) continue;
     CHECK(must(checked_groups_size(groups)) == groups.size());
     for (Bytes rest = groups; !rest.empty(); rest.remove_prefix(first_group_size(rest))) {
-      const Bytes text = rest.substr(0, first_group_size(rest)).substr(sizeof(page::GroupHeader));
+      const std::string text = text_of(rest.substr(0, first_group_size(rest)));
       CHECK(node.fed.try_emplace(applied, text).first->second == text);
       applied += first_group_size(rest);
     }
@@ -45,10 +54,11 @@ void follow_feed(SimulatedKeepers::Node& node, RedoFeed& feed) {
 }  // namespace
 
 std::string group_of(Bytes text) {
-  std::string group;
-  Encoder(group)
-      .put(page::GroupHeader{0, static_cast<uint32_t>(sizeof(page::GroupHeader) + text.size())})
-      .put_raw(text);
+  std::string group(sizeof(page::GroupHeader), '\0');
+  for (size_t at = 0; at < text.size(); at += text_per_record) {
+    page::write_record(Encoder(group), {.kind = page::RecordKind::change, .payload = text.substr(at, text_per_record)});
+  }
+  store(group.data(), page::GroupHeader{0, static_cast<uint32_t>(group.size())});
   store(group.data(), crc32c(Bytes(group).substr(sizeof(uint32_t))));
   return group;
 }
@@ -68,6 +78,12 @@ Result<Lsn> SimulatedPrimary::append(Bytes text) {
 Status SimulatedPrimary::commit(Bytes text, io::Duration patience) {
   ASSIGN_OR_RETURN(const Lsn end, append(text));
   return writer_->tail().wait_durable(end, io::after(patience));
+}
+
+Status SimulatedPrimary::commit_bytes(uint64_t bytes) {
+  const std::string text(1000, 'x');
+  for (uint64_t count = bytes / text.size(); count > 0; --count) RETURN_IF_ERROR(commit(text));
+  return {};
 }
 
 Status SimulatedPrimary::confirm_read(io::Duration patience) {

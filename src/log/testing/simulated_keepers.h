@@ -3,6 +3,7 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <deque>
 #include <map>
@@ -19,7 +20,7 @@ namespace spillway::log {
 
 using namespace std::chrono_literals;
 
-// A valid group that holds `text`. The log does not look inside groups.
+// A valid group that holds `text`. The log does not look inside records.
 std::string group_of(Bytes text);
 
 // A Writer on a machine of its own.
@@ -37,6 +38,9 @@ class SimulatedPrimary {
   Result<Lsn> append(Bytes text);
   Status commit(Bytes text, io::Duration patience = 5s);
   Status confirm_read(io::Duration patience = 5s);
+
+  // Commits about that many bytes, in small groups. Returns the first failure.
+  Status commit_bytes(uint64_t bytes);
 
   void crash();
   void stop() { writer_.reset(); }
@@ -123,8 +127,9 @@ class KeeperStory : public testing::Test {
  protected:
   template <typename Story>
   void run(SimulatedKeepers::Options options, Story story) {
-    simulation_.run([&] {
-      SimulatedKeepers keepers(simulation_, options);
+    simulation_.emplace(++runs_);
+    simulation_->run([&] {
+      SimulatedKeepers keepers(*simulation_, options);
       story(keepers);
     });
   }
@@ -133,11 +138,14 @@ class KeeperStory : public testing::Test {
     run({}, story);
   }
 
-  io::SimulatedNetwork& network() { return simulation_.network(); }
+  void SetUp() override { spdlog::set_level(spdlog::level::off); }
+
+  io::SimulatedNetwork& network() { return simulation_->network(); }
   static void pass(io::Duration time) { CHECK_OK(io::sleep_for(time)); }
 
  private:
-  io::Simulation simulation_{1};
+  uint64_t runs_ = 0;
+  std::optional<io::Simulation> simulation_;
 };
 
 }  // namespace spillway::log

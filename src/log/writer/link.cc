@@ -114,6 +114,7 @@ Bytes Link::next_groups() {
 }
 
 void Link::resign() {
+  announce_durable();
   if (connection_.has_reported) try_send(*connection_.channel, Resign{context_.mandate.epoch()});
 }
 

@@ -1,0 +1,96 @@
+#include "log/protocol/election.h"
+
+#include <gtest/gtest.h>
+
+namespace spillway::log {
+namespace {
+
+constexpr WriterId me{1};
+const Members members{{"a", 1}, {"b", 1}, {"c", 1}};
+
+// Answers the election's current request as a keeper with an empty log would.
+class Voter {
+ public:
+  explicit Voter(size_t index, Standing standing = Standing::admitted) : address_(members[index]) {
+    ballot.report = {.incarnation = Incarnation{index + 1}, .standing = standing};
+    ballot.membership.voters = members;
+  }
+
+  void answer(Election& election) {
+    const Vote vote = election.request();
+    if (vote.epoch > ballot.report.promised) {
+      ballot.report.promised = vote.epoch;
+      ballot.promised_to = vote.writer;
+    }
+    ballot.report.round = vote.round;
+    election.on_ballot(address_, ballot, {});
+  }
+
+  Ballot ballot;
+
+ private:
+  io::Address address_;
+};
+
+void canvass(Election& election, std::initializer_list<Voter*> voters, int times = 8) {
+  for (; times > 0; --times) {
+    for (Voter* voter : voters) voter->answer(election);
+  }
+}
+
+void survey(Election& election, std::initializer_list<Voter*> voters) {
+  for (size_t turn = 0; election.request().epoch == Epoch{}; ++turn) voters.begin()[turn % voters.size()]->answer(election);
+}
+
+TEST(Election, APromiseThatIsForgottenBeforeTheOthersAreGivenDoesNotCount) {
+  Election election(me, members);
+  Voter a(0), b(1);
+  survey(election, {&a, &b});
+  canvass(election, {&a});
+  // Node a loses its disk now. The old writer readmits it, since nobody else has heard of us yet.
+  canvass(election, {&b});
+  EXPECT_FALSE(election.mandate());
+}
+
+TEST(Election, IsLostToARivalWithTheSameEpoch) {
+  Election election(me, members);
+  Voter a(0), b(1);
+  survey(election, {&a, &b});
+  b.ballot.report.promised = election.request().epoch;
+  b.ballot.promised_to = WriterId{2};
+  canvass(election, {&a, &b});
+  EXPECT_TRUE(election.is_lost());
+}
+
+TEST(Election, DoesNotCountOneNodeAtTwoAddresses) {
+  Election election(me, members);
+  Voter a(0), alias(1);
+  alias.ballot.report.incarnation = a.ballot.report.incarnation;
+  canvass(election, {&a, &alias});
+  EXPECT_EQ(election.request().epoch, Epoch{});
+}
+
+TEST(Election, NeedsEveryoneOnceAMajorityHasRestarted) {
+  Election election(me, members);
+  Voter a(0), b(1, Standing::restarted), c(2, Standing::incomplete);
+  canvass(election, {&a, &b});
+  EXPECT_FALSE(election.mandate());
+  canvass(election, {&a, &b, &c});
+  EXPECT_TRUE(election.mandate());
+}
+
+TEST(Election, RefusesALogThatEndsBeforeWhatWasDurable) {
+  Election election(me, members);
+  Voter a(0), b(1);
+  a.ballot.history = {{{Epoch{1}, Lsn{0}}}};
+  a.ballot.report.durable = a.ballot.report.synced = Lsn{500};
+  b.ballot.history = {{{Epoch{2}, Lsn{0}}}};
+  b.ballot.report.synced = Lsn{8};
+  b.ballot.report.promised = Epoch{2};
+  canvass(election, {&a, &b});
+  EXPECT_FALSE(election.mandate());
+  EXPECT_NE(election.obstacle().find("durable up to 500"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace spillway::log

@@ -1,0 +1,219 @@
+// Nodes that come back, and nodes that are replaced (P5).
+#include <gmock/gmock.h>
+
+#include "log/testing/simulated_keepers.h"
+
+namespace spillway::log {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+using Rejoin = KeeperStory;
+using Replacement = KeeperStory;
+
+TEST_F(Rejoin, OneNodeAfterAnotherIsWipedWithoutACommitWaiting) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    ASSERT_OK(primary.commit_bytes(200 * KiB));
+    for (size_t node = 0; node < 3; ++node) {
+      keepers.crash(node);
+      keepers.wipe(node);
+      keepers.start(node);
+      while (!keepers.is_admitted(node)) ASSERT_OK(primary.commit("meanwhile", 5ms));
+      EXPECT_GT(keepers.metric(node, "log_fetched_bytes_total"), 100 * KiB);
+    }
+    EXPECT_EQ(keepers.durable_log(0).front(), std::string(1000, 'x'));
+  });
+}
+
+TEST_F(Rejoin, AfterAPowerCutToAllNeedsEveryNodeAndSaysWhich) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    ASSERT_OK(first.commit("paid"));
+    first.crash();
+    for (size_t node = 0; node < 3; ++node) keepers.crash(node);
+    keepers.start(0);
+    keepers.start(1);
+    SimulatedPrimary& second = keepers.add_primary();
+    EXPECT_THAT(second.take_over().to_string(), HasSubstr("waiting for storage node storage-2:7000"));
+    keepers.start(2);
+    ASSERT_OK(second.take_over());
+    EXPECT_THAT(keepers.durable_log(2), ElementsAre("paid"));
+  });
+}
+
+TEST_F(Rejoin, OfAllNodesUnderALivingWriterNeedsNoNewEpoch) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    for (size_t node = 0; node < 3; ++node) keepers.crash(node);
+    for (size_t node = 0; node < 3; ++node) keepers.start(node);
+    EXPECT_OK(primary.commit("paid", 500ms));
+  });
+}
+
+TEST_F(Rejoin, GoesAheadWithoutTheLastNodeOnTheOperatorsWord) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    ASSERT_OK(first.commit("paid"));
+    first.crash();
+    keepers.crash(2);
+    for (const size_t node : {0, 1}) {
+      keepers.node(node).trust_disk = true;
+      keepers.restart(node);
+    }
+    ASSERT_OK(keepers.elect().commit("next"));
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid", "next"));
+  });
+}
+
+TEST_F(Rejoin, IsRefusedWhenAMajorityHasLostItsDisks) {
+  run([&](SimulatedKeepers& keepers) {
+    keepers.elect().crash();
+    for (const size_t node : {0, 1}) {
+      keepers.crash(node);
+      keepers.wipe(node);
+      keepers.start(node);
+    }
+    EXPECT_THAT(keepers.add_primary().take_over().to_string(), HasSubstr("have lost their data"));
+  });
+}
+
+TEST_F(Rejoin, DoesNotHelpAWriterThatTheNodeHadHelpedToDepose) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    const SimulatedKeepers::Backup before_the_promise = keepers.back_up(0);
+    keepers.cut(first, {0, 1});
+    SimulatedPrimary& second = keepers.add_primary();
+    keepers.cut(second, {2});
+    ASSERT_OK(second.take_over());
+    ASSERT_OK(second.commit("paid"));
+    second.crash();
+
+    // Nodes 0 and 2 now both believe in the first writer, and would be a majority for it.
+    keepers.crash(0);
+    keepers.roll_back(0, before_the_promise);
+    network().heal();
+    keepers.cut(first, {1});
+    keepers.start(0);
+    pass(5s);
+    EXPECT_FALSE(keepers.is_admitted(0));
+    EXPECT_CODE(first.commit("split brain"), Code::unavailable);
+    EXPECT_CODE(first.confirm_read(), Code::timed_out);
+  });
+}
+
+TEST_F(Rejoin, WaitsForThePagesAsWellAsTheLog) {
+  run([&](SimulatedKeepers& keepers) {
+    keepers.set_checkpointing(true);
+    SimulatedPrimary& primary = keepers.elect();
+    ASSERT_OK(primary.commit_bytes(500 * KiB));
+    pass(1s);
+    keepers.crash(0);
+    keepers.wipe(0);
+    keepers.node(0).checkpoints = false;
+    keepers.start(0);
+    pass(2s);
+    EXPECT_EQ(keepers.survey(0).report.synced, primary.writer().tail().end());
+    EXPECT_FALSE(keepers.is_admitted(0));
+    keepers.node(0).checkpoints = true;
+    pass(1s);
+    EXPECT_TRUE(keepers.is_admitted(0));
+  });
+}
+
+TEST_F(Rejoin, GivesUpADamagedTailThatNoPeerEverHad) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    ASSERT_OK(first.commit("paid"));
+    keepers.cut(first, {1, 2});
+    const Lsn end = must(first.append(std::string(3000, 's')));
+    pass(1500ms);
+    first.crash();
+    keepers.crash(0);
+    keepers.damage_log(0, Lsn{raw(end) - 1500});
+    keepers.start(0);
+    keepers.restart(1);  // So that the election has to hear node 0, and chooses its log.
+    ASSERT_OK(keepers.elect().commit("next"));
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid", "next"));
+  });
+}
+
+TEST_F(Rejoin, AfterMoreEpochsThanAHistoryRemembers) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    ASSERT_OK(primary.commit("paid"));
+    keepers.cut(primary, {1, 2});
+    ASSERT_OK(primary.append("stranded"));
+    pass(10ms);
+    primary.crash();
+    keepers.crash(0);
+    SimulatedPrimary& successor = keepers.add_primary();
+    for (int count = 0; count < 100; ++count) {
+      successor.stop();
+      ASSERT_OK(successor.take_over());
+    }
+    EXPECT_LT(keepers.survey(1).history.entries.size(), 100);
+    keepers.start(0);
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid"));
+    EXPECT_TRUE(keepers.is_admitted(0));
+  });
+}
+
+TEST_F(Replacement, MakesTheNewNodeCountAndTheOldOneNot) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    ASSERT_OK(primary.commit("before"));
+    const size_t joining = keepers.add_node();
+    keepers.start(joining);
+    ASSERT_OK(primary.writer().replace_node(keepers.node(0).address, keepers.node(joining).address, io::after(5s)));
+
+    keepers.cut(primary, {1, joining});
+    EXPECT_CODE(primary.commit("undecided"), Code::timed_out);
+    primary.crash();
+    keepers.crash(1);
+    ASSERT_OK(keepers.elect().commit("after"));
+    EXPECT_THAT(keepers.durable_log(joining), ElementsAre("before", "undecided", "after"));
+  });
+}
+
+TEST_F(Replacement, IsFinishedByTheNextWriter) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    keepers.crash(0);
+    const size_t joining = keepers.add_node();
+    const io::Address& address = keepers.node(joining).address;
+    EXPECT_CODE(first.writer().replace_node(keepers.node(0).address, address, io::after(1s)), Code::timed_out);
+    ASSERT_OK(first.commit("meanwhile"));
+    first.crash();
+    keepers.start(joining);
+    EXPECT_THAT(keepers.elect().writer().nodes(), testing::Contains(address));
+  });
+}
+
+TEST_F(Replacement, ByANodeThatNeverComesCanBeSuperseded) {
+  run([&](SimulatedKeepers& keepers) {
+    Writer& writer = keepers.elect().writer();
+    const io::Address leaving = keepers.node(0).address;
+    EXPECT_CODE(writer.replace_node(leaving, {"mistyped", 7000}, io::after(1s)), Code::timed_out);
+    const size_t joining = keepers.add_node();
+    keepers.start(joining);
+    ASSERT_OK(writer.replace_node(leaving, keepers.node(joining).address, io::after(5s)));
+    EXPECT_THAT(writer.nodes(), ElementsAre(keepers.node(joining).address, keepers.node(1).address, keepers.node(2).address));
+  });
+}
+
+TEST_F(Replacement, IsRefusedIfItIsSenselessOrWouldStopCommits) {
+  run([&](SimulatedKeepers& keepers) {
+    Writer& writer = keepers.elect().writer();
+    const io::Address fresh{"fresh", 7000};
+    EXPECT_CODE(writer.replace_node({"stranger", 1}, fresh, io::after(1s)), Code::not_found);
+    EXPECT_CODE(writer.replace_node(keepers.node(0).address, keepers.node(1).address, io::after(1s)), Code::already_exists);
+    keepers.crash(1);
+    pass(3s);
+    EXPECT_CODE(writer.replace_node(keepers.node(0).address, fresh, io::after(1s)), Code::unavailable);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::log

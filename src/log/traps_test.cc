@@ -1,0 +1,258 @@
+// The traps that other systems fell into, in the order of docs/log-protocol.md. The one about
+// prefetches belongs to the buffer pool, and is tested there.
+#include <gmock/gmock.h>
+
+#include "log/protocol/commit_tracker.h"
+#include "log/testing/simulated_keepers.h"
+#include "log/wire.h"
+
+namespace spillway::log {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Trap : public KeeperStory {
+ protected:
+  // Leaves a group that was never committed on node 0 alone, and the primary dead.
+  void strand(SimulatedKeepers& keepers, SimulatedPrimary& primary, Bytes text) {
+    keepers.cut(primary, {1, 2});
+    ASSERT_OK(primary.append(text));
+    pass(10ms);
+    primary.crash();
+  }
+
+  // The new primary cannot reach `absent`.
+  static SimulatedPrimary& elect_without(SimulatedKeepers& keepers, size_t absent) {
+    SimulatedPrimary& primary = keepers.add_primary();
+    keepers.cut(primary, {absent});
+    CHECK_OK(primary.take_over());
+    return primary;
+  }
+
+  static void promise(SimulatedKeepers& keepers, size_t node, Epoch epoch) {
+    const auto channel = keepers.connect(node);
+    ASSERT_OK(send(*channel, Vote{epoch, WriterId{99}}, io::after(1s)));
+    ASSERT_EQ(must(receive<Ballot>(*channel, io::after(1s))).report.promised, epoch);
+  }
+};
+
+TEST_F(Trap, TheLongestLogOrTheHighestPromiseDoesNotWin) {
+  run([&](SimulatedKeepers& keepers) {
+    strand(keepers, keepers.elect(), std::string(3000, 's'));
+    SimulatedPrimary& second = elect_without(keepers, 0);
+    ASSERT_OK(second.commit("paid"));
+    second.crash();
+    promise(keepers, 0, Epoch{9});
+
+    elect_without(keepers, 2);
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid"));
+  });
+}
+
+TEST_F(Trap, ALogIsCutWhereItDivergesAlthoughItIsTheShorterOne) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    ASSERT_OK(first.commit("shared"));
+    strand(keepers, first, "stranded");
+    SimulatedPrimary& second = elect_without(keepers, 0);
+    ASSERT_OK(second.commit("longer than what was stranded"));
+    second.crash();
+
+    keepers.elect();
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("shared", "longer than what was stranded"));
+  });
+}
+
+TEST_F(Trap, ACrashAtAnyMomentOfACutBringsNoOldLogBack) {
+  for (io::Duration moment = 0us; moment < 3ms; moment += 50us) {
+    run([&](SimulatedKeepers& keepers) {
+      strand(keepers, keepers.elect(), std::string(5000, 's'));
+      SimulatedPrimary& second = elect_without(keepers, 0);
+      ASSERT_OK(second.commit("paid"));
+      network().heal();
+      pass(moment);
+      keepers.restart(0);
+      EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid"));
+    });
+  }
+}
+
+TEST_F(Trap, ARepeatedElectedMessageCutsNothing) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    const Ballot at_first = keepers.survey(0);
+    ASSERT_OK(primary.commit("paid"));
+    strand(keepers, primary, "acknowledged by this node");
+    const Lsn end = keepers.survey(0).report.synced;
+
+    const auto channel = keepers.connect(0);
+    const Elected again{at_first.promised_to, at_first.history, at_first.membership, keepers.node(0).address};
+    ASSERT_OK(send(*channel, again, io::after(1s)));
+    EXPECT_EQ(must(receive<Report>(*channel, io::after(1s))).synced, end);
+  });
+}
+
+TEST_F(Trap, AnInheritedTailIsNotTrustedBeforeTheMarkerIsCommitted) {
+  const Members members{{"a", 1}, {"b", 1}, {"c", 1}};
+  const Mandate mandate{.history = {{{Epoch{1}, Lsn{0}}, {Epoch{3}, Lsn{100}}}}, .membership = {.voters = members}};
+  CommitTracker tracker(mandate, Lsn{108}, {});
+  const auto report = [&](size_t node, Lsn synced) {
+    return tracker.on_report(members[node], {.incarnation = Incarnation{node + 1}, .standing = Standing::admitted,
+                                             .promised = Epoch{3}, .adopted = Epoch{3}, .synced = synced, .received = synced}, {});
+  };
+  // Were the writer to die now, a log that ends in epoch 2 could still win and replace all this.
+  ASSERT_OK(report(0, Lsn{100}));
+  ASSERT_OK(report(1, Lsn{108}));
+  EXPECT_EQ(tracker.durable(), Lsn{0});
+  ASSERT_OK(report(0, Lsn{108}));
+  EXPECT_EQ(tracker.durable(), Lsn{108});
+}
+
+TEST_F(Trap, ARecoveryReadIsAnsweredOnlyByAKeeperThatIsFenced) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    const Lsn durable = primary.writer().tail().durable();
+    strand(keepers, primary, "undecided");
+
+    // Node 0 could still take appends from epoch 1, so neither its bytes nor their absence mean anything.
+    const auto channel = keepers.connect(0, io::Service::log_peer);
+    for (const Lsn from : {durable, durable + 1000}) {
+      ASSERT_OK(send(*channel, Fetch{Epoch{2}, durable, from, from + 8}, io::after(1s)));
+      EXPECT_EQ(must(receive<Fetched>(*channel, io::after(1s))).outcome, FetchOutcome::unknown);
+    }
+  });
+}
+
+TEST_F(Trap, RecoveryDoesNotWaitForAHungNode) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    keepers.cut(first, {2});
+    ASSERT_OK(first.commit("paid"));
+    first.crash();
+    keepers.node(0).machine.pause();
+    const io::Instant began = io::now();
+    ASSERT_OK(keepers.add_primary().take_over());
+    EXPECT_LT(io::now() - began, Timing().lease + 10ms);
+    keepers.node(0).machine.resume();
+  });
+}
+
+TEST_F(Trap, ADamagedRecordIsNotAnAbsentOne) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    std::vector<std::string> texts;
+    for (char letter = 'a'; letter <= 'z'; ++letter) ASSERT_OK(first.commit(texts.emplace_back(1000, letter)));
+    first.crash();
+    // No node is intact, and taking damage for the end would lose most of the commits.
+    for (size_t node = 0; node < 3; ++node) {
+      keepers.crash(node);
+      keepers.damage_log(node, Lsn{2000 + 3000 * node});
+      keepers.start(node);
+    }
+    keepers.elect();
+    for (size_t node = 0; node < 3; ++node) {
+      EXPECT_EQ(keepers.durable_log(node), texts);
+      EXPECT_EQ(keepers.metric(node, "log_repairs_total"), 1);
+    }
+  });
+}
+
+TEST_F(Trap, AWipedOrRolledBackNodeDoesNotVote) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary* primary = &keepers.elect();
+    for (const SimulatedKeepers::Backup& old_disk : {keepers.back_up(0), SimulatedKeepers::Backup()}) {
+      keepers.cut(*primary, {2});
+      ASSERT_OK(primary->commit("paid"));
+      primary->crash();
+      keepers.crash(0);
+      keepers.roll_back(0, old_disk);
+      keepers.start(0);
+
+      primary = &keepers.add_primary();
+      keepers.cut(*primary, {1});
+      EXPECT_THAT(primary->take_over().to_string(), HasSubstr("waiting for storage node storage-1:7000"));
+      network().heal();
+      ASSERT_OK(primary->take_over());
+      pass(1s);
+    }
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid", "paid"));
+  });
+}
+
+TEST_F(Trap, EmptyDirectoriesAreNotANewDatabase) {
+  run([&](SimulatedKeepers& keepers) {
+    for (size_t node = 0; node < 3; ++node) {
+      keepers.crash(node);
+      keepers.wipe(node);
+      keepers.start(node);
+    }
+    EXPECT_THAT(keepers.add_primary().take_over().to_string(), HasSubstr("a storage node that holds the database"));
+  });
+}
+
+TEST_F(Trap, AFailedSyncStopsTheNode) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.cut(primary, {2});
+    keepers.node(0).machine.disk().fail_next_sync();
+    EXPECT_CODE(primary.commit("not acknowledged"), Code::timed_out);
+    EXPECT_CODE(keepers.node(0).machine.halt_reason(), Code::io_error);
+  });
+}
+
+TEST_F(Trap, APromiseIsOnDiskBeforeTheBallotEvenIfTheDiskIsFull) {
+  run([&](SimulatedKeepers& keepers) {
+    io::SimulatedDisk& disk = keepers.node(0).machine.disk();
+    disk.set_capacity(disk.used_bytes());
+    promise(keepers, 0, Epoch{5});
+    keepers.restart(0);
+    EXPECT_EQ(keepers.survey(0).report.promised, Epoch{5});
+  });
+}
+
+TEST_F(Trap, AReplacementNeedsMajoritiesOfTheOldAndTheNewMembers) {
+  const Membership joint{.voters = {{"a", 1}, {"b", 1}, {"c", 1}}, .incoming = {{"a", 1}, {"b", 1}, {"d", 1}}};
+  const auto suffice = [&](Bytes hosts) {
+    return joint.majority([&](const io::Address& node) { return hosts.find(node.host) != Bytes::npos; });
+  };
+  EXPECT_FALSE(suffice("ac"));
+  EXPECT_FALSE(suffice("bd"));
+  EXPECT_TRUE(suffice("ab"));
+  EXPECT_TRUE(suffice("acd"));
+}
+
+TEST_F(Trap, ADeadNodeDoesNotPinTheLog) {
+  run([&](SimulatedKeepers& keepers) {
+    keepers.set_checkpointing(true);
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.crash(2);
+    ASSERT_OK(primary.commit_bytes(3 * MiB));
+    EXPECT_LT(keepers.node(0).machine.disk().used_bytes(), 1 * MiB + 128 * KiB);
+    keepers.start(2);
+    pass(1s);
+    EXPECT_TRUE(keepers.is_admitted(2));
+  });
+}
+
+TEST_F(Trap, APositionThatIsUsedAgainWasNeverFedToAPageStore) {
+  run([&](SimulatedKeepers& keepers) {
+    strand(keepers, keepers.elect(), "from the future");
+    keepers.restart(0);
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre());
+    ASSERT_OK(elect_without(keepers, 0).commit("the real thing"));
+    network().heal();
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("the real thing"));
+  });
+}
+
+TEST_F(Trap, TheThrottleEndsInAnError) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    EXPECT_CODE(primary.commit_bytes(2 * MiB), Code::overloaded);
+    EXPECT_OK(primary.confirm_read());
+  });
+}
+
+}  // namespace
+}  // namespace spillway::log

@@ -1,0 +1,100 @@
+// The faults that a World draws from.
+#include <spdlog/spdlog.h>
+
+#include "world.h"
+
+namespace spillway::simulation {
+
+using namespace std::chrono_literals;
+
+const std::vector<World::Fault>& World::faults() {
+  static const std::vector<Fault> all = {
+      {"heal everything", 14, [](World& w) { w.heal(); }},
+      {"heal the network", 4, [](World& w) { w.network_.heal(); }},
+      {"start a node", 8, [](World& w) { w.any_node().start_if_down(); }},
+      {"crash a node", 4, [](World& w) { w.any_node().crash(); }},
+      {"restart a node", 4,
+       [](World& w) {
+         StorageMachine& node = w.any_node();
+         node.crash();
+         node.start_if_down();
+       }},
+      {"cut the power to everything", 1,
+       [](World& w) {
+         for (StorageMachine& node : w.nodes_) node.crash();
+         for (Primary& primary : w.primaries_) w.crash_primary(primary);
+       }},
+      {"restart a primary", 5,
+       [](World& w) {
+         Primary& primary = w.any_primary();
+         w.crash_primary(primary);
+         primary.start();
+       }},
+      {"start a rival", 6, [](World& w) { w.any_primary().usurp(); }},
+      {"freeze a machine", 3, [](World& w) { w.any_machine().pause(); }},
+      {"isolate a machine", 3, [](World& w) { w.network_.isolate(w.any_machine().name()); }},
+      {"cut a primary from a node", 10,
+       [](World& w) { w.network_.cut(w.any_primary().machine().name(), w.any_node().machine().name()); }},
+      {"cut a link one way", 3,
+       [](World& w) {
+         const std::string& from = w.any_machine().name();
+         w.network_.cut_one_way(from, w.any_machine().name());
+       }},
+      {"reset connections", 3, [](World& w) { w.network_.reset_connections(w.any_machine().name()); }},
+      {"slow a link", 3, [](World& w) { w.network_.slow_down(w.any_machine().name(), {1ms, 60ms}); }},
+      {"slow a disk", 2, [](World& w) { w.any_node().machine().disk().set_delay({1ms, 40ms}); }},
+      {"fill a disk", 2,
+       [](World& w) {
+         io::SimulatedDisk& disk = w.any_node().machine().disk();
+         disk.set_capacity(disk.used_bytes());
+       }},
+      {"fail a sync", 1, [](World& w) { w.any_node().machine().disk().fail_next_sync(); }},
+      {"stall a flusher", 2, [](World& w) { w.any_node().set_flusher_paused(true); }},
+      {"copy a disk", 3, [](World& w) { w.any_node().back_up(); }},
+      {"roll a disk back", 5,
+       [](World& w) {
+         StorageMachine& node = w.expendable_node();
+         node.roll_back();
+         node.start_if_down();
+       }},
+      {"wipe a disk", 3,
+       [](World& w) {
+         StorageMachine& node = w.expendable_node();
+         node.wipe();
+         node.start_if_down();
+       }},
+      {"damage a disk", 2, [](World& w) { w.expendable_node().damage(w.random_); }},
+      {"replace a node", 2, [](World& w) { w.replace_a_node(); }},
+  };
+  return all;
+}
+
+void World::inflict_a_fault() {
+  unsigned total = 0;
+  for (const Fault& fault : faults()) total += fault.weight;
+  uint64_t drawn = random_.below(total);
+  const Fault* fault = faults().data();
+  for (; drawn >= fault->weight; ++fault) drawn -= fault->weight;
+  spdlog::info("at {:.3f} s: {}", io::to_seconds(io::now().time_since_epoch()), fault->name);
+  fault->inflict(*this);
+}
+
+StorageMachine& World::expendable_node() {
+  std::vector<StorageMachine*> faulty;
+  for (StorageMachine& node : nodes_) {
+    if (node.is_faulty()) faulty.push_back(&node);
+  }
+  return faulty.size() < member_count_ / 2 ? any_node() : *faulty[random_.below(faulty.size())];
+}
+
+// The newcomer takes the place of the one that leaves, also among the faulty. That one keeps running.
+void World::replace_a_node() {
+  if (nodes_.size() > member_count_) return;
+  const io::Address leaving = expendable_node().address();
+  StorageMachine& joining = add_node();
+  joining.wipe();
+  joining.start_if_down();
+  for (Primary& primary : primaries_) primary.replace_node(leaving, joining.address());
+}
+
+}  // namespace spillway::simulation

@@ -1,0 +1,66 @@
+#include "storage_machine.h"
+
+#include "base/check.h"
+#include "log/keeper/replica.h"
+
+namespace spillway::simulation {
+
+void StorageMachine::create(const std::vector<io::Address>& members) {
+  CHECK_OK(machine_.run([&] { return storage::Node::create(machine_, options_, members); }));
+  back_up();
+}
+
+void StorageMachine::start_if_down() {
+  if (is_running_ && machine_.is_up()) return;
+  crash();
+  is_running_ = true;
+  machine_.start([this] {
+    const Result<std::unique_ptr<storage::Node>> node = storage::Node::start(machine_, options_);
+    failure_to_start_ = node.status();
+    if (node.ok()) {
+      node_ = node->get();
+      io::sleep_until(io::no_deadline).ignore();
+      node_ = nullptr;
+    }
+    is_running_ = false;
+  });
+}
+
+void StorageMachine::crash() {
+  machine_.resume();
+  machine_.crash();
+}
+
+void StorageMachine::set_flusher_paused(bool paused) {
+  if (node_ != nullptr) node_->set_flusher_paused(paused);
+}
+
+uint64_t StorageMachine::log_bytes_on_disk() {
+  const auto is_segment = [](const std::string& path) { return path.ends_with(".log") || path.ends_with(".spare"); };
+  return std::ranges::count_if(machine_.disk().paths(), is_segment) *
+         log::Replica::empty_state({.limit_bytes = options_.log_limit_bytes}, {}).segment_bytes;
+}
+
+bool StorageMachine::is_faulty() {
+  if (is_admitted()) has_forgotten_ = false;
+  return has_forgotten_ || is_damaged_;
+}
+
+void StorageMachine::restore(const Backup& backup) {
+  crash();
+  machine_.disk().restore(backup.disk);
+  has_forgotten_ = true;
+  is_damaged_ = backup.is_damaged;
+}
+
+void StorageMachine::roll_back() { restore(backup_); }
+void StorageMachine::wipe() { restore({}); }
+
+void StorageMachine::damage(io::Random& random) {
+  const std::vector<std::string> paths = machine_.disk().paths();
+  for (uint64_t flips = 1 + random.below(30); flips > 0 && !paths.empty(); --flips) {
+    is_damaged_ |= machine_.disk().flip_random_bit(paths[random.below(paths.size())]);
+  }
+}
+
+}  // namespace spillway::simulation

@@ -1,0 +1,50 @@
+// StorageMachine runs a real storage node on a simulated machine, and remembers what has been done to
+// its disk.
+#pragma once
+
+#include "io/sim/machine.h"
+#include "storage/node.h"
+
+namespace spillway::simulation {
+
+class StorageMachine {
+ public:
+  StorageMachine(io::Machine& machine, storage::NodeOptions options) : machine_(machine), options_(std::move(options)) {}
+
+  io::Machine& machine() { return machine_; }
+  const io::Address& address() const { return options_.listen; }
+
+  void create(const std::vector<io::Address>& members);
+  void start_if_down();
+  void crash();
+  bool is_admitted() const { return node_ != nullptr && machine_.is_up() && node_->is_admitted(); }
+  const Status& failure_to_start() const { return failure_to_start_; }
+  void set_flusher_paused(bool paused);
+  uint64_t log_bytes_on_disk();
+
+  // Whether it may lack something that it once confirmed. The protocol allows a minority of these.
+  bool is_faulty();
+  void back_up() { backup_ = {machine_.disk().snapshot(), is_damaged_}; }
+  void roll_back();
+  void wipe();
+  void damage(io::Random& random);
+
+ private:
+  struct Backup {
+    io::SimulatedDisk::Snapshot disk;
+    bool is_damaged = false;
+  };
+
+  void restore(const Backup& backup);
+
+  io::Machine& machine_;
+  const storage::NodeOptions options_;
+  storage::Node* node_ = nullptr;
+  bool is_running_ = false;
+  Status failure_to_start_;
+  Backup backup_;
+  bool has_forgotten_ = false;
+  bool is_damaged_ = false;  // Damage may lie unnoticed for as long as the disk lasts.
+};
+
+}  // namespace spillway::simulation

@@ -1,0 +1,129 @@
+#include "world.h"
+
+#include <spdlog/spdlog.h>
+
+namespace spillway::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ClusterId cluster{42};
+constexpr log::Timing timing{.lease = 200ms, .heartbeat = 25ms, .silence = 500ms};
+constexpr size_t faults_per_run = 30;
+constexpr io::Duration time_to_heal = 60s;
+
+}  // namespace
+
+Outcome run_seed(uint64_t seed) {
+  io::Simulation simulation(seed);
+  Outcome outcome;
+  simulation.run([&] { outcome = World(simulation).run(); });
+  return outcome;
+}
+
+World::World(io::Simulation& simulation)
+    : simulation_(simulation),
+      network_(simulation.network()),
+      random_(simulation.random().next()),
+      member_count_(random_.chance(0.2) ? 5 : 3),
+      node_options_{.cluster = cluster,
+                    .directory = "/data",
+                    .log_limit_bytes = 64 * KiB << random_.below(3),
+                    .timing = timing,
+                    .log_cache_bytes = random_.below(8 * KiB),
+                    .store_buffer_bytes = 32 * KiB << random_.below(3),
+                    .layout = storage::Layout::tiny()} {
+  log::WriterOptions writer_options{.cluster = cluster, .tail_bytes = 16 * KiB << random_.below(2), .timing = timing};
+  while (nodes_.size() < member_count_) writer_options.nodes.push_back(add_node().address());
+  for (StorageMachine& node : nodes_) node.create(writer_options.nodes);
+  for (const char* name : {"primary-0", "primary-1"}) {
+    primaries_.emplace_back(simulation.add_machine(name), writer_options, history_).start();
+  }
+}
+
+World::~World() {
+  for (Primary& primary : primaries_) crash_primary(primary);
+  for (StorageMachine& node : nodes_) node.crash();
+}
+
+StorageMachine& World::add_node() {
+  io::Machine& machine = simulation_.add_machine(fmt::format("storage-{}", nodes_.size()), 1 + random_.below(3));
+  node_options_.listen = {machine.name(), 7000};
+  return nodes_.emplace_back(machine, node_options_);
+}
+
+void World::crash_primary(Primary& primary) {
+  primary.machine().resume();
+  primary.machine().crash();
+}
+
+Outcome World::run() {
+  heal();
+  for (size_t count = 0; count < faults_per_run && history_.violation().empty(); ++count) {
+    // Faults come both in the middle of a recovery and after it.
+    io::sleep_for(random_.between(0ms, random_.chance(0.4) ? 3ms : 350ms)).ignore();
+    inflict_a_fault();
+    for (StorageMachine& node : nodes_) {
+      if (node.log_bytes_on_disk() > node_options_.log_limit_bytes) history_.violate("the log is over its limit");
+    }
+  }
+  Outcome outcome;
+  if (history_.violation().empty()) {
+    if (const Status healed = check_that_it_has_healed(outcome); !healed.ok()) history_.violate(healed.to_string());
+  }
+  outcome.violation = history_.violation();
+  outcome.commits = history_.next_id() - 1;
+  outcome.fingerprint = simulation_.random().next() ^ io::now().time_since_epoch().count();
+  return outcome;
+}
+
+void World::heal() {
+  network_.heal();
+  for (StorageMachine& node : nodes_) {
+    io::Machine& machine = node.machine();
+    network_.slow_down(machine.name(), {});
+    machine.resume();
+    machine.disk().set_delay({20us, 300us});
+    machine.disk().set_capacity(TiB);
+    node.set_flusher_paused(false);
+    node.start_if_down();
+  }
+  for (Primary& primary : primaries_) {
+    network_.slow_down(primary.machine().name(), {});
+    primary.machine().resume();
+    if (!primary.machine().is_up()) primary.start();
+  }
+}
+
+Status World::check_that_it_has_healed(Outcome& outcome) {
+  const io::Deadline deadline = io::after(time_to_heal);
+  const CommitId first_after_healing = history_.next_id();
+  const auto calmly = [&](auto check) {
+    for (;; io::sleep_for(20ms).ignore()) {
+      heal();  // A sync that was made to fail may come only now.
+      if (Status status = check(); status.ok() || io::now() >= deadline) return status;
+    }
+  };
+  RETURN_IF_ERROR(calmly([&] {
+    for (StorageMachine& node : nodes_) RETURN_IF_ERROR(node.failure_to_start());
+    return history_.latest_shown() >= first_after_healing ? Status() : error(Code::timed_out, "nothing commits");
+  }));
+  for (Primary& primary : primaries_) primary.stop_writing();
+  return calmly([&] { return check_every_member(outcome); });
+}
+
+// The members are listed afresh on each attempt, since a replacement may finish only now.
+Status World::check_every_member(Outcome& outcome) {
+  const auto leader = std::ranges::find_if(primaries_, [](Primary& primary) { return primary.writer() != nullptr; });
+  if (leader == primaries_.end()) return error(Code::unavailable, "nobody leads");
+  outcome.epochs = raw(leader->writer()->epoch());
+  const log::Members members = leader->writer()->nodes();
+  for (const StorageMachine& node : nodes_) {
+    if (!log::includes(members, node.address())) continue;
+    if (!node.is_admitted()) return error(Code::timed_out, "{} has not rejoined", node.address());
+    RETURN_IF_ERROR(leader->check_node(node.address(), io::after(1s)).with_context(node.address().host));
+  }
+  return {};
+}
+
+}  // namespace spillway::simulation

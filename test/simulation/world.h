@@ -1,0 +1,65 @@
+// World is one seeded run: storage nodes and two primaries under random faults, then calm. It holds
+// the real code to the History throughout, and at the end requires the cluster to have healed itself.
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "io/sim/simulation.h"
+#include "log/protocol/membership.h"
+#include "primary.h"
+#include "storage_machine.h"
+
+namespace spillway::simulation {
+
+struct Outcome {
+  std::string violation;
+  size_t commits = 0;
+  uint64_t epochs = 0;
+  uint64_t fingerprint = 0;  // Differs if two runs differed in any way.
+
+  bool operator==(const Outcome&) const = default;
+};
+
+Outcome run_seed(uint64_t seed);
+
+class World {
+ public:
+  explicit World(io::Simulation& simulation);
+  ~World();
+
+  Outcome run();
+
+ private:
+  struct Fault {
+    const char* name;
+    unsigned weight;
+    void (*inflict)(World&);
+  };
+  static const std::vector<Fault>& faults();
+
+  void inflict_a_fault();
+  void heal();
+  Status check_that_it_has_healed(Outcome& outcome);
+  Status check_every_member(Outcome& outcome);
+
+  StorageMachine& any_node() { return nodes_[random_.below(nodes_.size())]; }
+  Primary& any_primary() { return primaries_[random_.below(primaries_.size())]; }
+  io::Machine& any_machine() { return random_.chance(0.3) ? any_primary().machine() : any_node().machine(); }
+  // A node that may lose data without making the faulty ones a majority.
+  StorageMachine& expendable_node();
+  void crash_primary(Primary& primary);
+  void replace_a_node();
+  StorageMachine& add_node();
+
+  io::Simulation& simulation_;
+  io::SimulatedNetwork& network_;
+  io::Random random_;
+  const size_t member_count_;
+  storage::NodeOptions node_options_;
+  History history_;
+  std::deque<StorageMachine> nodes_;
+  std::deque<Primary> primaries_;
+};
+
+}  // namespace spillway::simulation
