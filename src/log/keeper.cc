@@ -21,7 +21,8 @@ Result<T> decode_message(const io::Message& message) {
 
 }  // namespace
 
-Status Keeper::create(io::Environment& environment, const KeeperOptions& options, const Members& members) {
+Status Keeper::create(io::Environment& environment, const KeeperOptions& options, const Members& members,
+                      Lsn start) {
   RETURN_IF_ERROR(check(options));
   if (members.empty() || !Membership{.voters = members}.is_valid()) {
     return error(Code::invalid_argument, "a cluster needs 1 to {} storage nodes, each at its own address",

@@ -23,8 +23,10 @@ namespace spillway::log {
 
 class Keeper {
  public:
-  // Makes the directory of one of the `members` of a new cluster.
-  static Status create(io::Environment& environment, const KeeperOptions& options, const Members& members);
+  // Makes the directory of one of the `members` of a new cluster. The log of one that is restored
+  // from a backup starts where the backup's pages end.
+  static Status create(io::Environment& environment, const KeeperOptions& options, const Members& members,
+                       Lsn start = {});
   // On a directory without a readable control file, it opens as a member that has lost its disk.
   static Result<std::unique_ptr<Keeper>> open(io::Environment& environment, const KeeperOptions& options);
 

@@ -92,7 +92,8 @@ TEST_F(BadInput, IsRefusedWithAReasonAndChangesNothing) {
       }
     };
     const auto refusal_of_append = [&](Lsn start, Bytes groups) {
-      return refusal_of({io::type_of(Append::kind), encode(Append{.epoch = Epoch{1}, .start = start}), groups});
+      return refusal_of(
+          {io::type_of(Append::kind), encode(Append{.epoch = Epoch{1}, .start = start}), groups});
     };
     const Lsn end = state.report.synced;
     const std::string group = group_of("forged");
@@ -104,7 +105,8 @@ TEST_F(BadInput, IsRefusedWithAReasonAndChangesNothing) {
 
     EXPECT_THAT(refusal_of({999, "?"}), HasSubstr("unexpected log message"));
     EXPECT_THAT(refusal_of({io::type_of(Vote::kind), "short"}), HasSubstr("malformed"));
-    EXPECT_THAT(refusal_of({io::type_of(Vote::kind), encode(Vote{Epoch{UINT64_MAX}})}), HasSubstr("malformed"));
+    EXPECT_THAT(refusal_of({io::type_of(Vote::kind), encode(Vote{Epoch{UINT64_MAX}})}),
+                HasSubstr("malformed"));
     EXPECT_THAT(refusal_of({io::type_of(Elected::kind), encode(Elected())}), HasSubstr("needs an epoch"));
     EXPECT_THAT(refusal_of_append(end, Bytes(group).substr(0, 20)), HasSubstr("inside a group"));
     EXPECT_THAT(refusal_of_append(end, flipped), HasSubstr("checksum"));
@@ -133,7 +135,8 @@ TEST_F(BadInput, ADirectoryOfAnotherClusterOrVersionIsLeftAlone) {
     const std::string control = must(machine.disk().read_file("/log/control"));
     std::string from_the_future = control;
     store<uint32_t>(&from_the_future[4], 2);
-    store(from_the_future.data(), crc32c(Bytes(from_the_future).substr(4, 36 + load<uint64_t>(&control[32]))));
+    store(from_the_future.data(),
+          crc32c(Bytes(from_the_future).substr(4, 36 + load<uint64_t>(&control[32]))));
     ASSERT_OK(machine.disk().replace_file("/log/control", from_the_future));
     EXPECT_THAT(open(keepers.keeper_options()), HasSubstr("format version 2"));
 

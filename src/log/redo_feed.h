@@ -1,5 +1,5 @@
 // RedoFeed is all that a page store sees of the log, and all that the log learns about the page
-// store. Tasks on any worker may call it; one task at a time reads.
+// store. Any number of tasks, on any workers, may call it.
 //   F1. It yields only whole groups that are durable on a majority, in order and with their
 //       checksums verified. What it has yielded is never cut off later (R1).
 //   F2. It keeps the log from the reported `replay_from` on, unless that part is lost here and
@@ -33,6 +33,7 @@ class RedoFeed {
   // Waits until the log is durable beyond `from`, and replaces `groups` with what follows `from`:
   // at least one group, and no more than about 1 MiB unless that group is larger. Fails as
   // not_found if `from` is before oldest(). Any other failure passes: just call it again.
+  // Each call wakes two threads, so a reader that keeps up should pause between calls.
   virtual Status read(Lsn from, std::string& groups, io::Deadline deadline) = 0;
   virtual Lsn oldest() const = 0;
 

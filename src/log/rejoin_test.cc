@@ -166,7 +166,8 @@ TEST_F(Replacement, MakesTheNewNodeCountAndTheOldOneNot) {
     ASSERT_OK(primary.commit("before"));
     const size_t joining = keepers.add_node();
     keepers.start(joining);
-    ASSERT_OK(primary.writer().replace_node(keepers.node(0).address, keepers.node(joining).address, io::after(5s)));
+    ASSERT_OK(
+        primary.writer().replace_node(keepers.node(0).address, keepers.node(joining).address, io::after(5s)));
 
     keepers.cut(primary, {1, joining});
     EXPECT_CODE(primary.commit("undecided"), Code::timed_out);
@@ -183,7 +184,8 @@ TEST_F(Replacement, IsFinishedByTheNextWriter) {
     keepers.crash(0);
     const size_t joining = keepers.add_node();
     const io::Address& address = keepers.node(joining).address;
-    EXPECT_CODE(first.writer().replace_node(keepers.node(0).address, address, io::after(1s)), Code::timed_out);
+    EXPECT_CODE(first.writer().replace_node(keepers.node(0).address, address, io::after(1s)),
+                Code::timed_out);
     ASSERT_OK(first.commit("meanwhile"));
     first.crash();
     keepers.start(joining);
@@ -199,7 +201,8 @@ TEST_F(Replacement, ByANodeThatNeverComesCanBeSuperseded) {
     const size_t joining = keepers.add_node();
     keepers.start(joining);
     ASSERT_OK(writer.replace_node(leaving, keepers.node(joining).address, io::after(5s)));
-    EXPECT_THAT(writer.nodes(), ElementsAre(keepers.node(joining).address, keepers.node(1).address, keepers.node(2).address));
+    EXPECT_THAT(writer.nodes(),
+                ElementsAre(keepers.node(joining).address, keepers.node(1).address, keepers.node(2).address));
   });
 }
 
@@ -208,7 +211,8 @@ TEST_F(Replacement, IsRefusedIfItIsSenselessOrWouldStopCommits) {
     Writer& writer = keepers.elect().writer();
     const io::Address fresh{"fresh", 7000};
     EXPECT_CODE(writer.replace_node({"stranger", 1}, fresh, io::after(1s)), Code::not_found);
-    EXPECT_CODE(writer.replace_node(keepers.node(0).address, keepers.node(1).address, io::after(1s)), Code::already_exists);
+    EXPECT_CODE(writer.replace_node(keepers.node(0).address, keepers.node(1).address, io::after(1s)),
+                Code::already_exists);
     keepers.crash(1);
     pass(3s);
     EXPECT_CODE(writer.replace_node(keepers.node(0).address, fresh, io::after(1s)), Code::unavailable);

@@ -95,11 +95,18 @@ TEST_F(Trap, ARepeatedElectedMessageCutsNothing) {
 
 TEST_F(Trap, AnInheritedTailIsNotTrustedBeforeTheMarkerIsCommitted) {
   const Members members{{"a", 1}, {"b", 1}, {"c", 1}};
-  const Mandate mandate{.history = {{{Epoch{1}, Lsn{0}}, {Epoch{3}, Lsn{100}}}}, .membership = {.voters = members}};
+  const Mandate mandate{.history = {{{Epoch{1}, Lsn{0}}, {Epoch{3}, Lsn{100}}}},
+                        .membership = {.voters = members}};
   CommitTracker tracker(mandate, Lsn{108}, {});
   const auto report = [&](size_t node, Lsn synced) {
-    return tracker.on_report(members[node], {.incarnation = Incarnation{node + 1}, .standing = Standing::admitted,
-                                             .promised = Epoch{3}, .adopted = Epoch{3}, .synced = synced, .received = synced}, {});
+    return tracker.on_report(members[node],
+                             {.incarnation = Incarnation{node + 1},
+                              .standing = Standing::admitted,
+                              .promised = Epoch{3},
+                              .adopted = Epoch{3},
+                              .synced = synced,
+                              .received = synced},
+                             {});
   };
   // Were the writer to die now, a log that ends in epoch 2 could still win and replace all this.
   ASSERT_OK(report(0, Lsn{100}));
@@ -142,7 +149,8 @@ TEST_F(Trap, ADamagedRecordIsNotAnAbsentOne) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& first = keepers.elect();
     std::vector<std::string> texts;
-    for (char letter = 'a'; letter <= 'z'; ++letter) ASSERT_OK(first.commit(texts.emplace_back(1000, letter)));
+    for (char letter = 'a'; letter <= 'z'; ++letter)
+      ASSERT_OK(first.commit(texts.emplace_back(1000, letter)));
     first.crash();
     // No node is intact, and taking damage for the end would lose most of the commits.
     for (size_t node = 0; node < 3; ++node) {
@@ -187,7 +195,8 @@ TEST_F(Trap, EmptyDirectoriesAreNotANewDatabase) {
       keepers.wipe(node);
       keepers.start(node);
     }
-    EXPECT_THAT(keepers.add_primary().take_over().to_string(), HasSubstr("a storage node that holds the database"));
+    EXPECT_THAT(keepers.add_primary().take_over().to_string(),
+                HasSubstr("a storage node that holds the database"));
   });
 }
 
@@ -212,7 +221,8 @@ TEST_F(Trap, APromiseIsOnDiskBeforeTheBallotEvenIfTheDiskIsFull) {
 }
 
 TEST_F(Trap, AReplacementNeedsMajoritiesOfTheOldAndTheNewMembers) {
-  const Membership joint{.voters = {{"a", 1}, {"b", 1}, {"c", 1}}, .incoming = {{"a", 1}, {"b", 1}, {"d", 1}}};
+  const Membership joint{.voters = {{"a", 1}, {"b", 1}, {"c", 1}},
+                         .incoming = {{"a", 1}, {"b", 1}, {"d", 1}}};
   const auto suffice = [&](Bytes hosts) {
     return joint.majority([&](const io::Address& node) { return hosts.find(node.host) != Bytes::npos; });
   };

@@ -10,7 +10,8 @@ namespace spillway::simulation {
 std::string value_of(CommitId commit, PageId page) {
   io::Random random(commit * page_count + raw(page));
   const size_t longest = random.chance(0.1) ? 500 : 80;
-  return fmt::format("{} {}", commit, std::string(random.below(longest), static_cast<char>('a' + commit % 26)));
+  return fmt::format("{} {}", commit,
+                     std::string(random.below(longest), static_cast<char>('a' + commit % 26)));
 }
 
 bool History::descends_from(CommitId later, CommitId earlier) const {
@@ -20,7 +21,8 @@ bool History::descends_from(CommitId later, CommitId earlier) const {
 
 void History::show(CommitId id) {
   const auto [earlier, later] = std::minmax(id, latest_shown_);
-  if (!descends_from(later, earlier)) violate(fmt::format("commit {} was shown, and is lost after {}", earlier, later));
+  if (!descends_from(later, earlier))
+    violate(fmt::format("commit {} was shown, and is lost after {}", earlier, later));
   latest_shown_ = later;
 }
 

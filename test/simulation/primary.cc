@@ -29,14 +29,16 @@ Primary::Primary(io::Machine& machine, log::WriterOptions options, History& hist
 void Primary::start() {
   machine_.start([this] {
     while (io::sleep_for(random_.between(1ms, 150ms)).ok()) {
-      const Result<bool> vacant = log::is_vacant(machine_, options_.cluster, options_.nodes, io::after(500ms));
+      const Result<bool> vacant =
+          log::is_vacant(machine_, options_.cluster, options_.nodes, io::after(500ms));
       if (std::exchange(usurps_, false) || (vacant.ok() && *vacant)) lead().ignore();
     }
   });
 }
 
 Status Primary::lead() {
-  ASSIGN_OR_RETURN(const std::unique_ptr<log::Writer> writer, log::Writer::take_over(machine_, options_, io::after(10s)));
+  ASSIGN_OR_RETURN(const std::unique_ptr<log::Writer> writer,
+                   log::Writer::take_over(machine_, options_, io::after(10s)));
   log::Tail& tail = writer->tail();
   storage::PageClient pages(machine_, options_.cluster, writer->nodes());
   ASSIGN_OR_RETURN(head_, recover(tail, pages));
@@ -67,7 +69,8 @@ Result<CommitId> Primary::recover(log::Tail& tail, storage::PageClient& pages) {
   history_.check_read(head, shown_before);
   for (size_t page = 0; page < page_count; ++page) {
     if (versions[page] == history_.at(head).pages[page].version) continue;
-    history_.violate(fmt::format("page {} has version {}, which is not that after commit {}", page, versions[page], head));
+    history_.violate(
+        fmt::format("page {} has version {}, which is not that after commit {}", page, versions[page], head));
   }
   return head;
 }
@@ -79,7 +82,8 @@ Status Primary::append_commit(log::Tail& tail) {
   commit.parent = head_;
 
   page::GroupBuilder builder;
-  for (const PageId page : std::set{head_page, PageId{random_.below(page_count)}, PageId{random_.below(page_count)}}) {
+  for (const PageId page :
+       std::set{head_page, PageId{random_.below(page_count)}, PageId{random_.below(page_count)}}) {
     const Commit::PageState& state = commit.pages[raw(page)];
     if (state.version == no_lsn || random_.chance(0.02)) {
       builder.begin_format(page, {});
@@ -93,7 +97,8 @@ Status Primary::append_commit(log::Tail& tail) {
   const Lsn start = tail.append(reservation, group);
   commit.end = start + group.size();
   page::RecordReader records(group, start);
-  while (const std::optional<page::Record> record = records.next()) commit.pages[raw(record->page)] = {record->lsn, id};
+  while (const std::optional<page::Record> record = records.next())
+    commit.pages[raw(record->page)] = {record->lsn, id};
   history_.add(commit);
   head_ = id;
   return {};
@@ -119,18 +124,21 @@ void Primary::read_continually(log::Tail& tail, storage::PageClient& pages) {
   while (io::sleep_for(random_.between(1ms, 30ms)).ok()) {
     const CommitId shown_before = history_.latest_shown();
     const CommitId snapshot = durable_commit(tail);
-    if (tail.confirm(history_.at(snapshot).end, io::after(50ms)).ok()) history_.check_read(snapshot, shown_before);
+    if (tail.confirm(history_.at(snapshot).end, io::after(50ms)).ok())
+      history_.check_read(snapshot, shown_before);
     if (!random_.chance(0.3)) continue;
     const PageId page{random_.below(page_count)};
     check_page(pages, page, history_.at(snapshot).pages[raw(page)], io::after(20ms)).ignore();
   }
 }
 
-Status Primary::check_page(storage::PageClient& pages, PageId id, Commit::PageState state, io::Deadline deadline) {
+Status Primary::check_page(storage::PageClient& pages, PageId id, Commit::PageState state,
+                           io::Deadline deadline) {
   if (state.version == no_lsn) return {};
   ASSIGN_OR_RETURN(const std::string value, read_value(pages, id, state.version, deadline));
   if (value != value_of(state.written_by, id)) {
-    history_.violate(fmt::format("page {} at version {} is not what commit {} wrote", id, state.version, state.written_by));
+    history_.violate(fmt::format("page {} at version {} is not what commit {} wrote", id, state.version,
+                                 state.written_by));
   }
   return {};
 }

@@ -20,7 +20,9 @@ class Primary {
   void start();
   // It will try to take over although another primary is at work.
   void usurp() { usurps_ = true; }
-  void replace_node(io::Address leaving, io::Address joining) { replacement_ = {std::move(leaving), std::move(joining)}; }
+  void replace_node(io::Address leaving, io::Address joining) {
+    replacement_ = {std::move(leaving), std::move(joining)};
+  }
   void stop_writing() { writes_ = false; }
 
   // Null unless it leads.

@@ -36,7 +36,9 @@ void StorageMachine::set_flusher_paused(bool paused) {
 }
 
 uint64_t StorageMachine::log_bytes_on_disk() {
-  const auto is_segment = [](const std::string& path) { return path.ends_with(".log") || path.ends_with(".spare"); };
+  const auto is_segment = [](const std::string& path) {
+    return path.ends_with(".log") || path.ends_with(".spare");
+  };
   return std::ranges::count_if(machine_.disk().paths(), is_segment) *
          log::Replica::empty_state({.limit_bytes = options_.log_limit_bytes}, {}).segment_bytes;
 }

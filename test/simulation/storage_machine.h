@@ -9,7 +9,8 @@ namespace spillway::simulation {
 
 class StorageMachine {
  public:
-  StorageMachine(io::Machine& machine, storage::NodeOptions options) : machine_(machine), options_(std::move(options)) {}
+  StorageMachine(io::Machine& machine, storage::NodeOptions options)
+      : machine_(machine), options_(std::move(options)) {}
 
   io::Machine& machine() { return machine_; }
   const io::Address& address() const { return options_.listen; }

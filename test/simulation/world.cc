@@ -33,7 +33,8 @@ World::World(io::Simulation& simulation)
                     .log_cache_bytes = random_.below(8 * KiB),
                     .store_buffer_bytes = 32 * KiB << random_.below(3),
                     .layout = storage::Layout::tiny()} {
-  log::WriterOptions writer_options{.cluster = cluster, .tail_bytes = 16 * KiB << random_.below(2), .timing = timing};
+  log::WriterOptions writer_options{
+      .cluster = cluster, .tail_bytes = 16 * KiB << random_.below(2), .timing = timing};
   while (nodes_.size() < member_count_) writer_options.nodes.push_back(add_node().address());
   for (StorageMachine& node : nodes_) node.create(writer_options.nodes);
   for (const char* name : {"primary-0", "primary-1"}) {
@@ -47,7 +48,8 @@ World::~World() {
 }
 
 StorageMachine& World::add_node() {
-  io::Machine& machine = simulation_.add_machine(fmt::format("storage-{}", nodes_.size()), 1 + random_.below(3));
+  io::Machine& machine =
+      simulation_.add_machine(fmt::format("storage-{}", nodes_.size()), 1 + random_.below(3));
   node_options_.listen = {machine.name(), 7000};
   return nodes_.emplace_back(machine, node_options_);
 }
@@ -64,12 +66,14 @@ Outcome World::run() {
     io::sleep_for(random_.between(0ms, random_.chance(0.4) ? 3ms : 350ms)).ignore();
     inflict_a_fault();
     for (StorageMachine& node : nodes_) {
-      if (node.log_bytes_on_disk() > node_options_.log_limit_bytes) history_.violate("the log is over its limit");
+      if (node.log_bytes_on_disk() > node_options_.log_limit_bytes)
+        history_.violate("the log is over its limit");
     }
   }
   Outcome outcome;
   if (history_.violation().empty()) {
-    if (const Status healed = check_that_it_has_healed(outcome); !healed.ok()) history_.violate(healed.to_string());
+    if (const Status healed = check_that_it_has_healed(outcome); !healed.ok())
+      history_.violate(healed.to_string());
   }
   outcome.violation = history_.violation();
   outcome.commits = history_.next_id() - 1;
@@ -106,7 +110,8 @@ Status World::check_that_it_has_healed(Outcome& outcome) {
   };
   RETURN_IF_ERROR(calmly([&] {
     for (StorageMachine& node : nodes_) RETURN_IF_ERROR(node.failure_to_start());
-    return history_.latest_shown() >= first_after_healing ? Status() : error(Code::timed_out, "nothing commits");
+    return history_.latest_shown() >= first_after_healing ? Status()
+                                                          : error(Code::timed_out, "nothing commits");
   }));
   for (Primary& primary : primaries_) primary.stop_writing();
   return calmly([&] { return check_every_member(outcome); });
@@ -114,7 +119,8 @@ Status World::check_that_it_has_healed(Outcome& outcome) {
 
 // The members are listed afresh on each attempt, since a replacement may finish only now.
 Status World::check_every_member(Outcome& outcome) {
-  const auto leader = std::ranges::find_if(primaries_, [](Primary& primary) { return primary.writer() != nullptr; });
+  const auto leader =
+      std::ranges::find_if(primaries_, [](Primary& primary) { return primary.writer() != nullptr; });
   if (leader == primaries_.end()) return error(Code::unavailable, "nobody leads");
   outcome.epochs = raw(leader->writer()->epoch());
   const log::Members members = leader->writer()->nodes();

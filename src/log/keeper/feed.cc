@@ -6,12 +6,6 @@
 #include "log/wire.h"
 
 namespace spillway::log {
-namespace {
-
-// Each read wakes two threads. A reader that keeps up would otherwise do so for every sync.
-constexpr io::Duration pause_after_small_read = std::chrono::milliseconds(1);
-
-}  // namespace
 
 Feed::Feed(io::Environment& environment, Replica& replica)
     : environment_(environment), replica_(replica), keeper_worker_(io::worker_index()) {
@@ -42,12 +36,10 @@ std::vector<io::Address> Feed::peers() const {
 }
 
 Status Feed::read(Lsn from, std::string& groups, io::Deadline deadline) {
-  if (io::now() < next_read_at_) RETURN_IF_ERROR(io::sleep_until(std::min(next_read_at_, deadline)));
   Status status;
   io::TaskGroup on_keeper(environment_);
   on_keeper.spawn_on(keeper_worker_, [&] { status = read_on_keeper(from, groups, deadline); });
   on_keeper.join();
-  if (groups.size() < batch_bytes / 2) next_read_at_ = io::after(pause_after_small_read);
   return status;
 }
 

@@ -28,7 +28,6 @@ class Feed final : public RedoFeed {
   io::Environment& environment_;
   Replica& replica_;
   const size_t keeper_worker_;
-  io::Instant next_read_at_;
 
   std::atomic<Lsn> oldest_{};
   std::atomic<bool> admitted_ = false;

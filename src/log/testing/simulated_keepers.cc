@@ -56,7 +56,8 @@ void follow_feed(SimulatedKeepers::Node& node, RedoFeed& feed) {
 std::string group_of(Bytes text) {
   std::string group(sizeof(page::GroupHeader), '\0');
   for (size_t at = 0; at < text.size(); at += text_per_record) {
-    page::write_record(Encoder(group), {.kind = page::RecordKind::change, .payload = text.substr(at, text_per_record)});
+    page::write_record(Encoder(group),
+                       {.kind = page::RecordKind::change, .payload = text.substr(at, text_per_record)});
   }
   store(group.data(), page::GroupHeader{0, static_cast<uint32_t>(group.size())});
   store(group.data(), crc32c(Bytes(group).substr(sizeof(uint32_t))));
