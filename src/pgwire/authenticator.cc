@@ -22,7 +22,7 @@ Result<Bytes> ask(Link& link, Authentication step, Bytes challenge, io::Deadline
 
 }  // namespace
 
-Authenticator::Authenticator(const ServerOptions& options, const TlsAcceptor* tls)
+Authenticator::Authenticator(const ServerOptions& options, const io::TlsContext* tls)
     : tls_(tls), decoy_secret_(sql::secret_random_bytes(sizeof(sql::Digest))) {
   if (options.password.empty()) return;
   administrator_ = {{std::string(sql::administrator_name), sql::Access::administrator},

@@ -16,7 +16,7 @@ namespace spillway::pgwire {
 class Authenticator {
  public:
   // `tls` is null, or outlives it.
-  Authenticator(const ServerOptions& options, const TlsAcceptor* tls);
+  Authenticator(const ServerOptions& options, const io::TlsContext* tls);
 
   [[nodiscard]] sql::Failure authenticate(Link& link, Database& database, const std::string& name,
                                           io::Deadline deadline, sql::User& user) const;
@@ -25,7 +25,7 @@ class Authenticator {
   sql::PasswordVerifier decoy_for(std::string_view name) const;
   Status demand_proof(Link& link, const sql::PasswordVerifier& verifier, io::Deadline deadline) const;
 
-  const TlsAcceptor* tls_;
+  const io::TlsContext* tls_;
   std::optional<sql::Account> administrator_;  // Absent if no password is configured.
   std::string decoy_secret_;
 };

@@ -4,28 +4,28 @@
 #include <memory>
 
 #include "base/check.h"
+#include "io/tls.h"
 #include "pgwire/inbox.h"
 #include "pgwire/options.h"
 #include "pgwire/replies.h"
-#include "pgwire/tls.h"
 
 namespace spillway::pgwire {
 
 class Link {
  public:
   Link(std::unique_ptr<io::Socket> socket, io::Semaphore& budget_bytes, const ServerOptions& options)
-      : plain_(std::move(socket)), options_(options), inbox_(budget_bytes, options.stall_timeout) {}
+      : socket_(std::move(socket)), options_(options), inbox_(budget_bytes, options.stall_timeout) {}
 
-  io::Socket& socket() { return encrypted_ ? *encrypted_ : *plain_; }
+  io::Socket& socket() { return *socket_; }
   Inbox& inbox() { return inbox_; }
   Replies& replies() { return replies_; }
 
-  bool is_encrypted() const { return encrypted_ != nullptr; }
-  Status encrypt(const TlsAcceptor& tls, io::Deadline deadline) {
+  bool is_encrypted() const { return is_encrypted_; }
+  Status encrypt(const io::TlsContext& tls, io::Deadline deadline) {
     // Bytes that came in plain text must never pass for encrypted ones.
     CHECK(inbox_.unread().empty());
-    ASSIGN_OR_RETURN(encrypted_, tls.accept(*plain_, deadline));
-    return {};
+    is_encrypted_ = true;
+    return tls.accept(socket_, deadline);
   }
 
   Status receive(io::Deadline deadline) {
@@ -41,8 +41,8 @@ class Link {
   }
 
  private:
-  std::unique_ptr<io::Socket> plain_;
-  std::unique_ptr<io::Socket> encrypted_;
+  std::unique_ptr<io::Socket> socket_;
+  bool is_encrypted_ = false;
   const ServerOptions& options_;
   Inbox inbox_;
   Replies replies_;

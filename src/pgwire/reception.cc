@@ -26,7 +26,7 @@ sql::Failure apply(const Startup& startup, sql::Settings& settings) {
 
 }  // namespace
 
-Reception::Reception(ServerOptions options, std::optional<TlsAcceptor> tls_acceptor)
+Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_acceptor)
     : options_(std::move(options)),
       tls_(std::move(tls_acceptor)),
       authenticator_(options_, tls()),

@@ -14,7 +14,7 @@ namespace spillway::pgwire {
 
 class Reception {
  public:
-  Reception(ServerOptions options, std::optional<TlsAcceptor> tls);
+  Reception(ServerOptions options, std::optional<io::TlsContext> tls);
 
   // Returns when the client is gone. With a null engine, as on a standby, it is turned away.
   void receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine);
@@ -26,10 +26,10 @@ class Reception {
   sql::Failure admit(Link& link, sql::Engine* engine);
   sql::Failure serve(Link& link, sql::Engine& engine, sql::Settings settings);
   void log_refusal(const io::Address& peer, const sql::SqlError& refusal);
-  const TlsAcceptor* tls() const { return tls_ ? &*tls_ : nullptr; }
+  const io::TlsContext* tls() const { return tls_ ? &*tls_ : nullptr; }
 
   const ServerOptions options_;
-  const std::optional<TlsAcceptor> tls_;
+  const std::optional<io::TlsContext> tls_;
   const Authenticator authenticator_;
   io::Semaphore large_message_budget_;
   Sessions sessions_;

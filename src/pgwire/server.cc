@@ -24,7 +24,7 @@ struct Term {
 }  // namespace
 
 struct Server::Parts {
-  Parts(io::Environment& environment, const ServerOptions& options, std::optional<TlsAcceptor> tls,
+  Parts(io::Environment& environment, const ServerOptions& options, std::optional<io::TlsContext> tls,
         std::unique_ptr<io::Listener> listener)
       : environment(environment),
         max_sockets(options.max_connections + spare_sockets),
@@ -83,9 +83,9 @@ Result<std::unique_ptr<Server>> Server::start(io::Environment& environment, Serv
   if (options.certificate_file.empty() != options.key_file.empty()) {
     return error(Code::invalid_argument, "TLS needs both a certificate and a key");
   }
-  std::optional<TlsAcceptor> tls;
+  std::optional<io::TlsContext> tls;
   if (!options.certificate_file.empty()) {
-    ASSIGN_OR_RETURN(tls, TlsAcceptor::load(options.certificate_file, options.key_file));
+    ASSIGN_OR_RETURN(tls, io::TlsContext::load({options.certificate_file, options.key_file}));
   }
   ASSIGN_OR_RETURN(auto listener, environment.network().listen(options.listen));
   auto parts = std::make_unique<Parts>(environment, options, std::move(tls), std::move(listener));

@@ -87,7 +87,7 @@ Result<Startup> decode_startup(uint32_t version, Bytes body, Replies& replies) {
 
 }  // namespace
 
-Result<std::variant<Startup, CancelKey>> read_startup(Link& link, const TlsAcceptor* tls,
+Result<std::variant<Startup, CancelKey>> read_startup(Link& link, const io::TlsContext* tls,
                                                       io::Deadline deadline) {
   // libpq may ask for GSSAPI, then for TLS, before it introduces itself.
   for (int packets = 0; packets < 3; ++packets) {

@@ -17,7 +17,7 @@ struct Startup {
 };
 
 // `tls` is null if the server offers none. Nothing beyond these messages is read from the socket.
-Result<std::variant<Startup, CancelKey>> read_startup(Link& link, const TlsAcceptor* tls,
+Result<std::variant<Startup, CancelKey>> read_startup(Link& link, const io::TlsContext* tls,
                                                       io::Deadline deadline);
 
 }  // namespace spillway::pgwire
