@@ -31,8 +31,9 @@ Status Keeper::create(io::Environment& environment, const KeeperOptions& options
   RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, environment.disk().list(options.directory));
   if (!names.empty()) return error(Code::already_exists, "{} is not empty", options.directory);
-  return ControlFile(environment, options.cluster, options.directory)
-      .save(Replica::empty_state(options, members));
+  ControlState state = Replica::empty_state(options, members);
+  state.start = state.durable = state.base = start;
+  return ControlFile(environment, options.cluster, options.directory).save(state);
 }
 
 Result<std::unique_ptr<Keeper>> Keeper::open(io::Environment& environment, const KeeperOptions& options) {
