@@ -39,6 +39,7 @@ const Expression* NodeBinder::call_function(std::string_view name, Expressions a
   if (const std::optional<Type> type = conversion_named(name); type && arguments.size() == 1) {
     if (const Expression* converted = binder_.coerce(arguments[0], *type, Coercion::kExplicit))
       return converted;
+    no_such_routine(ExpressionKind::kFunction, name, arguments);
   }
   const std::span<const Routine> candidates = routines_named(name);
   if (candidates.empty() && is_postgres_function(name)) unsupported(fmt::format("function {}", name));

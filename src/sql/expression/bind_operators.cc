@@ -47,6 +47,11 @@ const Expression* call_operator(std::string_view symbol, Expressions operands, B
   if (const Routine* chosen = choose_routine(kOperator, symbol, candidates, operands)) {
     return make_call(kOperator, *chosen, operands, binder);
   }
+  // PostgreSQL would take the literal for JSON, and the string for a key to remove.
+  if (symbol == "-" && operands[0]->type.is(kUnknown) &&
+      category_of(operands.back()->type) == TypeCategory::kString) {
+    unsupported("type jsonb");
+  }
   if (symbol != "||") no_such_routine(kOperator, symbol, operands);
 
   if (operands[0]->type.is_array || operands[1]->type.is_array) unsupported("concatenating arrays");

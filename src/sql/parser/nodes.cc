@@ -1,42 +1,18 @@
 #include "sql/parser/nodes.h"
 
 #include <array>
-#include <cstring>
 #include <vector>
 
+#include "sql/parser/messages.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
 namespace {
 
-template <typename Member>
-Member member_at(const ProtobufCMessage& message, size_t offset) {
-  Member member;
-  std::memcpy(&member, reinterpret_cast<const char*>(&message) + offset, sizeof(member));
-  return member;
-}
-
-// A Node is a union of pointers to messages, which all lie at one offset.
-const ProtobufCMessage* content_of(const Node& node) {
-  if (node.node_case == PG_QUERY__NODE__NODE__NOT_SET) return nullptr;
-  return member_at<const ProtobufCMessage*>(node.base, offsetof(Node, list));
-}
-
-void walk_message(const ProtobufCMessage* message, absl::FunctionRef<bool(const Node&)> visit) {
-  if (message == nullptr) return;
-  if (message->descriptor == &pg_query__node__descriptor)
-    return walk(*reinterpret_cast<const Node*>(message), visit);
-  for (const ProtobufCFieldDescriptor& field :
-       std::span(message->descriptor->fields, message->descriptor->n_fields)) {
-    if (field.type != PROTOBUF_C_TYPE_MESSAGE) continue;
-    if (field.label == PROTOBUF_C_LABEL_REPEATED) {
-      const std::span children(member_at<const ProtobufCMessage* const*>(*message, field.offset),
-                               member_at<size_t>(*message, field.quantifier_offset));
-      for (const ProtobufCMessage* child : children) walk_message(child, visit);
-    } else if ((field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) == 0) {
-      walk_message(member_at<const ProtobufCMessage*>(*message, field.offset), visit);
-    }
-  }
+void walk_message(const ProtobufCMessage& message, absl::FunctionRef<bool(const Node&)> visit) {
+  if (message.descriptor == &pg_query__node__descriptor && !visit(reinterpret_cast<const Node&>(message)))
+    return;
+  for_each_child(message, [&](const ProtobufCMessage& child) { walk_message(child, visit); });
 }
 
 struct ColumnName {
@@ -126,13 +102,12 @@ std::string_view string_of(const Node& node) {
 }
 
 std::string_view kind_name(const Node& node) {
-  const ProtobufCMessage* content = content_of(node);
-  return content == nullptr ? "nothing" : content->descriptor->short_name;
+  std::string_view name = "nothing";
+  for_each_child(node.base, [&](const ProtobufCMessage& content) { name = content.descriptor->short_name; });
+  return name;
 }
 
-void walk(const Node& node, absl::FunctionRef<bool(const Node&)> visit) {
-  if (visit(node)) walk_message(content_of(node), visit);
-}
+void walk(const Node& node, absl::FunctionRef<bool(const Node&)> visit) { walk_message(node.base, visit); }
 
 std::string_view builtin_name(NodeList name) {
   if (name.size() > 2) unsupported("a name in another database");

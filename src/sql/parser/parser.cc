@@ -5,7 +5,7 @@
 
 #include <future>
 
-#include "base/check.h"
+#include "sql/parser/messages.h"
 #include "sql/parser/nesting.h"
 #include "sql/parser/nodes.h"
 #include "sql/types/error.h"
@@ -56,15 +56,8 @@ const PgQuery__ParseResult& parse(const char* text, Arena& arena) {
     error.position = result.error->cursorpos;
     throw error;
   }
-  ProtobufCAllocator allocator{.alloc = [](void* owner, size_t bytes) -> void* {
-                                 return bytes > kMaxValueBytes ? nullptr
-                                                               : static_cast<Arena*>(owner)->allocate(bytes);
-                               },
-                               .free = [](void*, void*) {},
-                               .allocator_data = &arena};
-  const PgQuery__ParseResult* tree = pg_query__parse_result__unpack(
-      &allocator, result.parse_tree.len, reinterpret_cast<const uint8_t*>(result.parse_tree.data));
-  if (tree == nullptr) fail(sqlstate::kProgramLimitExceeded, "statement is too large");
+  const auto* tree = reinterpret_cast<const PgQuery__ParseResult*>(
+      unpack(pg_query__parse_result__descriptor, {result.parse_tree.data, result.parse_tree.len}, arena));
   for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
     check_depth(*statement->stmt, kMaxTreeDepth);
   }
@@ -93,23 +86,6 @@ ParseTree::ParseTree(std::string_view text) {
         {statement->stmt,
          trimmed(std::string_view(terminated, text.size()).substr(statement->stmt_location, bytes))});
   }
-}
-
-std::string deparse_expression(const Node& expression) {
-  constexpr std::string_view kPrefix = "SELECT ";
-  // The library deparses only whole statements, so the expression is grafted into one.
-  Arena arena;
-  const PgQuery__ParseResult& tree = parse("SELECT 1", arena);
-  tree.stmts[0]->stmt->select_stmt->target_list[0]->res_target->val = const_cast<Node*>(&expression);
-  std::string packed(pg_query__parse_result__get_packed_size(&tree), '\0');
-  pg_query__parse_result__pack(&tree, reinterpret_cast<uint8_t*>(packed.data()));
-
-  const auto deparse = [&] { return pg_query_deparse_protobuf({packed.size(), packed.data()}); };
-  const PgQueryDeparseResult result = std::async(std::launch::async, deparse).get();
-  const absl::Cleanup free_result = [&] { pg_query_free_deparse_result(result); };
-  if (result.error != nullptr)
-    unsupported(fmt::format("storing this expression ({})", result.error->message));
-  return result.query + kPrefix.size();
 }
 
 }  // namespace spillway::sql

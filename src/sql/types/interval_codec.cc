@@ -38,7 +38,6 @@ class IntervalParser {
   };
 
   void read_phrases() {
-    scanner_.skip('@');
     while (skip_separators(), !scanner_.done()) {
       if (equals_ignoring_case(scanner_.rest(), "ago")) {
         micros_ = -micros_;
@@ -159,7 +158,10 @@ class IntervalParser {
   }
 
   void skip_separators() {
-    scanner_.take_while([](char character) { return is_space(character) || character == ','; });
+    scanner_.take_while([](char next) {
+      return is_space(next) ||
+             (absl::ascii_ispunct(next) && std::string_view("+-.:/").find(next) == std::string_view::npos);
+    });
   }
 
   [[noreturn]] void reject() const {

@@ -45,7 +45,8 @@ int64_t advance_from(Call call, Interval interval, int64_t moment) {
 
 template <TypeId kType>
 int64_t go_back(Call call, int64_t moment, Interval interval) {
-  return advance<kType>(call, moment, negate_interval(interval));
+  const bool is_finite = kType == kDate ? is_finite_date(moment) : is_finite_timestamp(moment);
+  return advance<kType>(call, moment, is_finite ? negate_interval(interval) : Interval());
 }
 
 // PostgreSQL reads names such as CET as abbreviations, without summer time, and signs as POSIX's.

@@ -1,0 +1,78 @@
+#include "sql/parser/messages.h"
+
+#include <pg_query/pg_query.pb-c.h>
+
+#include <cstring>
+#include <span>
+
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+namespace {
+
+template <typename Member>
+Member member_at(const ProtobufCMessage& message, size_t offset) {
+  Member member;
+  std::memcpy(&member, reinterpret_cast<const char*>(&message) + offset, sizeof(member));
+  return member;
+}
+
+// A Node is a union of some 240 kinds of message, of which only the one that is set is of interest.
+std::span<const ProtobufCFieldDescriptor> fields_of(const ProtobufCMessage& message) {
+  const ProtobufCMessageDescriptor* descriptor = message.descriptor;
+  if (descriptor != &pg_query__node__descriptor) return {descriptor->fields, descriptor->n_fields};
+  const auto kind = reinterpret_cast<const PgQuery__Node&>(message).node_case;
+  const ProtobufCFieldDescriptor* field = protobuf_c_message_descriptor_get_field(descriptor, kind);
+  return {field, field == nullptr ? 0U : 1U};
+}
+
+std::span<ProtobufCMessage* const> children_in(const ProtobufCMessage& message,
+                                               const ProtobufCFieldDescriptor& field) {
+  if (field.type != PROTOBUF_C_TYPE_MESSAGE) return {};
+  if (field.label == PROTOBUF_C_LABEL_REPEATED) {
+    return {member_at<ProtobufCMessage**>(message, field.offset),
+            member_at<size_t>(message, field.quantifier_offset)};
+  }
+  const bool is_alternative = (field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) != 0;
+  if (is_alternative && member_at<uint32_t>(message, field.quantifier_offset) != field.id) return {};
+  return {reinterpret_cast<ProtobufCMessage* const*>(reinterpret_cast<const char*>(&message) + field.offset),
+          1};
+}
+
+}  // namespace
+
+std::string pack(const ProtobufCMessage& message) {
+  std::string packed(protobuf_c_message_get_packed_size(&message), '\0');
+  protobuf_c_message_pack(&message, reinterpret_cast<uint8_t*>(packed.data()));
+  return packed;
+}
+
+ProtobufCMessage* unpack(const ProtobufCMessageDescriptor& descriptor, std::string_view packed,
+                         Arena& arena) {
+  // No exception may cross the library, so a size that the arena would refuse is refused here.
+  const auto allocate = [](void* owner, size_t bytes) -> void* {
+    return bytes > kMaxValueBytes ? nullptr : static_cast<Arena*>(owner)->allocate(bytes);
+  };
+  ProtobufCAllocator allocator{.alloc = allocate, .free = [](void*, void*) {}, .allocator_data = &arena};
+  ProtobufCMessage* message = protobuf_c_message_unpack(&descriptor, &allocator, packed.size(),
+                                                        reinterpret_cast<const uint8_t*>(packed.data()));
+  if (message == nullptr) fail(sqlstate::kProgramLimitExceeded, "statement is too large");
+  return message;
+}
+
+void for_each_child(const ProtobufCMessage& message, absl::FunctionRef<void(ProtobufCMessage&)> visit) {
+  for (const ProtobufCFieldDescriptor& field : fields_of(message)) {
+    for (ProtobufCMessage* child : children_in(message, field)) {
+      if (child != nullptr) visit(*child);
+    }
+  }
+}
+
+void clear_locations(ProtobufCMessage& message) {
+  if (const auto* field = protobuf_c_message_descriptor_get_field_by_name(message.descriptor, "location")) {
+    std::memset(reinterpret_cast<char*>(&message) + field->offset, 0, sizeof(int32_t));
+  }
+  for_each_child(message, clear_locations);
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,158 @@
+#include "sql/parser/parser.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "io/real/environment.h"
+#include "sql/expression/testing/evaluate.h"
+#include "sql/parser/normalizer.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+namespace {
+
+using testing::ElementsAre;
+
+std::string repeated(std::string_view text, int times) {
+  std::string all;
+  while (times-- > 0) all += text;
+  return all;
+}
+
+std::string_view state_of_parsing(const std::string& text) {
+  try {
+    const ParseTree tree(text);
+    return "ok";
+  } catch (const SqlError& error) {
+    return error.state.code;
+  }
+}
+
+// Text that nests when `before` and `after` are repeated around a number.
+struct Nesting {
+  std::string_view before;
+  std::string_view after;
+
+  std::string at_depth(int depth) const { return repeated(before, depth) + "1" + repeated(after, depth); }
+};
+
+constexpr auto kNestings = std::to_array<Nesting>({
+    {"(", "+1)"},
+    {"", "+1"},
+    {"- ", ""},
+    {"", "::int"},
+    {"abs(", ")"},
+    {"(SELECT ", ")"},
+    {"ARRAY[", "]"},
+    {"CASE WHEN true AND true THEN ", " END"},
+    {"", " BETWEEN 1 AND 2 IS NULL"},
+    {"", ", 1 UNION SELECT 1"},
+    {"", ", 1 case, 1 UNION SELECT 1 end"},
+    {"t.and + ", ""},
+    {"", "+E'\\''/*/**/,*/||$a$,$a$"},
+    {"E''\n'\\',' ||", ""},
+});
+
+TEST(Parser, NoNestingOverflowsTheStackOfATask) {
+  io::RealEnvironment().run([] {
+    for (const Nesting& nesting : kNestings) {
+      for (const int depth : {10, 22, 45, 70, 140, 300, 900}) evaluate_sql(nesting.at_depth(depth));
+      EXPECT_EQ(state_of_parsing("SELECT " + nesting.at_depth(100'000)), "54001") << nesting.at_depth(1);
+    }
+    EXPECT_EQ(state_of_parsing("SELECT FROM t" + repeated(" JOIN t ON a AND b", 100'000)), "54001");
+    EXPECT_EQ(evaluate_sql("1" + repeated("+1", 140)), "141::int4");
+  });
+}
+
+TEST(Parser, LongListsAreNotNesting) {
+  EXPECT_EQ(state_of_parsing("INSERT INTO t VALUES (0, 0)" + repeated(", (1, 2)", 5000)), "ok");
+  EXPECT_EQ(state_of_parsing("SELECT true" + repeated(" OR a BETWEEN 1 AND 2", 5000)), "ok");
+  EXPECT_EQ(state_of_parsing("SELECT CASE" + repeated(" WHEN a THEN 1", 5000) + " END"), "ok");
+  EXPECT_EQ(state_of_parsing(repeated("SELECT 1 FROM t JOIN u ON true;", 2000)), "ok");
+}
+
+TEST(Parser, SplitsStatementsAndLocatesErrors) {
+  const ParseTree tree("SELECT ';' ;; COMMIT ");
+  ASSERT_EQ(tree.statements().size(), 2U);
+  EXPECT_EQ(tree.statements()[0].text, "SELECT ';'");
+  EXPECT_EQ(tree.statements()[1].text, "COMMIT");
+  EXPECT_THAT([] { ParseTree("SELECT 1 FRM t"); },
+              testing::Throws<SqlError>(testing::Field(&SqlError::position, 14)));
+}
+
+// DEFAULT and CHECK are stored this way, so a bracket that goes missing would change their meaning.
+TEST(Parser, DeparsedExpressionMeansTheSame) {
+  for (const std::string_view text : {"-5",
+                                      "(1 + 2) * -3",
+                                      "1 - (2 - 3)",
+                                      "- (1 + 2)",
+                                      "(-5)::text",
+                                      "(1 + 2)::text || 'a''\\'",
+                                      "NOT (true AND false)",
+                                      "(true OR false) AND false",
+                                      "(NOT true) IS NULL",
+                                      "(true OR NULL) IS NULL",
+                                      "(1 = 1) = (2 = 3)",
+                                      "(true OR false) = false",
+                                      "(false AND true) IS NOT TRUE",
+                                      "(NOT NULL) IN (true, false)",
+                                      "(true OR true) BETWEEN false AND false",
+                                      "(true OR false)::int",
+                                      "(1 IS NULL) = false",
+                                      "'abc'::char",
+                                      "char 'abc'",
+                                      "'1'::numeric(5, 2)",
+                                      "(1 IN (1, 2))::int",
+                                      "(false AND false) IS DISTINCT FROM true",
+                                      "('a' || 'b') LIKE 'a!b' ESCAPE '!'",
+                                      "(true OR true) = ANY ('{f}')",
+                                      "(date '2024-01-01' + interval '1 day') AT TIME ZONE 'Asia/Tokyo'",
+                                      "extract(year FROM date '2024-01-01')",
+                                      "trim(BOTH 'x' FROM 'xax')",
+                                      "position('a' || 'b' IN 'cab')",
+                                      "substring('abc' FOR 2)",
+                                      "current_timestamp(2)"}) {
+    const ParseTree tree(fmt::format("SELECT {}", text));
+    const std::string deparsed = deparse_expression(*first_output(tree));
+    EXPECT_THAT(evaluate_sql(text), testing::HasSubstr("::")) << text;
+    EXPECT_EQ(evaluate_sql(deparsed), evaluate_sql(text)) << text << " became " << deparsed;
+  }
+}
+
+TEST(Normalizer, ReplacesLiteralsWithTypedParameters) {
+  Normalizer normalizer;
+  ASSERT_TRUE(
+      normalizer.normalize("update t1 SET a = a-5, b='x' /* = 1 */ WHERE \"=2\"=5000000000 AND'y'<1.5;"));
+  EXPECT_EQ(normalizer.text(), "update t1 SET a = a-$1, b=$2 /* = 1 */ WHERE \"=2\"=$3 AND $4<$5;");
+  EXPECT_THAT(normalizer.literals(), ElementsAre("5", "x", "5000000000", "y", "1.5"));
+  using enum TypeId;
+  EXPECT_THAT(normalizer.types(), ElementsAre(kInt4, kUnknown, kInt8, kUnknown, kNumeric));
+}
+
+TEST(Normalizer, LeavesLiteralsThatAParameterWouldChange) {
+  Normalizer normalizer;
+  for (const std::string_view text :
+       {"SELECT a, b FROM t ORDER BY 1, 2", "SELECT DISTINCT ON (1) a FROM t", "SELECT -2147483648",
+        "SELECT a = date '2024-01-01'", "SELECT a = 'it''s'", "SELECT a = 'one'\n'string'",
+        "SELECT a = E'\\n'", "SELECT a = $$ = 1$$"}) {
+    ASSERT_TRUE(normalizer.normalize(text));
+    EXPECT_EQ(normalizer.text(), text);
+  }
+  for (const std::string_view text : {"", "BEGIN", "SELECT 1; SELECT 2", "SELECT $1, 2", "SELECT a = 1x"}) {
+    EXPECT_FALSE(normalizer.normalize(text)) << text;
+  }
+}
+
+TEST(Normalizer, KeyTellsTheTypesOfLiteralsApart) {
+  const auto key_of = [](std::string_view text) {
+    Normalizer normalizer;
+    EXPECT_TRUE(normalizer.normalize(text));
+    return std::string(normalizer.cache_key());
+  };
+  EXPECT_EQ(key_of("SELECT a / 1"), key_of("SELECT a / 22"));
+  EXPECT_NE(key_of("SELECT a / 1"), key_of("SELECT a / 1.0"));
+  EXPECT_NE(key_of("SELECT a / 1"), key_of("SELECT a / '1'"));
+}
+
+}  // namespace
+}  // namespace spillway::sql
