@@ -93,6 +93,7 @@ TEST_F(Rejoin, DoesNotHelpAWriterThatTheNodeHadHelpedToDepose) {
     // Nodes 0 and 2 now both believe in the first writer, and would be a majority for it.
     keepers.crash(0);
     keepers.roll_back(0, before_the_promise);
+    network().reset_connections(first.machine().name());  // Or news of the promise may still be under way.
     network().heal();
     keepers.cut(first, {1});
     keepers.start(0);
