@@ -90,4 +90,7 @@ struct Table {
   std::shared_ptr<Counter> row_ids;  // Gives the keys of a table without a primary key.
 };
 
+// A name as text that reads back as the same name.
+std::string quoted_if_needed(std::string_view name);
+
 }  // namespace spillway::sql

@@ -15,7 +15,15 @@
 
 namespace spillway::sql {
 
-enum class Storage : uint8_t { kOneByte, kTwoBytes, kFourBytes, kEightBytes, kUuid, kSized, kNumeric };
+enum class Storage : uint8_t {
+  kOneByte,
+  kTwoBytes,
+  kFourBytes,
+  kEightBytes,
+  kSixteenBytes,
+  kSized,
+  kNumeric
+};
 
 struct StoredField {
   uint16_t column;
@@ -59,6 +67,9 @@ class RowReader {
   std::vector<KeyStep> key_steps_;
   std::vector<StoredField> fields_;
 };
+
+// The key of a row in a table without a primary key.
+void encode_row_id(int64_t row_id, std::string& key);
 
 // For Column::backfill.
 std::string stored_form(const Column& column, Value value);

@@ -43,6 +43,11 @@ class Value {
     return value;
   }
 
+  // `coefficient` is an integer, or the bytes of an Int128.
+  static constexpr Value of_scaled(Value coefficient, uint16_t scale) {
+    return {coefficient.word_, coefficient.tag_ | uint64_t{scale} << kScaleShift};
+  }
+
   constexpr bool is_null() const { return tag_ == 0; }
   // For conditions, where NULL counts as false.
   constexpr bool is_true() const { return word_ != 0; }

@@ -1,0 +1,88 @@
+#include "sql/catalog/catalog.h"
+
+#include "spillway/transaction.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/catalog/records.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr ObjectId kIdCounter{0};
+constexpr int64_t kFirstUserOid = 16384;  // Clients take lower ones for PostgreSQL's own objects.
+
+void for_each_record(Transaction& transaction, RecordKind kind,
+                     absl::FunctionRef<void(ObjectId, Bytes)> visit) {
+  const std::string begin(1, static_cast<char>(kind));
+  const std::string end(1, static_cast<char>(begin[0] + 1));
+  Cursor cursor = or_fail(transaction.scan(first_tree, {begin, end}));
+  while (or_fail(cursor.next())) visit(id_in_record_key(cursor.key()), cursor.value());
+}
+
+}  // namespace
+
+Catalog::Catalog(Database& database) : database_(database) {
+  Transaction transaction(database);
+  or_fail(transaction.begin({.isolation = Isolation::read_committed}));
+
+  std::map<ObjectId, Int128> unclaimed;
+  for_each_record(transaction, RecordKind::kCounter,
+                  [&](ObjectId id, Bytes record) { unclaimed[id] = decode_counter(record); });
+  const auto claim = [&](ObjectId id, int64_t first) {
+    const auto stored = unclaimed.extract(id);
+    return std::make_shared<Counter>(database, id, stored ? stored.mapped() : first);
+  };
+  ids_ = claim(kIdCounter, kFirstUserOid);
+
+  Tables tables;
+  for_each_record(transaction, RecordKind::kTable, [&](ObjectId id, Bytes record) {
+    tables[id] = std::make_shared<Table>(decode_table(record, claim));
+  });
+
+  // Counters are written outside transactions, so DROP and ROLLBACK leave theirs behind. Tidying
+  // them must not keep a database whose log is full from serving reads.
+  for (const auto& [id, next] : unclaimed)
+    transaction.erase(first_tree, record_key(RecordKind::kCounter, id)).ignore();
+  transaction.commit().ignore();
+
+  current_ = make_schema(std::move(tables));
+  version_ = current_->version();
+}
+
+std::shared_ptr<const Schema> Catalog::current() const {
+  const std::lock_guard held(mutex_);
+  return current_;
+}
+
+std::shared_ptr<const Schema> Catalog::derive(const Schema& base, const TableChanges& changes) {
+  Tables tables = base.tables();
+  for (const auto& [id, table] : changes) {
+    if (table) {
+      tables[id] = table;
+    } else {
+      tables.erase(id);
+    }
+  }
+  return make_schema(std::move(tables));
+}
+
+void Catalog::publish(const TableChanges& changes) {
+  const std::lock_guard held(mutex_);
+  current_ = derive(*current_, changes);
+  version_.store(current_->version(), std::memory_order_release);
+}
+
+ObjectId Catalog::new_id() {
+  const Int128 id = ids_->take();
+  if (id > INT32_MAX) fail(sqlstate::kProgramLimitExceeded, "the database has run out of object ids");
+  return static_cast<ObjectId>(id);
+}
+
+std::shared_ptr<Counter> Catalog::new_counter(int64_t first) {
+  return std::make_shared<Counter>(database_, new_id(), first);
+}
+
+std::shared_ptr<const Schema> Catalog::make_schema(Tables tables) {
+  return std::make_shared<Schema>(SchemaVersion{++schemas_made_}, std::move(tables));
+}
+
+}  // namespace spillway::sql

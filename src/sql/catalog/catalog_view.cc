@@ -1,0 +1,73 @@
+#include "sql/catalog/catalog_view.h"
+
+#include "sql/catalog/engine_errors.h"
+#include "sql/catalog/records.h"
+
+namespace spillway::sql {
+
+CatalogView::CatalogView(Catalog& catalog, Transaction& transaction)
+    : catalog_(catalog), transaction_(transaction) {
+  rebuild();
+}
+
+std::shared_ptr<const Table> CatalogView::lock_name(std::string_view name) {
+  or_fail(transaction_.lock_key(first_tree, name_key(name)));
+  return owner_of(name);
+}
+
+std::shared_ptr<const Table> CatalogView::lock_owner(std::string_view name, LockWait wait) {
+  std::shared_ptr<const Table> table = owner_of(name);
+  while (table) {
+    const Status locked = transaction_.lock_tree(table->tree, LockMode::exclusive, wait);
+    if (!locked.is(Code::not_found)) or_fail(locked);
+    // While we waited, the name may have come to mean another table, or none.
+    std::shared_ptr<const Table> latest = owner_of(name);
+    if (latest == table) {
+      or_fail(locked);
+      break;
+    }
+    table = std::move(latest);
+  }
+  return table;
+}
+
+void CatalogView::store(Table table) {
+  const ObjectId id = table.id;
+  or_fail(transaction_.put(first_tree, record_key(RecordKind::kTable, id), encode_table(table)));
+  changes_[id] = std::make_shared<Table>(std::move(table));
+  rebuild();
+}
+
+void CatalogView::remove(const Table& table) {
+  or_fail(transaction_.erase(first_tree, record_key(RecordKind::kTable, table.id)));
+  changes_[table.id] = nullptr;
+  rebuild();
+}
+
+void CatalogView::roll_back_to(TableChanges changes) {
+  if (changes_.empty()) return;
+  changes_ = std::move(changes);
+  rebuild();
+}
+
+Status CatalogView::commit() {
+  if (changes_.empty()) return transaction_.commit();
+  Status committed = transaction_.commit([this] { catalog_.publish(changes_); });
+  roll_back_to({});
+  return committed;
+}
+
+void CatalogView::rebuild() {
+  schema_ = catalog_.current();
+  committed_version_ = schema_->version();
+  if (!changes_.empty()) schema_ = catalog_.derive(*schema_, changes_);
+  version_ = schema_->version();
+}
+
+std::shared_ptr<const Table> CatalogView::owner_of(std::string_view name) {
+  refresh();
+  const Table* owner = schema_->owner_of(name);
+  return owner == nullptr ? nullptr : schema_->tables().at(owner->id);
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,55 @@
+// CatalogView is the schema as one session sees it: the committed one, and over it the DDL of the
+// session's open transaction.
+//   V1. It changes only when the session calls it, so a statement sees one schema.
+//   V2. DDL is an ordinary write of the transaction, so it is atomic and durable with the rest.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "spillway/transaction.h"
+#include "sql/catalog/catalog.h"
+
+namespace spillway::sql {
+
+class CatalogView {
+ public:
+  CatalogView(Catalog& catalog, Transaction& transaction);
+
+  Catalog& catalog() const { return catalog_; }
+  const std::shared_ptr<const Schema>& schema() const { return schema_; }
+  SchemaVersion version() const { return version_; }
+
+  // Takes in the DDL that others have committed.
+  void refresh() {
+    if (catalog_.version() != committed_version_) [[unlikely]]
+      rebuild();
+  }
+
+  // These two keep others from changing what they return until the transaction ends. They find a
+  // table by any of its relation names, and give null if there is none.
+  std::shared_ptr<const Table> lock_name(std::string_view name);
+  std::shared_ptr<const Table> lock_owner(std::string_view name, LockWait wait = LockWait::wait);
+
+  // The caller has locked the table and any new names.
+  void store(Table table);
+  void remove(const Table& table);
+
+  const TableChanges& changes() const { return changes_; }
+  void roll_back_to(TableChanges changes);
+  // Commits the transaction, and with it the changes.
+  Status commit();
+
+ private:
+  void rebuild();
+  std::shared_ptr<const Table> owner_of(std::string_view name);
+
+  Catalog& catalog_;
+  Transaction& transaction_;
+  SchemaVersion committed_version_{};
+  SchemaVersion version_{};
+  TableChanges changes_;
+  std::shared_ptr<const Schema> schema_;
+};
+
+}  // namespace spillway::sql

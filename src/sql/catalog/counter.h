@@ -1,0 +1,49 @@
+// Counter hands out the numbers of a sequence, hidden row ids, or object ids. Any task may call it.
+//   C1. It stands outside the caller's transaction: a number is spent even if that rolls back.
+//   C2. No number is handed out twice, across crashes too, since each block of numbers is reserved
+//       durably before its first use. A crash skips the rest of the block.
+#pragma once
+
+#include <cstdint>
+
+#include "base/latch.h"
+#include "io/sync.h"
+#include "sql/catalog/table.h"
+#include "sql/types/numeric.h"
+
+namespace spillway {
+class Database;
+}
+
+namespace spillway::sql {
+
+class Counter {
+ public:
+  Counter(Database& database, ObjectId id, Int128 next) : database_(database), id_(id), next_(next) {}
+
+  ObjectId id() const { return id_; }
+
+  // `step` is the same in every call. The result is wide so that the caller can see an overflow.
+  Int128 take(int64_t step = 1);
+  void restart_at(Int128 next);
+
+ private:
+  // Blocks begin small, so that a quiet sequence has small gaps, and grow so that a busy one seldom waits.
+  static constexpr int64_t kFirstBlock = 32;
+  static constexpr int64_t kLargestBlock = 1 << 16;
+
+  void reserve_block(int64_t step);
+  void store(Int128 next_after_crash);
+
+  Database& database_;
+  const ObjectId id_;
+
+  io::Mutex storing_;
+  int64_t block_ = kFirstBlock;
+
+  Latch latch_;
+  Int128 next_;
+  int64_t reserved_ = 0;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,145 @@
+#include "sql/catalog/records.h"
+
+#include "base/codec.h"
+#include "sql/catalog/counter.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+
+void finish(const Decoder& decoder) {
+  if (!decoder.ok() || !decoder.at_end()) fail(sqlstate::kDataCorrupted, "a catalog record is malformed");
+}
+
+template <typename Item, typename Put>
+void put_list(Encoder& out, const std::vector<Item>& items, Put put) {
+  out.put(static_cast<uint32_t>(items.size()));
+  for (const Item& item : items) put(out, item);
+}
+
+template <typename Get>
+auto get_list(Decoder& in, Get get) {
+  std::vector<decltype(get(in))> items;
+  for (auto count = in.get<uint32_t>(); count > 0 && in.ok(); --count) items.push_back(get(in));
+  return items;
+}
+
+bool get_flag(Decoder& in) { return in.get<uint8_t>() != 0; }
+std::string get_string(Decoder& in) { return std::string(in.get_sized()); }
+
+void put_sequence(Encoder& out, const Sequence& sequence) {
+  out.put_sized(sequence.name).put(sequence.start).put(sequence.increment);
+  out.put(sequence.minimum).put(sequence.maximum).put(sequence.counter->id());
+}
+
+Sequence get_sequence(Decoder& in, CounterSource counters) {
+  Sequence sequence{get_string(in), in.get<int64_t>(), in.get<int64_t>(), in.get<int64_t>(),
+                    in.get<int64_t>()};
+  sequence.counter = counters(in.get<ObjectId>(), sequence.start);
+  return sequence;
+}
+
+void put_column(Encoder& out, const Column& column) {
+  out.put_sized(column.name).put(column.type.id).put(column.type.modifier).put<uint8_t>(column.not_null);
+  out.put_sized(column.default_text).put(column.identity).put_sized(column.backfill);
+  out.put<uint8_t>(column.sequence.has_value());
+  if (column.sequence) put_sequence(out, *column.sequence);
+}
+
+Column get_column(Decoder& in, CounterSource counters) {
+  Column column{.name = get_string(in),
+                .type = {in.get<TypeId>(), in.get<int32_t>()},
+                .not_null = get_flag(in),
+                .default_text = get_string(in),
+                .identity = in.get<Identity>(),
+                .backfill = get_string(in)};
+  if (get_flag(in)) column.sequence = get_sequence(in, counters);
+  return column;
+}
+
+void put_index_column(Encoder& out, const IndexColumn& column) {
+  out.put(column.column).put<uint8_t>(column.descending).put<uint8_t>(column.nulls_first);
+}
+
+IndexColumn get_index_column(Decoder& in) { return {in.get<uint16_t>(), get_flag(in), get_flag(in)}; }
+
+void put_index(Encoder& out, const Index& index) {
+  out.put(index.id).put_sized(index.name).put(index.kind).put(index.tree);
+  put_list(out, index.columns, put_index_column);
+}
+
+Index get_index(Decoder& in) {
+  return {in.get<ObjectId>(), get_string(in), in.get<IndexKind>(), in.get<TreeId>(),
+          get_list(in, get_index_column)};
+}
+
+void put_check(Encoder& out, const Check& check) {
+  out.put(check.id).put_sized(check.name).put_sized(check.text);
+}
+
+Check get_check(Decoder& in) { return {in.get<ObjectId>(), get_string(in), get_string(in)}; }
+
+}  // namespace
+
+std::string record_key(RecordKind kind, ObjectId id) {
+  std::string key;
+  Encoder(key).put(kind).put(id);
+  return key;
+}
+
+ObjectId id_in_record_key(Bytes key) {
+  Decoder in(key.substr(1));
+  const auto id = in.get<ObjectId>();
+  finish(in);
+  return id;
+}
+
+std::string name_key(std::string_view name) {
+  return static_cast<char>(RecordKind::kName) + std::string(name);
+}
+
+std::string encode_counter(Int128 next) {
+  std::string record;
+  Encoder(record).put(static_cast<uint64_t>(next)).put(static_cast<int64_t>(next >> 64));
+  return record;
+}
+
+Int128 decode_counter(Bytes record) {
+  Decoder in(record);
+  const auto low = in.get<uint64_t>();
+  const auto high = in.get<int64_t>();
+  finish(in);
+  return Int128{high} << 64 | low;
+}
+
+std::string encode_table(const Table& table) {
+  std::string record;
+  Encoder out(record);
+  out.put(kFormatVersion).put(table.id).put_sized(table.name).put(table.tree);
+  put_list(out, table.columns, put_column);
+  put_list(out, table.indexes, put_index);
+  put_list(out, table.checks, put_check);
+  if (table.primary_key() == nullptr) out.put(table.row_ids->id());
+  return record;
+}
+
+Table decode_table(Bytes record, CounterSource counters) {
+  Decoder in(record);
+  if (const auto version = in.get<uint8_t>(); version != kFormatVersion) {
+    fail(sqlstate::kDataCorrupted, "the catalog has format {}, and this program reads {}", version,
+         kFormatVersion);
+  }
+  Table table{.id = in.get<ObjectId>(),
+              .name = get_string(in),
+              .tree = in.get<TreeId>(),
+              .columns = get_list(in, [&](Decoder& rest) { return get_column(rest, counters); }),
+              .indexes = get_list(in, get_index),
+              .checks = get_list(in, get_check)};
+  if (table.primary_key() == nullptr) table.row_ids = counters(in.get<ObjectId>(), 1);
+  finish(in);
+  return table;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,230 @@
+#include "sql/rows/row_format.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "base/bytes.h"
+#include "sql/types/compare.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t kWideBytes = 16;
+constexpr uint16_t kWideNumeric = 0x8000;  // Set in the scale if the coefficient has 128 bits.
+constexpr uint8_t kMoreSizeBytes = 0x80;
+
+Storage storage_of(Type type) {
+  switch (type.id) {
+    case TypeId::kBool:
+      return Storage::kOneByte;
+    case TypeId::kInt2:
+      return Storage::kTwoBytes;
+    case TypeId::kInt4:
+    case TypeId::kDate:
+      return Storage::kFourBytes;
+    case TypeId::kInt8:
+    case TypeId::kOid:
+    case TypeId::kFloat8:
+    case TypeId::kTimestamp:
+    case TypeId::kTimestampTz:
+      return Storage::kEightBytes;
+    case TypeId::kUuid:
+    case TypeId::kInterval:
+      return Storage::kSixteenBytes;
+    case TypeId::kNumeric:
+      return Storage::kNumeric;
+    default:
+      return Storage::kSized;
+  }
+}
+
+std::span<const IndexColumn> key_columns(const Table& table) {
+  const Index* primary_key = table.primary_key();
+  return primary_key == nullptr ? std::span<const IndexColumn>() : primary_key->columns;
+}
+
+std::vector<StoredField> stored_fields(const Table& table) {
+  std::vector<StoredField> fields;
+  for (size_t position = 0; position < table.columns.size(); ++position) {
+    const Column& column = table.columns[position];
+    const bool in_key = std::ranges::count(key_columns(table), position, &IndexColumn::column) > 0;
+    if (in_key && is_recoverable_from_key(column.type)) continue;
+    fields.push_back({static_cast<uint16_t>(position), storage_of(column.type), !column.not_null});
+  }
+  return fields;
+}
+
+template <typename T>
+void put(char*& at, T number) {
+  store(at, number);
+  at += sizeof number;
+}
+
+template <typename T>
+T take(const char*& at) {
+  return load<T>(std::exchange(at, at + sizeof(T)));
+}
+
+Value take_bytes(const char*& at, size_t size) {
+  return Value::of_bytes({std::exchange(at, at + size), size});
+}
+
+size_t most_stored_bytes(Value value) {
+  constexpr size_t marker_and_header = 1 + sizeof(uint16_t) + sizeof(int64_t);
+  return marker_and_header + (value.has_bytes() ? value.bytes().size() : 0);
+}
+
+void put_sized(char*& at, Bytes bytes) {
+  size_t size = bytes.size();
+  for (; size >= kMoreSizeBytes; size >>= 7) put(at, static_cast<uint8_t>(size | kMoreSizeBytes));
+  put(at, static_cast<uint8_t>(size));
+  at = copy_bytes(at, bytes);
+}
+
+Value take_sized(const char*& at) {
+  size_t size = 0;
+  for (int shift = 0;; shift += 7) {
+    const auto byte = take<uint8_t>(at);
+    size |= size_t{byte & (kMoreSizeBytes - 1U)} << shift;
+    if (byte < kMoreSizeBytes) return take_bytes(at, size);
+  }
+}
+
+void put_numeric(char*& at, Value value) {
+  put(at, static_cast<uint16_t>(value.numeric().scale | (value.has_bytes() ? kWideNumeric : 0)));
+  if (value.has_bytes()) {
+    at = copy_bytes(at, value.bytes());
+  } else {
+    put(at, value.integer());
+  }
+}
+
+Value take_numeric(const char*& at) {
+  const auto scale = take<uint16_t>(at);
+  if (scale < kWideNumeric) return Value::of_scaled(Value::of_integer(take<int64_t>(at)), scale);
+  return Value::of_scaled(take_bytes(at, kWideBytes), scale - kWideNumeric);
+}
+
+void put_field(char*& at, StoredField field, Value value) {
+  if (field.nullable) put<uint8_t>(at, value.is_null() ? 0 : 1);
+  if (value.is_null()) return;
+  switch (field.storage) {
+    case Storage::kOneByte:
+      return put(at, static_cast<int8_t>(value.integer()));
+    case Storage::kTwoBytes:
+      return put(at, static_cast<int16_t>(value.integer()));
+    case Storage::kFourBytes:
+      return put(at, static_cast<int32_t>(value.integer()));
+    case Storage::kEightBytes:
+      return put(at, value.integer());
+    case Storage::kSixteenBytes:
+      at = copy_bytes(at, value.bytes());
+      return;
+    case Storage::kSized:
+      return put_sized(at, value.bytes());
+    case Storage::kNumeric:
+      return put_numeric(at, value);
+  }
+}
+
+[[gnu::always_inline]] inline Value take_field(const char*& at, StoredField field) {
+  if (field.nullable && take<uint8_t>(at) == 0) return Value::null();
+  switch (field.storage) {
+    case Storage::kOneByte:
+      return Value::of_integer(take<int8_t>(at));
+    case Storage::kTwoBytes:
+      return Value::of_integer(take<int16_t>(at));
+    case Storage::kFourBytes:
+      return Value::of_integer(take<int32_t>(at));
+    case Storage::kEightBytes:
+      return Value::of_integer(take<int64_t>(at));
+    case Storage::kSixteenBytes:
+      return take_bytes(at, kWideBytes);
+    case Storage::kSized:
+      return take_sized(at);
+    case Storage::kNumeric:
+      return take_numeric(at);
+  }
+  __builtin_unreachable();
+}
+
+}  // namespace
+
+RowFormat::RowFormat(const Table& table) : fields_(stored_fields(table)) {
+  for (const IndexColumn& column : key_columns(table))
+    key_fields_.emplace_back(column.column, key_field(table, column));
+}
+
+void RowFormat::encode_key(const Value* row, std::string& key) const {
+  key.clear();
+  for (const auto& [column, field] : key_fields_) append_key(field, row[column], key);
+}
+
+void RowFormat::encode_value(const Value* row, std::string& value) const {
+  size_t most_bytes = 0;
+  for (const StoredField field : fields_) most_bytes += most_stored_bytes(row[field.column]);
+  value.resize(most_bytes);
+  char* at = value.data();
+  for (const StoredField field : fields_) put_field(at, field, row[field.column]);
+  value.resize(at - value.data());
+}
+
+RowReader::RowReader(const Table& table, const std::vector<bool>& wanted)
+    : table_(&table), fields_(stored_fields(table)) {
+  for (const IndexColumn& column : key_columns(table)) {
+    const Type type = table.columns[column.column].type;
+    KeyPart part = KeyPart::kText;
+    if (is_ordered_as_integer(type)) part = KeyPart::kInteger;
+    if (type.is(TypeId::kUuid)) part = KeyPart::kUuid;
+    if (!is_recoverable_from_key(type)) part = KeyPart::kSkipped;
+    key_steps_.push_back({column.column, part});
+  }
+  while (!key_steps_.empty() && !wanted[key_steps_.back().column]) key_steps_.pop_back();
+  while (!fields_.empty() && !wanted[fields_.back().column]) fields_.pop_back();
+}
+
+void RowReader::read(Bytes key, Bytes value, Value* row) const {
+  read_key(key, row);
+  const char* at = value.data();
+  const char* const end = at + value.size();
+  auto field = fields_.begin();
+  for (; field != fields_.end() && at != end; ++field) row[field->column] = take_field(at, *field);
+  for (; field != fields_.end(); ++field) {
+    at = table_->columns[field->column].backfill.data();
+    row[field->column] = take_field(at, *field);
+  }
+}
+
+void RowReader::read_key(Bytes key, Value* row) const {
+  const char* at = key.data();
+  for (const auto [column, part] : key_steps_) {
+    if (part == KeyPart::kInteger) {
+      row[column] = Value::of_integer(take_integer_key(at));
+    } else if (part == KeyPart::kText) {
+      row[column] = take_bytes(at, std::strlen(at));
+      ++at;
+    } else if (part == KeyPart::kUuid) {
+      row[column] = take_bytes(at, kWideBytes);
+    } else {
+      Bytes rest = key.substr(at - key.data());
+      skip_key({.type = table_->columns[column].type, .nullable = false}, rest);
+      at = rest.data();
+    }
+  }
+}
+
+void encode_row_id(int64_t row_id, std::string& key) {
+  key.clear();
+  append_key({.type = TypeId::kInt8, .nullable = false}, Value::of_integer(row_id), key);
+}
+
+std::string stored_form(const Column& column, Value value) {
+  std::string bytes(most_stored_bytes(value), 0);
+  char* at = bytes.data();
+  put_field(at, {0, storage_of(column.type), !column.not_null}, value);
+  bytes.resize(at - bytes.data());
+  return bytes;
+}
+
+}  // namespace spillway::sql
