@@ -3,6 +3,7 @@
 //   C2. It may point into the parse tree, the Schema and the Planner's arena. Its plan keeps them.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -14,6 +15,11 @@ class Execution;
 class Explanation;
 
 using ResultColumns = std::optional<std::vector<ResultColumn>>;  // Absent if it returns no rows.
+
+inline bool same_types(const ResultColumns& left, const ResultColumns& right) {
+  if (!left || !right) return !left && !right;
+  return std::ranges::equal(*left, *right, {}, &ResultColumn::type, &ResultColumn::type);
+}
 
 class Command {
  public:

@@ -18,6 +18,7 @@ namespace spillway::sql {
 class Schema;
 class SessionState;
 class Settings;
+class Workspace;
 struct Plan;
 
 using Slot = uint32_t;
@@ -40,22 +41,22 @@ class Execution {
 
   // The plan and the parameters must last until finish().
   void start(const Plan& plan, std::span<const Value> parameters);
-  void finish();
+  void finish() { view_.reset(); }
 
   SessionState& session() const { return session_; }
   Transaction& transaction() const { return transaction_; }
   Client& client() const;
   Settings& settings() const;
   const Schema& schema() const;
+  Workspace& workspace() const;
   const TimeContext& time() const { return time_; }
 
   const Plan& plan() const { return *plan_; }
   std::span<const Value> parameters() const { return parameters_; }
+  bool has_view() const { return view_.has_value(); }
   const View& view() const { return *view_; }
   Value* frame() { return frame_.data(); }
   RowBuffers& buffers() { return buffers_; }
-  // For the one who writes rows, who resets it after each.
-  Arena& row_arena() { return row_arena_; }
 
   // For evaluating expressions over the frame, with their results in `arena`.
   EvaluationContext context(Arena& arena) {
@@ -83,7 +84,6 @@ class Execution {
   std::vector<Value> frame_;
   TimeContext time_;
   StatementCache cache_;
-  Arena row_arena_;
   RowBuffers buffers_;
   uint32_t steps_ = 0;
 };

@@ -5,26 +5,25 @@
 #include <string_view>
 #include <vector>
 
+#include "spillway/transaction.h"
 #include "sql/catalog/schema.h"
 #include "sql/executor/command.h"
+#include "sql/executor/key_search.h"
 #include "sql/expression/expression.h"
 #include "sql/parser/parser.h"
-#include "sql/rows/key_format.h"
 
 namespace spillway::sql {
 
 // A place in a tree that the statement will visit, known from its parameters alone.
 struct KeyHint {
-  struct Part {
-    KeyField field;
-    const Expression* value;
-  };
-
   TreeId tree{};
-  std::vector<Part> parts;
+  std::vector<KeyPart> parts;
 };
 
-struct Plan {
+struct Plan : std::enable_shared_from_this<Plan> {
+  // Starts to fetch the pages of the hints, so that their misses overlap.
+  void prefetch(Transaction& transaction, std::span<const Value> parameters, std::string& key_buffer) const;
+
   std::shared_ptr<const Schema> schema;
   std::shared_ptr<const ParseTree> parse_tree;
   Arena arena;
@@ -36,8 +35,11 @@ struct Plan {
   size_t slots = 0;
   std::vector<TreeId> tables;  // To be locked before it runs.
   std::vector<KeyHint> hints;
+  std::vector<uint32_t> hinted_parameters;  // Those that the hints use.
   std::string_view writes_as;  // "UPDATE" and the like, if a read-only transaction must refuse it.
   bool needs_view = false;
+  bool searches_public = true;     // As the search path was when it was made.
+  bool is_reusable = true;         // Otherwise it depends on the state of its session.
   bool is_query = false;           // It fixes the transaction's isolation level.
   bool ends_failed_block = false;  // It may run in a transaction that has failed.
 };

@@ -4,26 +4,15 @@
 // After a call fails the transaction holds part of the change, and must be rolled back.
 #pragma once
 
-#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "sql/catalog/table.h"
-#include "sql/executor/execution.h"
-#include "sql/expression/expression.h"
+#include "sql/executor/operator.h"
 #include "sql/rows/row_format.h"
 
 namespace spillway::sql {
-
-struct Assignment {
-  Slot slot;
-  const Expression* value;
-};
-
-inline void assign(std::span<const Assignment> assignments, Value* frame, EvaluationContext& context) {
-  for (const Assignment& assignment : assignments)
-    frame[assignment.slot] = assignment.value->evaluate(context);
-}
 
 class TableWriter {
  public:
@@ -32,22 +21,25 @@ class TableWriter {
 
   const Table& table() const { return table_; }
 
-  // For W1, before any of the calls below gets a new row.
   void check_constraints(Execution& execution, const Value* row) const;
+  // Leaves the key and value of a new row in the execution's buffers.
+  void encode_new(Execution& execution, const Value* row) const;
 
   void insert(Execution& execution, const Value* row) const;
-  // Gives the first unique index in which the row's key is taken, if there is one.
-  const Index* try_insert(Execution& execution, const Value* row) const;
-  [[noreturn]] void fail_as_duplicate(Execution& execution, const Index& index, const Value* row) const;
+  // For ON CONFLICT. If the row's key is taken in one of the arbiters, gives that index and has no
+  // effect. Either way the row's own key is left in the execution's buffers.
+  const Index* try_insert(Execution& execution, const Value* row,
+                          std::span<const Index* const> arbiters) const;
 
-  // The caller has locked the row at `key`.
+  // The caller has locked the row at `key`. The new key is left in the execution's buffers.
   void update(Execution& execution, Bytes key, const Value* old_row, const Value* new_row) const;
   void erase(Execution& execution, Bytes key, const Value* old_row) const;
 
-  // False if the index is unique and has that key already.
-  bool add_to_index(Execution& execution, const Index& index, Bytes key, const Value* row) const;
-
  private:
+  InsertOutcome try_add_entry(Execution& execution, const Index& index, const Value* row) const;
+  void add_entry(Execution& execution, const Index& index, const Value* row) const;
+  void add_row_without_key(Execution& execution) const;
+
   const Table& table_;
   RowFormat format_;
   std::vector<const Expression*> checks_;

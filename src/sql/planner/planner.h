@@ -5,12 +5,15 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "sql/executor/execution.h"
 #include "sql/executor/plan.h"
 #include "sql/expression/binder.h"
 
 namespace spillway::sql {
+
+class Names;
 
 class Planner {
  public:
@@ -29,17 +32,40 @@ class Planner {
 
   // The first of `count` consecutive slots.
   Slot add_slots(size_t count);
+  // A scan decodes only the columns that are used.
+  void mark_used(const Expression& expression);
+  void mark_used(Slot slot);
+  bool is_used(Slot slot) const { return slot < used_.size() && used_[slot]; }
 
   // The expression with its constant parts computed. Null stays null.
   const Expression* fold(const Expression* expression);
+  // Null if there are none.
+  const Expression* all_of(Expressions conditions);
+
+  // Has the leaf of this key prefetched, if it is known from the parameters alone.
+  void hint(TreeId tree, std::span<const KeyPart> key);
+
+  // The names of the queries around the subquery that is being planned, outermost first.
+  std::vector<const Names*>& enclosing_names() { return enclosing_names_; }
 
  private:
   Plan& plan_;
   ParameterTypes& parameters_;
   Binder binder_;
+  std::vector<bool> used_;
+  std::vector<const Names*> enclosing_names_;
 };
 
-// The name without its schema, which must be public.
-std::string_view relation_name(const PgQuery__RangeVar& name);
+// Whether the name can mean something in the schema public, the only one that holds tables.
+bool is_in_public(std::string_view schema, bool searches_public);
+[[noreturn]] void fail_undefined_table(const PgQuery__RangeVar& name);
+
+// For the clauses of a statement that are valid PostgreSQL, and are not implemented.
+inline void reject(bool is_present, std::string_view feature) {
+  if (is_present) unsupported(feature);
+}
+
+// protobuf-c gives absent text as an empty string.
+inline bool is_given(const char* text) { return text != nullptr && *text != '\0'; }
 
 }  // namespace spillway::sql

@@ -1,0 +1,45 @@
+#include "sql/executor/cursors.h"
+
+#include <algorithm>
+
+#include "sql/executor/plan.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t kMaxCursors = 1000;
+
+}  // namespace
+
+Run* Cursors::find(std::string_view name) const {
+  const auto found = std::ranges::find(open_, name, &Open::name);
+  return found == open_.end() ? nullptr : found->run.get();
+}
+
+Run& Cursors::get(std::string_view name) const {
+  Run* run = find(name);
+  if (run == nullptr) fail(sqlstate::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
+  return *run;
+}
+
+void Cursors::add(std::string_view name, std::unique_ptr<Run> run) {
+  if (find(name) != nullptr) fail(sqlstate::kDuplicateCursor, R"(cursor "{}" already exists)", name);
+  if (open_.size() == kMaxCursors) fail(sqlstate::kProgramLimitExceeded, "too many open cursors");
+  open_.push_back({std::string(name), Mark{++declared_}, std::move(run)});
+}
+
+void Cursors::close(std::string_view name) {
+  const Run* closed = &get(name);
+  std::erase_if(open_, [&](const Open& cursor) { return cursor.run.get() == closed; });
+}
+
+void Cursors::close_after(Mark mark) {
+  std::erase_if(open_, [&](const Open& cursor) { return cursor.mark > mark; });
+}
+
+bool Cursors::any_reads(TreeId table) const {
+  return std::ranges::any_of(
+      open_, [&](const Open& cursor) { return std::ranges::count(cursor.run->plan().tables, table) > 0; });
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,39 @@
+#include "sql/executor/execution.h"
+
+#include "io/task.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/executor/plan.h"
+#include "sql/executor/session_state.h"
+
+namespace spillway::sql {
+
+Execution::Execution(SessionState& session)
+    : session_(session), transaction_(session.transaction), host_(&session) {}
+
+void Execution::start(const Plan& plan, std::span<const Value> parameters) {
+  plan_ = &plan;
+  parameters_ = parameters;
+  if (frame_.size() < plan.slots) frame_.resize(plan.slots);
+  time_ = session_.time();
+  cache_.clear();
+
+  if (!plan.writes_as.empty()) session_.block.require_writable(plan.writes_as);
+  if (plan.is_query) session_.block.note_query();
+  // Above READ COMMITTED even SELECT 1 fixes the snapshot, and a row that it lacks must not be found.
+  if (plan.needs_view || (plan.is_query && session_.block.options().isolation != Isolation::read_committed)) {
+    view_.emplace(or_fail(transaction_.view()));
+  }
+  if (plan.hints.size() > 1) plan.prefetch(transaction_, parameters, buffers_.key);
+}
+
+Client& Execution::client() const { return session_.client; }
+Settings& Execution::settings() const { return session_.settings; }
+const Schema& Execution::schema() const { return *session_.catalog.schema(); }
+Workspace& Execution::workspace() const { return session_.workspace; }
+
+void Execution::yield() {
+  io::yield();
+  or_fail(transaction_.check_interrupt());
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,56 @@
+// Query is the command of a SELECT: a tree of operators that leaves its result in consecutive slots.
+#pragma once
+
+#include "sql/executor/command.h"
+#include "sql/executor/operator.h"
+
+namespace spillway::sql {
+
+class Query final : public Command {
+ public:
+  Query(OperatorPointer root, Slot first, std::vector<ResultColumn> columns)
+      : Command(std::move(columns)), root_(std::move(root)), first_(first) {}
+
+  static Completion completion(uint64_t rows) { return {"SELECT", rows}; }
+
+  const Operator& root() const { return *root_; }
+  std::span<const Value> row_in(Execution& execution) const {
+    return {execution.frame() + first_, columns()->size()};
+  }
+
+  Completion run(Execution& execution, RowSink& sink) const override {
+    const std::span<const Value> row = row_in(execution);
+    const std::unique_ptr<Rows> rows = root_->open(execution);
+    uint64_t count = 0;
+    for (rows->start(); rows->next(); ++count) sink.row(row);
+    return completion(count);
+  }
+
+  void explain(Explanation& explanation) const override { root_->explain(explanation); }
+
+ private:
+  OperatorPointer root_;
+  Slot first_;
+};
+
+// A subquery within an expression.
+class InnerQuery final : public Subquery {
+ public:
+  InnerQuery(OperatorPointer root, Slot first) : root_(std::move(root)), first_(first) {}
+
+  const Operator& root() const { return *root_; }
+
+  void run(EvaluationContext& context, absl::FunctionRef<bool(Value)> consume) const override {
+    Execution& execution = Execution::of(context);
+    const std::unique_ptr<Rows> rows = root_->open(execution);
+    for (rows->start(); rows->next();) {
+      if (!consume(execution.frame()[first_])) return;
+    }
+  }
+
+ private:
+  OperatorPointer root_;
+  Slot first_;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,105 @@
+#include "sql/executor/run.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/executor/plan.h"
+#include "sql/executor/query.h"
+#include "sql/executor/workspace.h"
+
+namespace spillway::sql {
+namespace {
+
+class KeptRows final : public Rows, public RowSink {
+ public:
+  KeptRows(Workspace& workspace, std::span<Value> current) : memory_(workspace), current_(current) {}
+
+  void row(std::span<const Value> values) override {
+    for (const Value value : values) {
+      memory_.use(2 * sizeof value + (value.has_bytes() ? value.bytes().size() : 0),
+                  "a result that is fetched in parts");
+      values_.push_back(value.copy_to(arena_));
+    }
+  }
+
+  void start() override { position_ = 0; }
+
+  bool next() override {
+    if (position_ == values_.size()) return false;
+    for (Value& value : current_) value = values_[position_++];
+    return true;
+  }
+
+ private:
+  MemoryGrant memory_;
+  std::span<Value> current_;
+  Arena arena_;
+  std::vector<Value> values_;
+  size_t position_ = 0;
+};
+
+}  // namespace
+
+void Run::reset() {
+  if (plan_) close();
+  state_ = State::kReady;
+  parameters_.clear();
+  if (arena_.reserved_bytes() > 0) arena_.reset();
+}
+
+Completion Run::run(const Plan& plan, RowSink& sink) {
+  state_ = State::kSpent;
+  const absl::Cleanup finish = [this] { execution_.finish(); };
+  execution_.start(plan, parameters_);
+  return plan.command->run(execution_, sink);
+}
+
+void Run::open(const Plan& plan, const Command& command) {
+  state_ = State::kSpent;
+  plan_ = plan.shared_from_this();
+  command_ = &command;
+  execution_.start(plan, parameters_);
+  if (const auto* query = dynamic_cast<const Query*>(&command)) {
+    rows_ = query->root().open(execution_);
+    row_ = query->row_in(execution_);
+    completion_ = Query::completion(0);
+  } else {
+    kept_row_.resize(command.columns()->size());
+    auto kept = std::make_unique<KeptRows>(execution_.workspace(), kept_row_);
+    completion_ = command.run(execution_, *kept);
+    rows_ = std::move(kept);
+    row_ = kept_row_;
+  }
+  rewind();
+  state_ = State::kOpen;
+}
+
+Completion Run::fetch(uint64_t max_rows, RowSink& sink) {
+  if (state_ != State::kOpen) fail(sqlstate::kObjectNotInPrerequisiteState, "the portal cannot be run");
+  state_ = State::kSpent;  // For good, if a step throws.
+  uint64_t count = 0;
+  while (count < max_rows && !is_exhausted_) {
+    is_exhausted_ = !rows_->next();
+    if (is_exhausted_) break;
+    sink.row(row_);
+    ++count;
+  }
+  state_ = State::kOpen;
+  fetched_ += count;
+  return {completion_.verb, completion_.rows ? std::optional(count) : std::nullopt};
+}
+
+uint64_t Run::rewind() {
+  rows_->start();
+  const uint64_t passed = is_exhausted_ || fetched_ == 0 ? fetched_ : fetched_ - 1;
+  fetched_ = 0;
+  is_exhausted_ = false;
+  return passed;
+}
+
+void Run::close() {
+  rows_.reset();
+  execution_.finish();
+  plan_.reset();
+}
+
+}  // namespace spillway::sql

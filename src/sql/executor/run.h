@@ -1,0 +1,67 @@
+// Run holds the parameters of a statement, and runs it all at once or a few rows at a time. It is
+// the working part of a portal and of a cursor, and can be used again.
+//   U1. A query is computed only as far as it is fetched. Any other statement runs to its end when
+//       it is opened, and its rows are kept.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "sql/executor/command.h"
+#include "sql/executor/execution.h"
+#include "sql/executor/operator.h"
+
+namespace spillway::sql {
+
+class Run {
+ public:
+  enum class State : uint8_t { kReady, kOpen, kSpent };
+
+  explicit Run(SessionState& session) : execution_(session) {}
+
+  State state() const { return state_; }
+
+  // Makes it ready, without parameters.
+  void reset();
+  // Its bytes must last until the next reset(), as those in parameter_arena() do.
+  void add_parameter(Value value) { parameters_.push_back(value); }
+  std::span<Value> add_null_parameters(size_t count) {
+    parameters_.resize(count);
+    return parameters_;
+  }
+  Arena& parameter_arena() { return arena_; }
+  std::span<const Value> parameters() const { return parameters_; }
+
+  Completion run(const Plan& plan, RowSink& sink);
+
+  // `command` returns rows, and belongs to the plan.
+  void open(const Plan& plan, const Command& command);
+  // Counts the rows of this call, which are fewer than `max_rows` only at the end.
+  Completion fetch(uint64_t max_rows, RowSink& sink);
+  uint64_t fetched() const { return fetched_; }
+  // Gives the number of rows that lie before the one on which it stood.
+  uint64_t rewind();
+
+  // While it is open.
+  const Plan& plan() const { return *plan_; }
+  const ResultColumns& columns() const { return command_->columns(); }
+
+ private:
+  void close();
+
+  State state_ = State::kReady;
+  Arena arena_;
+  std::vector<Value> parameters_;
+  std::shared_ptr<const Plan> plan_;
+  const Command* command_ = nullptr;
+  Execution execution_;
+  std::unique_ptr<Rows> rows_;
+  std::vector<Value> kept_row_;
+  std::span<const Value> row_;
+  Completion completion_;
+  uint64_t fetched_ = 0;
+  bool is_exhausted_ = false;
+};
+
+}  // namespace spillway::sql

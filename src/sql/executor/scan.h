@@ -1,0 +1,45 @@
+// Scan reads a table through its primary key or a secondary index, in that key's order.
+#pragma once
+
+#include <string>
+
+#include "sql/executor/key_search.h"
+#include "sql/executor/operator.h"
+#include "sql/rows/row_format.h"
+
+namespace spillway::sql {
+
+// Where a table's row lies in the frame: its columns, then its stored key and value.
+struct TableSlots {
+  static size_t count(const Table& table) { return table.columns.size() + 2; }
+
+  Slot key() const { return first + static_cast<Slot>(table->columns.size()); }
+  Slot value() const { return key() + 1; }
+
+  const Table* table = nullptr;
+  Slot first = 0;
+};
+
+struct Scan final : Operator {
+  Scan(TableSlots row_slots, RowReader row_reader) : slots(row_slots), reader(std::move(row_reader)) {}
+
+  std::unique_ptr<Rows> open(Execution& execution) const override;
+  void explain(Explanation& explanation) const override;
+
+  TreeId tree() const { return index == nullptr ? slots.table->tree : index->tree; }
+  bool is_secondary() const { return index != nullptr && !index->is_primary(); }
+  bool has_whole_unique_key() const {
+    return index != nullptr && index->is_unique() && search.equal.size() == index->columns.size();
+  }
+
+  TableSlots slots;
+  RowReader reader;
+  std::string alias;
+  const Index* index = nullptr;  // Null for the whole table, in no promised order.
+  KeySearch search;
+  Direction direction = Direction::forward;
+  const Expression* searched = nullptr;  // The conditions that `search` stands for, for EXPLAIN.
+  const Expression* filter = nullptr;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,118 @@
+#include "sql/executor/sequences.h"
+
+#include <absl/container/inlined_vector.h>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "sql/executor/execution.h"
+#include "sql/executor/session_state.h"
+#include "sql/expression/expression.h"
+
+namespace spillway::sql {
+namespace {
+
+// Reads a name as it would be written in a statement.
+std::string relation_named(std::string_view text) {
+  for (const std::string_view schema : {"public.", R"("public".)"}) {
+    if (text.starts_with(schema)) text.remove_prefix(schema.size());
+  }
+  if (text.size() > 1 && text.front() == '"' && text.back() == '"')
+    return std::string(text.substr(1, text.size() - 2));
+  std::string name(text);
+  absl::AsciiStrToLower(&name);
+  return name;
+}
+
+const Table& owner_of(const Schema& schema, std::string_view name) {
+  const Table* owner = schema.owner_of(name);
+  if (owner == nullptr) fail(sqlstate::kUndefinedTable, R"(relation "{}" does not exist)", name);
+  return *owner;
+}
+
+const Sequence& sequence_named(const Schema& schema, std::string_view text) {
+  const std::string name = relation_named(text);
+  const Sequence* sequence = owner_of(schema, name).find_sequence(name);
+  if (sequence == nullptr) fail(sqlstate::kWrongObjectType, R"("{}" is not a sequence)", name);
+  return *sequence;
+}
+
+Value next_value(SessionState& session, const Sequence& sequence) {
+  session.block.require_writable("nextval()");
+  const Int128 wide = sequence.counter->take(sequence.increment);
+  if (wide < sequence.minimum || wide > sequence.maximum) {
+    const bool rises = sequence.increment > 0;
+    fail(sqlstate::kSequenceGeneratorLimitExceeded, R"(nextval: reached {} value of sequence "{}" ({}))",
+         rises ? "maximum" : "minimum", sequence.name, rises ? sequence.maximum : sequence.minimum);
+  }
+  const auto value = static_cast<int64_t>(wide);
+  session.sequence_values[sequence.counter->id()] = value;
+  session.last_sequence_value = value;
+  return Value::of_integer(value);
+}
+
+Value current_value(SessionState& session, const Sequence& sequence) {
+  const auto found = session.sequence_values.find(sequence.counter->id());
+  if (found != session.sequence_values.end()) return Value::of_integer(found->second);
+  fail(sqlstate::kObjectNotInPrerequisiteState,
+       R"(currval of sequence "{}" is not yet defined in this session)", sequence.name);
+}
+
+Value last_value(SessionState& session) {
+  if (session.last_sequence_value) return Value::of_integer(*session.last_sequence_value);
+  fail(sqlstate::kObjectNotInPrerequisiteState, "lastval is not yet defined in this session");
+}
+
+Value set_value(SessionState& session, const Sequence& sequence, int64_t value, bool is_spent) {
+  session.block.require_writable("setval()");
+  if (value < sequence.minimum || value > sequence.maximum) {
+    fail(sqlstate::kNumericValueOutOfRange, R"(setval: value {} is out of bounds for sequence "{}" ({}..{}))",
+         value, sequence.name, sequence.minimum, sequence.maximum);
+  }
+  sequence.counter->restart_at(Int128{value} + (is_spent ? sequence.increment : 0));
+  if (is_spent) session.sequence_values[sequence.counter->id()] = value;
+  return Value::of_integer(value);
+}
+
+Value sequence_of_column(const Schema& schema, std::string_view table_text, std::string_view column,
+                         Arena& arena) {
+  const Table& table = owner_of(schema, relation_named(table_text));
+  const std::optional<size_t> position = table.find_column(column);
+  if (!position) {
+    fail(sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", column, table.name);
+  }
+  const std::optional<Sequence>& sequence = table.columns[*position].sequence;
+  return sequence ? Value::of_bytes(arena.copy("public." + quoted_if_needed(sequence->name))) : Value::null();
+}
+
+}  // namespace
+
+Value NextValue::evaluate(const Expression& /*call*/, EvaluationContext& context) const {
+  return next_value(Execution::of(context).session(), sequence_);
+}
+
+Value SequenceCall::evaluate(const Expression& call, EvaluationContext& context) const {
+  absl::InlinedVector<Value, 3> arguments;
+  for (const Expression* argument : call.arguments) arguments.push_back(argument->evaluate(context));
+  if (std::ranges::any_of(arguments, &Value::is_null)) return Value::null();
+
+  SessionState& session = Execution::of(context).session();
+  const Schema& schema = *session.catalog.schema();
+  switch (function_) {
+    case Function::kNextValue:
+      return next_value(session, sequence_named(schema, arguments[0].bytes()));
+    case Function::kCurrentValue:
+      return current_value(session, sequence_named(schema, arguments[0].bytes()));
+    case Function::kLastValue:
+      return last_value(session);
+    case Function::kSetValue:
+      return set_value(session, sequence_named(schema, arguments[0].bytes()), arguments[1].integer(),
+                       arguments.size() < 3 || arguments[2].boolean());
+    case Function::kSequenceOfColumn:
+      return sequence_of_column(schema, arguments[0].bytes(), arguments[1].bytes(), *context.arena);
+  }
+  UNREACHABLE();
+}
+
+}  // namespace spillway::sql

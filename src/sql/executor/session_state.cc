@@ -1,0 +1,51 @@
+#include "sql/executor/session_state.h"
+
+#include <openssl/rand.h>
+
+#include "io/clock.h"
+
+namespace spillway::sql {
+
+SessionState::SessionState(Database& database, Catalog& shared_catalog, Workspace& shared_workspace,
+                           Client& its_client, Settings& its_settings, int32_t backend_id)
+    : client(its_client),
+      settings(its_settings),
+      workspace(shared_workspace),
+      transaction(database, Confirmation::deferred),
+      catalog(shared_catalog, transaction),
+      block(transaction, catalog, settings, cursors),
+      backend_id_(backend_id) {}
+
+void SessionState::begin_statement() {
+  statement_start_ = clock_timestamp();
+  transaction.begin_statement(settings.limits());
+  if (!block.is_open()) block.begin(statement_start_);
+}
+
+int64_t SessionState::clock_timestamp() {
+  const auto since_epoch = io::wall_time().time_since_epoch();
+  return timestamp_from_unix_micros(std::chrono::floor<std::chrono::microseconds>(since_epoch).count());
+}
+
+// Clients use gen_random_uuid() for tokens, so these must be unpredictable.
+uint64_t SessionState::random_bits() {
+  constexpr int batch = 64;
+  if (random_words_.empty()) {
+    random_words_.resize(batch);
+    if (RAND_bytes(reinterpret_cast<unsigned char*>(random_words_.data()), batch * sizeof(uint64_t)) != 1) {
+      random_words_.clear();
+      fail(sqlstate::kInternalError, "could not generate random values");
+    }
+  }
+  const uint64_t bits = random_words_.back();
+  random_words_.pop_back();
+  return bits;
+}
+
+std::string SessionState::set_setting(std::string_view name, std::string_view value, bool local) {
+  settings.set(name, value, local);
+  block.adopt_settings();
+  return settings.show(name);
+}
+
+}  // namespace spillway::sql

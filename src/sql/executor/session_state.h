@@ -1,0 +1,54 @@
+// SessionState is what a session keeps between statements, and lends to each of them.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "sql/catalog/catalog_view.h"
+#include "sql/executor/client.h"
+#include "sql/executor/cursors.h"
+#include "sql/executor/transaction_block.h"
+#include "sql/executor/workspace.h"
+#include "sql/expression/context.h"
+#include "sql/settings/settings.h"
+
+namespace spillway::sql {
+
+class SessionState final : public FunctionHost {
+ public:
+  SessionState(Database& database, Catalog& shared_catalog, Workspace& shared_workspace, Client& its_client,
+               Settings& its_settings, int32_t backend_id);
+
+  // Notes the time, and begins a transaction unless one is open.
+  void begin_statement();
+  TimeContext time() const { return {settings.time_zone(), block.start_time(), statement_start_}; }
+
+  void notice(NoticeLevel level, SqlState state, std::string message) const {
+    client.notice(level, SqlError(state, std::move(message)));
+  }
+
+  int64_t clock_timestamp() override;
+  uint64_t random_bits() override;
+  std::string setting(std::string_view name) override { return settings.show(name); }
+  std::string set_setting(std::string_view name, std::string_view value, bool local) override;
+  std::string database_name() override { return settings.database(); }
+  int32_t backend_id() override { return backend_id_; }
+
+  Client& client;
+  Settings& settings;
+  Workspace& workspace;
+  Transaction transaction;
+  CatalogView catalog;
+  Cursors cursors;
+  TransactionBlock block;
+  // For currval, by counter, and for lastval.
+  std::map<ObjectId, int64_t> sequence_values;
+  std::optional<int64_t> last_sequence_value;
+
+ private:
+  int32_t backend_id_;
+  int64_t statement_start_ = 0;
+  std::vector<uint64_t> random_words_;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,57 @@
+// Records of a key and a payload, written to a temporary file in runs and read back in order.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "io/disk.h"
+#include "spillway/keys.h"
+
+namespace spillway::sql {
+
+struct Record {
+  Bytes key;
+  Bytes payload;
+};
+
+class SpillFile {
+ public:
+  struct Extent {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+  };
+
+  class Reader {
+   public:
+    Reader(const SpillFile& file, Extent run) : file_(file.file_.get()), unread_(run) {}
+
+    bool next();
+    // Holds until the next call.
+    const Record& record() const { return record_; }
+
+   private:
+    void require(size_t bytes);
+
+    io::File* file_;
+    Extent unread_;
+    std::string buffer_;
+    size_t consumed_ = 0;
+    Record record_;
+  };
+
+  explicit SpillFile(std::unique_ptr<io::File> file) : file_(std::move(file)) {}
+
+  void append(const Record& record);
+  // The records appended since the last call.
+  Extent finish_run();
+
+ private:
+  void flush();
+
+  std::unique_ptr<io::File> file_;
+  std::string buffer_;
+  Extent run_;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,33 @@
+// Operators that handle one row at a time and keep none.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sql/executor/operator.h"
+
+namespace spillway::sql {
+
+// These return `input` itself if there is nothing to do.
+OperatorPointer with_filter(OperatorPointer input, const Expression* condition);
+OperatorPointer with_projection(OperatorPointer input, std::vector<Assignment> assignments);
+
+// The rows of each input in turn.
+OperatorPointer concatenate(std::vector<OperatorPointer> inputs);
+
+// LIMIT and OFFSET, either of which may be absent.
+struct RowWindow {
+  struct Bounds {
+    uint64_t skipped = 0;
+    uint64_t end = UINT64_MAX;  // Counts the skipped rows too.
+  };
+
+  Bounds evaluate(Execution& execution) const;
+
+  const Expression* count = nullptr;
+  const Expression* offset = nullptr;
+};
+
+OperatorPointer with_limit(OperatorPointer input, RowWindow window);
+
+}  // namespace spillway::sql

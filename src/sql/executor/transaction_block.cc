@@ -1,0 +1,133 @@
+#include "sql/executor/transaction_block.h"
+
+#include "sql/catalog/engine_errors.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t kMaxSavepoints = 100'000;
+
+}  // namespace
+
+void TransactionBlock::begin(int64_t now) {
+  options_ = settings_.transaction_options();
+  // READ ONLY is enforced here rather than in the engine, since a savepoint can take it back.
+  or_fail(transaction_.begin({.isolation = options_.isolation}));
+  state_ = State::kImplicit;
+  start_time_ = now;
+}
+
+void TransactionBlock::make_implicit_block() {
+  if (state_ == State::kImplicit) state_ = State::kImplicitBlock;
+}
+
+void TransactionBlock::commit() {
+  cursors_.close_all();
+  const Status committed = catalog_.commit();
+  if (committed.ok()) {
+    settings_.commit();
+  } else {
+    settings_.rollback();
+  }
+  end();
+  or_fail(committed);
+}
+
+void TransactionBlock::rollback() {
+  undo_all();
+  end();
+}
+
+void TransactionBlock::fail() {
+  if (!is_explicit()) return rollback();
+  state_ = State::kFailed;
+  if (marks_.empty() || !undo_to(marks_.back()).ok()) undo_all();
+}
+
+void TransactionBlock::savepoint(std::string_view name) {
+  require_explicit("SAVEPOINT");
+  if (marks_.size() == kMaxSavepoints) sql::fail(sqlstate::kProgramLimitExceeded, "too many savepoints");
+  marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
+                    settings_.mark(), cursors_.mark()});
+}
+
+void TransactionBlock::release(std::string_view name) {
+  require_explicit("RELEASE SAVEPOINT");
+  const size_t position = find_mark(name);
+  or_fail(transaction_.release(marks_[position].savepoint));
+  marks_.resize(position);
+}
+
+void TransactionBlock::rollback_to(std::string_view name) {
+  require_explicit("ROLLBACK TO SAVEPOINT");
+  marks_.resize(find_mark(name) + 1);
+  or_fail(undo_to(marks_.back()));
+  state_ = State::kExplicit;
+}
+
+void TransactionBlock::adopt_settings() {
+  const TransactionOptions wanted = settings_.transaction_options();
+  const bool is_under_way = has_queried_ || !marks_.empty();
+  if (wanted.isolation != options_.isolation) {
+    if (is_under_way) {
+      sql::fail(sqlstate::kActiveSqlTransaction,
+                "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+    or_fail(transaction_.set_options({.isolation = wanted.isolation}));
+  }
+  if (options_.read_only && !wanted.read_only && is_under_way) {
+    sql::fail(sqlstate::kActiveSqlTransaction, "transaction read-write mode must be set before any query");
+  }
+  options_ = wanted;
+}
+
+void TransactionBlock::require_writable(std::string_view statement) const {
+  if (!options_.read_only) return;
+  sql::fail(sqlstate::kReadOnlySqlTransaction, "cannot execute {} in a read-only transaction", statement);
+}
+
+void TransactionBlock::require_block(std::string_view statement) const {
+  if (!is_block()) require_explicit(statement);
+}
+
+void TransactionBlock::forbid_block(std::string_view statement) const {
+  if (is_block())
+    sql::fail(sqlstate::kActiveSqlTransaction, "{} cannot run inside a transaction block", statement);
+}
+
+void TransactionBlock::require_explicit(std::string_view statement) const {
+  if (is_explicit()) return;
+  sql::fail(sqlstate::kNoActiveSqlTransaction, "{} can only be used in transaction blocks", statement);
+}
+
+size_t TransactionBlock::find_mark(std::string_view name) const {
+  for (size_t position = marks_.size(); position-- > 0;) {
+    if (marks_[position].name == name) return position;
+  }
+  sql::fail(sqlstate::kInvalidSavepointSpecification, R"(savepoint "{}" does not exist)", name);
+}
+
+Status TransactionBlock::undo_to(const Mark& mark) {
+  cursors_.close_after(mark.cursors);
+  catalog_.roll_back_to(mark.tables);
+  settings_.rollback_to(mark.settings);
+  options_.read_only = settings_.transaction_options().read_only;
+  return transaction_.rollback_to(mark.savepoint);
+}
+
+void TransactionBlock::undo_all() {
+  cursors_.close_all();
+  catalog_.roll_back_to({});
+  settings_.rollback();
+  transaction_.rollback();
+  marks_.clear();
+}
+
+void TransactionBlock::end() {
+  state_ = State::kNone;
+  has_queried_ = false;
+  marks_.clear();
+  ++number_;
+}
+
+}  // namespace spillway::sql

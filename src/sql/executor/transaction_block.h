@@ -1,0 +1,86 @@
+// TransactionBlock is a session's transaction as PostgreSQL's clients know it: implicit, begun by
+// BEGIN, or failed.
+//   B1. The engine's transaction, the schema, the settings and the cursors begin, end and roll back
+//       to a savepoint together.
+//   B2. An error undoes the work since the last savepoint at once, and so releases its locks,
+//       although the block stays failed until the client ends it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog_view.h"
+#include "sql/executor/cursors.h"
+#include "sql/settings/settings.h"
+
+namespace spillway::sql {
+
+class TransactionBlock {
+ public:
+  TransactionBlock(Transaction& transaction, CatalogView& catalog, Settings& settings, Cursors& cursors)
+      : transaction_(transaction), catalog_(catalog), settings_(settings), cursors_(cursors) {}
+
+  bool is_open() const { return state_ != State::kNone; }
+  bool is_explicit() const { return state_ == State::kExplicit || has_failed(); }
+  bool has_failed() const { return state_ == State::kFailed; }
+  // Whether other statements may share the transaction: after BEGIN, or within one simple query.
+  bool is_block() const { return is_explicit() || state_ == State::kImplicitBlock; }
+  // Rises when a transaction ends.
+  uint64_t number() const { return number_; }
+  int64_t start_time() const { return start_time_; }
+  const TransactionOptions& options() const { return options_; }
+
+  void begin(int64_t now);
+  void make_implicit_block();
+  void make_explicit() { state_ = State::kExplicit; }
+  void commit();
+  void commit_if_implicit() {
+    if (is_open() && !is_explicit()) commit();
+  }
+  void rollback();
+  void fail();
+
+  void savepoint(std::string_view name);
+  void release(std::string_view name);
+  void rollback_to(std::string_view name);
+
+  // After a setting has changed, which may have been a mode of this transaction.
+  void adopt_settings();
+  void note_query() { has_queried_ = true; }
+  void require_writable(std::string_view statement) const;
+  void require_block(std::string_view statement) const;
+  void forbid_block(std::string_view statement) const;
+
+ private:
+  enum class State : uint8_t { kNone, kImplicit, kImplicitBlock, kExplicit, kFailed };
+
+  struct Mark {
+    std::string name;
+    Savepoint savepoint;
+    TableChanges tables;
+    Settings::Mark settings;
+    Cursors::Mark cursors;
+  };
+
+  void require_explicit(std::string_view statement) const;
+  size_t find_mark(std::string_view name) const;
+  Status undo_to(const Mark& mark);
+  void undo_all();
+  void end();
+
+  Transaction& transaction_;
+  CatalogView& catalog_;
+  Settings& settings_;
+  Cursors& cursors_;
+
+  State state_ = State::kNone;
+  bool has_queried_ = false;
+  TransactionOptions options_;
+  uint64_t number_ = 1;
+  int64_t start_time_ = 0;
+  std::vector<Mark> marks_;
+};
+
+}  // namespace spillway::sql

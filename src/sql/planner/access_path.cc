@@ -1,0 +1,229 @@
+#include "sql/planner/access_path.h"
+
+#include <algorithm>
+
+#include "sql/expression/tree.h"
+
+namespace spillway::sql {
+namespace {
+
+enum class Test : uint8_t { kEqual, kInList, kAbove, kBelow, kLike, kNotNull };
+
+// A condition of the form: column, test, a value that is known when the scan starts.
+struct Restriction {
+  const Expression* condition;
+  size_t column;
+  Test test;
+  KeyBound bound;
+};
+
+std::optional<size_t> column_in(const TableSlots& slots, const Expression& expression) {
+  const bool is_own = expression.kind == ExpressionKind::kColumn && expression.index >= slots.first &&
+                      expression.index < slots.key();
+  return is_own ? std::optional<size_t>(expression.index - slots.first) : std::nullopt;
+}
+
+bool is_known_before_scan(const TableSlots& slots, const Expression& expression) {
+  bool known = !expression.depends_on.is_volatile;
+  sql::visit(expression, [&](const Expression& node) { return known = known && !column_in(slots, node); });
+  return known;
+}
+
+bool may_have_prefix(const Expression& pattern) {
+  return pattern.kind != ExpressionKind::kConstant || pattern.constant.bytes().find_first_of("%_\\") != 0;
+}
+
+std::optional<Restriction> as_restriction(const TableSlots& slots, const Expression& condition, bool mirror) {
+  if (condition.kind == ExpressionKind::kIsNotNull && !mirror) {
+    const auto column = column_in(slots, condition.argument(0));
+    return column ? std::optional(Restriction{&condition, *column, Test::kNotNull, {}}) : std::nullopt;
+  }
+  if (condition.arguments.size() != 2) return std::nullopt;
+  const Expression& tested = condition.argument(mirror ? 1 : 0);
+  const Expression& value = condition.argument(mirror ? 0 : 1);
+  const auto column = column_in(slots, tested);
+  if (!column || !is_known_before_scan(slots, value)) return std::nullopt;
+  const auto restrict = [&](Test test, bool inclusive = true) {
+    return Restriction{&condition, *column, test, {&value, inclusive}};
+  };
+
+  if (condition.kind == ExpressionKind::kComparison) {
+    switch (mirror ? mirrored(condition.comparison) : condition.comparison) {
+      case Comparison::kEqual:
+        return restrict(Test::kEqual);
+      case Comparison::kLess:
+        return restrict(Test::kBelow, false);
+      case Comparison::kLessOrEqual:
+        return restrict(Test::kBelow);
+      case Comparison::kGreater:
+        return restrict(Test::kAbove, false);
+      case Comparison::kGreaterOrEqual:
+        return restrict(Test::kAbove);
+      case Comparison::kNotEqual:
+        return std::nullopt;
+    }
+  }
+  if (mirror) return std::nullopt;
+  if (condition.kind == ExpressionKind::kAny && condition.comparison == Comparison::kEqual)
+    return restrict(Test::kInList);
+  const bool is_like = condition.kind == ExpressionKind::kOperator && condition.name == "~~";
+  const Type type = slots.table->columns[*column].type;
+  if (is_like && (type.is(TypeId::kText) || type.is(TypeId::kVarchar)) && may_have_prefix(value))
+    return restrict(Test::kLike);
+  return std::nullopt;
+}
+
+class PathBuilder {
+ public:
+  PathBuilder(const TableSlots& slots, Expressions conditions)
+      : slots_(slots), table_(*slots.table), conditions_(conditions) {
+    for (const Expression* condition : conditions) {
+      for (const bool mirror : {false, true}) {
+        if (const auto restriction = as_restriction(slots, *condition, mirror))
+          restrictions_.push_back(*restriction);
+      }
+    }
+  }
+
+  AccessPath through(const Index& index, std::span<const OrderKey> order) const {
+    AccessPath path{.index = &index, .remaining = {conditions_.begin(), conditions_.end()}};
+    for (const IndexColumn& column : index.columns) {
+      if (add_equality(column, path)) continue;
+      add_range(column, path);
+      break;
+    }
+    if (const std::optional<Direction> direction = direction_for(order, path)) {
+      path.gives_order = true;
+      path.direction = *direction;
+    }
+    return path;
+  }
+
+ private:
+  const Restriction* find(size_t column, Test test) const {
+    const auto found = std::ranges::find_if(restrictions_, [&](const Restriction& restriction) {
+      return restriction.column == column && restriction.test == test;
+    });
+    return found == restrictions_.end() ? nullptr : &*found;
+  }
+
+  static KeyBound use(const Restriction* restriction, AccessPath& path) {
+    if (restriction == nullptr) return {};
+    path.searched.push_back(restriction->condition);
+    if (restriction->test != Test::kLike) std::erase(path.remaining, restriction->condition);
+    path.depends_on_outer_row |=
+        restriction->bound.value != nullptr && restriction->bound.value->depends_on.columns;
+    return restriction->bound;
+  }
+
+  bool add_equality(const IndexColumn& column, AccessPath& path) const {
+    const Restriction* restriction = find(column.column, Test::kEqual);
+    if (restriction == nullptr && std::ranges::none_of(path.search.equal, &KeyPart::is_list)) {
+      restriction = find(column.column, Test::kInList);
+    }
+    if (restriction == nullptr) return false;
+    path.search.equal.push_back(
+        {key_field(table_, column), use(restriction, path).value, restriction->test == Test::kInList});
+    return true;
+  }
+
+  void add_range(const IndexColumn& column, AccessPath& path) const {
+    KeySearch& search = path.search;
+    const size_t used_before = path.searched.size();
+    search.lower = use(find(column.column, Test::kAbove), path);
+    search.upper = use(find(column.column, Test::kBelow), path);
+    if (path.searched.size() == used_before)
+      search.like_pattern = use(find(column.column, Test::kLike), path).value;
+    if (path.searched.size() == used_before) use(find(column.column, Test::kNotNull), path);
+    if (path.searched.size() > used_before) search.ranged = key_field(table_, column);
+  }
+
+  // The entries of a secondary index that are otherwise equal lie in primary key order.
+  std::vector<IndexColumn> ordering_columns(const Index& index) const {
+    std::vector<IndexColumn> columns = index.columns;
+    if (const Index* primary = table_.primary_key())
+      columns.insert(columns.end(), primary->columns.begin(), primary->columns.end());
+    return columns;
+  }
+
+  std::optional<Direction> direction_for(std::span<const OrderKey> order, const AccessPath& path) const {
+    if (order.empty()) return std::nullopt;
+    std::vector<bool> settled(table_.columns.size());
+    for (const Restriction& restriction : restrictions_) {
+      if (restriction.test == Test::kEqual) settled[restriction.column] = true;
+    }
+    const std::vector<IndexColumn> columns = ordering_columns(*path.index);
+    std::optional<bool> backward;
+    for (const OrderKey& key : order) {
+      const std::optional<size_t> column = column_in(slots_, *key.value);
+      if (!column) return std::nullopt;
+      if (settled[*column]) continue;
+      const auto next =
+          std::ranges::find_if(columns, [&](const IndexColumn& other) { return !settled[other.column]; });
+      if (next == columns.end() && table_.primary_key() != nullptr) continue;
+      if (next == columns.end() || next->column != *column) return std::nullopt;
+      const bool reversed = key.descending != next->descending;
+      const bool nulls_agree = key.nulls_first == (next->nulls_first != reversed) || !may_be_null(*column);
+      if (!nulls_agree || backward.value_or(reversed) != reversed) return std::nullopt;
+      backward = reversed;
+      settled[*column] = true;
+    }
+    return backward.value_or(false) ? Direction::backward : Direction::forward;
+  }
+
+  bool may_be_null(size_t column) const {
+    return !table_.columns[column].not_null &&
+           std::ranges::count(restrictions_, column, &Restriction::column) == 0;
+  }
+
+  const TableSlots& slots_;
+  const Table& table_;
+  Expressions conditions_;
+  std::vector<Restriction> restrictions_;
+};
+
+}  // namespace
+
+bool AccessPath::finds_one_row() const {
+  return index != nullptr && index->is_unique() && search.equal.size() == index->columns.size() &&
+         std::ranges::none_of(search.equal, &KeyPart::is_list);
+}
+
+int AccessPath::rank() const {
+  if (index == nullptr) return 0;
+  if (finds_one_row()) return 1000;
+  const bool has_unique_keys = index->is_unique() && search.equal.size() == index->columns.size();
+  const int bounds = (search.lower.value != nullptr) + (search.upper.value != nullptr) +
+                     2 * (search.like_pattern != nullptr);
+  return (has_unique_keys ? 500 : 0) + 10 * static_cast<int>(search.equal.size()) + 2 * bounds +
+         (gives_order ? 1 : 0);
+}
+
+AccessPath choose_access_path(const TableSlots& slots, Expressions conditions,
+                              std::span<const OrderKey> order) {
+  const PathBuilder builder(slots, conditions);
+  AccessPath best{.remaining = {conditions.begin(), conditions.end()}};
+  for (const Index& index : slots.table->indexes) {
+    AccessPath path = builder.through(index, order);
+    if (path.rank() > best.rank()) best = std::move(path);
+  }
+  return best;
+}
+
+std::unique_ptr<Scan> make_scan(const TableSlots& slots, std::string_view alias, const AccessPath& path,
+                                Planner& planner) {
+  std::vector<bool> wanted;
+  for (Slot slot = slots.first; slot < slots.key(); ++slot) wanted.push_back(planner.is_used(slot));
+  auto scan = std::make_unique<Scan>(slots, RowReader(*slots.table, wanted));
+  scan->alias = alias;
+  scan->index = path.index;
+  scan->search = path.search;
+  scan->direction = path.direction;
+  scan->searched = planner.all_of(path.searched);
+  scan->filter = planner.all_of(path.remaining);
+  if (!path.search.ranged && path.direction == Direction::forward)
+    planner.hint(scan->tree(), path.search.equal);
+  return scan;
+}
+
+}  // namespace spillway::sql

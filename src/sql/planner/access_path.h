@@ -1,0 +1,41 @@
+// Choosing how to read one table. There are no statistics: the rules in rank() decide.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "sql/executor/scan.h"
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+using Conditions = std::vector<const Expression*>;
+
+struct OrderKey {
+  const Expression* value = nullptr;
+  bool descending = false;
+  bool nulls_first = false;
+};
+
+struct AccessPath {
+  // A whole unique key first, then more equal columns, then tighter bounds, then the wanted order.
+  int rank() const;
+  bool finds_one_row() const;
+
+  const Index* index = nullptr;
+  KeySearch search;
+  Direction direction = Direction::forward;
+  bool gives_order = false;
+  bool depends_on_outer_row = false;
+  Conditions searched;
+  Conditions remaining;
+};
+
+// Any other table that the conditions name has its row in the frame when the scan starts.
+AccessPath choose_access_path(const TableSlots& slots, Expressions conditions,
+                              std::span<const OrderKey> order = {});
+
+std::unique_ptr<Scan> make_scan(const TableSlots& slots, std::string_view alias, const AccessPath& path,
+                                Planner& planner);
+
+}  // namespace spillway::sql

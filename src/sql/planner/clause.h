@@ -1,0 +1,42 @@
+// Clause binds the expressions of one clause of a statement, and is the Scope in which it does so.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "sql/executor/aggregation.h"
+#include "sql/planner/names.h"
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+class Clause : public Scope {
+ public:
+  // Aggregates are allowed only if there is a list to collect them in. `title` is for errors.
+  Clause(Planner& planner, const Names& names, std::string_view title,
+         std::vector<Aggregate>* aggregates = nullptr)
+      : planner_(planner), names_(names), title_(title), aggregates_(aggregates) {}
+
+  // Its type may be unknown.
+  const Expression* bind(const Node& node) { return planner_.binder().bind(node, *this); }
+  const Expression* bind_value(const Node& node) { return planner_.binder().resolve(bind(node)); }
+  // Null if the node is.
+  const Expression* bind_condition(const Node* node);
+  // A select list or RETURNING, with its stars expanded. The types may be unknown.
+  NamedValues bind_targets(NodeList targets);
+
+  const Expression* column(std::string_view table, std::string_view name) override;
+  const Expression* aggregate(const AggregateCall& call) override;
+  PlannedSubquery subquery(const PgQuery__SelectStmt& select) override;
+  const Expression* function(std::string_view name, Expressions arguments) override;
+
+ private:
+  void expand_star(NodeList name, NamedValues& targets);
+
+  Planner& planner_;
+  const Names& names_;
+  std::string_view title_;
+  std::vector<Aggregate>* aggregates_;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,219 @@
+#include "sql/planner/from_clause.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "sql/expression/tree.h"
+#include "sql/planner/clause.h"
+#include "sql/planner/row_sources.h"
+#include "sql/planner/select.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t kMaxRelations = 32;
+
+NamedValues output_of(const PlannedQuery& query, Arena& arena) {
+  NamedValues columns;
+  for (const ResultColumn& column : query.columns) {
+    const Slot slot = query.first + static_cast<Slot>(columns.size());
+    columns.push_back({column.name, make_column(slot, column.type, column.name, arena), column.table_oid,
+                       column.column_number});
+  }
+  return columns;
+}
+
+Relation relation_over(PlannedQuery& query, std::string alias) {
+  return {.alias = std::move(alias),
+          .first = query.first,
+          .width = query.columns.size(),
+          .rows = std::move(query.root)};
+}
+
+std::vector<std::string_view> shared_names(const PgQuery__JoinExpr& join, const Names& left,
+                                           const Names& right) {
+  std::vector<std::string_view> names;
+  for (const Node* name : nodes(join.using_clause, join.n_using_clause)) names.push_back(string_of(*name));
+  if (!join.is_natural) return names;
+  for (const NamedValue& column : left.columns()) {
+    if (right.find({}, column.name) != nullptr) names.emplace_back(column.name);
+  }
+  return names;
+}
+
+const NamedValue& using_column(const Names& side, std::string_view name) {
+  if (const NamedValue* column = side.find({}, name)) return *column;
+  fail(sqlstate::kUndefinedColumn, R"(column "{}" specified in USING clause does not exist in both tables)",
+       name);
+}
+
+}  // namespace
+
+RelationSet JoinGroup::members() const {
+  RelationSet all = 0;
+  for (const JoinItem& item : items) all |= item.members;
+  return all;
+}
+
+void JoinGroup::merge(JoinGroup other) {
+  std::ranges::move(other.items, std::back_inserter(items));
+  conditions.insert(conditions.end(), other.conditions.begin(), other.conditions.end());
+}
+
+void FromClause::add(const Node& item) {
+  Part part = read(item);
+  names_.add(part.names);
+  group_.merge(std::move(part.group));
+}
+
+void FromClause::add_values(NodeList rows) {
+  PlannedQuery values = plan_values(rows, planner_);
+  Part part = add_relation(relation_over(values, "*VALUES*"), output_of(values, planner_.arena()), nullptr);
+  names_ = std::move(part.names);
+  group_ = std::move(part.group);
+}
+
+const Relation* FromClause::relation_holding(Slot slot) const {
+  const auto found =
+      std::ranges::find_if(relations_, [&](const Relation& relation) { return relation.holds(slot); });
+  return found == relations_.end() ? nullptr : &*found;
+}
+
+RelationSet FromClause::relations_in(const Expression& expression) const {
+  RelationSet found = 0;
+  sql::visit(expression, [&](const Expression& node) {
+    for (size_t i = 0; node.kind == ExpressionKind::kColumn && i < relations_.size(); ++i) {
+      if (relations_[i].holds(node.index)) found |= RelationSet{1} << i;
+    }
+    return node.depends_on.columns;
+  });
+  return found;
+}
+
+std::vector<Slot> FromClause::used_slots(RelationSet members) const {
+  std::vector<Slot> slots;
+  for (size_t i = 0; i < relations_.size(); ++i) {
+    if ((members >> i & 1) == 0) continue;
+    for (Slot slot = relations_[i].first; relations_[i].holds(slot); ++slot) {
+      if (planner_.is_used(slot)) slots.push_back(slot);
+    }
+  }
+  return slots;
+}
+
+FromClause::Part FromClause::read(const Node& item) {
+  switch (item.node_case) {
+    case PG_QUERY__NODE__NODE_RANGE_VAR:
+      return read_table(*item.range_var);
+    case PG_QUERY__NODE__NODE_RANGE_SUBSELECT:
+      return read_subquery(*item.range_subselect);
+    case PG_QUERY__NODE__NODE_RANGE_FUNCTION:
+      return read_function(*item.range_function);
+    case PG_QUERY__NODE__NODE_JOIN_EXPR:
+      return read_join(*item.join_expr);
+    default:
+      unsupported(fmt::format("{} in FROM", kind_name(item)));
+  }
+}
+
+FromClause::Part FromClause::read_table(const PgQuery__RangeVar& name) {
+  const Table& table = planner_.use_table(name);
+  planner_.plan().needs_view = true;
+  const size_t width = TableSlots::count(table);
+  const Slot first = planner_.add_slots(width);
+  return add_relation({table.name, first, width, &table}, columns_of(table, first, planner_.arena()),
+                      name.alias);
+}
+
+FromClause::Part FromClause::read_subquery(const PgQuery__RangeSubselect& subselect) {
+  reject(subselect.lateral, "LATERAL");
+  PlannedQuery query = plan_query(*subselect.subquery->select_stmt, planner_);
+  return add_relation(relation_over(query, {}), output_of(query, planner_.arena()), subselect.alias);
+}
+
+FromClause::Part FromClause::read_function(const PgQuery__RangeFunction& function) {
+  // A function's arguments may name the relations before it, which is a kind of correlation.
+  planner_.enclosing_names().push_back(&names_);
+  const absl::Cleanup leave = [&] { planner_.enclosing_names().pop_back(); };
+  PlannedQuery rows = plan_table_function(function, planner_);
+  std::string& name = rows.columns.front().name;
+  if (function.alias != nullptr) name = function.alias->aliasname;
+  return add_relation(relation_over(rows, name), output_of(rows, planner_.arena()), function.alias);
+}
+
+FromClause::Part FromClause::read_join(const PgQuery__JoinExpr& join) {
+  reject(join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL, "FULL JOIN");
+  reject(join.alias != nullptr || join.join_using_alias != nullptr, "an alias for a join");
+  Part left = read(*join.larg);
+  Part right = read(*join.rarg);
+
+  Part joined{.names = left.names};
+  joined.names.add(right.names);
+  Conditions on{Clause(planner_, joined.names, "JOIN/ON").bind_condition(join.quals)};
+  joined.names.replace_unqualified(merge_columns(join, left.names, right.names, on));
+
+  if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT) std::swap(left, right);
+  for (const Expression* condition : on) add_condition(condition, right.group);
+  if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER) {
+    joined.group = std::move(left.group);
+    joined.group.merge(std::move(right.group));
+    return joined;
+  }
+  has_outer_join_ = true;
+  joined.group.items.push_back({.members = left.group.members() | right.group.members(),
+                                .sides = {std::move(left.group), std::move(right.group)}});
+  return joined;
+}
+
+// The columns of a join: one for each name in USING, and then all the others.
+NamedValues FromClause::merge_columns(const PgQuery__JoinExpr& join, const Names& left, const Names& right,
+                                      Conditions& equalities) {
+  const std::vector<std::string_view> shared = shared_names(join, left, right);
+  NamedValues columns;
+  for (const std::string_view name : shared) {
+    if (find_named(columns, name) != nullptr) {
+      fail(sqlstate::kDuplicateColumn, R"(column name "{}" appears more than once in USING clause)", name);
+    }
+    const Expression* left_value = using_column(left, name).value;
+    const Expression* right_value = using_column(right, name).value;
+    const Expression* unified[] = {left_value, right_value};
+    planner_.binder().unify(unified, "JOIN/USING");
+    equalities.push_back(planner_.binder().apply_operator("=", left_value, right_value));
+    planner_.mark_used(*equalities.back());
+    columns.push_back({std::string(name), unified[join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT ? 1 : 0]});
+  }
+  for (const Names* side : {&left, &right}) {
+    std::ranges::copy_if(side->columns(), std::back_inserter(columns), [&](const NamedValue& column) {
+      return std::ranges::count(shared, column.name) == 0;
+    });
+  }
+  return columns;
+}
+
+FromClause::Part FromClause::add_relation(Relation relation, NamedValues columns,
+                                          const PgQuery__Alias* alias) {
+  if (relations_.size() == kMaxRelations)
+    fail(sqlstate::kStatementTooComplex, "a query may join at most {} tables", kMaxRelations);
+  if (alias != nullptr) {
+    relation.alias = alias->aliasname;
+    if (alias->n_colnames > columns.size()) {
+      fail(sqlstate::kInvalidColumnReference,
+           R"(table "{}" has {} columns available but {} columns specified)", relation.alias, columns.size(),
+           alias->n_colnames);
+    }
+    for (size_t i = 0; i < alias->n_colnames; ++i) columns[i].name = string_of(*alias->colnames[i]);
+  }
+  Part part{.names = {relation.alias, std::move(columns)}};
+  const RelationSet member = RelationSet{1} << relations_.size();
+  part.group.items.push_back({member, &relations_.emplace_back(std::move(relation))});
+  return part;
+}
+
+void FromClause::add_condition(const Expression* condition, JoinGroup& group) {
+  if (condition == nullptr) return;
+  for (const Expression* conjunct : conjuncts_of(*planner_.fold(condition)))
+    group.conditions.push_back(conjunct);
+}
+
+}  // namespace spillway::sql

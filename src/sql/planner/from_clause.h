@@ -1,0 +1,89 @@
+// FromClause reads FROM into the relations that a query joins, and the names that they give it.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "sql/planner/access_path.h"
+#include "sql/planner/names.h"
+
+namespace spillway::sql {
+
+// One bit for each relation, by its position in the FromClause.
+using RelationSet = uint64_t;
+
+// A table, a subquery or a function in FROM.
+struct Relation {
+  bool holds(Slot slot) const { return slot >= first && slot < first + width; }
+  TableSlots table_slots() const { return {table, first}; }
+
+  std::string alias;
+  Slot first = 0;
+  size_t width = 0;
+  const Table* table = nullptr;
+  OperatorPointer rows;  // If it is not a table.
+};
+
+struct JoinGroup;
+
+// A relation, or a left join of two groups whose ON clause is among the right one's conditions.
+struct JoinItem {
+  RelationSet members = 0;
+  Relation* relation = nullptr;
+  std::vector<JoinGroup> sides;
+};
+
+// Items that may be joined in any order.
+struct JoinGroup {
+  RelationSet members() const;
+  void merge(JoinGroup other);
+
+  std::vector<JoinItem> items;
+  Conditions conditions;
+};
+
+class FromClause {
+ public:
+  explicit FromClause(Planner& planner) : planner_(planner) {}
+
+  void add(const Node& item);
+  // For a VALUES list that is a statement of its own.
+  void add_values(NodeList rows);
+  void add_condition(const Expression* condition) { add_condition(condition, group_); }
+
+  const Names& names() const { return names_; }
+  const JoinGroup& group() const { return group_; }
+  const std::deque<Relation>& relations() const { return relations_; }
+  bool has_outer_join() const { return has_outer_join_; }
+
+  const Relation* relation_holding(Slot slot) const;
+  RelationSet relations_in(const Expression& expression) const;
+  // The slots of these relations that the query reads.
+  std::vector<Slot> used_slots(RelationSet members) const;
+
+ private:
+  struct Part {
+    JoinGroup group;
+    Names names;
+  };
+
+  Part read(const Node& item);
+  Part read_table(const PgQuery__RangeVar& name);
+  Part read_subquery(const PgQuery__RangeSubselect& subselect);
+  Part read_function(const PgQuery__RangeFunction& function);
+  Part read_join(const PgQuery__JoinExpr& join);
+  Part add_relation(Relation relation, NamedValues columns, const PgQuery__Alias* alias);
+  NamedValues merge_columns(const PgQuery__JoinExpr& join, const Names& left, const Names& right,
+                            Conditions& equalities);
+  void add_condition(const Expression* condition, JoinGroup& group);
+
+  Planner& planner_;
+  std::deque<Relation> relations_;
+  JoinGroup group_;
+  Names names_;
+  bool has_outer_join_ = false;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,105 @@
+#include "sql/planner/grouping.h"
+
+#include <algorithm>
+
+#include "sql/executor/streaming.h"
+#include "sql/expression/tree.h"
+#include "sql/planner/joins.h"
+
+namespace spillway::sql {
+namespace {
+
+const Expression* make_not_null(const Expression* value, Arena& arena) {
+  const Evaluator test = [](const Expression& node, EvaluationContext& context) {
+    return Value::of_bool(!node.argument(0).evaluate(context).is_null());
+  };
+  return make_node({.kind = ExpressionKind::kIsNotNull, .type = TypeId::kBool, .evaluator = test},
+                   {&value, 1}, arena);
+}
+
+}  // namespace
+
+void Grouping::add_key(const Expression* key) {
+  if (find_key(*key) == nullptr) keys_.push_back({planner_.add_slots(1), key});
+}
+
+bool Grouping::holds_aggregate(const Expression& expression) const {
+  bool found = false;
+  sql::visit(expression, [&](const Expression& node) {
+    found |= node.kind == ExpressionKind::kColumn &&
+             std::ranges::count(aggregates_, node.index, &Aggregate::slot) > 0;
+    return !found;
+  });
+  return found;
+}
+
+const Expression* Grouping::over_groups(const Expression& expression) {
+  return rewrite(expression, planner_.arena(), [&](const Expression& node) -> const Expression* {
+    const Relation* relation =
+        node.kind == ExpressionKind::kColumn ? from_.relation_holding(node.index) : nullptr;
+    if (relation != nullptr && is_determined_by_keys(*relation)) add_key(&node);
+    if (const Assignment* key = find_key(node))
+      return make_column(key->slot, node.type, to_string(node), planner_.arena());
+    if (relation == nullptr) return nullptr;
+    fail(sqlstate::kGroupingError,
+         R"(column "{}.{}" must appear in the GROUP BY clause or be used in an aggregate function)",
+         relation->alias, node.name);
+  });
+}
+
+OperatorPointer Grouping::plan() {
+  auto aggregation = std::make_unique<Aggregation>();
+  aggregation->input = read_only_extremes();
+  if (!aggregation->input) aggregation->input = plan_joins(from_, {}, planner_).root;
+  aggregation->is_grouped = has_keys();
+  for (const auto& [slot, key] : keys_) aggregation->keys.push_back({slot, planner_.fold(key)});
+  for (Aggregate aggregate : aggregates_) {
+    aggregate.call.argument = planner_.fold(aggregate.call.argument);
+    aggregate.call.filter = planner_.fold(aggregate.call.filter);
+    aggregation->aggregates.push_back(aggregate);
+  }
+  return aggregation;
+}
+
+const Assignment* Grouping::find_key(const Expression& expression) const {
+  const auto found =
+      std::ranges::find_if(keys_, [&](const Assignment& key) { return equivalent(*key.value, expression); });
+  return found == keys_.end() ? nullptr : &*found;
+}
+
+// Grouping by a table's primary key leaves each of its other columns with one value.
+bool Grouping::is_determined_by_keys(const Relation& relation) const {
+  const Index* primary_key = relation.table == nullptr ? nullptr : relation.table->primary_key();
+  return primary_key != nullptr && std::ranges::all_of(primary_key->columns, [&](const IndexColumn& column) {
+           return std::ranges::any_of(keys_, [&](const Assignment& key) {
+             return key.value->kind == ExpressionKind::kColumn &&
+                    key.value->index == relation.first + column.column;
+           });
+         });
+}
+
+// If all that is wanted are minima and maxima that indexes hold in order, the first row from each
+// index gives the same answer as all rows. Null if not.
+OperatorPointer Grouping::read_only_extremes() {
+  if (has_keys() || aggregates_.empty() || from_.relations().size() != 1) return nullptr;
+  const Relation& relation = from_.relations().front();
+  if (relation.table == nullptr) return nullptr;
+
+  std::vector<AccessPath> paths;
+  for (const auto& [call, slot] : aggregates_) {
+    if ((call.name != "min" && call.name != "max") || call.filter != nullptr) return nullptr;
+    Conditions conditions = from_.group().conditions;
+    conditions.push_back(make_not_null(call.argument, planner_.arena()));
+    const OrderKey order{call.argument, call.name == "max"};
+    paths.push_back(choose_access_path(relation.table_slots(), conditions, {&order, 1}));
+    if (!paths.back().gives_order) return nullptr;
+  }
+  const RowWindow first_row{make_constant(TypeId::kInt8, Value::of_integer(1), planner_.arena())};
+  std::vector<OperatorPointer> scans;
+  for (const AccessPath& path : paths) {
+    scans.push_back(with_limit(make_scan(relation.table_slots(), relation.alias, path, planner_), first_row));
+  }
+  return concatenate(std::move(scans));
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,209 @@
+#include "sql/planner/insert.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sql/executor/insert.h"
+#include "sql/expression/tree.h"
+#include "sql/planner/modify.h"
+#include "sql/planner/select.h"
+#include "sql/planner/table_rules.h"
+
+namespace spillway::sql {
+namespace {
+
+// Such a list gives each value straight to its column, and may say DEFAULT.
+bool is_plain_values(const PgQuery__SelectStmt& select) {
+  return select.n_values_lists > 0 && select.n_sort_clause == 0 && select.limit_count == nullptr &&
+         select.limit_offset == nullptr && select.n_locking_clause == 0 && select.with_clause == nullptr;
+}
+
+std::vector<const Index*> arbiters_named(const Table& table, std::string_view name) {
+  if (const Index* index = table.find_index(name); index != nullptr && index->is_constraint()) return {index};
+  if (std::ranges::count(table.checks, name, &Check::name) > 0) {
+    fail(sqlstate::kWrongObjectType, "constraint in ON CONFLICT clause has no associated index");
+  }
+  fail(sqlstate::kUndefinedObject, R"(constraint "{}" for table "{}" does not exist)", name, table.name);
+}
+
+std::set<size_t> conflict_columns(const Table& table, const PgQuery__InferClause& target) {
+  reject(target.where_clause != nullptr, "a WHERE clause in the target of ON CONFLICT");
+  std::set<size_t> columns;
+  for (const Node* node : nodes(target.index_elems, target.n_index_elems)) {
+    const PgQuery__IndexElem& element = *node->index_elem;
+    reject(element.expr != nullptr || element.n_collation > 0 || element.n_opclass > 0,
+           "this target of ON CONFLICT");
+    if (element.ordering != PG_QUERY__SORT_BY_DIR__SORTBY_DEFAULT ||
+        element.nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) {
+      fail(sqlstate::kInvalidColumnReference, "an order is not allowed in ON CONFLICT clause");
+    }
+    columns.insert(target_column(table, element.name));
+  }
+  return columns;
+}
+
+std::vector<const Index*> find_arbiters(const Table& table, const PgQuery__InferClause* target) {
+  if (target != nullptr && is_given(target->conname)) return arbiters_named(table, target->conname);
+  const std::set<size_t> wanted = target == nullptr ? std::set<size_t>() : conflict_columns(table, *target);
+  std::vector<const Index*> arbiters;
+  for (const Index& index : table.indexes) {
+    std::set<size_t> columns;
+    for (const IndexColumn& column : index.columns) columns.insert(column.column);
+    if (index.is_unique() && (target == nullptr || columns == wanted)) arbiters.push_back(&index);
+  }
+  if (target != nullptr && arbiters.empty()) {
+    fail(sqlstate::kInvalidColumnReference,
+         "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+  }
+  return arbiters;
+}
+
+class InsertPlanner {
+ public:
+  InsertPlanner(const PgQuery__InsertStmt& insert, Planner& planner)
+      : insert_(insert),
+        planner_(planner),
+        target_(*insert.relation, planner),
+        table_(target_.table),
+        defaults_(table_.columns.size()),
+        parts_{.writer = plan_writer(table_, planner), .row = planner.add_slots(table_.columns.size())} {}
+
+  std::unique_ptr<Command> plan() {
+    find_columns();
+    if (insert_.select_stmt == nullptr) {
+      add_row({});
+    } else if (const PgQuery__SelectStmt& select = *insert_.select_stmt->select_stmt;
+               is_plain_values(select)) {
+      add_values(nodes(select.values_lists, select.n_values_lists));
+    } else {
+      add_query(select);
+    }
+    if (insert_.on_conflict_clause != nullptr)
+      parts_.on_conflict = plan_on_conflict(*insert_.on_conflict_clause);
+    parts_.returning = plan_returning(nodes(insert_.returning_list, insert_.n_returning_list),
+                                      target_.names_at(parts_.row, planner_), planner_);
+    for (std::vector<Assignment>& row : parts_.rows) {
+      for (Assignment& assignment : row) assignment.value = planner_.fold(assignment.value);
+      hint_unique_keys(row);
+    }
+    planner_.plan().writes_as = "INSERT";
+    return std::make_unique<Insertion>(std::move(parts_));
+  }
+
+ private:
+  void find_columns() {
+    for (const Node* node : nodes(insert_.cols, insert_.n_cols)) {
+      reject(node->res_target->n_indirection > 0, "assigning to part of a column");
+      const size_t column = target_column(table_, node->res_target->name);
+      if (std::ranges::count(columns_, column) > 0) {
+        fail(sqlstate::kDuplicateColumn, R"(column "{}" specified more than once)", node->res_target->name);
+      }
+      columns_.push_back(column);
+    }
+    for (size_t column = 0; insert_.n_cols == 0 && column < table_.columns.size(); ++column)
+      columns_.push_back(column);
+  }
+
+  void add_values(NodeList rows) {
+    const Names none;
+    Clause clause(planner_, none, "VALUES");
+    for (const Node* row : rows) {
+      std::vector<const Expression*> values;
+      for (const Node* item : items_of(*row))
+        values.push_back(is_default(*item) ? nullptr : clause.bind(*item));
+      if (values.size() != items_of(*rows.front()).size())
+        fail(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
+      add_row(values);
+    }
+  }
+
+  void add_query(const PgQuery__SelectStmt& select) {
+    std::vector<Type> destinations;
+    for (const size_t column : columns_) destinations.push_back(table_.columns[column].type);
+    PlannedQuery query = plan_query(select, planner_, destinations);
+    std::vector<const Expression*> values;
+    for (const ResultColumn& column : query.columns) {
+      values.push_back(make_column(query.first + static_cast<Slot>(values.size()), column.type, column.name,
+                                   planner_.arena()));
+    }
+    add_row(values);
+    parts_.query = std::move(query.root);
+  }
+
+  // A null value stands for DEFAULT.
+  void add_row(Expressions values) {
+    if (values.size() > columns_.size())
+      fail(sqlstate::kSyntaxError, "INSERT has more expressions than target columns");
+    if (values.size() < insert_.n_cols)
+      fail(sqlstate::kSyntaxError, "INSERT has more target columns than expressions");
+    std::vector<Assignment>& row = parts_.rows.emplace_back(table_.columns.size());
+    for (size_t i = 0; i < values.size(); ++i) {
+      const Column& column = table_.columns[columns_[i]];
+      if (values[i] != nullptr)
+        row[columns_[i]].value = planner_.binder().assign(values[i], column.type, column.name);
+    }
+    for (Slot position = 0; position < row.size(); ++position) {
+      row[position].slot = parts_.row + position;
+      if (row[position].value == nullptr || !takes_given_value(table_.columns[position]))
+        row[position].value = default_of(position);
+    }
+  }
+
+  bool takes_given_value(const Column& column) const {
+    if (column.identity == Identity::kNone) return true;
+    if (insert_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) return false;
+    if (column.identity == Identity::kByDefault ||
+        insert_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE)
+      return true;
+    fail(sqlstate::kGeneratedAlways, R"(cannot insert a non-DEFAULT value into column "{}")", column.name);
+  }
+
+  const Expression* default_of(size_t position) {
+    if (defaults_[position] == nullptr)
+      defaults_[position] = plan_default(table_.columns[position], planner_);
+    return defaults_[position];
+  }
+
+  OnConflict plan_on_conflict(const PgQuery__OnConflictClause& clause) {
+    if (clause.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_NOTHING)
+      return {find_arbiters(table_, clause.infer)};
+    if (clause.infer == nullptr) {
+      fail(sqlstate::kSyntaxError,
+           "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+    }
+    Names names = target_.names_at(target_.slots.first, planner_);
+    names.add({"excluded", columns_of(table_, parts_.row, planner_.arena())});
+    RowChange change =
+        plan_set_clause(nodes(clause.target_list, clause.n_target_list), target_, names, planner_);
+    const Expression* condition =
+        planner_.fold(Clause(planner_, names, "WHERE").bind_condition(clause.where_clause));
+    return {find_arbiters(table_, clause.infer),
+            ConflictUpdate{RowLock(target_.slots), condition, std::move(change)}};
+  }
+
+  void hint_unique_keys(const std::vector<Assignment>& row) {
+    for (const Index& index : table_.indexes) {
+      std::vector<KeyPart> key;
+      for (const IndexColumn& column : index.columns)
+        key.push_back({key_field(table_, column), row[column.column].value});
+      if (index.is_unique()) planner_.hint(index.tree, key);
+    }
+  }
+
+  const PgQuery__InsertStmt& insert_;
+  Planner& planner_;
+  const TargetTable target_;
+  const Table& table_;
+  std::vector<size_t> columns_;
+  std::vector<const Expression*> defaults_;
+  Insertion::Parts parts_;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> plan_insert(const PgQuery__InsertStmt& insert, Planner& planner) {
+  reject(insert.with_clause != nullptr, "WITH");
+  return InsertPlanner(insert, planner).plan();
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,14 @@
+// Planning FOR UPDATE.
+#pragma once
+
+#include <vector>
+
+#include "sql/executor/row_lock.h"
+#include "sql/planner/from_clause.h"
+
+namespace spillway::sql {
+
+// One for each table that the clauses name.
+std::vector<RowLock> plan_row_locks(NodeList clauses, const FromClause& from, Planner& planner);
+
+}  // namespace spillway::sql

@@ -1,0 +1,59 @@
+#include "sql/planner/names.h"
+
+#include <algorithm>
+
+#include "sql/expression/tree.h"
+
+namespace spillway::sql {
+
+NamedValues columns_of(const Table& table, Slot first, Arena& arena) {
+  NamedValues columns;
+  for (const Column& column : table.columns) {
+    const auto position = static_cast<Slot>(columns.size());
+    columns.push_back({column.name, make_column(first + position, column.type, column.name, arena),
+                       static_cast<uint32_t>(table.id), static_cast<int16_t>(position + 1)});
+  }
+  return columns;
+}
+
+const NamedValue* find_named(std::span<const NamedValue> columns, std::string_view name) {
+  const NamedValue* found = nullptr;
+  for (const NamedValue& column : columns) {
+    if (column.name != name) continue;
+    if (found != nullptr) fail(sqlstate::kAmbiguousColumn, R"(column reference "{}" is ambiguous)", name);
+    found = &column;
+  }
+  return found;
+}
+
+Names::Names(std::string alias, NamedValues columns)
+    : tables_{{std::move(alias), columns}}, unqualified_(std::move(columns)) {}
+
+void Names::add(const Names& other) {
+  for (const Aliased& table : other.tables_) {
+    if (find_table(table.alias) != nullptr) {
+      fail(sqlstate::kDuplicateAlias, R"(table name "{}" specified more than once)", table.alias);
+    }
+    tables_.push_back(table);
+  }
+  unqualified_.insert(unqualified_.end(), other.unqualified_.begin(), other.unqualified_.end());
+}
+
+std::span<const NamedValue> Names::columns(std::string_view alias) const {
+  if (alias.empty()) return unqualified_;
+  const Aliased* table = find_table(alias);
+  if (table == nullptr) fail(sqlstate::kUndefinedTable, R"(missing FROM-clause entry for table "{}")", alias);
+  return table->columns;
+}
+
+const NamedValue* Names::find(std::string_view alias, std::string_view name) const {
+  if (!alias.empty() && find_table(alias) == nullptr) return nullptr;
+  return find_named(columns(alias), name);
+}
+
+const Names::Aliased* Names::find_table(std::string_view alias) const {
+  const auto found = std::ranges::find(tables_, alias, &Aliased::alias);
+  return found == tables_.end() ? nullptr : &*found;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,61 @@
+// The tables and columns that the expressions of one query may name.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/table.h"
+#include "sql/executor/execution.h"
+#include "sql/expression/expression.h"
+
+namespace spillway::sql {
+
+// An input or output column of a query.
+struct NamedValue {
+  ResultColumn describe() const { return {name, value->type, table_oid, column_number}; }
+
+  std::string name;
+  const Expression* value = nullptr;
+  uint32_t table_oid = 0;
+  int16_t column_number = 0;
+};
+
+using NamedValues = std::vector<NamedValue>;
+
+// The columns of a table whose row begins at slot `first`.
+NamedValues columns_of(const Table& table, Slot first, Arena& arena);
+
+// Null if there is none. Fails with 42702 if there are several.
+const NamedValue* find_named(std::span<const NamedValue> columns, std::string_view name);
+
+class Names {
+ public:
+  Names() = default;
+  Names(std::string alias, NamedValues columns);
+
+  // Fails with 42712 if the two share an alias.
+  void add(const Names& other);
+  void replace_unqualified(NamedValues columns) { unqualified_ = std::move(columns); }
+
+  bool empty() const { return tables_.empty(); }
+  bool has_table(std::string_view alias) const { return find_table(alias) != nullptr; }
+  // What * or alias.* stands for. Fails with 42P01 on an unknown alias.
+  std::span<const NamedValue> columns(std::string_view alias = {}) const;
+  // Null if there is no such table or column. `alias` may be empty.
+  const NamedValue* find(std::string_view alias, std::string_view name) const;
+
+ private:
+  struct Aliased {
+    std::string alias;
+    NamedValues columns;
+  };
+
+  const Aliased* find_table(std::string_view alias) const;
+
+  std::vector<Aliased> tables_;
+  NamedValues unqualified_;
+};
+
+}  // namespace spillway::sql

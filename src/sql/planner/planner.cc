@@ -1,0 +1,82 @@
+#include "sql/planner/planner.h"
+
+#include <algorithm>
+
+#include "sql/expression/tree.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t kMaxHints = 64;
+
+}  // namespace
+
+const Table& Planner::use_table(const PgQuery__RangeVar& name) {
+  reject(is_given(name.catalogname), "a name qualified by a database");
+  const Table* table =
+      is_in_public(name.schemaname, plan_.searches_public) ? schema().owner_of(name.relname) : nullptr;
+  if (table == nullptr) fail_undefined_table(name);
+  if (table->name != name.relname) {
+    reject(table->find_sequence(name.relname) != nullptr, "using a sequence as a table");
+    fail(sqlstate::kWrongObjectType, R"("{}" is an index)", name.relname);
+  }
+  use_table(*table);
+  return *table;
+}
+
+void Planner::use_table(const Table& table) {
+  if (std::ranges::count(plan_.tables, table.tree) == 0) plan_.tables.push_back(table.tree);
+  plan_.is_query = true;
+}
+
+Slot Planner::add_slots(size_t count) {
+  return static_cast<Slot>(std::exchange(plan_.slots, plan_.slots + count));
+}
+
+void Planner::mark_used(const Expression& expression) {
+  sql::visit(expression, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kColumn) mark_used(node.index);
+    return true;
+  });
+}
+
+void Planner::mark_used(Slot slot) {
+  if (used_.size() <= slot) used_.resize(slot + 1);
+  used_[slot] = true;
+}
+
+const Expression* Planner::fold(const Expression* expression) {
+  return expression == nullptr ? nullptr : fold_constants(*expression, arena());
+}
+
+const Expression* Planner::all_of(Expressions conditions) {
+  return conditions.empty() ? nullptr : make_conjunction(conditions, arena());
+}
+
+void Planner::hint(TreeId tree, std::span<const KeyPart> key) {
+  const auto is_known_early = [](const KeyPart& part) {
+    return !part.is_list && part.value->depends_on.same_for_all_rows() && !part.value->depends_on.statement;
+  };
+  if (key.empty() || plan_.hints.size() == kMaxHints || !std::ranges::all_of(key, is_known_early)) return;
+  plan_.hints.push_back({tree, {key.begin(), key.end()}});
+  for (const KeyPart& part : key) {
+    sql::visit(*part.value, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::kParameter) plan_.hinted_parameters.push_back(node.index);
+      return true;
+    });
+  }
+}
+
+bool is_in_public(std::string_view schema, bool searches_public) {
+  return schema.empty() ? searches_public : schema == "public";
+}
+
+void fail_undefined_table(const PgQuery__RangeVar& name) {
+  SqlError error(sqlstate::kUndefinedTable,
+                 fmt::format(R"(relation "{}{}{}" does not exist)", name.schemaname,
+                             is_given(name.schemaname) ? "." : "", name.relname));
+  error.position = name.location + 1;
+  throw error;
+}
+
+}  // namespace spillway::sql

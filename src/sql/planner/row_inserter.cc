@@ -1,0 +1,28 @@
+#include "sql/planner/row_inserter.h"
+
+#include <algorithm>
+
+#include "sql/planner/table_rules.h"
+
+namespace spillway::sql {
+
+RowInserter::RowInserter(Planner& planner, const Table& table, std::vector<size_t> columns)
+    : writer_(plan_writer(table, planner)),
+      row_(planner.add_slots(table.columns.size())),
+      columns_(std::move(columns)) {
+  for (Slot position = 0; position < table.columns.size(); ++position) {
+    if (std::ranges::count(columns_, position) > 0) continue;
+    defaults_.push_back({row_ + position, plan_default(table.columns[position], planner)});
+  }
+}
+
+void RowInserter::insert(Execution& execution, std::span<const Value> values) const {
+  execution.poll();
+  Value* row = execution.frame() + row_;
+  for (size_t i = 0; i < columns_.size(); ++i) row[columns_[i]] = values[i];
+  Evaluation evaluation(execution);
+  evaluation.assign(defaults_);
+  writer_.insert(execution, row);
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,277 @@
+#include "sql/planner/select.h"
+
+#include <algorithm>
+
+#include "sql/executor/query.h"
+#include "sql/executor/sort.h"
+#include "sql/expression/tree.h"
+#include "sql/planner/clause.h"
+#include "sql/planner/grouping.h"
+#include "sql/planner/joins.h"
+#include "sql/planner/locking.h"
+
+namespace spillway::sql {
+namespace {
+
+// Empty unless the node is a column name without a table.
+std::string_view bare_name(const Node& node) {
+  const bool is_bare = node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF && node.column_ref->n_fields == 1;
+  return is_bare ? string_of(*node.column_ref->fields[0]) : std::string_view();
+}
+
+void reject_unsupported(const PgQuery__SelectStmt& select) {
+  reject(select.op != PG_QUERY__SET_OPERATION__SETOP_NONE, "UNION, INTERSECT or EXCEPT");
+  reject(select.with_clause != nullptr, "WITH");
+  reject(select.into_clause != nullptr, "SELECT INTO");
+  reject(select.n_window_clause > 0, "WINDOW");
+  reject(select.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES, "WITH TIES");
+  reject(
+      select.n_distinct_clause > 0 && select.distinct_clause[0]->node_case != PG_QUERY__NODE__NODE__NOT_SET,
+      "DISTINCT ON");
+}
+
+class SelectPlanner {
+ public:
+  SelectPlanner(const PgQuery__SelectStmt& select, Planner& planner)
+      : select_(select),
+        planner_(planner),
+        from_(planner),
+        grouping_(from_, planner),
+        is_distinct_(select.n_distinct_clause > 0) {}
+
+  // The clauses are bound in PostgreSQL's order, so that the same mistake is reported first.
+  void bind(std::span<const Type> destinations) {
+    if (select_.n_values_lists > 0) {
+      from_.add_values(nodes(select_.values_lists, select_.n_values_lists));
+      targets_.assign(from_.names().columns().begin(), from_.names().columns().end());
+    } else {
+      for (const Node* item : nodes(select_.from_clause, select_.n_from_clause)) from_.add(*item);
+      targets_ = with_aggregates("SELECT").bind_targets(nodes(select_.target_list, select_.n_target_list));
+    }
+    visible_ = targets_.size();
+    const Expression* where = Clause(planner_, from_.names(), "WHERE").bind_condition(select_.where_clause);
+    having_ = with_aggregates("HAVING").bind_condition(select_.having_clause);
+    resolve_target_types(destinations);
+    for (const Node* item : nodes(select_.sort_clause, select_.n_sort_clause)) bind_order_key(*item->sort_by);
+    for (const Node* item : nodes(select_.group_clause, select_.n_group_clause)) bind_group_key(*item);
+    window_.offset = bind_row_count(select_.limit_offset, "OFFSET");
+    window_.count = bind_row_count(select_.limit_count, "LIMIT");
+
+    const bool locks_rows = select_.n_locking_clause > 0;
+    reject(locks_rows && (is_grouped() || is_distinct_), "FOR UPDATE with DISTINCT, GROUP BY or aggregates");
+    locks_ = plan_row_locks(nodes(select_.locking_clause, select_.n_locking_clause), from_, planner_);
+    if (is_grouped()) {
+      for (NamedValue& target : targets_) target.value = grouping_.over_groups(*target.value);
+      if (having_ != nullptr) having_ = grouping_.over_groups(*having_);
+    }
+    from_.add_condition(where);
+  }
+
+  PlannedQuery plan() {
+    // The spare slot gives a query without columns something for a subquery to read.
+    PlannedQuery query{.first = planner_.add_slots(targets_.size() + 1)};
+    for (const NamedValue& target : targets_) {
+      if (outputs_.size() < visible_) query.columns.push_back(target.describe());
+      outputs_.push_back({query.first + static_cast<Slot>(outputs_.size()), planner_.fold(target.value)});
+    }
+    Joined source = plan_source();
+    query.root = with_projection(std::move(source.root), outputs_);
+    if (is_distinct_) query.root = with_distinct(std::move(query.root));
+    if (!order_.empty() && !source.is_ordered) query.root = with_sort(std::move(query.root));
+    if (!locks_.empty()) query.root = with_locks(std::move(query.root));
+    query.root = with_limit(std::move(query.root), window_);
+    return query;
+  }
+
+ private:
+  struct SortedTarget {
+    size_t target;
+    bool descending;
+    bool nulls_first;
+  };
+
+  Clause with_aggregates(std::string_view title) {
+    return {planner_, from_.names(), title, &grouping_.aggregates()};
+  }
+  bool is_grouped() const { return grouping_.is_needed() || having_ != nullptr; }
+
+  void resolve_target_types(std::span<const Type> destinations) {
+    const bool needs_ordering = is_distinct_ || select_.n_group_clause > 0;
+    for (size_t i = 0; i < targets_.size(); ++i) {
+      const Expression*& value = targets_[i].value;
+      if (value->type.is(TypeId::kUnknown) && i < destinations.size() && !needs_ordering) {
+        value = planner_.binder().coerce(value, destinations[i].unmodified(), Coercion::kAssignment);
+      }
+      value = planner_.binder().resolve(value);
+    }
+  }
+
+  // ORDER BY and GROUP BY may refer to an output by its name or its number.
+  std::optional<size_t> find_output(const Node& node, std::string_view clause) const {
+    if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) {
+      if (node.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL)
+        fail(sqlstate::kSyntaxError, "non-integer constant in {}", clause);
+      const int32_t number = node.a_const->ival->ival;
+      if (number >= 1 && static_cast<size_t>(number) <= visible_) return number - 1;
+      fail(sqlstate::kInvalidColumnReference, "{} position {} is not in select list", clause, number);
+    }
+    const std::string_view name = bare_name(node);
+    std::optional<size_t> found;
+    for (size_t i = 0; i < visible_; ++i) {
+      if (name.empty() || targets_[i].name != name) continue;
+      if (!found) found = i;
+      if (!equivalent(*targets_[*found].value, *targets_[i].value))
+        fail(sqlstate::kAmbiguousColumn, R"({} "{}" is ambiguous)", clause, name);
+    }
+    return found;
+  }
+
+  size_t find_or_add_target(const Expression* value) {
+    for (size_t i = 0; i < targets_.size(); ++i) {
+      if (equivalent(*targets_[i].value, *value)) return i;
+    }
+    if (is_distinct_) {
+      fail(sqlstate::kInvalidColumnReference,
+           "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    targets_.push_back({.value = value});
+    return targets_.size() - 1;
+  }
+
+  void bind_order_key(const PgQuery__SortBy& key) {
+    reject(key.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_USING, "ORDER BY ... USING");
+    std::optional<size_t> target = find_output(*key.node, "ORDER BY");
+    if (!target) target = find_or_add_target(with_aggregates("ORDER BY").bind_value(*key.node));
+    order_.push_back(
+        {*target, is_descending(key.sortby_dir), has_nulls_first(key.sortby_dir, key.sortby_nulls)});
+  }
+
+  void bind_group_key(const Node& node) {
+    const bool is_input_column = from_.names().find({}, bare_name(node)) != nullptr;
+    const std::optional<size_t> target = is_input_column ? std::nullopt : find_output(node, "GROUP BY");
+    const Expression* key =
+        target ? targets_[*target].value : Clause(planner_, from_.names(), "GROUP BY").bind_value(node);
+    if (grouping_.holds_aggregate(*key))
+      fail(sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
+    grouping_.add_key(key);
+  }
+
+  const Expression* bind_row_count(const Node* node, std::string_view clause) {
+    if (node == nullptr) return nullptr;
+    const Expression* count =
+        planner_.binder().require(Clause(planner_, from_.names(), clause).bind(*node), TypeId::kInt8, clause);
+    if (count->depends_on.columns)
+      fail(sqlstate::kInvalidColumnReference, "argument of {} must not contain variables", clause);
+    return planner_.fold(count);
+  }
+
+  Joined plan_source() {
+    if (is_grouped()) {
+      return {.root = with_filter(grouping_.plan(), planner_.fold(having_)),
+              .is_ordered = !grouping_.has_keys()};
+    }
+    // DISTINCT loses the order of its input if it spills.
+    std::vector<OrderKey> order;
+    for (const SortedTarget& key : order_) {
+      if (!is_distinct_) order.push_back({outputs_[key.target].value, key.descending, key.nulls_first});
+    }
+    return plan_joins(from_, order, planner_);
+  }
+
+  const Expression* output(size_t target) {
+    const auto& [slot, value] = outputs_[target];
+    return make_column(slot, value->type, to_string(*value), planner_.arena());
+  }
+
+  OperatorPointer with_distinct(OperatorPointer input) {
+    auto distinct = std::make_unique<Aggregation>();
+    distinct->input = std::move(input);
+    distinct->is_grouped = true;
+    for (size_t i = 0; i < visible_; ++i) distinct->keys.push_back({outputs_[i].slot, output(i)});
+    return distinct;
+  }
+
+  OperatorPointer with_sort(OperatorPointer input) {
+    auto sort = std::make_unique<Sort>();
+    sort->input = std::move(input);
+    for (const SortedTarget& key : order_) {
+      const Expression* value = output(key.target);
+      sort->key.push_back({{value->type, true, key.descending, key.nulls_first}, value});
+    }
+    const auto varies = [](const Expression* bound) {
+      return bound != nullptr && bound->depends_on.is_volatile;
+    };
+    if (!locks_.empty()) {
+      sort->slots = from_.used_slots(from_.group().members());
+    } else if (!varies(window_.count) && !varies(window_.offset)) {
+      sort->window = window_;
+    }
+    for (size_t i = 0; i < visible_; ++i) sort->slots.push_back(outputs_[i].slot);
+    return sort;
+  }
+
+  OperatorPointer with_locks(OperatorPointer input) {
+    auto lock_rows = std::make_unique<LockRows>();
+    lock_rows->input = std::move(input);
+    lock_rows->locks = std::move(locks_);
+    lock_rows->condition = planner_.all_of(from_.group().conditions);
+    lock_rows->outputs = outputs_;
+    return lock_rows;
+  }
+
+  const PgQuery__SelectStmt& select_;
+  Planner& planner_;
+  FromClause from_;
+  Grouping grouping_;
+  const bool is_distinct_;
+  NamedValues targets_;  // The visible ones, and then those that only ORDER BY needs.
+  size_t visible_ = 0;
+  const Expression* having_ = nullptr;
+  std::vector<SortedTarget> order_;
+  RowWindow window_;
+  std::vector<RowLock> locks_;
+  std::vector<Assignment> outputs_;
+};
+
+}  // namespace
+
+PlannedQuery plan_query(const PgQuery__SelectStmt& select, Planner& planner,
+                        std::span<const Type> destinations) {
+  reject_unsupported(select);
+  planner.plan().is_query = true;
+  SelectPlanner steps(select, planner);
+  steps.bind(destinations);
+  return steps.plan();
+}
+
+std::unique_ptr<Command> plan_select(const PgQuery__SelectStmt& select, Planner& planner) {
+  PlannedQuery query = plan_query(select, planner);
+  return std::make_unique<Query>(std::move(query.root), query.first, std::move(query.columns));
+}
+
+std::unique_ptr<Command> plan_table_scan(Planner& planner, const Table& table,
+                                         std::span<const size_t> columns) {
+  planner.use_table(table);
+  planner.plan().needs_view = true;
+  const TableSlots slots{&table, planner.add_slots(TableSlots::count(table))};
+  const NamedValues all = columns_of(table, slots.first, planner.arena());
+  const Slot first = planner.add_slots(columns.size());
+  std::vector<Assignment> outputs;
+  std::vector<ResultColumn> described;
+  for (const size_t column : columns) {
+    planner.mark_used(*all[column].value);
+    outputs.push_back({first + static_cast<Slot>(outputs.size()), all[column].value});
+    described.push_back(all[column].describe());
+  }
+  OperatorPointer root = with_projection(make_scan(slots, table.name, {}, planner), std::move(outputs));
+  return std::make_unique<Query>(std::move(root), first, std::move(described));
+}
+
+bool is_descending(PgQuery__SortByDir direction) { return direction == PG_QUERY__SORT_BY_DIR__SORTBY_DESC; }
+
+bool has_nulls_first(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls) {
+  if (nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) return is_descending(direction);
+  return nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,34 @@
+// Planning SELECT. Its steps are, in this order: joins, grouping, HAVING, the select list, DISTINCT,
+// ORDER BY, FOR UPDATE and LIMIT.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "sql/executor/operator.h"
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+// It leaves each result in consecutive slots.
+struct PlannedQuery {
+  OperatorPointer root;
+  Slot first = 0;
+  std::vector<ResultColumn> columns;
+};
+
+// An output of unknown type, such as a bare string, gets its type from `destinations`, or is text.
+PlannedQuery plan_query(const PgQuery__SelectStmt& select, Planner& planner,
+                        std::span<const Type> destinations = {});
+
+std::unique_ptr<Command> plan_select(const PgQuery__SelectStmt& select, Planner& planner);
+// These columns of every row, for COPY.
+std::unique_ptr<Command> plan_table_scan(Planner& planner, const Table& table,
+                                         std::span<const size_t> columns);
+
+// How ORDER BY and CREATE INDEX spell an order.
+bool is_descending(PgQuery__SortByDir direction);
+bool has_nulls_first(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls);
+
+}  // namespace spillway::sql

@@ -1,0 +1,75 @@
+#include "sql/planner/table_rules.h"
+
+#include "sql/executor/sequences.h"
+#include "sql/expression/tree.h"
+#include "sql/planner/clause.h"
+
+namespace spillway::sql {
+namespace {
+
+class CheckClause : public Clause {
+ public:
+  using Clause::Clause;
+
+  PlannedSubquery subquery(const PgQuery__SelectStmt& /*select*/) override {
+    fail(sqlstate::kFeatureNotSupported, "cannot use subquery in a check constraint or DEFAULT expression");
+  }
+};
+
+class DefaultClause final : public CheckClause {
+ public:
+  using CheckClause::CheckClause;
+
+  const Expression* column(std::string_view /*table*/, std::string_view /*name*/) override {
+    fail(sqlstate::kFeatureNotSupported, "cannot use column reference in DEFAULT expression");
+  }
+};
+
+class StoredExpression {
+ public:
+  explicit StoredExpression(const std::string& text) : tree_("SELECT " + text) {}
+
+  const Node& node() const {
+    return *tree_.statements().front().node->select_stmt->target_list[0]->res_target->val;
+  }
+
+ private:
+  ParseTree tree_;
+};
+
+}  // namespace
+
+const Expression* bind_default(const Node& expression, const Column& column, Planner& planner) {
+  const Names none;
+  const Expression* value = DefaultClause(planner, none, "DEFAULT expressions").bind(expression);
+  return planner.binder().assign(value, column.type, column.name);
+}
+
+const Expression* bind_check(const Node& expression, const Table& table, Planner& planner) {
+  const Names names(table.name, columns_of(table, 0, planner.arena()));
+  return CheckClause(planner, names, "CHECK").bind_condition(&expression);
+}
+
+const Expression* plan_default(const Column& column, Planner& planner) {
+  if (column.sequence) {
+    const auto& next = planner.plan().externals.emplace_back(std::make_unique<NextValue>(*column.sequence));
+    return make_external(*next, "nextval", column.type, {}, planner.arena());
+  }
+  if (column.default_text.empty()) return make_constant(column.type, Value::null(), planner.arena());
+  return planner.fold(bind_default(StoredExpression(column.default_text).node(), column, planner));
+}
+
+TableWriter plan_writer(const Table& table, Planner& planner) {
+  std::vector<const Expression*> checks;
+  for (const Check& check : table.checks) {
+    checks.push_back(planner.fold(bind_check(StoredExpression(check.text).node(), table, planner)));
+  }
+  return {table, std::move(checks)};
+}
+
+size_t target_column(const Table& table, std::string_view name) {
+  if (const std::optional<size_t> position = table.find_column(name)) return *position;
+  fail(sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", name, table.name);
+}
+
+}  // namespace spillway::sql

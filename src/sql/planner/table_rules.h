@@ -1,0 +1,21 @@
+// A table's defaults and checks, bound for one statement. The catalog holds them as SQL text.
+#pragma once
+
+#include "sql/executor/table_writer.h"
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+// These bind without folding, and fail on what may not appear in a definition.
+const Expression* bind_default(const Node& expression, const Column& column, Planner& planner);
+// Over a frame that is just the table's row.
+const Expression* bind_check(const Node& expression, const Table& table, Planner& planner);
+
+// What the column gets when a statement gives it no value.
+const Expression* plan_default(const Column& column, Planner& planner);
+TableWriter plan_writer(const Table& table, Planner& planner);
+
+// The position of a column that a statement names. Fails with 42703.
+size_t target_column(const Table& table, std::string_view name);
+
+}  // namespace spillway::sql
