@@ -33,12 +33,13 @@ class Engine {
                                               const EngineOptions& options = {});
   ~Engine();
 
+  Database& database() const { return database_; }
+
  private:
   friend class Session;
 
-  Engine(io::Environment& environment, Database& database);
+  Engine(io::Environment& environment, Database& database, const EngineOptions& options);
 
-  io::Environment& environment_;
   Database& database_;
   std::unique_ptr<Catalog> catalog_;
   std::unique_ptr<PlanCache> plans_;

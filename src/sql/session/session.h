@@ -19,7 +19,10 @@
 #include "base/status.h"
 #include "sql/executor/client.h"
 #include "sql/executor/command.h"
+#include "sql/parser/normalizer.h"
 #include "sql/session/engine.h"
+#include "sql/session/recent_statements.h"
+#include "sql/session/statement.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
@@ -27,26 +30,12 @@ namespace spillway::sql {
 class Run;
 class SessionState;
 class Settings;
-class StatementPlans;
 struct Plan;
 
 // Null means success.
 using Failure = std::unique_ptr<SqlError>;
 
 enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
-
-// A prepared statement. Its parameter and result types never change.
-class Statement {
- public:
-  std::span<const Type> parameter_types() const;
-  const ResultColumns& columns() const;
-
- private:
-  friend class Session;
-
-  std::string text_;
-  std::shared_ptr<const Plan> plan_;
-};
 
 struct RawParameter {
   std::optional<Bytes> bytes;  // Absent for NULL.
@@ -103,21 +92,25 @@ class Session {
   void cancel();
 
   TransactionStatus status() const;
+  // Null if no cursor has been declared with this name.
+  const ResultColumns* cursor_columns(std::string_view name) const;
   // False once the portal's transaction has ended, so that its name is free again.
   bool is_live(const Portal& portal) const;
 
  private:
   template <typename Action>
   Failure guarded(Action action);
-  void run_simple(std::string_view text);
   bool run_cached(std::string_view text);
-  void run_whole(const Plan& plan, bool is_last);
+  void run_parsed(std::string_view text);
+  void run_simple(const Plan& plan, bool is_last);
+  void require_runnable(const Plan& plan) const;
   bool lock_tables(const Plan& plan);
-  void replan(Statement& statement);
 
   std::unique_ptr<SessionState> state_;
-  std::unique_ptr<StatementPlans> plans_;
-  std::unique_ptr<Run> simple_run_;
+  RecentStatements statements_;
+  Normalizer normalizer_;
+  std::unique_ptr<Run> scratch_run_;  // For simple queries, and for the parameters of prefetch().
+  std::string prefetch_key_;
 };
 
 }  // namespace spillway::sql

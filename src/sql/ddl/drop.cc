@@ -1,0 +1,89 @@
+// DROP TABLE, DROP INDEX and TRUNCATE. Nothing can depend on a table, so CASCADE adds nothing.
+
+#include <set>
+
+#include "sql/catalog/engine_errors.h"
+#include "sql/ddl/lookup.h"
+#include "sql/ddl/migration.h"
+#include "sql/ddl/statements.h"
+
+namespace spillway::sql {
+namespace {
+
+using Dropper = absl::FunctionRef<void(const Table& owner, std::string_view name)>;
+
+void drop_each(const PgQuery__DropStmt& statement, SessionState& session, std::string_view kind,
+               SqlState if_missing, Dropper drop) {
+  reject(statement.concurrent, "CONCURRENTLY");
+  std::set<std::string_view> dropped;
+  for (const Node* object : nodes(statement.objects, statement.n_objects)) {
+    const NodeList parts = items_of(*object);
+    reject(parts.size() > 2, "a name qualified by a database");
+    const std::string_view schema = parts.size() == 2 ? string_of(*parts.front()) : "";
+    const std::string_view name = last_name(parts);
+    if (const std::shared_ptr<const Table> owner = lock_owner(session, schema, name)) {
+      drop(*owner, name);
+      dropped.insert(name);
+    } else if (statement.missing_ok) {
+      session.notice(NoticeLevel::kNotice, sqlstate::kSuccessfulCompletion,
+                     fmt::format(R"({} "{}" does not exist, skipping)", kind, name));
+    } else if (!schema.empty() && schema != "public") {
+      fail(sqlstate::kInvalidSchemaName, R"(schema "{}" does not exist)", schema);
+    } else if (!dropped.contains(name)) {
+      fail(if_missing, R"({} "{}" does not exist)", kind, name);
+    }
+  }
+}
+
+void restart_sequences(SessionState& session, Table table) {
+  // A new counter, rather than a changed one, so that a rollback brings the old position back.
+  for (Column& column : table.columns) {
+    if (column.sequence)
+      column.sequence->counter = session.catalog.catalog().new_counter(column.sequence->start);
+  }
+  session.catalog.store(std::move(table));
+}
+
+}  // namespace
+
+void drop_tables(const PgQuery__DropStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  drop_each(statement, session, "table", sqlstate::kUndefinedTable,
+            [&](const Table& table, std::string_view name) {
+              if (table.name != name) fail_not_a_table(name);
+              drop_trees(session.transaction, table);
+              session.catalog.remove(table);
+            });
+}
+
+void drop_indexes(const PgQuery__DropStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  drop_each(statement, session, "index", sqlstate::kUndefinedObject,
+            [&](const Table& table, std::string_view name) {
+              const Index* index = table.find_index(name);
+              if (index == nullptr) fail(sqlstate::kWrongObjectType, R"("{}" is not an index)", name);
+              if (index->is_constraint()) {
+                fail(sqlstate::kDependentObjectsStillExist,
+                     "cannot drop index {0} because constraint {0} on table {1} requires it", name,
+                     table.name);
+              }
+              or_fail(session.transaction.drop_tree(index->tree));
+              Table without = table;
+              std::erase_if(without.indexes, [&](const Index& other) { return other.id == index->id; });
+              session.catalog.store(std::move(without));
+            });
+}
+
+void truncate_tables(const PgQuery__TruncateStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  for (const Node* name : nodes(statement.relations, statement.n_relations)) {
+    const std::shared_ptr<const Table> table = lock_table(session, *name->range_var);
+    or_fail(session.transaction.truncate_tree(table->tree));
+    for (const Index& index : table->indexes) {
+      if (!index.is_primary()) or_fail(session.transaction.truncate_tree(index.tree));
+    }
+    if (statement.restart_seqs) restart_sequences(session, *table);
+  }
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,39 @@
+#include "sql/ddl/lookup.h"
+
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view schema,
+                                        std::string_view name) {
+  if (!is_in_public(schema, session.settings.searches_public())) return nullptr;
+  std::shared_ptr<const Table> table = session.catalog.lock_owner(name);
+  if (table && session.cursors.any_reads(table->tree)) {
+    fail(sqlstate::kObjectInUse, R"(table "{}" is being used by active queries in this session)",
+         table->name);
+  }
+  return table;
+}
+
+std::shared_ptr<const Table> lock_table(SessionState& session, const PgQuery__RangeVar& name,
+                                        bool may_be_missing) {
+  reject(is_given(name.catalogname), "a name qualified by a database");
+  std::shared_ptr<const Table> table = lock_owner(session, name.schemaname, name.relname);
+  if (table && table->name != name.relname) fail_not_a_table(name.relname);
+  if (!table && !may_be_missing) fail_undefined_table(name);
+  return table;
+}
+
+bool claim_or_skip(SessionState& session, std::string_view name) {
+  session.catalog.refresh();
+  if (session.catalog.schema()->owner_of(name) == nullptr && !session.catalog.lock_name(name)) return true;
+  session.notice(NoticeLevel::kNotice, sqlstate::kDuplicateTable,
+                 fmt::format(R"(relation "{}" already exists, skipping)", name));
+  return false;
+}
+
+void fail_not_a_table(std::string_view name) {
+  fail(sqlstate::kWrongObjectType, R"("{}" is not a table)", name);
+}
+
+}  // namespace spillway::sql

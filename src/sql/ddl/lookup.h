@@ -1,0 +1,25 @@
+// Finding and locking the relation that a DDL statement names.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "sql/executor/session_state.h"
+#include "sql/parser/parser.h"
+
+namespace spillway::sql {
+
+// The table to which the name belongs, locked exclusively. Null if there is none.
+std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view schema,
+                                        std::string_view name);
+
+// Fails unless the name is that of a table. Null if it is missing and `may_be_missing`.
+std::shared_ptr<const Table> lock_table(SessionState& session, const PgQuery__RangeVar& name,
+                                        bool may_be_missing = false);
+
+// For IF NOT EXISTS: claims the name, or tells the client that it is taken.
+bool claim_or_skip(SessionState& session, std::string_view name);
+
+[[noreturn]] void fail_not_a_table(std::string_view name);
+
+}  // namespace spillway::sql

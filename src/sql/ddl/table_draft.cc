@@ -1,0 +1,209 @@
+#include "sql/ddl/table_draft.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sql/ddl/columns.h"
+#include "sql/ddl/migration.h"
+#include "sql/executor/session_state.h"
+#include "sql/expression/tree.h"
+#include "sql/planner/table_rules.h"
+#include "sql/types/utf8.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t kMaxNameBytes = 63;
+constexpr size_t kMaxIndexColumns = 32;
+
+std::string_view without_partial_character(std::string_view text, size_t bytes) {
+  while (bytes < text.size() && is_continuation_byte(text[bytes])) --bytes;
+  return text.substr(0, bytes);
+}
+
+// Joins the three with underscores, shortening the longer of the first two until the name fits.
+std::string compose_name(std::string_view table, std::string_view middle, std::string_view label) {
+  const size_t room = kMaxNameBytes - label.size() - (middle.empty() ? 1 : 2);
+  size_t table_bytes = table.size();
+  size_t middle_bytes = middle.size();
+  while (table_bytes + middle_bytes > room) --(table_bytes > middle_bytes ? table_bytes : middle_bytes);
+  return fmt::format("{}_{}{}{}", without_partial_character(table, table_bytes),
+                     without_partial_character(middle, middle_bytes), middle.empty() ? "" : "_", label);
+}
+
+bool is_a(const PgQuery__Constraint& constraint, PgQuery__ConstrType type) {
+  return constraint.contype == type;
+}
+
+void reject_unsupported(const PgQuery__Constraint& constraint) {
+  reject(is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN), "FOREIGN KEY");
+  reject(is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION), "EXCLUDE");
+  reject(is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED), "a generated column");
+  reject(is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE) ||
+             is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED) || constraint.deferrable,
+         "DEFERRABLE");
+  reject(constraint.nulls_not_distinct, "NULLS NOT DISTINCT");
+  reject(constraint.n_including > 0, "INCLUDE");
+  reject(constraint.skip_validation, "NOT VALID");
+  reject(constraint.is_no_inherit, "NO INHERIT");
+  reject(is_given(constraint.indexname) || is_given(constraint.indexspace), "USING INDEX");
+}
+
+}  // namespace
+
+TableDraft::TableDraft(Execution& execution, std::string_view new_name) : execution_(execution) {
+  claim(new_name);
+  table_.name = new_name;
+  table_.id = execution.session().catalog.catalog().new_id();
+}
+
+TableDraft::TableDraft(Execution& execution, std::shared_ptr<const Table> old)
+    : execution_(execution), old_(std::move(old)), table_(*old_) {}
+
+void TableDraft::add_column(const PgQuery__ColumnDef& definition) {
+  if (table_.find_column(definition.colname)) {
+    fail(sqlstate::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)", definition.colname,
+         table_.name);
+  }
+  if (table_.columns.size() == kMaxColumns)
+    fail(sqlstate::kTooManyColumns, "tables can have at most {} columns", kMaxColumns);
+
+  ColumnDefinition read = read_column(definition);
+  Column& column = read.column;
+  if (read.default_expression != nullptr) bind_default(*read.default_expression, column, planner_);
+  if (column.sequence) {
+    column.sequence->name = choose_name(column.name, "seq", true);
+    column.sequence->counter = execution_.session().catalog.catalog().new_counter(column.sequence->start);
+    if (column.identity == Identity::kNone) {
+      column.default_text = fmt::format("nextval('{}'::regclass)", quoted_if_needed(column.sequence->name));
+    }
+  }
+  for (const PgQuery__Constraint* constraint : read.table_constraints)
+    constraints_.push_back({constraint, definition.colname});
+  table_.columns.push_back(std::move(column));
+}
+
+void TableDraft::add_index(std::string_view name, IndexKind kind, std::vector<IndexColumn> columns) {
+  if (columns.size() > kMaxIndexColumns)
+    fail(sqlstate::kTooManyColumns, "cannot use more than {} columns in an index", kMaxIndexColumns);
+  Index index{.id = execution_.session().catalog.catalog().new_id(),
+              .name = std::string(name),
+              .kind = kind,
+              .columns = std::move(columns)};
+  std::vector<std::string_view> names;
+  for (const IndexColumn& column : index.columns) {
+    names.emplace_back(table_.columns[column.column].name);
+    if (index.is_primary()) table_.columns[column.column].not_null = true;
+  }
+  if (!name.empty()) {
+    claim(name);
+    if (index.is_constraint() && has_constraint(name)) fail_duplicate_constraint(name);
+  } else if (index.is_primary()) {
+    index.name = choose_name({}, "pkey", true);
+  } else {
+    index.name =
+        choose_name(fmt::format("{}", fmt::join(names, "_")), index.is_constraint() ? "key" : "idx", true);
+  }
+  const auto place = index.is_primary() ? table_.indexes.begin() : table_.indexes.end();
+  table_.indexes.insert(place, std::move(index));
+}
+
+void TableDraft::finish() {
+  for (const PendingConstraint& pending : constraints_) reject_unsupported(*pending.constraint);
+  for (const auto type : {PG_QUERY__CONSTR_TYPE__CONSTR_CHECK, PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY,
+                          PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE}) {
+    for (const PendingConstraint& pending : constraints_) {
+      if (!is_a(*pending.constraint, type)) continue;
+      if (type == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
+        add_check(*pending.constraint);
+      } else {
+        add_key(pending);
+      }
+    }
+  }
+  std::ranges::sort(table_.checks, {}, &Check::name);
+  migrate(execution_, old_.get(), table_, planner_);
+  execution_.session().catalog.store(std::move(table_));
+}
+
+void TableDraft::add_check(const PgQuery__Constraint& constraint) {
+  std::set<std::string_view> columns;
+  sql::visit(*bind_check(*constraint.raw_expr, table_, planner_), [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kColumn) columns.insert(node.name);
+    return true;
+  });
+  std::string name = constraint.conname;
+  if (name.empty()) name = choose_name(columns.size() == 1 ? *columns.begin() : "", "check", false);
+  if (has_constraint(name)) fail_duplicate_constraint(name);
+  table_.checks.push_back(
+      {execution_.session().catalog.catalog().new_id(), name, deparse_expression(*constraint.raw_expr)});
+}
+
+void TableDraft::add_key(const PendingConstraint& pending) {
+  const PgQuery__Constraint& constraint = *pending.constraint;
+  check_storage_options(nodes(constraint.options, constraint.n_options));
+  const bool is_primary = is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY);
+  if (is_primary && table_.primary_key() != nullptr) {
+    fail(sqlstate::kInvalidTableDefinition, R"(multiple primary keys for table "{}" are not allowed)",
+         table_.name);
+  }
+  std::vector<IndexColumn> columns = key_columns(pending);
+  // CREATE TABLE makes one index of constraints that say the same.
+  const bool is_repeated = std::ranges::any_of(table_.indexes, [&](const Index& index) {
+    return std::ranges::equal(index.columns, columns, {}, &IndexColumn::column, &IndexColumn::column);
+  });
+  if (is_repeated && !old_ && !is_given(constraint.conname)) return;
+  add_index(constraint.conname, is_primary ? IndexKind::kPrimaryKey : IndexKind::kUniqueConstraint,
+            std::move(columns));
+}
+
+std::vector<IndexColumn> TableDraft::key_columns(const PendingConstraint& pending) const {
+  std::vector<std::string_view> names;
+  for (const Node* key : nodes(pending.constraint->keys, pending.constraint->n_keys))
+    names.push_back(string_of(*key));
+  if (names.empty()) names.push_back(pending.column);
+  std::vector<IndexColumn> columns;
+  for (const std::string_view name : names) {
+    if (std::ranges::count(names, name) > 1)
+      fail(sqlstate::kDuplicateColumn, R"(column "{}" appears twice in a key)", name);
+    columns.push_back({static_cast<uint16_t>(target_column(table_, name))});
+  }
+  return columns;
+}
+
+bool TableDraft::has_constraint(std::string_view name) const {
+  const Index* index = table_.find_index(name);
+  return (index != nullptr && index->is_constraint()) ||
+         std::ranges::count(table_.checks, name, &Check::name) > 0;
+}
+
+void TableDraft::fail_duplicate_constraint(std::string_view name) const {
+  fail(sqlstate::kDuplicateObject, R"(constraint "{}" for relation "{}" already exists)", name, table_.name);
+}
+
+bool TableDraft::try_claim(std::string_view name) {
+  return std::ranges::count(table_.relation_names(), name) == 0 &&
+         !execution_.session().catalog.lock_name(name);
+}
+
+void TableDraft::claim(std::string_view name) {
+  if (!try_claim(name)) fail(sqlstate::kDuplicateTable, R"(relation "{}" already exists)", name);
+}
+
+std::string TableDraft::choose_name(std::string_view middle, std::string_view label, bool is_relation) {
+  for (int attempt = 0;; ++attempt) {
+    std::string name = compose_name(table_.name, middle,
+                                    attempt == 0 ? std::string(label) : fmt::format("{}{}", label, attempt));
+    if (!has_constraint(name) && (!is_relation || try_claim(name))) return name;
+  }
+}
+
+// pgbench sets fillfactor, which in PostgreSQL too changes nothing but the packing of pages.
+void check_storage_options(NodeList options) {
+  for (const Node* option : options) {
+    const std::string_view name = option->def_elem->defname;
+    if (name != "fillfactor") unsupported(fmt::format("the storage parameter {}", name));
+  }
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,35 @@
+#include "sql/session/plan_cache.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t kMaxBytes = size_t{16} << 20;
+
+// Operators and parse trees lie outside the arena, and grow with the text.
+size_t estimated_bytes(std::string_view key, const Plan& plan) {
+  return 2048 + 32 * key.size() + plan.arena.reserved_bytes();
+}
+
+}  // namespace
+
+std::shared_ptr<const Plan> PlanCache::find(std::string_view key) const {
+  const std::lock_guard held(mutex_);
+  const auto found = plans_.find(absl::string_view(key.data(), key.size()));
+  return found == plans_.end() ? nullptr : found->second;
+}
+
+void PlanCache::add(std::string_view key, std::shared_ptr<const Plan> plan) {
+  Plans dropped;  // Destroyed after the lock has been released.
+  const std::lock_guard held(mutex_);
+  const SchemaVersion version = plan->schema->version();
+  if (version < version_) return;
+  if (version > version_ || bytes_ > kMaxBytes) {
+    dropped.swap(plans_);
+    bytes_ = 0;
+    version_ = version;
+  }
+  bytes_ += estimated_bytes(key, *plan);
+  plans_[std::string(key)] = std::move(plan);
+}
+
+}  // namespace spillway::sql

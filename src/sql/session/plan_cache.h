@@ -1,0 +1,35 @@
+// PlanCache lets all sessions share one plan for each statement, which saves planning and keeps the
+// plan in the processors' caches. Any thread may call it.
+//   P1. It holds plans for one version of the schema, the newest that it has been given.
+//   P2. Its size is bounded. When full it starts afresh, and the statements in use soon return.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "sql/executor/plan.h"
+
+namespace spillway::sql {
+
+class PlanCache {
+ public:
+  // A longer statement is seldom repeated.
+  static constexpr size_t kMaxTextBytes = 8 << 10;
+
+  std::shared_ptr<const Plan> find(std::string_view key) const;
+  void add(std::string_view key, std::shared_ptr<const Plan> plan);
+
+ private:
+  using Plans = absl::flat_hash_map<std::string, std::shared_ptr<const Plan>>;
+
+  mutable std::mutex mutex_;
+  SchemaVersion version_{};
+  Plans plans_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace spillway::sql

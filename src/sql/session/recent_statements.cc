@@ -1,0 +1,98 @@
+#include "sql/session/recent_statements.h"
+
+#include "base/codec.h"
+#include "sql/session/plan_cache.h"
+#include "sql/statements/statements.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t kMaxRecent = 64;
+
+std::shared_ptr<const ParseTree> parse(std::string_view text) { return std::make_shared<ParseTree>(text); }
+
+}  // namespace
+
+const std::shared_ptr<Statement>& RecentStatements::prepare(std::string_view text,
+                                                            std::span<const Type> parameter_types) {
+  // The zero byte keeps it apart from every simple query, and the next one from every normalized one.
+  key_.assign(text).append({0, '\xff'});
+  for (const Type type : parameter_types)
+    Encoder(key_).put(type.id).put<uint8_t>(type.is_array).put(type.modifier);
+  if (const auto* statement = find(key_, text)) return *statement;
+  return add(key_, text, parse(text), {{parameter_types.begin(), parameter_types.end()}});
+}
+
+const Plan* RecentStatements::find_recent(std::string_view text) const {
+  const auto* statement = find_own(text);
+  return statement == nullptr ? nullptr : &(*statement)->plan();
+}
+
+const Plan* RecentStatements::find_or_plan(const Normalizer& normalized) {
+  if (const auto* statement = find(normalized.cache_key(), {})) return &(*statement)->plan();
+  try {
+    const std::span<const Type> types = normalized.types();
+    return &add(normalized.cache_key(), {}, parse(normalized.text()), {{types.begin(), types.end()}, false})
+                ->plan();
+  } catch (const SqlError&) {
+    return nullptr;  // The original text may still be valid, and otherwise gives the right error.
+  }
+}
+
+const Plan* RecentStatements::find_shared(std::string_view text) {
+  const auto* statement = find(text, {});
+  return statement == nullptr ? nullptr : &(*statement)->plan();
+}
+
+std::shared_ptr<const Plan> RecentStatements::plan(std::string_view text,
+                                                   std::shared_ptr<const ParseTree> tree) {
+  return add(text, {}, std::move(tree), {.may_grow = false})->plan_;
+}
+
+bool RecentStatements::is_current(const Plan& plan) const {
+  return plan.schema->version() == session_.catalog.version() &&
+         plan.searches_public == session_.settings.searches_public();
+}
+
+void RecentStatements::replan(Statement& statement) {
+  std::shared_ptr<const Plan> plan = prepare(statement.text_, statement.parameter_types())->plan_;
+  if (plan->is_reusable && !same_types(plan->command->columns(), statement.columns())) {
+    fail(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+  }
+  statement.plan_ = std::move(plan);
+}
+
+const std::shared_ptr<Statement>* RecentStatements::find_own(std::string_view key) const {
+  const auto found = recent_.find(absl::string_view(key.data(), key.size()));
+  return found != recent_.end() && is_current(found->second->plan()) ? &found->second : nullptr;
+}
+
+// Only a statement that comes a second time is kept here, so sessions do not pin throwaway plans.
+const std::shared_ptr<Statement>* RecentStatements::find(std::string_view key, std::string_view text) {
+  if (const auto* own = find_own(key)) return own;
+  std::shared_ptr<const Plan> plan = key.size() > PlanCache::kMaxTextBytes ? nullptr : shared_.find(key);
+  if (!plan || !is_current(*plan)) return nullptr;
+  if (recent_.size() == kMaxRecent) recent_.clear();
+  return &(recent_[std::string(key)] = std::make_shared<Statement>(text, std::move(plan)));
+}
+
+const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, std::string_view text,
+                                                        std::shared_ptr<const ParseTree> tree,
+                                                        ParameterTypes parameters) {
+  const std::span<const ParsedStatement> parsed = tree->statements();
+  if (parsed.size() > 1)
+    fail(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
+  std::shared_ptr<const Plan> plan =
+      make_plan(session_, tree, parsed.empty() ? nullptr : parsed[0].node, std::move(parameters));
+  newest_ = std::make_shared<Statement>(text, plan);
+  if (!plan->is_reusable || key.size() > PlanCache::kMaxTextBytes) return newest_;
+  if (session_.catalog.changes().empty()) {
+    shared_.add(key, std::move(plan));
+  } else {
+    if (recent_.size() == kMaxRecent) recent_.clear();
+    recent_[std::string(key)] = newest_;
+  }
+  return newest_;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "sql/executor/plan.h"
+
+namespace spillway::sql {
+
+// A prepared statement of one session. Its plan is replaced when the schema changes, but its
+// parameter and result types stay.
+class Statement {
+ public:
+  Statement(std::string_view text, std::shared_ptr<const Plan> plan) : text_(text), plan_(std::move(plan)) {}
+
+  const Plan& plan() const { return *plan_; }
+  std::span<const Type> parameter_types() const { return plan_->parameter_types; }
+  const ResultColumns& columns() const { return plan_->command->columns(); }
+
+ private:
+  friend class RecentStatements;
+
+  std::string text_;
+  std::shared_ptr<const Plan> plan_;
+};
+
+}  // namespace spillway::sql

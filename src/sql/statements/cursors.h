@@ -1,0 +1,16 @@
+// DECLARE, FETCH, MOVE and CLOSE. A cursor moves forward, or back to its start.
+#pragma once
+
+#include <memory>
+
+#include "sql/executor/cursors.h"
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+std::unique_ptr<Command> plan_declare(const PgQuery__DeclareCursorStmt& statement, Planner& planner);
+std::unique_ptr<Command> plan_fetch(const PgQuery__FetchStmt& statement, Planner& planner,
+                                    const Cursors& cursors);
+std::unique_ptr<Command> plan_close(const PgQuery__ClosePortalStmt& statement);
+
+}  // namespace spillway::sql

@@ -1,0 +1,20 @@
+// From a parse tree to a Plan, for every kind of statement.
+#pragma once
+
+#include <memory>
+
+#include "sql/executor/session_state.h"
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+// `statement` belongs to the tree, and is null for an empty query. Planning never suspends.
+std::shared_ptr<const Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
+                                      const Node* statement, ParameterTypes parameters);
+
+[[noreturn]] void fail_in_failed_block();
+
+// SELECT, INSERT, UPDATE or DELETE. Null for any other.
+std::unique_ptr<Command> plan_data_statement(const Node& statement, Planner& planner);
+
+}  // namespace spillway::sql
