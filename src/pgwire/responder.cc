@@ -46,6 +46,8 @@ void Responder::send_error(sql::Failure error) {
   if (leaves_commit_in_doubt(*error)) {
     replies_.clear();
     farewell_ = std::move(error);
+  } else if (error->state == sqlstate::kAdminShutdown) {
+    end(std::move(error));
   }
   if (has_ended()) return;
   session_->fail();
