@@ -7,10 +7,14 @@
 
 namespace spillway::txn {
 
+// Of one transaction.
+inline constexpr size_t max_savepoints = 65'536;
+inline constexpr size_t max_tree_changes = 16'384;
+
 struct Limits {
   // Beyond either of these, private writes move from memory into staging trees.
   size_t write_set_bytes = 24 * MiB;
-  size_t all_write_sets_bytes = 112 * MiB;
+  size_t all_write_sets_bytes = 96 * MiB;
   // Of all transactions together.
   size_t row_locks = size_t{1} << 21;
   // How far behind the end of the log a snapshot may fall.

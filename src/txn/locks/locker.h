@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/latch.h"
+#include "io/task.h"
 #include "io/wakeup.h"
 #include "txn/budget.h"
 
@@ -45,13 +46,20 @@ struct TreeHold {
 using ListBlockers = absl::FunctionRef<void(std::vector<Locker*>&)>;
 
 struct alignas(cache_line_bytes) Locker {
-  // Both in the order in which they were taken, so that a savepoint is a pair of sizes.
+ static constexpr size_t asleep = SIZE_MAX;
+
+ bool may_be_running() const {
+ const size_t where = worker.load(std::memory_order_relaxed);
+ return where != asleep && where != io::worker_index();
+}
+
+// Both in the order in which they were taken, so that a savepoint is a pair of sizes.
   std::deque<RowHold> rows;
   std::vector<TreeHold> trees;  // Changed, or read by others, only under `latch`.
   Latch latch;
 
   BudgetShare memory;
-  std::atomic<size_t> worker = 0;
+  std::atomic<size_t> worker = 0;  // Or `asleep`, while it waits for a lock. Only a hint for spinners.
   io::Wakeup wakeup;  // Only says "look again".
 
   const ListBlockers* long_wait = nullptr;  // Belongs to LockWaits.

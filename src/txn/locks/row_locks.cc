@@ -86,8 +86,7 @@ Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Inte
     if (wait == LockWait::no_wait) {
       status = error(Code::lock_unavailable, "another transaction has locked the row");
     } else {
-      const bool holder_may_be_running = holder->worker.load(std::memory_order_relaxed) != io::worker_index();
-      if (holder_may_be_running && spin(bucket, hold)) return {};
+      if (spin(bucket, hold)) return {};
       status = sleep(bucket, hold, interrupt);
       if (status.ok()) return {};
     }
@@ -109,7 +108,11 @@ bool RowLocks::spin(Bucket& bucket, RowHold& hold) {
   uint32_t seen = bucket.releases.load(std::memory_order_relaxed) - 1;
   for (uint32_t step = 0; step < spin_steps; ++step) {
     const uint32_t releases = bucket.releases.load(std::memory_order_relaxed);
-    if (std::exchange(seen, releases) != releases && try_acquire(bucket, hold) == nullptr) return true;
+    if (std::exchange(seen, releases) != releases) {
+      const Locker* holder = try_acquire(bucket, hold);
+      if (holder == nullptr) return true;
+      if (!holder->may_be_running()) return false;
+    }
     relax_processor();
   }
   return false;

@@ -216,15 +216,21 @@ Status Writer::lock_key(TreeId tree_id, Bytes key, LockWait wait) {
   return {};
 }
 
-Result<TreeId> Writer::create_tree() {
+Status Writer::enter_tree_change() {
   RETURN_IF_ERROR(enter({}, {}));
+  if (context_.writes().drafts().size() < max_tree_changes) return {};
+  return error(Code::too_large, "a transaction may create, truncate or drop {} trees", max_tree_changes);
+}
+
+Result<TreeId> Writer::create_tree() {
+  RETURN_IF_ERROR(enter_tree_change());
   ASSIGN_OR_RETURN(Tree* const tree, context_.use_new_tree());
   context_.writes().begin_draft(*tree, Draft::Kind::replacement);
   return tree->id();
 }
 
 Status Writer::replace_tree(TreeId tree_id, Draft::Kind kind) {
-  RETURN_IF_ERROR(enter({}, {}));
+  RETURN_IF_ERROR(enter_tree_change());
   if (tree_id == first_tree && kind == Draft::Kind::drop) {
     return error(Code::not_permitted, "the first tree cannot be dropped");
   }

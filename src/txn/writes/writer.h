@@ -40,6 +40,7 @@ class Writer {
   enum class IfAbsent : uint8_t { lock, leave };
 
   Status enter(Bytes key, Bytes value);
+ Status enter_tree_change();
   Status choose_row(TreeId tree, Bytes key, LockWait wait);
   Status lock_for_write(TreeId tree, Bytes key);
   Stack latest_stack() const;
