@@ -34,14 +34,19 @@ class Arena final : public std::pmr::memory_resource {
  private:
   static constexpr size_t alignment = alignof(void*);
 
+  struct Free {
+    size_t bytes;
+    void operator()(char* block) const;
+  };
+  using Block = std::unique_ptr<char, Free>;
+
   void add_block(size_t least_bytes);
 
   void* do_allocate(size_t bytes, size_t /*alignment*/) override { return take(bytes); }
   void do_deallocate(void* /*memory*/, size_t /*bytes*/, size_t /*alignment*/) override {}
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
-  std::vector<std::unique_ptr<char[]>> blocks_;
-  size_t first_block_bytes_ = 0;
+  std::vector<Block> blocks_;
   size_t block_bytes_ = 0;
   char* next_ = nullptr;
   size_t free_bytes_ = 0;
