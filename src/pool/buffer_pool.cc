@@ -23,6 +23,7 @@ struct BufferPool::Parts {
       : cache_bytes(options.cache_bytes),
         frames(frames_in(options.cache_bytes)),
         budget(frames.count() / 2),
+        keeping_budget(frames.count() / 8),
         versions(directory, storage, tail.start()),
         evictor(directory, frames, tail, remote, counters),
         shared{directory, frames, evictor, versions, remote, storage, counters},
@@ -42,6 +43,7 @@ struct BufferPool::Parts {
   Directory directory;
   Frames frames;
   FrameBudget budget;
+  FrameBudget keeping_budget;
   Versions versions;
   Evictor evictor;
   const Loader::Parts shared;
@@ -96,6 +98,12 @@ Result<FrameReservation> BufferPool::reserve_frames(size_t frames, io::Deadline 
 }
 
 size_t BufferPool::reservable_frames() const { return parts_->budget.total(); }
+
+KeptPage BufferPool::keep(PageId id) {
+  FrameReservation frame = parts_->keeping_budget.try_reserve(1);
+  if (frame == nullptr) return {};
+  return {std::move(frame), PinnedPage(id, parts_->directory[id])};
+}
 
 void BufferPool::set_memory_nodes(const std::vector<memory::Member>& members) {
   parts_->remote.set_members(members);

@@ -50,6 +50,11 @@ struct PoolStatistics {
   bool is_balanced = false;      // None were, and no node has changed since: a draining node may go.
 };
 
+struct KeptPage {
+  FrameReservation frame;
+  PinnedPage page;
+};
+
 class BufferPool {
  public:
   // It starts with no memory nodes. All guards must be gone before it is destroyed.
@@ -75,6 +80,10 @@ class BufferPool {
   // callers cannot fill the pool and then wait for each other. too_large beyond the limit.
   Result<FrameReservation> reserve_frames(size_t frames, io::Deadline deadline);
   size_t reservable_frames() const;
+
+  // Keeps a page from leaving while its user waits for something else, such as a lock. It fetches
+  // nothing, and does nothing if an eighth of the pool is kept already.
+  KeptPage keep(PageId id);
 
   // Replaces the membership, at any time. It waits a moment for new nodes to answer.
   void set_memory_nodes(const std::vector<memory::Member>& members);

@@ -23,6 +23,8 @@ class FrameBudget {
   explicit FrameBudget(size_t frames) : total_(frames), available_(frames) {}
 
   Result<Reservation> reserve(size_t frames, io::Deadline deadline);
+  // Null rather than wait.
+  Reservation try_reserve(size_t frames) { return Reservation(try_take(frames) ? this : nullptr, {frames}); }
   size_t total() const { return total_; }
 
  private:

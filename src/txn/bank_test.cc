@@ -42,7 +42,8 @@ void run_clients(io::Environment& environment, Database& database, Bank& bank,
         outcome = bank.serve(client, random);
         ASSERT_FALSE(outcome.is(Code::corrupt)) << outcome.to_string();
         if (outcome.is(Code::fenced)) io::sleep_for(10ms).ignore();
-        io::yield(); } while (!is_over(outcome));
+        io::yield();
+      } while (!is_over(outcome));
     });
   }
   tasks.join();

@@ -2,9 +2,11 @@
 
 namespace spillway::txn {
 
-Engine::Engine(io::Environment& environment, log::Tail& tail, const EngineOptions& options)
+Engine::Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& pool,
+               const EngineOptions& options)
     : limits_(options.limits),
       tail_(tail),
+      pool_(pool),
       memory_(limits_.all_write_sets_bytes),
       locks_(limits_.row_locks, environment.random()),
       snapshots_(tail),
@@ -13,7 +15,7 @@ Engine::Engine(io::Environment& environment, log::Tail& tail, const EngineOption
 Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, log::Tail& tail,
                                              pool::BufferPool& pool, const EngineOptions& options,
                                              io::Deadline deadline) {
-  std::unique_ptr<Engine> engine(new Engine(environment, tail, options));
+  std::unique_ptr<Engine> engine(new Engine(environment, tail, pool, options));
   ASSIGN_OR_RETURN(engine->forest_, btree::Forest::open(environment, pool, tail, engine->history_, deadline));
   engine->catalog_ = std::make_unique<Catalog>(*engine->forest_, options.epoch);
   ASSIGN_OR_RETURN(Catalog::Recovered recovered, engine->catalog_->recover(deadline));

@@ -7,6 +7,7 @@
 
 #include "btree/forest.h"
 #include "log/tail.h"
+#include "pool/buffer_pool.h"
 #include "txn/budget.h"
 #include "txn/limits.h"
 #include "txn/locks/lock_manager.h"
@@ -41,6 +42,7 @@ class Engine {
 
   const Limits& limits() const { return limits_; }
   log::Tail& tail() { return tail_; }
+  pool::BufferPool& pool() { return pool_; }
   Budget& memory() { return memory_; }
   LockManager& locks() { return locks_; }
   Snapshots& snapshots() { return snapshots_; }
@@ -59,10 +61,11 @@ class Engine {
   void report(MetricsVisitor& visitor) const;
 
  private:
-  Engine(io::Environment& environment, log::Tail& tail, const EngineOptions& options);
+  Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& pool, const EngineOptions& options);
 
   const Limits limits_;
   log::Tail& tail_;
+  pool::BufferPool& pool_;
   std::atomic<Lsn> published_ = no_lsn;
   Counters counters_;
   Budget memory_;

@@ -169,6 +169,24 @@ TEST_F(Isolations, AWaitEndsByDeadlockTimeoutOrCancellation) {
   });
 }
 
+TEST_F(Isolations, WhoeverWaitsForALockNeedNotFetchItsPagesAgainUnderIt) {
+  tell({.frames = 48}, [&] {
+    commit_rows(numbered_rows(0, 2000, 2000));
+    Client holder = client(), waiter = client(), crowd = client();
+    ASSERT_OK(holder.start().lock_key(first_tree, key_of(1000)));
+    ASSERT_OK(waiter.start().put_all(numbered_rows(0, 1, 2000)));
+    meanwhile([&] { EXPECT_OK(waiter.put_all(numbered_rows(1000, 1, 2000))); });
+    crowd.start();
+    for (uint64_t number = 100; number < 900; number += 8) crowd.value(key_of(number));
+
+    const uint64_t reads_before = database().storage().pages_read();
+    holder.rollback();
+    join_others();
+    ASSERT_OK(waiter.commit());
+    EXPECT_EQ(database().storage().pages_read(), reads_before);
+  });
+}
+
 TEST_F(Isolations, MisuseIsAnErrorAndChangesNothing) {
   tell([&] {
     Client user = client();

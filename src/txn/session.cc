@@ -60,7 +60,8 @@ void Session::rollback() {
 
 Result<Savepoint> Session::savepoint() {
   RETURN_IF_ERROR(context_.check_open());
-  if (savepoints_.size() == max_savepoints) return error(Code::too_large, "a transaction may keep {} savepoints", max_savepoints);
+  if (savepoints_.size() == max_savepoints)
+    return error(Code::too_large, "a transaction may keep {} savepoints", max_savepoints);
   const Savepoint name{++savepoints_made_};
   savepoints_.push_back(
       {name, context_.writes().prepare_for_rollback(), LockManager::mark(context_.locker())});

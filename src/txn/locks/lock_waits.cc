@@ -32,8 +32,8 @@ Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::Functio
   const io::Deadline lock_deadline = interrupt.lock_deadline();
   io::Deadline join_time = start + long_wait_threshold;
   locker.worker.store(Locker::asleep, std::memory_order_relaxed);
- const absl::Cleanup finish = [&] {
- locker.worker.store(io::worker_index(), std::memory_order_relaxed);
+  const absl::Cleanup finish = [&] {
+    locker.worker.store(io::worker_index(), std::memory_order_relaxed);
     if (join_time == io::no_deadline) leave_graph(locker);
     wait_time_.record(io::now() - start);
   };

@@ -46,21 +46,21 @@ struct TreeHold {
 using ListBlockers = absl::FunctionRef<void(std::vector<Locker*>&)>;
 
 struct alignas(cache_line_bytes) Locker {
- static constexpr size_t asleep = SIZE_MAX;
+  static constexpr size_t asleep = SIZE_MAX;
 
- bool may_be_running() const {
- const size_t where = worker.load(std::memory_order_relaxed);
- return where != asleep && where != io::worker_index();
-}
+  bool may_be_running() const {
+    const size_t where = worker.load(std::memory_order_relaxed);
+    return where != asleep && where != io::worker_index();
+  }
 
-// Both in the order in which they were taken, so that a savepoint is a pair of sizes.
+  // Both in the order in which they were taken, so that a savepoint is a pair of sizes.
   std::deque<RowHold> rows;
   std::vector<TreeHold> trees;  // Changed, or read by others, only under `latch`.
   Latch latch;
 
   BudgetShare memory;
   std::atomic<size_t> worker = 0;  // Or `asleep`, while it waits for a lock. Only a hint for spinners.
-  io::Wakeup wakeup;  // Only says "look again".
+  io::Wakeup wakeup;               // Only says "look again".
 
   const ListBlockers* long_wait = nullptr;  // Belongs to LockWaits.
 };

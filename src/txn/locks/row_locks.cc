@@ -84,7 +84,7 @@ Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Inte
   Status status;
   if (holder != &locker) {
     if (wait == LockWait::no_wait) {
-      status = error(Code::lock_unavailable, "another transaction has locked the row");
+      status = {Code::lock_unavailable, "another transaction has locked the row"};
     } else {
       if (spin(bucket, hold)) return {};
       status = sleep(bucket, hold, interrupt);

@@ -23,7 +23,7 @@ namespace spillway::txn {
 
 class RowLocks {
  public:
-  static constexpr uint32_t max_overtakes = 32;
+  static constexpr uint32_t max_overtakes = 16;
 
   // The seed keeps clients from choosing keys that collide.
   RowLocks(LockWaits& waits, size_t expected_locks, uint64_t seed);

@@ -64,9 +64,7 @@ Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, IfAb
 
   const bool is_mine_already = row_.found.is_own || !stack.needs_committed();
   if (!is_mine_already && (row_.found.exists || if_absent == IfAbsent::lock || may_be_in_overlay)) {
-    RETURN_IF_ERROR(
-        locks.lock_row(context_.locker(), row_.tree->lock(), watch.name, wait, context_.interrupt()));
-    context_.note_lock();
+    RETURN_IF_ERROR(lock_row(watch.name, wait));
     if (locks.may_have_changed(watch)) {
       ASSIGN_OR_RETURN(row_.found, stack.find(row_.stored_key, stored_value, context_.deadline()));
     }
@@ -76,6 +74,35 @@ Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, IfAb
   }
   row_.chunks = row_.found.exists ? chunks_of(stored_value) : ChunkedValue{};
   return {};
+}
+
+Status Writer::lock_row(RowName name, LockWait wait) {
+  const auto lock = [&](LockWait how) {
+    return context_.engine().locks().lock_row(context_.locker(), row_.tree->lock(), name, how,
+                                              context_.interrupt());
+  };
+  context_.note_lock();
+  Status at_once = lock(LockWait::no_wait);
+  if (at_once.ok() || wait == LockWait::no_wait) [[likely]]
+    return at_once;
+  const KeptLeaves kept = keep_leaves();
+  return lock(LockWait::wait);
+}
+
+Writer::KeptLeaves Writer::keep_leaves() {
+  KeptLeaves kept;
+  const auto keep = [&](PageId leaf) {
+    if (leaf != btree::no_hint) kept.push_back(context_.engine().pool().keep(leaf));
+  };
+  keep(row_.found.leaf);
+  size_t rows = 0;
+  for (const Draft& draft : context_.writes().drafts()) {
+    for (const auto& [key, row] : draft.rows) {
+      if (++rows == most_kept_leaves) return kept;
+      keep(row.leaf_hint);
+    }
+  }
+  return kept;
 }
 
 Result<bool> Writer::has_changed_since_snapshot() {

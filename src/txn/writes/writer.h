@@ -2,7 +2,12 @@
 //   U1. A row is read before it is locked, so that nobody holds a lock while its own page is
 //       fetched. It is read again only if its lock changed hands in between.
 //   U2. Under the lock the base is the whole truth about the row (overlay_folder.h, O2).
+//   U3. While a transaction waits for a lock, the leaves that it will change stay in the pool.
+//       Otherwise it would fetch them again under that lock, and so lengthen the queue that made it
+//       lose them.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <string>
 
@@ -38,13 +43,17 @@ class Writer {
     bool is_locked = false;
   };
   enum class IfAbsent : uint8_t { lock, leave };
+  static constexpr size_t most_kept_leaves = 8;
+  using KeptLeaves = absl::InlinedVector<pool::KeptPage, most_kept_leaves>;
 
   Status enter(Bytes key, Bytes value);
- Status enter_tree_change();
+  Status enter_tree_change();
   Status choose_row(TreeId tree, Bytes key, LockWait wait);
   Status lock_for_write(TreeId tree, Bytes key);
   Stack latest_stack() const;
   Status read_and_lock(const Stack& stack, std::string& stored_value, IfAbsent if_absent, LockWait wait);
+  Status lock_row(RowName name, LockWait wait);
+  KeptLeaves keep_leaves();
   Result<bool> has_changed_since_snapshot();
   Result<bool> exists_in_snapshot(std::string& scratch);
   void note_read(const Stack& stack);
