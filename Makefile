@@ -3,10 +3,16 @@ JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 
 .NOTPARALLEL:
-.PHONY: all packages test lint unit-test address-test thread-test cluster-test clean
+.PHONY: all demo package packages test lint unit-test address-test thread-test cluster-test clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) spillway
+
+demo: all
+	@tools/demo
+
+package: all
+	@tools/package
 
 packages:
 	@tools/install-packages

@@ -7,3 +7,7 @@ target_link_libraries(storage_bench PRIVATE spillway_storage)
 
 add_executable(engine_bench engine/ledger.cc engine/main.cc engine/node_processes.cc)
 target_link_libraries(engine_bench PRIVATE spillway_txn)
+
+find_package(benchmark REQUIRED)
+add_executable(io_bench io/main.cc)
+target_link_libraries(io_bench PRIVATE spillway_io benchmark::benchmark)

@@ -4,8 +4,20 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "base/ids.h"
 #include "base/status.h"
 #include "io/network.h"
+
+namespace spillway {
+
+// In hexadecimal, as operators write it. A JSON number would lose digits in most readers.
+inline void to_json(nlohmann::json& json, ClusterId cluster) { json = fmt::format("{:016x}", raw(cluster)); }
+
+inline void from_json(const nlohmann::json& json, ClusterId& cluster) {
+  cluster = ClusterId{std::strtoull(json.get<std::string>().c_str(), nullptr, 16)};
+}
+
+}  // namespace spillway
 
 namespace spillway::io {
 

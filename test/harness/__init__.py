@@ -1,6 +1,7 @@
 """Starts real clusters for tests, through the same commands that an operator uses."""
 from .cluster import ROOT, SPILLWAY, Cluster, run_spillway
+from .ledger import Writers
 from .ports import PortBlock
 from .waiting import eventually
 
-__all__ = ["ROOT", "SPILLWAY", "Cluster", "PortBlock", "eventually", "run_spillway"]
+__all__ = ["ROOT", "SPILLWAY", "Cluster", "PortBlock", "Writers", "eventually", "run_spillway"]

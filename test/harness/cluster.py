@@ -1,3 +1,4 @@
+import contextlib
 import json
 import os
 import shutil
@@ -95,8 +96,16 @@ class Cluster:
 
     def connect(self, **options):
         """In autocommit mode, to whichever node leads. It waits for a failover to end."""
-        return eventually(lambda: psycopg.connect(self.dsn, **{"autocommit": True} | options),
-                          tolerate=psycopg.OperationalError)
+        return eventually(lambda: self.try_to_connect(**options), tolerate=psycopg.OperationalError)
+
+    def try_to_connect(self, **options):
+        """Each host in turn, as libpq does. psycopg 3.1.7 would spend its whole timeout on a frozen first one."""
+        *ports, last_port = psycopg.conninfo.conninfo_to_dict(self.dsn)["port"].split(",")
+        options = {"autocommit": True, "host": "127.0.0.1"} | options
+        for port in ports:
+            with contextlib.suppress(psycopg.OperationalError):
+                return psycopg.connect(self.dsn, port=port, **options)
+        return psycopg.connect(self.dsn, port=last_port, **options)
 
     def sql(self, text, parameters=None):
         """On a connection of its own. Returns the rows, if the statement has any."""

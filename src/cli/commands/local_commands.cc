@@ -10,16 +10,17 @@ void add_up(Commands& commands) {
   struct Flags {
     std::string directory;
     LocalSettings settings;
+    int timeout_s = 120;
   };
   const auto flags = std::make_shared<Flags>();
-  CLI::App& command =
-      commands.add({group,
-                    "up",
-                    "Create a cluster, or start whatever of it is not running; print how to connect",
-                    {"spillway up --dir /var/tmp/ledger",
-                     "spillway up --dir /var/tmp/rig --scale 256 --remote-memory 16GiB --slow-storage",
-                     "psql \"$(spillway up --dir /var/tmp/ledger | tail -n 1)\""}},
-                   [flags] { return up(flags->directory, flags->settings); });
+  CLI::App& command = commands.add(
+      {group,
+       "up",
+       "Create a cluster, or start whatever of it is not running; print how to connect",
+       {"spillway up --dir /var/tmp/ledger",
+        "spillway up --dir /var/tmp/rig --scale 256 --remote-memory 16GiB --slow-storage",
+        "psql \"$(spillway up --dir /var/tmp/ledger | tail -n 1)\""}},
+      [flags] { return up(flags->directory, flags->settings, std::chrono::seconds(flags->timeout_s)); });
 
   LocalSettings& settings = flags->settings;
   command.add_option("--dir", flags->directory, "Where all its data and logs live")
@@ -46,6 +47,9 @@ void add_up(Commands& commands) {
   command.add_flag("--tls", settings.tls, "Use TLS between nodes, to etcd and to clients");
   add_count(command, "--database-workers", settings.database_workers, 1, 256,
             "Threads of a database node; by default 3/8 of the cores");
+  add_count(command, "--timeout", flags->timeout_s, 1, 86400,
+            "Seconds to wait for the database to take transactions")
+      ->capture_default_str();
   add_addresses(command, "--etcd", settings.etcd, "Use this etcd instead of starting one");
 }
 

@@ -63,8 +63,8 @@ Status Launcher::start(const std::vector<NodeRecord>& nodes) {
   return {};
 }
 
-Status Launcher::wait_for_service() {
-  return poll(manifest_.nodes(), start_time_limit, [&](const Survey& survey) -> Status {
+Status Launcher::wait_for_service(io::Duration time_limit) {
+  return poll(manifest_.nodes(), time_limit, [&](const Survey& survey) -> Status {
     RETURN_IF_ERROR(start_missing(manifest_.nodes()));
     return check_service(survey);
   });

@@ -20,7 +20,7 @@ class Launcher {
   // others, which may be frozen. If one exits instead, it says why, once the rest are up.
   Status start(const std::vector<cluster::NodeRecord>& nodes);
   // Until there is a primary with a majority of the storage nodes.
-  Status wait_for_service();
+  Status wait_for_service(io::Duration time_limit);
   // A moment at most, so that a benchmark does not begin with nodes still missing.
   void let_settle();
 

@@ -52,7 +52,7 @@ Status start_new(io::Environment& environment, const Manifest& manifest, Launche
   return launcher.start(manifest.nodes());
 }
 
-Status start(io::Environment& environment, const Manifest& manifest, bool is_new) {
+Status start(io::Environment& environment, const Manifest& manifest, bool is_new, io::Duration time_limit) {
   Launcher launcher(environment, manifest);
   if (is_new) {
     if (Status status = start_new(environment, manifest, launcher); !status.ok()) {
@@ -62,7 +62,7 @@ Status start(io::Environment& environment, const Manifest& manifest, bool is_new
   } else if (const Status status = launcher.start(manifest.nodes()); !status.ok()) {
     fmt::print(stderr, "spillway: going on although {}\n", status.message());
   }
-  RETURN_IF_ERROR(launcher.wait_for_service());
+  RETURN_IF_ERROR(launcher.wait_for_service(time_limit));
   launcher.let_settle();
   return {};
 }
@@ -82,7 +82,7 @@ Status introduce(const Manifest& manifest) {
 
 }  // namespace
 
-Status up(const std::string& directory, const LocalSettings& settings) {
+Status up(const std::string& directory, const LocalSettings& settings, io::Duration time_limit) {
   RETURN_IF_ERROR(Manifest::plan(directory, settings, ClusterId{}).status());
   {
     io::RealEnvironment environment;
@@ -99,7 +99,7 @@ Status up(const std::string& directory, const LocalSettings& settings) {
 
   ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(manifest->access()));
   io::RealEnvironment environment({.credentials = credentials});
-  RETURN_IF_ERROR(environment.run([&] { return start(environment, *manifest, is_new); }));
+  RETURN_IF_ERROR(environment.run([&] { return start(environment, *manifest, is_new, time_limit); }));
   return introduce(*manifest);
 }
 

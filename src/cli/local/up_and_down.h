@@ -8,7 +8,7 @@
 namespace spillway::cli {
 
 // `settings` count only if the directory holds no cluster yet.
-Status up(const std::string& directory, const LocalSettings& settings);
+Status up(const std::string& directory, const LocalSettings& settings, io::Duration time_limit);
 Status down(const std::string& directory);
 
 }  // namespace spillway::cli

@@ -1,0 +1,83 @@
+# Prometheus alerting rules. They expect each cluster's nodes in one job whose name begins with
+# "spillway". docs/operating.md says what to do about each.
+groups:
+  - name: spillway
+    rules:
+      - alert: SpillwayNoPrimary
+        expr: max by (job) (spillway_leading or 0 * up{job=~"spillway.*"}) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "No database node of {{ $labels.job }} leads, so no transaction runs."}
+
+      - alert: SpillwayNoStorageMajority
+        expr: avg by (job) (spillway_storage_node_voting) <= 0.5
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "The primary of {{ $labels.job }} has no majority of the storage nodes."}
+
+      - alert: SpillwayCommitsRefused
+        expr: increase(spillway_commits_refused_total[2m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} refuses commits."}
+
+      - alert: SpillwayStorageNodeNotVoting
+        expr: spillway_storage_node_voting == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Storage node {{ $labels.node }} does not vote. One more loss may stop commits."}
+
+      - alert: SpillwayNodeDown
+        expr: up{job=~"spillway.*"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+
+      - alert: SpillwayNoStandby
+        expr: count by (job) (spillway_leading) < 2
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.job }} has no standby to take over."}
+
+      - alert: SpillwayPrimaryKeepsChanging
+        expr: sum by (job) (increase(spillway_takeovers_total[15m])) > 3
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.job }} has changed its primary more than three times in 15 minutes."}
+
+      - alert: SpillwayCommitsThrottled
+        expr: rate(spillway_commits_throttled_total[1m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Commits on {{ $labels.instance }} wait for log space."}
+
+      - alert: SpillwayCommitsSlow
+        expr: histogram_quantile(0.99, rate(spillway_commit_seconds_bucket[5m])) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "More than 1% of the commits on {{ $labels.instance }} take over 10 ms."}
+
+      - alert: SpillwayReadsFallToStorage
+        expr: >
+          rate(spillway_storage_reads_total[5m]) > 100
+          and rate(spillway_storage_reads_total[5m]) > 0.05 * rate(spillway_remote_reads_total[5m])
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The memory nodes miss more than 5% of what {{ $labels.instance }} asks of them."}
+
+      - alert: SpillwayDiskDamage
+        expr: >
+          spillway_store_damaged_pages > 0
+          or increase(spillway_store_repaired_pages_total[1h]) > 0
+          or increase(spillway_log_repairs_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has read damaged data from its disk."}
+
+      - alert: SpillwayFlushesFail
+        expr: increase(spillway_store_flush_failures_total[5m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot write pages. Its disk may be full."}
+
+      - alert: SpillwayEtcdUnreachable
+        expr: min by (job) (spillway_etcd_reachable) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Nodes of {{ $labels.job }} cannot reach etcd. Transactions go on."}

@@ -1,0 +1,111 @@
+"""Nodes started one by one from the release archive and a TOML file, as docs/operating.md tells."""
+import contextlib
+import json
+import os
+import subprocess
+import tarfile
+
+import psycopg
+import pytest
+
+from harness import ROOT, PortBlock, eventually, run_spillway
+
+
+@pytest.fixture(scope="module")
+def packages(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("packages")
+    subprocess.run([ROOT / "tools" / "package", directory], check=True)
+    with tarfile.open(next(directory.glob("*.tar.gz"))) as archive:
+        archive.extractall(directory)
+    return directory
+
+
+def write_secret(path, text):
+    path.write_text(text + "\n")
+    path.chmod(0o600)
+    return path
+
+
+def test_the_deb_holds_the_program_and_its_units(packages):
+    deb = next(packages.glob("*.deb"))
+    listing = subprocess.check_output(["dpkg-deb", "--contents", deb], text=True)
+    for path in "usr/bin/spillway", "etc/spillway/spillway.toml", "system/spillway-storage.service":
+        assert path in listing
+    assert "liburing" in subprocess.check_output(["dpkg-deb", "--field", deb, "Depends"], text=True)
+
+
+def test_the_archive_brings_all_libraries_but_the_c_library(packages):
+    lines = subprocess.check_output(["ldd", next(packages.glob("*/bin/spillway"))], text=True).splitlines()
+    assert {line.split(".")[0].strip() for line in lines if "=>" in line and str(packages) not in line} <= {"libc", "libm"}
+
+
+def test_a_cluster_is_built_by_hand(packages, tmp_path):
+    spillway = next(packages.glob("*/bin/spillway"))
+    ports = PortBlock()
+    host = lambda number, port=0: f"127.0.1.{number}:{ports.first + port}"
+    config = tmp_path / "spillway.toml"
+    config.write_text(f"""
+        cluster = "{os.urandom(8).hex()}"
+        secret-file = "{write_secret(tmp_path / 'secret', os.urandom(32).hex())}"
+        etcd = ["{host(98)}", "{host(99)}"]  # The first never answers.
+        [database]
+        local-cache = "8MiB"
+        workers = 2
+        password-file = "{write_secret(tmp_path / 'password', 'sesame')}"
+        [storage]
+        log-limit = "64MiB"
+        [memory]
+        capacity = "32MiB"
+    """)
+
+    def command(role, number, *flags):
+        own = ["--dir", tmp_path / str(number)] if role != "memory" else []
+        return [spillway, role, "--config", config, "--name", f"{role}-{number}", "--listen", host(number), *own, *flags]
+
+    def status():
+        return json.loads(run_spillway("status", "--config", config, "--json", check=False).stdout or "{}")
+
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(ports.release)
+
+        def start(words):
+            process = cleanup.enter_context(subprocess.Popen(words))
+            cleanup.callback(process.kill)
+            return process
+
+        # In the worst order: etcd comes last.
+        databases = [start(command("database", n, "--clients", host(n, 2))) for n in (5, 6)]
+        others = [start(command("memory", 4))]
+        for number in 1, 2, 3:
+            subprocess.run(command("storage", number, "--create", ",".join(map(host, (1, 2, 3)))), check=True)
+            others.append(start(command("storage", number)))
+        start(["etcd", "--data-dir", tmp_path / "etcd", "--listen-peer-urls", f"http://{host(99, 1)}", "--logger=zap", "--log-level=error",
+               "--listen-client-urls", f"http://{host(99)}", "--advertise-client-urls", f"http://{host(99)}"])
+
+        eventually(lambda: [node["state"] for node in status().get("nodes", [])] == 6 * ["up"] and status()["serving"])
+        with psycopg.connect(status()["dsn"], password="sesame") as connection:
+            connection.execute("CREATE TABLE t (id int); INSERT INTO t VALUES (7)")
+        run_spillway("switchover", "--config", config)
+        with psycopg.connect(status()["dsn"], password="sesame") as connection:
+            assert connection.execute("SELECT id FROM t").fetchall() == [(7,)]
+        assert subprocess.run(command("storage", 1, "--create", host(1))).returncode == 1
+        for process in databases + others:
+            process.terminate()
+            assert process.wait() == 0
+
+
+@pytest.mark.parametrize("setting, complaint", [
+    ('capacity = "lots"', "--capacity"), ('capacty = "1GiB"', "capacty"), ("capacity = 1.5", "capacity"),
+    ("capacity = ", "line 6"), ("[memry]", "[memry]"), ('listen = "192.0.2.1:7200"', "--secret-file"),
+    ('listen = "0.0.0.0:7200"', "other nodes can call")])
+def test_a_wrong_setting_is_named(tmp_path, setting, complaint):
+    config = tmp_path / "spillway.toml"
+    config.write_text(f'cluster = "00000000000000ff"\netcd = "127.0.0.1:1"\ncapacity = "1GiB"\nlisten = "127.0.0.1:1"\n[memory]\n{setting}\n')
+    refusal = run_spillway("memory", "--config", config, check=False)
+    assert refusal.returncode != 0 and complaint in refusal.stderr
+
+
+@pytest.mark.parametrize("role", ["database", "storage", "memory"])
+def test_the_sample_settings_lack_only_the_secrets(role):
+    refusal = run_spillway(role, "--config", ROOT / "deploy" / "spillway.toml", "--cluster", "00000000000000ff", check=False)
+    assert "cannot read /etc/spillway/" in refusal.stderr

@@ -1,0 +1,111 @@
+"""The stable commands, and what they do with bad input."""
+import os
+import re
+import shutil
+import signal
+import socket
+import stat
+from pathlib import Path
+
+import pytest
+
+from harness import PortBlock, eventually, run_spillway
+
+COUNTERS = {"data_bytes", "local_cache_bytes", "commits", "local_hits", "remote_reads", "storage_reads", "evictions",
+            "remote_copies_rejected", "checkpoint_lag_bytes", "log_bytes"}
+
+
+def pids(cluster):
+    return {node["name"]: node["pid"] for node in cluster.status()["nodes"]}
+
+
+def test_status_lists_every_node_and_the_counters(start_cluster):
+    cluster = start_cluster(scale=4096, local_cache=None, remote_memory=None, memory_nodes=4, standbys=2)
+    cluster.sql("CREATE TABLE t (id int)")
+    status = cluster.status()
+    roles = [node["role"] for node in status["nodes"]]
+    assert roles == ["primary"] + 2 * ["standby"] + 3 * ["storage"] + 4 * ["memory"] + ["etcd"]
+    assert status["dsn"] == cluster.dsn
+    assert COUNTERS <= set(status["counters"]) and status["counters"]["commits"] > 0
+    assert status["counters"]["local_cache_bytes"] == 2**36 // 4096
+    assert sum(node["capacity_bytes"] for node in status["nodes"]) == 2**41 // 4096
+    assert all(Path(node["data_dir"]).is_dir() for node in cluster.nodes("storage"))
+    assert stat.S_IMODE((cluster.directory / "password").stat().st_mode) == 0o600
+    eventually(lambda: cluster.run("status").stdout.startswith("Healthy"))
+
+
+def test_up_restarts_only_what_is_not_running_and_leaves_the_frozen_alone(start_cluster):
+    cluster = start_cluster()
+    before = pids(cluster)
+    cluster.signal("memory-0", signal.SIGKILL)
+    cluster.signal("memory-1", signal.SIGSTOP)
+    cluster.kill("storage-2")
+    cluster.up()
+    after = pids(cluster)
+    assert {name for name in before if before[name] != after[name]} == {"memory-0", "storage-2"}
+    assert None not in after.values()
+    assert cluster.node("memory-1")["state"] == "down"
+
+
+def test_data_and_settings_outlive_down_and_even_a_move(start_cluster):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    cluster.sql("CREATE TABLE t (id int); INSERT INTO t VALUES (7)")
+    cluster.signal("storage-0", signal.SIGSTOP)
+    cluster.run("down")
+    assert set(pids(cluster).values()) == {None}
+    assert cluster.logs().count("info: stopped") == 4
+    cluster.directory = Path(shutil.move(cluster.directory, f"{cluster.directory}-moved"))
+    cluster.up("--memory-nodes", 5)
+    assert cluster.sql("SELECT id FROM t") == [(7,)]
+    assert cluster.nodes("memory") == []
+
+
+def test_storage_nodes_that_all_lost_their_disks_do_not_start_an_empty_database(start_cluster):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    cluster.sql("CREATE TABLE t (id int)")
+    directories = [node["data_dir"] for node in cluster.nodes("storage")]
+    cluster.run("down")
+    for directory in directories:
+        shutil.rmtree(directory)
+    refusal = cluster.run("up", "--timeout", 5, check=False)
+    assert refusal.returncode == 1 and "takes no transactions" in refusal.stderr
+    assert cluster.nodes("primary") == []
+
+
+def test_two_clusters_share_an_etcd(start_cluster):
+    first = start_cluster(memory_nodes=1, standbys=0)
+    second = start_cluster(etcd=first.node("etcd-0")["metrics_url"].removesuffix("/metrics"), standbys=0)
+    assert second.nodes("etcd") == []
+    for cluster, memory_nodes in (first, 1), (second, 2):
+        eventually(lambda: sum("remote_node_health" in name for name in cluster.metrics("database-0")) == memory_nodes)
+
+
+def test_a_directory_with_other_things_in_it_is_left_alone(tmp_path):
+    (tmp_path / "precious").write_text("mine")
+    assert "neither a cluster nor empty" in run_spillway("up", "--dir", tmp_path, check=False).stderr
+    assert os.listdir(tmp_path) == ["precious"]
+
+
+def test_a_taken_port_is_named_before_anything_is_made(tmp_path):
+    ports = PortBlock()
+    with socket.create_server(("127.0.0.1", ports.first + 9)):
+        refusal = run_spillway("up", "--dir", tmp_path, "--port", ports.first, check=False)
+    ports.release()
+    assert refusal.returncode == 1 and str(ports.first + 9) in refusal.stderr
+    assert os.listdir(tmp_path) == []
+
+
+@pytest.mark.parametrize("flags, complaint", [
+    (["--local-cache", "12 bananas"], "--local-cache"), (["--scale", "0"], "--scale"), (["--colour"], "--colour"),
+    (["--port", "65530"], "--port"), (["--etcd", "nowhere"], "HOST:PORT"), (["--remote-memory", "1MiB"], "at least")])
+def test_a_wrong_flag_is_named_before_anything_is_made(tmp_path, flags, complaint):
+    refusal = run_spillway("up", "--dir", tmp_path / "new", *flags, check=False)
+    assert refusal.returncode != 0 and complaint in refusal.stderr
+    assert os.listdir(tmp_path) == []
+
+
+def test_every_command_has_help_with_an_example():
+    commands = re.findall(r"^  ([a-z][a-z-]+)  +[A-Z]", run_spillway("--help").stdout, re.MULTILINE)
+    assert {"up", "status", "down", "database", "memory", "storage"} <= set(commands)
+    for command in commands:
+        assert f"Examples:\n  spillway {command} " in run_spillway(command, "--help").stdout
