@@ -146,7 +146,10 @@ void Replies::report(Severity severity, const sql::SqlError& error) {
   Frame frame(buffer_, severity < Severity::error ? 'N' : 'E');
   frame.field('S', name).field('V', name).field('C', error.state.code).field('M', error.message);
   frame.field('D', error.detail).field('H', error.hint).field('W', error.context);
-  frame.field('t', error.table).field('c', error.column).field('n', error.constraint);
+  frame.field('t', error.table)
+      .field('c', error.column)
+      .field('n', error.constraint)
+      .field('R', error.routine);
   if (error.position > 0) frame.field('P', std::to_string(error.position));
   frame.number<char>(0).end();
 }

@@ -57,7 +57,9 @@ bool RecentStatements::is_current(const Plan& plan) const {
 void RecentStatements::replan(Statement& statement) {
   std::shared_ptr<const Plan> plan = prepare(statement.text_, statement.parameter_types())->plan_;
   if (plan->is_reusable && !same_types(plan->command->columns(), statement.columns())) {
-    fail(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+    SqlError error(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+    error.routine = "RevalidateCachedQuery";  // On which JDBC and asyncpg prepare the statement again.
+    throw error;
   }
   statement.plan_ = std::move(plan);
 }

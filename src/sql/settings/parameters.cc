@@ -159,6 +159,7 @@ constexpr Parameter parameters[] = {
     {.name = "max_identifier_length", .default_value = "63"},
     {.name = "max_index_keys", .default_value = "32"},
     {.name = "password_encryption", .default_value = "scram-sha-256", .canonical = fixed_word},
+    {.name = "role", .default_value = "none", .canonical = fixed_word},
     {.name = "row_security", .default_value = "on", .canonical = boolean},
     {.name = "search_path", .default_value = R"("$user", public)", .canonical = any_text},
     {.name = "server_encoding", .default_value = "UTF8", .reported = true},

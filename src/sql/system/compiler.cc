@@ -171,7 +171,13 @@ ExpressionList Compiler::columns_of(const Source& source) {
 const Expression* Compiler::computed(Type type, Expressions arguments, Computation computation) {
   auto& external =
       planner_.plan().externals.emplace_back(std::make_unique<ComputedExternal>(std::move(computation)));
-  return make_external(*external, "catalog", type, arguments, arena());
+  // It may read the frame, but unlike other externals it can be evaluated twice.
+  Expression call = *make_external(*external, "catalog", type, arguments, arena());
+  call.stability = Stability::kStable;
+  call.depends_on.is_volatile =
+      std::ranges::any_of(arguments, [](const Expression* each) { return each->depends_on.is_volatile; });
+  call.depends_on.columns = true;
+  return arena().make(call);
 }
 
 const Expression* Compiler::coerced(const Expression* expression, Type type, Coercion coercion) {

@@ -72,7 +72,7 @@ void SelectScope::add_from(const Node& item) {
     const PgQuery__RangeSubselect& inner = *item.range_subselect;
     add_source(compiler_.query(*inner.subquery->select_stmt, inner.lateral ? this : outer_), "", inner.alias);
   } else if (item.node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION) {
-    add_source(series(*item.range_function), "generate_series", item.range_function->alias);
+    add_function_source(*item.range_function);
   } else if (item.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) {
     const PgQuery__JoinExpr& join = *item.join_expr;
     const bool is_outer = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT;

@@ -1,5 +1,4 @@
 // SelectScope compiles one SELECT, and is what the names in its expressions mean.
-// select_scope.cc has the clauses; special_forms.cc has the expressions that only catalog queries may use.
 #pragma once
 
 #include <memory>
@@ -28,6 +27,7 @@ class SelectScope final : public Scope {
   const Expression* bind_value(const Node& node) { return compiler_.binder().resolve(bind(node)); }
   const Expression* bind_clause(const Node* node, Type type, std::string_view clause);
 
+  // select_scope.cc
   void add_from(const Node& item);
   void add_source(Query query, std::string_view name, const PgQuery__Alias* alias);
   void add_where(const Node& condition);
@@ -38,16 +38,20 @@ class SelectScope final : public Scope {
   void check_grouped(const Expression& expression) const;
   Query finish(const PgQuery__SelectStmt& statement);
 
-  Query series(const PgQuery__RangeFunction& item);
+  // special_forms.cc
   const Expression* sublink(const PgQuery__SubLink& link);
   const Expression* special_operator(const PgQuery__AExpr& operation);
   const Expression* special_cast(const PgQuery__TypeCast& cast);
   const Expression* special_call(const PgQuery__FuncCall& call);
-  const Expression* element(const PgQuery__AIndirection& indirection);
   const Expression* collected(const PgQuery__FuncCall& call, bool as_string);
   const Expression* row_number(const PgQuery__WindowDef& window);
-  const Expression* expanded(const Expression* array);
   const Expression* over_group(Type type, Compiler::Computation computation);
+
+  // array_forms.cc
+  const Expression* array_operator(std::string_view symbol, const Expression* left, const Expression* right);
+  const Expression* element(const PgQuery__AIndirection& indirection);
+  const Expression* expanded(const Expression* array);
+  void add_function_source(const PgQuery__RangeFunction& item);
 
   Compiler& compiler_;
   SelectScope* const outer_;

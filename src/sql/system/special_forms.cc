@@ -1,3 +1,4 @@
+// Subqueries, regular expressions, casts to names, and aggregates, in catalog queries.
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -6,7 +7,6 @@
 #include "sql/expression/tree.h"
 #include "sql/system/functions.h"
 #include "sql/system/object_names.h"
-#include "sql/system/relations.h"
 #include "sql/system/select_scope.h"
 #include "sql/types/array.h"
 
@@ -107,6 +107,13 @@ const Expression* SelectScope::sublink(const PgQuery__SubLink& link) {
 const Expression* SelectScope::special_operator(const PgQuery__AExpr& operation) {
   if (operation.kind != PG_QUERY__A__EXPR__KIND__AEXPR_OP || operation.lexpr == nullptr) return nullptr;
   const std::string_view symbol = last_name(nodes(operation.name, operation.n_name));
+  const bool has_rows = operation.lexpr->node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
+  if ((symbol == "=" || symbol == "||") && !has_rows) {
+    const Expression* left = bind(*operation.lexpr);
+    const Expression* right = bind(*operation.rexpr);
+    return left->type.is_array ? array_operator(symbol, left, right)
+                               : compiler_.binder().apply_operator(symbol, left, right);
+  }
   if (symbol != "~" && symbol != "!~" && symbol != "~*" && symbol != "!~*") return nullptr;
   const Expression* sides[] = {compiler_.coerced(bind(*operation.lexpr), TypeId::kText),
                                compiler_.coerced(bind(*operation.rexpr), TypeId::kText)};
@@ -137,71 +144,6 @@ const Expression* SelectScope::special_call(const PgQuery__FuncCall& call) {
   if (name == "string_agg" && call.n_args == 2) return collected(call, true);
   if (name == "_pg_expandarray" && call.n_args == 1) return expanded(bind(*call.args[0]));
   return nullptr;
-}
-
-// A subscript, or a field of what expanded() yields.
-const Expression* SelectScope::element(const PgQuery__AIndirection& indirection) {
-  const Expression* array = bind(*indirection.arg);
-  const Node& selector = *indirection.indirection[0];
-  const std::string_view field = string_of(selector);
-  const Expression* position = nullptr;
-  if (selector.node_case == PG_QUERY__NODE__NODE_A_INDICES && !selector.a_indices->is_slice) {
-    position = bind_clause(selector.a_indices->uidx, TypeId::kInt8, "array subscript");
-  } else if (field == "x" || field == "n") {
-    position = make_constant(TypeId::kInt8, Value::of_integer(field == "x" ? 1 : 2), compiler_.arena());
-  }
-  if (position == nullptr || !array->type.is_array || indirection.n_indirection > 1)
-    unsupported("this subscript or field");
-
-  const Expression* arguments[] = {array, position};
-  const int64_t first = lower_bound_of(array->type);
-  return compiler_.computed(array->type.id, arguments, [=](Evaluation&, Arguments values) {
-    if (values[0].is_null() || values[1].is_null() || values[1].integer() < first) return Value::null();
-    const Array elements(values[0]);
-    const auto index = static_cast<size_t>(values[1].integer() - first);
-    return index < elements.size() ? elements[index] : Value::null();
-  });
-}
-
-// information_schema._pg_expandarray, which repeats its row for each element x at position n.
-// Here it is one more source, whose column is the array {x, n}.
-const Expression* SelectScope::expanded(const Expression* array) {
-  if (!past_where_ || !array->type.is_array || !is_integer(array->type.element()) ||
-      (expanded_array_ != nullptr && !equivalent(*expanded_array_, *array))) {
-    unsupported("this use of _pg_expandarray");
-  }
-  if (std::exchange(expanded_array_, array) == nullptr) {
-    const auto expand = [array](Evaluation& evaluation) {
-      auto rows = std::make_shared<Rows>();
-      const Value value = evaluation.value_of(*array);
-      for (size_t i = 0; !value.is_null() && i < Array(value).size(); ++i) {
-        const Value pair[] = {Array(value)[i], Value::of_integer(static_cast<int64_t>(i) + 1)};
-        evaluation.add(*rows, {Array::pack(pair, evaluation.arena())});
-      }
-      return rows;
-    };
-    add_source({{{"", Type(TypeId::kInt4).array()}}, expand}, "", nullptr);
-  }
-  return compiler_.columns_of(select_->sources.back()).front();
-}
-
-Query SelectScope::series(const PgQuery__RangeFunction& item) {
-  const Node& node = *items_of(*item.functions[0]).front();
-  if (item.n_functions > 1 || item.ordinality || node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL ||
-      name_of(*node.func_call) != "generate_series" || node.func_call->n_args != 2) {
-    unsupported("a function in FROM other than generate_series(first, last)");
-  }
-  const ExpressionList bounds = {compiler_.coerced(bind(*node.func_call->args[0]), TypeId::kInt4),
-                                 compiler_.coerced(bind(*node.func_call->args[1]), TypeId::kInt4)};
-  return {{{item.alias != nullptr ? item.alias->aliasname : "generate_series", TypeId::kInt4}},
-          [=](Evaluation& evaluation) {
-            auto rows = std::make_shared<Rows>();
-            const Row range = evaluation.values_of(bounds);
-            if (range[0].is_null() || range[1].is_null()) return rows;
-            for (int64_t i = range[0].integer(); i <= range[1].integer(); ++i)
-              evaluation.add(*rows, {Value::of_integer(i)});
-            return rows;
-          }};
 }
 
 const Expression* SelectScope::row_number(const PgQuery__WindowDef& window) {

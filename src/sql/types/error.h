@@ -122,7 +122,8 @@ struct SqlError : std::exception {
   std::string table;
   std::string column;
   std::string constraint;
-  int position = 0;  // Counts from 1 in the statement's text; 0 if there is none.
+  std::string routine;  // Of PostgreSQL's source. Drivers recognise a few errors by it.
+  int position = 0;     // Counts from 1 in the statement's text; 0 if there is none.
 };
 
 template <typename... Arguments>
