@@ -1,0 +1,99 @@
+// W1 and W2: what a client may hear while the log is stalled, and when the primary is deposed.
+#include <gtest/gtest.h>
+
+#include "pgwire/testing/test_server.h"
+
+namespace spillway::pgwire {
+namespace {
+
+template <typename Story>
+void with_table(Story story) {
+  with_server({}, [&](TestServer& server) {
+    TestClient client = server.log_in();
+    ASSERT_EQ(client.query("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)"),
+              "C(CREATE TABLE) C(INSERT 0 1) Z(I)");
+    story(server, client);
+  });
+}
+
+TEST(Confirmation, ACommitIsAcknowledgedOnlyOnceItIsDurable) {
+  with_table([](TestServer& server, TestClient& client) {
+    server.database.storage().pause();
+    EXPECT_EQ(client.query("BEGIN; INSERT INTO t VALUES (2, 0); COMMIT"), "silence");
+    server.database.storage().resume();
+    EXPECT_EQ(client.replies(), "C(BEGIN) C(INSERT 0 1) C(COMMIT) Z(I)");
+  });
+}
+
+TEST(Confirmation, AFlushDoesNotLetAnAcknowledgementOutEarly) {
+  with_table([](TestServer& server, TestClient& client) {
+    client.query("BEGIN; INSERT INTO t VALUES (2, 0)");
+    server.database.storage().pause();
+    client.send(parse_message("", "COMMIT") + bind_message("", "") + execute_message() + frame('H'));
+    EXPECT_EQ(client.replies(), "silence");
+    server.database.storage().resume();
+    EXPECT_EQ(client.replies(), "1 2 C(COMMIT) silence");
+  });
+}
+
+TEST(Confirmation, ARowOrAnErrorThatDependsOnAnUndurableCommitWaitsForIt) {
+  with_table([](TestServer& server, TestClient& writer) {
+    TestClient duplicate = server.log_in();
+    TestClient reader = server.log_in();
+    server.database.storage().pause();
+    writer.send(query_message("INSERT INTO t VALUES (2, 0); UPDATE t SET n = 7 WHERE id = 1"));
+    ASSERT_TRUE(io::sleep_for(std::chrono::milliseconds(10)).ok());
+    EXPECT_EQ(duplicate.query("INSERT INTO t VALUES (2, 8)"), "silence");
+    EXPECT_EQ(reader.query("SELECT n FROM t WHERE id = 1 FOR UPDATE"), "silence");
+    server.database.storage().resume();
+    EXPECT_EQ(duplicate.replies(), "E(ERROR 23505) Z(I)");
+    EXPECT_EQ(reader.replies(), "T D(7) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST(Confirmation, ACommitOfUnknownFateEndsTheConnection) {
+  with_table([](TestServer& server, TestClient& client) {
+    server.database.storage().pause();
+    EXPECT_EQ(client.query("UPDATE t SET n = 1"), "silence");
+    server.database.crash();
+    EXPECT_EQ(client.replies(), "E(FATAL 08007) closed");
+  });
+}
+
+TEST(Confirmation, ALaterErrorDoesNotHideACommitOfUnknownFate) {
+  with_table([](TestServer& server, TestClient& client) {
+    server.database.storage().pause();
+    EXPECT_EQ(client.query("BEGIN; UPDATE t SET n = 1; COMMIT; SELECT 1 / 0"), "silence");
+    server.database.crash();
+    EXPECT_EQ(client.replies(), "E(FATAL 08007) closed");
+  });
+}
+
+TEST(Confirmation, StandingByDuringACommitDoesNotCallItRolledBack) {
+  with_table([](TestServer& server, TestClient& client) {
+    server.database.storage().pause();
+    EXPECT_EQ(client.query("UPDATE t SET n = 1"), "silence");
+    server.server->stand_by();
+    const std::string last_words = client.replies();
+    EXPECT_TRUE(last_words == "E(FATAL 08007) closed" || last_words == "closed") << last_words;
+  });
+}
+
+TEST(Confirmation, ADeposedPrimaryShowsNeitherRowsNorTheCatalog) {
+  with_table([](TestServer& server, TestClient& client) {
+    TestClient other = server.log_in();
+    server.database.crash();
+    EXPECT_EQ(client.query("SELECT * FROM t"), "E(FATAL 57P01) closed");
+    EXPECT_EQ(other.query("SELECT relname FROM pg_class"), "E(FATAL 57P01) closed");
+  });
+}
+
+TEST(Confirmation, ADeposedPrimaryTurnsNewClientsAwayBeforeItKnowsToStandBy) {
+  with_table([](TestServer& server, TestClient&) {
+    server.database.crash();
+    EXPECT_EQ(server.connect().log_in(), "E(FATAL 57P03) closed");
+  });
+}
+
+}  // namespace
+}  // namespace spillway::pgwire

@@ -1,0 +1,150 @@
+#include <gtest/gtest.h>
+
+#include "pgwire/testing/test_server.h"
+
+namespace spillway::pgwire {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace std::string_view_literals;
+
+const std::string sync = frame('S');
+
+std::string run_message(std::string_view text) {
+  return parse_message("", text) + bind_message("", "") + execute_message();
+}
+
+template <typename Story>
+void with_table(Story story) {
+  with_server({}, [&](TestServer& server) {
+    TestClient client = server.log_in();
+    client.query("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)");
+    story(server, client);
+  });
+}
+
+TEST(SimpleQuery, StopsAtTheFirstErrorAndUndoesWhatCameBefore) {
+  with_table([](TestServer&, TestClient& client) {
+    EXPECT_EQ(client.query("DELETE FROM t; SELECT 1 / 0; SELECT 2"), "C(DELETE 3) E(ERROR 22012) Z(I)");
+    EXPECT_EQ(client.query("SELECT count(*) FROM t"), "T D(3) C(SELECT 1) Z(I)");
+    EXPECT_EQ(client.query(" ; "), "I Z(I)");
+  });
+}
+
+TEST(ExtendedQuery, APipelineIsOneTransactionAndSkipsToSyncAfterAnError) {
+  with_table([](TestServer&, TestClient& client) {
+    client.send(parse_message("add", "INSERT INTO t VALUES ($1)") + bind_message("", "add", {"4"}) +
+                execute_message() + bind_message("", "add", {"1"}) + execute_message() +
+                bind_message("", "add", {"5"}) + execute_message() + sync);
+    EXPECT_EQ(client.replies(), "1 2 C(INSERT 0 1) 2 E(ERROR 23505) Z(I)");
+    client.send(bind_message("", "add", {"4"}) + execute_message() + sync);
+    EXPECT_EQ(client.replies(), "2 C(INSERT 0 1) Z(I)");
+  });
+}
+
+TEST(ExtendedQuery, MessagesMayArriveOneByteAtATime) {
+  with_table([](TestServer&, TestClient& client) {
+    for (const char byte : run_message("SELECT max(id) FROM t") + sync) {
+      client.send({&byte, 1});
+      ASSERT_TRUE(io::sleep_for(1ms).ok());
+    }
+    EXPECT_EQ(client.replies(), "1 2 D(3) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST(ExtendedQuery, APortalResumesUntilItsTransactionEnds) {
+  with_table([](TestServer&, TestClient& client) {
+    client.query("BEGIN");
+    client.send(parse_message("", "SELECT id FROM t ORDER BY id") + bind_message("p", "") +
+                execute_message("p", 2) + sync);
+    EXPECT_EQ(client.replies(), "1 2 D(1) D(2) s Z(T)");
+    client.query("SELECT 'something else'");
+    client.send(execute_message("p", 2) + sync);
+    EXPECT_EQ(client.replies(), "D(3) C(SELECT 1) Z(T)");
+    client.query("COMMIT");
+    client.send(execute_message("p") + sync);
+    EXPECT_EQ(client.replies(), "E(ERROR 34000) Z(I)");
+  });
+}
+
+TEST(ExtendedQuery, NamesAreCheckedAndCanBeFreed) {
+  with_table([](TestServer&, TestClient& client) {
+    const auto answer = [&](const std::string& messages) {
+      client.send(messages + sync);
+      return client.replies();
+    };
+    EXPECT_EQ(answer(bind_message("", "s")), "E(ERROR 26000) Z(I)");
+    EXPECT_EQ(answer(parse_message("s", "SELECT $1::int") + frame('D', "Ss\0"sv)), "1 t T Z(I)");
+    EXPECT_EQ(answer(parse_message("s", "SELECT 2")), "E(ERROR 42P05) Z(I)");
+    EXPECT_EQ(answer(bind_message("", "s")), "E(ERROR 08P01) Z(I)");
+    EXPECT_EQ(
+        answer(frame('C', "Ss\0"sv) + parse_message("s", "") + bind_message("", "s") + execute_message()),
+        "3 1 2 I Z(I)");
+    EXPECT_EQ(client.query("DEALLOCATE s"), "C(DEALLOCATE) Z(I)");
+    EXPECT_EQ(answer(bind_message("", "s")), "E(ERROR 26000) Z(I)");
+  });
+}
+
+TEST(ExtendedQuery, AMalformedMessageFailsTheTransactionButNotTheConnection) {
+  with_table([](TestServer&, TestClient& client) {
+    client.query("BEGIN; DELETE FROM t");
+    client.send(frame('B', "no terminator") + sync);
+    EXPECT_EQ(client.replies(), "E(ERROR 08P01) Z(E)");
+    EXPECT_EQ(client.query("COMMIT; SELECT count(*) FROM t"), "C(ROLLBACK) T D(3) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST(Copy, WhatFollowsABadLineIsDiscarded) {
+  with_table([](TestServer&, TestClient& client) {
+    EXPECT_EQ(client.query("COPY t FROM STDIN"), "G silence");
+    client.send(frame('d', "4\nfive\n") + frame('d', "6\n") + frame('c'));
+    EXPECT_EQ(client.replies(), "E(ERROR 22P02) Z(I)");
+    EXPECT_EQ(client.query("COPY t TO STDOUT"), "H d d d c C(COPY 3) Z(I)");
+  });
+}
+
+TEST(Copy, OneThatWaitsForDataStillTimesOut) {
+  with_table([](TestServer&, TestClient& client) {
+    client.query("SET statement_timeout = 300");
+    EXPECT_EQ(client.query("COPY t FROM STDIN"), "G E(ERROR 57014) Z(I)");
+  });
+}
+
+TEST(Cancel, NeedsTheRightSecret) {
+  with_table([](TestServer& server, TestClient& holder) {
+    TestClient waiter = server.log_in();
+    holder.query("BEGIN; DELETE FROM t WHERE id = 1");
+    EXPECT_EQ(waiter.query("DELETE FROM t WHERE id = 1"), "silence");
+    const auto cancel_with = [&](Bytes packet) {
+      TestClient canceller = server.connect();
+      canceller.send(packet);
+      EXPECT_EQ(canceller.replies(), "closed");
+    };
+    std::string guess = waiter.cancel_packet();
+    guess.back() ^= 1;
+    cancel_with(guess);
+    EXPECT_EQ(waiter.replies(), "silence");
+    cancel_with(waiter.cancel_packet());
+    EXPECT_EQ(waiter.replies(), "E(ERROR 57014) Z(I)");
+  });
+}
+
+TEST(Settings, TheClientHearsOfAChangeAndOfItsRollback) {
+  with_table([](TestServer&, TestClient& client) {
+    EXPECT_EQ(client.query("BEGIN; SET TimeZone = 'Asia/Tokyo'"), "C(BEGIN) C(SET) S(TimeZone) Z(T)");
+    EXPECT_EQ(client.query("ROLLBACK; SHOW timezone"), "C(ROLLBACK) T D(UTC) C(SHOW) S(TimeZone) Z(I)");
+  });
+}
+
+TEST(Settings, AnIdleTransactionIsEndedButAnIdleSessionIsNot) {
+  with_table([](TestServer& server, TestClient& other) {
+    TestClient client = server.log_in("-c idle_in_transaction_session_timeout=2s");
+    EXPECT_EQ(client.replies(10s), "silence");
+    client.query("BEGIN; DELETE FROM t");
+    EXPECT_EQ(client.replies(10s), "E(FATAL 25P03) closed");
+    EXPECT_EQ(other.query("DELETE FROM t"), "C(DELETE 3) Z(I)");
+  });
+}
+
+}  // namespace
+}  // namespace spillway::pgwire

@@ -1,0 +1,111 @@
+#include <gtest/gtest.h>
+
+#include "pgwire/testing/test_server.h"
+
+namespace spillway::pgwire {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string query_of(size_t bytes) { return query_message("SELECT 1 --" + std::string(bytes, 'x')); }
+
+TEST(Server, AStandbyEndsItsSessionsAndTurnsClientsAwayUntilItLeadsAgain) {
+  with_server({}, [](TestServer& server) {
+    TestClient writer = server.log_in();
+    TestClient waiter = server.log_in();
+    writer.query("CREATE TABLE t (id int PRIMARY KEY)");
+    writer.query("BEGIN; INSERT INTO t VALUES (1)");
+    EXPECT_EQ(waiter.query("BEGIN; INSERT INTO t VALUES (1)"), "silence");
+
+    server.server->stand_by();
+    EXPECT_TRUE(writer.replies().ends_with("closed"));
+    EXPECT_TRUE(waiter.replies().ends_with("closed"));
+    EXPECT_EQ(server.connect().log_in(), "E(FATAL 57P03) closed");
+
+    server.server->lead(*server.engine);
+    EXPECT_EQ(server.log_in().query("SELECT count(*) FROM t"), "T D(0) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST(Server, RefusesToListenBeyondLoopbackWithoutAPassword) {
+  with_server({}, [](TestServer& server) {
+    EXPECT_EQ(Server::start(server.machine, {.listen = {"10.0.0.1", 5433}}).status().code(),
+              Code::invalid_argument);
+  });
+}
+
+TEST(Server, AQueryInPlaceOfAPasswordIsNotRun) {
+  with_server({.password = "secret"}, [](TestServer& server) {
+    TestClient client = server.connect();
+    client.send(startup_packet() + query_message("SELECT 1"));
+    EXPECT_EQ(client.replies(), "R E(FATAL 08P01) closed");
+  });
+}
+
+TEST(Limits, APlaceIsFreeAgainWhenAClientLeaves) {
+  with_server({.max_connections = 1}, [](TestServer& server) {
+    TestClient first = server.log_in();
+    EXPECT_EQ(server.connect().log_in(), "R E(FATAL 53300) closed");
+    first.send(frame('X'));
+    EXPECT_EQ(first.replies(), "closed");
+    EXPECT_EQ(server.connect().log_in(), "ready");
+  });
+}
+
+TEST(Limits, AClientThatDoesNotLogInIsDroppedAndTakesNoPlaceMeanwhile) {
+  with_server({.max_connections = 1, .login_timeout = 5s}, [](TestServer& server) {
+    TestClient loiterer = server.connect();
+    loiterer.send(startup_packet().substr(0, 6));
+    EXPECT_EQ(server.connect().log_in(), "ready");
+    EXPECT_EQ(loiterer.replies(4s), "silence");
+    EXPECT_EQ(loiterer.replies(4s), "E(FATAL 08006) closed");
+  });
+}
+
+TEST(Limits, AMessageOverTheLimitIsRefusedFromItsHeader) {
+  with_server({.max_message_bytes = 1 * MiB}, [](TestServer& server) {
+    TestClient client = server.log_in();
+    client.send(query_of(2 * MiB).substr(0, 5));
+    EXPECT_EQ(client.replies(), "E(FATAL 54000) closed");
+  });
+}
+
+TEST(Limits, OnlyBytesThatHaveArrivedDrawOnTheSharedBudget) {
+  with_server({.large_message_budget_bytes = 1 * MiB, .stall_timeout = 30s}, [](TestServer& server) {
+    const std::string large = query_of(700 * KiB);
+    TestClient liar = server.log_in();
+    liar.send(large.substr(0, 100));
+    for (int round = 0; round < 3; ++round) {
+      TestClient client = server.log_in();
+      client.send(large);
+      EXPECT_EQ(client.replies(), "T D(1) C(SELECT 1) Z(I)");
+    }
+
+    liar.send(large.substr(100, 600 * KiB));
+    ASSERT_TRUE(io::sleep_for(1s).ok());
+    TestClient crowded_out = server.log_in();
+    crowded_out.send(large);
+    EXPECT_TRUE(crowded_out.replies().ends_with("closed"));
+    EXPECT_EQ(server.log_in().query("SELECT 1"), "T D(1) C(SELECT 1) Z(I)");
+
+    EXPECT_EQ(liar.replies(60s), "E(FATAL 08P01) closed");
+    TestClient later = server.log_in();
+    later.send(large);
+    EXPECT_EQ(later.replies(), "T D(1) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST(Limits, AClientThatNeverReadsLosesItsLocks) {
+  with_server({.stall_timeout = 5s}, [](TestServer& server) {
+    TestClient deaf = server.log_in();
+    TestClient other = server.log_in();
+    deaf.query("CREATE TABLE t (id int PRIMARY KEY)");
+    deaf.query("BEGIN; INSERT INTO t VALUES (1)");
+    deaf.send(query_message("SELECT repeat('x', 8000000); SELECT repeat('x', 8000000); COMMIT"));
+    EXPECT_EQ(other.query("INSERT INTO t VALUES (1)"), "silence");
+    EXPECT_EQ(other.replies(20s), "C(INSERT 0 1) Z(I)");
+  });
+}
+
+}  // namespace
+}  // namespace spillway::pgwire

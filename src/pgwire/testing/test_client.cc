@@ -1,0 +1,132 @@
+#include "pgwire/testing/test_client.h"
+
+#include <fmt/format.h>
+
+#include "base/testing/status_matchers.h"
+#include "sql/types/big_endian.h"
+
+namespace spillway::pgwire {
+namespace {
+
+using sql::append_big_endian;
+using sql::get_big_endian;
+
+std::string terminated(std::string_view text) { return std::string(text) + '\0'; }
+
+std::string with_length(Bytes body) {
+  std::string packet;
+  append_big_endian<uint32_t>(packet, body.size() + sizeof(uint32_t));
+  return packet.append(body);
+}
+
+std::string_view error_field(Bytes body, char code) {
+  while (body.front() != code) body.remove_prefix(body.find('\0') + 1);
+  return body.substr(1, body.find('\0') - 1);
+}
+
+std::string row_values(Bytes body) {
+  Decoder decoder(body);
+  std::vector<std::string_view> values(get_big_endian<uint16_t>(decoder));
+  for (std::string_view& value : values) {
+    const auto size = get_big_endian<int32_t>(decoder);
+    value = size < 0 ? "NULL" : decoder.get_raw(size);
+  }
+  return fmt::to_string(fmt::join(values, ","));
+}
+
+}  // namespace
+
+std::string frame(char type, Bytes body) { return type + with_length(body); }
+
+std::string startup_packet(std::string_view user, std::string_view options) {
+  std::string body;
+  append_big_endian<uint32_t>(body, 3 << 16);
+  return with_length(body + terminated("user") + terminated(user) + terminated("options") +
+                     terminated(options) + '\0');
+}
+
+std::string query_message(std::string_view text) { return frame('Q', terminated(text)); }
+
+std::string parse_message(std::string_view statement, std::string_view text) {
+  return frame('P', terminated(statement) + terminated(text) + std::string(2, '\0'));
+}
+
+std::string bind_message(std::string_view portal, std::string_view statement,
+                         const std::vector<std::string>& parameters) {
+  std::string body = terminated(portal) + terminated(statement);
+  append_big_endian<uint16_t>(body, 0);
+  append_big_endian<uint16_t>(body, parameters.size());
+  for (const std::string& parameter : parameters) {
+    append_big_endian<uint32_t>(body, parameter.size());
+    body += parameter;
+  }
+  append_big_endian<uint16_t>(body, 0);
+  return frame('B', body);
+}
+
+std::string execute_message(std::string_view portal, int32_t max_rows) {
+  std::string body = terminated(portal);
+  append_big_endian<int32_t>(body, max_rows);
+  return frame('E', body);
+}
+
+TestClient::TestClient(io::Environment& environment, const io::Address& server)
+    : socket_(must(environment.network().connect(server, io::no_deadline))) {}
+
+// The server may hang up before it has read everything. Then replies() tells.
+void TestClient::send(Bytes bytes) { socket_->write(bytes, io::no_deadline).ignore(); }
+
+std::string TestClient::replies(io::Duration patience) {
+  std::vector<std::string> summaries;
+  std::string header(5, '\0');
+  while (header.front() != 'Z') {
+    Status read = socket_->read_exactly(header, io::after(patience));
+    std::string body(read.ok() ? sql::big_endian(load<uint32_t>(&header[1])) - sizeof(uint32_t) : 0, '\0');
+    if (read.ok()) read = socket_->read_exactly(body, io::after(patience));
+    if (!read.ok()) {
+      summaries.emplace_back(read.is(Code::timed_out) ? "silence" : "closed");
+      break;
+    }
+    summaries.push_back(summarise(header.front(), body));
+  }
+  return fmt::to_string(fmt::join(summaries, " "));
+}
+
+std::string TestClient::drain() {
+  std::string all;
+  std::string piece(4096, '\0');
+  while (true) {
+    const Result<size_t> size = socket_->read_some(piece, io::after(std::chrono::seconds(1)));
+    if (!size.ok()) return all;
+    all.append(piece, 0, *size);
+  }
+}
+
+std::string TestClient::summarise(char type, Bytes body) {
+  if (type == 'K') cancel_key_ = body;
+  if (type == 'E' || type == 'N')
+    return fmt::format("{}({} {})", type, error_field(body, 'S'), error_field(body, 'C'));
+  if (type == 'D') return fmt::format("D({})", row_values(body));
+  if (type == 'C' || type == 'Z' || type == 'S')
+    return fmt::format("{}({})", type, body.substr(0, body.find('\0')));
+  return {type};
+}
+
+std::string TestClient::log_in(std::string_view options) {
+  send(startup_packet("spillway", options));
+  const std::string answer = replies();
+  return answer.ends_with("Z(I)") ? "ready" : answer;
+}
+
+std::string TestClient::query(std::string_view text) {
+  send(query_message(text));
+  return replies();
+}
+
+std::string TestClient::cancel_packet() const {
+  std::string body;
+  append_big_endian<uint32_t>(body, 80877102);
+  return with_length(body + cancel_key_);
+}
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,50 @@
+// A leading Server over a real SQL engine and Database, on a simulated machine. Make it in a task.
+#pragma once
+
+#include "base/testing/status_matchers.h"
+#include "io/sim/simulation.h"
+#include "pgwire/server.h"
+#include "pgwire/testing/test_client.h"
+#include "sql/session/engine.h"
+#include "txn/testing/test_database.h"
+
+namespace spillway::pgwire {
+
+struct TestServer {
+  explicit TestServer(io::Machine& machine, ServerOptions options = {})
+      : machine(machine),
+        database(machine, {.frames = 256, .tail_bytes = 4 * MiB, .limits = {.row_locks = 1 << 14}}),
+        engine(must(sql::Engine::open(machine, *database, {.temporary_directory = "/var/tmp"}))) {
+    options.listen = {machine.name(), 5432};
+    server = must(Server::start(machine, options));
+    server->lead(*engine);
+  }
+
+  TestClient connect() const { return {machine, server->address()}; }
+
+  TestClient log_in(std::string_view options = "") const {
+    TestClient client = connect();
+    CHECK(client.log_in(options) == "ready");
+    return client;
+  }
+
+  io::Machine& machine;
+  txn::TestDatabase database;
+  std::unique_ptr<sql::Engine> engine;
+  std::unique_ptr<Server> server;
+};
+
+// Runs `story` with a new server. Its machine is called localhost, so that it needs no password.
+template <typename Story>
+void with_server(ServerOptions options, Story story) {
+  io::Simulation simulation(1);
+  io::Machine& machine = simulation.add_machine("localhost", 2);
+  simulation.run([&] {
+    machine.run([&] {
+      TestServer server(machine, std::move(options));
+      story(server);
+    });
+  });
+}
+
+}  // namespace spillway::pgwire

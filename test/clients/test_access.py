@@ -1,0 +1,107 @@
+"""Nobody gets in who does not belong, and nobody does more than they may."""
+import socket
+import struct
+
+import psycopg
+import pytest
+from psycopg import errors
+from psycopg.conninfo import make_conninfo
+
+from harness import eventually
+
+from .tools import parts
+
+
+def log_in(dsn, user, password, **options):
+    return psycopg.connect(make_conninfo(dsn, user=user, password=password, **options), autocommit=True)
+
+
+def refusal(dsn, user, password):
+    with pytest.raises(psycopg.OperationalError) as raised:
+        log_in(dsn, user, password)
+    return str(raised.value)
+
+
+def test_a_wrong_password_and_an_unknown_user_look_alike(dsn):
+    wrong = refusal(dsn, "spillway", "guess")
+    assert "password authentication failed" in wrong
+    assert refusal(dsn, "nobody", "guess") == wrong.replace("spillway", "nobody")
+
+
+def test_the_life_of_a_user(dsn, connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("CREATE USER ada PASSWORD 'draft'")
+    assert "failed" in refusal(dsn, "ada", "draft")
+
+    connection.execute("CREATE USER ada PASSWORD 'first' IN ROLE pg_write_all_data")
+    with log_in(dsn, "ada", "first") as ada:
+        ada.execute("CREATE TABLE hers (n int)")
+        hashed = ada.pgconn.encrypt_password("zwölf".encode(), b"ada", b"scram-sha-256").decode()
+        ada.execute(f"ALTER USER ada PASSWORD '{hashed}'")
+        for forbidden in "CREATE USER eve PASSWORD 'x'", "ALTER USER spillway PASSWORD 'x'", "DROP USER ada":
+            with pytest.raises(errors.InsufficientPrivilege):
+                ada.execute(forbidden)
+    assert "failed" in refusal(dsn, "ada", "first")
+
+    connection.execute("REVOKE pg_write_all_data FROM ada")
+    with log_in(dsn, "ada", "zwölf") as ada, pytest.raises(errors.ReadOnlySqlTransaction):
+        ada.execute("DROP TABLE hers")
+    connection.execute("DROP USER ada")
+    assert "failed" in refusal(dsn, "ada", "zwölf")
+
+
+WRITES = ["INSERT INTO t DEFAULT VALUES", "UPDATE t SET id = 2", "DELETE FROM t", "TRUNCATE t", "DROP TABLE t",
+          "CREATE TABLE u (n int)", "CREATE INDEX ON t (id)", "ALTER TABLE t ADD COLUMN n int", "COPY t FROM STDIN",
+          "SELECT * FROM t FOR UPDATE", "SELECT nextval('t_id_seq')", "SELECT setval('t_id_seq', 9)",
+          "EXPLAIN ANALYZE DELETE FROM t", "GRANT pg_write_all_data TO auditor"]
+TRICKS = ["", "BEGIN READ WRITE;", "SET TRANSACTION READ WRITE;", "RESET transaction_read_only;", "RESET ALL;",
+          "SET default_transaction_read_only = off; COMMIT;", "SELECT set_config('transaction_read_only', 'off', true);",
+          "SET ROLE spillway;", "SET SESSION AUTHORIZATION spillway;"]
+
+
+def test_a_read_only_user_finds_no_way_to_write(dsn, connection):
+    connection.execute("CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES")
+    connection.execute("CREATE USER auditor PASSWORD 'looks'")
+    with log_in(dsn, "auditor", "looks") as auditor:
+        for trick in TRICKS:
+            for write in WRITES:
+                with pytest.raises(psycopg.Error) as raised:
+                    auditor.execute(trick + write)
+                assert raised.value.sqlstate in ("25006", "42501", "0A000", "55P02"), trick + write
+                auditor.execute("ROLLBACK")
+        assert auditor.execute("SELECT * FROM t").fetchall() == [(1,)]
+
+
+def test_users_survive_a_failover_and_no_secret_or_row_is_logged(start_cluster):
+    cluster = start_cluster()
+    cluster.sql("CREATE USER ada PASSWORD 'secret-password'")
+    cluster.sql("CREATE TABLE t (note text PRIMARY KEY)")
+    with pytest.raises(errors.UniqueViolation):
+        cluster.sql("INSERT INTO t VALUES ('secret-row'), ('secret-row')")
+    refusal(cluster.dsn, "secret-typed-as-a-name", "secret-guess")
+    leader = cluster.primary()["name"]
+    shown = cluster.fetch(leader, "/metrics") + str(cluster.status()["nodes"])
+
+    cluster.kill(leader)
+    eventually(lambda: log_in(cluster.dsn, "ada", "secret-password"), tolerate=psycopg.OperationalError).close()
+
+    shown += "".join(log.read_text() for log in (cluster.directory / "logs").iterdir())
+    assert "wrong user or password" in shown
+    assert "secret-" not in shown and parts(cluster.dsn)["password"] not in shown
+    assert (cluster.directory / "password").stat().st_mode & 0o777 == 0o600
+
+
+def test_tls_with_a_verified_certificate_and_channel_binding(start_cluster):
+    cluster = start_cluster(tls="true")
+    assert "sslmode=verify-full" in cluster.dsn
+    with cluster.connect(channel_binding="require") as connection:
+        assert connection.pgconn.ssl_in_use
+        large = "0123456789" * 300_000
+        assert connection.execute("SELECT %s", [large]).fetchone() == (large,)
+
+    # Plain text that follows the request for TLS must not be taken as if it had come through it.
+    login = cluster.login()
+    with socket.create_connection((login["host"], login["port"]), timeout=120) as meddler:
+        startup = struct.pack("!I", 3 << 16) + b"user\0spillway\0\0"
+        meddler.sendall(struct.pack("!III", 8, 80877103, len(startup) + 4) + startup)
+        assert b"SCRAM" not in meddler.makefile("rb").read()
