@@ -1,0 +1,207 @@
+/* Epochs, recovery and rejoining, as docs/log-protocol.md describes them. spec/README.md says what is
+ * left out and how to run it.
+ *
+ * Three keepers and one writer for each epoch. Every exchange between a writer and a keeper is one
+ * step, so that messages are lost or late in any order; what the writer remembers of an answer may be
+ * stale by the time that it acts on it. Each keeper may restart at any moment, and a minority may come
+ * back with an earlier promise and a shorter log, or with nothing.
+ *
+ * A log is a sequence of entries, each of which is just the epoch that wrote it. A writer's first entry
+ * is its marker.
+ */
+
+#ifndef EPOCHS
+#define EPOCHS 2
+#endif
+#ifndef RESTARTS
+#define RESTARTS 2
+#endif
+#ifndef LENGTH
+#define LENGTH 3
+#endif
+#ifndef FIRST_ADMITTED
+#define FIRST_ADMITTED EVERYONE
+#endif
+#define KEEPERS 3
+
+/* A log is a number, with up to three entries, one in every three bits. */
+#define PREFIX(log, n)  ((log) & ((1 << (3 * (n))) - 1))
+#define SIZE(log)       (((log) > 0) + ((log) > 7) + ((log) > 63))
+#define LAST(log)       ((log) > 63 -> (log) >> 6 : ((log) > 7 -> (log) >> 3 : (log)))
+#define EXTENDS(log, p) (PREFIX(log, SIZE(p)) == (p))
+
+/* A set of keepers is a number, with a bit for each. */
+#define ONLY(k)       (1 << (k))
+#define HAS(set, k)   (((set) >> (k)) & 1)
+#define MAJORITY(set) ((set) == 3 || (set) >= 5)
+#define EVERYONE      7
+
+/* The rules. Defining one of them on the command line replaces it: test/test_log_model.py does so to show that each
+ * is needed. */
+#ifndef FOLLOWS
+#define FOLLOWS(k) (promised[k] <= epoch)
+#endif
+#ifndef TIP
+#define TIP(log) (8 * LAST(log) + SIZE(log))
+#endif
+#ifndef PAST_MARKER
+#define PAST_MARKER(size) (LAST(PREFIX(mine, size)) == epoch)
+#endif
+#ifndef PROOF
+#define PROOF(heard, voting) (MAJORITY((heard) & (voting)) || (heard) == EVERYONE)
+#endif
+#ifndef AFTER_NEWCOMER
+#define AFTER_NEWCOMER(k) 0
+#endif
+#ifndef CLEARED
+#define CLEARED(k) HAS(cleared[epoch - 1], k)
+#endif
+#ifndef CAUGHT_UP
+#define CAUGHT_UP(k) (SIZE(log[k]) >= OWES(epoch, k))
+#endif
+
+byte promised[KEEPERS];
+short log[KEEPERS];
+byte admitted;   /* These have a vote. */
+byte forgetful;  /* These have lost something, and have not been admitted since. */
+byte restarts;
+short committed; /* The longest log that any client has been told is durable. */
+
+/* What each writer knows of the keepers' running incarnations. A restart erases it here, which stands
+ * for the writer's comparing incarnations later. */
+byte known[EPOCHS];            /* Heard at least once. */
+byte cleared[EPOCHS];          /* Not admitted, and a proof has been gathered since it was first heard. */
+byte owes[EPOCHS * KEEPERS];   /* Not admitted, and this much had been sent when it was first heard. */
+#define OWES(epoch, k) owes[(epoch - 1) * KEEPERS + k]
+
+hidden byte each, size;
+
+inline commit(entries) {
+  assert(EXTENDS(entries, committed) || EXTENDS(committed, entries));
+  committed = (SIZE(entries) > SIZE(committed) -> entries : committed)
+}
+
+/* An incarnation that had not been heard before begins a new round: earlier answers no longer count. */
+inline hear(k) {
+  heard = (HAS(known[epoch - 1], k) -> heard | ONLY(k) : AFTER_NEWCOMER(k));
+  known[epoch - 1] = known[epoch - 1] | ONLY(k);
+  voting = heard & ((voting & ~ONLY(k)) | (admitted & ONLY(k)))
+}
+
+/* A promise of this very epoch can only be ours, since the model has one writer for each. */
+inline ask_for_promise(k) {
+  promised[k] <= epoch ->
+  promised[k] = epoch;
+  hear(k);
+  mine = (heard == 0 -> 0 : (TIP(log[k]) > TIP(mine) -> log[k] : mine))
+}
+
+/* The keeper cuts its log where it diverges, or else takes one more entry, and reports. */
+inline replicate(k) {
+  FOLLOWS(k) ->
+  promised[k] = (promised[k] > epoch -> promised[k] : epoch);
+  if
+  :: EXTENDS(mine, log[k]) -> log[k] = PREFIX(mine, SIZE(log[k]) + 1)
+  :: else ->
+     do
+     :: EXTENDS(mine, log[k]) -> break
+     :: else -> log[k] = PREFIX(log[k], SIZE(log[k]) - 1)
+     od
+  fi;
+  OWES(epoch, k) = (HAS(known[epoch - 1] | admitted, k) -> OWES(epoch, k) : SIZE(mine));
+  hear(k);
+  cleared[epoch - 1] = (PROOF(heard, voting) -> known[epoch - 1] & ~admitted : cleared[epoch - 1]);
+  if
+  :: (known[epoch - 1] & ~admitted & ~cleared[epoch - 1]) == 0 -> heard = 0; voting = 0  /* Nobody needs them. */
+  :: else
+  fi;
+  acknowledged[k] = (HAS(admitted, k) && PAST_MARKER(SIZE(log[k])) -> SIZE(log[k]) : 0);
+  advance_durable()
+}
+
+#define REACHED(n) ((acknowledged[0] >= n) | (acknowledged[1] >= n) << 1 | (acknowledged[2] >= n) << 2)
+
+inline advance_durable() {
+  size = LENGTH;
+  do
+  :: size > 0 && !MAJORITY(REACHED(size)) -> size--
+  :: else -> break
+  od;
+  commit(PREFIX(mine, size))
+}
+
+inline forget_debts(k) {
+  for (each : 1 .. EPOCHS) {
+    cleared[each - 1] = cleared[each - 1] & ~ONLY(k);
+    OWES(each, k) = 0
+  }
+}
+
+inline admit(k) {
+  HAS(known[epoch - 1] & ~admitted, k) && promised[k] == epoch && CLEARED(k) && CAUGHT_UP(k) ->
+  admitted = admitted | ONLY(k);
+  forgetful = forgetful & ~ONLY(k);
+  forget_debts(k);
+  skip
+}
+
+#define APPEND (mine | epoch << (3 * SIZE(mine)))
+
+proctype writer(byte epoch) {
+  short mine;   /* The best log so far, and then the writer's own. */
+  byte heard;   /* These have answered a round that began after all the known had been heard. */
+  byte voting;  /* Those of them that were admitted then. */
+  byte acknowledged[KEEPERS];
+
+  do
+  :: d_step { ask_for_promise(0) }
+  :: d_step { ask_for_promise(1) }
+  :: d_step { ask_for_promise(2) }
+  :: atomic {
+       PROOF(heard, voting) && SIZE(mine) < LENGTH ->
+       mine = APPEND;
+       known[epoch - 1] = 0; heard = 0; voting = 0;
+       break
+     }
+  od;
+
+  do
+  :: d_step { replicate(0) }
+  :: d_step { replicate(1) }
+  :: d_step { replicate(2) }
+  :: d_step { admit(0) }
+  :: d_step { admit(1) }
+  :: d_step { admit(2) }
+  :: d_step { SIZE(mine) < LENGTH -> mine = APPEND }
+  od
+}
+
+/* The keepers are alike, so we may suppose that they have their first faults in order. */
+inline fail(k) {
+  restarts < RESTARTS && k <= restarts ->
+  restarts++;
+  admitted = admitted & ~ONLY(k);
+  forget_debts(k);
+  for (each : 1 .. EPOCHS) { known[each - 1] = known[each - 1] & ~ONLY(k) };
+  do
+  :: break
+  :: (forgetful & ~ONLY(k)) == 0 && log[k] > 0 ->
+     forgetful = forgetful | ONLY(k);
+     log[k] = PREFIX(log[k], SIZE(log[k]) - 1)
+  :: (forgetful & ~ONLY(k)) == 0 && promised[k] > LAST(log[k]) ->
+     forgetful = forgetful | ONLY(k);
+     promised[k]--
+  od
+}
+
+init {
+  atomic {
+    admitted = FIRST_ADMITTED;
+    for (each : 1 .. EPOCHS) { run writer(each) }
+  }
+  do
+  :: atomic { fail(0) }
+  :: atomic { fail(1) }
+  :: atomic { fail(2) }
+  od
+}
