@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 
 const std::vector<World::Fault>& World::faults() {
   static const std::vector<Fault> all = {
-      {"heal everything", 14, [](World& w) { w.heal(); }},
+      {"heal everything", 10, [](World& w) { w.heal(); }},
+      {"split the cluster anew", 24, [](World& w) { w.split(); }},
       {"heal the network", 4, [](World& w) { w.network_.heal(); }},
       {"start a node", 8, [](World& w) { w.any_node().start_if_down(); }},
       {"crash a node", 4, [](World& w) { w.any_node().crash(); }},
@@ -27,6 +28,12 @@ const std::vector<World::Fault>& World::faults() {
       {"restart a primary", 5,
        [](World& w) {
          Primary& primary = w.any_primary();
+         w.crash_primary(primary);
+         primary.start();
+       }},
+      {"restart the leader", 6,
+       [](World& w) {
+         Primary& primary = w.primaries_[w.primaries_[0].writer() != nullptr ? 0 : 1];
          w.crash_primary(primary);
          primary.start();
        }},
@@ -51,13 +58,13 @@ const std::vector<World::Fault>& World::faults() {
       {"fail a sync", 1, [](World& w) { w.any_node().machine().disk().fail_next_sync(); }},
       {"stall a flusher", 2, [](World& w) { w.any_node().set_flusher_paused(true); }},
       {"copy a disk", 3, [](World& w) { w.any_node().back_up(); }},
-      {"roll a disk back", 5,
+      {"roll a disk back", 8,
        [](World& w) {
          StorageMachine& node = w.expendable_node();
          node.roll_back();
          node.start_if_down();
        }},
-      {"wipe a disk", 3,
+      {"wipe a disk", 8,
        [](World& w) {
          StorageMachine& node = w.expendable_node();
          node.wipe();
@@ -69,14 +76,38 @@ const std::vector<World::Fault>& World::faults() {
   return all;
 }
 
+// A run with every kind of fault is mostly spent waiting for a majority. So each run leaves some out
+// and favours others, and gets deep into what remains.
+void World::choose_faults() {
+  for (const Fault& fault : faults()) {
+    const unsigned favour = std::array{0, 0, 1, 3}[random_.below(4)];
+    chosen_faults_.insert(chosen_faults_.end(), favour * fault.weight, &fault);
+  }
+  chosen_faults_.insert(chosen_faults_.end(), 1 + chosen_faults_.size() / 10, &faults().front());
+}
+
 void World::inflict_a_fault() {
-  unsigned total = 0;
-  for (const Fault& fault : faults()) total += fault.weight;
-  uint64_t drawn = random_.below(total);
-  const Fault* fault = faults().data();
-  for (; drawn >= fault->weight; ++fault) drawn -= fault->weight;
-  spdlog::info("at {:.3f} s: {}", io::to_seconds(io::now().time_since_epoch()), fault->name);
-  fault->inflict(*this);
+  const Fault& fault = *chosen_faults_[random_.below(chosen_faults_.size())];
+  spdlog::info("at {:.3f} s: {}", io::to_seconds(io::now().time_since_epoch()), fault.name);
+  fault.inflict(*this);
+}
+
+// Each primary gets a side. Sometimes the storage nodes still reach each other.
+void World::split() {
+  network_.heal();
+  if (random_.chance(0.5)) {
+    for (Primary& primary : primaries_) primary.usurp();
+  }
+  const bool peers_are_cut = random_.chance(0.5);
+  std::array<std::vector<std::string>, 2> sides;
+  for (StorageMachine& node : nodes_) {
+    const size_t side = random_.below(2);
+    const std::string& name = node.machine().name();
+    sides[side].push_back(name);
+    network_.cut(name, primaries_[1 - side].machine().name());
+    if (!peers_are_cut) continue;
+    for (const std::string& other : sides[1 - side]) network_.cut(name, other);
+  }
 }
 
 StorageMachine& World::expendable_node() {

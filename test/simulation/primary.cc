@@ -28,10 +28,11 @@ Primary::Primary(io::Machine& machine, log::WriterOptions options, History& hist
 
 void Primary::start() {
   machine_.start([this] {
-    while (io::sleep_for(random_.between(1ms, 150ms)).ok()) {
+    while (io::sleep_for(random_.between(1ms, 60ms)).ok()) {
       const Result<bool> vacant =
-          log::is_vacant(machine_, options_.cluster, options_.nodes, io::after(500ms));
-      if (std::exchange(usurps_, false) || (vacant.ok() && *vacant)) lead().ignore();
+          usurps_ ? true : log::is_vacant(machine_, options_.cluster, options_.nodes, io::after(500ms));
+      if (vacant.ok() && *vacant) lead().ignore();
+      usurps_ = usurps_ && random_.chance(0.5);
     }
   });
 }

@@ -39,7 +39,9 @@ TEST_P(RandomFaults, NothingShownIsLostOrStaleAndTheClusterHeals) {
   const uint64_t count = only_seed == 0 ? setting("SPILLWAY_SEEDS", usual_seeds) : 1;
   for (uint64_t seed = first + GetParam(); seed < first + count; seed += batches) {
     running_seed = seed;
-    ASSERT_EQ(run_seed(seed).violation, "") << "replay with SPILLWAY_SEED=" << seed;
+    const Outcome outcome = run_seed(seed);
+    ASSERT_EQ(outcome.violation, "") << "replay with SPILLWAY_SEED=" << seed;
+    spdlog::info("{} commits in {} epochs", outcome.commits, outcome.epochs);
   }
 }
 

@@ -60,6 +60,7 @@ void World::crash_primary(Primary& primary) {
 }
 
 Outcome World::run() {
+  choose_faults();
   heal();
   for (size_t count = 0; count < faults_per_run && history_.violation().empty(); ++count) {
     // Faults come both in the middle of a recovery and after it.

@@ -38,7 +38,9 @@ class World {
   };
   static const std::vector<Fault>& faults();
 
+  void choose_faults();
   void inflict_a_fault();
+  void split();
   void heal();
   Status check_that_it_has_healed(Outcome& outcome);
   Status check_every_member(Outcome& outcome);
@@ -57,6 +59,7 @@ class World {
   io::Random random_;
   const size_t member_count_;
   storage::NodeOptions node_options_;
+  std::vector<const Fault*> chosen_faults_;  // Each as often as it is likely.
   History history_;
   std::deque<StorageMachine> nodes_;
   std::deque<Primary> primaries_;

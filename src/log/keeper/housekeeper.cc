@@ -55,8 +55,7 @@ Status Housekeeper::free_old_log() {
     next_save_at_ = io::after(time_between_saves);
     RETURN_IF_ERROR(replica_.save_progress());
   }
-  return segments.retire_before(segments.index_of(replica_.start()),
-                                std::max(segment_limit_ / 2, segments_ahead));
+  return segments.retire_before(segments.index_of(replica_.start()), segment_limit_);
 }
 
 Status Housekeeper::provide_segments() {

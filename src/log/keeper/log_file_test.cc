@@ -120,7 +120,7 @@ TEST(LogFile, ARecycledSegmentHoldsNothing) {
     const size_t whole_segment = log.segments().payload_bytes() - group_of("x").size() + 1;
     for (int count = 0; count < 8; ++count) log.write(whole_segment, 'a');
     const Lsn end = log->synced();
-    ASSERT_OK(log.segments().retire_before(1, 1));
+    ASSERT_OK(log.segments().retire_before(1, 8));
     ASSERT_OK(log.segments().provide(8, [] { return true; }));
     log.reopen(end);
     EXPECT_EQ(log->synced(), end);

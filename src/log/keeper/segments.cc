@@ -96,7 +96,7 @@ Status Segments::make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry
   return {};
 }
 
-Status Segments::retire_before(uint64_t index, size_t spares_to_keep) {
+Status Segments::retire_before(uint64_t index, size_t most_files) {
   const std::lock_guard guard(changing_);
   io::Disk& disk = environment_.disk();
   while (!files_.empty() && files_.begin()->first < index) {
@@ -105,7 +105,7 @@ Status Segments::retire_before(uint64_t index, size_t spares_to_keep) {
     RETURN_IF_ERROR(disk.rename(path_of(oldest, segment_extension), path_of(oldest, spare_extension)));
     if (std::ranges::find(spares_, oldest) == spares_.end()) spares_.push_back(oldest);
   }
-  while (spares_.size() > spares_to_keep) {
+  while (!spares_.empty() && files_.size() + spares_.size() > most_files) {
     const uint64_t spare = spares_.back();
     spares_.pop_back();
     RETURN_IF_ERROR(disk.remove(path_of(spare, spare_extension)));

@@ -37,7 +37,8 @@ class Segments {
 
   // Makes sure that it exists. A new file is filled with zeros for as long as there is no hurry.
   Status provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry);
-  Status retire_before(uint64_t index, size_t spares_to_keep);
+  // Removes spares only to get down to `most_files`: freeing blocks can hold up syncs for a long time.
+  Status retire_before(uint64_t index, size_t most_files);
   Status remove_all();
 
  private:
