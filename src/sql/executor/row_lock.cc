@@ -47,18 +47,22 @@ class LockedRows final : public Rows {
 
 }  // namespace
 
-bool RowLock::acquire(Execution& execution, Bytes key, std::string& buffer) const {
+RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffer) const {
   const LockWait wait = policy_ == WhenLocked::kWait ? LockWait::wait : LockWait::no_wait;
   Result<bool> found = execution.transaction().get_for_update(slots_.table->tree, key, buffer, wait);
-  if (policy_ == WhenLocked::kSkip && found.status().is(Code::lock_unavailable)) return false;
-  if (!or_fail(std::move(found))) return false;
+  if (policy_ == WhenLocked::kSkip && found.status().is(Code::lock_unavailable)) return Found::kSkipped;
+  if (!or_fail(std::move(found))) return Found::kNo;
   reader_.read(key, buffer, execution.frame() + slots_.first);
-  return true;
+  return Found::kYes;
 }
 
 RowLock::Outcome RowLock::acquire_scanned(Execution& execution, std::string& buffer) const {
   const Value* frame = execution.frame();
-  if (!acquire(execution, frame[slots_.key()].bytes(), buffer)) return Outcome::kGone;
+  const Found found = lock(execution, frame[slots_.key()].bytes(), buffer);
+  if (found == Found::kNo && *slots_.table->has_moved_rows) {
+    fail(Status(Code::conflict, "the row was deleted, or its primary key was changed"));
+  }
+  if (found != Found::kYes) return Outcome::kGone;
   return buffer == frame[slots_.value()].bytes() ? Outcome::kUnchanged : Outcome::kChanged;
 }
 

@@ -1,5 +1,8 @@
 // Locking the rows that a scan has found. Under READ COMMITTED a row may have changed since the
 // statement's snapshot. It is then judged again in its latest version, as PostgreSQL does.
+//
+// A row whose primary key has changed cannot be followed to its new place: it looks deleted. So that
+// no update is lost silently, a vanished row is a 40001 in a table whose keys have ever changed.
 #pragma once
 
 #include <string>
@@ -22,11 +25,17 @@ class RowLock {
 
   // Locks the row at `key`, and reads all its latest columns into the frame, by way of `buffer`.
   // False if there is no such row, or it is skipped.
-  bool acquire(Execution& execution, Bytes key, std::string& buffer) const;
+  bool acquire(Execution& execution, Bytes key, std::string& buffer) const {
+    return lock(execution, key, buffer) == Found::kYes;
+  }
   // The same for the row that a scan left in the frame.
   Outcome acquire_scanned(Execution& execution, std::string& buffer) const;
 
  private:
+  enum class Found : uint8_t { kYes, kNo, kSkipped };
+
+  Found lock(Execution& execution, Bytes key, std::string& buffer) const;
+
   TableSlots slots_;
   WhenLocked policy_;
   RowReader reader_;

@@ -50,7 +50,10 @@ Completion Run::run(const Plan& plan, RowSink& sink) {
   state_ = State::kSpent;
   const absl::Cleanup finish = [this] { execution_.finish(); };
   execution_.start(plan, parameters_);
-  return plan.command->run(execution_, sink);
+  completion_ = plan.command->run(execution_, sink);
+  is_exhausted_ = true;
+  if (plan.command->columns()) state_ = State::kOpen;  // Asking for more rows is no error.
+  return completion_;
 }
 
 void Run::open(const Plan& plan, const Command& command) {

@@ -86,6 +86,7 @@ void TableWriter::update(Execution& execution, Bytes key, const Value* old_row, 
 
   const bool moves = buffers.key != key;
   if (moves) {
+    if (!*table_.has_moved_rows) *table_.has_moved_rows = true;
     or_fail(transaction.erase(table_.tree, key));
     add_entry(execution, *table_.primary_key(), new_row);
   } else {

@@ -1,0 +1,66 @@
+#include "base/units.h"
+#include "sql/testing/test_engine.h"
+
+namespace spillway::sql {
+namespace {
+
+const EngineOptions kLittleMemory{.operator_memory_bytes = 1, .total_memory_bytes = 512 * KiB};
+
+// 7919 is prime, so this is each number below the count once, in a scrambled order.
+std::string scrambled(int count) {
+  return fmt::format("(SELECT n * 7919::bigint % {0} AS n FROM generate_series(1, {0}) n) numbers", count);
+}
+
+TEST(Workspace, ASortOfManyMoreRunsThanOneMergeTakesIsComplete) {
+  with_engine(
+      [](TestEngine& engine) {
+        TestSession sql(engine);
+        std::vector<int> expected;
+        for (int n = 99'999; n >= 0; --n) expected.push_back(n);
+        EXPECT_TRUE(sql(fmt::format("SELECT n FROM {} ORDER BY n DESC", scrambled(100'000))) ==
+                    fmt::format("{}", fmt::join(expected, ";")));
+      },
+      kLittleMemory);
+}
+
+TEST(Workspace, ASortUnderALimitDropsOnlyRowsThatAreNotWanted) {
+  with_engine(
+      [](TestEngine& engine) {
+        TestSession sql(engine);
+        EXPECT_EQ(sql(fmt::format("SELECT n FROM {} ORDER BY n LIMIT 3 OFFSET 200", scrambled(20'000))),
+                  "200;201;202");
+        EXPECT_EQ(sql(fmt::format("SELECT n FROM {} ORDER BY n LIMIT 2 OFFSET 9000", scrambled(20'000))),
+                  "9000;9001");
+      },
+      kLittleMemory);
+}
+
+TEST(Workspace, GroupsThatDoNotFitAreStillCountedOnce) {
+  with_engine(
+      [](TestEngine& engine) {
+        TestSession sql(engine);
+        EXPECT_EQ(sql(fmt::format("SELECT count(*), min(c), max(c), sum(s) FROM "
+                                  "(SELECT count(*) c, sum(n) s FROM {} GROUP BY (n % 5000)::text) groups",
+                                  scrambled(20'000))),
+                  "5000|4|4|199990000");
+      },
+      kLittleMemory);
+}
+
+TEST(Workspace, WhatCannotSpillFailsCleanlyAndGivesItsMemoryBack) {
+  with_engine(
+      [](TestEngine& engine) {
+        TestSession sql(engine);
+        for (int attempt = 0; attempt < 3; ++attempt) {
+          EXPECT_EQ(sql(fmt::format("SELECT count(DISTINCT n) FROM {}", scrambled(20'000))), "53200");
+          EXPECT_EQ(sql(fmt::format("SELECT count(*) FROM generate_series(1, 2) n JOIN {} USING (n)",
+                                    scrambled(20'000))),
+                    "53200");
+        }
+        EXPECT_EQ(sql(fmt::format("SELECT count(DISTINCT n) FROM {}", scrambled(3000))), "3000");
+      },
+      kLittleMemory);
+}
+
+}  // namespace
+}  // namespace spillway::sql

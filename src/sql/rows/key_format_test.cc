@@ -1,0 +1,79 @@
+#include "sql/rows/key_format.h"
+
+#include <gtest/gtest.h>
+
+#include "sql/types/codec.h"
+#include "sql/types/compare.h"
+
+namespace spillway::sql {
+namespace {
+
+struct Samples {
+  Type type;
+  std::vector<std::string_view> texts;
+};
+
+const Samples kSamples[] = {
+    {TypeId::kInt8,
+     {"-9223372036854775808", "-65537", "-65536", "-257", "-256", "-2", "-1", "0", "1", "255", "256",
+      "9223372036854775807"}},
+    {TypeId::kText, {"", "a", "a ", "a\x01", "ab", "b", "é"}},
+    {TypeId::kChar, {"", "a", "a  ", "a\x01", "ab"}},
+    {TypeId::kBytea,
+     {"\\x", "\\x00", "\\x0000", "\\x0001", "\\x00ff", "\\x01", "\\xff", "\\xff00", "\\xffff"}},
+    {TypeId::kNumeric,
+     {"-99999999999999999999999999999999999999", "-10", "-1.50", "-1.5", "-0.001", "0", "0.00", "0.001",
+      "0.01", "1", "1.0", "1.05", "10", "99999999999999999999999999999999999999"}},
+    {TypeId::kFloat8, {"-Infinity", "-1", "-5e-324", "-0", "0", "1", "Infinity", "NaN"}},
+    {TypeId::kInterval,
+     {"-178000000 years", "-1 day", "0", "24 hours", "1 day", "30 days", "1 mon", "178000000 years"}},
+    {TypeId::kDate, {"-infinity", "1999-12-31", "2000-01-01", "infinity"}},
+    {TypeId::kUuid, {"00000000-0000-0000-0000-000000000000", "ff000000-0000-0000-0000-000000000000"}},
+};
+
+int sign(int number) { return (number > 0) - (number < 0); }
+
+std::string key_of(const KeyField& field, Value value) {
+  std::string key;
+  append_key(field, value, key);
+  return key;
+}
+
+void check_field(const KeyField& field, const std::vector<Value>& values) {
+  for (const Value left : values) {
+    const std::string followed = key_of(field, left) + "rest";
+    Bytes rest = followed;
+    skip_key(field, rest);
+    EXPECT_EQ(rest, "rest");
+    for (const Value right : values) {
+      const int order = sign(compare(field.type, left, right)) * (field.descending ? -1 : 1);
+      EXPECT_EQ(sign(key_of(field, left).compare(key_of(field, right))), order);
+      EXPECT_EQ(key_of(field, left).starts_with(key_of(field, right)), order == 0);
+    }
+  }
+}
+
+TEST(KeyFormat, BytesCompareAsValuesDoInBothDirectionsAndNoneIsAPrefix) {
+  for (const auto& [type, texts] : kSamples) {
+    SCOPED_TRACE(to_string(type));
+    Arena arena;
+    std::vector<Value> values{Value::null()};
+    for (const std::string_view text : texts) values.push_back(parse_text(type, text, {}, arena));
+    check_field({.type = type}, values);
+    check_field({.type = type, .descending = true, .nulls_first = true}, values);
+  }
+}
+
+TEST(KeyFormat, AnIntegerComesBackFromAKeyThatHoldsOnlyItsSignificantBytes) {
+  const KeyField field{.type = TypeId::kInt8, .nullable = false};
+  for (const int64_t number : {INT64_MIN, -257L, -256L, -1L, 0L, 1L, 256L, INT64_MAX}) {
+    const std::string key = key_of(field, Value::of_integer(number));
+    const char* at = key.data();
+    EXPECT_EQ(take_integer_key(at), number);
+    EXPECT_EQ(at, key.data() + key.size());
+  }
+  EXPECT_EQ(key_of(field, Value::of_integer(7'000'000)).size(), 4);
+}
+
+}  // namespace
+}  // namespace spillway::sql

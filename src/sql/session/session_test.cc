@@ -1,0 +1,147 @@
+#include "sql/testing/test_engine.h"
+
+namespace spillway::sql {
+namespace {
+
+void with_numbers(const std::function<void(TestSession&, TestSession&)>& story) {
+  with_engine([&](TestEngine& engine) {
+    TestSession sql(engine);
+    TestSession other(engine);
+    sql.must("CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)");
+    story(sql, other);
+  });
+}
+
+TEST(Session, TheStatementsOfOneQueryAreOneTransactionUnlessTheyCommit) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    EXPECT_EQ(sql("INSERT INTO t VALUES (4); COMMIT; INSERT INTO t VALUES (5); SELECT 1 / 0"), "22012");
+    EXPECT_EQ(sql("INSERT INTO t VALUES (6); COMMIT; SELEC"), "42601");
+    EXPECT_EQ(sql("SELECT max(n) FROM t"), "4");
+    EXPECT_EQ(sql->status(), TransactionStatus::kIdle);
+  });
+}
+
+TEST(Session, AFailedBlockRefusesWorkHoldsNoLocksAndCommitsNothing) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    sql.must("SELECT 1");
+    EXPECT_EQ(sql("BEGIN; DELETE FROM t; INSERT INTO t VALUES (NULL)"), "23502");
+    EXPECT_EQ(sql->status(), TransactionStatus::kFailed);
+    EXPECT_EQ(sql("SELECT 1"), "25P02");
+    EXPECT_EQ(other("SELECT n FROM t FOR UPDATE NOWAIT"), "1;2;3");
+    EXPECT_EQ(sql("COMMIT"), "ROLLBACK");
+  });
+}
+
+TEST(Session, ASavepointRecoversFromAnErrorWithItsRowsSettingsAndCursors) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    sql.must(
+        "BEGIN; INSERT INTO t VALUES (4); SAVEPOINT a; DELETE FROM t; SET lock_timeout = 5; DECLARE c CURSOR "
+        "FOR SELECT 1");
+    EXPECT_EQ(sql("SET TRANSACTION READ ONLY; INSERT INTO t VALUES (9)"), "25006");
+    EXPECT_EQ(sql("ROLLBACK TO b"), "3B001");
+    EXPECT_EQ(sql("ROLLBACK TO a; SHOW lock_timeout"), "0");
+    EXPECT_EQ(sql->cursor_columns("c"), nullptr);
+    EXPECT_EQ(sql("INSERT INTO t VALUES (5); RELEASE a; COMMIT; SELECT n FROM t"), "1;2;3;4;5");
+  });
+}
+
+TEST(Session, TheIsolationLevelIsFixedByTheFirstQuery) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    EXPECT_EQ(sql("BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; COMMIT AND CHAIN; SHOW "
+                  "transaction_isolation"),
+              "serializable");
+    EXPECT_EQ(sql("SELECT 1; SET TRANSACTION ISOLATION LEVEL READ COMMITTED"), "25001");
+    EXPECT_EQ(sql("ROLLBACK; SHOW transaction_isolation"), "read committed");
+  });
+}
+
+TEST(Session, ACursorKeepsItsSnapshotAndComputesOnlyWhatIsFetched) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    EXPECT_EQ(sql("DECLARE c CURSOR FOR SELECT 1"), "25P01");
+    sql.must("BEGIN; DECLARE c CURSOR FOR SELECT 6 / (3 - n) FROM t");
+    other.must("DELETE FROM t WHERE n = 1");
+    sql.must("DELETE FROM t WHERE n = 2");
+    EXPECT_EQ(sql("FETCH 2 FROM c"), "3;6");
+    EXPECT_EQ(sql("MOVE BACKWARD ALL IN c; FETCH c"), "3");
+    EXPECT_EQ(sql("SAVEPOINT s; DROP TABLE t"), "55006");
+    EXPECT_EQ(sql("ROLLBACK TO s; FETCH ALL c"), "22012");
+  });
+}
+
+TEST(Portal, ItSuspendsResumesAndEndsWithItsTransaction) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    Portal portal;
+    sql.bind(sql.prepare("SELECT n FROM t WHERE n >= $1"), {"1"}, portal);
+    EXPECT_EQ(sql.execute(portal, 2), "1;2...");
+    EXPECT_EQ(sql.execute(portal, 2), "3");
+    sql.bind(sql.prepare("UPDATE t SET n = n + 10 RETURNING n"), {}, portal);
+    EXPECT_EQ(sql.execute(portal, 1), "11...");
+    EXPECT_EQ(sql->sync(), nullptr);
+    EXPECT_EQ(sql.execute(portal, 1), "34000");
+    EXPECT_EQ(sql("SELECT n FROM t"), "11;12;13");
+  });
+}
+
+TEST(Portal, AQueryThatRanToItsEndHasNoMoreRowsButAWriteCannotRunTwice) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    Portal portal;
+    sql.bind(sql.prepare("SELECT n FROM t"), {}, portal);
+    EXPECT_EQ(sql.execute(portal), "1;2;3");
+    EXPECT_EQ(sql.execute(portal), "");
+    sql.bind(sql.prepare("DELETE FROM t"), {}, portal);
+    EXPECT_EQ(sql.execute(portal), "DELETE 3");
+    EXPECT_EQ(sql.execute(portal), "55000");
+  });
+}
+
+TEST(PlanCache, APreparedStatementFollowsTheSchemaButNeverChangesItsResultType) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    const auto insert = sql.prepare("INSERT INTO t (n) VALUES ($1)");
+    const auto all = sql.prepare("SELECT * FROM t");
+    other.must("ALTER TABLE t ADD m int DEFAULT 7");
+    EXPECT_EQ(sql.call(insert, {"4"}), "INSERT 0 1");
+    EXPECT_EQ(sql.call(all), "0A000");
+    EXPECT_EQ(sql.call(sql.prepare("SELECT * FROM t")), "1|7;2|7;3|7;4|7");
+    other.must("DROP TABLE t");
+    EXPECT_EQ(sql.call(insert, {"5"}), "42P01");
+  });
+}
+
+TEST(PlanCache, SessionsShareAPlanUnlessTheirSearchPathsDiffer) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    EXPECT_EQ(&sql.prepare("SELECT n FROM t")->plan(), &other.prepare("SELECT n FROM t")->plan());
+    sql.must("SELECT n FROM t WHERE n = 1");
+    other.must("SET search_path = pg_catalog");
+    EXPECT_EQ(other("SELECT n FROM t WHERE n = 1"), "42P01");
+    EXPECT_EQ(other("SELECT n FROM public.t WHERE n = 1"), "1");
+  });
+}
+
+TEST(PlanCache, QueriesThatDifferOnlyInTheirLiteralsKeepTheirOwnMeanings) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    for (int round = 0; round < 3; ++round) {
+      EXPECT_EQ(sql("SELECT n, -n FROM t WHERE n < 3 ORDER BY 1"), "1|-1;2|-2");
+      EXPECT_EQ(sql("SELECT n, -n FROM t WHERE n < 5000000000 ORDER BY 2"), "3|-3;2|-2;1|-1");
+      EXPECT_EQ(sql("SELECT n / 2 FROM t GROUP BY n / 2 ORDER BY 1"), "0;1");
+      EXPECT_EQ(sql("SELECT n / 2 FROM t GROUP BY n / 3 ORDER BY 1"), "42803");
+      EXPECT_EQ(sql("SELECT n FROM t WHERE n = 'x'"), "22P02");
+    }
+  });
+}
+
+TEST(Session, ACancelRequestOrATimeoutEndsAWaitAndALongComputation) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    other.must("BEGIN; DELETE FROM t");
+    for (const std::string_view query : {"DELETE FROM t", "SELECT pg_sleep(1000)"}) {
+      sql.start_blocked(query);
+      sql->cancel();
+      EXPECT_EQ(sql.finish(), "57014");
+    }
+    EXPECT_EQ(sql("SET statement_timeout = 20; SELECT count(*) FROM generate_series(1, 1000000000000)"),
+              "57014");
+    EXPECT_EQ(sql("SELECT 1"), "1");
+  });
+}
+
+}  // namespace
+}  // namespace spillway::sql
