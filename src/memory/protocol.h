@@ -14,7 +14,7 @@
 
 namespace spillway::memory {
 
-inline constexpr uint64_t protocol_version = 1;
+inline constexpr uint64_t protocol_version = 2;
 
 // A request ends with the operation that reaches either bound, which bounds its reply too.
 inline constexpr size_t max_request_bytes = 256 * KiB;
@@ -51,6 +51,7 @@ enum class Action : uint8_t {
   fetch = 1,
   probe,  // A fetch that returns no bytes.
   park,   // The body is the sealed page.
+  apply,  // The body is a redo record, whose LSN is `version`.
   drop,   // Unless the copy is newer than `version`.
 };
 

@@ -1,5 +1,7 @@
 #include "memory/service.h"
 
+#include "page/apply.h"
+
 namespace spillway::memory {
 
 Result<Welcome> Service::greet(const Hello& hello) {
@@ -47,6 +49,8 @@ Outcome Service::perform(const Operation& operation, std::string& copies) {
       return fetch(operation, copies);
     case Action::park:
       return park(operation);
+    case Action::apply:
+      return apply(operation);
     case Action::drop:
       return drop(operation);
   }
@@ -69,6 +73,24 @@ Outcome Service::park(const Operation& operation) {
   if (copy == nullptr) copy = &cache_.insert(operation.page);
   copy_bytes(copy->data(), operation.body);
   return Outcome::done;
+}
+
+Outcome Service::apply(const Operation& operation) {
+  Decoder in(operation.body);
+  const std::optional<page::Record> record = page::read_record(in, operation.version);
+  if (!record || record->page != operation.page) return Outcome::damaged;
+  page::Page* copy = cache_.find(operation.page);
+  if (copy != nullptr && copy->lsn() >= record->lsn) return Outcome::other_version;
+  const bool is_format = record->kind == page::RecordKind::format;
+  if (copy == nullptr && !is_format) return Outcome::absent;
+  if (copy == nullptr) copy = &cache_.insert(operation.page);
+  // A new seal must not vouch for old damage.
+  if ((is_format || copy->verify().ok()) && page::apply(*record, *copy).ok()) {
+    copy->seal();
+    return Outcome::done;
+  }
+  cache_.erase(operation.page);
+  return Outcome::damaged;
 }
 
 Outcome Service::drop(const Operation& operation) {

@@ -34,6 +34,7 @@ class Service {
   Outcome perform(const Operation& operation, std::string& copies);
   Outcome fetch(const Operation& operation, std::string& copies);
   Outcome park(const Operation& operation);
+  Outcome apply(const Operation& operation);
   Outcome drop(const Operation& operation);
 
   const Incarnation incarnation_;

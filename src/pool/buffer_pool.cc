@@ -25,15 +25,19 @@ struct BufferPool::Parts {
         budget(frames.count() / 2),
         keeping_budget(frames.count() / 8),
         versions(directory, storage, tail.start()),
-        evictor(directory, frames, tail, remote, counters),
+        forwarder(environment, directory, tail, remote, counters),
+        evictor(directory, frames, tail, forwarder, remote, counters),
         shared{directory, frames, evictor, versions, remote, storage, counters},
         loader(environment, shared),
         remote(environment, options.cluster, options.epoch, loader),
-        refill(environment, shared, loader, options.refill_pages_per_second) {}
+        refill(environment, shared, loader, options.refill_pages_per_second) {
+    forwarder.start();
+  }
 
   // The loader and the remote tier call each other, so both must be still before either goes.
   ~Parts() {
     refill.stop();
+    forwarder.stop();
     loader.stop();
     remote.stop();
   }
@@ -45,6 +49,7 @@ struct BufferPool::Parts {
   FrameBudget budget;
   FrameBudget keeping_budget;
   Versions versions;
+  Forwarder forwarder;
   Evictor evictor;
   const Loader::Parts shared;
   Loader loader;
@@ -139,11 +144,15 @@ void BufferPool::report(MetricsVisitor& visitor) const {
         counters.raced_reads);
   count("evictions_total", "Pages that left the local cache", counters.evictions);
   count("parked_pages_total", "Whole pages sent to memory nodes", counters.parked_pages);
+  count("unforwarded_redo_bytes_total", "Redo that left the log's tail before memory nodes got it",
+        counters.unforwarded_bytes);
   count("remote_copies_lost_total", "Copies found missing, or never sent", counters.lost_copies);
   count("remote_copies_rejected_total", "Copies that were stale, damaged or of another page",
         counters.rejected_copies);
   count("refilled_pages_total", "Pages taken to their home in the background", counters.refilled_pages);
   show("pages_to_refill", "Pages whose copy is lost or away from its home", parts_->refill.pages_to_refill());
+  show("forwarding_lag_bytes", "Durable redo that memory nodes have yet to be sent",
+       parts_->forwarder.lag_bytes());
   show("local_cache_bytes", "The size of the local cache", parts_->cache_bytes);
   show("protected_cache_bytes", "The part of it that is past probation",
        parts_->frames.protected_count() * page::page_bytes);

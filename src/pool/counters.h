@@ -13,6 +13,7 @@ struct Counters {
   Counter evictions;
   Counter parked_pages;
   Counter lost_copies;
+  Counter unforwarded_bytes;
   Counter rejected_copies;
   Counter refilled_pages;
   Histogram miss_waits;

@@ -35,7 +35,7 @@ bool Evictor::try_evict(Frame& frame) {
   }
   park(id, entry);
   const bool was_never_formatted = frame.page.kind() == page::Kind::blank;
-  residence.set_absent(was_never_formatted ? frame.remote_version : frame.page.lsn());
+  residence.set_absent(was_never_formatted ? frame.base_version : frame.page.lsn());
   frames_.vacate(frame);
   counters_.evictions.add();
   return true;
@@ -43,23 +43,19 @@ bool Evictor::try_evict(Frame& frame) {
 
 void Evictor::park(PageId id, Entry& entry) {
   page::Page& page = *entry.residence.page();
-  Frame& frame = Frame::of(page);
-  if (page.kind() == page::Kind::blank || !may_leave(page)) return;
   const Holder holder = entry.holder;
   const Holder home = remote_.home_of(id);
-  const bool holder_is_current = frame.remote_version == page.lsn();
-  if (holder_is_current && holder == home) return;
-
-  frame.remote_version = page.lsn();
-  if (home != Holder::nobody()) page.seal();
+  if (holder == home || home == Holder::nobody() || page.kind() == page::Kind::blank || !may_leave(page))
+    return;
+  page.seal();
   // The answer may come, and disown the copy, as soon as it is submitted.
   entry.holder = home;
   if (remote_.submit(home, {memory::Action::park, id, page.lsn(), page.bytes()})) {
     counters_.parked_pages.add();
-    if (holder != home) remote_.submit(holder, {memory::Action::drop, id, page.lsn()});
+    remote_.submit(holder, {memory::Action::drop, id, page.lsn()});
   } else {
-    entry.holder = holder_is_current ? holder : Holder::nobody();
-    if (remote_.has_members()) counters_.lost_copies.add();
+    entry.holder = holder;
+    counters_.lost_copies.add();
   }
 }
 

@@ -1,7 +1,7 @@
 // Evictor makes room, on the thread that needs it. That takes no waiting: a page that leaves is at
 // most copied into a memory node's outbox. Any thread may call it.
-//   E1. A page leaves only when its redo is durable (R1), and its entry then has its version (D2).
-//   E2. A page whose home already has this version is not sent again.
+//   E1. A page leaves only when its redo is durable (R1) and forwarded. Its entry then has its version.
+//   E2. A page whose home has a copy is not sent: the forwarded redo has kept that copy current.
 //   E3. A page that no node will take leaves all the same. Storage can rebuild it (R4).
 #pragma once
 
@@ -9,15 +9,21 @@
 #include "memory/remote_tier.h"
 #include "pool/counters.h"
 #include "pool/directory.h"
+#include "pool/forwarder.h"
 #include "pool/frames.h"
 
 namespace spillway::pool {
 
 class Evictor {
  public:
-  Evictor(Directory& directory, Frames& frames, const log::Tail& tail, memory::RemoteTier& remote,
-          Counters& counters)
-      : directory_(directory), frames_(frames), tail_(tail), remote_(remote), counters_(counters) {}
+  Evictor(Directory& directory, Frames& frames, const log::Tail& tail, const Forwarder& forwarder,
+          memory::RemoteTier& remote, Counters& counters)
+      : directory_(directory),
+        frames_(frames),
+        tail_(tail),
+        forwarder_(forwarder),
+        remote_(remote),
+        counters_(counters) {}
 
   // Null if every page is pinned, or waits for its redo.
   Frame* try_take_frame();
@@ -29,11 +35,12 @@ class Evictor {
 
  private:
   bool try_evict(Frame& frame);
-  bool may_leave(const page::Page& page) const { return page.lsn() < tail_.durable(); }
+  bool may_leave(const page::Page& page) const { return page.lsn() < forwarder_.position(); }
 
   Directory& directory_;
   Frames& frames_;
   const log::Tail& tail_;
+  const Forwarder& forwarder_;
   memory::RemoteTier& remote_;
   Counters& counters_;
 };

@@ -44,8 +44,8 @@ struct Frame {
   std::atomic<PageId> owner;
   std::atomic<Standing> standing;
   std::atomic<uint8_t> heat;
-  // Guarded by the owner's latch: the version that its holder has, if it has a holder.
-  Lsn remote_version;
+  // Guarded by the owner's latch: the version that its entry had when it came in.
+  Lsn base_version;
   alignas(cache_line_bytes) page::Page page;
 };
 

@@ -19,7 +19,7 @@ constexpr io::Duration storage_patience = std::chrono::seconds(4);
 // The version to fetch. A resident page is fetched only if it was created and never formatted.
 Lsn wanted_version(const Entry& entry) {
   const Residence& residence = entry.residence;
-  return residence.is_resident() ? Frame::of(*residence.page()).remote_version : residence.version();
+  return residence.is_resident() ? Frame::of(*residence.page()).base_version : residence.version();
 }
 
 }  // namespace
@@ -78,7 +78,7 @@ Status Loader::create(PageId id, io::Deadline deadline) {
     return {};
   }
   frame->page.make_blank(id);
-  frame->remote_version = entry.residence.version();
+  frame->base_version = entry.residence.version();
   frames_.admit(*frame, Purpose::demand);
   entry.residence.set_resident(frame->page);
   return {};
@@ -189,7 +189,7 @@ Loader::Verdict Loader::install(PageId id, Frame& frame) {
     *residence.page() = frame.page;
     frames_.give_back(frame);
   } else {
-    frame.remote_version = frame.page.lsn();
+    frame.base_version = frame.page.lsn();
     frames_.admit(frame, residence.purpose());
     residence.set_resident(frame.page);
   }
@@ -206,7 +206,7 @@ void Loader::on_answer(const memory::Operation& operation, Holder holder, Outcom
     if (operation.action == Action::fetch) ask_storage(id);
     return;
   }
-  if (operation.action == Action::park) return;
+  if (operation.action == Action::park || operation.action == Action::apply) return;
   Holder presumed = Holder::presumed();
   directory_[id].holder.compare_exchange_strong(presumed, holder);
   if (operation.action == Action::fetch) take_copy(id, holder, copy);
@@ -248,7 +248,7 @@ void Loader::on_overdue(const memory::Operation& fetch) {
 
 void Loader::on_unanswered(const memory::Operation& operation, Holder holder) {
   if (operation.action == Action::fetch) ask_storage(operation.page);
-  if (operation.action == Action::park) disown(operation.page, holder);
+  if (operation.action == Action::park || operation.action == Action::apply) disown(operation.page, holder);
 }
 
 }  // namespace spillway::pool
