@@ -36,4 +36,24 @@ std::optional<Operation> read_operation(Decoder& request) {
   return Operation{header.action, header.page, header.version, body};
 }
 
+KeysBody write_keys(page::KeySpan keys, bool includes_upper) {
+  // The key that follows `upper` is `upper` and a zero.
+  KeysBody body(sizeof(uint32_t) + keys.lower.size() + keys.upper.size() + (includes_upper ? 1 : 0));
+  store(body.data(), static_cast<uint32_t>(keys.lower.size()));
+  copy_bytes(copy_bytes(body.data() + sizeof(uint32_t), keys.lower), keys.upper);
+  return body;
+}
+
+std::optional<page::KeySpan> read_keys(Bytes body) {
+  Decoder in(body);
+  const Bytes lower = in.get_sized();
+  return in.ok() ? std::optional(page::KeySpan{lower, in.rest()}) : std::nullopt;
+}
+
+bool read_copy(const Operation& fetch, Bytes copy, page::Page& out) {
+  if (copy.size() != page::page_bytes) return !fetch.body.empty() && out.read_image(copy).ok();
+  copy_bytes(out.data(), copy);
+  return out.verify().ok() && !out.is_slice();
+}
+
 }  // namespace spillway::memory

@@ -3,6 +3,8 @@
 // for each of its operations. An empty request is a ping. Decoders accept any bytes.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -11,6 +13,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "io/channel.h"
+#include "page/page.h"
 
 namespace spillway::memory {
 
@@ -48,11 +51,11 @@ struct Welcome {
 };
 
 enum class Action : uint8_t {
-  fetch = 1,
-  probe,  // A fetch that returns no bytes.
-  park,   // The body is the sealed page.
-  apply,  // The body is a redo record, whose LSN is `version`.
-  drop,   // Unless the copy is newer than `version`.
+  fetch = 1,  // The body is empty, or names the keys of a slice. The copy may be newer than `version`.
+  probe,      // A fetch that returns no bytes.
+  park,       // The body is the sealed page.
+  apply,      // The body is a redo record, whose LSN is `version`.
+  drop,       // Unless the copy is newer than `version`.
 };
 
 struct Operation {
@@ -71,7 +74,8 @@ enum class Outcome : uint8_t {
   damaged,
 };
 
-// A reply's payload is an Occupancy and the answers. Their copies follow in the attachment.
+// A reply's payload is an Occupancy and the answers. Their copies follow in the attachment: a
+// sealed page, or the image of a slice, which is always shorter.
 struct Answer {
   Outcome outcome{};
   uint8_t reserved = 0;
@@ -83,6 +87,15 @@ static_assert(Plain<Hello> && Plain<Welcome> && Plain<Answer> && sizeof(Answer) 
 void write_operation(std::string& request, const Operation& operation);
 // Nothing at the end of the request, or if `request` fails.
 std::optional<Operation> read_operation(Decoder& request);
+
+// The body of a fetch for a slice.
+using KeysBody = absl::InlinedVector<char, 128>;
+KeysBody write_keys(page::KeySpan keys, bool includes_upper);
+std::optional<page::KeySpan> read_keys(Bytes body);
+
+// False unless `copy` passes its checksum and is of a kind that `fetch` allows. Which page and which
+// version it is, the caller has yet to check.
+bool read_copy(const Operation& fetch, Bytes copy, page::Page& out);
 
 template <Plain Body>
 Result<Body> read_greeting(const io::Message& message, MessageKind expected) {

@@ -60,8 +60,15 @@ Outcome Service::perform(const Operation& operation, std::string& copies) {
 Outcome Service::fetch(const Operation& operation, std::string& copies) {
   const page::Page* copy = cache_.find(operation.page);
   if (copy == nullptr) return Outcome::absent;
-  if (copy->lsn() != operation.version) return Outcome::other_version;
-  if (operation.action == Action::fetch) copies.append(copy->bytes());
+  if (copy->lsn() < operation.version) return Outcome::other_version;
+  if (operation.action == Action::probe) return Outcome::done;
+  const std::optional<page::KeySpan> keys = read_keys(operation.body);
+  // The primary cannot check a slice against the page's checksum, so that is done here (R2).
+  if (keys && !copy->verify().ok()) {
+    cache_.erase(operation.page);
+    return Outcome::damaged;
+  }
+  if (!keys || !copy->write_slice_image(*keys, copies)) copies.append(copy->bytes());
   return Outcome::done;
 }
 

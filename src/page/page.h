@@ -107,6 +107,11 @@ class alignas(8) Page {
   Status read_image(Bytes image);
   Status expect(PageId id, Lsn version) const;
 
+  // Brings a whole leaf up to the version of one of its slices. The leaf's own version may be any from
+  // the one at which the slice was cut to the slice's: in between, nothing outside the slice changed.
+  // After an error the page is blank.
+  Status graft(const Page& slice);
+
   // Touches only the header, so it is cheap.
   void make_blank(PageId id) { header_ = {.id = id}; }
 

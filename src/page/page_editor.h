@@ -1,4 +1,4 @@
-// PageEditor moves a page's bytes. Only apply() and Page::read_image() use it (G1). Each change
+// PageEditor moves a page's bytes. Only apply() and Page itself use it (G1). Each change
 // either succeeds, or returns false because it would not fit or would break the order of keys.
 #pragma once
 

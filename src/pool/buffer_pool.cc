@@ -27,7 +27,7 @@ struct BufferPool::Parts {
         versions(directory, storage, tail.start()),
         forwarder(environment, directory, tail, remote, counters),
         evictor(directory, frames, tail, forwarder, remote, counters),
-        shared{directory, frames, evictor, versions, remote, storage, counters},
+        shared{directory, frames, evictor, versions, remote, tail, storage, counters},
         loader(environment, shared),
         remote(environment, options.cluster, options.epoch, loader),
         refill(environment, shared, loader, options.refill_pages_per_second) {

@@ -66,6 +66,9 @@ class Residence {
   bool is_storage_asked_ : 1;
 };
 
+// A resident page may also be a slice, or blank: created, and not formatted yet.
+inline bool is_whole(const page::Page& page) { return page.kind() != page::Kind::blank && !page.is_slice(); }
+
 // All zeros is the entry of a page about which nothing is known.
 struct Entry {
   Residence residence;  // Guarded by `latch`, as is the content of a resident page.

@@ -45,8 +45,8 @@ void Evictor::park(PageId id, Entry& entry) {
   page::Page& page = *entry.residence.page();
   const Holder holder = entry.holder;
   const Holder home = remote_.home_of(id);
-  if (holder == home || home == Holder::nobody() || page.kind() == page::Kind::blank || !may_leave(page))
-    return;
+  if (holder == home || home == Holder::nobody() || !may_leave(page)) return;
+  if (!is_whole(page)) return counters_.lost_copies.add();  // That calls the refill.
   page.seal();
   // The answer may come, and disown the copy, as soon as it is submitted.
   entry.holder = home;

@@ -78,6 +78,7 @@ void Forwarder::forward_groups(Lsn from) {
 
 // The page cannot be parked meanwhile, for it is not older than position().
 void Forwarder::forward(const page::Record& record) {
+  if (raw(record.page) >= Directory::max_pages) return;  // A note for storage, not a page of ours.
   std::atomic<Holder>& believed = directory_[record.page].holder;
   Holder holder = believed.load(std::memory_order_relaxed);
   if (record.kind == page::RecordKind::format) {

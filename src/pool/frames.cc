@@ -11,8 +11,6 @@ namespace {
 // that another will.
 constexpr uint8_t heat_for_protection = 5;
 
-uint32_t ghost_mark(PageId id) { return static_cast<uint32_t>(raw(id)) + 1; }
-
 }  // namespace
 
 Frames::Frames(size_t count)
@@ -67,13 +65,11 @@ bool Frames::deserves_to_stay(Frame& frame, Standing standing, bool is_desperate
   return true;
 }
 
-void Frames::admit(Frame& frame, Purpose purpose) {
+void Frames::admit(Frame& frame, Purpose purpose, bool is_second_miss) {
   const PageId id = frame.page.id();
   const bool is_inner = frame.page.level() > 0;
   Standing standing = purpose == Purpose::demand ? Standing::on_probation : Standing::passing;
-  const bool has_returned =
-      purpose == Purpose::demand && ghost_of(id).load(std::memory_order_relaxed) == ghost_mark(id);
-  if (is_inner || has_returned) {
+  if (is_inner || (is_second_miss && purpose == Purpose::demand)) {
     standing = Standing::protected_;
     ++protected_count_;
   }
@@ -86,12 +82,8 @@ void Frames::vacate(Frame& frame) {
   const PageId id = frame.owner.load(std::memory_order_relaxed);
   const Standing was = frame.standing.exchange(Standing::taken);
   if (was == Standing::protected_) --protected_count_;
-  if (was == Standing::on_probation) ghost_of(id).store(ghost_mark(id), std::memory_order_relaxed);
-}
-
-std::atomic<uint32_t>& Frames::ghost_of(PageId id) {
-  const uint64_t hash = raw(id) * 0x9e3779b97f4a7c15 >> 32;
-  return ghosts_[hash * ghosts_.size() >> 32];
+  if (was == Standing::on_probation)
+    ghosts_[ghost_index(id)].store(ghost_mark(id), std::memory_order_relaxed);
 }
 
 }  // namespace spillway::pool

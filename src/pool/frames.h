@@ -1,7 +1,7 @@
 // Frames is the local cache's memory, and the policy that chooses what leaves it. Any thread may
 // call it. journal/replacement.md says why it is as it is.
 //   F1. A new page is on probation, and leaves when the clock hand next reaches it. It is protected
-//       instead if it is an inner page, was used often meanwhile, or comes back soon after leaving.
+//       instead if it is an inner page, was used often meanwhile, or is soon missed again.
 //   F2. The hand passes over protected pages while they fill no more than their share. So a scan,
 //       or any other stream of pages that are used once, displaces none of them.
 //   F3. A use writes nothing to a page that is already hot, and there is no list and no lock.
@@ -61,8 +61,13 @@ class Frames {
   void give_back(Frame& frame) { frame.standing.store(Standing::free, std::memory_order_release); }
 
   // Both under the latch of the frame's page.
-  void admit(Frame& frame, Purpose purpose);
+  void admit(Frame& frame, Purpose purpose, bool is_second_miss);
   void vacate(Frame& frame);
+
+  // Whether the page was on probation a short while ago. May err either way.
+  bool left_lately(PageId id) const {
+    return ghosts_[ghost_index(id)].load(std::memory_order_relaxed) == ghost_mark(id);
+  }
 
   size_t count() const { return count_; }
   size_t protected_count() const { return protected_count_; }
@@ -77,7 +82,8 @@ class Frames {
   Frame& advance_hand();
   bool try_take(Frame& frame, bool is_desperate, Evict evict);
   bool deserves_to_stay(Frame& frame, Standing standing, bool is_desperate);
-  std::atomic<uint32_t>& ghost_of(PageId id);
+  size_t ghost_index(PageId id) const { return (raw(id) * 0x9e3779b97f4a7c15 >> 32) * ghosts_.size() >> 32; }
+  static uint32_t ghost_mark(PageId id) { return static_cast<uint32_t>(raw(id)) + 1; }
 
   const size_t count_;
   const size_t protected_share_;

@@ -16,10 +16,12 @@ constexpr size_t most_queued_prefetches = 1024;
 // Short enough for a client to hear within 5 s that storage cannot be reached.
 constexpr io::Duration storage_patience = std::chrono::seconds(4);
 
-// The version to fetch. A resident page is fetched only if it was created and never formatted.
-Lsn wanted_version(const Entry& entry) {
-  const Residence& residence = entry.residence;
-  return residence.is_resident() ? Frame::of(*residence.page()).base_version : residence.version();
+// Keeps the codes that mean something else to a transaction from reaching it.
+Status explain(PageId id, const Status& failed_read) {
+  Code code = failed_read.code();
+  if (code == Code::conflict) code = Code::fenced;  // We have not changed the page, so a successor has.
+  if (code == Code::timed_out || code == Code::overloaded) code = Code::unavailable;
+  return error(code, "reading page {} from storage: {}", id, failed_read.message());
 }
 
 }  // namespace
@@ -30,6 +32,7 @@ Loader::Loader(io::Environment& environment, const Parts& parts)
       evictor_(parts.evictor),
       versions_(parts.versions),
       remote_(parts.remote),
+      tail_(parts.tail),
       storage_(parts.storage),
       counters_(parts.counters),
       demands_(environment, most_storage_readers, [this](PageId id) { read_from_storage(id); }),
@@ -50,11 +53,12 @@ Status Loader::load(PageId id, const Need& need, Purpose purpose, io::Deadline d
       RETURN_IF_ERROR(versions_.learn(id, deadline));
       continue;
     }
-    if (wanted_version(entry) == no_lsn) return error(Code::not_found, "page {} was never written", id);
+    if (acceptable_versions(entry).oldest == no_lsn)
+      return error(Code::not_found, "page {} was never written", id);
     if (entry.residence.is_being_fetched()) {
       hasten_fetch(id, entry, purpose);
     } else {
-      begin_fetch(id, entry, purpose);
+      begin_fetch(id, entry, need, purpose);
     }
     const Status fetched = waiters_.wait(id, std::move(lock), deadline);
     if (!fetched.is(Code::overloaded)) {
@@ -79,7 +83,7 @@ Status Loader::create(PageId id, io::Deadline deadline) {
   }
   frame->page.make_blank(id);
   frame->base_version = entry.residence.version();
-  frames_.admit(*frame, Purpose::demand);
+  frames_.admit(*frame, Purpose::demand, /*is_second_miss=*/false);
   entry.residence.set_resident(frame->page);
   return {};
 }
@@ -88,18 +92,23 @@ void Loader::prefetch(PageId id, const Need& need, Purpose purpose) {
   Entry& entry = directory_[id];
   const std::lock_guard lock(entry.latch);
   if (entry.residence.is_unknown() || entry.residence.is_being_fetched() || satisfies(entry, need) ||
-      wanted_version(entry) == no_lsn) {
+      acceptable_versions(entry).oldest == no_lsn) {
     return;
   }
   const bool is_for_storage = remote_.health_of(remote_.resolve(id, entry.holder)) != memory::Health::up;
   if (is_for_storage && demands_.size() + background_reads_.size() > most_queued_prefetches) return;
-  begin_fetch(id, entry, purpose);
+  begin_fetch(id, entry, need, purpose);
 }
 
-void Loader::begin_fetch(PageId id, Entry& entry, Purpose purpose) {
+void Loader::begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose) {
   entry.residence.begin_fetch(purpose);
+  memory::KeysBody keys;
+  if (need.keys && entry.residence.is_absent() && !frames_.left_lately(id)) {
+    keys = memory::write_keys(*need.keys, need.includes_upper);
+  }
   const Holder holder = remote_.resolve(id, entry.holder);
-  const bool is_sent = remote_.submit(holder, {Action::fetch, id, wanted_version(entry)});
+  const Lsn version = acceptable_versions(entry).oldest;
+  const bool is_sent = remote_.submit(holder, {Action::fetch, id, version, {keys.data(), keys.size()}});
   // If the node turns late after this, the link reports the fetch as overdue.
   if (is_sent && remote_.health_of(holder) == memory::Health::up) return;
   if (is_sent) counters_.raced_reads.add();
@@ -135,65 +144,50 @@ bool Loader::ask_storage(PageId id) {
 void Loader::read_from_storage(PageId id) {
   Entry& entry = directory_[id];
   std::unique_lock lock(entry.latch);
-  if (!entry.residence.is_storage_asked()) return;
-  const Lsn version = wanted_version(entry);
-  const Purpose purpose = entry.residence.purpose();
-  lock.unlock();
-  Status status = read_and_install(id, version, purpose);
-  if (status.ok()) return;
-  lock.lock();
-  if (!entry.residence.is_storage_asked() || wanted_version(entry) != version) return;
-  if (status.is(Code::conflict)) {
-    // Either we formatted the page meanwhile, or the one who changed it is our successor.
-    status = satisfies(entry, Need::whole()) ? Status() : error(Code::fenced, "{}", status.message());
+  while (entry.residence.is_storage_asked()) {
+    if (satisfies(entry, Need::whole())) return end_fetch(id, entry, {});  // It has been formatted.
+    const VersionRange versions = acceptable_versions(entry);
+    const Purpose purpose = entry.residence.purpose();
+    lock.unlock();
+    const Status status = read_and_install(id, versions, purpose);
+    if (status.ok()) return;
+    lock.lock();
+    const bool has_changed =
+        satisfies(entry, Need::whole()) || acceptable_versions(entry).newest != versions.newest;
+    if (entry.residence.is_storage_asked() && !has_changed) return end_fetch(id, entry, explain(id, status));
   }
-  // The deadline was ours, and must not be taken for the caller's.
-  if (status.is(Code::timed_out) || status.is(Code::overloaded))
-    status = error(Code::unavailable, "{}", status.message());
-  end_fetch(id, entry, status.with_context(fmt::format("reading page {} from storage", id)));
 }
 
-Status Loader::read_and_install(PageId id, Lsn version, Purpose purpose) {
+Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpose) {
   const io::Instant start = io::now();
+  const io::Deadline deadline = start + storage_patience;
   const auto priority =
       purpose == Purpose::demand ? page::ReadPriority::demand : page::ReadPriority::background;
   // Not into a frame, for a small pool has fewer of those than there are readers.
   const auto copy = std::make_unique_for_overwrite<page::Page>();
-  RETURN_IF_ERROR(storage_.read(id, version, *copy, priority, start + storage_patience));
+  // Storage may have forgotten a slice's oldest version, and may not have its newest yet.
+  const Lsn first_choice = versions.newest < tail_.durable() ? versions.newest : versions.oldest;
+  Status read = storage_.read(id, first_choice, *copy, priority, deadline);
+  if (read.is(Code::conflict) && first_choice != versions.newest) {
+    RETURN_IF_ERROR(tail_.wait_durable(versions.newest, deadline));
+    read = storage_.read(id, versions.newest, *copy, priority, deadline);
+  }
+  RETURN_IF_ERROR(read);
   counters_.storage_read_times.record(io::now() - start);
   if (purpose != Purpose::refill) counters_.storage_reads.add();
+
   ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(io::after(storage_patience)));
   frame->page = *copy;
-  install(id, *frame);
-  return {};
+  if (install_and_wake(id, *frame) != Verdict::wrong) return {};
+  return error(Code::corrupt, "its copy at {} is not the one that the pool knows", copy->lsn());
 }
 
-Loader::Verdict Loader::install(PageId id, Frame& frame) {
+Verdict Loader::install_and_wake(PageId id, Frame& copy) {
   Entry& entry = directory_[id];
   const std::lock_guard lock(entry.latch);
-  Residence& residence = entry.residence;
-  Verdict verdict = Verdict::installed;
-  if (!residence.is_being_fetched()) {
-    verdict = Verdict::not_wanted;
-  } else if (satisfies(entry, Need::whole())) {
-    verdict = Verdict::not_wanted;
-    end_fetch(id, entry, {});
-  } else if (!frame.page.expect(id, wanted_version(entry)).ok()) {
-    verdict = Verdict::wrong;
-  }
-  if (verdict != Verdict::installed) {
-    frames_.give_back(frame);
-    return verdict;
-  }
-  if (residence.is_resident()) {
-    *residence.page() = frame.page;
-    frames_.give_back(frame);
-  } else {
-    frame.base_version = frame.page.lsn();
-    frames_.admit(frame, residence.purpose());
-    residence.set_resident(frame.page);
-  }
-  end_fetch(id, entry, {});
+  const Verdict verdict = install(id, entry, copy, frames_, tail_.durable());
+  const bool is_over = verdict == Verdict::installed || satisfies(entry, Need::whole());
+  if (is_over && entry.residence.is_being_fetched()) end_fetch(id, entry, {});
   return verdict;
 }
 
@@ -209,10 +203,11 @@ void Loader::on_answer(const memory::Operation& operation, Holder holder, Outcom
   if (operation.action == Action::park || operation.action == Action::apply) return;
   Holder presumed = Holder::presumed();
   directory_[id].holder.compare_exchange_strong(presumed, holder);
-  if (operation.action == Action::fetch) take_copy(id, holder, copy);
+  if (operation.action == Action::fetch) take_copy(operation, holder, copy);
 }
 
-void Loader::take_copy(PageId id, Holder holder, Bytes copy) {
+void Loader::take_copy(const memory::Operation& fetch, Holder holder, Bytes copy) {
+  const PageId id = fetch.page;
   Frame* const frame = evictor_.try_take_frame();
   if (frame == nullptr) {
     Entry& entry = directory_[id];
@@ -222,9 +217,8 @@ void Loader::take_copy(PageId id, Holder holder, Bytes copy) {
     return;
   }
   Verdict verdict = Verdict::wrong;
-  if (copy.size() == page::page_bytes) copy_bytes(frame->page.data(), copy);
-  if (copy.size() == page::page_bytes && frame->page.verify().ok()) {
-    verdict = install(id, *frame);
+  if (memory::read_copy(fetch, copy, frame->page)) {
+    verdict = install_and_wake(id, *frame);
   } else {
     frames_.give_back(*frame);
   }

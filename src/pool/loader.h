@@ -4,7 +4,8 @@
 //   L2. A fetch is a mark in the page's entry and nothing more. Whichever copy arrives first, from
 //       whichever request, is checked against the entry under its latch (R2). So an answer that is
 //       late, repeated or meant for an earlier fetch needs no special care.
-//   L3. Every fetch ends, with a page or with storage's error.
+//   L3. A first miss on a few keys fetches a slice. A second one soon after fetches the whole page.
+//   L4. Every fetch ends, with a page or with storage's error.
 #pragma once
 
 #include <mutex>
@@ -12,17 +13,12 @@
 #include "memory/listener.h"
 #include "page/page_source.h"
 #include "pool/evictor.h"
-#include "pool/need.h"
+#include "pool/install.h"
 #include "pool/read_queue.h"
 #include "pool/versions.h"
 #include "pool/waiters.h"
 
 namespace spillway::pool {
-
-// The caller holds the entry's latch.
-inline bool satisfies(const Entry& entry, const Need& /*need*/) {
-  return entry.residence.is_resident() && entry.residence.page()->kind() != page::Kind::blank;
-}
 
 class Loader : public memory::Listener {
  public:
@@ -32,6 +28,7 @@ class Loader : public memory::Listener {
     Evictor& evictor;
     Versions& versions;
     memory::RemoteTier& remote;
+    log::Tail& tail;
     page::PageSource& storage;
     Counters& counters;
   };
@@ -54,25 +51,25 @@ class Loader : public memory::Listener {
 
  private:
   // Under the entry's exclusive latch.
-  void begin_fetch(PageId id, Entry& entry, Purpose purpose);
+  void begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose);
   void hasten_fetch(PageId id, Entry& entry, Purpose purpose);
   void ask_storage(PageId id, Entry& entry);
   void end_fetch(PageId id, Entry& entry, const Status& outcome);
 
   bool ask_storage(PageId id);
   void read_from_storage(PageId id);
-  Status read_and_install(PageId id, Lsn version, Purpose purpose);
-  void take_copy(PageId id, memory::Holder holder, Bytes copy);
+  Status read_and_install(PageId id, VersionRange versions, Purpose purpose);
+  void take_copy(const memory::Operation& fetch, memory::Holder holder, Bytes copy);
   void disown(PageId id, memory::Holder holder);
 
-  enum class Verdict : uint8_t { installed, not_wanted, wrong };
-  Verdict install(PageId id, Frame& frame);
+  Verdict install_and_wake(PageId id, Frame& copy);
 
   Directory& directory_;
   Frames& frames_;
   Evictor& evictor_;
   Versions& versions_;
   memory::RemoteTier& remote_;
+  log::Tail& tail_;
   page::PageSource& storage_;
   Counters& counters_;
   Waiters waiters_;

@@ -9,8 +9,8 @@ namespace spillway::pool {
 // What a caller is going to do with a page. The pool may always give more than was needed.
 struct Need {
   static Need whole() { return {}; }
-  // Only these keys will be read or changed, so a slice of a leaf will do. A slice holds every key
-  // of `keys` that its leaf holds, and its fences say which those are. Inner pages come whole.
+  // Only these keys will be read or changed, so a slice of a leaf will do. It holds the lowest of
+  // them at least, and its fences say how many more. Inner pages come whole.
   static Need span(page::KeySpan keys) { return {.keys = keys}; }
   static Need key(Bytes key) { return {.keys = page::KeySpan{key, key}, .includes_upper = true}; }
   // The whole page, once: it will be the first to leave again.

@@ -79,9 +79,12 @@ Refill::Chore Refill::chore_for(PageId id) const {
   const Holder home = parts_.remote.home_of(id);
   if (holder == home || home == Holder::nobody()) return Chore::none;
   {
-    // A resident page goes home when it is evicted.
+    // A page that is resident whole goes home when it is evicted.
     const std::shared_lock lock(entry.latch);
-    if (!entry.residence.is_absent() || entry.residence.version() == no_lsn) return Chore::none;
+    const Residence& residence = entry.residence;
+    const bool needs_copy =
+        residence.is_resident() ? residence.page()->is_slice() : residence.version() != no_lsn;
+    if (!needs_copy) return Chore::none;
   }
   if (parts_.remote.health_of(home) != Health::up || parts_.remote.health_of(holder) == Health::late) {
     return Chore::later;
