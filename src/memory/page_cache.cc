@@ -7,44 +7,50 @@
 namespace spillway::memory {
 
 PageCache::PageCache(size_t capacity_pages)
-    : capacity_(capacity_pages), memory_(capacity_pages * page::page_bytes) {
-  CHECK(capacity_pages > 0 && capacity_pages <= UINT32_MAX);
+    : capacity_(capacity_pages), memory_(capacity_pages * sizeof(Slot)) {
+  CHECK(capacity_pages > 0);
 }
 
-page::Page* PageCache::find(PageId id) {
+CheckedPage* PageCache::find(PageId id) {
   const auto found = index_.find(id);
   if (found == index_.end()) return nullptr;
-  slots_[found->second].used_lately = true;
-  return &page_in(found->second);
+  found->second->used_lately = true;
+  return &found->second->page;
 }
 
-page::Page& PageCache::insert(PageId id) {
-  const uint32_t slot = take_slot();
-  slots_[slot] = {.owner = id, .used_lately = false};
-  CHECK(index_.emplace(id, slot).second);
-  return page_in(slot);
+CheckedPage& PageCache::find_or_insert(PageId id) {
+  if (CheckedPage* page = find(id)) return *page;
+  Slot& taken = take_slot();
+  taken.owner = id;
+  taken.used_lately = false;
+  index_.emplace(id, &taken);
+  return taken.page;
 }
 
 void PageCache::erase(PageId id) {
   if (const auto erased = index_.extract(id)) free_slots_.push_back(erased.mapped());
 }
 
-uint32_t PageCache::take_slot() {
+void PageCache::prefetch_page(PageId id) const {
+  const auto found = index_.find(id);
+  if (found == index_.end()) return;
+  __builtin_prefetch(found->second);
+  found->second->page.prefetch();
+}
+
+PageCache::Slot& PageCache::take_slot() {
   if (!free_slots_.empty()) {
-    const uint32_t slot = free_slots_.back();
+    Slot* const free = free_slots_.back();
     free_slots_.pop_back();
-    return slot;
+    return *free;
   }
-  if (slots_.size() < capacity_) {
-    slots_.emplace_back();
-    return static_cast<uint32_t>(slots_.size() - 1);
-  }
+  if (touched_slots_ < capacity_) return slot(touched_slots_++);
   while (true) {
-    const auto slot = static_cast<uint32_t>(std::exchange(hand_, (hand_ + 1) % capacity_));
-    if (std::exchange(slots_[slot].used_lately, false)) continue;
-    index_.erase(slots_[slot].owner);
+    Slot& candidate = slot(std::exchange(hand_, (hand_ + 1) % capacity_));
+    if (std::exchange(candidate.used_lately, false)) continue;
+    index_.erase(candidate.owner);
     ++evictions_;
-    return slot;
+    return candidate;
   }
 }
 

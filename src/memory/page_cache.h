@@ -1,6 +1,6 @@
 // PageCache is a memory node's memory: a fixed number of slots, each with one page. It is not
 // thread-safe.
-//   C1. It touches a slot only when it first needs it.
+//   C1. It touches a slot only when it first needs it. A slot is 2% larger than its page.
 //   C2. When it is full, a new page takes the slot of one that has not been used lately.
 #pragma once
 
@@ -9,8 +9,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "memory/checked_page.h"
 #include "memory/lazy_memory.h"
-#include "page/page.h"
 
 namespace spillway::memory {
 
@@ -19,10 +19,14 @@ class PageCache {
   explicit PageCache(size_t capacity_pages);
 
   // Null if absent. Finding a page counts as using it.
-  page::Page* find(PageId id);
-  // Room for a page that is absent. The content is for the caller to fill.
-  page::Page& insert(PageId id);
+  CheckedPage* find(PageId id);
+  // The page's slot, or a new one whose content is for the caller to fill.
+  CheckedPage& find_or_insert(PageId id);
   void erase(PageId id);
+
+  // Two steps that hide the two cache misses of a later find().
+  void prefetch_index(PageId id) const { index_.prefetch(id); }
+  void prefetch_page(PageId id) const;
 
   size_t size() const { return index_.size(); }
   size_t capacity() const { return capacity_; }
@@ -32,16 +36,17 @@ class PageCache {
   struct Slot {
     PageId owner;
     bool used_lately;
+    CheckedPage page;
   };
 
-  page::Page& page_in(uint32_t slot) { return reinterpret_cast<page::Page*>(memory_.data())[slot]; }
-  uint32_t take_slot();
+  Slot& slot(size_t index) const { return reinterpret_cast<Slot*>(memory_.data())[index]; }
+  Slot& take_slot();
 
   const size_t capacity_;
   LazyMemory memory_;
-  absl::flat_hash_map<PageId, uint32_t> index_;
-  std::vector<Slot> slots_;
-  std::vector<uint32_t> free_slots_;
+  absl::flat_hash_map<PageId, Slot*> index_;
+  std::vector<Slot*> free_slots_;
+  size_t touched_slots_ = 0;
   size_t hand_ = 0;
   uint64_t evictions_ = 0;
 };

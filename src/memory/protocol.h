@@ -71,7 +71,7 @@ enum class Outcome : uint8_t {
   done = 1,
   absent,
   other_version,  // For a write: the node keeps its newer copy (R3).
-  damaged,
+  damaged,        // Or it has missed a record. The node no longer holds it.
 };
 
 // A reply's payload is an Occupancy and the answers. Their copies follow in the attachment: a

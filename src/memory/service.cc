@@ -1,8 +1,16 @@
 #include "memory/service.h"
 
-#include "page/apply.h"
-
 namespace spillway::memory {
+namespace {
+
+Outcome done_if(bool succeeded) { return succeeded ? Outcome::done : Outcome::damaged; }
+
+Outcome fetch(CheckedPage& copy, const Operation& operation, std::string& copies) {
+  const std::optional<page::KeySpan> keys = read_keys(operation.body);
+  return done_if(keys ? copy.write_slice(*keys, copies) : copy.write_whole(copies));
+}
+
+}  // namespace
 
 Result<Welcome> Service::greet(const Hello& hello) {
   if (hello.version != protocol_version) {
@@ -23,88 +31,70 @@ Status Service::check_epoch(Epoch epoch) {
 
 Status Service::serve(Epoch epoch, Bytes request, Reply& reply) {
   RETURN_IF_ERROR(check_epoch(epoch));
+  RETURN_IF_ERROR(decode(request));
   ++requests_;
   reply.payload.assign(sizeof(Occupancy), '\0');
   reply.copies.clear();
+  // Every page is cold, so most of an operation's time would be spent waiting for memory.
+  constexpr size_t lookahead = 2;
+  for (size_t i = 0; i < operations_.size() + lookahead; ++i) {
+    if (i < operations_.size()) cache_.prefetch_page(operations_[i].page);
+    if (i >= lookahead) answer(operations_[i - lookahead], reply);
+  }
+  store(reply.payload.data(), occupancy());
+  return {};
+}
+
+Status Service::decode(Bytes request) {
+  operations_.clear();
   Decoder in(request);
   size_t fetches = 0;
   while (const std::optional<Operation> operation = read_operation(in)) {
     if (operation->action == Action::fetch && ++fetches > max_fetches_per_request) {
       return error(Code::too_large, "a request has more than {} fetches", max_fetches_per_request);
     }
-    const size_t copies_before = reply.copies.size();
-    const Outcome outcome = perform(*operation, reply.copies);
-    ++(outcome == Outcome::done ? operations_done_ : operations_refused_);
-    const auto copy_size = static_cast<uint16_t>(reply.copies.size() - copies_before);
-    Encoder(reply.payload).put(Answer{.outcome = outcome, .copy_size = copy_size});
+    cache_.prefetch_index(operation->page);
+    operations_.push_back(*operation);
   }
-  store(reply.payload.data(), occupancy());
   return in.finish("request to a memory node");
 }
 
+void Service::answer(const Operation& operation, Reply& reply) {
+  const size_t copies_before = reply.copies.size();
+  const Outcome outcome = perform(operation, reply.copies);
+  if (outcome == Outcome::damaged) cache_.erase(operation.page);
+  ++(outcome == Outcome::done ? operations_done_ : operations_refused_);
+  const auto copy_size = static_cast<uint16_t>(reply.copies.size() - copies_before);
+  Encoder(reply.payload).put(Answer{.outcome = outcome, .copy_size = copy_size});
+}
+
 Outcome Service::perform(const Operation& operation, std::string& copies) {
-  switch (operation.action) {
-    case Action::fetch:
-    case Action::probe:
-      return fetch(operation, copies);
-    case Action::park:
-      return park(operation);
-    case Action::apply:
-      return apply(operation);
-    case Action::drop:
-      return drop(operation);
-  }
-  return Outcome::damaged;
-}
+  CheckedPage* const copy = cache_.find(operation.page);
+  const std::optional<Lsn> held = copy != nullptr ? copy->version() : no_lsn;
+  if (!held) return Outcome::damaged;
 
-Outcome Service::fetch(const Operation& operation, std::string& copies) {
-  const page::Page* copy = cache_.find(operation.page);
-  if (copy == nullptr) return Outcome::absent;
-  if (copy->lsn() < operation.version) return Outcome::other_version;
-  if (operation.action == Action::probe) return Outcome::done;
-  const std::optional<page::KeySpan> keys = read_keys(operation.body);
-  // The primary cannot check a slice against the page's checksum, so that is done here (R2).
-  if (keys && !copy->verify().ok()) {
+  if (operation.action == Action::fetch || operation.action == Action::probe) {
+    if (copy == nullptr) return Outcome::absent;
+    if (*held < operation.version) return Outcome::other_version;
+    return operation.action == Action::fetch ? fetch(*copy, operation, copies) : Outcome::done;
+  }
+  if (*held > operation.version) return Outcome::other_version;
+  if (operation.action == Action::drop) {
     cache_.erase(operation.page);
-    return Outcome::damaged;
+    return Outcome::done;
   }
-  if (!keys || !copy->write_slice_image(*keys, copies)) copies.append(copy->bytes());
-  return Outcome::done;
+  if (operation.action == Action::park)
+    return done_if(cache_.find_or_insert(operation.page).assign(operation.body));
+  return apply(copy, operation);
 }
 
-// The channel has checked the bytes, and the primary will verify them when it takes them back.
-Outcome Service::park(const Operation& operation) {
-  if (operation.body.size() != page::page_bytes) return Outcome::damaged;
-  page::Page* copy = cache_.find(operation.page);
-  if (copy != nullptr && copy->lsn() > operation.version) return Outcome::other_version;
-  if (copy == nullptr) copy = &cache_.insert(operation.page);
-  copy_bytes(copy->data(), operation.body);
-  return Outcome::done;
-}
-
-Outcome Service::apply(const Operation& operation) {
+Outcome Service::apply(CheckedPage* copy, const Operation& operation) {
   Decoder in(operation.body);
   const std::optional<page::Record> record = page::read_record(in, operation.version);
   if (!record || record->page != operation.page) return Outcome::damaged;
-  page::Page* copy = cache_.find(operation.page);
-  if (copy != nullptr && copy->lsn() >= record->lsn) return Outcome::other_version;
-  const bool is_format = record->kind == page::RecordKind::format;
-  if (copy == nullptr && !is_format) return Outcome::absent;
-  if (copy == nullptr) copy = &cache_.insert(operation.page);
-  // A new seal must not vouch for old damage.
-  if ((is_format || copy->verify().ok()) && page::apply(*record, *copy).ok()) {
-    copy->seal();
-    return Outcome::done;
-  }
-  cache_.erase(operation.page);
-  return Outcome::damaged;
-}
-
-Outcome Service::drop(const Operation& operation) {
-  const page::Page* copy = cache_.find(operation.page);
-  if (copy != nullptr && copy->lsn() > operation.version) return Outcome::other_version;
-  cache_.erase(operation.page);
-  return Outcome::done;
+  if (record->kind == page::RecordKind::format)
+    return done_if(cache_.find_or_insert(operation.page).format(*record));
+  return copy != nullptr ? done_if(copy->apply(*record)) : Outcome::absent;
 }
 
 void Service::report(MetricsVisitor& visitor) const {

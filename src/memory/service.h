@@ -2,10 +2,12 @@
 // is not thread-safe.
 //   S1. Once it has met a primary, it takes no request from an older epoch (R3).
 //   S2. A write never replaces a newer copy (R3).
-//   S3. A malformed request is an error. What came before the flaw has been done; the rest has not.
+//   S3. A malformed request is an error. None of it is done.
+//   S4. A copy that is damaged, or that has missed a record, is given up.
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/metrics.h"
 #include "memory/page_cache.h"
@@ -31,15 +33,15 @@ class Service {
 
  private:
   Status check_epoch(Epoch epoch);
+  Status decode(Bytes request);
+  void answer(const Operation& operation, Reply& reply);
   Outcome perform(const Operation& operation, std::string& copies);
-  Outcome fetch(const Operation& operation, std::string& copies);
-  Outcome park(const Operation& operation);
-  Outcome apply(const Operation& operation);
-  Outcome drop(const Operation& operation);
+  Outcome apply(CheckedPage* copy, const Operation& operation);
 
   const Incarnation incarnation_;
   Epoch newest_epoch_{};
   PageCache cache_;
+  std::vector<Operation> operations_;  // Of the request in hand.
 
   uint64_t requests_ = 0;
   uint64_t fenced_requests_ = 0;

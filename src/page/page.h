@@ -84,6 +84,8 @@ class alignas(8) Page {
     const char* const key = data() + slot.offset;
     return {{key, slot.key_size}, {key + slot.key_size, slot.value_size}};
   }
+  // The room between the slots and the entries. A new entry takes from both its ends.
+  Bytes gap() const { return {data() + header_bytes + size() * slot_bytes, data() + header_.heap_start}; }
   Bytes key(size_t index) const { return entry(index).key; }
   Bytes value(size_t index) const { return entry(index).value; }
   // A hint, since it depends on the layout: whether the entry is among the last few to have come.

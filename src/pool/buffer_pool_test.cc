@@ -13,21 +13,6 @@ uint64_t misses(const SimulatedPool& rig) {
   return rig.statistics().remote_reads + rig.statistics().storage_reads;
 }
 
-double metric(const BufferPool& pool, std::string_view wanted) {
-  struct Finder : MetricsVisitor {
-    void counter(std::string_view name, std::string_view help, uint64_t count, Labels labels) override {
-      gauge(name, help, static_cast<double>(count), labels);
-    }
-    void gauge(std::string_view name, std::string_view, double level, Labels) override {
-      values[name] = level;
-    }
-    void histogram(std::string_view, std::string_view, const Histogram&, Labels) override {}
-    std::map<std::string_view, double> values;
-  } finder;
-  pool.report(finder);
-  return finder.values.at(wanted);
-}
-
 TEST(BufferPool, WorksFromStorageAlone) {
   SimulatedPool::run({.memory_nodes = 0}, [](SimulatedPool& rig) {
     ASSERT_OK(rig.work_for(1s));
@@ -45,14 +30,14 @@ TEST(BufferPool, LoadedAndChangedPagesComeBackFromMemoryNodes) {
   });
 }
 
-TEST(BufferPool, ACleanPageWhoseCopyIsCurrentIsNotSentAgain) {
+TEST(BufferPool, APageWhoseCopyIsCurrentIsNotSentAgain) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
-    ASSERT_OK(rig.pages().check_all());
-    const double parked = metric(rig.pool(), "parked_pages_total");
+    ASSERT_OK(rig.work_for(200ms));
+    const double parked = rig.metric("parked_pages_total");
     const uint64_t evictions = rig.statistics().evictions;
     ASSERT_OK(rig.pages().check_all());
     EXPECT_GT(rig.statistics().evictions, evictions + 300);
-    EXPECT_EQ(metric(rig.pool(), "parked_pages_total"), parked);
+    EXPECT_EQ(rig.metric("parked_pages_total"), parked);
   });
 }
 
@@ -95,14 +80,14 @@ TEST(BufferPool, APageThatIsFormattedAndEvictedDuringItsPrefetchIsNotUndone) {
 
 TEST(BufferPool, MissesOfDifferentTasksShareMessagesAndMissesOfOnePageShareAFetch) {
   SimulatedPool::run({.frames = 128, .memory_nodes = 1}, [](SimulatedPool& rig) {
-    const double requests = metric(rig.pool(), "remote_requests_total");
+    const double requests = rig.metric("remote_requests_total");
     io::TaskGroup clients(rig.primary());
     for (uint64_t client = 0; client < 60; ++client) {
       clients.spawn([&rig, client] { EXPECT_OK(rig.pages().check_whole(PageId{client / 2})); });
     }
     clients.join();
     EXPECT_EQ(misses(rig), 30);
-    EXPECT_LE(metric(rig.pool(), "remote_requests_total") - requests, 5);
+    EXPECT_LE(rig.metric("remote_requests_total") - requests, 5);
   });
 }
 

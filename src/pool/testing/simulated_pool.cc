@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "base/testing/status_matchers.h"
 
 namespace spillway::pool {
@@ -45,6 +47,21 @@ void SimulatedPool::open_pool() {
   announce_members();
 }
 
+double SimulatedPool::metric(std::string_view wanted) const {
+  struct Finder : MetricsVisitor {
+    void counter(std::string_view name, std::string_view help, uint64_t count, Labels labels) override {
+      gauge(name, help, static_cast<double>(count), labels);
+    }
+    void gauge(std::string_view name, std::string_view, double level, Labels) override {
+      values[name] = level;
+    }
+    void histogram(std::string_view, std::string_view, const Histogram&, Labels) override {}
+    std::map<std::string_view, double> values;
+  } finder;
+  pool_->report(finder);
+  return finder.values.at(wanted);
+}
+
 void SimulatedPool::add_node() {
   const std::string name = fmt::format("memory-{}", machines_.size());
   machines_.push_back(&simulation_.add_machine(name));
@@ -68,6 +85,10 @@ void SimulatedPool::start_node(size_t node) {
 
 void SimulatedPool::take_over() {
   CHECK_OK(storage_.tail().wait_durable(storage_.tail().end(), io::no_deadline));
+  take_over_at_once();
+}
+
+void SimulatedPool::take_over_at_once() {
   pool_.reset();
   storage_.restart();
   open_pool();

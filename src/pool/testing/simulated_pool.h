@@ -35,6 +35,8 @@ class SimulatedPool {
   CounterPages& pages() { return pages_; }
   PoolStatistics statistics() const { return pool_->statistics(); }
 
+  double metric(std::string_view name) const;
+
   io::Machine& machine(size_t node) { return *machines_[node]; }
   uint64_t pages_on(size_t node) const { return nodes_[node]->occupancy().held_pages; }
   // Changes take effect at announce_members().
@@ -46,6 +48,7 @@ class SimulatedPool {
 
   // A new primary, once everything is durable.
   void take_over();
+  void take_over_at_once();
 
   // Eight clients do anything for so long. Returns the first error, or else the longest wait.
   Result<io::Duration> work_for(io::Duration duration);

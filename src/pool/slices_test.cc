@@ -1,0 +1,100 @@
+// Slices, and the redo that keeps remote copies current.
+#include "base/testing/status_matchers.h"
+#include "pool/testing/simulated_pool.h"
+
+namespace spillway::pool {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr PageId cold_page{5};
+
+bool is_resident_slice(SimulatedPool& rig, size_t row) {
+  const std::string key = CounterPages::key_of(row);
+  const SharedPage page = rig.pool().try_shared(cold_page, Need::key(key));
+  return page && page->is_slice();
+}
+
+TEST(Slices, ChangingOneRowOfAColdPageMovesLessThanAKilobyte) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    const auto bytes_moved = [&rig] {
+      return rig.metric("remote_sent_bytes_total") + rig.metric("remote_received_bytes_total");
+    };
+    const double before = bytes_moved();
+    for (uint64_t id = 100; id < 200; ++id) ASSERT_OK(rig.pages().change(PageId{id}, 3));
+    ASSERT_OK(io::sleep_for(20ms));
+    EXPECT_LT((bytes_moved() - before) / 100, 1024);
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+  });
+}
+
+TEST(Slices, AnotherKeyWidensTheSliceAndKeepsItsChanges) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.pages().change(cold_page, 3));
+    ASSERT_OK(io::sleep_for(20ms));
+    rig.storage().pause();
+    ASSERT_OK(rig.pages().change(cold_page, 3));
+    ASSERT_TRUE(is_resident_slice(rig, 3));
+
+    // The node's copy has the first change, but not the second.
+    ASSERT_OK(rig.pages().check(cold_page, 9));
+    EXPECT_FALSE(is_resident_slice(rig, 3));
+    EXPECT_OK(rig.pages().check_whole(cold_page));
+    EXPECT_EQ(rig.statistics().storage_reads, 0);
+  });
+}
+
+TEST(Slices, AChangedSliceWhoseNodeHasDiedIsWidenedFromStorage) {
+  SimulatedPool::run({.memory_nodes = 1}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.pages().change(cold_page, 3));
+    ASSERT_OK(io::sleep_for(20ms));
+    rig.kill_node(0);
+    rig.storage().pause();
+    ASSERT_OK(rig.pages().change(cold_page, 3));
+    ASSERT_TRUE(is_resident_slice(rig, 3));
+
+    // Storage no longer has the version that the slice was cut from, and not yet its newest.
+    io::TaskGroup log(rig.primary());
+    log.spawn([&rig] {
+      io::sleep_for(50ms).ignore();
+      rig.storage().resume();
+    });
+    EXPECT_OK(rig.pages().check_whole(cold_page));
+  });
+}
+
+TEST(Slices, APageThatIsCreatedWhileItsSliceIsOnTheWayCanStillBeRead) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    rig.pool().prefetch(cold_page, Need::key("kB"));
+    ASSERT_OK(rig.pool().create(cold_page, io::no_deadline));
+    EXPECT_OK(rig.pages().check_whole(cold_page));
+  });
+}
+
+TEST(Forwarding, ANewPrimaryFindsCurrentCopiesEvenOfPagesThatNeverLeftTheOldOne) {
+  SimulatedPool::run({.refill_pages_per_second = 0}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.work_for(300ms));
+    ASSERT_OK(io::sleep_for(20ms));
+    rig.take_over();
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+  });
+}
+
+TEST(Forwarding, RedoThatATakeoverCutsHasNotReachedTheMemoryNodes) {
+  SimulatedPool::run({.refill_pages_per_second = 0}, [](SimulatedPool& rig) {
+    const CounterPages durable_state = rig.pages();
+    rig.storage().pause();
+    for (uint64_t id = 0; id < 20; ++id) ASSERT_OK(rig.pages().change(PageId{id}, 0));
+    ASSERT_OK(io::sleep_for(100ms));
+    rig.pages() = durable_state;
+    rig.take_over_at_once();
+
+    // The same LSNs now stand for other changes.
+    for (uint64_t id = 0; id < 20; ++id) ASSERT_OK(rig.pages().change(PageId{id}, 1));
+    EXPECT_EQ(rig.storage_reads_to_check_all() + rig.storage_reads_to_check_all(), 0);
+    EXPECT_EQ(rig.statistics().remote_copies_rejected, 0);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::pool
