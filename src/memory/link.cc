@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr io::Duration connect_limit = 1s;
 constexpr io::Duration reconnect_pause = 100ms;
+constexpr io::Duration pause_after_refusal = 2s;
 // Past this, a new connection finds a healed network sooner than TCP's retransmissions would.
 constexpr io::Duration silence_limit = 2s;
 constexpr io::Duration unhurried_interval = 4ms;
@@ -70,7 +71,9 @@ void Link::keep_connected() {
     if (std::exchange(last_logged, ending.code()) != ending.code() || was_connected) {
       spdlog::warn("memory node {} is down, so its pages come from storage: {}", *target, ending);
     }
-    io::sleep_for(reconnect_pause).ignore();
+    // A node that has turned us away will do so again, until it is restarted or we are.
+    const io::Duration pause = ending.is(Code::not_permitted) ? pause_after_refusal : reconnect_pause;
+    io::sleep_for(pause).ignore();
   }
 }
 
