@@ -73,7 +73,7 @@ class Network {
 template <>
 struct fmt::formatter<spillway::io::Address> : fmt::formatter<std::string> {
   template <typename Context>
- auto format(const spillway::io::Address& address, Context& context) const {
+  auto format(const spillway::io::Address& address, Context& context) const {
     return fmt::formatter<std::string>::format(address.to_string(), context);
   }
 };

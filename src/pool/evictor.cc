@@ -1,27 +1,36 @@
 #include "pool/evictor.h"
 
+#include <algorithm>
 #include <mutex>
 
 namespace spillway::pool {
 
 using memory::Holder;
 
-Frame* Evictor::try_take_frame() {
-  return frames_.take([this](Frame& frame) { return try_evict(frame); });
+Frame* Evictor::try_take_frame(size_t most_refusals) {
+  return frames_.take([this](Frame& frame) { return try_evict(frame); }, most_refusals);
+}
+
+Result<Frame*> Evictor::take_frame(io::Deadline deadline) {
+  if (Frame* frame = try_take_frame()) return frame;
+  ++waiting_;
+  Result<Frame*> frame = poll_for_frame(deadline);
+  --waiting_;
+  return frame;
 }
 
 // A full pool is rare, and room comes from any unpin or any step of the log. Telling a waiter of
-// each would cost all of them more than polling costs it.
-Result<Frame*> Evictor::take_frame(io::Deadline deadline) {
+// each would cost all of them more than polling costs it. The waiters share a fixed effort, or their
+// searching would starve the very tasks that make room.
+Result<Frame*> Evictor::poll_for_frame(io::Deadline deadline) {
   constexpr io::Duration pause = std::chrono::microseconds(200);
-  while (true) {
-    if (Frame* frame = try_take_frame()) return frame;
+  while (io::now() < deadline) {
+    const size_t waiting = waiting_;
+    RETURN_IF_ERROR(io::sleep_for(pause * (1 + waiting / 32)));
+    if (Frame* frame = try_take_frame(std::max<size_t>(1024 / waiting, 32))) return frame;
     RETURN_IF_ERROR(tail_.failure());
-    if (io::now() >= deadline) {
-      return error(Code::timed_out, "every page in the cache is in use or waits for the log");
-    }
-    RETURN_IF_ERROR(io::sleep_for(pause));
   }
+  return error(Code::timed_out, "every page in the cache is in use or waits for the log");
 }
 
 bool Evictor::try_evict(Frame& frame) {

@@ -25,8 +25,8 @@ class Evictor {
         remote_(remote),
         counters_(counters) {}
 
-  // Null if every page is pinned, or waits for its redo.
-  Frame* try_take_frame();
+  // Null if the pages that it tried are pinned, or wait for their redo.
+  Frame* try_take_frame(size_t most_refusals = 64);
   Result<Frame*> take_frame(io::Deadline deadline);
 
   // Gives the page's home a current copy, if it lacks one and the page may leave. The caller holds
@@ -34,6 +34,7 @@ class Evictor {
   void park(PageId id, Entry& entry);
 
  private:
+  Result<Frame*> poll_for_frame(io::Deadline deadline);
   bool try_evict(Frame& frame);
   bool may_leave(const page::Page& page) const { return page.lsn() < forwarder_.position(); }
 
@@ -43,6 +44,7 @@ class Evictor {
   const Forwarder& forwarder_;
   memory::RemoteTier& remote_;
   Counters& counters_;
+  std::atomic<size_t> waiting_ = 0;
 };
 
 }  // namespace spillway::pool

@@ -11,6 +11,8 @@ namespace {
 // that another will.
 constexpr uint8_t heat_for_protection = 5;
 
+constexpr size_t refusals_that_mean_shortage = 8;
+
 }  // namespace
 
 Frames::Frames(size_t count)
@@ -20,11 +22,19 @@ Frames::Frames(size_t count)
       memory_(count * sizeof(Frame)),
       ghosts_(count / 2) {}
 
-Frame* Frames::take(Evict evict) {
-  // In the first lap, and the next three, protected pages cool from the highest heat to none.
-  for (size_t step = 0; step < 5 * count_; ++step) {
+Frame* Frames::take(Evict evict, size_t most_refusals) {
+  size_t refusals = 0;
+  // It takes four laps for a protected page to cool from the highest heat and leave.
+  for (size_t step = 0; step < 5 * count_ && refusals < most_refusals; ++step) {
     Frame& frame = advance_hand();
-    if (try_take(frame, /*is_desperate=*/step >= count_, evict)) return &frame;
+    Standing standing = frame.standing.load(std::memory_order_relaxed);
+    if (standing == Standing::free && frame.standing.compare_exchange_strong(standing, Standing::taken))
+      return &frame;
+    if (standing == Standing::taken ||
+        deserves_to_stay(frame, standing, refusals >= refusals_that_mean_shortage))
+      continue;
+    if (evict(frame)) return &frame;
+    ++refusals;
   }
   return nullptr;
 }
@@ -46,16 +56,11 @@ Frame& Frames::advance_hand() {
   return frames[index];
 }
 
-bool Frames::try_take(Frame& frame, bool is_desperate, Evict evict) {
-  Standing standing = frame.standing.load(std::memory_order_relaxed);
-  if (standing == Standing::free) return frame.standing.compare_exchange_strong(standing, Standing::taken);
-  return standing != Standing::taken && !deserves_to_stay(frame, standing, is_desperate) && evict(frame);
-}
-
-bool Frames::deserves_to_stay(Frame& frame, Standing standing, bool is_desperate) {
+bool Frames::deserves_to_stay(Frame& frame, Standing standing, bool is_short_of_room) {
   const uint8_t heat = frame.heat.load(std::memory_order_relaxed);
   if (standing == Standing::protected_) {
-    if (!is_desperate && protected_count_.load(std::memory_order_relaxed) <= protected_share_) return true;
+    if (!is_short_of_room && protected_count_.load(std::memory_order_relaxed) <= protected_share_)
+      return true;
     frame.heat.store(heat / 2, std::memory_order_relaxed);
     return heat > 0;
   }

@@ -4,6 +4,7 @@
 //       instead if it is an inner page, was used often meanwhile, or is soon missed again.
 //   F2. The hand passes over protected pages while they fill no more than their share. So a scan,
 //       or any other stream of pages that are used once, displaces none of them.
+//       But they give way when the pages on probation cannot leave yet, for pins or for their redo.
 //   F3. A use writes nothing to a page that is already hot, and there is no list and no lock.
 #pragma once
 
@@ -56,8 +57,8 @@ class Frames {
 
   explicit Frames(size_t count);
 
-  // Null if no page can leave now. Follow it with admit() or give_back().
-  Frame* take(Evict evict);
+  // Null once so many pages have refused to leave. Follow it with admit() or give_back().
+  Frame* take(Evict evict, size_t most_refusals);
   void give_back(Frame& frame) { frame.standing.store(Standing::free, std::memory_order_release); }
 
   // Both under the latch of the frame's page.
@@ -80,8 +81,7 @@ class Frames {
   };
 
   Frame& advance_hand();
-  bool try_take(Frame& frame, bool is_desperate, Evict evict);
-  bool deserves_to_stay(Frame& frame, Standing standing, bool is_desperate);
+  bool deserves_to_stay(Frame& frame, Standing standing, bool is_short_of_room);
   size_t ghost_index(PageId id) const { return (raw(id) * 0x9e3779b97f4a7c15 >> 32) * ghosts_.size() >> 32; }
   static uint32_t ghost_mark(PageId id) { return static_cast<uint32_t>(raw(id)) + 1; }
 
