@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 
 .NOTPARALLEL:
-.PHONY: all demo package packages test lint unit-test address-test thread-test cluster-test clean
+.PHONY: all demo package packages test lint unit-test address-test thread-test cluster-test fuzz clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) spillway
@@ -36,10 +36,14 @@ address-test thread-test: %-test: build-%/build.ninja
 cluster-test: all
 	$(PYTHON) -m pytest test -q -n $$(( ($(JOBS) + 7) / 8 ))
 
+fuzz: build-fuzzer/build.ninja
+	ninja -C build-fuzzer -j$(JOBS) fuzzers
+	tools/fuzz $(TARGETS)
+
 lint: build/build.ninja
 	tools/format --check
 	tools/check-layers
 	tools/tidy
 
 clean:
-	rm -rf build build-address build-thread
+	rm -rf build build-address build-thread build-fuzzer

@@ -1,5 +1,5 @@
 # One set of flags for every target. CHECKs stay live in all builds, so there is no debug build.
-set(SPILLWAY_SANITIZER "" CACHE STRING "Empty, address (with undefined) or thread")
+set(SPILLWAY_SANITIZER "" CACHE STRING "Empty, address (with undefined), thread, or fuzzer (with address)")
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -16,7 +16,11 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -Wimpl
                     -gline-tables-only -fno-omit-frame-pointer)
 add_link_options(-fuse-ld=lld-19 -Wl,--as-needed)
 
-if(SPILLWAY_SANITIZER STREQUAL "address")
+if(SPILLWAY_SANITIZER STREQUAL "fuzzer")
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
+
+if(SPILLWAY_SANITIZER MATCHES "^(address|fuzzer)$")
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
   add_link_options(-fsanitize=address,undefined)
 elseif(SPILLWAY_SANITIZER STREQUAL "thread")
@@ -25,5 +29,5 @@ elseif(SPILLWAY_SANITIZER STREQUAL "thread")
 elseif(SPILLWAY_SANITIZER STREQUAL "")
   add_compile_options(-O2 -DNDEBUG)
 else()
-  message(FATAL_ERROR "SPILLWAY_SANITIZER must be empty, address or thread")
+  message(FATAL_ERROR "SPILLWAY_SANITIZER must be empty, address, thread or fuzzer")
 endif()
