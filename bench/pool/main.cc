@@ -38,7 +38,6 @@ struct Settings {
   int hot_percent = 0;  // Of the accesses, to 1/96 of the pages.
   int work_us = 0;      // Stands for the layers above.
   int seconds = 5;
-  memory::Wiring wiring;
 
   uint64_t node_bytes() const { return 2 * pages * page::page_bytes / memory_nodes; }
   io::Address address_of(size_t node) const {
@@ -56,7 +55,7 @@ class NoStorage : public page::PageSource {
     });
   }
   Status read(PageId, Lsn, page::Page&, page::ReadPriority, io::Deadline deadline) override {
-    io::sleep_until(std::min(deadline, io::after(200ms))).ignore();
+    io::sleep_until(deadline).ignore();
     return error(Code::unavailable, "this benchmark has no storage");
   }
   Status read_versions(PageId, Lsn, std::span<Lsn> out, io::Deadline) override {
@@ -165,11 +164,7 @@ void print_result(const Settings& settings, Reading before, Reading after,
 
 void run_primary(io::Environment& environment, const Settings& settings, const std::vector<pid_t>& nodes) {
   NoStorage storage(environment);
-  pool::BufferPool pool(environment, storage.tail, storage,
-                        {.cluster = cluster,
-                         .epoch = Epoch{1},
-                         .cache_bytes = settings.cache_mib * MiB,
-                         .wiring = settings.wiring});
+  pool::BufferPool pool(environment, storage.tail, storage, {cluster, Epoch{1}, settings.cache_mib * MiB});
   std::vector<memory::Member> members;
   for (size_t node = 0; node < nodes.size(); ++node) {
     members.push_back({fmt::format("memory-{}", node), settings.address_of(node), settings.node_bytes()});
@@ -186,12 +181,11 @@ void run_primary(io::Environment& environment, const Settings& settings, const s
   Histogram latencies;
   io::TaskGroup clients(environment);
   for (size_t index = 0; index < settings.clients; ++index) {
-    clients.spawn_on(index % settings.workers, [&, seed = environment.random()] {
+    clients.spawn_on(index, [&, seed = environment.random()] {
       Client client(settings, pool, storage.tail, seed);
       for (io::Instant start = io::now(); !io::is_cancelled(); start = io::now()) {
         const Status done = client.transfer();
-        // A fetch on one connection may overtake redo on another, and there is no storage to fall back on.
-        if (!done.ok() && !io::is_cancelled()) fmt::print("{}\n", done);
+        if (!io::is_cancelled()) CHECK_OK(done);
         latencies.record(io::now() - start);
       }
     });
@@ -233,16 +227,13 @@ int main(int argc, char** argv) {
   app.add_option("--hot-percent", settings.hot_percent, "Accesses that go to 1/96 of the pages");
   app.add_option("--work-us", settings.work_us, "Processor time that each transfer burns besides");
   app.add_option("--seconds", settings.seconds);
-  app.add_option("--dedicated-workers", settings.wiring.dedicated_workers);
-  app.add_flag("--link-per-worker", settings.wiring.link_per_worker);
-  app.add_option("--send-interval-us", settings.wiring.send_interval_us);
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_level(spdlog::level::err);
   std::vector<pid_t> nodes;
   for (size_t index = 0; index < settings.memory_nodes; ++index)
     nodes.push_back(fork_memory_node(settings, index));
-  io::RealEnvironment environment({.workers = settings.workers + settings.wiring.dedicated_workers});
+  io::RealEnvironment environment({.workers = settings.workers});
   environment.run([&] { run_primary(environment, settings, nodes); });
   for (const pid_t node : nodes) kill(node, SIGKILL);
   for (const pid_t node : nodes) waitpid(node, nullptr, 0);

@@ -26,18 +26,14 @@ io::Duration send_interval_for(double fetches_per_second, size_t links) {
 
 }  // namespace
 
-RemoteTier::RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, Listener& listener,
-                       const Wiring& wiring)
-    : wiring_(wiring), context_{environment, listener, cluster, epoch}, tasks_(environment) {
+RemoteTier::RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, Listener& listener)
+    : context_{environment, listener, cluster, epoch}, tasks_(environment) {
   tasks_.spawn([this] { keep_tuning(); });
 }
 
 void RemoteTier::stop() {
   tasks_.cancel_and_join();
   for (const auto& link : links_) link->stop();
-  for (const auto& links : fetch_links_) {
-    for (const auto& link : links) link->stop();
-  }
 }
 
 void RemoteTier::set_members(const std::vector<Member>& members) {
@@ -64,7 +60,6 @@ std::vector<Link*> RemoteTier::seat_members(const std::vector<Member>& members) 
     Link* link = seated.emplace_back(link_in(seat->slot));
     link->set_backlog_limit(std::clamp(total_backlog_bytes / members.size(), 512 * KiB, 16 * MiB));
     link->set_address(member.address);
-    for (const auto& own : fetch_links_[raw(seat->slot)]) own->set_address(member.address);
     if (!member.draining) homes.push_back({seat->slot, member.name, member.capacity_bytes});
   }
   placement_.rebuild(homes);
@@ -77,13 +72,7 @@ RemoteTier::Seat* RemoteTier::seat_for(const std::string& name) {
   if (const auto found = seats_.find(name); found != seats_.end()) return &found->second;
   if (links_.size() < Holder::max_nodes) {
     const NodeSlot slot{static_cast<uint16_t>(links_.size() + 1)};
-    const size_t workers = context_.environment.worker_count();
-    const size_t dedicated = wiring_.dedicated_workers;
-    const size_t worker = dedicated > 0 ? workers - 1 - raw(slot) % dedicated : raw(slot);
-    links_.push_back(std::make_unique<Link>(context_, slot, worker));
-    for (size_t own = 0; wiring_.link_per_worker && own < workers; ++own) {
-      fetch_links_[raw(slot)].push_back(std::make_unique<Link>(context_, slot, own));
-    }
+    links_.push_back(std::make_unique<Link>(context_, slot, /*worker=*/raw(slot)));
     links_by_slot_[raw(slot)] = links_.back().get();
     return &(seats_[name] = {.slot = slot});
   }
@@ -129,9 +118,6 @@ Health RemoteTier::health_of(Holder holder) const {
 
 bool RemoteTier::submit(Holder holder, const Operation& operation) {
   Link* link = link_in(holder.slot());
-  if (link != nullptr && wiring_.link_per_worker && operation.action == Action::fetch) {
-    link = fetch_links_[raw(holder.slot())][io::worker_index()].get();
-  }
   return link != nullptr && link->holder() == holder && link->submit(operation);
 }
 
@@ -153,7 +139,6 @@ void RemoteTier::keep_tuning() {
     const auto recent_fetches = static_cast<double>(fetches - std::exchange(fetches_before, fetches));
     context_.send_interval =
         send_interval_for(recent_fetches / io::to_seconds(io::now() - start), round_trips.size());
-    if (wiring_.send_interval_us >= 0) context_.send_interval = wiring_.send_interval_us * 1us;
   }
 }
 

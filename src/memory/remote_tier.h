@@ -18,8 +18,7 @@ namespace spillway::memory {
 
 class RemoteTier {
  public:
-  RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, Listener& listener,
-             const Wiring& wiring);
+  RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, Listener& listener);
   ~RemoteTier() { stop(); }
 
   // Afterwards the listener hears no more, and all nodes are down.
@@ -56,7 +55,6 @@ class RemoteTier {
   std::vector<Link*> seat_members(const std::vector<Member>& members);
   void keep_tuning();
 
-  const Wiring wiring_;
   LinkContext context_;
   Placement placement_;
   std::array<std::atomic<Link*>, Holder::max_nodes + 1> links_by_slot_{};
@@ -65,7 +63,6 @@ class RemoteTier {
   mutable std::mutex membership_mutex_;
   std::map<std::string, Seat> seats_;
   std::vector<std::unique_ptr<Link>> links_;
-  std::array<std::vector<std::unique_ptr<Link>>, Holder::max_nodes + 1> fetch_links_;  // By slot and worker.
 
   io::TaskGroup tasks_;
 };

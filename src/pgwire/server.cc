@@ -6,7 +6,6 @@
 #include <atomic>
 #include <numeric>
 
-#include "memory/member.h"
 #include "pgwire/reception.h"
 
 namespace spillway::pgwire {
@@ -48,9 +47,8 @@ struct Server::Parts {
   // To the worker with the fewest: taking turns would go wrong once some clients leave.
   void hand_over(std::unique_ptr<io::Socket> socket) {
     if (std::accumulate(sockets_of_worker.begin(), sockets_of_worker.end(), size_t{0}) >= max_sockets) return;
-    const size_t worker = std::min_element(sockets_of_worker.begin(),
-                                           sockets_of_worker.end() - memory::Wiring().dedicated_workers) -
-                          sockets_of_worker.begin();
+    const size_t worker =
+        std::min_element(sockets_of_worker.begin(), sockets_of_worker.end()) - sockets_of_worker.begin();
     ++sockets_of_worker[worker];
 
     const std::scoped_lock lock(term_mutex);

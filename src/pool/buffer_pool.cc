@@ -29,7 +29,7 @@ struct BufferPool::Parts {
         evictor(directory, frames, tail, forwarder, remote, counters),
         shared{directory, frames, evictor, versions, remote, tail, storage, counters},
         loader(environment, shared),
-        remote(environment, options.cluster, options.epoch, loader, options.wiring),
+        remote(environment, options.cluster, options.epoch, loader),
         refill(environment, shared, loader, options.refill_pages_per_second) {
     forwarder.start();
   }

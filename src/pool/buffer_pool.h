@@ -35,7 +35,6 @@ struct PoolOptions {
   uint64_t cache_bytes = 256 * MiB;
   // The pace at which lost and misplaced copies are made anew. Zero leaves that to misses.
   uint64_t refill_pages_per_second = 8000;
-  memory::Wiring wiring;
 };
 
 // The counters of `spillway status`.

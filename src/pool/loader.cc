@@ -103,8 +103,7 @@ void Loader::prefetch(PageId id, const Need& need, Purpose purpose) {
 void Loader::begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose) {
   entry.residence.begin_fetch(purpose);
   memory::KeysBody keys;
-  static const bool fetches_slices = memory::experiment_setting("SPILLWAY_SLICES", 1) != 0;
-  if (fetches_slices && need.keys && entry.residence.is_absent() && !frames_.left_lately(id)) {
+  if (need.keys && entry.residence.is_absent() && !frames_.left_lately(id)) {
     keys = memory::write_keys(*need.keys, need.includes_upper);
   }
   const Holder holder = remote_.resolve(id, entry.holder);
