@@ -3,13 +3,16 @@ JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 
 .NOTPARALLEL:
-.PHONY: all demo package packages test lint unit-test address-test thread-test cluster-test fuzz clean
+.PHONY: all bench demo package packages test lint unit-test address-test thread-test cluster-test fuzz clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) spillway
 
 demo: all
 	@tools/demo
+
+bench: all
+	bench/main_job/run --report build/bench-report
 
 package: all
 	@tools/package

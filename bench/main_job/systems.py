@@ -1,0 +1,125 @@
+"""The systems that the main job is run on. Each is a context manager that leaves nothing behind."""
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import urllib.request
+from collections import Counter
+from pathlib import Path
+
+TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+POSTGRES_PROGRAMS = Path("/usr/lib/postgresql/15/bin")
+
+
+def cpu_seconds(pid):
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / TICKS_PER_S
+
+
+def peak_resident_mib(pid):
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) // 1024
+
+
+class Spillway:
+    clients = 512
+
+    def __init__(self, binary, parent, port, flags):
+        self._binary, self._flags = binary, [f"--port={port}", *flags]
+        self.directory = tempfile.mkdtemp(prefix="spillway-bench-", dir=parent)
+
+    def __enter__(self):
+        try:
+            self.dsn = self._run("up", *self._flags).splitlines()[-1]
+            self.nodes = self._status()["nodes"]
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self._run("down", check=False)
+        shutil.rmtree(self.directory)
+
+    def _run(self, command, *flags, check=True):
+        return subprocess.run([self._binary, command, "--dir", self.directory, *flags],
+                              check=check, stdout=subprocess.PIPE, text=True).stdout
+
+    def _status(self):
+        return json.loads(self._run("status", "--json"))
+
+    def primary_metrics(self):
+        """Summed over their labels."""
+        primary = next(node for node in self.nodes if node["role"] == "primary")
+        totals = Counter()
+        with urllib.request.urlopen(primary["metrics_url"], timeout=10) as page:
+            for line in page.read().decode().splitlines():
+                if line.startswith("spillway_"):
+                    series, value = line.removeprefix("spillway_").rsplit(" ", 1)
+                    totals[series.split("{")[0]] += float(value)
+        return totals
+
+    def totals(self):
+        """What has been spent since the start."""
+        metrics = self.primary_metrics()
+        totals = Counter(commits=metrics["commits_total"], remote_reads=metrics["remote_reads_total"],
+                         storage_reads=metrics["storage_reads_total"],
+                         remote_bytes=metrics["remote_sent_bytes_total"] + metrics["remote_received_bytes_total"])
+        for node in self.nodes:
+            if node["role"] in ("primary", "memory", "storage"):
+                totals[f"{node['role']}_cpu_us"] += 1e6 * cpu_seconds(node["pid"])
+        return totals
+
+    def footprint(self):
+        counters = self._status()["counters"]
+        largest = {f"{role}_peak_mib": max((peak_resident_mib(node["pid"]) for node in self.nodes
+                                            if node["role"] == role), default=0)
+                   for role in ("primary", "memory", "storage")}
+        return largest | {"data_mib": counters["data_bytes"] >> 20,
+                          "data_to_cache": round(counters["data_bytes"] / counters["local_cache_bytes"], 1)}
+
+
+class Postgres:
+    """PostgreSQL 15 at its best: all data in RAM, one disk, no replica."""
+    clients = 64
+    SETTINGS = dict(shared_buffers="16GB", full_page_writes="off", max_wal_size="16GB", checkpoint_timeout="30min",
+                    max_connections=600, unix_socket_directories="")
+
+    def __init__(self, parent, port):
+        self._port = port
+        self._user = "postgres" if os.geteuid() == 0 else None  # It refuses to run as root.
+        self.directory = tempfile.mkdtemp(prefix="postgres-bench-", dir=parent)
+        self.dsn = f"host=127.0.0.1 port={port} user=postgres dbname=postgres"
+
+    def __enter__(self):
+        if self._user:
+            shutil.chown(self.directory, self._user)
+        self._run("initdb", "--auth=trust", "--username=postgres", "--locale=C", "--encoding=UTF8")
+        settings = " ".join(f"-c {name}={value}" for name, value in self.SETTINGS.items())
+        self._run("pg_ctl", "start", "--wait", "--log=log", f"--options=-p {self._port} {settings}")
+        return self
+
+    def __exit__(self, *_):
+        self._run("pg_ctl", "stop", "--wait", "--mode=immediate")
+        shutil.rmtree(self.directory)
+
+    def _run(self, program, *arguments):
+        subprocess.run([POSTGRES_PROGRAMS / program, f"--pgdata={self.directory}/data", *arguments], check=True,
+                       user=self._user, cwd=self.directory, stdout=subprocess.DEVNULL)
+
+    def totals(self):
+        return Counter()
+
+    def footprint(self):
+        return {}
+
+
+def make_system(name, args):
+    if name == "postgres":
+        return Postgres(args.dir, args.port)
+    remote_memory = f"--remote-memory={4 * 2**20 // args.scale}MiB"  # Twice the scaled size: the data grows.
+    flags = {"spillway": [remote_memory],
+             "all-local": ["--memory-nodes=0", f"--local-cache={6 * 2**20 // args.scale}MiB"],
+             "no-memory-nodes": ["--memory-nodes=0"]}[name]
+    return Spillway(args.binary, args.dir, args.port, [f"--scale={args.scale}", "--slow-storage", *flags, *args.up_flag])

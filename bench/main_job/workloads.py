@@ -1,0 +1,119 @@
+"""The yardstick, and variations on its payment, each returning a dictionary of figures."""
+import json
+import math
+import re
+import subprocess
+import tempfile
+import threading
+from collections import Counter
+from pathlib import Path
+
+YARDSTICK = Path(__file__).resolve().parent.parent / "yardstick"
+PAYMENTS_SHARE = 0.8  # Of the yardstick's transactions. Only they commit.
+
+
+def yardstick(system, args, command, *flags):
+    """Returns its result, and that of each pgbench run on the way."""
+    done = subprocess.run([YARDSTICK / "payments", command, "--dsn", system.dsn, f"--scale={args.scale}", *flags],
+                          capture_output=True, text=True)
+    if done.returncode:
+        raise RuntimeError(f"the yardstick failed: {done.stdout} {done.stderr[-1000:]}")
+    return json.loads(done.stdout), [json.loads(line) for line in done.stderr.splitlines() if line.startswith("{")]
+
+
+class CostMeter:
+    """What a transaction costs, over the seconds that lie wholly inside a run of payments."""
+
+    def __init__(self, system):
+        self._system, self._seconds, self._stop = system, [], threading.Event()
+        self._thread = threading.Thread(target=self._sample)
+
+    def __enter__(self):
+        self._thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self._stop.set()
+        self._thread.join()
+
+    def _sample(self):
+        before = self._system.totals()
+        while not self._stop.wait(1):
+            now = self._system.totals()
+            self._seconds.append(now - before)
+            before = now
+
+    def per_transaction(self):
+        neighbours = zip(self._seconds, self._seconds[1:], self._seconds[2:])
+        spent = sum((second for before, second, after in neighbours if before["commits"] and after["commits"]), Counter())
+        transactions = spent.pop("commits", 0) / PAYMENTS_SHARE
+        return {name: round(total / transactions, 3) for name, total in spent.items()} if transactions else {}
+
+
+def client_flags(system, args, mix):
+    threads = [f"--threads={args.threads}"] if args.threads else []
+    return [f"--mix={mix}", f"--clients={args.clients or system.clients}", f"--seconds={args.seconds}", *threads]
+
+
+def metered(system, args, command, *flags):
+    with CostMeter(system) as meter:
+        result, runs = yardstick(system, args, command, *flags)
+    return result | {"per_transaction": meter.per_transaction()}, runs
+
+
+def peak(system, args, mix):
+    result, runs = metered(system, args, "peak", *client_flags(system, args, mix))
+    curve = [run for run in runs if run["offered"]]
+    for share in args.curve:
+        rate = f"--rate={share * result['closed_loop_tps']}"
+        curve.append(yardstick(system, args, "run", *client_flags(system, args, mix), rate, "--warmup=0", "--seconds=8")[0])
+    return result | {"curve": sorted((run["tps"], run["p50_ms"], run["p99_ms"]) for run in curve)}
+
+
+def flat_out(system, args, mix):
+    return metered(system, args, "run", *client_flags(system, args, mix))[0]
+
+
+def one_client(system, args):
+    return yardstick(system, args, "run", "--clients=1", "--seconds=5", "--warmup=0")[0]
+
+
+def variation(system, args, edit, mode="prepared"):
+    """Payments alone, flat out, from pay.sql as `edit` rewrites it."""
+    merchants = max(100, 3_000_000 // args.scale)
+    variables = dict(wallets=1_800_000_000 // args.scale, merchants=merchants, regular_percent=0, regulars=1,
+                     regulars_from=0, zipf_step=math.log(1 + merchants / 5) / 1e6, memo="m" * 49)
+    with tempfile.NamedTemporaryFile("w", suffix=".sql") as script:
+        script.write(edit((YARDSTICK / "pay.sql").read_text()))
+        script.flush()
+        output = subprocess.run(["pgbench", "-n", f"-M{mode}", f"-c{args.clients or system.clients}",
+                                 f"-j{args.threads or 8}", f"-T{min(args.seconds, 10)}", f"-f{script.name}",
+                                 *(f"-D{name}={value}" for name, value in variables.items()), system.dsn],
+                                check=True, stdout=subprocess.PIPE, text=True).stdout
+    yardstick(system, args, "audit")
+    return {"tps": round(float(re.search(r"tps = ([\d.]+)", output)[1])),
+            "failed": int(re.search(r"failed transactions: (\d+)", output)[1])}
+
+
+def without_pipeline(script):
+    return re.sub(r"\\(start|end)pipeline\n", "", script)
+
+
+def fee_row(system, args):
+    subprocess.run(["psql", "-Xq", system.dsn, "-c", "CREATE TABLE fee (id int PRIMARY KEY, total bigint NOT NULL);"
+                    "INSERT INTO fee VALUES (1, 0)"], check=True)
+    return variation(system, args, lambda script: script.replace(
+        "COMMIT;", "UPDATE fee SET total = total + 1 WHERE id = 1;\nCOMMIT;"))
+
+
+WORKLOADS = {
+    "uniform": lambda system, args: peak(system, args, "uniform"),
+    "regulars": lambda system, args: peak(system, args, "regulars"),
+    "uniform-flat-out": lambda system, args: flat_out(system, args, "uniform"),
+    "regulars-flat-out": lambda system, args: flat_out(system, args, "regulars"),
+    "one-client": one_client,
+    "fee-row": fee_row,
+    "interactive": lambda system, args: variation(system, args, without_pipeline),
+    "unprepared": lambda system, args: variation(
+        system, args, lambda script: without_pipeline(script).replace(":memo", "':memo'"), "simple"),
+}
