@@ -2,7 +2,7 @@
 
 ## The problem
 
-`\d payment` is not a protocol feature. psql sends nine queries on PostgreSQL's catalog for it. We ran psql, pgbench,
+`\d payment` is not a protocol feature. psql sends ten queries on PostgreSQL's catalog for it. We ran psql, pgbench,
 JDBC, asyncpg and postgres_fdw against a stock PostgreSQL with `log_statement = all`, and read what they sent. It needs
 correlated subqueries, UNION, LATERAL (pgbench), a recursive CTE with another one correlated inside it (asyncpg), a window
 function and a set-returning function in the select list (JDBC), regular expressions, array subscripts and `regclass`.
@@ -22,7 +22,7 @@ Only the last was built; the others were reasoned about from the logged queries.
 
 ## What made option 4 small
 
-The first sketch had dynamic values and operators of its own. One hook in the binder, `Scope::intercept`, removed them:
+The first plan had dynamic values and operators of its own. One hook in the binder, `Scope::intercept`, removed them:
 the evaluator takes the few kinds of node that only catalog queries may use, and CASE, IN, LIKE, casts and parameters go
 through the same code as everywhere else. With every column in one flat frame, a correlated subquery is just a query that
 is run again, and LATERAL comes with it.
@@ -37,3 +37,6 @@ Regular expressions use RE2. `std::regex` recurses on its input, and the pattern
 Relations about features that we lack (`pg_policy`, `pg_inherits`) exist and are empty. A relation or a column that we do
 not have is an error, not an empty result. Sizes are NULL and `reltuples` is -1, PostgreSQL's word for unknown. The tests
 compare psql's and JDBC's output with what they print against PostgreSQL for the same schema.
+
+That comparison found what reading the logged queries had missed: `\d` compares an array with `'{0}'`, `\d+` uses `unnest` and joins
+two arrays, and JDBC has a CASE on the result of a regular expression, which the binder refused while our nodes counted as volatile.

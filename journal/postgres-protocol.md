@@ -29,8 +29,8 @@ Only reasoned about, since the first two lose by construction.
    confirms first. No statement has to remember the rule, and a pipeline waits once.
 
 The price of 3 is that a failed confirmation comes after the replies were written, so they have to be taken back.
-The first draft closed the connection every time. But "refused, try again" (P4) is routine, and libpq buries the
-SQLSTATE of a FATAL under its own "server closed the connection". So a refusal that involves no commit now replaces
+The first plan was to close the connection every time. But "refused, try again" (P4) is routine, and should not
+cost every client a new login. So a refusal that involves no commit replaces
 the buffer with one ERROR. That has a trap: the dropped buffer may have announced a prepared statement, and the
 client, never having heard of it, would prepare it again and get 42P05. Those statements are closed too.
 
@@ -58,3 +58,18 @@ for 5,000. A benchmark that minds can make a user from a verifier with fewer, si
 A connection begins with a 2 KiB input buffer, which doubles only when a read has filled it. Reserving the announced
 length would be simpler, but then three clients that announce 64 MiB and send nothing would take the whole budget for
 large messages. Both buffers shrink again at the end of a round trip.
+Measured: 28 KiB of resident memory for each of 2,000 connections that had prepared and run three statements.
+
+## What it costs
+
+By `perf` on the primary (3 workers, all data cached, a busy machine). Under the main job, functions of `pgwire` take 6.6% of
+the samples and the kernel 36%. While loading, cutting COPY data into fields takes 4% and reading the values 3%.
+
+## Bugs that the first real clients found
+
+- Every login failed. `Result<std::optional<T>>` made from `std::nullopt` came out as a failure with no error, because the
+  `nullopt` went to the outer optional.
+- asyncpg prepares a statement again after "cached plan must not change result type" only if the error names the function of
+  PostgreSQL's source that raises it. Errors now carry that field.
+
+With the confirmation taken out on purpose, 8 of the 9 tests in `confirmation_test.cc` fail. The ninth checks the login, which has its own.

@@ -79,6 +79,19 @@ TEST(Confirmation, StandingByDuringACommitDoesNotCallItRolledBack) {
   });
 }
 
+TEST(Confirmation, ARefusalWithNoCommitBehindItIsAnOrdinaryError) {
+  with_table([](TestServer& server, TestClient& client) {
+    server.database.storage().tail().fail(error(Code::unavailable, "no storage majority"));
+    const std::string read =
+        parse_message("s", "SELECT * FROM t") + bind_message("", "s") + execute_message() + frame('S');
+    // The client never heard that "s" was prepared, so it must be able to prepare it again.
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      client.send(read);
+      EXPECT_EQ(client.replies(), "E(ERROR 53000) Z(I)");
+    }
+  });
+}
+
 TEST(Confirmation, ADeposedPrimaryShowsNeitherRowsNorTheCatalog) {
   with_table([](TestServer& server, TestClient& client) {
     TestClient other = server.log_in();

@@ -35,8 +35,6 @@ sql::Failure Responder::confirm() {
     return nullptr;
   replies_.clear();
   prepared_.close_new_statements();
-  reported_values_.clear();
-  reported_version_ = 0;
   refused_ = true;
   if (leaves_commit_in_doubt(*refusal)) farewell_ = std::make_unique<sql::SqlError>(*refusal);
   return refusal;
@@ -57,9 +55,14 @@ void Responder::send_error(sql::Failure error) {
 }
 
 void Responder::send_ready() {
-  if (settings_.version() != reported_version_) report_settings();
+  const bool settings_changed = settings_.version() != reported_version_;
+  if (settings_changed) report_settings();
   replies_.ready_for_query(session_->status());
   if (sql::Failure refusal = flush()) {
+    if (settings_changed) {  // Their report was dropped with the rest.
+      reported_values_.clear();
+      reported_version_ = 0;
+    }
     send_error(std::move(refusal));
     if (!has_ended()) send_ready();
   }
