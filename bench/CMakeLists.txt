@@ -11,3 +11,6 @@ target_link_libraries(engine_bench PRIVATE spillway_txn)
 find_package(benchmark REQUIRED)
 add_executable(io_bench io/main.cc)
 target_link_libraries(io_bench PRIVATE spillway_io benchmark::benchmark)
+
+add_executable(sql_bench sql/main.cc)
+target_link_libraries(sql_bench PRIVATE spillway_sql_testing benchmark::benchmark mimalloc)
