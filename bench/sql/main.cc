@@ -28,7 +28,8 @@ const std::string kLedger = fmt::format(R"(
 // Takes rows and forgets them, and never waits for the log.
 class Driver final : private Client {
  public:
-  explicit Driver(Engine& engine) : settings_({"bench", Access::administrator}, "spillway"), session_(engine, *this, settings_, 1) {}
+  explicit Driver(Engine& engine)
+      : settings_({"bench", Access::administrator}, "spillway"), session_(engine, *this, settings_, 1) {}
 
   void query(std::string_view text) { require(session_.query(text)); }
 
@@ -38,7 +39,8 @@ class Driver final : private Client {
     return statement;
   }
 
-  void execute(const std::shared_ptr<Statement>& statement, std::initializer_list<RawParameter> parameters = {}) {
+  void execute(const std::shared_ptr<Statement>& statement,
+               std::initializer_list<RawParameter> parameters = {}) {
     std::optional<Completion> completion;
     require(session_.bind(statement, parameters, portal_));
     require(session_.execute(portal_, 0, completion));
@@ -74,7 +76,8 @@ class Driver final : private Client {
 
 void pay_prepared(benchmark::State& state, Driver* sql) {
   const auto begin = sql->prepare("BEGIN");
-  const auto insert = sql->prepare("INSERT INTO payment (wallet, id, merchant, amount, memo) VALUES ($1, $2, 7, $3, $4)");
+  const auto insert =
+      sql->prepare("INSERT INTO payment (wallet, id, merchant, amount, memo) VALUES ($1, $2, 7, $3, $4)");
   const auto debit = sql->prepare("UPDATE wallet SET balance = balance - $1 WHERE id = $2");
   const auto credit = sql->prepare("UPDATE wallet SET balance = balance + $1 WHERE id = $2");
   const auto commit = sql->prepare("COMMIT");
@@ -94,7 +97,9 @@ void pay_as_text(benchmark::State& state, Driver* sql, bool in_one_query) {
     const std::string wallet = sql->any_wallet();
     const std::string statements[] = {
         "BEGIN;",
-        fmt::format("INSERT INTO payment (wallet, id, merchant, amount, memo) VALUES ({}, {}, 7, 250, 'a memo');", wallet, sql->new_id()),
+        fmt::format(
+            "INSERT INTO payment (wallet, id, merchant, amount, memo) VALUES ({}, {}, 7, 250, 'a memo');",
+            wallet, sql->new_id()),
         fmt::format("UPDATE wallet SET balance = balance - 250 WHERE id = {};", wallet),
         "UPDATE wallet SET balance = balance + 250 WHERE id = 7;", "COMMIT;"};
     if (in_one_query) {
@@ -116,7 +121,8 @@ void read_prepared(benchmark::State& state, Driver* sql, std::string_view text) 
 // A new alias each time defeats the plan cache.
 void read_as_text(benchmark::State& state, Driver* sql, bool is_cached) {
   for (auto _ : state) {
-    sql->query(fmt::format("SELECT balance AS b{} FROM wallet WHERE id = {}", is_cached ? "" : sql->new_id(), sql->any_wallet()));
+    sql->query(fmt::format("SELECT balance AS b{} FROM wallet WHERE id = {}", is_cached ? "" : sql->new_id(),
+                           sql->any_wallet()));
   }
 }
 
@@ -130,15 +136,17 @@ void register_all(Driver* sql) {
   RegisterBenchmark("read/prepared", read_prepared, sql, "SELECT balance FROM wallet WHERE id = $1");
   RegisterBenchmark("read/text", read_as_text, sql, true);
   RegisterBenchmark("read/text_uncached", read_as_text, sql, false);
-  RegisterBenchmark("read/statement", read_prepared, sql,
-                    "SELECT balance, (SELECT sum(amount) FROM history WHERE wallet = $1) FROM wallet WHERE id = $1");
+  RegisterBenchmark(
+      "read/statement", read_prepared, sql,
+      "SELECT balance, (SELECT sum(amount) FROM history WHERE wallet = $1) FROM wallet WHERE id = $1");
   RegisterBenchmark("report/count", report, sql, "SELECT count(*) FROM history");
   RegisterBenchmark("report/sums", report, sql, "SELECT sum(amount), sum(wallet * amount) FROM history");
   RegisterBenchmark("report/group", report, sql, "SELECT merchant, sum(amount) FROM history GROUP BY 1");
   RegisterBenchmark("report/group_spilling", report, sql, "SELECT id, sum(amount) FROM history GROUP BY 1");
   RegisterBenchmark("report/top_ten", report, sql, "SELECT * FROM history ORDER BY merchant LIMIT 10");
   RegisterBenchmark("report/sort_spilling", report, sql, "SELECT * FROM history ORDER BY merchant");
-  RegisterBenchmark("report/join", report, sql, "SELECT sum(balance) FROM history h JOIN wallet w ON w.id = merchant");
+  RegisterBenchmark("report/join", report, sql,
+                    "SELECT sum(balance) FROM history h JOIN wallet w ON w.id = merchant");
   RegisterBenchmark("pay/prepared", pay_prepared, sql);
   RegisterBenchmark("pay/text", pay_as_text, sql, false);
   RegisterBenchmark("pay/text_in_one_query", pay_as_text, sql, true);

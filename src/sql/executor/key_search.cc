@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/types/array.h"
+#include "sql/types/error.h"
 
 namespace spillway::sql {
 
@@ -13,6 +14,16 @@ bool append_key_parts(std::span<const KeyPart> parts, EvaluationContext& context
     append_key(part.field, value, key);
   }
   return true;
+}
+
+void KeyHint::prefetch(Transaction& transaction, EvaluationContext& context, std::string& buffer) const {
+  buffer.clear();
+  try {
+    if (!append_key_parts(parts, context, buffer)) return;
+  } catch (const SqlError&) {
+    return;
+  }
+  transaction.prefetch(tree, buffer);
 }
 
 void KeyRanges::compute(const KeySearch& search, EvaluationContext& context) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "spillway/transaction.h"
 #include "sql/expression/expression.h"
 #include "sql/rows/key_format.h"
 
@@ -33,6 +34,15 @@ struct KeySearch {
 
 // Appends parts that are not lists. False if one is NULL, which equals nothing.
 bool append_key_parts(std::span<const KeyPart> parts, EvaluationContext& context, std::string& key);
+
+// A place in a tree that a statement is about to visit.
+struct KeyHint {
+  // Starts to fetch it. An error in the key is ignored: the statement raises it, if it gets that far.
+  void prefetch(Transaction& transaction, EvaluationContext& context, std::string& buffer) const;
+
+  TreeId tree{};
+  std::vector<KeyPart> parts;
+};
 
 class KeyRanges {
  public:

@@ -14,12 +14,6 @@
 
 namespace spillway::sql {
 
-// A place in a tree that the statement will visit, known from its parameters alone.
-struct KeyHint {
-  TreeId tree{};
-  std::vector<KeyPart> parts;
-};
-
 struct Plan : std::enable_shared_from_this<Plan> {
   // Starts to fetch the pages of the hints, so that their misses overlap.
   void prefetch(Transaction& transaction, std::span<const Value> parameters, std::string& key_buffer) const;
@@ -33,8 +27,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::unique_ptr<Command> command;
   std::vector<Type> parameter_types;
   size_t slots = 0;
-  std::vector<TreeId> tables;  // To be locked before it runs.
-  std::vector<KeyHint> hints;
+  std::vector<TreeId> tables;               // To be locked before it runs.
+  std::vector<KeyHint> hints;               // Known from the parameters alone.
   std::vector<uint32_t> hinted_parameters;  // Those that the hints use.
   std::string_view writes_as;  // "UPDATE" and the like, if a read-only transaction must refuse it.
   bool needs_view = false;

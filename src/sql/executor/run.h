@@ -26,10 +26,6 @@ class Run {
   void reset();
   // Its bytes must last until the next reset(), as those in parameter_arena() do.
   void add_parameter(Value value) { parameters_.push_back(value); }
-  std::span<Value> add_null_parameters(size_t count) {
-    parameters_.resize(count);
-    return parameters_;
-  }
   Arena& parameter_arena() { return arena_; }
   std::span<const Value> parameters() const { return parameters_; }
 

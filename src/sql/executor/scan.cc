@@ -4,13 +4,11 @@
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
+#include "sql/executor/lookahead.h"
 #include "sql/rows/index_format.h"
 
 namespace spillway::sql {
 namespace {
-
-// How many lookups are started before the first is waited for, so that their misses overlap.
-constexpr size_t kLookahead = 64;
 
 // The entries of the scanned tree that the search selects.
 class Entries {
@@ -103,7 +101,7 @@ class IndexedRows {
  private:
   void read_batch() {
     const Table& table = *scan_.slots.table;
-    const size_t size = std::clamp<size_t>(4 * keys_.size(), 4, kLookahead);
+    const size_t size = next_batch_size(keys_.size());
     keys_.clear();
     taken_ = 0;
     while (has_more_entries_ && keys_.size() < size) {

@@ -3,6 +3,8 @@
 #include <openssl/rand.h>
 
 #include "io/clock.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/executor/plan.h"
 
 namespace spillway::sql {
 
@@ -20,6 +22,28 @@ void SessionState::begin_statement() {
   statement_start_ = clock_timestamp();
   transaction.begin_statement(settings.limits());
   if (!block.is_open()) block.begin(statement_start_);
+}
+
+bool SessionState::is_current(const Plan& plan) const {
+  return plan.schema->version() == catalog.version() && plan.searches_public == settings.searches_public();
+}
+
+void SessionState::require_runnable(const Plan& plan) const {
+  if (!block.has_failed() || plan.ends_failed_block) return;
+  fail(sqlstate::kInFailedSqlTransaction,
+       "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+bool SessionState::lock_tables(const Plan& plan) {
+  Status locked;
+  for (auto table = plan.tables.begin(); table != plan.tables.end() && locked.ok(); ++table) {
+    locked = transaction.lock_tree(*table, LockMode::shared);
+  }
+  if (!locked.is(Code::not_found)) or_fail(locked);
+  catalog.refresh();
+  if (!is_current(plan)) return false;
+  or_fail(locked);
+  return true;
 }
 
 int64_t SessionState::clock_timestamp() {

@@ -23,6 +23,13 @@ class SessionState final : public FunctionHost {
   void begin_statement();
   TimeContext time() const { return {settings.time_zone(), block.start_time(), statement_start_}; }
 
+  bool is_current(const Plan& plan) const;
+  // Fails with 25P02 in a failed block, unless the statement ends that.
+  void require_runnable(const Plan& plan) const;
+  // False if the schema has changed, perhaps during the wait. DDL publishes before it unlocks, so a
+  // plan that is current under its locks stays right until the transaction ends.
+  bool lock_tables(const Plan& plan);
+
   void notice(NoticeLevel level, SqlState state, std::string message) const {
     client.notice(level, SqlError(state, std::move(message)));
   }

@@ -71,7 +71,7 @@ class RandomQueries {
   std::string query() {
     const std::string where =
         fmt::format("{} AND {} AND {}", condition("x"), condition("x"), maybe(condition("x")));
-    switch (random_.below(4)) {
+    switch (random_.below(6)) {
       case 0:
         return fmt::format("SELECT min(x.{}), max(x.{}) FROM @ x WHERE {}", column(), column(),
                            maybe(condition("x")));
@@ -80,6 +80,12 @@ class RandomQueries {
             "SELECT x.id, y.id FROM @ x {} JOIN @ y ON y.{} {} x.{} AND {} WHERE {} AND {} ORDER BY 1, 2",
             pick({"", "LEFT", "RIGHT"}), column(), pick({"=", "=", "<"}), column(), maybe(condition("y")),
             maybe(condition("x")), maybe(condition("y")));
+      case 2:
+        return fmt::format(
+            "SELECT x.c, y.c, z.c FROM @ x {} JOIN @ y ON y.a = x.{} {} JOIN @ z ON z.{} = {}.b WHERE {} "
+            "ORDER BY 1, 2, 3",
+            pick({"", "LEFT", "RIGHT"}), column(), pick({"", "LEFT", "RIGHT"}), column(), pick({"x", "y"}),
+            maybe(condition(pick({"x", "y", "z"}))));
       default:
         return fmt::format("SELECT * FROM @ x WHERE {} ORDER BY {}, {}, id {}",
                            random_.chance(0.5) ? where : condition("x"), order(), order(),

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sql/executor/join.h"
+#include "sql/executor/lookahead.h"
 #include "sql/executor/sources.h"
 #include "sql/executor/streaming.h"
 
@@ -33,17 +34,19 @@ OperatorPointer one_empty_row() {
   return values;
 }
 
-std::unique_ptr<NestedLoop> make_loop(OperatorPointer outer, OperatorPointer inner) {
-  auto loop = std::make_unique<NestedLoop>();
-  loop->outer = std::move(outer);
-  loop->inner = std::move(inner);
-  return loop;
+KeyHint entry_of(const AccessPath& path) {
+  const auto is_repeatable = [](const KeyPart& part) {
+    return !part.is_list && !part.value->depends_on.statement;
+  };
+  const bool is_exact = path.depends_on_outer_row && !path.search.ranged &&
+                        std::ranges::all_of(path.search.equal, is_repeatable);
+  return is_exact ? KeyHint{path.index->tree, path.search.equal} : KeyHint();
 }
 
 // The outer side's order holds, or the inner side's if there is only one outer row.
 Joined combine(OperatorPointer root, const Joined& outer, const Joined& inner) {
   return {std::move(root), outer.has_one_row && inner.has_one_row,
-          outer.has_one_row ? inner.is_ordered : outer.is_ordered};
+          outer.has_one_row ? inner.is_ordered : outer.is_ordered, outer.entry};
 }
 
 Outer around_inner_side(Outer outer, const Joined& joined, RelationSet members) {
@@ -71,6 +74,7 @@ class JoinPlanner {
       return !condition->depends_on.columns && group.items.size() != 1;
     });
 
+    RelationSet members = 0;
     std::vector<const JoinItem*> remaining;
     for (const JoinItem& item : group.items) remaining.push_back(&item);
     while (!remaining.empty()) {
@@ -78,9 +82,8 @@ class JoinPlanner {
           remaining, {}, [&](const JoinItem* candidate) { return preference(*candidate, pending, outer); });
       std::erase(remaining, item);
       Joined inner = plan_item(*item, extract_within(pending, outer.available | item->members), outer);
-      OperatorPointer root =
-          joined.root ? make_loop(std::move(joined.root), std::move(inner.root)) : std::move(inner.root);
-      joined = combine(std::move(root), joined, inner);
+      joined = joined.root ? combine(make_loop(joined, members, inner), joined, inner) : std::move(inner);
+      members |= item->members;
       outer = around_inner_side(outer, joined, item->members);
     }
     joined.root = with_filter(std::move(joined.root), planner_.all_of(last));
@@ -88,6 +91,20 @@ class JoinPlanner {
   }
 
  private:
+  // Takes the operators of both sides.
+  std::unique_ptr<NestedLoop> make_loop(Joined& outer, RelationSet outer_members, Joined& inner) const {
+    auto loop = std::make_unique<NestedLoop>();
+    loop->outer = std::move(outer.root);
+    loop->inner = std::move(inner.root);
+    if (outer.has_one_row || inner.entry.parts.empty()) return loop;
+    auto lookahead = std::make_unique<Lookahead>();
+    lookahead->input = std::move(loop->outer);
+    lookahead->slots = from_.used_slots(outer_members);
+    lookahead->hint = inner.entry;
+    loop->outer = std::move(lookahead);
+    return loop;
+  }
+
   bool is_within(const Expression& expression, RelationSet relations) const {
     return (from_.relations_in(expression) & ~relations) == 0;
   }
@@ -131,7 +148,7 @@ class JoinPlanner {
           conditions, [&](const Expression* condition) { return hashed_side(*condition, item).has_value(); });
       if (outer.starts_once || path.depends_on_outer_row || path.finds_one_row() || !can_hash) {
         return {make_scan(relation.table_slots(), relation.alias, path, planner_), path.finds_one_row(),
-                path.finds_one_row() || path.gives_order};
+                path.finds_one_row() || path.gives_order, entry_of(path)};
       }
     }
     return {outer.starts_once ? read_alone(item, conditions) : read_through_hash(item, std::move(conditions)),
@@ -149,7 +166,7 @@ class JoinPlanner {
                                      }),
                              outer);
     Joined right = plan_group(right_side, {}, around_inner_side(outer, left, left_side.members()));
-    auto loop = make_loop(std::move(left.root), std::move(right.root));
+    auto loop = make_loop(left, left_side.members(), right);
     loop->is_left_join = true;
     loop->inner_slots = from_.used_slots(right_side.members());
     return combine(with_filter(std::move(loop), planner_.all_of(conditions)), left, right);

@@ -15,6 +15,7 @@ struct Joined {
   OperatorPointer root;
   bool has_one_row = true;  // At most, for each start.
   bool is_ordered = true;   // As was asked for.
+  KeyHint entry = {};       // If it begins with a lookup by the outer row.
 };
 
 // Call it once, after every expression of the query has been bound.

@@ -9,8 +9,6 @@ namespace {
 
 constexpr size_t kMaxRecent = 64;
 
-std::shared_ptr<const ParseTree> parse(std::string_view text) { return std::make_shared<ParseTree>(text); }
-
 }  // namespace
 
 const std::shared_ptr<Statement>& RecentStatements::prepare(std::string_view text,
@@ -20,7 +18,7 @@ const std::shared_ptr<Statement>& RecentStatements::prepare(std::string_view tex
   for (const Type type : parameter_types)
     Encoder(key_).put(type.id).put<uint8_t>(type.is_array).put(type.modifier);
   if (const auto* statement = find(key_, text)) return *statement;
-  return add(key_, text, parse(text), {{parameter_types.begin(), parameter_types.end()}});
+  return add(key_, text, {{parameter_types.begin(), parameter_types.end()}});
 }
 
 const Plan* RecentStatements::find_recent(std::string_view text) const {
@@ -28,30 +26,22 @@ const Plan* RecentStatements::find_recent(std::string_view text) const {
   return statement == nullptr ? nullptr : &(*statement)->plan();
 }
 
-const Plan* RecentStatements::find_or_plan(const Normalizer& normalized) {
-  if (const auto* statement = find(normalized.cache_key(), {})) return &(*statement)->plan();
-  try {
-    const std::span<const Type> types = normalized.types();
-    return &add(normalized.cache_key(), {}, parse(normalized.text()), {{types.begin(), types.end()}, false})
-                ->plan();
-  } catch (const SqlError&) {
-    return nullptr;  // The original text may still be valid, and otherwise gives the right error.
-  }
-}
-
-const Plan* RecentStatements::find_shared(std::string_view text) {
-  const auto* statement = find(text, {});
+const Plan* RecentStatements::find_cached(std::string_view key) {
+  const auto* statement = find(key, {});
   return statement == nullptr ? nullptr : &(*statement)->plan();
 }
 
-std::shared_ptr<const Plan> RecentStatements::plan(std::string_view text,
-                                                   std::shared_ptr<const ParseTree> tree) {
-  return add(text, {}, std::move(tree), {.may_grow = false})->plan_;
+const Plan* RecentStatements::try_plan(const Normalizer& normalized) {
+  const std::span<const Type> types = normalized.types();
+  try {
+    return &add(normalized.cache_key(), normalized.text(), {{types.begin(), types.end()}, false})->plan();
+  } catch (const SqlError&) {
+    return nullptr;
+  }
 }
 
-bool RecentStatements::is_current(const Plan& plan) const {
-  return plan.schema->version() == session_.catalog.version() &&
-         plan.searches_public == session_.settings.searches_public();
+const Plan& RecentStatements::plan(std::string_view text) {
+  return add(text, text, {.may_grow = false})->plan();
 }
 
 void RecentStatements::replan(Statement& statement) {
@@ -66,21 +56,20 @@ void RecentStatements::replan(Statement& statement) {
 
 const std::shared_ptr<Statement>* RecentStatements::find_own(std::string_view key) const {
   const auto found = recent_.find(absl::string_view(key.data(), key.size()));
-  return found != recent_.end() && is_current(found->second->plan()) ? &found->second : nullptr;
+  return found != recent_.end() && session_.is_current(found->second->plan()) ? &found->second : nullptr;
 }
 
 // Only a statement that comes a second time is kept here, so sessions do not pin throwaway plans.
 const std::shared_ptr<Statement>* RecentStatements::find(std::string_view key, std::string_view text) {
   if (const auto* own = find_own(key)) return own;
   std::shared_ptr<const Plan> plan = key.size() > PlanCache::kMaxTextBytes ? nullptr : shared_.find(key);
-  if (!plan || !is_current(*plan)) return nullptr;
-  if (recent_.size() == kMaxRecent) recent_.clear();
-  return &(recent_[std::string(key)] = std::make_shared<Statement>(text, std::move(plan)));
+  if (!plan || !session_.is_current(*plan)) return nullptr;
+  return &remember(key, std::make_shared<Statement>(text, std::move(plan)));
 }
 
 const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, std::string_view text,
-                                                        std::shared_ptr<const ParseTree> tree,
                                                         ParameterTypes parameters) {
+  const auto tree = std::make_shared<const ParseTree>(text);
   const std::span<const ParsedStatement> parsed = tree->statements();
   if (parsed.size() > 1)
     fail(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
@@ -88,13 +77,15 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
       make_plan(session_, tree, parsed.empty() ? nullptr : parsed[0].node, std::move(parameters));
   newest_ = std::make_shared<Statement>(text, plan);
   if (!plan->is_reusable || key.size() > PlanCache::kMaxTextBytes) return newest_;
-  if (session_.catalog.changes().empty()) {
-    shared_.add(key, std::move(plan));
-  } else {
-    if (recent_.size() == kMaxRecent) recent_.clear();
-    recent_[std::string(key)] = newest_;
-  }
+  if (!session_.catalog.changes().empty()) return remember(key, newest_);
+  shared_.add(key, std::move(plan));
   return newest_;
+}
+
+const std::shared_ptr<Statement>& RecentStatements::remember(std::string_view key,
+                                                             std::shared_ptr<Statement> statement) {
+  if (recent_.size() == kMaxRecent) recent_.clear();
+  return recent_[std::string(key)] = std::move(statement);
 }
 
 }  // namespace spillway::sql

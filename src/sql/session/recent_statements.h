@@ -27,14 +27,13 @@ class RecentStatements {
   // For the extended protocol.
   const std::shared_ptr<Statement>& prepare(std::string_view text, std::span<const Type> parameter_types);
 
-  // For simple queries. These give null if there is no plan, and what they give holds until the next call.
+  // For simple queries. What these give holds until the next call.
   const Plan* find_recent(std::string_view text) const;
-  const Plan* find_or_plan(const Normalizer& normalized);
-  const Plan* find_shared(std::string_view text);
-  // `tree` is one statement at most, parsed from `text`.
-  std::shared_ptr<const Plan> plan(std::string_view text, std::shared_ptr<const ParseTree> tree);
+  const Plan* find_cached(std::string_view key);
+  // Null on any error: the original text may still be valid, and otherwise gives the right one.
+  const Plan* try_plan(const Normalizer& normalized);
+  const Plan& plan(std::string_view text);
 
-  bool is_current(const Plan& plan) const;
   // Fails with 0A000 if the statement's result would have other types than it had.
   void replan(Statement& statement);
 
@@ -42,7 +41,8 @@ class RecentStatements {
   const std::shared_ptr<Statement>* find(std::string_view key, std::string_view text);
   const std::shared_ptr<Statement>* find_own(std::string_view key) const;
   const std::shared_ptr<Statement>& add(std::string_view key, std::string_view text,
-                                        std::shared_ptr<const ParseTree> tree, ParameterTypes parameters);
+                                        ParameterTypes parameters);
+  const std::shared_ptr<Statement>& remember(std::string_view key, std::shared_ptr<Statement> statement);
 
   SessionState& session_;
   PlanCache& shared_;

@@ -5,8 +5,6 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/run.h"
 #include "sql/executor/session_state.h"
-#include "sql/session/plan_cache.h"
-#include "sql/statements/statements.h"
 #include "sql/types/codec.h"
 
 namespace spillway::sql {
@@ -27,7 +25,7 @@ Session::Session(Engine& engine, Client& client, Settings& settings, int32_t bac
     : state_(std::make_unique<SessionState>(engine.database_, *engine.catalog_, *engine.workspace_, client,
                                             settings, backend_id)),
       statements_(*state_, *engine.plans_),
-      scratch_run_(std::make_unique<Run>(*state_)) {}
+      simple_query_(*state_, statements_) {}
 
 Session::~Session() = default;
 
@@ -49,62 +47,7 @@ Failure Session::guarded(Action action) {
 }
 
 Failure Session::query(std::string_view text) {
-  return guarded([&] {
-    state_->begin_statement();
-    if (text.size() > PlanCache::kMaxTextBytes || !run_cached(text)) run_parsed(text);
-  });
-}
-
-bool Session::run_cached(std::string_view text) {
-  const Plan* plan = nullptr;
-  std::span<const std::string_view> literals;
-  do {
-    state_->catalog.refresh();
-    literals = {};
-    plan = statements_.find_recent(text);
-    if (plan == nullptr && normalizer_.normalize(text)) {
-      plan = statements_.find_or_plan(normalizer_);
-      if (plan != nullptr) literals = normalizer_.literals();
-    }
-    if (plan == nullptr) plan = statements_.find_shared(text);
-    if (plan == nullptr) return false;
-    require_runnable(*plan);
-  } while (!lock_tables(*plan));
-
-  Run& run = *scratch_run_;
-  run.reset();
-  const TimeContext time = state_->time();
-  for (size_t i = 0; i < literals.size(); ++i) {
-    run.add_parameter(parse_text(plan->parameter_types[i], literals[i], time, run.parameter_arena()));
-  }
-  run_simple(*plan, true);
-  return true;
-}
-
-void Session::run_parsed(std::string_view text) {
-  const auto tree = std::make_shared<const ParseTree>(text);
-  const std::span<const ParsedStatement> parsed = tree->statements();
-  for (size_t i = 0; i == 0 || i < parsed.size(); ++i) {
-    state_->begin_statement();
-    if (parsed.size() > 1) state_->block.make_implicit_block();
-    std::shared_ptr<const Plan> plan;
-    do {
-      state_->catalog.refresh();
-      plan = parsed.size() > 1 ? make_plan(*state_, tree, parsed[i].node, {.may_grow = false})
-                               : statements_.plan(text, tree);
-    } while (!lock_tables(*plan));
-    scratch_run_->reset();
-    run_simple(*plan, i + 1 >= parsed.size());
-  }
-}
-
-// An error in the commit takes the place of the last statement's completion.
-void Session::run_simple(const Plan& plan, bool is_last) {
-  Client& client = state_->client;
-  if (const ResultColumns& columns = plan.command->columns()) client.describe(*columns);
-  const Completion completion = scratch_run_->run(plan, client);
-  if (is_last) state_->block.commit_if_implicit();
-  client.complete(completion);
+  return guarded([&] { simple_query_.run(text); });
 }
 
 Failure Session::prepare(std::string_view text, std::span<const Type> parameter_types,
@@ -112,7 +55,7 @@ Failure Session::prepare(std::string_view text, std::span<const Type> parameter_
   return guarded([&] {
     state_->catalog.refresh();
     statement = statements_.prepare(text, parameter_types);
-    require_runnable(statement->plan());
+    state_->require_runnable(statement->plan());
   });
 }
 
@@ -121,9 +64,9 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
   return guarded([&] {
     portal.transaction_number_ = 0;
     if (!state_->block.is_open()) state_->begin_statement();
-    require_runnable(statement->plan());
+    state_->require_runnable(statement->plan());
     state_->catalog.refresh();
-    if (!statements_.is_current(statement->plan()) || !statement->plan().is_reusable)
+    if (!state_->is_current(statement->plan()) || !statement->plan().is_reusable)
       statements_.replan(*statement);
 
     if (!portal.run_) portal.run_ = std::make_unique<Run>(*state_);
@@ -152,11 +95,11 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
       sql::fail(sqlstate::kInvalidCursorName, "the portal has ended with its transaction");
     Statement& statement = *portal.statement_;
     Run& run = *portal.run_;
-    require_runnable(statement.plan());
+    state_->require_runnable(statement.plan());
     state_->begin_statement();
 
     if (run.state() == Run::State::kReady) {
-      while (!lock_tables(statement.plan())) statements_.replan(statement);
+      while (!state_->lock_tables(statement.plan())) statements_.replan(statement);
       if (max_rows == 0 || !statement.columns()) {
         completion = run.run(statement.plan(), state_->client);
         return;
@@ -182,18 +125,17 @@ void Session::fail() { state_->block.fail(); }
 void Session::prefetch(const Statement& statement, std::span<const RawParameter> parameters) {
   const Plan& plan = statement.plan();
   if (plan.hints.empty() || parameters.size() != plan.parameter_types.size()) return;
-  Run& run = *scratch_run_;
-  run.reset();
-  const std::span<Value> values = run.add_null_parameters(parameters.size());
+  Arena arena;
+  prefetch_values_.resize(parameters.size());
   const TimeContext time = state_->time();
   try {
     for (const uint32_t i : plan.hinted_parameters) {
-      values[i] = read_parameter(plan.parameter_types[i], parameters[i], time, run.parameter_arena());
+      prefetch_values_[i] = read_parameter(plan.parameter_types[i], parameters[i], time, arena);
     }
   } catch (const SqlError&) {
     return;  // bind() reports it.
   }
-  plan.prefetch(state_->transaction, values, prefetch_key_);
+  plan.prefetch(state_->transaction, prefetch_values_, prefetch_key_);
 }
 
 Failure Session::confirm() {
@@ -215,24 +157,6 @@ const ResultColumns* Session::cursor_columns(std::string_view name) const {
 
 bool Session::is_live(const Portal& portal) const {
   return portal.transaction_number_ == state_->block.number();
-}
-
-void Session::require_runnable(const Plan& plan) const {
-  if (state_->block.has_failed() && !plan.ends_failed_block) fail_in_failed_block();
-}
-
-// False if the schema has changed, perhaps while we waited. DDL publishes before it unlocks, so a
-// plan that is current under the locks stays right until the transaction ends.
-bool Session::lock_tables(const Plan& plan) {
-  Status locked;
-  for (auto table = plan.tables.begin(); table != plan.tables.end() && locked.ok(); ++table) {
-    locked = state_->transaction.lock_tree(*table, LockMode::shared);
-  }
-  if (!locked.is(Code::not_found)) or_fail(locked);
-  state_->catalog.refresh();
-  if (!statements_.is_current(plan)) return false;
-  or_fail(locked);
-  return true;
 }
 
 }  // namespace spillway::sql

@@ -19,18 +19,16 @@
 #include "base/status.h"
 #include "sql/executor/client.h"
 #include "sql/executor/command.h"
-#include "sql/parser/normalizer.h"
 #include "sql/session/engine.h"
 #include "sql/session/recent_statements.h"
+#include "sql/session/simple_query.h"
 #include "sql/session/statement.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
 
-class Run;
 class SessionState;
 class Settings;
-struct Plan;
 
 // Null means success.
 using Failure = std::unique_ptr<SqlError>;
@@ -100,16 +98,11 @@ class Session {
  private:
   template <typename Action>
   Failure guarded(Action action);
-  bool run_cached(std::string_view text);
-  void run_parsed(std::string_view text);
-  void run_simple(const Plan& plan, bool is_last);
-  void require_runnable(const Plan& plan) const;
-  bool lock_tables(const Plan& plan);
 
   std::unique_ptr<SessionState> state_;
   RecentStatements statements_;
-  Normalizer normalizer_;
-  std::unique_ptr<Run> scratch_run_;  // For simple queries, and for the parameters of prefetch().
+  SimpleQuery simple_query_;
+  std::vector<Value> prefetch_values_;
   std::string prefetch_key_;
 };
 

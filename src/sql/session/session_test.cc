@@ -21,6 +21,18 @@ TEST(Session, TheStatementsOfOneQueryAreOneTransactionUnlessTheyCommit) {
   });
 }
 
+TEST(Session, CachedStatementsDoNotRunAheadOfASyntaxErrorAndErrorsPointIntoTheWholeText) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    for (int n = 4; n < 8; ++n)
+      sql.must(fmt::format("INSERT INTO t VALUES ({}); COMMIT; SELECT ';' -- ;", n));
+    EXPECT_EQ(sql("INSERT INTO t VALUES (8); COMMIT; SELECT ';' ';"), "42601");
+    EXPECT_EQ(sql("INSERT INTO t VALUES (8); COMMIT; /* ;"), "42601");
+    EXPECT_EQ(sql("SELECT max(n) FROM t"), "7");
+    EXPECT_EQ(sql("SELECT 'é'; SELECT * FROM nobody"), "42P01");
+    EXPECT_EQ(sql.last_error().position, 27);
+  });
+}
+
 TEST(Session, AFailedBlockRefusesWorkHoldsNoLocksAndCommitsNothing) {
   with_numbers([](TestSession& sql, TestSession& other) {
     sql.must("SELECT 1");

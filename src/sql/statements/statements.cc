@@ -88,7 +88,7 @@ std::shared_ptr<const Plan> make_plan(SessionState& session, std::shared_ptr<con
   plan->schema = session.catalog.schema();
   plan->searches_public = session.settings.searches_public();
   plan->ends_failed_block = statement == nullptr || ends_failed_block(*statement);
-  if (session.block.has_failed() && !plan->ends_failed_block) fail_in_failed_block();
+  session.require_runnable(*plan);
 
   Planner planner(*plan, parameters);
   if (statement == nullptr) {
@@ -103,11 +103,6 @@ std::shared_ptr<const Plan> make_plan(SessionState& session, std::shared_ptr<con
   parameters.check_all_known();
   plan->parameter_types = std::move(parameters.types);
   return plan;
-}
-
-void fail_in_failed_block() {
-  fail(sqlstate::kInFailedSqlTransaction,
-       "current transaction is aborted, commands ignored until end of transaction block");
 }
 
 std::unique_ptr<Command> plan_data_statement(const Node& statement, Planner& planner) {

@@ -12,8 +12,6 @@ namespace spillway::sql {
 std::shared_ptr<const Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
                                       const Node* statement, ParameterTypes parameters);
 
-[[noreturn]] void fail_in_failed_block();
-
 // SELECT, INSERT, UPDATE or DELETE. Null for any other.
 std::unique_ptr<Command> plan_data_statement(const Node& statement, Planner& planner);
 

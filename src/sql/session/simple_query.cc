@@ -1,0 +1,111 @@
+#include "sql/session/simple_query.h"
+
+#include "sql/executor/session_state.h"
+#include "sql/parser/lexer.h"
+#include "sql/session/plan_cache.h"
+#include "sql/types/codec.h"
+#include "sql/types/utf8.h"
+
+namespace spillway::sql {
+
+void SimpleQuery::run(std::string_view text) {
+  split(text);
+  if (pieces_.size() <= 1) return run_statement(text, true);
+
+  if (!prefetch_if_all_cached()) {
+    const ParseTree checked(text);
+    // Only CREATE RULE and CREATE FUNCTION hold semicolons of their own.
+    if (checked.statements().size() != pieces_.size()) unsupported("a statement that contains statements");
+  }
+  for (const std::string_view& piece : pieces_) {
+    try {
+      run_statement(piece, &piece == &pieces_.back());
+    } catch (SqlError& error) {
+      if (error.position > 0)
+        error.position += static_cast<int>(character_count({text.data(), piece.data()}));
+      throw;
+    }
+  }
+}
+
+// Leaves no pieces for a text that plainly holds one statement at most.
+void SimpleQuery::split(std::string_view text) {
+  pieces_.clear();
+  if (text.find(';') >= text.find_last_not_of(" \t\r\n")) return;
+  Lexer lexer(text);
+  const char* start = nullptr;
+  for (Token token = lexer.next(); token.kind != TokenKind::kEnd; token = lexer.next()) {
+    if (!token.is(';')) {
+      if (start == nullptr) start = token.text.data();
+    } else if (start != nullptr) {
+      pieces_.emplace_back(std::exchange(start, nullptr), token.text.data());
+    }
+  }
+  if (start != nullptr) pieces_.emplace_back(start, 0);
+  // The last piece takes all the rest, which could hold a comment that never ends.
+  if (!pieces_.empty()) pieces_.back() = {pieces_.back().data(), text.data() + text.size()};
+}
+
+bool SimpleQuery::prefetch_if_all_cached() {
+  constexpr size_t max_prefetched = 32;
+  session_.catalog.refresh();
+  for (size_t i = 0; i < pieces_.size(); ++i) {
+    const Plan* plan = find_plan(pieces_[i], IfMissing::kGiveUp);
+    if (plan == nullptr) return false;
+    if (i == 0 || i > max_prefetched || plan->hints.empty()) continue;
+    try {
+      bind_literals(*plan);
+      plan->prefetch(session_.transaction, run_.parameters(), key_buffer_);
+    } catch (const SqlError&) {
+      // The statement raises it again when its turn comes.
+    }
+  }
+  return true;
+}
+
+void SimpleQuery::run_statement(std::string_view text, bool is_last) {
+  session_.begin_statement();
+  if (pieces_.size() > 1) session_.block.make_implicit_block();
+  const Plan* plan = nullptr;
+  do {
+    session_.catalog.refresh();
+    plan = find_plan(text, IfMissing::kPlan);
+    session_.require_runnable(*plan);
+  } while (!session_.lock_tables(*plan));
+  bind_literals(*plan);
+
+  Client& client = session_.client;
+  if (const ResultColumns& columns = plan->command->columns()) client.describe(*columns);
+  const Completion completion = run_.run(*plan, client);
+  // An error in the commit takes the place of the last statement's completion.
+  if (is_last) session_.block.commit_if_implicit();
+  client.complete(completion);
+}
+
+const Plan* SimpleQuery::find_plan(std::string_view text, IfMissing if_missing) {
+  const bool may_plan = if_missing == IfMissing::kPlan;
+  literals_ = {};
+  if (text.size() <= PlanCache::kMaxTextBytes) {
+    if (const Plan* plan = statements_.find_recent(text)) return plan;
+    if (normalizer_.normalize(text)) {
+      const Plan* plan = statements_.find_cached(normalizer_.cache_key());
+      if (plan == nullptr && may_plan) plan = statements_.try_plan(normalizer_);
+      if (plan != nullptr) {
+        literals_ = normalizer_.literals();
+        return plan;
+      }
+    }
+    if (const Plan* plan = statements_.find_cached(text)) return plan;
+  }
+  return may_plan ? &statements_.plan(text) : nullptr;
+}
+
+void SimpleQuery::bind_literals(const Plan& plan) {
+  run_.reset();
+  const TimeContext time = session_.time();
+  for (size_t i = 0; i < literals_.size(); ++i) {
+    run_.add_parameter(parse_text(plan.parameter_types[i], literals_[i], time, run_.parameter_arena()));
+  }
+}
+
+}  // namespace spillway::sql
