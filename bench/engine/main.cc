@@ -36,6 +36,7 @@ struct Settings {
   ClusterShape cluster;
   uint64_t data_bytes = 6 * GiB;
   uint64_t cache_bytes = 256 * MiB;
+  uint64_t tail_bytes = DatabaseOptions().log_tail_bytes;
   size_t workers = 12;
   size_t clients = 512;
   int seconds = 10;
@@ -174,6 +175,7 @@ class Run {
 Status run_all(const Settings& settings, const NodeProcesses& nodes, io::Environment& environment) {
   DatabaseOptions options = nodes.options();
   options.local_cache_bytes = settings.cache_bytes;
+  options.log_tail_bytes = settings.tail_bytes;
   ASSIGN_OR_RETURN(const std::unique_ptr<Database> database,
                    Database::open(environment, options, io::after(30s)));
   Run run(settings, nodes, environment, *database);
@@ -188,6 +190,7 @@ void declare_options(CLI::App& app, Settings& settings) {
   app.add_option("workloads", settings.workloads)->check(CLI::IsMember(workloads));
   app.add_option("--data", settings.data_bytes)->transform(size);
   app.add_option("--local-cache", settings.cache_bytes)->transform(size);
+  app.add_option("--log-tail", settings.tail_bytes)->transform(size);
   app.add_option("--remote-memory", settings.cluster.remote_bytes)->transform(size);
   app.add_option("--log-limit", settings.cluster.log_limit_bytes)->transform(size);
   app.add_option("--memory-nodes", settings.cluster.memory_nodes);
