@@ -2,23 +2,33 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
 #include "base/check.h"
+#include "io/task.h"
 
 namespace spillway::btree {
 namespace {
 
 using Buffer = absl::InlinedVector<char, 512>;
 
-Result<page::Record> read_record(History& history, Lsn lsn, Buffer& payload) {
-  page::RecordHeader header{};
-  RETURN_IF_ERROR(history.read(lsn, {reinterpret_cast<char*>(&header), sizeof header}));
-  if (payload.size() < header.payload_size) payload.resize(header.payload_size);
-  RETURN_IF_ERROR(history.read(lsn + sizeof header, {payload.data(), header.payload_size}));
+constexpr size_t usual_record_bytes = 160;
+constexpr size_t records_between_yields = 256;
+
+// The log is known to reach `known_end`. If that is far enough, a small record takes one read.
+Result<page::Record> read_record(History& history, Lsn lsn, Lsn known_end, Buffer& buffer) {
+  constexpr size_t header_bytes = sizeof(page::RecordHeader);
+  const size_t first_bytes = std::clamp<size_t>(known_end - lsn, header_bytes, usual_record_bytes);
+  RETURN_IF_ERROR(history.read(lsn, {buffer.data(), first_bytes}));
+  const auto header = load<page::RecordHeader>(buffer.data());
+  if (const size_t size = header_bytes + header.payload_size; size > first_bytes) {
+    if (buffer.size() < size) buffer.resize(size);
+    RETURN_IF_ERROR(history.read(lsn + first_bytes, {buffer.data() + first_bytes, size - first_bytes}));
+  }
   return page::Record{header.page, lsn,         header.previous,
-                      header.root, header.kind, {payload.data(), header.payload_size}};
+                      header.root, header.kind, {buffer.data() + header_bytes, header.payload_size}};
 }
 
 // One chain of records that is still to be followed, and the keys that it is followed for.
@@ -35,9 +45,12 @@ void add_branch(Lsn head, page::KeySpan keys, std::vector<Branch>& branches) {
 // Follows one chain until it is older than `position`, or forks at a merge.
 Status follow_chain(History& history, Lsn position, Lsn lsn, page::KeySpan keys,
                     absl::FunctionRef<void(const page::Edit&)> visit, std::vector<Branch>& branches) {
-  Buffer buffer;
-  while (lsn > position) {
-    ASSIGN_OR_RETURN(const page::Record record, read_record(history, lsn, buffer));
+  Buffer buffer(usual_record_bytes);
+  const Lsn head = lsn;
+  for (size_t records = 1; lsn > position; ++records) {
+    // Behind a hot leaf, an old snapshot finds millions of records.
+    if (records % records_between_yields == 0) io::yield();
+    ASSIGN_OR_RETURN(const page::Record record, read_record(history, lsn, head, buffer));
     Decoder payload(record.payload);
     lsn = record.previous;
     if (record.kind == page::RecordKind::change) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <cstring>
@@ -34,7 +35,8 @@ int perform(Prepare prepare) {
 
 class RealFile final : public File {
  public:
-  RealFile(Descriptor file, std::string path) : file_(std::move(file)), path_(std::move(path)) {}
+  RealFile(Descriptor file, std::string path, bool is_temporary = false)
+      : file_(std::move(file)), path_(std::move(path)), is_temporary_(is_temporary) {}
 
   // Closing a removed file frees its blocks, which takes too long to do on a worker.
   ~RealFile() override {
@@ -46,6 +48,7 @@ class RealFile final : public File {
   }
 
   Status read(uint64_t offset, std::span<char> buffer) override {
+    if (is_temporary_ && buffer.size() < block_size && read_from_kernel_cache(offset, buffer)) return {};
     while (!buffer.empty()) {
       const int result = perform([&](io_uring_sqe* entry) {
         io_uring_prep_read(entry, file_.number(), buffer.data(), buffer.size(), offset);
@@ -119,8 +122,15 @@ class RealFile final : public File {
     return {};
   }
 
+  // A system call costs far less than the turn of a busy worker that the ring would take.
+  bool read_from_kernel_cache(uint64_t offset, std::span<char> buffer) {
+    const iovec part{buffer.data(), buffer.size()};
+    return preadv2(file_.number(), &part, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(buffer);
+  }
+
   Descriptor file_;
   const std::string path_;
+  const bool is_temporary_;
 };
 
 Result<Descriptor> open_path(const std::string& path, int flags) {
@@ -142,7 +152,7 @@ class FileSystemDisk final : public Disk {
 
   Result<std::unique_ptr<File>> open_temporary(const std::string& directory) override {
     ASSIGN_OR_RETURN(Descriptor file, open_path(directory, O_RDWR | O_TMPFILE));
-    return std::make_unique<RealFile>(std::move(file), "a temporary file in " + directory);
+    return std::make_unique<RealFile>(std::move(file), "a temporary file in " + directory, true);
   }
 
   Status rename(const std::string& from, const std::string& to) override {

@@ -7,7 +7,7 @@ namespace {
 constexpr size_t first_batch_rows = 16;
 constexpr size_t small_batch_rows = 64;
 constexpr size_t largest_batch_rows = 1024;
-constexpr size_t batches_between_yields = 8;
+constexpr size_t batches_between_yields = 32;
 
 // A bound that is longer than any key selects the same keys when it is cut to one byte more.
 Bytes clip(Bytes bound) { return bound.substr(0, max_key_bytes + 1); }

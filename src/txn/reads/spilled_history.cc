@@ -72,7 +72,7 @@ Status SpilledHistory::save_until(Lsn position) {
 }
 
 Status SpilledHistory::read(Lsn from, std::span<char> out) {
-  while (!out.empty() && !tail_.read(from, out)) {
+  while (!out.empty() && (from < tail_.oldest() || !tail_.read(from, out))) {
     const Lsn saved_end = end_;
     Status status;
     size_t size = 0;
