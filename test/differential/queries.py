@@ -124,7 +124,8 @@ class QueryMaker:
         sample = self.rng.sample(columns, self.rng.randint(1, 2))
         kind = self.rng.choice(["star", "key", "key", "scalars", "distinct", "total", "groups"])
         if kind == "star":
-            return f"SELECT * {source} {self.maybe(0.2, lambda: f'FOR UPDATE OF {first.name}')}", False
+            locks = self.chance(0.2) and "LEFT JOIN" not in source  # We refuse to lock through an outer join.
+            return f"SELECT * {source} {f'FOR UPDATE OF {first.name}' if locks else ''}", False
         if kind == "total":
             return f"SELECT {', '.join(map(self.aggregate, sample))} {source}", False
         if kind == "key" and first.keys():

@@ -35,7 +35,7 @@ class StatementMaker(QueryMaker):
 
     def insert_from_itself(self, table):
         changed = self.rng.choice(table.columns)
-        outputs = [f"{self.value(column)}::{column.type.name}" if column is changed else column.name for column in table.columns]
+        outputs = [f"({self.value(column)})::{column.type.name}" if column is changed else column.name for column in table.columns]
         order = ", ".join(str(position + 1) for position in range(len(outputs)))
         return self.statement(f"INSERT INTO {table.name} SELECT {', '.join(outputs)} FROM {table.name} {self.where(table)} "
                               f"ORDER BY {order} LIMIT 8 ON CONFLICT DO NOTHING {self.returning(table)}")

@@ -27,9 +27,9 @@ def judge(twins, statement_of, expression, operands):
     # PostgreSQL computes some constants while it plans and others only if it reaches them, and
     # promises no order. So an operand that fails alike in both may be reached in one alone.
     failures = {ours.sqlstate, theirs.sqlstate} - {None}
-    if all(sqlstate.startswith("22") for sqlstate in failures):
+    if all(sqlstate.startswith(("22", "0A")) for sqlstate in failures):
         outcomes = [twins.run(statement_of(operand)) for operand in operands if operand != expression]
-        if failures and failures <= {one.sqlstate for one, other in outcomes if one == other}:
+        if failures & {one.sqlstate for one, other in outcomes if one == other}:
             return "other operand failed first"
     return difference(statement, ours, theirs)
 

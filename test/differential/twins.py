@@ -27,6 +27,12 @@ class Outcome:
     message: str = field(default="", compare=False)
 
 
+def describe(statement, result, column):
+    # The modifier that PostgreSQL reports for a choice depends on whether its planner has made the choice.
+    is_choice = "CASE" in statement.text or "coalesce" in statement.text
+    return result.fname(column), result.ftype(column), None if is_choice else result.fmod(column)
+
+
 def outcome_of(connection, statement):
     raw = connection.pgconn
     if statement.parameters or statement.binary:
@@ -42,7 +48,7 @@ def outcome_of(connection, statement):
     fields = range(result.nfields)
     rows = [[result.get_value(row, column) for column in fields] for row in range(result.ntuples)]
     return Outcome(tag=result.command_status, transaction=transaction,
-                   columns=[(result.fname(column), result.ftype(column), result.fmod(column)) for column in fields],
+                   columns=[describe(statement, result, column) for column in fields],
                    rows=rows if statement.ordered else sorted(rows, key=repr))
 
 

@@ -88,7 +88,6 @@ class ColumnReader {
       case PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT:
         require_no_default();
         read_.default_expression = constraint.raw_expr;
-        column_.default_text = deparse_expression(*constraint.raw_expr);
         return;
       case PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY:
         column_.identity = *constraint.generated_when == 'a' ? Identity::kAlways : Identity::kByDefault;

@@ -70,7 +70,9 @@ void TableDraft::add_column(const PgQuery__ColumnDef& definition) {
 
   ColumnDefinition read = read_column(definition);
   Column& column = read.column;
-  if (read.default_expression != nullptr) bind_default(*read.default_expression, column, planner_);
+  if (const Node* written = read.default_expression) {
+    column.default_text = stored_text(*written, *bind_default(*written, column, planner_), execution_.time());
+  }
   if (column.sequence) {
     column.sequence->name = choose_name(column.name, "seq", true);
     column.sequence->counter = execution_.session().catalog.catalog().new_counter(column.sequence->start);
@@ -90,9 +92,13 @@ void TableDraft::add_index(std::string_view name, IndexKind kind, std::vector<In
               .name = std::string(name),
               .kind = kind,
               .columns = std::move(columns)};
-  std::vector<std::string_view> names;
+  std::vector<std::string> names;
   for (const IndexColumn& column : index.columns) {
-    names.emplace_back(table_.columns[column.column].name);
+    const std::string& column_name = table_.columns[column.column].name;
+    std::string part = column_name;
+    for (int repeat = 1; std::ranges::count(names, part) > 0; ++repeat)
+      part = column_name + std::to_string(repeat);
+    names.push_back(std::move(part));
     if (index.is_primary()) table_.columns[column.column].not_null = true;
   }
   if (!name.empty()) {
@@ -128,15 +134,16 @@ void TableDraft::finish() {
 
 void TableDraft::add_check(const PgQuery__Constraint& constraint) {
   std::set<std::string_view> columns;
-  sql::visit(*bind_check(*constraint.raw_expr, table_, planner_), [&](const Expression& node) {
+  const Expression& bound = *bind_check(*constraint.raw_expr, table_, planner_);
+  sql::visit(bound, [&](const Expression& node) {
     if (node.kind == ExpressionKind::kColumn) columns.insert(node.name);
     return true;
   });
   std::string name = constraint.conname;
   if (name.empty()) name = choose_name(columns.size() == 1 ? *columns.begin() : "", "check", false);
   if (has_constraint(name)) fail_duplicate_constraint(name);
-  table_.checks.push_back(
-      {execution_.session().catalog.catalog().new_id(), name, deparse_expression(*constraint.raw_expr)});
+  table_.checks.push_back({execution_.session().catalog.catalog().new_id(), name,
+                           stored_text(*constraint.raw_expr, bound, execution_.time())});
 }
 
 void TableDraft::add_key(const PendingConstraint& pending) {

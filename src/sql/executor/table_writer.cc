@@ -55,7 +55,14 @@ const Index* TableWriter::try_insert(Execution& execution, const Value* row,
   Transaction& transaction = execution.transaction();
   std::optional<Savepoint> before;
   if (arbiters.size() > 1) before = or_fail(transaction.savepoint());
+  // An entry with a NULL ends in the primary key, so if it exists, it is the primary key that is taken.
+  const auto arbitrates = [&](const Index* index) {
+    return std::ranges::count(arbiters, index) > 0 &&
+           std::ranges::none_of(index->columns,
+                                [&](const IndexColumn& part) { return row[part.column].is_null(); });
+  };
   const auto taken = std::ranges::find_if(arbiters, [&](const Index* index) {
+    if (!arbitrates(index)) return false;
     const InsertOutcome outcome = try_add_entry(execution, *index, row);
     if (outcome == InsertOutcome::exists_after_snapshot) {
       fail(Status(Code::conflict, "the conflicting row is newer than the transaction's snapshot"));
@@ -68,7 +75,7 @@ const Index* TableWriter::try_insert(Execution& execution, const Value* row,
 
   if (table_.row_ids) add_row_without_key(execution);
   for (const Index& index : table_.indexes) {
-    if (std::ranges::count(arbiters, &index) == 0) add_entry(execution, index, row);
+    if (!arbitrates(&index)) add_entry(execution, index, row);
   }
   return nullptr;
 }

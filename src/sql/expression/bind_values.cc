@@ -92,7 +92,10 @@ const Expression* NodeBinder::bind_constant(const PgQuery__AConst& constant) {
     case PG_QUERY__A__CONST__VAL_BOOLVAL:
       return make_constant(kBool, Value::of_bool(constant.boolval->boolval != 0), arena_);
     case PG_QUERY__A__CONST__VAL_SVAL:
-      return make_constant(kUnknown, Value::of_bytes(constant.sval->sval), arena_);
+      return make_node({.kind = kConstant,
+                        .index = static_cast<uint32_t>(constant.location),
+                        .constant = Value::of_bytes(arena_.copy(constant.sval->sval))},
+                       {}, arena_);
     default:
       unsupported("a bit string");
   }

@@ -18,7 +18,7 @@
 namespace spillway::sql {
 
 enum class ExpressionKind : uint8_t {
-  kConstant,    // `constant`
+  kConstant,    // `constant`. For a quoted literal of unknown type, `index` is its offset in the text.
   kParameter,   // context.parameters[index]
   kColumn,      // context.row[index]
   kComparison,  // arguments[0] `comparison` arguments[1]

@@ -74,8 +74,8 @@ std::vector<const Expression*> conjuncts_of(const Expression& condition) {
 }
 
 bool equivalent(const Expression& left, const Expression& right) {
-  if (left.kind != right.kind || left.type != right.type || left.index != right.index) return false;
-  if (left.kind == kColumn) return true;
+  if (left.kind != right.kind || left.type != right.type) return false;
+  if (left.kind == kColumn || left.kind == kParameter) return left.index == right.index;
   if (left.kind == kConstant) return identical(left.type, left.constant, right.constant);
   return left.comparison == right.comparison && left.evaluator == right.evaluator &&
          left.name == right.name && left.subquery == right.subquery && left.external == right.external &&

@@ -84,8 +84,22 @@ bool parses_to(std::string_view select, const Node& expression) try {
   return false;
 }
 
-std::string deparse_faithfully(const Node& expression) {
+const Node& respelled(const Node& expression, const Respellings& respellings, Arena& arena) {
+  const Node& copy = copy_of(expression, arena);
+  walk(copy, [&](const Node& node) {
+    if (node.node_case != PG_QUERY__NODE__NODE_A_CONST ||
+        node.a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
+      return true;
+    const auto found = respellings.find(node.a_const->location);
+    if (found != respellings.end()) node.a_const->sval->sval = const_cast<char*>(found->second.c_str());
+    return false;
+  });
+  return copy;
+}
+
+std::string deparse_faithfully(const Node& written, const Respellings& respellings) {
   Arena arena;
+  const Node& expression = respelled(written, respellings, arena);
   for (const Node* spelling : {&expression, &with_all_brackets(expression, arena)}) {
     const std::string select = deparse_as_select(*spelling);
     if (parses_to(select, expression)) return select.substr(kSelect.size());
@@ -96,8 +110,9 @@ std::string deparse_faithfully(const Node& expression) {
 }  // namespace
 
 // On a thread, because the library may need more stack than a task has.
-std::string deparse_expression(const Node& expression) {
-  return std::async(std::launch::async, deparse_faithfully, std::cref(expression)).get();
+std::string deparse_expression(const Node& expression, const Respellings& respellings) {
+  return std::async(std::launch::async, deparse_faithfully, std::cref(expression), std::cref(respellings))
+      .get();
 }
 
 }  // namespace spillway::sql

@@ -23,6 +23,13 @@ bool expects_expression(const Token& previous) {
          previous.is("offset");
 }
 
+// BETWEEN and IN read a quoted literal on their left anew for each comparison, perhaps as different
+// types, but a parameter has only one.
+bool repeats_left_side(const Token& previous, const Token& token) {
+  const bool may_end_literal = previous.kind == kPlainString || previous.is(')');
+  return may_end_literal && (token.is("between") || token.is("in") || token.is("not") || token.is("collate"));
+}
+
 // The type that PostgreSQL gives to the literal, if the token is one that can be replaced.
 std::optional<Type> literal_type(const Token& token) {
   if (token.kind == kPlainString) return TypeId::kUnknown;
@@ -50,6 +57,8 @@ bool Normalizer::normalize(std::string_view sql) {
   bool may_replace = true;
   for (Token token = lexer.next(); token.kind != kEnd; previous = token, token = lexer.next()) {
     if (token.kind == kParameter || previous.is(';') || literals_.size() > kMostLiterals) return false;
+    if (repeats_left_side(previous, token) && std::ranges::count(types_, Type(TypeId::kUnknown)) > 0)
+      return false;
     // In ORDER BY, GROUP BY and DISTINCT ON, a number may be the position of a column.
     if (token.is("by") || (token.is("on") && previous.is("distinct"))) may_replace = false;
     const std::optional<Type> type = may_replace ? literal_type(token) : std::nullopt;

@@ -6,6 +6,7 @@
 
 #include <pg_query/pg_query.pb-c.h>
 
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -35,7 +36,10 @@ class ParseTree {
   std::vector<ParsedStatement> statements_;
 };
 
+// New values for quoted literals, by their offset in the statement.
+using Respellings = std::map<uint32_t, std::string>;
+
 // An expression as SQL text that parses back to the same tree when it follows "SELECT ".
-std::string deparse_expression(const Node& expression);
+std::string deparse_expression(const Node& expression, const Respellings& respellings = {});
 
 }  // namespace spillway::sql

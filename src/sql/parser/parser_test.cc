@@ -138,7 +138,8 @@ TEST(Normalizer, LeavesLiteralsThatAParameterWouldChange) {
     ASSERT_TRUE(normalizer.normalize(text));
     EXPECT_EQ(normalizer.text(), text);
   }
-  for (const std::string_view text : {"", "BEGIN", "SELECT 1; SELECT 2", "SELECT $1, 2", "SELECT a = 1x"}) {
+  for (const std::string_view text : {"", "BEGIN", "SELECT 1; SELECT 2", "SELECT $1, 2", "SELECT a = 1x",
+                                      "SELECT ('1.5') BETWEEN a AND b"}) {
     EXPECT_FALSE(normalizer.normalize(text)) << text;
   }
 }

@@ -71,8 +71,8 @@ RowChange plan_set_clause(NodeList targets, const TargetTable& target, const Nam
 
   RowChange change{.old_row = target.slots.first, .new_row = planner.add_slots(target.table.columns.size())};
   for (size_t i = 0; i < targets.size(); ++i) {
-    reject(targets[i]->res_target->n_indirection > 0, "assigning to part of a column");
     const size_t position = target_column(target.table, targets[i]->res_target->name);
+    reject(targets[i]->res_target->n_indirection > 0, "assigning to part of a column");
     const Column& column = target.table.columns[position];
     const Slot slot = change.new_row + static_cast<Slot>(position);
     const Expression* value = values[i] == nullptr

@@ -3,6 +3,7 @@
 #include "sql/executor/sequences.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
+#include "sql/types/codec.h"
 
 namespace spillway::sql {
 namespace {
@@ -48,6 +49,20 @@ const Expression* bind_default(const Node& expression, const Column& column, Pla
 const Expression* bind_check(const Node& expression, const Table& table, Planner& planner) {
   const Names names(table.name, columns_of(table, 0, planner.arena()));
   return CheckClause(planner, names, "CHECK").bind_condition(&expression);
+}
+
+std::string stored_text(const Node& written, const Expression& bound, const TimeContext& time) {
+  Respellings respellings;
+  sql::visit(bound, [&](const Expression& node) {
+    if (node.kind != ExpressionKind::kCast || !node.argument(0).type.is(TypeId::kUnknown)) return true;
+    const Expression& literal = node.argument(0);
+    Arena arena;
+    const Value value = parse_text(node.type, literal.constant.bytes(), time, arena);
+    respellings[literal.index].clear();
+    append_text(node.type, value, TimeZone(), respellings[literal.index]);
+    return false;
+  });
+  return deparse_expression(written, respellings);
 }
 
 const Expression* plan_default(const Column& column, Planner& planner) {

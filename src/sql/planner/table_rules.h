@@ -11,6 +11,10 @@ const Expression* bind_default(const Node& expression, const Column& column, Pla
 // Over a frame that is just the table's row.
 const Expression* bind_check(const Node& expression, const Table& table, Planner& planner);
 
+// The text to keep in the catalog. A literal such as '2024-01-01' or 'now' is read once, here, so that
+// it means the same to sessions in other time zones and at later times.
+std::string stored_text(const Node& written, const Expression& bound, const TimeContext& time);
+
 // What the column gets when a statement gives it no value.
 const Expression* plan_default(const Column& column, Planner& planner);
 TableWriter plan_writer(const Table& table, Planner& planner);

@@ -82,8 +82,9 @@ class IntervalParser {
 
   void read_years_and_months(const Amount& years) {
     const int64_t months = saturated_value(scanner_.digits());
-    if (months >= kMonthsPerYear) overflow();
-    if (scanner_.peek() == '-') reject();
+    // PostgreSQL reads from the right, so it trips over the era of a date before its month.
+    if (months >= kMonthsPerYear && !is_letter(text_.back())) overflow();
+    if (months >= kMonthsPerYear || scanner_.peek() == '-') reject();
     months_ += Int128{years.whole} * years.sign * kMonthsPerYear;
     add({years.sign, months, 0}, kMonth);
   }

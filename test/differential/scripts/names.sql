@@ -106,3 +106,7 @@ SELECT row_number() OVER () FROM t -- 0A000
 SELECT g FROM t GROUP BY ROLLUP (g) -- 0A000
 SELECT * FROM t FULL JOIN u ON t.id = u.id -- 0A000
 SELECT t FROM t -- 0A000
+-- A quoted literal is read anew for each comparison.
+CREATE TABLE span (first date, last timestamp)
+INSERT INTO span VALUES ('2024-01-01', '2024-01-01 06:00')
+SELECT * FROM span WHERE ('2024-01-01 12:00' BETWEEN first AND last)
