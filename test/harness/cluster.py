@@ -1,6 +1,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -18,6 +19,9 @@ SPILLWAY = Path(os.environ.get("SPILLWAY", ROOT / "build" / "spillway"))
 
 # Flags of `spillway up`. Small enough for several clusters at once on two cores.
 SMALL = dict(memory_nodes=2, local_cache="16MiB", remote_memory="256MiB", log_limit="256MiB", database_workers=3)
+
+# A cluster hides the death of a node from its clients, so the logs are searched for one.
+BUG = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called)(.*\n){1,80}", re.IGNORECASE)
 
 
 def run_spillway(*arguments, check=True):
@@ -46,11 +50,14 @@ class Cluster:
             raise
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, failure=None, *_):
         self.run("down", check=False)
-        print(self.logs())  # pytest shows it if the test has failed.
+        if failure or "PYTEST_CURRENT_TEST" in os.environ:
+            print(self.logs())  # pytest shows it only if the test has failed.
+        bugs = [match[0] for log in self.directory.glob("logs/*.log") if (match := BUG.search(log.read_text(errors="replace")))]
         shutil.rmtree(self.directory)
         self._ports.release()
+        assert not bugs, "\n".join(bugs)
 
     def run(self, command, *arguments, check=True):
         return run_spillway(command, "--dir", self.directory, *arguments, check=check)
