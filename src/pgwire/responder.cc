@@ -44,10 +44,9 @@ void Responder::send_error(sql::Failure error) {
   if (leaves_commit_in_doubt(*error)) {
     replies_.clear();
     farewell_ = std::move(error);
-  } else if (error->state == sqlstate::kAdminShutdown) {
-    end(std::move(error));
+    return;
   }
-  if (has_ended()) return;
+  if (has_ended() || error->state == sqlstate::kAdminShutdown) return end(std::move(error));
   session_->fail();
   replies_.report(Severity::error, *error);
   // The second attempt confirms nothing, so it cannot be refused.
