@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <bit>
+#include <memory>
 #include <mutex>
 
 #include "io/task.h"
@@ -68,7 +69,12 @@ Locker* RowLocks::Bucket::pass_on(RowName name) {
 }
 
 RowLocks::RowLocks(LockWaits& waits, size_t expected_locks, uint64_t seed)
-    : waits_(waits), seed_(seed), buckets_(std::bit_ceil(expected_locks)) {}
+    : waits_(waits),
+      seed_(seed),
+      memory_(std::bit_ceil(expected_locks) * sizeof(Bucket)),
+      buckets_(reinterpret_cast<Bucket*>(memory_.data()), std::bit_ceil(expected_locks)) {
+  std::ranges::uninitialized_value_construct(buckets_);
+}
 
 RowName RowLocks::name_of(TreeId tree, Bytes key) const {
   return RowName{XXH3_64bits_withSeed(key.data(), key.size(), seed_) + raw(tree) * 0x9e3779b97f4a7c15};

@@ -8,12 +8,13 @@
 
 #include <atomic>
 #include <cstdint>
-#include <vector>
+#include <span>
 
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/latch.h"
 #include "io/intrusive_list.h"
+#include "memory/lazy_memory.h"
 #include "spillway/transaction.h"
 #include "txn/interrupt.h"
 #include "txn/locks/lock_waits.h"
@@ -67,7 +68,8 @@ class RowLocks {
 
   LockWaits& waits_;
   const uint64_t seed_;
-  std::vector<Bucket> buckets_;
+  const memory::LazyMemory memory_;  // For its huge pages: every lock lands on a random bucket.
+  const std::span<Bucket> buckets_;
 };
 
 }  // namespace spillway::txn
