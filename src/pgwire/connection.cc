@@ -41,9 +41,9 @@ void Connection::receive() {
   const auto patience =
       in_transaction ? settings_.idle_in_transaction_timeout() : settings_.idle_session_timeout();
   const Status received = link_.receive(patience.count() == 0 ? io::no_deadline : io::after(patience));
-  if (received.ok()) [[likely]]
-    return;
-  if (!received.is(Code::timed_out)) {
+  if (received.ok()) [[likely]] {
+    if (!skipping_to_sync_) extended_.prefetch(link_.inbox().unread());
+  } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));
   } else if (in_transaction) {
     responder_.end(failure(sqlstate::kIdleInTransactionSessionTimeout,
