@@ -124,6 +124,8 @@ class Transaction {
   // Starts to fetch the leaf that holds `key`, and returns at once. Only a hint; it needs no open
   // transaction.
   void prefetch(TreeId tree, Bytes key);
+  // The same for a scan of the keys that begin with `prefix`. A leaf may be fetched only in part.
+  void prefetch_prefix(TreeId tree, Bytes prefix);
 
   // ---- Writing. Except under read_committed, a key changed since the snapshot is a conflict.
 

@@ -4,6 +4,13 @@
 
 namespace spillway {
 
+bool advance_past_prefix(std::string& prefix) {
+  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
+  if (prefix.empty()) return false;
+  prefix.back() = static_cast<char>(prefix.back() + 1);
+  return true;
+}
+
 std::string to_hex(Bytes bytes) { return absl::BytesToHexString({bytes.data(), bytes.size()}); }
 
 }  // namespace spillway

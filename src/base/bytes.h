@@ -42,6 +42,9 @@ inline char* copy_bytes(char* to, Bytes from) {
   return to + from.size();
 }
 
+// Makes `prefix` the first key after all that begin with it. False if there is none.
+bool advance_past_prefix(std::string& prefix);
+
 // For messages about keys and damaged data.
 std::string to_hex(Bytes bytes);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "sql/types/array.h"
 #include "sql/types/error.h"
 
@@ -23,7 +24,8 @@ void KeyHint::prefetch(Transaction& transaction, EvaluationContext& context, std
   } catch (const SqlError&) {
     return;
   }
-  transaction.prefetch(tree, buffer);
+  if (is_whole_key) return transaction.prefetch(tree, buffer);
+  transaction.prefetch_prefix(tree, buffer);
 }
 
 void KeyRanges::compute(const KeySearch& search, EvaluationContext& context) {

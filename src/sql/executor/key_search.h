@@ -42,6 +42,7 @@ struct KeyHint {
 
   TreeId tree{};
   std::vector<KeyPart> parts;
+  bool is_whole_key = true;  // Otherwise all the keys that begin with the parts are wanted.
 };
 
 class KeyRanges {

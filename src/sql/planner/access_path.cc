@@ -189,6 +189,16 @@ bool AccessPath::finds_one_row() const {
          std::ranges::none_of(search.equal, &KeyPart::is_list);
 }
 
+KeyHint AccessPath::hint() const {
+  const auto is_plain = [](const KeyPart& part) {
+    return !part.is_list && !part.value->depends_on.statement;
+  };
+  if (index == nullptr || search.ranged || direction == Direction::backward ||
+      !std::ranges::all_of(search.equal, is_plain))
+    return {};
+  return {index->tree, search.equal, finds_one_row()};
+}
+
 int AccessPath::rank() const {
   if (index == nullptr) return 0;
   if (finds_one_row()) return 1000;
@@ -221,8 +231,7 @@ std::unique_ptr<Scan> make_scan(const TableSlots& slots, std::string_view alias,
   scan->direction = path.direction;
   scan->searched = planner.all_of(path.searched);
   scan->filter = planner.all_of(path.remaining);
-  if (!path.search.ranged && path.direction == Direction::forward)
-    planner.hint(scan->tree(), path.search.equal);
+  planner.hint(path.hint());
   return scan;
 }
 

@@ -21,6 +21,8 @@ struct AccessPath {
   // A whole unique key first, then more equal columns, then tighter bounds, then the wanted order.
   int rank() const;
   bool finds_one_row() const;
+  // Where it will begin to read. It has no parts if that is not simply a key or the start of a prefix.
+  KeyHint hint() const;
 
   const Index* index = nullptr;
   KeySearch search;

@@ -186,7 +186,7 @@ class InsertPlanner {
       std::vector<KeyPart> key;
       for (const IndexColumn& column : index.columns)
         key.push_back({key_field(table_, column), row[column.column].value});
-      if (index.is_unique()) planner_.hint(index.tree, key);
+      if (index.is_unique()) planner_.hint({index.tree, std::move(key)});
     }
   }
 

@@ -34,15 +34,6 @@ OperatorPointer one_empty_row() {
   return values;
 }
 
-KeyHint entry_of(const AccessPath& path) {
-  const auto is_repeatable = [](const KeyPart& part) {
-    return !part.is_list && !part.value->depends_on.statement;
-  };
-  const bool is_exact = path.depends_on_outer_row && !path.search.ranged &&
-                        std::ranges::all_of(path.search.equal, is_repeatable);
-  return is_exact ? KeyHint{path.index->tree, path.search.equal} : KeyHint();
-}
-
 // The outer side's order holds, or the inner side's if there is only one outer row.
 Joined combine(OperatorPointer root, const Joined& outer, const Joined& inner) {
   return {std::move(root), outer.has_one_row && inner.has_one_row,
@@ -148,7 +139,8 @@ class JoinPlanner {
           conditions, [&](const Expression* condition) { return hashed_side(*condition, item).has_value(); });
       if (outer.starts_once || path.depends_on_outer_row || path.finds_one_row() || !can_hash) {
         return {make_scan(relation.table_slots(), relation.alias, path, planner_), path.finds_one_row(),
-                path.finds_one_row() || path.gives_order, entry_of(path)};
+                path.finds_one_row() || path.gives_order,
+                path.depends_on_outer_row ? path.hint() : KeyHint()};
       }
     }
     return {outer.starts_once ? read_alone(item, conditions) : read_through_hash(item, std::move(conditions)),

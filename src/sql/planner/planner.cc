@@ -53,18 +53,20 @@ const Expression* Planner::all_of(Expressions conditions) {
   return conditions.empty() ? nullptr : make_conjunction(conditions, arena());
 }
 
-void Planner::hint(TreeId tree, std::span<const KeyPart> key) {
+void Planner::hint(KeyHint key) {
   const auto is_known_early = [](const KeyPart& part) {
-    return !part.is_list && part.value->depends_on.same_for_all_rows() && !part.value->depends_on.statement;
+    return part.value->depends_on.same_for_all_rows() && !part.value->depends_on.statement;
   };
-  if (key.empty() || plan_.hints.size() == kMaxHints || !std::ranges::all_of(key, is_known_early)) return;
-  plan_.hints.push_back({tree, {key.begin(), key.end()}});
-  for (const KeyPart& part : key) {
+  if (key.parts.empty() || plan_.hints.size() == kMaxHints || !std::ranges::all_of(key.parts, is_known_early))
+    return;
+
+  for (const KeyPart& part : key.parts) {
     sql::visit(*part.value, [&](const Expression& node) {
       if (node.kind == ExpressionKind::kParameter) plan_.hinted_parameters.push_back(node.index);
       return true;
     });
   }
+  plan_.hints.push_back(std::move(key));
 }
 
 bool is_in_public(std::string_view schema, bool searches_public) {

@@ -43,7 +43,7 @@ class Planner {
   const Expression* all_of(Expressions conditions);
 
   // Has the leaf of this key prefetched, if it is known from the parameters alone.
-  void hint(TreeId tree, std::span<const KeyPart> key);
+  void hint(KeyHint key);
 
   // The names of the queries around the subquery that is being planned, outermost first.
   std::vector<const Names*>& enclosing_names() { return enclosing_names_; }

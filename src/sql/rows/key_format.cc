@@ -168,13 +168,6 @@ void append_text_prefix(const KeyField& field, std::string_view beginning, std::
   key.pop_back();
 }
 
-bool advance_past_prefix(std::string& prefix) {
-  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
-  if (prefix.empty()) return false;
-  prefix.back() = static_cast<char>(prefix.back() + 1);
-  return true;
-}
-
 void skip_key(const KeyField& field, Bytes& key) {
   if (field.nullable) {
     const bool is_null = key.front() != kNotNull;

@@ -27,9 +27,6 @@ void append_not_null_prefix(const KeyField& field, std::string& key);
 // What every text with this beginning begins with.
 void append_text_prefix(const KeyField& field, std::string_view beginning, std::string& key);
 
-// Makes `prefix` the first key after all that begin with it. False if there is none.
-bool advance_past_prefix(std::string& prefix);
-
 // Removes one field from the front of `key`.
 void skip_key(const KeyField& field, Bytes& key);
 

@@ -117,13 +117,19 @@ void Reader::release(Scan* scan) {
     idle_scans_.push_back(std::move(owned));
 }
 
-void Reader::prefetch(TreeId tree_id, Bytes key) {
+void Reader::prefetch(TreeId tree_id, Bytes key, Extent extent) {
   const Tree* tree = context_.find_tree(tree_id);
   if (tree == nullptr || key.size() > max_key_bytes) return;
   // No lock is held, so it takes a snapshot to keep the base from being destroyed meanwhile.
   Engine& engine = context_.engine();
   const RootId base = tree->sole_root_at(slot_->pin(engine.tail())).value_or(no_root);
-  if (base != no_root) engine.forest().prefetch(base, make_row_key(key, stored_key_));
+  const Bytes stored_key = make_row_key(key, stored_key_);
+  if (base != no_root && extent == Extent::key) engine.forest().prefetch(base, stored_key);
+  if (base != no_root && extent == Extent::prefix) {
+    std::string end(stored_key);
+    advance_past_prefix(end);
+    engine.forest().prefetch(base, page::KeySpan{stored_key, end});
+  }
   update_pin();
 }
 

@@ -52,7 +52,8 @@ class Reader {
   Result<bool> get(const ReadView& view, TreeId tree, Bytes key, std::string& value);
   Result<Scan*> open_scan(ReadView& view, TreeId tree, const KeyRange& range, Direction direction);
   void release(Scan* scan);
-  void prefetch(TreeId tree, Bytes key);
+  enum class Extent : uint8_t { key, prefix };
+  void prefetch(TreeId tree, Bytes key, Extent extent);
 
   // Checks that the view and the tree can still be read.
   Result<Tree*> enter(const ReadView& view, TreeId tree);
