@@ -3,9 +3,19 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/units.h"
 #include "io/task.h"
 
 namespace spillway::log {
+namespace {
+
+constexpr io::Duration poll_interval = std::chrono::milliseconds(2);
+// Time that was not used may be saved up for this long.
+constexpr io::Duration burst = std::chrono::milliseconds(20);
+constexpr int advance_divisor = 256;
+constexpr uint64_t most_in_advance = 1 * MiB;
+
+}  // namespace
 
 bool Admission::try_acquire(size_t bytes, Lsn limit) {
   if (granted_end_.fetch_add(bytes, std::memory_order_relaxed) + bytes <= raw(limit)) return true;
@@ -16,44 +26,58 @@ bool Admission::try_acquire(size_t bytes, Lsn limit) {
 Status Admission::acquire(size_t bytes, io::Deadline deadline) {
   if (try_acquire(bytes, free_until_.load(std::memory_order_acquire))) [[likely]]
     return {};
+  ASSIGN_OR_RETURN(std::optional<io::Instant> turn, acquire_or_refuse(bytes));
+  if (turn && *turn <= io::now()) return {};
   delayed_.add();
-  // Space comes back in large steps and seldom runs out, so polling serves as well as a queue.
-  for (io::Duration delay = delay_for(bytes);; delay = std::chrono::milliseconds(2)) {
-    RETURN_IF_ERROR(io::sleep_until(std::min(io::after(delay), deadline)));
-    bool granted = false;
-    RETURN_IF_ERROR(acquire_or_refuse(bytes, granted));
-    if (granted) return {};
+  while (!turn) {
+    // Space comes back in large steps and seldom runs out, so polling serves as well as a queue.
     if (io::now() >= deadline) return error(Code::timed_out, "timed out waiting for log space");
+    RETURN_IF_ERROR(io::sleep_until(std::min(io::after(poll_interval), deadline)));
+    ASSIGN_OR_RETURN(turn, acquire_or_refuse(bytes));
   }
+  Status slept = io::sleep_until(std::min(*turn, deadline));
+  if (!slept.ok()) release(bytes);
+  return slept;
 }
 
-io::Duration Admission::delay_for(size_t bytes) const {
-  const std::lock_guard guard(latch_);
-  const Lsn end{granted_end_.load(std::memory_order_relaxed) + bytes};
-  if (end <= space_.slow_from || end > space_.refuse_from) return {};
-  const double nearness = static_cast<double>(end - space_.slow_from) /
-                          static_cast<double>(space_.refuse_from - space_.slow_from);
-  return std::chrono::duration_cast<io::Duration>(longest_delay * nearness * nearness * nearness);
+io::Instant Admission::pay_for_granted_bytes() {
+  const io::Instant now = io::now();
+  paid_at_ = std::max(paid_at_, now - burst);
+  pay_until(std::min(Lsn{granted_end_.load(std::memory_order_relaxed)}, space_.refuse_from));
+  const io::Instant turn = paid_at_;
+  // Paying a little in advance keeps the next requests on the fast path.
+  if (turn + horizon / advance_divisor <= now && paid_until_ < space_.refuse_from) {
+    pay_until(paid_until_ + std::min((space_.refuse_from - paid_until_) / advance_divisor, most_in_advance));
+  }
+  update_free_until();
+  return turn;
 }
 
-Status Admission::acquire_or_refuse(size_t bytes, bool& granted) {
+void Admission::pay_until(Lsn position) {
+  if (position <= paid_until_) return;
+  const double share =
+      static_cast<double>(position - paid_until_) / static_cast<double>(space_.refuse_from - paid_until_);
+  paid_at_ += std::chrono::duration_cast<io::Duration>(horizon * share);
+  paid_until_ = position;
+}
+
+Result<std::optional<io::Instant>> Admission::acquire_or_refuse(size_t bytes) {
   const std::lock_guard guard(latch_);
   RETURN_IF_ERROR(final_refusal_);
   const Lsn limit = std::min(space_.refuse_from, buffer_limit_);
-  granted = try_acquire(bytes, limit);
-  if (granted) return {};
+  if (try_acquire(bytes, limit)) return std::optional(pay_for_granted_bytes());
   if (limit != stuck_at_ || stuck_since_ == io::no_deadline) {
     stuck_at_ = limit;
     stuck_since_ = io::now();
   }
-  if (io::now() - stuck_since_ < patience) return {};
+  if (io::now() - stuck_since_ < patience) return std::optional<io::Instant>();
   refused_.add();
-  if (limit == space_.refuse_from) return {space_.code, space_.cause};
+  if (limit == space_.refuse_from) return Status(space_.code, space_.cause);
   return error(Code::unavailable, "a majority of the storage nodes is not taking the log");
 }
 
 void Admission::update_free_until() {
-  const Lsn free_until = std::min({space_.slow_from, space_.refuse_from, buffer_limit_});
+  const Lsn free_until = std::min({paid_until_, space_.refuse_from, buffer_limit_});
   free_until_.store(final_refusal_.ok() ? free_until : no_lsn, std::memory_order_release);
   if (std::min(space_.refuse_from, buffer_limit_) > stuck_at_) stuck_since_ = io::no_deadline;
 }

@@ -1,11 +1,14 @@
 // Admission decides when a commit may have log space (P4, R10). Any thread may call it.
 //   M1. The bytes that it has granted never reach beyond the limit in force when they were granted.
-//   M2. From `slow_from` on, each request is delayed, the more the nearer the limit is.
+//   M2. It grants bytes no faster than would use up the remaining room in `horizon`, in order of
+//       arrival. So it delays nobody while there is plenty, matches the flusher's pace while that is
+//       too slow, and reaches the limit within a few horizons once the flusher has stopped.
 //   M3. Nobody waits for ever. Once the log has been stuck for `patience`, requests are refused at
 //       once, so that commits which queue behind one another's locks do not each wait their turn.
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -17,7 +20,6 @@
 namespace spillway::log {
 
 struct SpaceLimit {
-  Lsn slow_from = max_lsn;
   Lsn refuse_from = max_lsn;
   // What a refused client is told.
   Code code = Code::overloaded;
@@ -26,10 +28,10 @@ struct SpaceLimit {
 
 class Admission {
  public:
-  static constexpr io::Duration patience = std::chrono::seconds(2);
-  static constexpr io::Duration longest_delay = std::chrono::milliseconds(100);
+  static constexpr io::Duration horizon = std::chrono::milliseconds(250);
+  static constexpr io::Duration patience = std::chrono::milliseconds(1500);
 
-  explicit Admission(Lsn start) : granted_end_(raw(start)) {}
+  explicit Admission(Lsn start) : granted_end_(raw(start)), paid_until_(start) {}
 
   Status acquire(size_t bytes, io::Deadline deadline);
   // Gives back granted bytes that were not appended.
@@ -45,8 +47,10 @@ class Admission {
 
  private:
   bool try_acquire(size_t bytes, Lsn limit);
-  io::Duration delay_for(size_t bytes) const;
-  Status acquire_or_refuse(size_t bytes, bool& granted);
+  // When the caller may use the bytes that it has now got. Nothing if there is no room yet.
+  Result<std::optional<io::Instant>> acquire_or_refuse(size_t bytes);
+  io::Instant pay_for_granted_bytes();
+  void pay_until(Lsn position);
   void update_free_until();
 
   alignas(cache_line_bytes) std::atomic<uint64_t> granted_end_;
@@ -58,6 +62,9 @@ class Admission {
   Status final_refusal_;
   io::Instant stuck_since_ = io::no_deadline;
   Lsn stuck_at_ = no_lsn;
+  // Bytes are paid for in time. The log up to the one has cost the time up to the other.
+  Lsn paid_until_;
+  io::Instant paid_at_;
 
   Counter delayed_;
   Counter refused_;

@@ -1,6 +1,8 @@
 // A keeper short of space, and one that is given bad input.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "base/checksum.h"
 #include "log/testing/simulated_keepers.h"
 #include "log/wire.h"
@@ -43,14 +45,19 @@ TEST_F(Space, IsKeptForALaggardWhileThereIsPlenty) {
 TEST_F(Space, RunningOutSlowsCommitsThenRefusesThemAndStillAllowsAFailover) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& first = keepers.elect();
-    const auto time_for = [&](uint64_t bytes) {
+    std::vector<io::Duration> waits;
+    Status status;
+    while (status.ok()) {
       const io::Instant began = io::now();
-      CHECK_OK(first.commit_bytes(bytes));
-      return io::now() - began;
-    };
-    const io::Duration with_room = time_for(700 * KiB);
-    EXPECT_GT(time_for(250 * KiB), 5 * with_room);
-    EXPECT_THAT(first.commit_bytes(100 * KiB).to_string(), HasSubstr("the log is at its limit"));
+      status = first.commit_bytes(1000);
+      waits.push_back(io::now() - began);
+    }
+    EXPECT_THAT(status.to_string(), HasSubstr("the log is at its limit"));
+    const auto sum = [](auto from, auto until) { return std::accumulate(from, until, io::Duration()); };
+    EXPECT_GT(sum(waits.end() - 51, waits.end() - 1), 5 * sum(waits.begin(), waits.begin() + 50));
+    const auto first_slowed = std::ranges::find_if(waits, [](io::Duration wait) { return wait > 2ms; });
+    EXPECT_GT(first_slowed - waits.begin(), 700);
+    EXPECT_LT(sum(first_slowed, waits.end()), 5s);
 
     first.crash();
     SimulatedPrimary& second = keepers.elect();
@@ -112,6 +119,7 @@ TEST_F(BadInput, IsRefusedWithAReasonAndChangesNothing) {
     EXPECT_THAT(refusal_of_append(end, flipped), HasSubstr("checksum"));
     EXPECT_THAT(refusal_of_append(end, without_records), HasSubstr("malformed"));
     EXPECT_THAT(refusal_of_append(end + 8, group), HasSubstr("the log ends at"));
+    EXPECT_THAT(refusal_of_append(Lsn{raw(end) - 8}, group), HasSubstr("inside one of these groups"));
 
     ASSERT_OK(primary.commit("after"));
     EXPECT_THAT(keepers.durable_log(0), ElementsAre("before", "after"));

@@ -54,8 +54,7 @@ TEST_F(TailTest, WhatIsNotDurableIsNeverOverwritten) {
 
 TEST_F(TailTest, WritesAreSlowedThenRefusedWithTheCauseThenAcceptedAgain) {
   simulation.run([&] {
-    tail.set_space_limit(
-        {.slow_from = Lsn{1008}, .refuse_from = Lsn{1024}, .cause = "the flusher is behind"});
+    tail.set_space_limit({.refuse_from = Lsn{1024}, .cause = "the flusher is behind"});
     const io::Duration free = time_to_append();
     const io::Duration slowed = time_to_append();
     EXPECT_LT(free, slowed);

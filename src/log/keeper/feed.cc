@@ -53,13 +53,13 @@ Status Feed::read_on_keeper(Lsn from, std::string& groups, io::Deadline deadline
     const Lsn durable = replica_.durable();
     const Lsn until = std::min(durable, from + std::max(batch_bytes, first_group_size(groups)));
     const Lsn reached = replica_.read(from + groups.size(), until, groups);
-    if (const size_t whole = reached == durable ? groups.size() : whole_groups_size(groups); whole > 0) {
+    if (const size_t whole = whole_groups_size(groups); whole > 0) {
       groups.resize(whole);
       return {};
     }
     if (reached < until) {
       RETURN_IF_ERROR(replica_.progress().wait(deadline));  // For the repair.
-    } else if (first_group_size(groups) == 0) {
+    } else if (first_group_size(groups) == 0 || reached == durable) {
       return error(Code::corrupt, "no group begins at position {} of the log", from);
     }
   }

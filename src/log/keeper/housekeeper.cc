@@ -89,11 +89,7 @@ void Housekeeper::describe_room(Report& report) const {
     report.room = provided;
     report.shortage = Shortage::disk;
   }
-  const auto before = [](Lsn position, uint64_t bytes) {
-    return Lsn{raw(position) - std::min(raw(position), bytes)};
-  };
-  report.refuse_from = before(report.room, room_kept_for_markers);
-  report.slow_from = before(report.refuse_from, capacity_bytes() / 4);
+  report.refuse_from = Lsn{raw(report.room) - std::min(raw(report.room), room_kept_for_markers)};
 
   // Log that no page store can take yet would hold up the reads of the pages that it changes.
   const Lsn can_apply_until = feed_.progress().can_apply_until;
@@ -101,7 +97,6 @@ void Housekeeper::describe_room(Report& report) const {
     report.refuse_from = can_apply_until;
     report.shortage = Shortage::page_store;
   }
-  report.slow_from = std::min(report.slow_from, before(report.refuse_from, capacity_bytes() / 256));
 }
 
 }  // namespace spillway::log

@@ -19,7 +19,7 @@ class Housekeeper {
 
   // The log before it is of no use to this node, and no majority depends on it.
   Lsn freeable() const;
-  // Fills in `room`, `slow_from`, `refuse_from` and `shortage`.
+  // Fills in `room`, `refuse_from` and `shortage`.
   void describe_room(Report& report) const;
 
  private:

@@ -1,5 +1,8 @@
 #include "log/keeper/log_file.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <bit>
 #include <mutex>
 
 #include "log/groups.h"
@@ -50,7 +53,7 @@ void LogFile::recover(Lsn base, Epoch adopted) {
   if (adopted != Epoch{}) {
     end = furthest_claim(base);
     std::string last_write;
-    read_from_disk(end, segments_.end_of_last(), last_write);
+    read_from_disk(end, segments_.end_of_run(end), last_write);
     end += whole_groups_size(last_write);
   }
   restart_at(end);
@@ -59,7 +62,7 @@ void LogFile::recover(Lsn base, Epoch adopted) {
 Lsn LogFile::furthest_claim(Lsn from) {
   Lsn furthest = from;
   io::AlignedBuffer buffer;
-  while (from < segments_.end_of_last()) {
+  for (from = segments_.skip_missing(from); from != max_lsn; from = segments_.skip_missing(from)) {
     const Stretch stretch = stretch_for(from, max_lsn);
     load(stretch, buffer);
     for (uint64_t number = sector_of(from); start_of_sector(number) < stretch.until; ++number) {
@@ -86,7 +89,8 @@ Lsn LogFile::read(Lsn from, Lsn until, std::string& out) {
 }
 
 Lsn LogFile::read_from_disk(Lsn from, Lsn until, std::string& out) {
-  io::AlignedBuffer buffer;
+  io::AlignedBuffer buffer = std::move(idle_read_buffer_);
+  const absl::Cleanup give_back = [&] { idle_read_buffer_ = std::move(buffer); };
   while (from < until) {
     const Stretch stretch = stretch_for(from, until);
     load(stretch, buffer);

@@ -66,6 +66,8 @@ class LogFile {
   Lsn base_{};
   uint32_t stamp_ = 0;
 
+  io::AlignedBuffer idle_read_buffer_;  // A new one costs a page fault for each block.
+
   io::Mutex writing_;
   io::AlignedBuffer write_buffer_;
   bool buffer_holds_last_block_ = false;

@@ -4,6 +4,8 @@
 
 #include <mutex>
 
+#include "log/groups.h"
+
 namespace spillway::log {
 namespace {
 
@@ -146,8 +148,13 @@ Status Replica::append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadli
   if (start > received())
     return error(Code::invalid_argument, "the log ends at {}, not at {}", received(), start);
   if (end <= received()) return {};
+  const Bytes known = groups.substr(0, received() - start);
+  if (whole_groups_size(known) != known.size()) {
+    return error(Code::invalid_argument, "the log ends at {}, which is inside one of these groups",
+                 received());
+  }
   if (segments_.index_of(end) != segments_.index_of(received())) needs_space_.notify();
-  log_.append(groups.substr(received() - start));
+  log_.append(groups.substr(known.size()));
   needs_sync_.notify();
   return {};
 }

@@ -10,6 +10,7 @@
 namespace spillway::log {
 namespace {
 
+constexpr size_t name_digits = 12;
 constexpr std::string_view segment_extension = ".log";
 constexpr std::string_view spare_extension = ".spare";
 
@@ -19,7 +20,9 @@ constexpr size_t zeros_at_once = 256 * KiB;
 std::optional<uint64_t> index_in(std::string_view name, std::string_view extension) {
   uint64_t index = 0;
   const auto [rest, failure] = std::from_chars(name.begin(), name.end(), index, 16);
-  if (failure != std::errc() || std::string_view(rest, name.end()) != extension) return std::nullopt;
+  if (failure != std::errc() || rest != name.begin() + name_digits ||
+      std::string_view(rest, name.end()) != extension)
+    return std::nullopt;
   return index;
 }
 
@@ -29,7 +32,7 @@ Segments::Segments(io::Environment& environment, std::string directory, uint64_t
     : environment_(environment), directory_(std::move(directory)), segment_bytes_(segment_bytes) {}
 
 std::string Segments::path_of(uint64_t index, std::string_view extension) const {
-  return fmt::format("{}/{:012x}{}", directory_, index, extension);
+  return fmt::format("{}/{:0{}x}{}", directory_, index, name_digits, extension);
 }
 
 Status Segments::open() {
@@ -66,6 +69,11 @@ Lsn Segments::end_of_run(Lsn position) const {
   return std::max(position, start_of(index));
 }
 
+Lsn Segments::skip_missing(Lsn position) const {
+  const auto next = files_.lower_bound(index_of(position));
+  return next == files_.end() ? max_lsn : std::max(position, start_of(next->first));
+}
+
 Status Segments::provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
   const std::lock_guard guard(changing_);
   if (files_.contains(index)) return {};
@@ -81,8 +89,12 @@ Status Segments::provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
 
 Status Segments::make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
   const std::string path = path_of(index, spare_extension);
-  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file,
-                   environment_.disk().open(path, {.create = true, .direct = true}));
+  Result<std::unique_ptr<io::File>> created =
+      environment_.disk().open(path, {.create = true, .direct = true});
+  // The open files still work, but what is written to them would not be found again.
+  if (created.status().is(Code::not_found))
+    environment_.halt(error(Code::io_error, "{} has been removed", directory_));
+  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, std::move(created));
   Status status = file->allocate(segment_bytes_);
   const io::AlignedBuffer zeros(std::min<size_t>(zeros_at_once, segment_bytes_));
   for (uint64_t offset = 0; status.ok() && offset < segment_bytes_ && !in_a_hurry(); offset += zeros.size()) {

@@ -32,8 +32,8 @@ class Segments {
   std::shared_ptr<io::File> find(uint64_t index) const;
   // The end of the unbroken run of segments in which `position` lies, or else `position`.
   Lsn end_of_run(Lsn position) const;
-  Lsn end_of_last() const { return files_.empty() ? Lsn{} : start_of(files_.rbegin()->first + 1); }
-  uint64_t disk_bytes() const { return (files_.size() + spares_.size()) * segment_bytes_; }
+  // The first position from this one on that lies in a segment, or else max_lsn.
+  Lsn skip_missing(Lsn position) const;
 
   // Makes sure that it exists. A new file is filled with zeros for as long as there is no hurry.
   Status provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry);

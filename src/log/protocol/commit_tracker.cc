@@ -114,9 +114,7 @@ CommitTracker::Space CommitTracker::space() const {
     const Report& report = report_of(node);
     return std::pair(keeper(node).votes() ? report.refuse_from : Lsn{}, report.shortage);
   });
-  const Lsn slow_from = membership_.majority(
-      [&](const io::Address& node) { return keeper(node).votes() ? report_of(node).slow_from : Lsn{}; });
-  return {std::min(slow_from, refuse_from), refuse_from, shortage};
+  return {refuse_from, shortage};
 }
 
 bool CommitTracker::has_lost_inheritance() const {

@@ -23,7 +23,6 @@ namespace spillway::log {
 class CommitTracker {
  public:
   struct Space {
-    Lsn slow_from{};
     Lsn refuse_from{};
     Shortage shortage{};
 

@@ -18,7 +18,7 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
   if (!is_surveying()) {
     if (report.promised < epoch_) return;  // It answers the survey.
     is_lost_ = report.promised > epoch_ || ballot.promised_to != writer_;
-    if (is_lost_) return;
+    if (is_lost_ || ballot.history.last_epoch() >= epoch_) return;  // Nobody can have adopted it yet.
   }
   roll_.note(node, report);
   ballots_[node] = {std::move(ballot), now};

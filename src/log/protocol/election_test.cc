@@ -63,6 +63,15 @@ TEST(Election, IsLostToARivalWithTheSameEpoch) {
   EXPECT_TRUE(election.is_lost());
 }
 
+TEST(Election, IgnoresABallotWithAHistoryFromTheFuture) {
+  Election election(me, members);
+  Voter a(0), b(1);
+  b.ballot.history = {{{Epoch{7}, Lsn{0}}}};
+  b.ballot.report.synced = Lsn{8};
+  canvass(election, {&a, &b});
+  EXPECT_FALSE(election.mandate());
+}
+
 TEST(Election, DoesNotCountOneNodeAtTwoAddresses) {
   Election election(me, members);
   Voter a(0), alias(1);

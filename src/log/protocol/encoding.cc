@@ -4,7 +4,7 @@ namespace spillway::log::encoding {
 namespace {
 
 // Far beyond any real value, and low enough that no sum of two overflows.
-constexpr uint64_t greatest_number = uint64_t{1} << 62;
+constexpr uint64_t greatest_number = uint64_t{1} << 59;
 constexpr io::Duration longest_duration = std::chrono::hours(1);
 constexpr size_t longest_host_name = 255;
 

@@ -42,7 +42,7 @@ enum class Standing : uint8_t {
   last = admitted,
 };
 
-// Why a keeper would like the writer to slow down.
+// Why a keeper wants commits refused from some position on.
 enum class Shortage : uint8_t { log_limit, page_store, disk, last = disk };
 
 // Commits stop this far short of a keeper's room, so that a full log can still change writers (R10).
@@ -67,14 +67,13 @@ struct Report {
   Lsn received{};
 
   Lsn room{};  // It cannot store anything beyond.
-  Lsn slow_from{};
   Lsn refuse_from{};
   Shortage shortage{};
 
   static auto fields(auto& m) {
     return std::tie(m.incarnation, m.standing, m.promised, m.adopted, m.membership_version, m.round, m.lease,
-                    m.start, m.checkpoint, m.durable, m.synced, m.received, m.room, m.slow_from,
-                    m.refuse_from, m.shortage);
+                    m.start, m.checkpoint, m.durable, m.synced, m.received, m.room, m.refuse_from,
+                    m.shortage);
   }
 };
 

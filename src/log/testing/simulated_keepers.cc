@@ -39,7 +39,7 @@ void follow_feed(SimulatedKeepers::Node& node, RedoFeed& feed) {
   for (Lsn applied = node.checkpoint; !io::is_cancelled();) {
     if (node.checkpoints) node.checkpoint = applied;
     feed.report({node.checkpoint, node.checkpoint, max_lsn});
-    const Status read = feed.read(applied, groups, io::after(20ms));
+    const Status read = feed.read(node.reads_feed ? applied : max_lsn, groups, io::after(20ms));
     if (read.is(Code::not_found)) applied = feed.oldest();
     if (!read.ok()) continue;
     CHECK(must(checked_groups_size(groups)) == groups.size());

@@ -69,6 +69,7 @@ class SimulatedKeepers {
     Keeper* keeper = nullptr;
     Status failure_to_open;
     bool trust_disk = false;
+    bool reads_feed = true;
     bool checkpoints = false;  // Whether the checkpoint follows what is fed.
     Lsn checkpoint{};
     std::map<Lsn, std::string> fed;  // The text of each group.

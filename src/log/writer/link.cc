@@ -101,10 +101,10 @@ Bytes Link::next_groups() {
   if (connection_.channel->queued_bytes() >= channel_limits.send_queue_bytes) return {};
 
   const size_t allowed = std::min(released - from, report.room - from - room_kept_for_markers);
+  std::string& buffer = context_.scratch;
   const auto read = [&](size_t size) {
-    if (buffer_.size() < size) buffer_.resize(size);
-    return context_.tail.read(from, std::span(buffer_).first(size)) ? Bytes(buffer_).substr(0, size)
-                                                                    : Bytes();
+    if (buffer.size() < size) buffer.resize(size);
+    return context_.tail.read(from, std::span(buffer).first(size)) ? Bytes(buffer).substr(0, size) : Bytes();
   };
   const Bytes bytes = read(std::min(allowed, batch_bytes));
   if (from + bytes.size() == released) return bytes;

@@ -22,6 +22,7 @@ class Link {
     const Mandate& mandate;
     const CommitTracker& tracker;
     const Tail& tail;
+    std::string& scratch;  // Nobody suspends while using it.
     std::function<Status(const io::Address&, const Report&)> on_report;
     std::function<void(const io::Address&)> on_disconnect;
   };
@@ -58,7 +59,6 @@ class Link {
   const io::Address keeper_;
   Connection connection_;
   bool is_lost_ = false;
-  std::string buffer_;
   io::TaskGroup task_;
 };
 

@@ -20,13 +20,12 @@ constexpr io::Duration announcement_delay = std::chrono::milliseconds(1);
 SpaceLimit limit_for(const CommitTracker::Space& space) {
   switch (space.shortage) {
     case Shortage::log_limit:
-      return {space.slow_from, space.refuse_from, Code::overloaded,
+      return {space.refuse_from, Code::overloaded,
               "the log is at its limit, because the checkpoint is not keeping up"};
     case Shortage::page_store:
-      return {space.slow_from, space.refuse_from, Code::overloaded,
-              "the storage nodes' flushers are not keeping up"};
+      return {space.refuse_from, Code::overloaded, "the storage nodes' flushers are not keeping up"};
     case Shortage::disk:
-      return {space.slow_from, space.refuse_from, Code::disk_full, "the disks of the storage nodes are full"};
+      return {space.refuse_from, Code::disk_full, "the disks of the storage nodes are full"};
   }
   UNREACHABLE();
 }
@@ -44,6 +43,7 @@ Replicator::Replicator(io::Environment& environment, WriterOptions options, Mand
           mandate_,
           tracker_,
           tail_,
+          scratch_,
           [this](const io::Address& keeper, const Report& report) { return on_report(keeper, report); },
           [this](const io::Address& keeper) {
             tracker_.on_disconnect(keeper);
@@ -78,6 +78,7 @@ Status Replicator::settle(io::Deadline deadline) {
   if (!is_marker_durable())
     return error(Code::conflict, "no storage node has the log that was chosen any more");
 
+  fell_idle_.notify();  // The page stores may now apply the inherited log.
   RETURN_IF_ERROR(io::sleep_until(mandate_.earlier_leases_end));
   RETURN_IF_ERROR(tail_.failure());
   is_settled_ = true;
@@ -149,7 +150,7 @@ void Replicator::update_space_limit(io::Instant now) {
     const std::string obstacle = tracker_.obstacle();
     if (space_ && is_settled_) spdlog::error("commits must wait: {}", obstacle);
     space_.reset();
-    tail_.set_space_limit({no_lsn, no_lsn, Code::unavailable, obstacle});
+    tail_.set_space_limit({no_lsn, Code::unavailable, obstacle});
   } else if (const CommitTracker::Space space = tracker_.space(); space != space_) {
     if (!space_ && is_settled_) spdlog::info("a majority of the storage nodes is back");
     space_ = space;

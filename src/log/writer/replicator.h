@@ -64,6 +64,7 @@ class Replicator {
   const Mandate mandate_;
   Tail tail_;
   CommitTracker tracker_;
+  std::string scratch_;
   const Link::Context link_context_;
 
   bool is_settled_ = false;
