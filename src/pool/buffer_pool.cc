@@ -89,6 +89,9 @@ Result<PinnedPage> BufferPool::create(PageId id, io::Deadline deadline) {
 }
 
 void BufferPool::prefetch(PageId id, const Need& need) {
+  // A hint about a hot page must not take its exclusive latch.
+  Entry& entry = parts_->directory[id];
+  if (const SharedPage page(entry); satisfies(entry, need)) return;
   parts_->loader.prefetch(id, need, purpose_of(need));
 }
 
