@@ -36,8 +36,8 @@ value. The differences were all about whether there is an error, or which.
   together must stay under 3% of the expressions.
 - The type modifier reported for a CASE or COALESCE that PostgreSQL's planner has decided.
 - A waiting UPDATE whose row got a new primary key fails with 40001; PostgreSQL follows the row.
-- Under SERIALIZABLE, the second of two racing inserts of a key gets 40001, where PostgreSQL says 23505 unless
-  the key had been read.
+- A SERIALIZABLE transaction that gets 23505 from a row newer than its snapshot, and goes on from a savepoint, gets
+  40001 at COMMIT. PostgreSQL lets it commit.
 
 ## Differences that the generators avoid
 - FOR UPDATE with an outer join is 0A000.

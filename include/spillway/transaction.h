@@ -55,7 +55,9 @@ enum class LockMode : uint8_t { shared, exclusive };
 enum class InsertOutcome : uint8_t {
   inserted,
   exists,
-  exists_after_snapshot,  // Only under snapshot: the key is taken by a row that reads do not show.
+  // The key is taken by a row that the snapshot does not show. A serializable transaction can then
+  // no longer commit; if it had read that key before, it gets a conflict at once instead.
+  exists_after_snapshot,
 };
 
 enum class Savepoint : uint32_t {};

@@ -101,6 +101,17 @@ TEST_F(Isolations, SerializableSeesPhantomsInsideItsRangesOnly) {
   });
 }
 
+TEST_F(Isolations, SerializableMayLearnOfANewerRowButThenCannotCommit) {
+  tell([&] {
+    Client old = client();
+    ASSERT_EQ(old.start(Isolation::serializable).value("read"), std::nullopt);
+    commit_rows({{"read", ""}, {"unread", ""}});
+    EXPECT_CODE(old.insert(first_tree, "read", ""), Code::conflict);
+    EXPECT_EQ(must(old.insert(first_tree, "unread", "")), InsertOutcome::exists_after_snapshot);
+    EXPECT_CODE(old.commit(), Code::conflict);
+  });
+}
+
 TEST_F(Isolations, SerializableForgetsNoReadHoweverManyThereAre) {
   tell([&] {
     Client reader = client();

@@ -45,6 +45,8 @@ Status Session::commit(const std::function<void()>& on_placed) {
 }
 
 Result<Lsn> Session::place() {
+  if (context_.reads().has_read_past_snapshot())
+    return context_.conflict("the transaction has seen a row that is newer than its snapshot");
   // A transaction that only reads takes its place in the serial order at its snapshot.
   if (context_.writes().empty()) return no_lsn;
   return committer_.place(reader_.transaction_snapshot_if_taken());

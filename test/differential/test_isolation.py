@@ -250,9 +250,7 @@ def test_second_insert_of_a_key_waits_for_the_first(story, clause, at_read_commi
     first.run("INSERT INTO hermitage VALUES (3, 30)")
     waiting = second.blocks_on(Transaction.run, f"INSERT INTO hermitage VALUES (3, 0) {clause}")
     first.commit()
-    # PostgreSQL asks for a retry only if the key was read before; we always do at this level.
-    retries = story.is_spillway and story.level == SERIALIZABLE
-    assert waiting() == (CONFLICT if retries else story.by_level(at_read_committed, at_stricter))
+    assert waiting() == story.by_level(at_read_committed, at_stricter)
 
 
 def test_deadlock_ends_exactly_one_transaction(story):

@@ -53,7 +53,13 @@ void ReadSet::normalise(bool coarsen) {
   for (const Range& range : ranges_) memory_bytes_ += range.memory_bytes();
 }
 
-bool ReadSet::contains(RootId root, Bytes key) const {
+bool ReadSet::covers(RootId root, Bytes key) const {
+  return std::ranges::any_of(ranges_, [&](const Range& range) {
+    return range.root == root && range.lower <= key && key < range.upper;
+  });
+}
+
+bool ReadSet::covers_when_prepared(RootId root, Bytes key) const {
   const auto after = std::ranges::upper_bound(ranges_, std::pair(root, key), {}, [](const Range& range) {
     return std::pair(range.root, Bytes(range.lower));
   });
@@ -62,7 +68,7 @@ bool ReadSet::contains(RootId root, Bytes key) const {
 
 Status ReadSet::validate(btree::History& history, Lsn from, Lsn to) const {
   return btree::for_each_changed_key(history, from, to, [this](RootId root, Bytes key) {
-    return contains(root, key)
+    return covers_when_prepared(root, key)
                ? error(Code::conflict, "a concurrent transaction changed what this one has read")
                : Status();
   });
@@ -72,6 +78,7 @@ void ReadSet::clear() {
   ranges_.clear();
   if (ranges_.capacity() > ranges_kept_allocated) ranges_.shrink_to_fit();
   normal_count_ = 0;
+  has_read_past_snapshot_ = false;
   memory_bytes_ = 0;
   share_.set(budget_, 0);
 }

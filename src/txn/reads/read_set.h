@@ -22,7 +22,12 @@ class ReadSet {
   void add(RootId root, page::KeySpan keys);
   void add_key(RootId root, Bytes key);
   bool empty() const { return ranges_.empty(); }
+  bool covers(RootId root, Bytes key) const;
   void clear();
+
+  // Then no moment explains all that the transaction has seen, and it cannot commit.
+  void note_read_past_snapshot() { has_read_past_snapshot_ = true; }
+  bool has_read_past_snapshot() const { return has_read_past_snapshot_; }
 
   // Call it after the last add(), and before validate().
   void prepare() { normalise(false); }
@@ -40,13 +45,14 @@ class ReadSet {
 
   void push(Range range);
   void normalise(bool coarsen);
-  bool contains(RootId root, Bytes key) const;
+  bool covers_when_prepared(RootId root, Bytes key) const;
 
   Budget& budget_;
   BudgetShare share_;
   std::vector<Range> ranges_;
   size_t normal_count_ = 0;  // How many there were when they were last sorted.
   size_t memory_bytes_ = 0;
+  bool has_read_past_snapshot_ = false;
 };
 
 }  // namespace spillway::txn

@@ -162,7 +162,8 @@ Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value) {
   RETURN_IF_ERROR(read_and_lock(stack, scratch_, IfAbsent::lock, LockWait::wait));
   context_.gate().depend_on(row_.found.depends_on);
   if (row_.found.exists && row_.changed_since_snapshot &&
-      context_.options().isolation == Isolation::snapshot) {
+      !context_.reads().covers(stack.base(), row_.stored_key)) {
+    if (context_.options().isolation == Isolation::serializable) context_.reads().note_read_past_snapshot();
     return InsertOutcome::exists_after_snapshot;
   }
   RETURN_IF_ERROR(refuse_changed_row());
