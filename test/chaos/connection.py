@@ -1,0 +1,81 @@
+"""libpq with a deadline on every answer, and nothing between the test and what the server said."""
+import select
+import time
+
+from psycopg import OperationalError, pq
+
+
+class Lost(Exception):
+    """The connection has ended, or stayed silent, without an answer."""
+
+
+class Refused(Exception):
+    def __init__(self, sqlstate, message):
+        super().__init__(f"{sqlstate} {message}")
+        self.sqlstate = sqlstate
+
+
+class Connection:
+    def __init__(self, dsn, timeout_s=60):
+        self._timeout_s = timeout_s
+        self._link = pq.PGconn.connect(f"{dsn} connect_timeout=2".encode())
+        if not self.is_open():
+            raise Lost(self._link.error_message.decode().strip())
+
+    @classmethod
+    def to_leader(cls, dsns, timeout_s=60):
+        for dsn in dsns[:-1]:
+            try:
+                return cls(dsn, timeout_s)
+            except Lost:
+                pass
+        return cls(dsns[-1], timeout_s)
+
+    def is_open(self):
+        return self._link.status == pq.ConnStatus.OK
+
+    def close(self):
+        self._link.finish()
+
+    def run(self, statements, pipelined=False):
+        """Sends them in one go, as one query or as an extended-protocol pipeline. Returns the rows of each."""
+        deadline, refusal, answers = time.monotonic() + self._timeout_s, None, []
+        try:
+            for result in (self._pipeline if pipelined else self._query)(statements, deadline):
+                if result.status in (pq.ExecStatus.COMMAND_OK, pq.ExecStatus.TUPLES_OK):
+                    answers.append([[result.get_value(row, column).decode() for column in range(result.nfields)]
+                                    for row in range(result.ntuples)])
+                elif sqlstate := result.error_field(pq.DiagnosticField.SQLSTATE):
+                    refusal = refusal or Refused(sqlstate.decode(), result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY).decode())
+                elif result.status == pq.ExecStatus.FATAL_ERROR:
+                    raise Lost(result.error_message.decode().strip())
+        except (Lost, OperationalError) as failure:
+            self.close()
+            raise refusal or Lost(str(failure).strip().split("\n")[0]) from None
+        if refusal:
+            raise refusal
+        return answers
+
+    def _query(self, statements, deadline):
+        self._link.send_query("; ".join(statements).encode())
+        while result := self._next_result(deadline):
+            yield result
+
+    def _pipeline(self, statements, deadline):
+        self._link.enter_pipeline_mode()
+        for statement in statements:
+            self._link.send_query_params(statement.encode(), [])
+        self._link.pipeline_sync()
+        while (result := self._next_result(deadline)) is None or result.status != pq.ExecStatus.PIPELINE_SYNC:
+            if result:
+                yield result
+            elif not self.is_open():
+                raise Lost("the connection has ended")
+        self._link.exit_pipeline_mode()
+
+    def _next_result(self, deadline):
+        while self._link.is_busy():
+            if not select.select([self._link.socket], [], [], max(0, deadline - time.monotonic()))[0]:
+                raise Lost(f"no answer in {self._timeout_s} s")
+            self._link.consume_input()
+        return self._link.get_result()

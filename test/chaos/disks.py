@@ -1,0 +1,79 @@
+"""What can happen to a storage node's disk."""
+import fcntl
+import os
+import shutil
+import struct
+import subprocess
+
+from .shell import shell
+
+
+class Directory:
+    """On the machine's own file system, which must not be filled up or shut down."""
+
+    def __init__(self, root):
+        self.root, self.data = root, root / "data"
+        self._copy = root.with_suffix(".copy")
+        self.data.mkdir(parents=True)
+
+    def wipe(self):
+        shutil.rmtree(self.data)
+        self.data.mkdir()
+
+    def take_copy(self):
+        shell("cp", "-a", self.data, self._copy)
+
+    def roll_back(self):
+        shutil.rmtree(self.data)
+        shell("mv", self._copy, self.data)
+
+    def damage(self, random):
+        """Flips a bit, or overwrites a sector or a block, in a few places of about half of the files."""
+        for path in sorted(self.data.rglob("*")):
+            if path.is_file() and path.stat().st_size and random.random() < 0.5:
+                with open(path, "r+b") as file:
+                    for _ in range(random.choice([1, 4, 32])):
+                        size = random.choice([1, 512, 4096])
+                        offset = random.randrange(path.stat().st_size) // size * size
+                        old = os.pread(file.fileno(), size, offset)
+                        new = bytes([old[0] ^ 4]) if size == 1 else random.choice([bytes, random.randbytes])(len(old))
+                        os.pwrite(file.fileno(), new, offset)
+                    os.fsync(file.fileno())
+
+    def close(self):
+        pass
+
+
+class Volume(Directory):
+    """An ext4 file system of its own, in a file."""
+
+    _SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, 2  # EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
+
+    def __init__(self, root, size="2G"):
+        self._image = root.with_suffix(".image")
+        root.mkdir(parents=True)
+        shell("mkfs.ext4", "-q", "-m0", "-Elazy_journal_init", self._image, size)
+        shell("mount", "-o", "loop,noinit_itable", self._image, root)
+        super().__init__(root)
+        shell("sync", "--file-system", root)
+
+    def fill(self):
+        free = shutil.disk_usage(self.root).free
+        subprocess.run(["fallocate", "-l", str(free + 2**20), self.root / "filler"], capture_output=True)
+
+    def make_room(self):
+        (self.root / "filler").unlink(missing_ok=True)
+
+    def lose_power(self):
+        """Drops the file data and the metadata that were not synced. Direct writes that have finished stay."""
+        directory = os.open(self.root, os.O_RDONLY)
+        fcntl.ioctl(directory, self._SHUTDOWN, struct.pack("I", self._WITHOUT_FLUSHING))
+        os.close(directory)
+
+    def regain_power(self):
+        self.close()
+        shell("mount", "-o", "loop,noinit_itable", self._image, self.root)
+
+    def close(self):
+        # The kernel closes a dead process's io_uring, and so its files, a little after the process has gone.
+        shell("timeout", "60", "sh", "-c", f"until umount '{self.root}'; do sleep 0.05; done")

@@ -1,0 +1,225 @@
+"""The faults. Each is a context: it begins on entry, and on exit its cause goes away. The cluster must do the rest.
+
+They may overlap, also on one node. Only `Faults.DISK_LOSSES` must not: the protocol assumes that at most a minority of
+the disks lack something that they once confirmed (docs/log-protocol.md)."""
+import shutil
+import signal
+import time
+from contextlib import contextmanager
+
+from .network import CLIENTS
+
+
+@contextmanager
+def killed(*nodes):
+    for node in nodes:
+        node.signal(signal.SIGKILL)
+    for node in nodes:
+        node.kill()
+    yield
+    for node in nodes:
+        node.start()
+
+
+@contextmanager
+def signalled(nodes, first, last):
+    for node in nodes:
+        node.signal(first)
+    yield
+    for node in nodes:
+        node.signal(last)
+
+
+def frozen(*nodes):
+    return signalled(nodes, signal.SIGSTOP, signal.SIGCONT)
+
+
+@contextmanager
+def flushers_stalled(*nodes):
+    # A node that has only just started may not be listening for these signals yet.
+    listening = [node for node in nodes if node.metrics()]
+    with signalled(listening, signal.SIGUSR1, signal.SIGUSR2):
+        yield
+
+
+@contextmanager
+def slowed(*nodes, megabits):
+    for node in nodes:
+        node.host.limit_rate(megabits)
+    yield
+    for node in nodes:
+        node.host.limit_rate(None)
+
+
+def cut_off(rig, *nodes, from_clients=False):
+    others = [other.address for other in rig.nodes if other not in nodes] + from_clients * [CLIENTS]
+    return rig.network.parted([node.address for node in nodes], others)
+
+
+class Faults:
+    """Each method draws its victims, and tells `note` who they are."""
+
+    ANYWHERE = ("kill", "kill_primary", "freeze", "freeze_primary", "isolate", "isolate_primary", "cut_primary_from_storage",
+                "partition", "one_way_partition", "lossy_link", "slow_link", "kill_all_memory", "kill_storage_majority",
+                "kill_everything", "crash_again_in_recovery", "stall_flushers", "wipe_etcd", "switch_over")
+    ON_VOLUMES = ("fill_disks", "cut_power_of_one", "cut_power_of_all")
+    DISK_LOSSES = ("wipe_disk", "roll_back_disk", "damage_disk", "replace_storage")
+
+    def __init__(self, rig, random, note):
+        self._rig, self._random, self._note = rig, random, note
+        self._damaged = None  # Damage may lie unnoticed, so until this disk is gone no other may lose anything.
+
+    def kill(self):
+        return killed(self._any_node())
+
+    def kill_primary(self):
+        return killed(self._primary())
+
+    def freeze(self):
+        return frozen(self._any_node())
+
+    def freeze_primary(self):
+        return frozen(self._primary())
+
+    def isolate(self):
+        return cut_off(self._rig, self._any_node(), from_clients=True)
+
+    def isolate_primary(self):
+        return cut_off(self._rig, self._primary())
+
+    def cut_primary_from_storage(self):
+        """It keeps its clients, its memory nodes and perhaps one storage node, and etcd cannot tell it of a successor."""
+        lost = self._some(self._rig.storage, at_least=2) + [self._rig.etcd] * self._random.randrange(2)
+        return self._rig.network.parted([self._primary().address], [node.address for node in lost])
+
+    def partition(self):
+        return cut_off(self._rig, *self._some(self._rig.nodes, at_most=len(self._rig.nodes) // 2))
+
+    def one_way_partition(self):
+        node = self._any_node()
+        sides = [[node.address], [other.address for other in self._some([other for other in self._rig.nodes if other is not node])]]
+        self._random.shuffle(sides)
+        return self._rig.network.losing(*sides)
+
+    def lossy_link(self):
+        everyone = [node.address for node in self._rig.nodes] + [CLIENTS]
+        return self._rig.network.losing([self._any_node().address], everyone, percent=self._random.choice([2, 10, 30]))
+
+    def slow_link(self):
+        return slowed(self._any_node(), megabits=self._random.choice([1, 4, 16]))
+
+    def kill_all_memory(self):
+        return killed(*self._rig.memory)
+
+    def kill_storage_majority(self):
+        return killed(*self._some(self._rig.storage, at_least=2))
+
+    def kill_everything(self):
+        return killed(*self._rig.nodes)
+
+    @contextmanager
+    def crash_again_in_recovery(self):
+        with killed(*self._rig.databases, *self._some(self._rig.storage)):
+            pass
+        for _ in range(3):
+            time.sleep(self._random.uniform(0, 2.5))
+            with killed(*self._some(self._rig.databases + self._rig.storage)):
+                pass
+        yield
+
+    def stall_flushers(self):
+        return flushers_stalled(*self._some(self._rig.storage))
+
+    @contextmanager
+    def wipe_etcd(self):
+        with killed(self._rig.etcd):
+            shutil.rmtree(self._rig.etcd_directory, ignore_errors=True)
+            yield
+
+    @contextmanager
+    def switch_over(self):
+        self._note(f"exit status {self._rig.operate('switchover').returncode}")
+        yield
+
+    @contextmanager
+    def fill_disks(self):
+        nodes = self._some(self._rig.storage)
+        for node in nodes:
+            node.disk.fill()
+        yield
+        for node in nodes:
+            node.disk.make_room()
+
+    def cut_power_of_one(self):
+        return self._without_power(self._some(self._rig.storage, at_most=1))
+
+    def cut_power_of_all(self):
+        return self._without_power(self._rig.nodes)
+
+    @contextmanager
+    def wipe_disk(self):
+        node = self._disk_victim()
+        with killed(node):
+            node.disk.wipe()
+        self._damaged = None
+        yield
+
+    @contextmanager
+    def roll_back_disk(self):
+        node = self._disk_victim()
+        with frozen(node):
+            time.sleep(0.2)  # For the writes that the kernel already has.
+            node.disk.take_copy()
+        time.sleep(self._random.uniform(0.5, 6))
+        with killed(node):
+            node.disk.roll_back()
+        yield
+
+    @contextmanager
+    def damage_disk(self):
+        node = self._damaged = self._disk_victim()
+        with self._random.choice([killed, frozen])(node):
+            time.sleep(0.2)
+            node.disk.damage(self._random)
+        yield
+
+    @contextmanager
+    def replace_storage(self):
+        old, new = self._disk_victim(), self._rig.add_storage()
+        self._rig.retire(old)
+        self._rig.storage[self._rig.storage.index(old)], self._damaged = new, None
+        new.start()
+        for _ in range(30):  # The new node must register first.
+            time.sleep(1)
+            if (done := self._rig.operate("replace-storage", old.name, "--with", new.name)).returncode == 0:
+                break
+        self._note(f"by {new.name}: {(done.stdout + done.stderr).strip()}")
+        yield
+
+    @contextmanager
+    def _without_power(self, nodes):
+        disks = [node.disk for node in nodes if node.disk]
+        for disk in disks:
+            disk.lose_power()
+        with killed(*nodes):
+            for disk in disks:
+                disk.regain_power()
+            yield
+
+    def _disk_victim(self):
+        drawn = self._random.choice(self._rig.storage)
+        return self._chosen([self._damaged or drawn])[0]
+
+    def _primary(self):
+        return self._chosen([self._rig.leader() or self._rig.databases[0]])[0]
+
+    def _any_node(self):
+        rig = self._rig
+        return self._some(self._random.choice(3 * [rig.storage, rig.memory] + [rig.databases, [rig.etcd]]), at_most=1)[0]
+
+    def _some(self, nodes, at_least=1, at_most=None):
+        return self._chosen(self._random.sample(nodes, self._random.randint(at_least, at_most or len(nodes))))
+
+    def _chosen(self, nodes):
+        self._note(" ".join(node.name for node in nodes))
+        return nodes

@@ -1,0 +1,101 @@
+"""Faults drawn from a seed, alone and on top of each other, on a small cluster. Only correctness is judged.
+
+The seed fixes the faults, their victims and their lengths. It cannot fix how real processes interleave."""
+import collections
+import contextlib
+import random
+import time
+
+from .disks import Directory, Volume
+from .faults import Faults
+from .network import is_privileged
+from .rig import Rig, Shape
+from .trial import Trial
+
+# About 90 MB of data at the start, under a cache of 8 MiB.
+SMALL = Shape(scale=32768, memory_nodes=3, memory_capacity="96MiB", local_cache="8MiB", log_limit="32MiB",
+              database_flags=("--workers", 3))
+_COUNTERS = ("remote_reads_total", "storage_reads_total", "remote_copies_rejected_total")
+
+
+class RandomFaults:
+    def __init__(self, rig, trial, seed, names, longest_s):
+        self._rig, self._trial, self._random = rig, trial, random.Random(seed)
+        self._faults = Faults(rig, self._random, lambda text: trial.note(f"    {text}"))
+        self._names, self._deck, self._longest_s = names, [], longest_s
+        self.injected, self.counters, self._last_counters = collections.Counter(), collections.Counter(), {}
+
+    def run(self, seconds):
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline and not self._trial.violations:
+            time.sleep(self._random.uniform(0.5, 3))
+            self._count_reads()
+            self._episode(self._draw())
+            self._recover()
+
+    def _draw(self):
+        """From a shuffled deck, so that every fault has its turn. A disk is lost first, while the cluster is whole."""
+        self._deck = self._deck or self._random.sample(self._names, len(self._names))
+        names = [self._deck.pop()]
+        for _ in range(self._random.choice([0, 1, 1, 2])):
+            if self._deck and self._deck[-1] not in Faults.DISK_LOSSES:
+                names.append(self._deck.pop())
+        return names
+
+    def _episode(self, names):
+        undoings = []
+        for name in names:
+            self._restart_the_dead()
+            self._trial.note(f"begin {name}")
+            self.injected[name] += 1
+            undoings.append((name, contextlib.ExitStack()))
+            undoings[-1][1].enter_context(getattr(self._faults, name)())
+            time.sleep(self._random.choice([0, 0.1, 1, 2]))
+        time.sleep(min(self._longest_s, self._random.choice([0, 1, 3, 3, 6, 6, 20])))
+        for name, undoing in self._random.sample(undoings, len(undoings)):
+            undoing.close()
+            self._trial.note(f"end {name}")
+            time.sleep(self._random.choice([0, 0, 1]))
+
+    def _recover(self):
+        missing = self._rig.wait_until_whole()
+        if self._restart_the_dead():
+            missing = self._rig.wait_until_whole()
+        if missing:
+            self._trial.fail("no recovery", f"still without {', '.join(missing)}")
+        self._trial.note("whole")
+
+    def _restart_the_dead(self):
+        dead = [node for node in self._rig.nodes if node.exit_status() is not None]
+        for node in dead:
+            last_words = node.log.read_text(errors="replace").splitlines()[-1:]
+            self._trial.fail("ended by itself", f"{node.name}, with status {node.exit_status()}: {last_words}")
+            node.kill()
+            node.start()
+        return dead
+
+    def _count_reads(self):
+        """A lower bound: a primary takes its latest counts to the grave."""
+        for node in self._rig.databases:
+            metrics = node.metrics()
+            for name in _COUNTERS:
+                now, last = int(metrics.get(name, 0)), self._last_counters.get((node, name), 0)
+                self.counters[name] += now - last if now >= last else now
+                self._last_counters[node, name] = now
+
+
+def run(spillway, directory, seed, seconds, rate, names=None, longest_s=20):
+    names = names or [*Faults.ANYWHERE, *Faults.DISK_LOSSES, *Faults.ON_VOLUMES * is_privileged()]
+    with Rig(spillway, directory, SMALL, Volume if is_privileged() else Directory) as rig:
+        if missing := rig.wait_until_whole():
+            raise RuntimeError(f"the cluster did not start: {missing}")
+        trial = Trial(rig.dsns, SMALL.scale, directory)
+        trial.load()
+        faults, start = RandomFaults(rig, trial, seed, names, longest_s), time.monotonic()
+        with trial.recording(seed), trial.ledger.paying(rate):
+            faults.run(seconds)
+            seconds = round(time.monotonic() - start)
+        trial.judge()
+        if not trial.violations and (verified := rig.operate("verify")).returncode:
+            trial.fail("verify", verified.stdout + verified.stderr)
+    return trial, {"seed": seed, "seconds": seconds, "faults": faults.injected, **faults.counters}

@@ -1,0 +1,166 @@
+"""A cluster whose nodes are started one by one, each on a host of its own, as docs/operating.md tells."""
+import dataclasses
+import os
+import re
+import subprocess
+import time
+import urllib.request
+
+from .connection import Connection, Lost
+from .network import Network
+from .shell import shell
+
+PASSWORD = "chaos"
+_NODE_PORT, _MONITOR_PORT, _CLIENT_PORT, _ETCD_PORT = 7000, 7001, 5433, 2379
+
+
+@dataclasses.dataclass(frozen=True)
+class Shape:
+    scale: int  # Of the yardstick's ledger.
+    memory_nodes: int
+    memory_capacity: str
+    local_cache: str
+    log_limit: str
+    database_flags: tuple = ()
+    storage_flags: tuple = ()
+
+
+class Node:
+    def __init__(self, name, host, log):
+        self.name, self.host, self.address, self.log = name, host, host.address, log
+        self.command, self.disk, self._process = None, None, None
+
+    def start(self, *flags):
+        if self._process is None:
+            with open(self.log, "a") as log:
+                self._process = subprocess.Popen([*self.host.prefix, *map(str, self.command), *flags], stdout=log, stderr=log)
+
+    def signal(self, number):
+        if self._process:
+            self._process.send_signal(number)
+
+    def kill(self):
+        if self._process:
+            self._process.kill()
+            self._process.wait()
+            self._process = None
+
+    def exit_status(self):
+        """None unless it has ended by itself."""
+        return self._process and self._process.poll()
+
+    def fetch(self, path):
+        try:
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+                    f"http://{self.address}:{_MONITOR_PORT}{path}", timeout=2) as page:
+                return page.read().decode()
+        except OSError:
+            return None
+
+    def metrics(self):
+        """Summed over labels. Empty if the node does not answer."""
+        sums = {}
+        for name, value in re.findall(r"^(?:spillway_)?(\w+)(?:\{.*\})? (\S+)$", self.fetch("/metrics") or "", re.MULTILINE):
+            sums[name] = sums.get(name, 0) + float(value)
+        return sums
+
+
+class Rig:
+    def __init__(self, spillway, directory, shape, disk_type):
+        self.shape, self.network, self.nodes = shape, Network(), []
+        self._spillway, self._directory, self._disk_type = spillway, directory, disk_type
+        self._config = directory / "nodes" / "spillway.toml"
+        self._config.parent.mkdir()
+        (directory / "logs").mkdir()
+        self.etcd = self._add_etcd()
+        self._write_config()
+        self.storage = [self.add_storage() for _ in range(3)]
+        self.memory = [self._add("memory", "--capacity", shape.memory_capacity) for _ in range(shape.memory_nodes)]
+        self.databases = [self._add_database() for _ in range(2)]
+        self.dsns = [f"host={node.address} port={_CLIENT_PORT} user=spillway password={PASSWORD} dbname=chaos" for node in self.databases]
+
+    def __enter__(self):
+        members = ",".join(f"{node.address}:{_NODE_PORT}" for node in self.storage)
+        for node in self.storage:
+            shell(*node.host.prefix, *node.command, "--create", members)
+        for node in self.nodes:
+            node.start()
+        return self
+
+    def __exit__(self, *_):
+        for node in list(self.nodes):
+            self.retire(node)
+        self.network.close()
+
+    def add_storage(self):
+        node = self._add("storage", "--log-limit", self.shape.log_limit, *self.shape.storage_flags)
+        node.disk = self._disk_type(self._config.parent / node.name)
+        node.command += ["--dir", node.disk.data]
+        return node
+
+    def retire(self, node):
+        node.kill()
+        self.nodes.remove(node)
+        if node.disk:
+            node.disk.close()
+
+    def operate(self, command, *arguments):
+        return subprocess.run([self._spillway, command, "--config", self._config, *arguments], capture_output=True, text=True)
+
+    def leader(self):
+        for node, dsn in zip(self.databases, self.dsns):
+            try:
+                Connection(dsn).close()
+                return node
+            except Lost:
+                pass
+        return None
+
+    def missing(self):
+        """What keeps the cluster from being whole."""
+        return [node.name for node in self.nodes if node is not self.etcd and node.fetch("/health") is None] + (
+            [] if self.leader() else ["a primary"])
+
+    def wait_until_whole(self, timeout_s=120):
+        deadline = time.monotonic() + timeout_s
+        while (missing := self.missing()) and time.monotonic() < deadline:
+            if any(node.exit_status() is not None for node in self.nodes):
+                break
+            time.sleep(0.1)
+        return missing
+
+    def _new_node(self, role):
+        number = len(list(self._directory.glob(f"logs/{role}-*")))
+        node = Node(f"{role}-{number}", self.network.add_host(), self._directory / "logs" / f"{role}-{number}.log")
+        node.log.touch()
+        self.nodes.append(node)
+        return node
+
+    def _add(self, role, *flags):
+        node = self._new_node(role)
+        node.command = [self._spillway, role, "--config", self._config, "--name", node.name,
+                        "--listen", f"{node.address}:{_NODE_PORT}", *flags]
+        return node
+
+    def _add_database(self):
+        node = self._add("database", "--local-cache", self.shape.local_cache, *self.shape.database_flags)
+        node.command += ["--clients", f"{node.address}:{_CLIENT_PORT}", "--dir", self._config.parent / node.name,
+                         "--password-file", self._write_secret("password", PASSWORD)]
+        return node
+
+    def _add_etcd(self):
+        node = self._new_node("etcd")
+        self.etcd_directory, url = self._config.parent / node.name, f"http://{node.address}:{_ETCD_PORT}"
+        node.command = ["etcd", "--data-dir", self.etcd_directory, "--logger=zap", "--log-level=error",
+                        "--listen-client-urls", url, "--advertise-client-urls", url]
+        return node
+
+    def _write_config(self):
+        self._config.write_text(f'cluster = "{os.urandom(8).hex()}"\netcd = "{self.etcd.address}:{_ETCD_PORT}"\n'
+                                f'secret-file = "{self._write_secret("secret", os.urandom(32).hex())}"\n')
+
+    def _write_secret(self, name, text):
+        path = self._config.parent / name
+        path.write_text(text + "\n")
+        path.chmod(0o600)
+        return path

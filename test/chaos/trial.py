@@ -1,0 +1,63 @@
+"""What all runs share: data, recording clients, a diary of the faults, and the verdict."""
+import collections
+import json
+import re
+import time
+
+from . import clients
+from .checker import Violation, check
+from .connection import Lost, Refused
+from .history import read_history
+from .ledger import Ledger
+
+_CRASH = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called).*", re.IGNORECASE)
+
+
+class Trial:
+    def __init__(self, dsns, scale, directory):
+        self.directory, self.violations, self.history = directory, [], []
+        self.ledger = Ledger(dsns, scale, directory)
+        self._dsns, self._record = dsns, directory / "history.jsonl"
+
+    def load(self):
+        clients.create_tables(self._dsns)
+        self.ledger.load()
+
+    def recording(self, seed):
+        return clients.recording(self._dsns, seed, self._record)
+
+    def note(self, text):
+        """With both clocks: the record goes by the one, and the nodes' logs by the other."""
+        with open(self.directory / "diary.txt", "a") as diary:
+            print(f"{time.monotonic():.3f} {time.strftime('%T')} {text}", file=diary)
+
+    def fail(self, kind, evidence):
+        self.note(f"VIOLATION {kind}: {evidence}")
+        self.violations.append(Violation(kind, evidence))
+
+    def judge(self):
+        """Call it when the recording has ended and the faults are gone."""
+        self.history = read_history(self._record)
+        try:
+            final_lists = self._read_final_lists()
+            (self.directory / "final.json").write_text(json.dumps(final_lists))
+            self.violations += check(self.history, final_lists) + self.ledger.audit()
+        except (Lost, Refused) as failure:
+            self.fail("no final read", str(failure))
+        for log in self.directory.glob("logs/*.log"):
+            if match := _CRASH.search(log.read_text(errors="replace")):
+                self.fail("crash", f"{log.name}: {match[0]}")
+        (self.directory / "violations.txt").write_text("".join(f"{kind}: {evidence}\n" for kind, evidence in self.violations))
+
+    def summary(self):
+        return {"outcomes": collections.Counter(transaction.outcome for transaction in self.history),
+                "errors": collections.Counter(transaction.sqlstate for transaction in self.history if transaction.sqlstate),
+                "payments": self.ledger.acknowledged, "violations": collections.Counter(kind for kind, _ in self.violations)}
+
+    def _read_final_lists(self):
+        for _ in range(30):  # A starved machine may be changing its primary just now.
+            try:
+                return clients.read_lists(self._dsns)
+            except Lost:
+                time.sleep(1)
+        return clients.read_lists(self._dsns)
