@@ -26,6 +26,9 @@ std::optional<uint64_t> index_in(std::string_view name, std::string_view extensi
   return index;
 }
 
+// After any other failure the file still has its old name, and must not be lost sight of.
+bool is_done(const Status& renamed) { return renamed.ok() || renamed.is(Code::not_found); }
+
 }  // namespace
 
 Segments::Segments(io::Environment& environment, std::string directory, uint64_t segment_bytes)
@@ -80,9 +83,9 @@ Status Segments::provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
   if (spares_.empty()) RETURN_IF_ERROR(make_spare(index, in_a_hurry));
 
   io::Disk& disk = environment_.disk();
-  const std::string spare = path_of(spares_.back(), spare_extension);
-  spares_.pop_back();
-  RETURN_IF_ERROR(disk.rename(spare, path_of(index, segment_extension)));
+  const Status renamed = disk.rename(path_of(spares_.back(), spare_extension), path_of(index, segment_extension));
+  if (is_done(renamed)) spares_.pop_back();
+  RETURN_IF_ERROR(renamed);
   RETURN_IF_ERROR(halt_on_failure(environment_, disk.sync_directory(directory_)));
   return open_segment(index);
 }
@@ -113,8 +116,9 @@ Status Segments::retire_before(uint64_t index, size_t most_files) {
   io::Disk& disk = environment_.disk();
   while (!files_.empty() && files_.begin()->first < index) {
     const uint64_t oldest = files_.begin()->first;
-    files_.erase(files_.begin());
-    RETURN_IF_ERROR(disk.rename(path_of(oldest, segment_extension), path_of(oldest, spare_extension)));
+    const Status renamed = disk.rename(path_of(oldest, segment_extension), path_of(oldest, spare_extension));
+    if (is_done(renamed)) files_.erase(oldest);
+    RETURN_IF_ERROR(renamed);
     if (std::ranges::find(spares_, oldest) == spares_.end()) spares_.push_back(oldest);
   }
   while (!spares_.empty() && files_.size() + spares_.size() > most_files) {

@@ -141,6 +141,7 @@ std::string CommitTracker::obstacle() const {
                       member.knows_latest_epoch ? "is catching up" : "cannot vouch for itself"));
     }
   }
+  if (reasons.empty()) reasons.emplace_back("this primary has not asked them in time");
   return fmt::format("no majority of the storage nodes: {}", fmt::join(reasons, "; "));
 }
 
