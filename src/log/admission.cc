@@ -100,6 +100,12 @@ void Admission::refuse_for_ever(Status reason) {
   update_free_until();
 }
 
+Status Admission::explain_silence() const {
+  const std::lock_guard guard(latch_);
+  if (space_.code == Code::unavailable) return {space_.code, space_.cause};
+  return error(Code::unavailable, "a majority of the storage nodes is not taking the log");
+}
+
 void Admission::report(MetricsVisitor& visitor) const {
   visitor.counter("commits_throttled_total", "Commits that had to wait for log space", delayed_.value());
   visitor.counter("commits_refused_total", "Commits refused for want of log space", refused_.value());

@@ -42,6 +42,8 @@ class Admission {
   // Of the primary's own buffer, which cannot drop what is not yet durable.
   void set_buffer_limit(Lsn limit);
   void refuse_for_ever(Status reason);
+  // Why nothing becomes durable or is confirmed, as far as the Writer has said.
+  Status explain_silence() const;
 
   void report(MetricsVisitor& visitor) const;
 

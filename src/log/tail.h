@@ -64,6 +64,8 @@ class Tail {
   // Both take a record's LSN as well as a position.
   Status wait_durable(Lsn lsn, io::Deadline deadline);
   Status confirm(Lsn lsn, io::Deadline deadline);
+  // What to tell a client after one of those has timed out.
+  Status explain_silence() const { return admission_.explain_silence(); }
 
   // For readers. The bytes must lie before end(). False if they are older than oldest().
   [[nodiscard]] bool read(Lsn from, std::span<char> out) const { return ring_.read(from, out); }

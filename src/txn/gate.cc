@@ -20,8 +20,7 @@ Status Gate::confirm() {
     if (had_commit) engine_.counters().commit_time.record(io::now() - *had_commit);
     return {};
   }
-  if (status.is(Code::timed_out))
-    status = error(Code::unavailable, "a majority of the storage nodes does not answer");
+  if (status.is(Code::timed_out)) status = engine_.tail().explain_silence();
   return had_commit ? error(Code::outcome_unknown, "the commit may or may not survive: {}", status.message())
                     : status;
 }

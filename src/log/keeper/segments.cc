@@ -83,7 +83,8 @@ Status Segments::provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
   if (spares_.empty()) RETURN_IF_ERROR(make_spare(index, in_a_hurry));
 
   io::Disk& disk = environment_.disk();
-  const Status renamed = disk.rename(path_of(spares_.back(), spare_extension), path_of(index, segment_extension));
+  const Status renamed =
+      disk.rename(path_of(spares_.back(), spare_extension), path_of(index, segment_extension));
   if (is_done(renamed)) spares_.pop_back();
   RETURN_IF_ERROR(renamed);
   RETURN_IF_ERROR(halt_on_failure(environment_, disk.sync_directory(directory_)));

@@ -1,0 +1,46 @@
+# The log on disk, and what a commit waits for
+
+A commit waits for one direct write with `O_DSYNC` on two of three nodes. The format ([docs/log-format.md](../docs/log-format.md))
+has to make that one write enough, and still tell a torn tail from damage.
+
+## The format: reasoned, not measured
+
+| Option | Why not |
+|---|---|
+| The bare stream, checked by its groups' checksums | Recycled files hold valid old groups. A cut has to erase. After damage the next group cannot be found |
+| A frame for each sync, padded to 4 KiB | Never rewrites a block. But a lone commit of 200 bytes takes 20 times its size, so the log's limit would have no fixed relation to its positions |
+| A checksum for each block of 4 KiB | Rewriting the last block can tear it, and take acknowledged bytes along |
+| **A header in each sector of 512 bytes** | Chosen. It costs 3% and one checksum for each 496 bytes |
+
+Two things came almost free with the header. The stamp makes a cut one write of the control file. And since each sector says what
+had been synced before it, damage is known for what it is as soon as any later write exists.
+
+## Measurements
+
+Three nodes on one 32-core VM and one disk, **while other work kept the load average near 25**. `storage_bench`, 400,000 records
+a second (23 MiB/s) for 6 s, the variants in turn, three times. Append to durable, in ms:
+
+| Variant | p50 | p99 |
+|---|---|---|
+| Two batches in flight, new segments filled with zeros (kept) | 0.54, 1.47, 0.89 | 3.8, 15.5, 6.5 |
+| One batch in flight | 0.69, 0.69, 0.80 | 3.7, 11.3, 3.8 |
+| No limit on batches | 0.54, 0.77, 0.78 | 8.0, 6.0, 16.3 |
+| New segments only allocated | 0.87, 1.10, 1.02 | 6.0, 6.3, 4.4 |
+
+The noise is larger than the differences, so these choose nothing; each variant was a changed constant and none was committed.
+Only the zeros show a hint, of about 0.3 ms, and they double what is written until the log has reached its working size. Two batches
+stay because on a long link one would add half a round trip.
+
+Under the main job on the same busy machine (scale 2048, 4 memory nodes, 256 clients):
+
+| Payments | Batch to durable: mean, p99 | Of that, a keeper's sync: mean, p99 | Syncs a second | Keeper's thread |
+|---|---|---|---|---|
+| One client | 0.44, under 3.1 ms | 0.31, under 2.1 ms | 900 | 0.10 cores |
+| 60,000 a second | 0.78, under 3.1 ms | 0.31, under 1.0 ms | 2,100 | 0.18 cores |
+| 125,000 a second | 0.66, under 3.1 ms | 0.29, under 1.0 ms | 2,600 | 0.20 cores |
+
+## A wrong guess
+
+We kept at most half the limit as spare segments and deleted the rest, to be polite about disk. The storage benchmark then showed one
+stall of 270 ms just after a bulk load, when 2 GiB were freed at once on a file system mounted with `discard`. Spares are now deleted
+only to get under the limit. We did not confirm that this was the cause.
