@@ -50,8 +50,12 @@ before authentication. So the check that this node still leads comes first too: 
 The client computes the iterations at each login, and `pgbench` opens its connections one after another on each thread.
 Client CPU for one libpq 15 login, measured over 100 logins: 0.22 ms without a password, 0.39 ms with 1 iteration,
 5.6 ms with 4,096. The password that `up` makes is random, so one iteration would be as safe for it. That guess failed
-on JDBC 42.5, which throws "iteration must be >= 4096". We keep 4,096: 0.36 s for 512 clients on 8 threads, and 3.5 s
-for 5,000. A benchmark that minds can make a user from a verifier with fewer, since `CREATE USER` takes one ready-made.
+on JDBC 42.5, which throws "iteration must be >= 4096". So we kept 4,096, reckoning on 0.36 s for 512 clients
+on 8 threads. That was wrong too: on the benchmark machine they took about 3 s, which is time that every client of a new
+primary would also lose after a failover.
+
+Now the administrator's password has two verifiers if it is 32 or more hexadecimal digits, as `up` makes it. libpq, which
+leaves the name in its first message empty, gets one iteration; every other client, and every other password, gets 4,096.
 
 ## Memory for 5,000 connections
 

@@ -20,6 +20,11 @@ Result<Bytes> ask(Link& link, Authentication step, Bytes challenge, io::Deadline
   return response.body;
 }
 
+// Iterations slow down guessing, and 128 random bits cannot be guessed at any speed.
+bool is_random_key(std::string_view password) {
+  return password.size() >= 32 && password.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
 }  // namespace
 
 Authenticator::Authenticator(const ServerOptions& options, const io::TlsContext* tls)
@@ -27,6 +32,10 @@ Authenticator::Authenticator(const ServerOptions& options, const io::TlsContext*
   if (options.password.empty()) return;
   administrator_ = {{std::string(sql::administrator_name), sql::Access::administrator},
                     sql::PasswordVerifier::of(options.password)};
+  if (is_random_key(options.password)) {
+    quick_administrator_password_ =
+        sql::PasswordVerifier::of(options.password, administrator_->password.salt, 1);
+  }
 }
 
 sql::Failure Authenticator::authenticate(Link& link, Database& database, const std::string& name,
@@ -45,7 +54,7 @@ sql::Failure Authenticator::authenticate(Link& link, Database& database, const s
   }
 
   const std::optional<sql::Account>& account = name == sql::administrator_name ? administrator_ : *stored;
-  const Status proved = demand_proof(link, account ? account->password : decoy_for(name), deadline);
+  const Status proved = demand_proof(link, name, account ? account->password : decoy_for(name), deadline);
   if (proved.is(Code::not_permitted)) {
     return failure(sqlstate::kInvalidPassword, R"(password authentication failed for user "{}")", name);
   }
@@ -60,10 +69,13 @@ sql::PasswordVerifier Authenticator::decoy_for(std::string_view name) const {
   return {.salt = std::string(salt.data(), sql::PasswordVerifier::salt_bytes)};
 }
 
-Status Authenticator::demand_proof(Link& link, const sql::PasswordVerifier& verifier,
+Status Authenticator::demand_proof(Link& link, std::string_view name, const sql::PasswordVerifier& verifier,
                                    io::Deadline deadline) const {
   ScramExchange exchange(verifier, link.is_encrypted() ? tls_->certificate_hash() : "",
                          to_hex(sql::secret_random_bytes(nonce_bytes)));
+  if (name == sql::administrator_name && quick_administrator_password_) {
+    exchange.offer_to_libpq(*quick_administrator_password_);
+  }
   std::string offer;
   for (const std::string_view mechanism : exchange.mechanisms()) offer.append(mechanism).push_back('\0');
   offer.push_back('\0');

@@ -23,10 +23,12 @@ class Authenticator {
 
  private:
   sql::PasswordVerifier decoy_for(std::string_view name) const;
-  Status demand_proof(Link& link, const sql::PasswordVerifier& verifier, io::Deadline deadline) const;
+  Status demand_proof(Link& link, std::string_view name, const sql::PasswordVerifier& verifier,
+                      io::Deadline deadline) const;
 
   const io::TlsContext* tls_;
   std::optional<sql::Account> administrator_;  // Absent if no password is configured.
+  std::optional<sql::PasswordVerifier> quick_administrator_password_;
   std::string decoy_secret_;
 };
 

@@ -54,7 +54,9 @@ Result<std::string> ScramExchange::answer_first(std::string_view mechanism, std:
 
   const std::string_view bare_message = message;
   // The name that counts is the one in the startup message.
-  if (!take_attribute(message, "n=")) return malformed("expected a user name");
+  const auto name = take_attribute(message, "n=");
+  if (!name) return malformed("expected a user name");
+  if (name->empty() && for_libpq_) verifier_ = *for_libpq_;
   const auto client_nonce = take_attribute(message, "r=");
   if (!client_nonce || !is_nonce(*client_nonce)) return malformed("expected a nonce");
 

@@ -4,6 +4,7 @@
 //       into thinking otherwise is refused.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,10 @@ class ScramExchange {
   // `certificate_hash` is empty without TLS. `nonce` is printable, unpredictable and used once.
   ScramExchange(sql::PasswordVerifier verifier, std::string certificate_hash, std::string nonce);
 
+  // Has libpq prove the password against `verifier` instead, which may have fewer iterations than
+  // the 4,096 on which other clients insist. libpq is known by the empty name in its first message.
+  void offer_to_libpq(sql::PasswordVerifier verifier) { for_libpq_ = std::move(verifier); }
+
   std::vector<std::string_view> mechanisms() const;
 
   // Each returns the server's next message. A malformed message is invalid_argument; a wrong proof
@@ -28,6 +33,7 @@ class ScramExchange {
   Status choose_binding(std::string_view mechanism, std::string_view flag);
 
   sql::PasswordVerifier verifier_;
+  std::optional<sql::PasswordVerifier> for_libpq_;
   std::string certificate_hash_;
   std::string nonce_;
   std::string binding_;     // What the client must repeat, and sign, in its final message.

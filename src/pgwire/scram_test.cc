@@ -34,6 +34,14 @@ TEST(Scram, RefusesTheProofOfAnotherPassword) {
   EXPECT_EQ(exchange.answer_final(client_final).status().code(), Code::not_permitted);
 }
 
+TEST(Scram, OffersTheQuickVerifierToLibpqAlone) {
+  for (const auto& [message, iterations] : {std::pair{"n,,n=,r=abc", ",i=1"}, {"n,,n=*,r=abc", ",i=4096"}}) {
+    ScramExchange exchange = exchange_for("pencil");
+    exchange.offer_to_libpq(sql::PasswordVerifier::of("pencil", "salt", 1));
+    EXPECT_TRUE(exchange.answer_first("SCRAM-SHA-256", message)->ends_with(iterations)) << message;
+  }
+}
+
 TEST(Scram, RefusesAReplayedProof) {
   ScramExchange exchange = exchange_for("pencil", "", "another-nonce");
   ASSERT_TRUE(exchange.answer_first("SCRAM-SHA-256", client_first).ok());
