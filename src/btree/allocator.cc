@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "btree/history.h"
 #include "btree/node.h"
+#include "btree/region_map.h"
 
 namespace spillway::btree {
 namespace {
@@ -15,7 +16,6 @@ struct Totals {
 };
 
 constexpr Bytes totals_key = "totals";
-constexpr page::Shape allocator_shape{.kind = page::Kind::allocator, .root = no_root};
 
 Totals totals_in(const page::Page& page) { return load<Totals>(page.value(0).data()); }
 
@@ -23,44 +23,6 @@ void write_totals(const page::Page& page, const Totals& totals, page::GroupBuild
   redo.begin_change(page);
   redo.update(totals_key, page.value(0), bytes_of(totals));
 }
-
-// A copy of one region's map. In its page it is cut into entries, each named by one byte.
-class RegionMap {
- public:
-  RegionMap() = default;
-  explicit RegionMap(const page::Page& page) {
-    CHECK(page.kind() == page::Kind::allocator && page.size() == chunk_count);
-    for (size_t i = 0; i < chunk_count; ++i)
-      copy_bytes(&bits_[i * chunk_bytes], page.value(i).substr(0, chunk_bytes));
-  }
-
-  Use get(PageId id) const { return Use{static_cast<uint8_t>(bits_[byte_of(id)] >> shift_of(id) & 3)}; }
-  void set(PageId id, Use use) {
-    char& byte = bits_[byte_of(id)];
-    byte = static_cast<char>((byte & ~(3 << shift_of(id))) | raw(use) << shift_of(id));
-  }
-
-  void write_whole(PageId id, page::GroupBuilder& redo) const {
-    redo.begin_format(id, allocator_shape);
-    for (uint8_t i = 0; i < chunk_count; ++i) redo.add_entry({bytes_of(i), chunk(i)});
-  }
-  void write_differences(const page::Page& page, page::GroupBuilder& redo) const {
-    redo.begin_change(page);
-    for (size_t i = 0; i < chunk_count; ++i) {
-      if (page.value(i) != chunk(i)) redo.update(page.key(i), page.value(i), chunk(i));
-    }
-  }
-
- private:
-  static constexpr uint8_t chunk_count = 32;
-  static constexpr size_t chunk_bytes = Allocator::pages_per_region / 4 / chunk_count;
-
-  static size_t byte_of(PageId id) { return raw(id) % Allocator::pages_per_region / 4; }
-  static int shift_of(PageId id) { return static_cast<int>(raw(id) % 4 * 2); }
-  Bytes chunk(size_t index) const { return {&bits_[index * chunk_bytes], chunk_bytes}; }
-
-  std::array<char, chunk_count * chunk_bytes> bits_{};
-};
 
 }  // namespace
 
@@ -83,16 +45,14 @@ Status Allocator::write_first_pages(RootId first_root, io::Deadline deadline) {
   const std::array first_pages{totals_page, map_of(0), page_of(first_root)};
   PageGroup group(pool_, tail_, deadline);
   RETURN_IF_ERROR(group.reserve_frames(first_pages.size()));
-  RegionMap map;
-  for (const PageId id : first_pages) {
-    RETURN_IF_ERROR(group.create(id));
-    map.set(id, is_own_page(id) ? Use::part : Use::root);
-  }
+  for (const PageId id : first_pages) RETURN_IF_ERROR(group.create(id));
   RETURN_IF_ERROR(group.reserve_log(page::page_bytes));
   group.latch();
-  group.redo().begin_format(totals_page, allocator_shape);
+  group.redo().begin_format(totals_page, {.kind = page::Kind::allocator, .root = no_root});
   group.redo().add_entry({totals_key, bytes_of(Totals{.regions = 1, .used_pages = first_pages.size()})});
-  map.write_whole(map_of(0), group.redo());
+  format_region_map(map_of(0),
+                    {{totals_page, Use::part}, {map_of(0), Use::part}, {page_of(first_root), Use::root}},
+                    group.redo());
   group.redo().begin_format(page_of(first_root), {.root = first_root});
   group.commit();
   return {};
@@ -134,9 +94,8 @@ Result<Allocator::Claim> Allocator::claim(io::Deadline deadline) {
 Status Allocator::read_map(uint64_t region, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.pin(map_of(region), pool::Need::whole(), deadline));
   const pool::SharedPage page = pinned.shared();  // Keeps record() out until the region counts as read.
-  const RegionMap map(*page);
   std::bitset<pages_per_region> free;
-  for (uint64_t i = 0; i < pages_per_region; ++i) free[i] = map.get(PageId{i}) == Use::free;
+  for (uint64_t i = 0; i < pages_per_region; ++i) free[i] = use_in(*page, PageId{i}) == Use::free;
   const std::lock_guard guard(latch_);
   available_[region] = free;
   unread_regions_ = region;
@@ -154,9 +113,7 @@ Status Allocator::add_region(io::Deadline deadline) {
   RETURN_IF_ERROR(group.create(map_of(region)));
   RETURN_IF_ERROR(group.reserve_log(page::page_bytes));
   group.latch();
-  RegionMap map;
-  map.set(map_of(region), Use::part);
-  map.write_whole(map_of(region), group.redo());
+  format_region_map(map_of(region), {{map_of(region), Use::part}}, group.redo());
   write_totals(group[totals_page], {++regions_, ++used_pages_}, group.redo());
   group.commit();
   const std::lock_guard guard(latch_);
@@ -165,28 +122,30 @@ Status Allocator::add_region(io::Deadline deadline) {
 }
 
 Status Allocator::pin_for(PageId id, PageGroup& group) {
-  RETURN_IF_ERROR(group.pin(totals_page));
-  return group.pin(map_of(region_of(id)));
+  RETURN_IF_ERROR(group.pin_busy(totals_page));
+  return group.pin_busy(map_of(region_of(id)));
 }
 
-Use Allocator::use_of(PageId id, PageGroup& group) { return RegionMap(group[map_of(region_of(id))]).get(id); }
+Use Allocator::use_of(PageId id, PageGroup& group) {
+  group.latch_busy_pages();
+  return use_in(group[map_of(region_of(id))], id);
+}
 
 void Allocator::record(std::span<const PageId> ids, Use use, PageGroup& group) {
   const uint64_t region = region_of(ids.front());
-  const page::Page& map_page = group[map_of(region)];
-  RegionMap map(map_page);
+  group.latch_busy_pages();
+  const page::Page& map = group[map_of(region)];
   Totals totals = totals_in(group[totals_page]);
   for (const PageId id : ids) {
-    CHECK(region_of(id) == region && map.get(id) != use);
-    if (map.get(id) == Use::free) ++totals.used_pages;
-    map.set(id, use);
+    CHECK(region_of(id) == region && use_in(map, id) != use);
+    if (use_in(map, id) == Use::free) ++totals.used_pages;
     if (use == Use::free) {
       --totals.used_pages;
       // Whoever claims it now must latch the map too, and so comes after this group in the log.
       make_available(id);
     }
   }
-  map.write_differences(map_page, group.redo());
+  change_region_map(map, ids, use, group.redo());
   write_totals(group[totals_page], totals, group.redo());
   used_pages_.store(totals.used_pages, std::memory_order_relaxed);
 }
@@ -199,10 +158,10 @@ void Allocator::record(Claim claim, Use use, PageGroup& group) {
 Status Allocator::for_each_used_page(io::Deadline deadline, absl::FunctionRef<void(PageId, Use)> visit) {
   for (uint64_t region = 0; region < regions_; ++region) {
     ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.pin(map_of(region), pool::Need::scan(), deadline));
-    const RegionMap map(*pinned.shared());
+    const auto map = std::make_unique<const page::Page>(*pinned.shared());
     for (uint64_t i = 0; i < pages_per_region; ++i) {
       const PageId id{region * pages_per_region + i};
-      if (map.get(id) != Use::free) visit(id, map.get(id));
+      if (const Use use = use_in(*map, id); use != Use::free) visit(id, use);
     }
   }
   return {};

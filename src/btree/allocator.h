@@ -13,20 +13,13 @@
 #include <span>
 
 #include "btree/page_group.h"
+#include "btree/region_map.h"
 #include "io/sync.h"
 
 namespace spillway::btree {
 
-enum class Use : uint8_t {
-  free,
-  part,  // Of a tree, or of the allocator itself.
-  root,
-  doomed_root,  // Of a tree that is partly destroyed.
-};
-
 class Allocator {
  public:
-  static constexpr uint64_t pages_per_region = 32 * 1024;
   // What record() adds to a group, at the most.
   static constexpr size_t frames_needed = 2;
   static constexpr size_t redo_bytes_for_one_page = 256;

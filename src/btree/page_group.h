@@ -4,7 +4,8 @@
 //   reserve_frames, pin or create each page, reserve_log    may wait or fail; nothing has changed (R10)
 //   latch, check the pages, write redo(), commit            never waits
 //
-//   A1. Pages are latched in the order of their ids, so groups cannot deadlock.
+//   A1. Nodes are latched first and then busy pages, each in the order of their ids, so groups cannot
+//       deadlock.
 //   A2. A group gets its place in the log while all its pages are latched. So whoever has seen the
 //       log's end beyond the group, and then latches one of them, finds it changed.
 //   A3. Pages change by applying the very redo that is logged.
@@ -29,15 +30,19 @@ class PageGroup {
   // Naming a page twice does no harm.
   Status pin(PageId id, const pool::Need& need = pool::Need::whole());
   Status create(PageId id);
+  // For a page that many groups need, and that is no node. It is latched only by latch_busy_pages(),
+  // and let go of as soon as it has changed.
+  Status pin_busy(PageId id);
   Status reserve_log(size_t bytes);
 
   void latch();
+  void latch_busy_pages();
   size_t page_count() const { return members_.size(); }
-  const page::Page& operator[](PageId id) { return latched(id); }
+  const page::Page& operator[](PageId id);
   page::GroupBuilder& redo() { return redo_; }
   bool is_within_reservation() const { return redo_.size() <= log_space_->bytes(); }
 
-  // Both return the position after the group. The latches last until the PageGroup ends.
+  // Both return the position after the group. The latches on nodes last until the PageGroup ends.
   Lsn commit();
   Result<Lsn> commit_if(absl::FunctionRef<Status(Lsn end)> allow);
 
@@ -47,7 +52,12 @@ class PageGroup {
     pool::ExclusivePage page;
   };
 
-  page::Page& latched(PageId id);
+  using Members = absl::InlinedVector<Member, 6>;
+
+  static void latch(Members& members);
+  static page::Page* find(Members& members, PageId id);
+  // Applies the records that are for `members`, and returns how many others there are.
+  static size_t apply(Bytes group, Lsn start, Members& members);
   Lsn apply(Bytes group, Lsn start);
 
   pool::BufferPool& pool_;
@@ -56,7 +66,8 @@ class PageGroup {
   page::GroupBuilder redo_;
   pool::FrameReservation frames_;
   std::optional<log::Tail::Reservation> log_space_;
-  absl::InlinedVector<Member, 8> members_;  // Last, so that the latches go first.
+  Members members_;  // These two come last, so that the latches go first.
+  Members busy_members_;
 };
 
 }  // namespace spillway::btree
