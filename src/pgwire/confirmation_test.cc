@@ -79,6 +79,18 @@ TEST(Confirmation, StandingByDuringACommitDoesNotCallItRolledBack) {
   });
 }
 
+TEST(Confirmation, StandingByWhileARowAwaitsConfirmationTellsTheClientToReconnect) {
+  with_table([](TestServer& server, TestClient& writer) {
+    TestClient reader = server.log_in();
+    server.database.storage().pause();
+    EXPECT_EQ(writer.query("UPDATE t SET n = 1"), "silence");
+    EXPECT_EQ(reader.query("SELECT n FROM t FOR UPDATE"), "silence");
+    server.server->stand_by();
+    const std::string last_words = reader.replies();
+    EXPECT_TRUE(last_words == "E(FATAL 57P01) closed" || last_words == "closed") << last_words;
+  });
+}
+
 TEST(Confirmation, ARefusalWithNoCommitBehindItIsAnOrdinaryError) {
   with_table([](TestServer& server, TestClient& client) {
     server.database.storage().tail().fail(error(Code::unavailable, "no storage majority"));

@@ -1,6 +1,5 @@
 #include "pgwire/connection.h"
 
-#include "io/task.h"
 #include "pgwire/failures.h"
 
 namespace spillway::pgwire {
@@ -70,7 +69,7 @@ void Connection::handle(const Message& message) {
   if (!failed && responder_.is_full()) failed = responder_.flush();
   if (failed) [[unlikely]] {
     skipping_to_sync_ = true;
-    report(std::move(failed));
+    responder_.send_error(std::move(failed));
   }
 }
 
@@ -111,17 +110,11 @@ void Connection::simple_query(Bytes body) {
 }
 
 void Connection::finish_round_trip(sql::Failure failed) {
-  if (failed) report(std::move(failed));
+  if (failed) responder_.send_error(std::move(failed));
   if (responder_.has_ended()) return;
   responder_.send_ready();
   prepared_.close_ended_portals(session_);
   link_.inbox().shrink();
-}
-
-void Connection::report(sql::Failure failed) {
-  // A statement that failed because the server is standing down has a misleading error of its own.
-  if (io::is_cancelled()) responder_.end(link_failure(Status(Code::cancelled, "")));
-  responder_.send_error(std::move(failed));
 }
 
 }  // namespace spillway::pgwire

@@ -26,7 +26,6 @@ class Connection {
   sql::Failure step_of_extended_query(const Message& message);
   void simple_query(Bytes body);
   void finish_round_trip(sql::Failure failed);
-  void report(sql::Failure failed);
 
   Link& link_;
   const CancelKey key_;

@@ -1,5 +1,6 @@
 #include "pgwire/responder.h"
 
+#include "io/task.h"
 #include "pgwire/failures.h"
 
 namespace spillway::pgwire {
@@ -46,6 +47,8 @@ void Responder::send_error(sql::Failure error) {
     farewell_ = std::move(error);
     return;
   }
+  // What failed because the server is standing down has a misleading error of its own.
+  if (io::is_cancelled()) end(link_failure(Status(Code::cancelled, "")));
   if (has_ended() || error->state == sqlstate::kAdminShutdown) return end(std::move(error));
   session_->fail();
   replies_.report(Severity::error, *error);
