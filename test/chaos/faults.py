@@ -60,7 +60,8 @@ class Faults:
     """Each method draws its victims, and tells `note` who they are."""
 
     ANYWHERE = ("kill", "kill_primary", "freeze", "freeze_primary", "isolate", "isolate_primary", "cut_primary_from_storage",
-                "partition", "one_way_partition", "lossy_link", "slow_link", "kill_all_memory", "kill_storage_majority",
+                "strand_primary_with_minority", "fail_over_while_memory_is_away", "partition",
+                "one_way_partition", "lossy_link", "slow_link", "kill_all_memory", "kill_storage_majority",
                 "kill_everything", "crash_again_in_recovery", "stall_flushers", "wipe_etcd", "switch_over")
     ON_VOLUMES = ("fill_disks", "cut_power_of_one", "cut_power_of_all")
     DISK_LOSSES = ("wipe_disk", "roll_back_disk", "damage_disk", "replace_storage")
@@ -91,6 +92,18 @@ class Faults:
         """It keeps its clients, its memory nodes and perhaps one storage node, and etcd cannot tell it of a successor."""
         lost = self._some(self._rig.storage, at_least=2) + [self._rig.etcd] * self._random.randrange(2)
         return self._rig.network.parted([self._primary().address], [node.address for node in lost])
+
+    def strand_primary_with_minority(self):
+        return cut_off(self._rig, self._primary(), *self._some(self._rig.storage, at_most=1), *self._some(self._rig.memory))
+
+    @contextmanager
+    def fail_over_while_memory_is_away(self):
+        """The new primary cannot know which copies have gone stale meanwhile."""
+        with cut_off(self._rig, *self._some(self._rig.memory)):
+            time.sleep(3)
+            with killed(self._primary()):
+                pass
+        yield
 
     def partition(self):
         return cut_off(self._rig, *self._some(self._rig.nodes, at_most=len(self._rig.nodes) // 2))

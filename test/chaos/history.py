@@ -26,4 +26,4 @@ class Transaction:
 
 def read_history(path):
     with open(path) as lines:
-        return [Transaction(**json.loads(line)) for line in lines]
+        return [Transaction(**json.loads(line)) for line in lines if line.endswith("\n")]  # It may still be growing.

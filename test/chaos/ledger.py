@@ -68,6 +68,9 @@ class Ledger:
             raise RuntimeError(result["error"])
         self._posted = 4 * result["wallets"]
 
+    def peak(self):
+        return self._yardstick("peak", "--seconds", "8", "--warmup", "4")
+
     def start(self, seconds, rate, clients, threads=1, dsn=None):
         prefix = self._directory / str(next(self._numbers))
         self._runs.append(Pgbench(dsn or any_of(self._dsns), self._scale, prefix, seconds, rate, clients, threads))
@@ -104,7 +107,7 @@ class Ledger:
         self.acknowledged, self._posted = self.acknowledged + acknowledged, result["payments"]
         return [Violation("books", problem) for problem in [*sorted(wrong), *result["wrong"]]]
 
-    def _yardstick(self, command):
-        done = subprocess.run([sys.executable, _YARDSTICK / "payments", command, "--dsn", any_of(self._dsns), "--scale", str(self._scale)],
+    def _yardstick(self, *words):
+        done = subprocess.run([sys.executable, _YARDSTICK / "payments", *words, "--dsn", any_of(self._dsns), "--scale", str(self._scale)],
                               capture_output=True, text=True)
         return json.loads(done.stdout.splitlines()[-1])

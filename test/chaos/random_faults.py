@@ -26,8 +26,9 @@ class RandomFaults:
         self.injected, self.counters, self._last_counters = collections.Counter(), collections.Counter(), {}
 
     def run(self, seconds):
+        """And at least until every fault has had a turn."""
         deadline = time.monotonic() + seconds
-        while time.monotonic() < deadline and not self._trial.violations:
+        while (time.monotonic() < deadline or len(self.injected) < len(self._names)) and not self._trial.violations:
             time.sleep(self._random.uniform(0.5, 3))
             self._count_reads()
             self._episode(self._draw())

@@ -26,6 +26,9 @@ class Trial:
     def recording(self, seed):
         return clients.recording(self._dsns, seed, self._record)
 
+    def history_so_far(self):
+        return read_history(self._record)
+
     def note(self, text):
         """With both clocks: the record goes by the one, and the nodes' logs by the other."""
         with open(self.directory / "diary.txt", "a") as diary:
@@ -37,7 +40,7 @@ class Trial:
 
     def judge(self):
         """Call it when the recording has ended and the faults are gone."""
-        self.history = read_history(self._record)
+        self.history = self.history_so_far()
         try:
             final_lists = self._read_final_lists()
             (self.directory / "final.json").write_text(json.dumps(final_lists))

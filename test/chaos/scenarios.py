@@ -1,0 +1,120 @@
+"""The table of limits: one fault at a time under a steady load, and what must hold around it."""
+import contextlib
+import statistics
+import time
+from typing import Callable, NamedTuple
+
+from . import faults
+from .history import ACKNOWLEDGED
+
+
+class Finding(NamedTuple):
+    name: str
+    value: float
+    limit: str
+    holds: bool
+
+
+def at_most(name, value, limit):
+    return Finding(name, round(value, 2), f"<= {limit:g}", bool(value <= limit))
+
+
+def at_least(name, value, limit):
+    return Finding(name, round(value, 2), f">= {limit:g}", bool(value >= limit))
+
+
+def waits(limit_s):
+    def judge(seen):
+        # pgbench stops on time, so a backlog that is still there would hide the longest waits.
+        return [at_most("longest wait, s", max(second.max_ms for second in seen.timeline if second.at >= 0) / 1000, limit_s),
+                at_most("wait at the end, s", seen.seconds(seen.length_s - 2, seen.length_s - 1)[0].max_ms / 1000, 1)]
+    return judge
+
+
+def no_errors(seen):
+    conflicts = ("40001", "40P01")
+    errors = sum(bool(transaction.message) and transaction.sqlstate not in conflicts for transaction in seen.transactions)
+    return [at_most("client errors", errors + seen.lost_clients, 0)]
+
+
+def p99_recovers(seen):
+    """Normal is the main job's 10 ms, or half as much again as before the fault if that is more."""
+    before, after = (statistics.median(second.p99_ms for second in seen.seconds(*span)) for span in ((-5, 0), (10, 15)))
+    return [at_most("p99 after 10 s, ms", after, round(max(10, 1.5 * before), 1))]
+
+
+def refills(seen):
+    last = seen.length_s - 1
+    return [at_least("misses served by memory nodes at the end, %", _remote_percent(seen, last - 3, last), 90)]
+
+
+def fails_over(seen):
+    first = int(min(seen.first_commit_s, seen.length_s - 8))
+    before, after = (statistics.mean(second.tps for second in seen.seconds(*span)) for span in ((-5, 0), (first + 4, first + 5)))
+    return [at_most("standby's first commit, s", seen.first_commit_s, 5),
+            at_least("throughput within 5 s of that, %", 100 * after / before, 90),
+            at_least("misses served by memory nodes, %", _remote_percent(seen, 0, first + 6), 90)]
+
+
+def weathers_the_storm(seen):
+    evictions = seen.growth("evictions_total", 0, 20) / 20
+    return [at_least("evictions a second", evictions, 50_000),
+            at_least("checkpoint's advance, MiB", seen.growth("checkpoint", 0, 20) / 2**20, 1)]
+
+
+def pushes_back(seen):
+    before = statistics.mean(second.tps for second in seen.seconds(-5, 0))
+    slowed_at = next((second.at for second in seen.timeline if second.at >= 0 and second.tps < 0.9 * before), 0)
+    refusals = [transaction.end for transaction in seen.transactions if (transaction.sqlstate or "").startswith("53")]
+    reads = [transaction for transaction in seen.transactions if transaction.outcome == ACKNOWLEDGED
+             and refusals and min(refusals) < transaction.start < max(refusals) and not transaction.appends()]
+    return [at_most("from slower commits to class 53, s", min(refusals, default=999) - slowed_at, 5),
+            at_most("largest log, % of its limit", 100 * max(sample["log_bytes"] for sample in seen.samples) / seen.log_limit, 100),
+            at_least("reads answered meanwhile", len(reads), 1)]
+
+
+def _remote_percent(seen, first, last):
+    remote, storage = (seen.growth(name, first, last) for name in ("remote_reads_total", "storage_reads_total"))
+    return 100 * remote / max(1, remote + storage)
+
+
+@contextlib.contextmanager
+def _wiped(node):
+    with faults.killed(node):
+        node.disk.wipe()
+    yield
+
+
+@contextlib.contextmanager
+def _restarted(*nodes):
+    with faults.killed(*nodes):
+        time.sleep(1)
+    yield
+
+
+class Scenario(NamedTuple):
+    fault: Callable  # Of the rig and its primary.
+    held_s: int
+    length_s: int  # Watched, from the beginning of the fault.
+    judges: list
+    saturated: bool = False
+    deposes: bool = False
+
+
+_UNNOTICED = [waits(1), no_errors]
+SCENARIOS = {
+    "memory-killed": Scenario(lambda rig, _: faults.killed(rig.memory[0]), 15, 22, [*_UNNOTICED, p99_recovers]),
+    "memory-frozen": Scenario(lambda rig, _: faults.frozen(rig.memory[1]), 20, 27, [*_UNNOTICED, p99_recovers]),
+    "memory-cut-off": Scenario(lambda rig, _: faults.cut_off(rig, rig.memory[2]), 15, 22, [*_UNNOTICED, p99_recovers]),
+    "memory-slowed": Scenario(lambda rig, _: faults.slowed(rig.memory[3], megabits=8), 15, 22, [*_UNNOTICED, p99_recovers]),
+    "memory-killed-at-saturation": Scenario(lambda rig, _: faults.killed(rig.memory[4]), 15, 22, [waits(60), no_errors], saturated=True),
+    "all-memory-restarted": Scenario(lambda rig, _: _restarted(*rig.memory), 0, 90, [waits(60), no_errors, refills]),
+    "storage-killed": Scenario(lambda rig, _: faults.killed(rig.storage[0]), 10, 25, _UNNOTICED),
+    "storage-frozen": Scenario(lambda rig, _: faults.frozen(rig.storage[1]), 20, 32, _UNNOTICED),
+    "storage-wiped": Scenario(lambda rig, _: _wiped(rig.storage[2]), 0, 32, _UNNOTICED),
+    "primary-killed": Scenario(lambda _, primary: faults.killed(primary), 12, 15, [fails_over], deposes=True),
+    "primary-frozen": Scenario(lambda _, primary: faults.frozen(primary), 20, 23, [fails_over], deposes=True),
+    "primary-cut-off": Scenario(lambda rig, primary: faults.cut_off(rig, primary), 12, 15, [fails_over], deposes=True),
+    "eviction-storm": Scenario(lambda rig, _: faults.slowed(*rig.memory[5:7], megabits=8), 20, 25, [*_UNNOTICED, weathers_the_storm]),
+    "flushers-stalled": Scenario(lambda rig, _: faults.flushers_stalled(*rig.storage), 40, 45, [pushes_back]),
+}
