@@ -1,12 +1,37 @@
 #include "sql/executor/plan.h"
 
 namespace spillway::sql {
+namespace {
+
+// All that an expression can need if it depends only on parameters.
+struct ParameterEvaluation {
+  explicit ParameterEvaluation(std::span<const Value> parameters)
+      : context{.parameters = parameters.data(), .arena = &results, .cache = &cache} {}
+
+  Arena results;
+  StatementCache cache;
+  EvaluationContext context;
+};
+
+}  // namespace
 
 void Plan::prefetch(Transaction& transaction, std::span<const Value> parameters,
                     std::string& key_buffer) const {
-  Arena results;
-  EvaluationContext context{.parameters = parameters.data(), .arena = &results};
-  for (const KeyHint& hint : hints) hint.prefetch(transaction, context, key_buffer);
+  ParameterEvaluation evaluation(parameters);
+  for (const KeyHint& hint : hints) hint.prefetch(transaction, evaluation.context, key_buffer);
+}
+
+bool Plan::folds_cleanly(std::span<const Value> parameters) const {
+  ParameterEvaluation evaluation(parameters);
+  try {
+    for (const Expression* part : foldable) {
+      part->evaluate(evaluation.context);
+      if (evaluation.results.reserved_bytes() > 0) evaluation.results.reset();
+    }
+    return true;
+  } catch (const SqlError&) {
+    return false;
+  }
 }
 
 }  // namespace spillway::sql

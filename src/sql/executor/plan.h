@@ -18,6 +18,9 @@ struct Plan : std::enable_shared_from_this<Plan> {
   // Starts to fetch the pages of the hints, so that their misses overlap.
   void prefetch(Transaction& transaction, std::span<const Value> parameters, std::string& key_buffer) const;
 
+  // Whether the parts that would be constants, if the parameters were, can be computed without an error.
+  bool folds_cleanly(std::span<const Value> parameters) const;
+
   std::shared_ptr<const Schema> schema;
   std::shared_ptr<const ParseTree> parse_tree;
   Arena arena;
@@ -27,7 +30,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::unique_ptr<Command> command;
   std::vector<Type> parameter_types;
   size_t slots = 0;
-  std::vector<TreeId> tables;               // To be locked before it runs.
+  std::vector<TreeId> tables;  // To be locked before it runs.
+  std::vector<const Expression*> foldable;
   std::vector<KeyHint> hints;               // Known from the parameters alone.
   std::vector<uint32_t> hinted_parameters;  // Those that the hints use.
   std::string_view writes_as;  // "UPDATE" and the like, if a read-only transaction must refuse it.

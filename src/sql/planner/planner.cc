@@ -8,6 +8,7 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t kMaxHints = 64;
+constexpr size_t kMaxSlots = 1 << 16;
 
 }  // namespace
 
@@ -30,6 +31,9 @@ void Planner::use_table(const Table& table) {
 }
 
 Slot Planner::add_slots(size_t count) {
+  if (plan_.slots + count > kMaxSlots)
+    fail(sqlstate::kStatementTooComplex, "the statement involves too many columns");
+
   return static_cast<Slot>(std::exchange(plan_.slots, plan_.slots + count));
 }
 
@@ -46,7 +50,15 @@ void Planner::mark_used(Slot slot) {
 }
 
 const Expression* Planner::fold(const Expression* expression) {
-  return expression == nullptr ? nullptr : fold_constants(*expression, arena());
+  if (expression == nullptr) return nullptr;
+  const Expression* folded = fold_constants(*expression, arena());
+  sql::visit(*folded, [&](const Expression& node) {
+    if (!node.depends_on.parameters) return false;
+    if (!node.depends_on.same_for_all_rows() || node.depends_on.statement) return true;
+    if (node.kind != ExpressionKind::kParameter) plan_.foldable.push_back(&node);
+    return false;
+  });
+  return folded;
 }
 
 const Expression* Planner::all_of(Expressions conditions) {

@@ -137,7 +137,21 @@ TEST(PlanCache, QueriesThatDifferOnlyInTheirLiteralsKeepTheirOwnMeanings) {
       EXPECT_EQ(sql("SELECT n / 2 FROM t GROUP BY n / 2 ORDER BY 1"), "0;1");
       EXPECT_EQ(sql("SELECT n / 2 FROM t GROUP BY n / 3 ORDER BY 1"), "42803");
       EXPECT_EQ(sql("SELECT n FROM t WHERE n = 'x'"), "22P02");
+      EXPECT_EQ(sql("SELECT 1 / 1 FROM t WHERE n = 9"), "");
+      EXPECT_EQ(sql("SELECT 1 / 0 FROM t WHERE n = 9"), "22012");
+      EXPECT_EQ(sql("SELECT CASE WHEN n > 0 AND 1 = 2 THEN 1 / 0 ELSE n END FROM t WHERE n = 1"), "1");
     }
+  });
+}
+
+TEST(Prefetch, AKeyThatIsOddOrWrongIsHarmlessUntilItsStatementRuns) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    const auto statement =
+        sql.prepare("SELECT n FROM t WHERE n = CASE WHEN 1 IN ($1::int, $2::int) THEN 2 / $2 END");
+    for (const Bytes divisor : {"1", "0", "junk"})
+      sql->prefetch(*statement, {{RawParameter{"1"}, RawParameter{divisor}}});
+    EXPECT_EQ(sql.call(statement, {"1", "1"}), "2");
+    EXPECT_EQ(sql.call(statement, {"1", "0"}), "22012");
   });
 }
 

@@ -71,8 +71,10 @@ void SimpleQuery::run_statement(std::string_view text, bool is_last) {
     session_.catalog.refresh();
     plan = find_plan(text, IfMissing::kPlan);
     session_.require_runnable(*plan);
+    bind_literals(*plan);
+    // PostgreSQL computes constants while planning, so 1 / 0 fails even if no row reaches it.
+    if (!literals_.empty() && !plan->folds_cleanly(run_.parameters())) plan = &statements_.plan(text);
   } while (!session_.lock_tables(*plan));
-  bind_literals(*plan);
 
   Client& client = session_.client;
   if (const ResultColumns& columns = plan->command->columns()) client.describe(*columns);
