@@ -90,6 +90,12 @@ class Transaction {
   // Fails with outcome_unknown if a commit was among the things that it could not confirm.
   Status confirm();
 
+  // For a statement that has read and written one row, and whose only answer is that it succeeded.
+  // If the version that it read is not durable yet, `would_succeed` is given the durable one. If
+  // that gives the same answer, the answer depends on nothing that a crash could take back, and
+  // confirm() does not wait for the row until the next statement, read or write.
+  void excuse_statement(TreeId tree, Bytes key, const std::function<bool(Bytes value)>& would_succeed);
+
   // A savepoint can be rolled back to many times. That undoes later writes, releases later locks
   // and discards later savepoints. release() discards this one too, and undoes nothing.
   Result<Savepoint> savepoint();

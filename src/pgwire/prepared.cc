@@ -48,6 +48,7 @@ void Prepared::close_portal(std::string_view name) {
 }
 
 void Prepared::close_ended_portals(const sql::Session& session) {
+  if (unnamed_portal_ && !session.is_live(unnamed_portal_->portal)) unnamed_portal_->portal.close();
   if (portals_.empty()) return;
   absl::erase_if(portals_, [&](const auto& entry) {
     return !entry.second->bound || !session.is_live(entry.second->portal);

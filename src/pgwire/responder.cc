@@ -125,6 +125,11 @@ void Responder::row(std::span<const sql::Value> values) {
 
 void Responder::complete(const sql::Completion& completion) { replies_.command_complete(completion); }
 
+bool Responder::awaits_answer() const {
+  const Bytes unread = link_.inbox().unread();
+  return unread.empty() || unread.front() == 'S' || unread.front() == 'H';
+}
+
 void Responder::notice(sql::NoticeLevel level, const sql::SqlError& notice) {
   const bool is_warning = level == sql::NoticeLevel::kWarning;
   const std::string least = settings_.show("client_min_messages");

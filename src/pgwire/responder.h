@@ -38,6 +38,7 @@ class Responder final : public sql::Client {
   void describe(std::span<const sql::ResultColumn> columns) override;
   void row(std::span<const sql::Value> values) override;
   void complete(const sql::Completion& completion) override;
+  bool awaits_answer() const override;
   void notice(sql::NoticeLevel level, const sql::SqlError& notice) override;
   bool deallocate(std::string_view statement_name) override;
   void begin_copy_in(size_t columns, bool binary) override;

@@ -3,10 +3,12 @@
 //   G1. After confirm(), all that was seen is durable (R5), and the lease was valid at some moment
 //       after it was read (R6).
 //   G2. A commit that has its place in the log is never reported as refused.
+//   G3. What an excused statement saw does not count as seen until the session does anything else.
 #pragma once
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "spillway/transaction.h"
 #include "txn/engine.h"
@@ -19,11 +21,22 @@ class Gate {
       : engine_(engine), is_automatic_(confirmation == Confirmation::automatic) {}
 
   // Takes a position or a record's LSN.
-  void depend_on(Lsn lsn) { dependency_ = std::max(dependency_, lsn); }
+  void depend_on(Lsn lsn) { dependency_ = std::max({dependency_, excused_, lsn}); }
   Lsn dependency() const { return std::max(dependency_, engine_.published()); }
+
+  void begin_statement() {
+    depend_on(no_lsn);
+    before_statement_ = dependency_;
+  }
+  // Whether confirm() would wait longer because of the current statement.
+  bool is_held_by_statement() const {
+    return dependency_ > before_statement_ && dependency_ > engine_.tail().durable();
+  }
+  void excuse_statement() { excused_ = std::exchange(dependency_, before_statement_); }
 
   void note_commit(Lsn position, io::Instant begun_at) {
     depend_on(position);
+    before_statement_ = dependency_;  // A commit is never excused.
     if (!unconfirmed_commit_begun_at_) unconfirmed_commit_begun_at_ = begun_at;
   }
   // The client has waited for the log once already, and should not have to wait as long again.
@@ -42,6 +55,8 @@ class Gate {
   Engine& engine_;
   const bool is_automatic_;
   Lsn dependency_ = no_lsn;
+  Lsn before_statement_ = no_lsn;
+  Lsn excused_ = no_lsn;
   std::optional<io::Instant> unconfirmed_commit_begun_at_;
   bool is_impatient_ = false;
 };

@@ -43,6 +43,9 @@ class Client : public RowSink {
   virtual void describe(std::span<const ResultColumn> columns) = 0;
   virtual void complete(const Completion& completion) = 0;
 
+  // False if it has sent more statements already, so that this one's answer is in no hurry.
+  virtual bool awaits_answer() const { return true; }
+
   virtual void notice(NoticeLevel level, const SqlError& notice) = 0;
 
   // For DEALLOCATE and DISCARD. An empty name means all. False if there is no such statement.

@@ -7,6 +7,13 @@
 
 namespace spillway::sql {
 
+void RowBuffers::shrink() {
+  constexpr size_t kept_bytes = 16 << 10;
+  for (std::string* buffer : {&key, &value, &index_key, &old_index_key, &locked_key, &locked_value}) {
+    if (buffer->capacity() > kept_bytes) std::string().swap(*buffer);
+  }
+}
+
 Execution::Execution(SessionState& session)
     : session_(session), transaction_(session.transaction), host_(&session) {}
 
@@ -15,7 +22,6 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters) {
   parameters_ = parameters;
   if (frame_.size() < plan.slots) frame_.resize(plan.slots);
   time_ = session_.time();
-  cache_.clear();
 
   if (!plan.writes_as.empty()) session_.block.require_writable(plan.writes_as);
   if (plan.is_query) session_.block.note_query();
@@ -24,6 +30,12 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters) {
     view_.emplace(or_fail(transaction_.view()));
   }
   if (plan.hints.size() > 1) plan.prefetch(transaction_, parameters, buffers_.key);
+}
+
+void Execution::finish() {
+  view_.reset();
+  cache_.clear();
+  buffers_.shrink();
 }
 
 Client& Execution::client() const { return session_.client; }

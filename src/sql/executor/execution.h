@@ -25,6 +25,9 @@ using Slot = uint32_t;
 
 // Room to encode in, for steps that call no other step.
 struct RowBuffers {
+  // Thousands of idle sessions must not each keep room for the largest row that they ever wrote.
+  void shrink();
+
   std::string key;
   std::string value;
   std::string index_key;
@@ -41,7 +44,7 @@ class Execution {
 
   // The plan and the parameters must last until finish().
   void start(const Plan& plan, std::span<const Value> parameters);
-  void finish() { view_.reset(); }
+  void finish();
 
   SessionState& session() const { return session_; }
   Transaction& transaction() const { return transaction_; }

@@ -3,15 +3,19 @@
 #include <algorithm>
 
 #include "sql/executor/explanation.h"
+#include "sql/executor/session_state.h"
 
 namespace spillway::sql {
 
+void RowChange::make_new_row(Execution& execution, Evaluation& evaluation, const Table& table) const {
+  std::copy_n(execution.frame() + old_row, table.columns.size(), execution.frame() + new_row);
+  evaluation.assign(assignments);
+}
+
 void RowChange::apply(Execution& execution, Evaluation& evaluation, const TableWriter& writer,
                       Bytes key) const {
-  Value* frame = execution.frame();
-  std::copy_n(frame + old_row, writer.table().columns.size(), frame + new_row);
-  evaluation.assign(assignments);
-  writer.update(execution, key, frame + old_row, frame + new_row);
+  make_new_row(execution, evaluation, writer.table());
+  writer.update(execution, key, execution.frame() + old_row, execution.frame() + new_row);
 }
 
 Completion Modification::run(Execution& execution, RowSink& sink) const {
@@ -29,7 +33,29 @@ uint64_t Modification::modify_by_key(Execution& execution, RowSink& sink) const 
     return 0;
   if (!parts_.lock.acquire(execution, key, execution.buffers().locked_value)) return 0;
   modify_locked(execution, evaluation, key, sink);
+  // A client that heard of this only when the row's last change was durable would hold its lock that
+  // long, and a hot row would take one transaction for each write to the log
+  // (journal/hot-rows-over-round-trips.md).
+  if (parts_.is_decided_by_row && execution.client().awaits_answer() &&
+      execution.session().block.is_explicit()) {
+    execution.transaction().excuse_statement(
+        parts_.writer.table().tree, key,
+        [this, &execution](Bytes value) { return would_succeed(execution, value); });
+  }
   return 1;
+}
+
+bool Modification::would_succeed(Execution& execution, Bytes value) const {
+  Evaluation evaluation(execution);
+  parts_.lock.reader().read(execution.buffers().locked_key, value,
+                            execution.frame() + parts_.change->old_row);
+  try {
+    parts_.change->make_new_row(execution, evaluation, parts_.writer.table());
+    parts_.writer.check_constraints(execution, execution.frame() + parts_.change->new_row);
+    return true;
+  } catch (const SqlError&) {
+    return false;
+  }
 }
 
 uint64_t Modification::modify_by_scan(Execution& execution, RowSink& sink) const {

@@ -23,6 +23,7 @@ struct Returning {
 
 // A SET clause. It makes the new row from the old one, which is locked, and stores it.
 struct RowChange {
+  void make_new_row(Execution& execution, Evaluation& evaluation, const Table& table) const;
   void apply(Execution& execution, Evaluation& evaluation, const TableWriter& writer, Bytes key) const;
 
   Slot old_row = 0;
@@ -41,6 +42,8 @@ class Modification final : public Command {
     std::vector<KeyPart> primary_key;
     std::optional<RowChange> change;  // Absent for DELETE.
     Returning returning;
+    // The UPDATE returns nothing, changes no key and is not volatile: its row alone decides its answer.
+    bool is_decided_by_row = false;
   };
 
   explicit Modification(Parts parts) : Command(parts.returning.columns), parts_(std::move(parts)) {}
@@ -50,6 +53,7 @@ class Modification final : public Command {
 
  private:
   uint64_t modify_by_key(Execution& execution, RowSink& sink) const;
+  bool would_succeed(Execution& execution, Bytes value) const;
   uint64_t modify_by_scan(Execution& execution, RowSink& sink) const;
   void modify_locked(Execution& execution, Evaluation& evaluation, Bytes key, RowSink& sink) const;
 

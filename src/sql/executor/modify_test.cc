@@ -111,6 +111,55 @@ TEST(ReadCommitted, AnUpdateIsNotLostSilentlyWhenItsRowGetsAnotherPrimaryKey) {
   });
 }
 
+// The log is stalled, and holds a commit that raised account 1 from 10 to 100 and made account 3.
+void with_undurable_credit(const std::function<void(TestSession&, log::InProcessStorage&)>& story) {
+  with_engine([&](TestEngine& engine) {
+    TestSession creditor(engine);
+    TestSession sql(engine);
+    sql.must(
+        "CREATE TABLE account (id int PRIMARY KEY, balance int CHECK (balance BETWEEN 0 AND 100), name text "
+        "UNIQUE);"
+        "INSERT INTO account VALUES (1, 10)");
+    sql.must("BEGIN");
+    engine.database().storage().pause();
+    creditor.start_blocked(
+        "UPDATE account SET balance = 100 WHERE id = 1; INSERT INTO account VALUES (3, 50)");
+    story(sql, engine.database().storage());
+    creditor.finish();
+  });
+}
+
+TEST(EarlyAnswer, AnUpdateThatTheDurableRowWouldAllowTooIsAnsweredAtOnceButWhatFollowsWaits) {
+  for (const std::string_view next : {"COMMIT", "SELECT balance FROM account WHERE id = 1",
+                                      "UPDATE account SET balance = balance - 7 WHERE id = 1"}) {
+    with_undurable_credit([&](TestSession& sql, log::InProcessStorage& storage) {
+      EXPECT_EQ(sql("UPDATE account SET balance = balance - 7 WHERE id = 1"), "UPDATE 1");
+      sql.start_blocked(next);
+      storage.resume();
+      EXPECT_THAT(sql.finish(), testing::AnyOf("COMMIT", "93", "UPDATE 1"));
+    });
+  }
+}
+
+TEST(EarlyAnswer, AnAnswerThatACrashCouldMakeWrongWaitsForTheLog) {
+  const std::pair<std::string_view, std::string_view> cases[] = {
+      {"UPDATE account SET balance = balance - 50 WHERE id = 1", "UPDATE 1"},
+      {"UPDATE account SET balance = 90 / (balance - 10) WHERE id = 1", "UPDATE 1"},
+      {"UPDATE account SET balance = balance + 1 WHERE id = 1", "23514"},
+      {"UPDATE account SET balance = 0 WHERE id = 3", "UPDATE 1"},
+      {"UPDATE account SET balance = 0 WHERE id = 1 AND balance = 10", "UPDATE 0"},
+      {"UPDATE account SET name = 'x' WHERE id = 1", "UPDATE 1"},
+      {"UPDATE account SET balance = balance - 1 WHERE id = 1 RETURNING balance", "99"},
+  };
+  for (const auto& [statement, answer] : cases) {
+    with_undurable_credit([&](TestSession& sql, log::InProcessStorage& storage) {
+      sql.start_blocked(statement);
+      storage.resume();
+      EXPECT_EQ(sql.finish(), answer);
+    });
+  }
+}
+
 TEST(RowLocks, SkipLockedNowaitAndLockTimeoutDoNotWaitForEver) {
   with_accounts([](TestSession& first, TestSession& second) {
     first.must("BEGIN; SELECT * FROM account WHERE id = 1 FOR UPDATE");

@@ -22,6 +22,7 @@ class RowLock {
       : slots_(slots), policy_(policy), reader_(*slots.table) {}
 
   const TableSlots& slots() const { return slots_; }
+  const RowReader& reader() const { return reader_; }
 
   // Locks the row at `key`, and reads all its latest columns into the frame, by way of `buffer`.
   // False if there is no such row, or it is skipped.

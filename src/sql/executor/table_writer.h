@@ -20,6 +20,7 @@ class TableWriter {
   TableWriter(const Table& table, std::vector<const Expression*> checks);
 
   const Table& table() const { return table_; }
+  Expressions checks() const { return checks_; }
 
   void check_constraints(Execution& execution, const Value* row) const;
   // Leaves the key and value of a new row in the execution's buffers.

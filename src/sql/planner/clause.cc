@@ -12,8 +12,6 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kMaxTargets = 1664;
-
 NodeList name_if_star(const Node& node) {
   if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return {};
   const NodeList name = nodes(node.column_ref->fields, node.column_ref->n_fields);
@@ -38,9 +36,7 @@ NamedValues Clause::bind_targets(NodeList targets) {
       bound.push_back(source == names_.columns().end() ? NamedValue{.value = value} : *source);
       bound.back().name = is_given(target.name) ? target.name : default_column_name(*target.val);
     }
-    if (bound.size() > kMaxTargets) {
-      fail(sqlstate::kTooManyColumns, "target lists can have at most {} entries", kMaxTargets);
-    }
+    limit_list(bound.size(), "target lists");
   }
   return bound;
 }
@@ -75,6 +71,7 @@ const Expression* Clause::column(std::string_view table, std::string_view name) 
 const Expression* Clause::aggregate(const AggregateCall& call) {
   if (aggregates_ == nullptr)
     fail(sqlstate::kGroupingError, "aggregate functions are not allowed in {}", title_);
+  limit_list(aggregates_->size(), "the aggregates of a query");
   auto known = std::ranges::find_if(*aggregates_,
                                     [&](const Aggregate& other) { return equivalent(other.call, call); });
   if (known == aggregates_->end()) known = aggregates_->insert(known, {call, planner_.add_slots(1)});
@@ -83,6 +80,7 @@ const Expression* Clause::aggregate(const AggregateCall& call) {
 }
 
 PlannedSubquery Clause::subquery(const PgQuery__SelectStmt& select) {
+  limit_list(planner_.plan().subqueries.size(), "the subqueries of a statement");
   planner_.enclosing_names().push_back(&names_);
   const absl::Cleanup leave = [&] { planner_.enclosing_names().pop_back(); };
   PlannedQuery query = plan_query(select, planner_);

@@ -12,6 +12,8 @@
 namespace spillway::sql {
 namespace {
 
+constexpr size_t kMaxValues = 1 << 20;
+
 // Such a list gives each value straight to its column, and may say DEFAULT.
 bool is_plain_values(const PgQuery__SelectStmt& select) {
   return select.n_values_lists > 0 && select.n_sort_clause == 0 && select.limit_count == nullptr &&
@@ -105,6 +107,10 @@ class InsertPlanner {
   }
 
   void add_values(NodeList rows) {
+    if (rows.size() * table_.columns.size() > kMaxValues) {
+      fail(sqlstate::kProgramLimitExceeded,
+           "an INSERT can make at most {} values, defaults included; use COPY", kMaxValues);
+    }
     const Names none;
     Clause clause(planner_, none, "VALUES");
     for (const Node* row : rows) {

@@ -21,6 +21,18 @@ const Node& assigned_value(const PgQuery__ResTarget& target) {
   return *part.source->row_expr->args[part.colno - 1];
 }
 
+bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
+  const auto changes_key = [&](const Index& index) {
+    return std::ranges::any_of(index.columns, [&](const IndexColumn& key) {
+      return std::ranges::count(change.assignments, change.new_row + key.column, &Assignment::slot) > 0;
+    });
+  };
+  const auto is_volatile = [](const Expression* expression) { return expression->depends_on.is_volatile; };
+  return std::ranges::none_of(writer.table().indexes, changes_key) &&
+         std::ranges::none_of(writer.checks(), is_volatile) &&
+         std::ranges::none_of(change.assignments, is_volatile, &Assignment::value);
+}
+
 std::unique_ptr<Command> plan_modification(const TargetTable& target, const Expression* where,
                                            std::optional<RowChange> change, Returning returning,
                                            Planner& planner) {
@@ -30,14 +42,17 @@ std::unique_ptr<Command> plan_modification(const TargetTable& target, const Expr
   const bool is_by_key = path.finds_one_row() && path.index->is_primary() && path.remaining.empty();
   if (!is_by_key) planner.plan().needs_view = true;
   planner.plan().writes_as = change ? "UPDATE" : "DELETE";
+  TableWriter writer = plan_writer(target.table, planner);
+  const bool by_row = change && !returning.columns && is_decided_by_row(*change, writer);
   return std::make_unique<Modification>(
-      Modification::Parts{.writer = plan_writer(target.table, planner),
+      Modification::Parts{.writer = std::move(writer),
                           .lock = RowLock(target.slots),
                           .scan = make_scan(target.slots, target.alias, path, planner),
                           .condition = where,
                           .primary_key = is_by_key ? path.search.equal : std::vector<KeyPart>(),
                           .change = std::move(change),
-                          .returning = std::move(returning)});
+                          .returning = std::move(returning),
+                          .is_decided_by_row = by_row});
 }
 
 }  // namespace

@@ -238,6 +238,8 @@ class SelectPlanner {
 PlannedQuery plan_query(const PgQuery__SelectStmt& select, Planner& planner,
                         std::span<const Type> destinations) {
   reject_unsupported(select);
+  limit_list(select.n_sort_clause, "ORDER BY");
+  limit_list(select.n_group_clause, "GROUP BY");
   planner.plan().is_query = true;
   SelectPlanner steps(select, planner);
   steps.bind(destinations);

@@ -11,14 +11,17 @@ constexpr size_t kMaxRecent = 64;
 
 }  // namespace
 
-const std::shared_ptr<Statement>& RecentStatements::prepare(std::string_view text,
-                                                            std::span<const Type> parameter_types) {
+std::shared_ptr<Statement> RecentStatements::prepare(std::string_view text,
+                                                     std::span<const Type> parameter_types) {
+  // A text that is cut here makes a key too long to be cached.
   // The zero byte keeps it apart from every simple query, and the next one from every normalized one.
-  key_.assign(text).append({0, '\xff'});
+  key_.assign(text.substr(0, PlanCache::kMaxTextBytes)).append({0, '\xff'});
   for (const Type type : parameter_types)
     Encoder(key_).put(type.id).put<uint8_t>(type.is_array).put(type.modifier);
   if (const auto* statement = find(key_, text)) return *statement;
-  return add(key_, text, {{parameter_types.begin(), parameter_types.end()}});
+  std::shared_ptr<Statement> made = add(key_, text, {{parameter_types.begin(), parameter_types.end()}});
+  forget_newest();
+  return made;
 }
 
 const Plan* RecentStatements::find_recent(std::string_view text) const {

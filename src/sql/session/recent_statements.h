@@ -25,7 +25,7 @@ class RecentStatements {
   RecentStatements(SessionState& session, PlanCache& shared) : session_(session), shared_(shared) {}
 
   // For the extended protocol.
-  const std::shared_ptr<Statement>& prepare(std::string_view text, std::span<const Type> parameter_types);
+  std::shared_ptr<Statement> prepare(std::string_view text, std::span<const Type> parameter_types);
 
   // For simple queries. What these give holds until the next call.
   const Plan* find_recent(std::string_view text) const;
@@ -33,6 +33,9 @@ class RecentStatements {
   // Null on any error: the original text may still be valid, and otherwise gives the right one.
   const Plan* try_plan(const Normalizer& normalized);
   const Plan& plan(std::string_view text);
+
+  // Lets go of what plan() gave, which may be large.
+  void forget_newest() { newest_.reset(); }
 
   // Fails with 0A000 if the statement's result would have other types than it had.
   void replan(Statement& statement);

@@ -21,6 +21,11 @@ Value read_parameter(Type type, const RawParameter& parameter, const TimeContext
 Portal::Portal() = default;
 Portal::~Portal() = default;
 
+void Portal::close() {
+  transaction_number_ = 0;
+  if (run_) run_->reset();
+}
+
 Session::Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id)
     : state_(std::make_unique<SessionState>(engine.database_, *engine.catalog_, *engine.workspace_, client,
                                             settings, backend_id)),
@@ -47,7 +52,9 @@ Failure Session::guarded(Action action) {
 }
 
 Failure Session::query(std::string_view text) {
-  return guarded([&] { simple_query_.run(text); });
+  Failure failure = guarded([&] { simple_query_.run(text); });
+  statements_.forget_newest();
+  return failure;
 }
 
 Failure Session::prepare(std::string_view text, std::span<const Type> parameter_types,
@@ -62,7 +69,7 @@ Failure Session::prepare(std::string_view text, std::span<const Type> parameter_
 Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<const RawParameter> parameters,
                       Portal& portal) {
   return guarded([&] {
-    portal.transaction_number_ = 0;
+    portal.close();
     if (!state_->block.is_open()) state_->begin_statement();
     state_->require_runnable(statement->plan());
     state_->catalog.refresh();
@@ -71,7 +78,6 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
 
     if (!portal.run_) portal.run_ = std::make_unique<Run>(*state_);
     Run& run = *portal.run_;
-    run.reset();
     const std::span<const Type> types = statement->parameter_types();
     if (parameters.size() != types.size()) {
       sql::fail(sqlstate::kProtocolViolation,

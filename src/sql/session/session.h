@@ -46,6 +46,9 @@ class Portal {
   Portal();
   ~Portal();
 
+  // Frees what a suspended run holds, such as the memory of a sort.
+  void close();
+
   // After a successful bind().
   const ResultColumns& columns() const { return statement_->columns(); }
 

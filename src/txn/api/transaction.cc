@@ -28,12 +28,21 @@ Status Transaction::commit(const std::function<void()>& on_placed) {
 void Transaction::rollback() { session_->rollback(); }
 Status Transaction::confirm() { return session_->context().gate().confirm(); }
 
+void Transaction::excuse_statement(TreeId tree, Bytes key, const std::function<bool(Bytes)>& would_succeed) {
+  txn::Gate& gate = session_->context().gate();
+  if (!gate.is_held_by_statement()) return;
+  std::string value;
+  const Result<bool> found = session_->reader().get_durable(tree, key, value);
+  if (found.ok() && *found && would_succeed(value)) gate.excuse_statement();
+}
+
 Result<Savepoint> Transaction::savepoint() { return session_->savepoint(); }
 Status Transaction::rollback_to(Savepoint savepoint) { return session_->rollback_to(savepoint); }
 Status Transaction::release(Savepoint savepoint) { return session_->release(savepoint); }
 
 void Transaction::begin_statement(const StatementLimits& limits) {
   session_->context().interrupt().begin_statement(limits);
+  session_->context().gate().begin_statement();
 }
 void Transaction::cancel() { session_->context().cancel(); }
 Status Transaction::check_interrupt() const { return session_->context().interrupt().check(); }

@@ -1,5 +1,7 @@
 #include "txn/reads/reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "txn/reads/scan.h"
@@ -85,6 +87,21 @@ ReadSet* Reader::read_set_for(const Tree& tree, const Stack& stack) {
     context_.reads().add(catalog_root, {base_key(tree.id()), end_of_entries(tree.id())});
   }
   return &context_.reads();
+}
+
+Result<bool> Reader::get_durable(TreeId tree_id, Bytes key, std::string& value) {
+  ASSIGN_OR_RETURN(const Tree* const tree, context_.use_tree(tree_id, TreeMode::read));
+  Engine& engine = context_.engine();
+  const Lsn durable = slot_->pin(engine.tail());
+  const absl::Cleanup unpin = [this] { update_pin(); };
+  ASSIGN_OR_RETURN(const Layout layout, engine.catalog().layout_at(*tree, durable, context_.deadline()));
+  if (layout.base == no_root || key.size() > max_key_bytes) return false;
+  Stack stack(engine.forest(), nullptr, latest_step);
+  stack.add_committed(layout, durable);
+  const Bytes stored_key = make_row_key(key, stored_key_);
+  ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline()));
+  if (found.exists) RETURN_IF_ERROR(stack.unpack(key_of_row(stored_key), value, context_.deadline()));
+  return found.exists;
 }
 
 Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::string& value) {

@@ -50,6 +50,8 @@ class Reader {
   void release(ReadView* view);
 
   Result<bool> get(const ReadView& view, TreeId tree, Bytes key, std::string& value);
+  // The committed row as of the durable end of the log, without this transaction's writes.
+  Result<bool> get_durable(TreeId tree, Bytes key, std::string& value);
   Result<Scan*> open_scan(ReadView& view, TreeId tree, const KeyRange& range, Direction direction);
   void release(Scan* scan);
   enum class Extent : uint8_t { key, prefix };
