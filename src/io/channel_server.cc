@@ -52,9 +52,7 @@ void ChannelServer::accept_connections() {
       tasks_.spawn_on(worker, [this, socket = *std::move(socket)]() mutable {
         const Address peer = socket->peer();
         const Status status = serve_connection(std::move(socket));
-        if (status.is(Code::not_permitted) || status.is(Code::invalid_argument)) {
-          spdlog::warn("refused a connection from {}: {}", peer, status.message());
-        }
+        if (status.is(Code::not_permitted) || status.is(Code::invalid_argument)) log_refusal(peer, status);
       });
     }
   }
@@ -70,6 +68,13 @@ Status ChannelServer::serve_connection(std::unique_ptr<Socket> socket) {
     offer.handler(channel);
     return channel.flush(after(farewell_time_limit));
   });
+}
+
+// Not each one, or any stranger could fill the disk.
+void ChannelServer::log_refusal(const Address& peer, const Status& reason) {
+  Instant quiet_until = quiet_until_.load();
+  if (now() < quiet_until || !quiet_until_.compare_exchange_strong(quiet_until, after(1s))) return;
+  spdlog::warn("refused a connection from {}: {}", peer, reason.message());
 }
 
 const ChannelServer::Offer* ChannelServer::find_offer(Service service) {

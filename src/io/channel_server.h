@@ -5,6 +5,7 @@
 //       whatever they use.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -44,11 +45,13 @@ class ChannelServer {
   void add_offer(Service service, Offer offer);
   void accept_connections();
   Status serve_connection(std::unique_ptr<Socket> socket);
+  void log_refusal(const Address& peer, const Status& reason);
   const Offer* find_offer(Service service);
 
   Environment& environment_;
   const std::unique_ptr<Listener> listener_;
   const ClusterId cluster_;
+  std::atomic<Instant> quiet_until_{};
   Latch latch_;
   std::map<Service, Offer> offers_;
   TaskGroup tasks_;

@@ -1,4 +1,6 @@
 // Whatever a stranger, or a false etcd, may say to a node. The first byte picks who listens.
+#include <spdlog/spdlog.h>
+
 #include <array>
 
 #include "base/check.h"
@@ -78,6 +80,7 @@ void as_json_answer(io::Machine& machine, Bytes input) {
 void fuzz(Bytes input) {
   constexpr std::array listeners = {as_handshake, as_frames, as_http_request, as_http_answer, as_json_answer};
   if (input.empty()) return;
+  spdlog::set_level(spdlog::level::off);
   io::Simulation simulation(1);
   simulation.run([&] {
     listeners[static_cast<uint8_t>(input[0]) % listeners.size()](simulation.environment(), input.substr(1));
