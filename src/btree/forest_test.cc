@@ -132,6 +132,30 @@ TEST(Forest, ASnapshotOlderThanTheHistoryGetsAnErrorAndNoWrongRows) {
   });
 }
 
+TEST(Forest, AnOldSnapshotGetsTheRowsOfAMassErasureInBoundedBatches) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    TestForest forest(simulation.environment(), 256, 128 * MiB);
+    const std::string long_row(2000, 'r');
+    constexpr uint64_t count = 8000;
+    for (uint64_t i = 0; i < count; i += 100) ASSERT_OK(forest.apply(first_root, rows(i, 100, long_row)));
+    const Lsn snapshot = forest.tail().end();
+    const Contents before = must(forest.read(first_root));
+    for (uint64_t i = 0; i < count; i += 100) ASSERT_OK(forest.apply(first_root, rows(i, 100, std::nullopt)));
+    ASSERT_OK(forest.apply(first_root, rows(count / 2, 3, "newer")));
+    io::sleep_for(10s).ignore();
+    ASSERT_EQ(must(forest->verify(io::no_deadline)).leaves, 1);
+
+    RangeReader reader = forest->range_reader();
+    for (const Order order : {Order::ascending, Order::descending}) {
+      EXPECT_TRUE(must(forest.read(first_root, snapshot, {}, order)) == before);
+      for (reader.start(first_root, {}, order, snapshot); !reader.is_finished();) {
+        EXPECT_LE(must(reader.next(1000, io::no_deadline)).size() * long_row.size(), 4 * MiB);
+      }
+    }
+  });
+}
+
 // Writers move money between rows whose sizes keep changing, so that nodes split and merge all the
 // time, while readers sum the rows at recent positions.
 TEST(Forest, SnapshotsStayConsistentWhileThreadsSplitAndMerge) {

@@ -98,15 +98,22 @@ Status TailHistory::read(Lsn from, std::span<char> out) {
   return error(Code::snapshot_too_old, "the log at {} is no longer in memory", from);
 }
 
-Status for_each_edit_since(History& history, Lsn position, Lsn version, page::KeySpan keys,
-                           absl::FunctionRef<void(const page::Edit&)> visit) {
+Status for_each_edit_since(History& history, Lsn position, Lsn version, const page::KeySpan& keys,
+                           absl::FunctionRef<void(const page::Edit&)> visit, Order order) {
   std::vector<Branch> branches;
-  RETURN_IF_ERROR(follow_chain(history, position, version, keys, visit, branches));
-  while (!branches.empty()) {
+  const auto follow = [&](Lsn head, page::KeySpan span) {
+    const auto older_branches = std::ssize(branches);
+    Status status = follow_chain(history, position, head, span, visit, branches);
+    if (order == Order::ascending) std::reverse(branches.begin() + older_branches, branches.end());
+    return status;
+  };
+  RETURN_IF_ERROR(follow(version, keys));
+  for (size_t count = 1; !branches.empty(); ++count) {
+    if (count % records_between_yields == 0) io::yield();
     const Branch branch = std::move(branches.back());
     branches.pop_back();
-    RETURN_IF_ERROR(
-        follow_chain(history, position, branch.head, {branch.lower, branch.upper}, visit, branches));
+    const page::KeySpan span{branch.lower, branch.upper};
+    if (!span.intersection(keys).is_empty()) RETURN_IF_ERROR(follow(branch.head, span));
   }
   return {};
 }

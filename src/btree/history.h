@@ -33,10 +33,13 @@ class TailHistory : public History {
   const log::Tail& tail_;
 };
 
+enum class Order : uint8_t { ascending, descending };
+
 // Visits the edits made after `position` to `keys`, which lie in a leaf whose version is `version`.
-// The edits of any one key come newest first.
-Status for_each_edit_since(History& history, Lsn position, Lsn version, page::KeySpan keys,
-                           absl::FunctionRef<void(const page::Edit&)> visit);
+// The edits of any one key come newest first. Leaves that have been merged are visited in `order`, and
+// skipped if `visit` has narrowed `keys` to exclude them. The first bounds must stay valid throughout.
+Status for_each_edit_since(History& history, Lsn position, Lsn version, const page::KeySpan& keys,
+                           absl::FunctionRef<void(const page::Edit&)> visit, Order order = Order::ascending);
 
 // Turns a key's state after an edit into its state before.
 void undo(const page::Edit& edit, bool& exists, std::string& value);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "btree/navigator.h"
 
 namespace spillway::btree {
@@ -11,6 +12,14 @@ namespace {
 // and does not displace hot pages.
 constexpr size_t leaves_of_a_lookup = 2;
 constexpr size_t most_leaves_ahead = 128;
+
+// After a mass erasure one leaf stands for any number of old rows. They are rewound a part at a time.
+constexpr size_t most_rewound_bytes = 4 * MiB;
+
+size_t memory_bytes(const std::pair<const std::string, std::optional<std::string>>& row) {
+  constexpr size_t map_node_bytes = 32;
+  return map_node_bytes + sizeof row + row.first.size() + (row.second ? row.second->size() : 0);
+}
 
 }  // namespace
 
@@ -94,25 +103,28 @@ void RangeReader::copy_entries(const page::Page& leaf, size_t wanted) {
   }
 }
 
+std::vector<page::Entry>::iterator RangeReader::place_of(Bytes key) {
+  return std::ranges::lower_bound(entries_, key, {}, &page::Entry::key);
+}
+
 // Takes the copied entries, which are still in ascending order, back to the reader's position.
 Status RangeReader::rewind(page::KeySpan covered) {
-  const auto place_of = [this](Bytes key) {
-    return std::ranges::lower_bound(entries_, key, {}, &page::Entry::key);
-  };
   rewound_.clear();
+  rewound_bytes_ = 0;
+  std::optional<std::string> nearer_stop;
+  const auto undo_within_bound = [&](const page::Edit& edit) {
+    if (covered.contains(edit.key)) undo_edit(edit);
+    while (rewound_bytes_ > most_rewound_bytes) {
+      (order_ == Order::ascending ? covered.upper : covered.lower) =
+          nearer_stop.emplace(drop_farthest_rewound());
+    }
+  };
   RETURN_IF_ERROR(
-      for_each_edit_since(history_, position_, leaf_version_, covered, [&](const page::Edit& edit) {
-        auto state = rewound_.find(edit.key);
-        if (state == rewound_.end()) {
-          state = rewound_.emplace(edit.key, std::nullopt).first;
-          const auto entry = place_of(edit.key);
-          if (entry != entries_.end() && entry->key == edit.key) state->second = entry->value;
-        }
-        std::optional<std::string>& value = state->second;
-        bool exists = value.has_value();
-        undo(edit, exists, exists ? *value : value.emplace());
-        if (!exists) value.reset();
-      }));
+      for_each_edit_since(history_, position_, leaf_version_, covered, undo_within_bound, order_));
+  if (nearer_stop) {
+    std::erase_if(entries_, [&](const page::Entry& entry) { return !covered.contains(entry.key); });
+    stop_key_ = *nearer_stop;
+  }
 
   for (const auto& [key, value] : rewound_) {
     auto entry = place_of(key);
@@ -120,6 +132,38 @@ Status RangeReader::rewind(page::KeySpan covered) {
     if (value) entries_.insert(entry, {key, *value});
   }
   return {};
+}
+
+void RangeReader::undo_edit(const page::Edit& edit) {
+  const auto entry = place_of(edit.key);
+  const bool is_in_leaf = entry != entries_.end() && entry->key == edit.key;
+  auto row = rewound_.find(edit.key);
+  if (row != rewound_.end()) {
+    rewound_bytes_ -= memory_bytes(*row);
+  } else {
+    row = rewound_.emplace(edit.key, std::nullopt).first;
+    if (is_in_leaf) row->second = entry->value;
+  }
+
+  std::optional<std::string>& value = row->second;
+  bool exists = value.has_value();
+  undo(edit, exists, exists ? *value : value.emplace());
+  if (!exists) value.reset();
+  if (exists || is_in_leaf) {
+    rewound_bytes_ += memory_bytes(*row);
+  } else {
+    rewound_.erase(row);  // It has come and gone since the position.
+  }
+}
+
+// Returns a stop key that leaves the dropped row out, and all the others in.
+std::string RangeReader::drop_farthest_rewound() {
+  const bool ascending = order_ == Order::ascending;
+  const auto farthest = ascending ? std::prev(rewound_.end()) : rewound_.begin();
+  std::string stop_key = (ascending ? farthest : std::next(farthest))->first;
+  rewound_bytes_ -= memory_bytes(*farthest);
+  rewound_.erase(farthest);
+  return stop_key;
 }
 
 }  // namespace spillway::btree

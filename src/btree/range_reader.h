@@ -17,8 +17,6 @@ namespace spillway::btree {
 
 class Navigator;
 
-enum class Order : uint8_t { ascending, descending };
-
 class RangeReader {
  public:
   RangeReader(Navigator& navigator, History& history) : navigator_(navigator), history_(history) {}
@@ -27,7 +25,8 @@ class RangeReader {
   void start(RootId root, page::KeySpan keys, Order order, Lsn position);
 
   // The next entries, in the order asked for: about `wanted` at most, and perhaps none even though
-  // more follow. They are valid until the next call.
+  // more follow. Rows that have been erased since the position come on top, 4 MiB of them at most.
+  // They are valid until the next call.
   Result<std::span<const page::Entry>> next(size_t wanted, io::Deadline deadline);
   bool is_finished() const { return finished_; }
 
@@ -40,6 +39,9 @@ class RangeReader {
   Status copy_next_leaf(size_t wanted, io::Deadline deadline);
   void copy_entries(const page::Page& leaf, size_t wanted);
   Status rewind(page::KeySpan covered);
+  void undo_edit(const page::Edit& edit);
+  std::string drop_farthest_rewound();
+  std::vector<page::Entry>::iterator place_of(Bytes key);
 
   Navigator& navigator_;
   History& history_;
@@ -59,6 +61,7 @@ class RangeReader {
   std::string stop_key_;  // The far edge of what was last copied.
   std::string copied_;
   std::map<std::string, std::optional<std::string>, std::less<>> rewound_;
+  size_t rewound_bytes_ = 0;
   std::vector<page::Entry> entries_;
 };
 
