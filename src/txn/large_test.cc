@@ -199,6 +199,17 @@ TEST_F(Large, ASnapshotOutlivesTheTailUntilItsHistoryOutgrowsItsBound) {
   });
 }
 
+TEST_F(Large, ARestoredDatabaseGivesNoNewTreeTheIdOfAnOldOne) {
+  tell([&] {
+    const TreeId old = commit_new_tree();
+    commit_rows({{"kept", "row"}}, old);
+    database().restore();
+    EXPECT_NE(commit_new_tree(), old);
+    database().recover();
+    EXPECT_EQ(committed_rows(old), (Rows{{"kept", "row"}}));
+  });
+}
+
 TEST_F(Large, TreesComeAndGoWithTheirTransactions) {
   tell([&] {
     const uint64_t empty_bytes = data_bytes();

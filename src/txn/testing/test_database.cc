@@ -74,6 +74,11 @@ void TestDatabase::recover() {
   open();
 }
 
+void TestDatabase::restore() {
+  epoch_ = Epoch{0};
+  recover();
+}
+
 double TestDatabase::metric(std::string_view name) const {
   MetricFinder finder;
   finder.wanted = name;

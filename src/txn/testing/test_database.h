@@ -34,6 +34,8 @@ class TestDatabase {
   void crash();
   // Opens a new Database on what is durable. All Transaction objects must be gone.
   void recover();
+  // The same, as a cluster restored from a backup: its epochs begin anew.
+  void restore();
 
   // The value of a counter or gauge.
   double metric(std::string_view name) const;

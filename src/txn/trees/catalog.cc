@@ -53,6 +53,9 @@ Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
     RETURN_IF_ERROR(forest_.apply({&mutation, 1}, deadline).status());
     entries.push_back({first_tree, root, false});
   }
+  // A cluster that was restored from a backup counts its epochs from the beginning again.
+  next_id_ = std::max(next_id_.load(), raw(entries.back().tree) + 1);
+
   Recovered recovered{.roots_in_use = {catalog_root}};
   for (const CatalogEntry& entry : entries) {
     recovered.roots_in_use.push_back(entry.root);
