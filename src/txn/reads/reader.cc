@@ -74,6 +74,8 @@ Result<Stack> Reader::stack_at(const Tree& tree, Lsn position, Step step) {
   Stack stack(engine.forest(), context_.writes().draft_of(tree, step), step);
   if (!stack.needs_committed()) return stack;
   ASSIGN_OR_RETURN(const Layout layout, engine.catalog().layout_at(tree, position, context_.deadline()));
+  // A large commit shows in the catalog a moment before it is published, and its leaves are older than it.
+  if (!tree.is_settled()) context_.gate().depend_on(position);
   if (layout.base == no_root) return context_.conflict("the tree was created after the snapshot was taken");
   stack.add_committed(layout, position);
   return stack;
