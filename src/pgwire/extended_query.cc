@@ -61,6 +61,12 @@ sql::Failure ExtendedQuery::bind(Bytes body) {
 
   BoundPortal& portal = prepared_.portal_to_bind(bind_.portal);
   if (sql::Failure failed = session_.bind(*statement, bind_.parameters, portal.portal)) return failed;
+  const sql::ResultColumns& columns = portal.portal.columns();
+  if (columns && !bind_.result_formats.suit(columns->size())) {
+    return failure(sqlstate::kProtocolViolation,
+                   "bind message has {} result formats but query has {} columns",
+                   bind_.result_formats.codes.size(), columns->size());
+  }
   std::swap(portal.result_formats, bind_.result_formats);
   portal.bound = true;
   replies_.signal(Signal::bind_complete);
@@ -72,11 +78,6 @@ sql::Failure ExtendedQuery::check_bindable(const sql::Statement& statement) {
     return failure(sqlstate::kProtocolViolation,
                    R"(bind message supplies {} parameters, but prepared statement "{}" requires {})",
                    bind_.parameters.size(), bind_.statement, statement.parameter_types().size());
-  }
-  if (statement.columns() && !bind_.result_formats.suit(statement.columns()->size())) {
-    return failure(sqlstate::kProtocolViolation,
-                   "bind message has {} result formats but query has {} columns",
-                   bind_.result_formats.codes.size(), statement.columns()->size());
   }
   if (bind_.portal.empty()) return nullptr;
   if (live_portal(bind_.portal) != nullptr) {

@@ -47,9 +47,13 @@ const Plan& RecentStatements::plan(std::string_view text) {
   return add(text, text, {.may_grow = false})->plan();
 }
 
+std::shared_ptr<Statement> RecentStatements::prepare_again(const Statement& statement) {
+  return prepare(statement.text_, statement.parameter_types());
+}
+
 void RecentStatements::replan(Statement& statement) {
   std::shared_ptr<const Plan> plan = prepare(statement.text_, statement.parameter_types())->plan_;
-  if (plan->is_reusable && !same_types(plan->command->columns(), statement.columns())) {
+  if (!same_types(plan->command->columns(), statement.columns())) {
     SqlError error(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
     error.routine = "RevalidateCachedQuery";  // On which JDBC and asyncpg prepare the statement again.
     throw error;

@@ -37,6 +37,8 @@ class RecentStatements {
   // Lets go of what plan() gave, which may be large.
   void forget_newest() { newest_.reset(); }
 
+  // For a statement whose plan is not reusable. The new one may have other columns.
+  std::shared_ptr<Statement> prepare_again(const Statement& statement);
   // Fails with 0A000 if the statement's result would have other types than it had.
   void replan(Statement& statement);
 

@@ -73,8 +73,8 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
     if (!state_->block.is_open()) state_->begin_statement();
     state_->require_runnable(statement->plan());
     state_->catalog.refresh();
-    if (!state_->is_current(statement->plan()) || !statement->plan().is_reusable)
-      statements_.replan(*statement);
+    const bool is_reusable = statement->plan().is_reusable;
+    if (is_reusable && !state_->is_current(statement->plan())) statements_.replan(*statement);
 
     if (!portal.run_) portal.run_ = std::make_unique<Run>(*state_);
     Run& run = *portal.run_;
@@ -89,7 +89,8 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
       run.add_parameter(read_parameter(types[i], parameters[i], time, run.parameter_arena())
                             .copy_to(run.parameter_arena()));
     }
-    portal.statement_ = statement;
+    // A FETCH has the columns of its cursor, and other portals must keep those that they were bound with.
+    portal.statement_ = is_reusable ? statement : statements_.prepare_again(*statement);
     portal.transaction_number_ = state_->block.number();
   });
 }

@@ -106,6 +106,24 @@ TEST(Portal, AQueryThatRanToItsEndHasNoMoreRowsButAWriteCannotRunTwice) {
   });
 }
 
+TEST(Portal, ItsColumnsStayWhenItsFetchIsBoundAgainForAnotherCursor) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    sql.must("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t");
+    const std::shared_ptr<Statement> fetch = sql.prepare("FETCH 2 FROM c");
+    Portal suspended, unused, later;
+    sql.bind(fetch, {}, suspended);
+    sql.bind(fetch, {}, unused);
+    EXPECT_EQ(sql.execute(suspended, 1), "1...");
+
+    sql.must("CLOSE c; DECLARE c CURSOR FOR SELECT 'a', 'b'; CREATE TABLE outdates_plans (n int)");
+    sql.bind(fetch, {}, later);
+    ASSERT_EQ(suspended.columns()->size(), 1);
+    EXPECT_EQ(sql.execute(suspended), "2");
+    EXPECT_EQ(sql.execute(later), "a|b");
+    EXPECT_EQ(sql.execute(unused), "0A000");
+  });
+}
+
 TEST(PlanCache, APreparedStatementFollowsTheSchemaButNeverChangesItsResultType) {
   with_numbers([](TestSession& sql, TestSession& other) {
     const auto insert = sql.prepare("INSERT INTO t (n) VALUES ($1)");
