@@ -15,7 +15,10 @@ namespace {
 class Totals {
  public:
   Totals(std::span<const Aggregate> aggregates, Execution& execution)
-      : aggregates_(aggregates), frame_(execution.frame()), distinct_memory_(execution.workspace()) {}
+      : aggregates_(aggregates),
+        frame_(execution.frame()),
+        distinct_memory_(execution.workspace()),
+        grown_memory_(execution.workspace()) {}
 
   void add_group() { accumulators_.resize(accumulators_.size() + aggregates_.size()); }
 
@@ -23,14 +26,15 @@ class Totals {
     accumulators_.clear();
     distinct_inputs_.clear();
     distinct_memory_.release();
+    grown_memory_.release();
   }
 
   // Takes each aggregate's input from its slot.
-  void accumulate(size_t group) {
+  void accumulate(size_t group, bool is_new_group = false) {
     size_t position = group * aggregates_.size();
     for (const auto& [call, slot] : aggregates_) {
       if (!call.distinct || is_new(position, call, frame_[slot]))
-        call.add(accumulators_[position], frame_[slot]);
+        add(call, accumulators_[position], frame_[slot], is_new_group);
       ++position;
     }
   }
@@ -42,6 +46,14 @@ class Totals {
   }
 
  private:
+  // A group's first input is paid for with the group. A later one may be longer, and cannot spill.
+  void add(const AggregateCall& call, Accumulator& accumulator, Value input, bool is_new_group) {
+    const size_t before = accumulator.value_bytes.capacity();
+    call.add(accumulator, input);
+    if (const size_t after = accumulator.value_bytes.capacity(); after > before && !is_new_group) [[unlikely]]
+      grown_memory_.use(after - before, "min or max over long values");
+  }
+
   bool is_new(size_t position, const AggregateCall& call, Value input) {
     std::string key;
     Encoder(key).put(static_cast<uint32_t>(position));
@@ -57,6 +69,7 @@ class Totals {
   std::vector<Accumulator> accumulators_;
   absl::flat_hash_set<std::string> distinct_inputs_;
   MemoryGrant distinct_memory_;
+  MemoryGrant grown_memory_;
 };
 
 // A row that FILTER rejects counts as NULL, which every aggregate ignores.
@@ -151,7 +164,7 @@ class Groups {
     packed_keys_.push_back(arena_.copy(packed_));
     groups_.emplace(arena_.copy(key_), group);
     totals_.add_group();
-    totals_.accumulate(group);
+    totals_.accumulate(group, /*is_new_group=*/true);
 
     size_t bytes = key_.size() + packed_.size() + 4 * sizeof(Bytes);
     for (const Aggregate& aggregate : plan_.aggregates) {

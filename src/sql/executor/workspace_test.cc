@@ -62,5 +62,28 @@ TEST(Workspace, WhatCannotSpillFailsCleanlyAndGivesItsMemoryBack) {
       kLittleMemory);
 }
 
+TEST(Workspace, AMaximumThatGrowsCountsTowardTheBound) {
+  with_engine(
+      [](TestEngine& engine) {
+        EXPECT_EQ(TestSession(engine)("SELECT count(*) FROM (SELECT max(repeat('x', size)) FROM "
+                                      "generate_series(1, 10001, 10000) size, generate_series(1, 200) n "
+                                      "GROUP BY n) groups"),
+                  "53200");
+      },
+      kLittleMemory);
+}
+
+TEST(Workspace, NeitherALongStatementNorManyLongValuesExhaustTheProcess) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    const auto list_of = [](size_t count, std::string_view item) {
+      return fmt::format("{}", fmt::join(std::vector(count, item), ","));
+    };
+    EXPECT_EQ(sql(fmt::format("SELECT 1 IN ({})", list_of(1'000'000, "1"))), "53200");
+    EXPECT_EQ(sql("SELECT " + list_of(10, "length(repeat('x', 50000000))")), "53200");
+    EXPECT_EQ(sql("SELECT length(repeat('x', 50000000))"), "50000000");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql

@@ -5,10 +5,12 @@
 
 #include <future>
 
+#include "sql/parser/lexer.h"
 #include "sql/parser/messages.h"
 #include "sql/parser/nesting.h"
 #include "sql/parser/nodes.h"
 #include "sql/types/error.h"
+#include "sql/types/memory_charge.h"
 #include "sql/types/text_scanner.h"
 #include "sql/types/utf8.h"
 
@@ -19,8 +21,18 @@ namespace {
 constexpr size_t kNestingForTask = 48;
 constexpr size_t kNestingForThread = 1000;
 
-// A tree takes about a hundred times the room of its text.
 constexpr size_t kMostStatementBytes = size_t{16} << 20;
+
+// libpg_query builds two trees of its own, from memory that we cannot watch.
+MemoryCharge charge_for_library(std::string_view text) {
+  constexpr size_t uncharged_text_bytes = size_t{4} << 10;
+  constexpr size_t bytes_per_token = 128;
+  constexpr size_t copies_of_text = 4;
+  if (text.size() <= uncharged_text_bytes) return {};
+  size_t tokens = 0;
+  for (Lexer lexer(text); lexer.next().kind != TokenKind::kEnd;) ++tokens;
+  return MemoryCharge(tokens * bytes_per_token + copies_of_text * text.size());
+}
 
 [[noreturn]] void too_deep() {
   SqlError error(sqlstate::kStatementTooComplex, "stack depth limit exceeded");
@@ -74,6 +86,7 @@ ParseTree::ParseTree(std::string_view text) {
   const size_t nesting = nesting_bound(text, kNestingForThread);
   if (nesting >= kNestingForThread) too_deep();
 
+  const MemoryCharge library_memory = charge_for_library(text);
   char* terminated = arena_.allocate(text.size() + 1);
   *std::ranges::copy(text, terminated).out = '\0';
   const auto parse_text = [&] { return &parse(terminated, arena_); };

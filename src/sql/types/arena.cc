@@ -30,7 +30,8 @@ char* Arena::allocate_in_new_block(size_t bytes) {
   check_value_size(bytes);
   const size_t usual_bytes = std::clamp(2 * reserved_bytes_, kSmallestBlockBytes, kLargestSharedBlockBytes);
   const size_t block_bytes = std::max(usual_bytes, rounded(bytes));
-  blocks_.push_back({std::make_unique_for_overwrite<char[]>(block_bytes), block_bytes});
+  MemoryCharge charge = block_bytes > kLargestKeptBlockBytes ? MemoryCharge(block_bytes) : MemoryCharge();
+  blocks_.push_back({std::move(charge), std::make_unique_for_overwrite<char[]>(block_bytes), block_bytes});
   reserved_bytes_ += block_bytes;
   char* start = blocks_.back().memory.get();
   next_ = start + rounded(bytes);

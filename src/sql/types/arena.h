@@ -1,6 +1,7 @@
 // Arena hands out memory that is released all at once. One task uses it at a time.
 //   A1. What it returned stays in place until reset() or destruction, also if the arena is moved.
 //   A2. reset() keeps one small block, so an arena that is reused for each row allocates nothing.
+//   A3. Its large blocks count toward the bound on all statements, and fail with 53200 beyond it.
 #pragma once
 
 #include <cstddef>
@@ -10,9 +11,11 @@
 #include <type_traits>
 #include <vector>
 
+#include "sql/types/memory_charge.h"
+
 namespace spillway::sql {
 
-// No single value may be larger, which keeps one statement from exhausting the primary's memory.
+// No single value may be larger.
 inline constexpr size_t kMaxValueBytes = size_t{64} << 20;
 
 // Fails with 54000 above the limit.
@@ -52,6 +55,7 @@ class Arena {
   static constexpr size_t rounded(size_t bytes) { return (bytes + kAlignment - 1) & -kAlignment; }
 
   struct Block {
+    MemoryCharge charge;
     std::unique_ptr<char[]> memory;
     size_t bytes;
   };
