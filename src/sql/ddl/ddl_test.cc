@@ -65,6 +65,29 @@ TEST(Ddl, AnIndexBuiltUnderAnOldSnapshotMissesNoRow) {
   });
 }
 
+TEST(Ddl, AnIndexIsNotReadUnderASnapshotOlderThanItsRows) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    TestSession writer(engine);
+    sql.must("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 5)");
+    const auto after_indexing = [&](std::string_view rival, std::string_view query) {
+      sql.must("SET statement_timeout = '1s'; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      writer.must(rival);
+      sql.must("CREATE UNIQUE INDEX ON t (v)");
+      std::string answer = sql(query);
+      sql.must("ROLLBACK");
+      return answer;
+    };
+    EXPECT_EQ(after_indexing("SELECT 1", "SELECT v FROM t WHERE v = 5"), "5");
+    EXPECT_EQ(after_indexing("UPDATE t SET v = 6", "SELECT v FROM t WHERE v = 6"), "40001");
+    EXPECT_EQ(after_indexing("INSERT INTO t VALUES (2, 7)", "SELECT v FROM t WHERE v = 7"), "40001");
+    EXPECT_EQ(after_indexing("DELETE FROM t WHERE id = 2", "SELECT v FROM t WHERE v = 7"), "40001");
+    EXPECT_EQ(after_indexing("INSERT INTO t VALUES (3, 8)",
+                             "INSERT INTO t VALUES (4, 8) ON CONFLICT (v) DO UPDATE SET id = 4"),
+              "40001");
+  });
+}
+
 TEST(Ddl, DropWaitsForAReaderAndAReaderThatWaitedFindsTheTablesSuccessor) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);

@@ -42,6 +42,20 @@ void fill_tree(Execution& execution, TreeId tree, Sorter& sorter, const Table& t
   }
 }
 
+bool snapshot_shows_latest_rows(Execution& execution, const Table& table) {
+  if (execution.session().block.options().isolation == Isolation::read_committed) return true;
+  Cursor latest = or_fail(execution.transaction().scan_for_update(table.tree));
+  Cursor seen = or_fail(execution.transaction().scan(table.tree));
+  while (true) {
+    execution.poll();
+    const bool has_row = or_fail(latest.next());
+    Result<bool> sees_row = seen.next();
+    if (sees_row.status().is(Code::conflict) || or_fail(std::move(sees_row)) != has_row) return false;
+    if (!has_row) return true;
+    if (seen.key() != latest.key() || seen.value() != latest.value()) return false;
+  }
+}
+
 void build_index(Execution& execution, const Table& table, Index& index) {
   index.tree = or_fail(execution.transaction().create_tree());
   Sorter sorter(execution);
@@ -51,6 +65,8 @@ void build_index(Execution& execution, const Table& table, Index& index) {
     sorter.add(index_key, index_value(index, key));
   });
   fill_tree(execution, index.tree, sorter, table, &index);
+  if (!snapshot_shows_latest_rows(execution, table))
+    execution.session().block.note_index_ahead_of_snapshot(index.tree);
 }
 
 class Migration {

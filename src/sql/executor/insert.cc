@@ -6,6 +6,7 @@
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
+#include "sql/executor/session_state.h"
 #include "sql/executor/workspace.h"
 #include "sql/rows/index_format.h"
 
@@ -44,6 +45,7 @@ class Upserter {
       key = buffers_.key;
       return update_.lock.acquire(execution_, key, buffers_.locked_value);
     }
+    execution_.session().block.require_readable(index.tree);
     if (!or_fail(execution_.transaction().get(index.tree, buffers_.index_key, key))) return false;
     if (!update_.lock.acquire(execution_, key, buffers_.locked_value)) return false;
     encode_index_key(table_, index, execution_.frame() + update_.change.old_row, key, buffers_.old_index_key);

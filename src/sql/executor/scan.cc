@@ -5,6 +5,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
 #include "sql/executor/lookahead.h"
+#include "sql/executor/session_state.h"
 #include "sql/rows/index_format.h"
 
 namespace spillway::sql {
@@ -84,7 +85,9 @@ class Entries {
 class IndexedRows {
  public:
   IndexedRows(const Scan& scan, Execution& execution)
-      : scan_(scan), execution_(execution), entries_(scan, execution) {}
+      : scan_(scan), execution_(execution), entries_(scan, execution) {
+    execution.session().block.require_readable(scan.tree());
+  }
 
   void start(EvaluationContext& context) {
     entries_.start(context);

@@ -1,5 +1,7 @@
 #include "sql/executor/transaction_block.h"
 
+#include <algorithm>
+
 #include "sql/catalog/engine_errors.h"
 
 namespace spillway::sql {
@@ -81,6 +83,11 @@ void TransactionBlock::adopt_settings() {
   options_ = wanted;
 }
 
+void TransactionBlock::require_readable(TreeId index) const {
+  if (std::ranges::count(indexes_ahead_of_snapshot_, index) == 0) return;
+  sql::fail(Status(Code::conflict, "the index was built from rows that are newer than the snapshot"));
+}
+
 void TransactionBlock::require_writable(std::string_view statement) const {
   if (!options_.read_only) return;
   sql::fail(sqlstate::kReadOnlySqlTransaction, "cannot execute {} in a read-only transaction", statement);
@@ -127,6 +134,7 @@ void TransactionBlock::end() {
   state_ = State::kNone;
   has_queried_ = false;
   marks_.clear();
+  indexes_ahead_of_snapshot_.clear();
   ++number_;
 }
 

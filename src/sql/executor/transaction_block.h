@@ -49,6 +49,9 @@ class TransactionBlock {
   // After a setting has changed, which may have been a mode of this transaction.
   void adopt_settings();
   void note_query() { has_queried_ = true; }
+  // An index that this transaction builds holds the latest rows, which its snapshot may not.
+  void note_index_ahead_of_snapshot(TreeId index) { indexes_ahead_of_snapshot_.push_back(index); }
+  void require_readable(TreeId index) const;
   void require_writable(std::string_view statement) const;
   void require_block(std::string_view statement) const;
   void forbid_block(std::string_view statement) const;
@@ -81,6 +84,7 @@ class TransactionBlock {
   uint64_t number_ = 1;
   int64_t start_time_ = 0;
   std::vector<Mark> marks_;
+  std::vector<TreeId> indexes_ahead_of_snapshot_;
 };
 
 }  // namespace spillway::sql
