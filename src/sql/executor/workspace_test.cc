@@ -85,5 +85,19 @@ TEST(Workspace, NeitherALongStatementNorManyLongValuesExhaustTheProcess) {
   });
 }
 
+TEST(Workspace, PreparedStatementsCountTowardTheBoundUntilTheyAreClosed) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    const std::string text = "SELECT 1 --" + std::string(8 * MiB, 'x');
+    std::vector<std::shared_ptr<Statement>> kept(MemoryCharge::kLimitBytes / text.size() + 1);
+    const auto is_refused = [&](std::shared_ptr<Statement>& statement) {
+      return sql->prepare(text, {}, statement) != nullptr;
+    };
+    EXPECT_TRUE(std::ranges::any_of(kept, is_refused));
+    kept.clear();
+    EXPECT_EQ(sql(text), "1");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql

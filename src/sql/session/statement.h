@@ -5,6 +5,7 @@
 #include <string>
 
 #include "sql/executor/plan.h"
+#include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
 
@@ -12,7 +13,10 @@ namespace spillway::sql {
 // parameter and result types stay.
 class Statement {
  public:
-  Statement(std::string_view text, std::shared_ptr<const Plan> plan) : text_(text), plan_(std::move(plan)) {}
+  Statement(std::string_view text, std::shared_ptr<const Plan> plan)
+      : memory_(text.size() > kUnchargedTextBytes ? MemoryCharge(text.size()) : MemoryCharge()),
+        text_(text),
+        plan_(std::move(plan)) {}
 
   const Plan& plan() const { return *plan_; }
   std::span<const Type> parameter_types() const { return plan_->parameter_types; }
@@ -21,6 +25,9 @@ class Statement {
  private:
   friend class RecentStatements;
 
+  static constexpr size_t kUnchargedTextBytes = size_t{4} << 10;
+
+  MemoryCharge memory_;
   std::string text_;
   std::shared_ptr<const Plan> plan_;
 };
