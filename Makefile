@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 
 .NOTPARALLEL:
-.PHONY: all bench demo package packages test lint unit-test address-test thread-test cluster-test fuzz clean
+.PHONY: all bench chaos demo package packages test lint unit-test address-test thread-test cluster-test fuzz clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) spillway
@@ -13,6 +13,14 @@ demo: all
 
 bench: all
 	bench/main_job/run --report build/bench-report
+
+# An hour of random faults, the planted bugs, and the table of limits: see docs/promises.md.
+chaos: all
+	status=0; \
+	test/chaos/run random --seeds $$(seq 20) --seconds 180 || status=1; \
+	test/chaos/planted_bugs/run || status=1; \
+	test/chaos/run limits || status=1; \
+	exit $$status
 
 package: all
 	@tools/package

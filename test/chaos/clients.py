@@ -1,7 +1,4 @@
-"""Clients that append unique numbers to lists, read the lists, and record all that they are told.
-
-The lists lie far apart among filler rows, in tables much larger than the cache. A few are hot, for conflicts. The rest are
-touched so seldom that their pages leave the primary in between, and come back from a memory node or from storage."""
+"""Clients that append unique numbers to lists, read the lists, and record all that they are told."""
 import contextlib
 import itertools
 import multiprocessing
@@ -12,67 +9,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .connection import Connection, Lost, Refused
 from .history import ACKNOWLEDGED, REFUSED, UNKNOWN, Transaction
+from .lists import KEYS, Statement, WideStatement
 
-KEYS, HOT_KEYS, TABLES = 2000, 8, 2
-_SPACING = 40  # Rows from one list to the next: about a page.
+_HOT_KEYS = 8
 _BEGIN = "BEGIN ISOLATION LEVEL SERIALIZABLE"
 
 
-def create_tables(dsns):
-    connection = Connection.to_leader(dsns)
-    for table in range(TABLES):
-        connection.run([f"CREATE TABLE list_{table} (id bigint PRIMARY KEY, items text NOT NULL, filler text NOT NULL)"])
-        for first in range(0, KEYS * _SPACING // TABLES, 2000):
-            rows = ",".join(f"({id}, '', '{random.randbytes(200).hex()}')" for id in range(first, first + 2000) if id % _SPACING)
-            connection.run([f"INSERT INTO list_{table} VALUES {rows}"])
-    connection.close()
-
-
-def read_lists(dsns):
-    connection = Connection.to_leader(dsns, timeout_s=300)
-    tables = connection.run([f"SELECT id, items FROM list_{table} WHERE id % {_SPACING} = 0" for table in range(TABLES)])
-    connection.close()
-    return {int(id) // _SPACING * TABLES + table: items for table, rows in enumerate(tables) for id, items in rows}
-
-
-def _place(key):
-    return f"list_{key % TABLES}", key // TABLES * _SPACING
-
-
-class Statement:
-    """Its text, the appends that it makes, and the keys whose lists it returns. A list without a row is empty."""
-
-    def __init__(self, text, appends=(), reads=()):
-        self.text, self.appends, self.reads = text, appends, reads
-
-    @classmethod
-    def append(cls, key, element, returning):
-        table, id = _place(key)
-        filler = 5000 if key % 16 == 0 else 100  # Some rows are too large for one entry of a page.
-        return cls(f"INSERT INTO {table} VALUES ({id}, ' {element}', repeat('x', {filler})) ON CONFLICT (id) "
-                   f"DO UPDATE SET items = {table}.items || excluded.items" + returning * " RETURNING id, items",
-                   [["append", key, element]], returning * [key])
-
-    @classmethod
-    def read(cls, key, locking):
-        table, id = _place(key)
-        return cls(f"SELECT id, items FROM {table} WHERE id = {id}" + locking * " FOR UPDATE", reads=[key])
-
-    @classmethod
-    def scan(cls, key):
-        table, id = _place(key)
-        return cls(f"SELECT id, items FROM {table} WHERE id BETWEEN {id} AND {id + 2 * _SPACING} AND items <> ''",
-                   reads=range(key, key + 3 * TABLES, TABLES))
-
-    def steps(self, rows):
-        lists = {int(id): items for id, items in rows}
-        return [*self.appends, *(["read", key, lists.get(_place(key)[1], "")] for key in self.reads)]
-
-
 class Client:
-    def __init__(self, dsns, seed, elements, timeout_s, pause_s, write_share):
+    def __init__(self, dsns, seed, elements, timeout_s, pause_s, write_share, wide_share=0):
         self._dsns, self._random, self._elements = list(dsns), random.Random(seed), elements
-        self._timeout_s, self.pause_s, self._write_share = timeout_s, pause_s, write_share
+        self._timeout_s, self.pause_s, self._write_share, self._wide_share = timeout_s, pause_s, write_share, wide_share
         self._connection = None
 
     def connect(self):
@@ -120,20 +66,24 @@ class Client:
             self._connection.close()
 
     def _draw_statement(self):
+        writes = self._random.random() < self._write_share
+        if self._random.random() < self._wide_share:
+            return WideStatement.append(next(self._elements)) if writes else WideStatement.read()
         # The hot keys move on with time, so that no list grows long.
-        hot = int(time.monotonic() * 2) + self._random.randrange(HOT_KEYS)
+        hot = int(time.monotonic() * 2) + self._random.randrange(_HOT_KEYS)
         key = (hot if self._random.random() < 0.5 else self._random.randrange(KEYS)) % KEYS
-        if self._random.random() < self._write_share:
+        if writes:
             return Statement.append(key, next(self._elements), returning=self._random.random() < 0.3)
         kind = self._random.random()
         return Statement.scan(key) if kind < 0.2 else Statement.read(key, locking=kind > 0.9 and self._write_share > 0)
 
 
-def _record(dsns, seed, path, stopping):
+def _record(dsns, seed, path, large_commits, stopping):
     elements, lock = itertools.count(1), threading.Lock()
     # The impatient find a new primary soon. The patient hear what a frozen one says when it wakes. The idle
     # send it their question only after its successor has committed something.
     kinds = 6 * [(2, 0.01, 0.5)] + 4 * [(40, 0.01, 0.5)] + 2 * [(40, 0.01, 0)] + 12 * [(40, 2, 0)] + 4 * [(40, 2, 0.5)]
+    kinds += large_commits * [(40, 1.5, 0.8, 0.5), (40, 0.5, 0, 0.4)]
 
     def work(client):
         while not stopping.is_set():
@@ -150,9 +100,9 @@ def _record(dsns, seed, path, stopping):
 
 
 @contextlib.contextmanager
-def recording(dsns, seed, path):
+def recording(dsns, seed, path, large_commits):
     stopping = multiprocessing.Event()
-    process = multiprocessing.Process(target=_record, args=(dsns, seed, path, stopping))
+    process = multiprocessing.Process(target=_record, args=(dsns, seed, path, large_commits, stopping))
     process.start()
     try:
         yield

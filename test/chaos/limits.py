@@ -139,7 +139,7 @@ def find_peak(spillway, directory, scale):
 def run(spillway, directory, scale, rate, names):
     with Rig(spillway, directory, standard_rig(scale), Directory) as rig:
         trial = _loaded(rig, directory)
-        with trial.recording(seed=1):
+        with trial.recording(seed=1, large_commits=False):
             results = [_measure(rig, trial, name, rate) for name in names]
         trial.judge()
     return trial, results

@@ -10,7 +10,7 @@ from .connection import Connection, Lost
 from .network import Network
 from .shell import shell
 
-PASSWORD = "chaos"
+PASSWORD = os.urandom(16).hex()
 _NODE_PORT, _MONITOR_PORT, _CLIENT_PORT, _ETCD_PORT = 7000, 7001, 5433, 2379
 
 

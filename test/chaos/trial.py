@@ -4,7 +4,7 @@ import json
 import re
 import time
 
-from . import clients
+from . import clients, lists
 from .checker import Violation, check
 from .connection import Lost, Refused
 from .history import read_history
@@ -20,11 +20,11 @@ class Trial:
         self._dsns, self._record = dsns, directory / "history.jsonl"
 
     def load(self):
-        clients.create_tables(self._dsns)
+        lists.create_tables(self._dsns)
         self.ledger.load()
 
-    def recording(self, seed):
-        return clients.recording(self._dsns, seed, self._record)
+    def recording(self, seed, large_commits=True):
+        return clients.recording(self._dsns, seed, self._record, large_commits)
 
     def history_so_far(self):
         return read_history(self._record)
@@ -60,7 +60,7 @@ class Trial:
     def _read_final_lists(self):
         for _ in range(30):  # A starved machine may be changing its primary just now.
             try:
-                return clients.read_lists(self._dsns)
+                return lists.read_lists(self._dsns)
             except Lost:
                 time.sleep(1)
-        return clients.read_lists(self._dsns)
+        return lists.read_lists(self._dsns)

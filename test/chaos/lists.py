@@ -1,0 +1,88 @@
+"""Lists of numbers, kept in tables, and the statements that append to them and read them.
+
+The lists lie far apart among filler rows, in tables much larger than the cache, so that their pages leave the primary
+between touches and come back from a memory node or from storage. One more, the wide list, is kept in thousands of rows
+alike: a commit to it is too large for the cache, and a reader sees at once if it has been applied to only some."""
+import random
+
+from .connection import Connection
+
+KEYS, TABLES = 2000, 2
+WIDE_KEY, _WIDE_ROWS = -1, 6000
+_SPACING = 40  # Rows from one list to the next: about a page.
+_COLUMNS = "(id bigint PRIMARY KEY, items text NOT NULL, filler text NOT NULL)"
+_READ_WIDE = "SELECT items, count(*) FROM wide GROUP BY items"
+
+
+def create_tables(dsns):
+    connection = Connection.to_leader(dsns)
+    for table in range(TABLES):
+        connection.run([f"CREATE TABLE list_{table} {_COLUMNS}"])
+        for first in range(0, KEYS * _SPACING // TABLES, 2000):
+            rows = ",".join(f"({id}, '', '{random.randbytes(200).hex()}')" for id in range(first, first + 2000) if id % _SPACING)
+            connection.run([f"INSERT INTO list_{table} VALUES {rows}"])
+    rows = ",".join(f"({id}, '', repeat('w', 800))" for id in range(_WIDE_ROWS))
+    connection.run([f"CREATE TABLE wide {_COLUMNS}", f"INSERT INTO wide VALUES {rows}"])
+    connection.close()
+
+
+def read_lists(dsns):
+    connection = Connection.to_leader(dsns, timeout_s=300)
+    tables = connection.run([f"SELECT id, items FROM list_{table} WHERE id % {_SPACING} = 0" for table in range(TABLES)])
+    lists = {int(id) // _SPACING * TABLES + table: items for table, rows in enumerate(tables) for id, items in rows}
+    lists[WIDE_KEY] = _wide_list(*connection.run([_READ_WIDE]))
+    connection.close()
+    return lists
+
+
+def _place(key):
+    return f"list_{key % TABLES}", key // TABLES * _SPACING
+
+
+class Statement:
+    """Its text, the appends that it makes, and the keys whose lists it returns. A list without a row is empty."""
+
+    def __init__(self, text, appends=(), reads=()):
+        self.text, self.appends, self.reads = text, appends, reads
+
+    @classmethod
+    def append(cls, key, element, returning):
+        table, id = _place(key)
+        filler = 5000 if key % 16 == 0 else 100  # Some rows are too large for one entry of a page.
+        return cls(f"INSERT INTO {table} VALUES ({id}, ' {element}', repeat('x', {filler})) ON CONFLICT (id) "
+                   f"DO UPDATE SET items = {table}.items || excluded.items" + returning * " RETURNING id, items",
+                   [["append", key, element]], returning * [key])
+
+    @classmethod
+    def read(cls, key, locking):
+        table, id = _place(key)
+        return cls(f"SELECT id, items FROM {table} WHERE id = {id}" + locking * " FOR UPDATE", reads=[key])
+
+    @classmethod
+    def scan(cls, key):
+        table, id = _place(key)
+        return cls(f"SELECT id, items FROM {table} WHERE id BETWEEN {id} AND {id + 2 * _SPACING} AND items <> ''",
+                   reads=range(key, key + 3 * TABLES, TABLES))
+
+    def steps(self, rows):
+        lists = {int(id): items for id, items in rows}
+        return [*self.appends, *(["read", key, lists.get(_place(key)[1], "")] for key in self.reads)]
+
+
+class WideStatement(Statement):
+    @classmethod
+    def append(cls, element):
+        return cls(f"UPDATE wide SET items = items || ' {element}'", [["append", WIDE_KEY, element]])
+
+    @classmethod
+    def read(cls):
+        return cls(_READ_WIDE, reads=[WIDE_KEY])
+
+    def steps(self, rows):
+        return [*self.appends, *(["read", key, _wide_list(rows)] for key in self.reads)]
+
+
+def _wide_list(rows):
+    """If the rows disagree, or some are missing, their counts as negative elements, which nobody has appended."""
+    is_whole = [count for _, count in rows] == [str(_WIDE_ROWS)]
+    return rows[0][0] if is_whole else " ".join(["-1", *(f"-{count}" for _, count in rows)])
