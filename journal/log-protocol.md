@@ -74,4 +74,7 @@ test pins the rule, but it is not among the patches.
 - An append that overlapped the log's end in the middle of a group was taken, and cut off again at the next start. Found by the
   fuzzer in a minute. It takes a writer that contradicts itself, but "nothing is lost" was not true.
 - A ballot with a history from the future gave the winner an invalid history. The fuzzer again.
+- Recycling renamed a segment twice with no sync in between. A power cut that kept only the second renaming left one file under
+  two names, so that freeing the old would have overwritten the new. Found once in 22,000 seeds, and only because the count of files
+  was one over the limit. ext4 keeps renamings in order, but nothing promises that.
 - The throttle took hours to reach its error: see [back-pressure.md](back-pressure.md).

@@ -115,6 +115,21 @@ TEST(LogFile, WhatLiesBeyondACutNeverComesBack) {
   });
 }
 
+// Both names would be one file, and recycling the old one would overwrite the new.
+TEST(LogFile, ACrashWhileRecyclingDoesNotLeaveASegmentWithTwoNames) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    with_log(seed, [](OneLog& log, io::Random& random) {
+      ASSERT_OK(log.segments().retire_before(1, 8));
+      io::TaskGroup recycling(log.machine());
+      recycling.spawn([&] { log.segments().provide(8, [] { return true; }).ignore(); });
+      io::sleep_for(random.between(0us, 800us)).ignore();
+      log.machine().crash();
+      recycling.join();
+      EXPECT_EQ(log.machine().disk().paths().size(), 8);
+    });
+  }
+}
+
 TEST(LogFile, ARecycledSegmentHoldsNothing) {
   with_log(1, [](OneLog& log, io::Random&) {
     const size_t whole_segment = log.segments().payload_bytes() - group_of("x").size() + 1;

@@ -48,6 +48,10 @@ Status Segments::open() {
     }
   }
   // A process that was killed may have left writes and names that are visible, but not durable.
+  return sync_names();
+}
+
+Status Segments::sync_names() {
   return halt_on_failure(environment_, environment_.disk().sync_directory(directory_));
 }
 
@@ -83,11 +87,12 @@ Status Segments::provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
   if (spares_.empty()) RETURN_IF_ERROR(make_spare(index, in_a_hurry));
 
   io::Disk& disk = environment_.disk();
+  if (std::exchange(has_unsynced_retirements_, false)) RETURN_IF_ERROR(sync_names());
   const Status renamed =
       disk.rename(path_of(spares_.back(), spare_extension), path_of(index, segment_extension));
   if (is_done(renamed)) spares_.pop_back();
   RETURN_IF_ERROR(renamed);
-  RETURN_IF_ERROR(halt_on_failure(environment_, disk.sync_directory(directory_)));
+  RETURN_IF_ERROR(sync_names());
   return open_segment(index);
 }
 
@@ -118,6 +123,7 @@ Status Segments::retire_before(uint64_t index, size_t most_files) {
   while (!files_.empty() && files_.begin()->first < index) {
     const uint64_t oldest = files_.begin()->first;
     const Status renamed = disk.rename(path_of(oldest, segment_extension), path_of(oldest, spare_extension));
+    has_unsynced_retirements_ = true;
     if (is_done(renamed)) files_.erase(oldest);
     RETURN_IF_ERROR(renamed);
     if (std::ranges::find(spares_, oldest) == spares_.end()) spares_.push_back(oldest);
@@ -132,7 +138,7 @@ Status Segments::retire_before(uint64_t index, size_t most_files) {
 
 Status Segments::remove_all() {
   RETURN_IF_ERROR(retire_before(UINT64_MAX, 0));
-  return halt_on_failure(environment_, environment_.disk().sync_directory(directory_));
+  return sync_names();
 }
 
 }  // namespace spillway::log

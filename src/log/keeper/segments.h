@@ -2,6 +2,8 @@
 // A file that is no longer needed becomes a spare and is used again, because overwriting blocks
 // changes no metadata, and so syncs several times faster than filling new ones.
 //   G1. A segment has its full size and a durable name before find() returns it.
+//   G2. A spare's name is durable before it is renamed again. A crash may keep the later of two
+//       renamings alone, and would leave one file as two segments.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -43,6 +45,7 @@ class Segments {
 
  private:
   std::string path_of(uint64_t index, std::string_view extension) const;
+  Status sync_names();
   Status open_segment(uint64_t index);
   Status make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry);
 
@@ -52,6 +55,7 @@ class Segments {
   io::Mutex changing_;
   std::map<uint64_t, std::shared_ptr<io::File>> files_;
   std::vector<uint64_t> spares_;
+  bool has_unsynced_retirements_ = false;
 };
 
 }  // namespace spillway::log
