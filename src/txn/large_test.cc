@@ -155,6 +155,22 @@ TEST_F(Large, AFoldThatStorageRefusesIsFinishedLaterUnderTheSameLocks) {
   });
 }
 
+TEST_F(Large, ACommitLargerThanTheWholeLogGoesThroughInParts) {
+  tell([&] {
+    log::Tail& tail = database().storage().tail();
+    meanwhile([&] {
+      do {
+        tail.set_space_limit({.refuse_from = tail.durable() + 1 * MiB, .cause = "the log is small"});
+      } while (io::sleep_for(std::chrono::milliseconds(10)).ok());
+    });
+    const Rows rows = numbered_rows(0, 1000, 2000);
+    Client loader = client();
+    ASSERT_OK(loader.start().put_all(rows));
+    EXPECT_OK(loader.commit());
+    EXPECT_TRUE(committed_rows() == rows);
+  });
+}
+
 TEST_F(Large, SixteenLoadsIntoOneTreeNeverDeadlock) {
   tell({.frames = 64, .limits = {.write_set_bytes = 64 * KiB, .row_locks = 1 << 16}}, [&] {
     io::TaskGroup loaders(machine());
