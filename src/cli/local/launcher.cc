@@ -10,7 +10,6 @@ namespace spillway::cli {
 namespace {
 
 using namespace std::chrono_literals;
-using cluster::Finding;
 using cluster::NodeKind;
 using cluster::NodeRecord;
 using cluster::NodeState;

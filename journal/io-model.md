@@ -1,0 +1,60 @@
+# The I/O model
+
+## The problem
+
+A payment waits three or four times: for its client, for about two pages from memory nodes, and for the log. There are up to
+5,000 at once, and a few tens of microseconds of CPU for each. The first probes showed that a fetch sent by itself costs
+23 us of CPU whatever its size, so fetches of *different* transactions must share messages. And the same code must run in a
+deterministic simulation.
+
+## Options
+
+Only the last was built.
+
+- **A thread for each connection.** Every wait is a trip through the kernel's scheduler. We did measure that part: waking a
+  task on a sleeping thread and being woken back costs 30 us of CPU, against 0.24 us within one thread (below).
+- **Callbacks, or C++20 coroutines.** A page miss can happen at the bottom of any B+tree descent, under the SQL executor. Every
+  function between would become a coroutine, with a frame allocated for each call, also on the paths that never wait.
+- **Boost.Fiber or Asio as they are.** We would still have had to replace their clocks, sockets and scheduling for the
+  simulation, and they have no "end of the turn" to batch at.
+- **Stackful tasks on Boost.Context, each pinned to a worker that has one io_uring.** Code is written in blocking style.
+  Pinning gives up work stealing, and in return a worker's own data needs no locks, and a task's requests, timer and
+  completions never cross threads. One `Worker` class schedules both worlds, so the simulation runs the real wake-up,
+  timer and cancellation code.
+
+## What it costs
+
+`build/io_bench`, one run, on a machine that other work kept full:
+
+| | Time | CPU |
+|---|---|---|
+| Wake a task on the same worker and be woken back | 188 ns | 188 ns |
+| The same with deadlines, beside 5,000 other timers | 239 ns | 239 ns |
+| The same across workers, each asleep in between | 39 us | 30 us |
+| Spawn a task and join it | 281 ns | 279 ns |
+| Echo one message of 512 B over a channel | 24 us | 25 us |
+| 16 of them in one turn, each | 2.2 us | 2.1 us |
+| 256 of them in one turn, each | 1.0 us | 1.0 us |
+
+So a deadline costs 25 ns, most of it reading the clock. That is because a timer is not removed when its wait ends. It stays
+in the heap, and serves the task's next wait if that one ends later, as it nearly always does.
+
+## Details that were decided by reasoning
+
+- **A wait that times out races with its wake.** Both take the task's address out of one atomic word, and only the winner
+  makes the task ready. So there are no spurious wake-ups, and a queue can hand over a lock with the wake.
+- **A task stays suspended until the kernel has let go of its buffer**, even after a timeout. Disk requests therefore have no
+  deadline at all.
+- **A simulated crash cuts the machine's I/O and then stops the program normally.** Dropping the stacks would be more faithful,
+  but would leak, and hide real leaks from the sanitizer.
+- **Rings are small** (128 requests), because they count as locked memory. An unprivileged user, with the usual 8 MiB, starts a
+  cluster of 128 memory nodes in half a second.
+- **Multishot receive and registered buffers were left out.** They tie a socket to one ring, and the profile showed nothing
+  that they would remove: the kernel's share is wake-ups and TCP.
+
+## What went wrong
+
+- A test expected `flush()` to fail once the peer had closed. It succeeded: the kernel took the rest of the queue. Flushing
+  promises only that much, and the test was wrong.
+- Fuzzing the ports (526,000 inputs, 10 minutes) crashed nothing, but its output showed that any stranger could write a line to
+  the log for each connection. Refusals are now logged once a second at most.
