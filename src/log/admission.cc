@@ -14,6 +14,7 @@ constexpr io::Duration poll_interval = std::chrono::milliseconds(2);
 constexpr io::Duration burst = std::chrono::milliseconds(20);
 constexpr int advance_divisor = 256;
 constexpr uint64_t most_in_advance = 1 * MiB;
+constexpr size_t most_awaited_bytes = 256 * KiB;
 
 }  // namespace
 
@@ -66,6 +67,10 @@ Result<std::optional<io::Instant>> Admission::acquire_or_refuse(size_t bytes) {
   RETURN_IF_ERROR(final_refusal_);
   const Lsn limit = std::min(space_.refuse_from, buffer_limit_);
   if (try_acquire(bytes, limit)) return std::optional(pay_for_granted_bytes());
+  // A small log never has room for a large group, however well the checkpoint keeps up.
+  if (bytes > most_awaited_bytes && limit == space_.refuse_from && space_.code == Code::overloaded) {
+    return error(Code::too_large, "the log has no room for {} bytes in one piece", bytes);
+  }
   if (limit != stuck_at_ || stuck_since_ == io::no_deadline) {
     stuck_at_ = limit;
     stuck_since_ = io::now();

@@ -5,6 +5,8 @@
 //       too slow, and reaches the limit within a few horizons once the flusher has stopped.
 //   M3. Nobody waits for ever. Once the log has been stuck for `patience`, requests are refused at
 //       once, so that commits which queue behind one another's locks do not each wait their turn.
+//   M4. A large request does not wait for the log's limit to move. It fails as too_large, so that its
+//       caller comes back with smaller ones.
 #pragma once
 
 #include <atomic>

@@ -6,7 +6,6 @@ namespace spillway::txn {
 namespace {
 
 constexpr size_t mutations_kept_allocated = 128;
-constexpr size_t large_commit_bytes = 256 * KiB;
 // The log stands still while this much of it, at most, is checked against a read set.
 constexpr uint64_t bytes_validated_under_latch = 4 * KiB;
 constexpr int most_validation_rounds = 4;
@@ -21,10 +20,7 @@ Result<Lsn> Committer::place(std::optional<Lsn> validate_since) {
   const auto is_staged = [](const Draft& draft) { return !draft.layers.empty(); };
   if (std::ranges::none_of(drafts, is_staged)) [[likely]] {
     Result<Lsn> placed = attempt(validate_since);
-    // A small log never has room for a large group, however well the checkpoint keeps up.
-    const bool outgrows_log =
-        placed.status().is(Code::overloaded) && context_.writes().memory_bytes() > large_commit_bytes;
-    if (!placed.status().is(Code::too_large) && !outgrows_log) [[likely]]
+    if (!placed.status().is(Code::too_large)) [[likely]]
       return placed;
   }
   context_.engine().counters().spills.add();
