@@ -4,9 +4,11 @@ They may overlap, also on one node. Only `Faults.DISK_LOSSES` must not: the prot
 the disks lack something that they once confirmed (docs/log-protocol.md)."""
 import shutil
 import signal
+import string
 import time
 from contextlib import contextmanager
 
+from .connection import Connection, Lost, Refused
 from .network import CLIENTS
 
 
@@ -140,8 +142,11 @@ class Faults:
                 pass
         yield
 
+    @contextmanager
     def stall_flushers(self):
-        return flushers_stalled(*self._some(self._rig.storage))
+        with flushers_stalled(*self._some(self._rig.storage)):
+            self._use_up_the_log()
+            yield
 
     @contextmanager
     def wipe_etcd(self):
@@ -159,6 +164,7 @@ class Faults:
         nodes = self._some(self._rig.storage)
         for node in nodes:
             node.disk.fill()
+        self._use_up_the_log()
         yield
         for node in nodes:
             node.disk.make_room()
@@ -218,6 +224,17 @@ class Faults:
             for disk in disks:
                 disk.regain_power()
             yield
+
+    def _use_up_the_log(self):
+        """Writes more than the log may hold, or until it is refused. The other clients alone would take minutes."""
+        try:
+            connection = Connection.to_leader(self._rig.dsns, timeout_s=10)
+            connection.run(["CREATE TABLE IF NOT EXISTS ballast (id int PRIMARY KEY, filler text)"])
+            for letter in 4 * string.ascii_letters:
+                connection.run([f"INSERT INTO ballast VALUES (0, repeat('{letter}', 250000)) "
+                                "ON CONFLICT (id) DO UPDATE SET filler = excluded.filler"])
+        except (Lost, Refused) as failure:
+            self._note(str(failure))
 
     def _disk_victim(self):
         drawn = self._random.choice(self._rig.storage)

@@ -73,6 +73,16 @@ def pushes_back(seen):
             at_least("reads answered meanwhile", len(reads), 1)]
 
 
+def refuses_without_a_majority(seen):
+    answered = [transaction for transaction in seen.transactions if transaction.sqlstate]
+    refusals = [transaction.end for transaction in answered if transaction.sqlstate.startswith("53") and "storage" in transaction.message]
+    commits = [transaction.end for transaction in seen.transactions
+               if transaction.outcome == ACKNOWLEDGED and transaction.appends() and transaction.start > 1]
+    return [at_most("first error of class 53, s", min(refusals, default=999), 5),
+            at_most("longest wait for an error, s", max((transaction.end - transaction.start for transaction in answered), default=999), 5),
+            at_most("service is back by itself, at s", min(commits, default=999), seen.length_s)]
+
+
 def _remote_percent(seen, first, last):
     remote, storage = (seen.growth(name, first, last) for name in ("remote_reads_total", "storage_reads_total"))
     return 100 * remote / max(1, remote + storage)
@@ -112,6 +122,8 @@ SCENARIOS = {
     "storage-killed": Scenario(lambda rig, _: faults.killed(rig.storage[0]), 10, 25, _UNNOTICED),
     "storage-frozen": Scenario(lambda rig, _: faults.frozen(rig.storage[1]), 20, 32, _UNNOTICED),
     "storage-wiped": Scenario(lambda rig, _: _wiped(rig.storage[2]), 0, 32, _UNNOTICED),
+    "storage-majority-killed": Scenario(lambda rig, _: faults.killed(*rig.storage[:2]), 12, 20, [refuses_without_a_majority]),
+    "etcd-killed": Scenario(lambda rig, _: faults.killed(rig.etcd), 8, 12, _UNNOTICED),
     "primary-killed": Scenario(lambda _, primary: faults.killed(primary), 12, 15, [fails_over], deposes=True),
     "primary-frozen": Scenario(lambda _, primary: faults.frozen(primary), 20, 23, [fails_over], deposes=True),
     "primary-cut-off": Scenario(lambda rig, primary: faults.cut_off(rig, primary), 12, 15, [fails_over], deposes=True),
