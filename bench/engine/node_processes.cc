@@ -51,7 +51,7 @@ NodeProcesses::NodeProcesses(const ClusterShape& shape)
         .listen = address,
         .directory = fmt::format("{}/{}", directory_, address.port),
         .log_limit_bytes = shape.log_limit_bytes,
-        .slow_pages_per_second = shape.slow_storage ? slow_pages_per_second / storage_nodes : 0};
+        .slow_pages_per_second = shape.slow_storage ? slow_pages_per_second : 0};
     storage_.push_back(
         fork_node({storage::Node::recommended_workers, "storage"}, [&](io::Environment& environment) {
           CHECK_OK(storage::Node::create(environment, options, options_.storage_nodes));

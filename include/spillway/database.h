@@ -18,6 +18,7 @@
 #include "memory/member.h"
 #include "spillway/status.h"
 #include "spillway/transaction.h"
+#include "storage/fleet/store_status.h"
 
 namespace spillway {
 
@@ -75,6 +76,11 @@ class Database {
   // Makes `joining`, a running node with an empty directory, a member instead of `leaving`. After a
   // timeout the change goes on, and the call may be repeated.
   Status replace_storage_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
+
+  // Empty while each of storage_nodes() holds every page. A node without a log joins by being started.
+  std::vector<storage::StoreStatus> page_stores() const;
+  // Moves its pages to the others. After a timeout the move goes on, and the call may be repeated.
+  Status drain_page_store(const io::Address& store, io::Deadline deadline);
 
   // Walks every tree and checks every page. Fails as corrupt, naming the first damaged one.
   Result<VerifyReport> verify();

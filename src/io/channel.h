@@ -35,7 +35,7 @@ enum class Service : uint16_t {
   control = 4,
   log_peer = 5,
   page_peer = 6,
-  backup = 7,
+  fleet = 7,
 };
 
 struct ChannelLimits {

@@ -17,12 +17,12 @@ constexpr io::Duration rest_after_failure = 20ms;
 }  // namespace
 
 void Follower::follow_log() {
-  while (!io::is_cancelled()) {
+  while (!io::is_cancelled() && !is_stopped_) {
     if (!checkpointer_.has_room_for_redo()) {
-      table_.runs_changed.wait(io::after(rest_after_failure)).ignore();
+      table_.changed.wait(io::after(rest_after_failure)).ignore();
     } else if (!apply_next().ok()) {
       io::sleep_for(rest_after_failure).ignore();
-    } else if (groups_.size() < worthwhile_batch_bytes) {
+    } else if (batch_.end - batch_.start < worthwhile_batch_bytes) {
       table_.reader_waiting.wait(io::after(gathering_time)).ignore();
     } else {
       io::yield();
@@ -31,20 +31,23 @@ void Follower::follow_log() {
 }
 
 Status Follower::apply_next() {
-  const Status read = feed_.read(table_.applied(), groups_, io::after(longest_wait));
-  if (const Lsn oldest = feed_.oldest(); read.is(Code::not_found) && oldest > table_.applied()) {
+  const uint64_t tenure = table_.tenure();
+  const Status read =
+      source_.read(table_.applied(), ShardSet(table_.held()), batch_, io::after(longest_wait));
+  if (is_stopped_ || table_.tenure() != tenure) return {};  // The batch may lack the shards gained meanwhile.
+  if (const Lsn oldest = source_.oldest(); read.is(Code::not_found) && oldest > table_.applied()) {
     spdlog::warn(
         "the pages here end at {}, and the log now starts at {}: copying them from other storage nodes",
         table_.applied(), oldest);
     table_.restart_at(oldest);
   }
   RETURN_IF_ERROR(read);
-  if (Status applied = table_.apply(groups_); !applied.ok()) {
+  if (Status applied = table_.apply(batch_); !applied.ok()) {
     spdlog::critical("the durable log after {} cannot be understood: {}", table_.applied(), applied);
     io::sleep_for(longest_wait).ignore();
     return applied;
   }
-  checkpointer_.tell_log();
+  checkpointer_.send_report();
   return {};
 }
 

@@ -3,8 +3,8 @@
 //   W2. No page is left with a long chain of redo to replay at each read: it is given an image.
 #pragma once
 
-#include "log/redo_feed.h"
 #include "storage/extents/page_reader.h"
+#include "storage/feed/redo_source.h"
 #include "storage/flush/checkpointer.h"
 
 namespace spillway::storage {
@@ -12,16 +12,19 @@ namespace spillway::storage {
 class Follower {
  public:
   Follower(const StoreOptions& options, ExtentTable& table, PageReader& reader, Checkpointer& checkpointer,
-           log::RedoFeed& feed)
+           RedoSource& source)
       : buffer_bytes_(options.buffer_bytes),
         table_(table),
         reader_(reader),
         checkpointer_(checkpointer),
-        feed_(feed) {}
+        source_(source) {}
 
   // Each until its task is cancelled.
   void follow_log();
   void condense_hot_pages();
+
+  // For good: no more redo is applied.
+  void stop() { is_stopped_ = true; }
 
  private:
   Status apply_next();
@@ -31,8 +34,9 @@ class Follower {
   ExtentTable& table_;
   PageReader& reader_;
   Checkpointer& checkpointer_;
-  log::RedoFeed& feed_;
-  std::string groups_;
+  RedoSource& source_;
+  RedoBatch batch_;
+  bool is_stopped_ = false;
 };
 
 }  // namespace spillway::storage

@@ -3,6 +3,9 @@
 #include "io/channel_server.h"
 #include "io/run_task.h"
 #include "log/keeper.h"
+#include "storage/backup/archiver.h"
+#include "storage/feed/relay.h"
+#include "storage/feed/remote_source.h"
 #include "storage/page_store.h"
 
 namespace spillway::storage {
@@ -21,43 +24,67 @@ log::KeeperOptions keeper_options(const NodeOptions& options) {
 
 StoreOptions store_options(const NodeOptions& options) {
   return {.cluster = options.cluster,
-          .directory = options.directory + "/pages",
+          .directory = Node::pages_directory(options.directory),
+          .self = {options.keepers.empty() ? StoreRole::beside_keeper : StoreRole::pages_only, options.listen,
+                   options.zone},
           .log_limit_bytes = options.log_limit_bytes,
           .buffer_bytes = options.store_buffer_bytes,
           .slow_pages_per_second = options.slow_pages_per_second,
           .first_worker = keeper_worker + 1,
+          .report_interval = 2 * options.timing.heartbeat,
           .layout = options.layout};
 }
 
 }  // namespace
 
 struct Node::Parts {
-  Status open(io::Environment& environment, const NodeOptions& options) {
+  Status open(io::Environment& environment, NodeOptions options) {
     // First, so that a second process with the same settings fails before it has touched a file.
     ASSIGN_OR_RETURN(server, io::ChannelServer::listen(environment, options.listen, options.cluster));
-    ASSIGN_OR_RETURN(keeper, log::Keeper::open(environment, keeper_options(options)));
-    ASSIGN_OR_RETURN(store, PageStore::open(environment, store_options(options), keeper->feed()));
-    keeper->serve(*server);
+    options.listen.port = server->address().port;
+    if (options.keepers.empty()) {
+      RETURN_IF_ERROR(open_log(environment, options));
+    } else {
+      remote = std::make_unique<RemoteSource>(environment, store_options(options), options.keepers);
+    }
+    RedoSource& source = keeper ? static_cast<RedoSource&>(*relay) : *remote;
+    ASSIGN_OR_RETURN(store, PageStore::open(environment, store_options(options), source));
+    if (keeper) {
+      keeper->serve(*server);
+      relay->serve(*server);
+    }
     store->serve(*server);
     return {};
   }
 
-  // Each uses the ones before it.
+  Status open_log(io::Environment& environment, const NodeOptions& options) {
+    ASSIGN_OR_RETURN(keeper, log::Keeper::open(environment, keeper_options(options)));
+    if (!options.archive.empty()) {
+      ASSIGN_OR_RETURN(archiver,
+                       Archiver::open(environment, store_options(options), options.archive, keeper->feed()));
+    }
+    relay =
+        std::make_unique<Relay>(environment, store_options(options), archiver ? *archiver : keeper->feed());
+    return {};
+  }
+
+  // Each uses the ones before it. A node has either a keeper and a relay, or a remote source.
   std::unique_ptr<log::Keeper> keeper;
+  std::unique_ptr<Archiver> archiver;
+  std::unique_ptr<Relay> relay;
+  std::unique_ptr<RemoteSource> remote;
   std::unique_ptr<PageStore> store;
   std::unique_ptr<io::ChannelServer> server;
 };
 
 Status Node::create(io::Environment& environment, const NodeOptions& options,
-                    const std::vector<io::Address>& nodes) {
+                    const std::vector<io::Address>& nodes, Lsn start) {
   RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, environment.disk().list(options.directory));
-  for (const char* part : {"log", "pages"}) {
-    if (std::ranges::count(names, part) > 0) {
-      return error(Code::already_exists, "{} already holds a storage node", options.directory);
-    }
+  if (std::ranges::count(names, "log") > 0 || (std::ranges::count(names, "pages") > 0 && start == Lsn{})) {
+    return error(Code::already_exists, "{} already holds a storage node", options.directory);
   }
-  return log::Keeper::create(environment, keeper_options(options), nodes);
+  return log::Keeper::create(environment, keeper_options(options), nodes, start);
 }
 
 Result<std::unique_ptr<Node>> Node::start(io::Environment& environment, const NodeOptions& options) {
@@ -74,12 +101,16 @@ Node::~Node() {
   io::run_task(environment_, keeper_worker, [&] { parts_.reset(); });
 }
 
-bool Node::is_admitted() const { return parts_->keeper->feed().admitted(); }
+bool Node::is_admitted() const {
+  return parts_->keeper ? parts_->keeper->feed().admitted() : parts_->store->figures().unsound_shards == 0;
+}
+
+StoreFigures Node::store_figures() const { return parts_->store->figures(); }
 io::Address Node::address() const { return parts_->server->address(); }
 void Node::set_flusher_paused(bool paused) { parts_->store->set_flusher_paused(paused); }
 
 void Node::report(MetricsVisitor& visitor) const {
-  parts_->keeper->report(visitor);
+  if (parts_->keeper) parts_->keeper->report(visitor);
   parts_->store->report(visitor);
 }
 

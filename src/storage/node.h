@@ -1,4 +1,4 @@
-// Node is one storage node: a log keeper and a page store, behind one port and in one directory.
+// Node is one storage node: a page store and usually a log keeper, behind one port and in one directory.
 //   N1. Only create() makes a new database. A node that starts on an empty directory takes itself
 //       for a member that has lost its disk, and copies everything from its peers before it votes.
 //   N2. It refuses the directory of another cluster or format version, and leaves it as it is.
@@ -14,6 +14,7 @@
 #include "base/units.h"
 #include "io/environment.h"
 #include "log/keeper/options.h"
+#include "storage/store_figures.h"
 #include "storage/store_options.h"
 
 namespace spillway::storage {
@@ -24,8 +25,15 @@ struct NodeOptions {
   std::string directory;
   uint64_t log_limit_bytes = 4 * GiB;
 
-  // If not zero, this node stands in for slow shared storage: it sends no more pages a second than
-  // this, and each of them 3 ms late.
+  // If not empty, this node keeps no log. It holds a share of the pages, and gets their redo from these.
+  std::vector<io::Address> keepers;
+  // The copies of a page go to different zones, once there are nodes without a log.
+  std::string zone;
+  // If not empty, the log is also copied into this directory, for restoring to a chosen time.
+  std::string archive;
+
+  // If not zero, the nodes stand in for slow shared storage: together they send no more pages a second
+  // than this, and each of them 3 ms late.
   uint64_t slow_pages_per_second = 0;
 
   // The operator's word that this directory is the very one with which the node last ran, not an
@@ -44,16 +52,20 @@ class Node {
   static constexpr size_t recommended_workers = 3;
 
   // Makes the directory of one member of a new cluster. Do so for each of `nodes`, with the same list,
-  // before starting them. Fails as already_exists if the directory holds a node.
+  // before starting them. Fails as already_exists if the directory holds a node. With a `start`,
+  // pages_directory() holds the pages of a backup, up to there.
   static Status create(io::Environment& environment, const NodeOptions& options,
-                       const std::vector<io::Address>& nodes);
+                       const std::vector<io::Address>& nodes, Lsn start = {});
+  static std::string pages_directory(const std::string& directory) { return directory + "/pages"; }
 
   static Result<std::unique_ptr<Node>> start(io::Environment& environment, const NodeOptions& options);
   ~Node();
 
-  // Any thread may call these. A node is admitted ("up") once a primary has seen it catch up.
+  // Any thread may call these. A node is admitted ("up") once a primary has seen it catch up; one
+  // without a log, once it has all its pages.
   bool is_admitted() const;
   io::Address address() const;
+  StoreFigures store_figures() const;
   void report(MetricsVisitor& visitor) const;
   // For drills: what a stalled disk does to the flusher.
   void set_flusher_paused(bool paused);

@@ -1,5 +1,5 @@
 // PageStore turns durable redo into pages, and serves them. docs/page-store.md describes it.
-//   S1. It takes only what the feed yields, which is durable on a majority (R1).
+//   S1. It takes only what its source yields, which is durable on a majority (R1).
 //   S2. It builds any page in at most 8 disk reads, from a bounded amount of redo (R7).
 //   S3. The checkpoint that it reports survives a power cut, and a restart replays only from there.
 //   S4. What it finds damaged or missing it copies from its peers, and meanwhile refuses to serve.
@@ -10,12 +10,13 @@
 #include <memory>
 
 #include "io/channel_server.h"
-#include "log/redo_feed.h"
+#include "storage/feed/redo_source.h"
 #include "storage/flush/checkpointer.h"
 #include "storage/flush/flusher.h"
 #include "storage/follower.h"
 #include "storage/repair/repairer.h"
 #include "storage/service/page_service.h"
+#include "storage/store_figures.h"
 #include "storage/store_options.h"
 
 namespace spillway::storage {
@@ -24,34 +25,29 @@ class PageStore {
  public:
   // An empty directory is a store at the start of the log. If the log has moved on, it seeds itself.
   static Result<std::unique_ptr<PageStore>> open(io::Environment& environment, const StoreOptions& options,
-                                                 log::RedoFeed& feed);
+                                                 RedoSource& source);
 
   void serve(io::ChannelServer& server);
 
+  // For backups. Waits until it holds every page as of one position, at least `at_least`. It then
+  // follows the log no further, writes out all that it has, and returns that position.
+  Result<Lsn> freeze(Lsn at_least);
+
   // Any thread may call these. Pausing the flusher is for drills: it is what a stalled disk does.
   void set_flusher_paused(bool paused) { flusher_.set_paused(paused); }
+  StoreFigures figures() const;
   void report(MetricsVisitor& visitor) const;
 
  private:
-  // The table belongs to the store's worker, so other threads read this copy of its figures.
-  struct Figures {
-    Lsn applied{};
-    Lsn checkpoint{};
-    uint64_t buffered_bytes = 0;
-    uint64_t run_bytes = 0;
-    uint64_t pages = 0;
-    uint64_t most_runs = 0;
-    uint64_t missing_extents = 0;
-    uint64_t damaged_pages = 0;
-  };
-
   PageStore(io::Environment& environment, StoreOptions options, std::unique_ptr<BlockFile> file,
-            std::unique_ptr<ExtentTable> table, ManifestFiles manifests, log::RedoFeed& feed);
+            std::unique_ptr<ExtentTable> table, ManifestFiles manifests, RedoSource& source);
 
   void start();
-  Figures take_figures() const;
+  Status wait_until(absl::FunctionRef<bool()> satisfied);
+  StoreFigures take_figures() const;
   void keep_figures_fresh();
 
+  io::Environment& environment_;
   const StoreOptions options_;
   const std::unique_ptr<BlockFile> file_;
   const std::unique_ptr<ExtentTable> table_;
@@ -63,7 +59,7 @@ class PageStore {
   PageService service_;
 
   mutable Latch figures_latch_;
-  Figures figures_;
+  StoreFigures figures_;
 
   io::TaskGroup tasks_;
 };

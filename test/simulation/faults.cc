@@ -76,12 +76,29 @@ const std::vector<World::Fault>& World::faults() {
   return all;
 }
 
+const std::vector<World::Fault>& World::faults_of_spreading() {
+  static const std::vector<Fault> all = {
+      {"add a page store", 8, [](World& w) { w.add_page_store(); }},
+      {"drain a node", 6,
+       [](World& w) {
+         const io::Address& node = w.any_node().address();
+         for (Primary& primary : w.primaries_) primary.drain(node);
+       }},
+      {"let shards move", 10, [](World&) { io::sleep_for(1s).ignore(); }},
+  };
+  return all;
+}
+
 // A run with every kind of fault is mostly spent waiting for a majority. So each run leaves some out
 // and favours others, and gets deep into what remains.
 void World::choose_faults() {
   for (const Fault& fault : faults()) {
     const unsigned favour = std::array{0, 0, 1, 3}[random_.below(4)];
     chosen_faults_.insert(chosen_faults_.end(), favour * fault.weight, &fault);
+  }
+  if (pages_ == Pages::spread) {
+    for (const Fault& fault : faults_of_spreading())
+      chosen_faults_.insert(chosen_faults_.end(), fault.weight, &fault);
   }
   chosen_faults_.insert(chosen_faults_.end(), 1 + chosen_faults_.size() / 10, &faults().front());
 }
@@ -111,6 +128,7 @@ void World::split() {
 }
 
 StorageMachine& World::expendable_node() {
+  if (pages_ == Pages::spread) return expendable_holder();
   std::vector<StorageMachine*> faulty;
   for (StorageMachine& node : nodes_) {
     if (node.is_faulty()) faulty.push_back(&node);
@@ -118,10 +136,23 @@ StorageMachine& World::expendable_node() {
   return faulty.size() < member_count_ / 2 ? any_node() : *faulty[random_.below(faulty.size())];
 }
 
+// A shard has three copies however many keep the log, and any two nodes may share one. So only one node
+// at a time may lack pages that it once had checkpointed.
+StorageMachine& World::expendable_holder() {
+  const bool all_have_recovered = std::ranges::none_of(nodes_, &StorageMachine::is_faulty) &&
+                                  (suspect_ == nullptr || suspect_->has_checkpointed(suspect_since_));
+  if (all_have_recovered) suspect_ = &any_node();
+  suspect_since_ = history_.at(history_.next_id() - 1).end;
+  return *suspect_;
+}
+
 // The newcomer takes the place of the one that leaves, also among the faulty. That one keeps running.
 void World::replace_a_node() {
-  if (nodes_.size() > member_count_) return;
-  const io::Address leaving = expendable_node().address();
+  if (has_replaced_a_node_) return;
+  const StorageMachine& expendable = expendable_node();
+  if (!expendable.keeps_log()) return;
+  has_replaced_a_node_ = true;
+  const io::Address leaving = expendable.address();
   StorageMachine& joining = add_node();
   joining.wipe();
   joining.start_if_down();

@@ -1,5 +1,7 @@
 #include "primary.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <charconv>
 #include <set>
 
@@ -42,6 +44,12 @@ Status Primary::lead() {
                    log::Writer::take_over(machine_, options_, io::after(10s)));
   log::Tail& tail = writer->tail();
   storage::PageClient pages(machine_, options_.cluster, writer->nodes());
+  const absl::Cleanup stop_balancing = [this] { balancer_.reset(); };
+  if (balances_) {
+    const storage::BalancerOptions hasty{options_.cluster, /*interval=*/50ms, /*away_after=*/200ms,
+                                         /*lost_after=*/700ms};
+    balancer_.emplace(machine_, hasty, *writer, pages);
+  }
   ASSIGN_OR_RETURN(head_, recover(tail, pages));
 
   io::TaskGroup tasks(machine_);
@@ -147,6 +155,7 @@ Status Primary::check_page(storage::PageClient& pages, PageId id, Commit::PageSt
 void Primary::administer(log::Writer& writer, storage::PageClient& pages) {
   while (io::sleep_for(100ms).ok()) {
     pages.set_nodes(writer.nodes());
+    if (draining_) balancer_->drain(*std::exchange(draining_, std::nullopt), io::now()).ignore();
     if (!replacement_) continue;
     const auto [leaving, joining] = *replacement_;
     if (writer.replace_node(leaving, joining, io::after(1s)).ok()) replacement_.reset();
@@ -154,11 +163,17 @@ void Primary::administer(log::Writer& writer, storage::PageClient& pages) {
 }
 
 Status Primary::check_node(const io::Address& node, io::Deadline deadline) {
+  std::vector<PageId> all;
+  while (all.size() < page_count) all.push_back(PageId{all.size()});
+  return check_pages(node, all, deadline);
+}
+
+Status Primary::check_pages(const io::Address& node, const std::vector<PageId>& ids, io::Deadline deadline) {
   return machine_.run([&]() -> Status {
     storage::PageClient pages(machine_, options_.cluster, {node});
-    for (size_t page = 0; page < page_count; ++page) {
-      const Commit::PageState state = history_.at(history_.latest_shown()).pages[page];
-      RETURN_IF_ERROR(check_page(pages, PageId{page}, state, deadline));
+    for (const PageId page : ids) {
+      const Commit::PageState state = history_.at(history_.latest_shown()).pages[raw(page)];
+      RETURN_IF_ERROR(check_page(pages, page, state, deadline));
     }
     return {};
   });

@@ -8,7 +8,7 @@
 #include "io/random.h"
 #include "io/sim/machine.h"
 #include "log/writer.h"
-#include "storage/client/page_client.h"
+#include "storage/fleet/balancer.h"
 
 namespace spillway::simulation {
 
@@ -23,12 +23,16 @@ class Primary {
   void replace_node(io::Address leaving, io::Address joining) {
     replacement_ = {std::move(leaving), std::move(joining)};
   }
+  void balance_pages() { balances_ = true; }
+  void drain(io::Address node) { draining_ = std::move(node); }
   void stop_writing() { writes_ = false; }
 
   // Null unless it leads.
   log::Writer* writer() { return writer_; }
   // Whether this one node can build every page as of the last commit.
   Status check_node(const io::Address& node, io::Deadline deadline);
+  Status check_pages(const io::Address& node, const std::vector<PageId>& ids, io::Deadline deadline);
+  storage::SharedPlacement placement() const { return balancer_ ? balancer_->placement() : nullptr; }
 
  private:
   Status lead();
@@ -47,9 +51,12 @@ class Primary {
   io::Random random_;
   bool usurps_ = false;
   bool writes_ = true;
+  bool balances_ = false;
+  std::optional<io::Address> draining_;
   std::optional<std::pair<io::Address, io::Address>> replacement_;
 
   log::Writer* writer_ = nullptr;
+  std::optional<storage::Balancer> balancer_;
   CommitId head_ = 0;
 };
 

@@ -43,6 +43,12 @@ uint64_t StorageMachine::log_bytes_on_disk() {
          log::Replica::empty_state({.limit_bytes = options_.log_limit_bytes}, {}).segment_bytes;
 }
 
+bool StorageMachine::has_checkpointed(Lsn position) const {
+  if (!is_admitted()) return false;
+  const storage::StoreFigures figures = node_->store_figures();
+  return figures.unsound_shards == 0 && figures.checkpoint >= position;
+}
+
 bool StorageMachine::is_faulty() {
   if (is_admitted()) has_forgotten_ = false;
   return has_forgotten_ || is_damaged_;

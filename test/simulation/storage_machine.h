@@ -19,6 +19,9 @@ class StorageMachine {
   void start_if_down();
   void crash();
   bool is_admitted() const { return node_ != nullptr && machine_.is_up() && node_->is_admitted(); }
+  bool keeps_log() const { return options_.keepers.empty(); }
+  // With all the shards that it holds.
+  bool has_checkpointed(Lsn position) const;
   const Status& failure_to_start() const { return failure_to_start_; }
   void set_flusher_paused(bool paused);
   uint64_t log_bytes_on_disk();

@@ -10,21 +10,23 @@ using namespace std::chrono_literals;
 constexpr ClusterId cluster{42};
 constexpr log::Timing timing{.lease = 200ms, .heartbeat = 25ms, .silence = 500ms};
 constexpr size_t faults_per_run = 30;
+constexpr size_t most_page_stores = 4;
 constexpr io::Duration time_to_heal = 60s;
 
 }  // namespace
 
-Outcome run_seed(uint64_t seed) {
+Outcome run_seed(uint64_t seed, Pages pages) {
   io::Simulation simulation(seed);
   Outcome outcome;
-  simulation.run([&] { outcome = World(simulation).run(); });
+  simulation.run([&] { outcome = World(simulation, pages).run(); });
   return outcome;
 }
 
-World::World(io::Simulation& simulation)
+World::World(io::Simulation& simulation, Pages pages)
     : simulation_(simulation),
       network_(simulation.network()),
       random_(simulation.random().next()),
+      pages_(pages),
       member_count_(random_.chance(0.2) ? 5 : 3),
       node_options_{.cluster = cluster,
                     .directory = "/data",
@@ -35,10 +37,20 @@ World::World(io::Simulation& simulation)
                     .layout = storage::Layout::tiny()} {
   log::WriterOptions writer_options{
       .cluster = cluster, .tail_bytes = 16 * KiB << random_.below(2), .timing = timing};
+  if (pages == Pages::spread) {
+    // The placement is a large record, and the few pages should fall into many shards.
+    writer_options.tail_bytes *= 2;
+    node_options_.log_limit_bytes *= 2;
+    node_options_.layout.extent_pages = 2;
+  }
   while (nodes_.size() < member_count_) writer_options.nodes.push_back(add_node().address());
   for (StorageMachine& node : nodes_) node.create(writer_options.nodes);
   for (const char* name : {"primary-0", "primary-1"}) {
     primaries_.emplace_back(simulation.add_machine(name), writer_options, history_).start();
+  }
+  if (pages == Pages::spread) {
+    for (Primary& primary : primaries_) primary.balance_pages();
+    add_page_store();
   }
 }
 
@@ -52,6 +64,14 @@ StorageMachine& World::add_node() {
       simulation_.add_machine(fmt::format("storage-{}", nodes_.size()), 1 + random_.below(3));
   node_options_.listen = {machine.name(), 7000};
   return nodes_.emplace_back(machine, node_options_);
+}
+
+void World::add_page_store() {
+  if (nodes_.size() >= member_count_ + most_page_stores) return;
+  for (size_t member = 0; member < member_count_; ++member)
+    node_options_.keepers.push_back(nodes_[member].address());
+  add_node().start_if_down();
+  node_options_.keepers.clear();
 }
 
 void World::crash_primary(Primary& primary) {
@@ -128,7 +148,25 @@ Status World::check_every_member(Outcome& outcome) {
   for (const StorageMachine& node : nodes_) {
     if (!log::includes(members, node.address())) continue;
     if (!node.is_admitted()) return error(Code::timed_out, "{} has not rejoined", node.address());
+    if (pages_ == Pages::spread) continue;
     RETURN_IF_ERROR(leader->check_node(node.address(), io::after(1s)).with_context(node.address().host));
+  }
+  return pages_ == Pages::spread ? check_every_copy(*leader) : Status();
+}
+
+Status World::check_every_copy(Primary& leader) {
+  const storage::SharedPlacement placement = leader.placement();
+  if (!placement || !placement->is_spread()) return error(Code::timed_out, "the pages are not spread");
+  std::map<io::Address, std::vector<PageId>> pages_of;
+  for (PageId page{}; raw(page) < page_count; page = page + 1) {
+    const storage::Placement::Holders& holders = placement->shards[placement->shard_of_page(page)];
+    if (holders.is_moving() || holders.current.size() != storage::copies_per_shard) {
+      return error(Code::timed_out, "page {} has not come to rest on three nodes", page);
+    }
+    for (const io::Address& holder : placement->addresses(holders.current)) pages_of[holder].push_back(page);
+  }
+  for (const auto& [holder, pages] : pages_of) {
+    RETURN_IF_ERROR(leader.check_pages(holder, pages, io::after(1s)).with_context(holder.host));
   }
   return {};
 }

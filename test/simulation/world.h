@@ -21,11 +21,16 @@ struct Outcome {
   bool operator==(const Outcome&) const = default;
 };
 
-Outcome run_seed(uint64_t seed);
+enum class Pages : uint8_t {
+  on_keepers,
+  spread,  // Nodes without a log join and are drained, so that shards move while the faults strike.
+};
+
+Outcome run_seed(uint64_t seed, Pages pages = Pages::on_keepers);
 
 class World {
  public:
-  explicit World(io::Simulation& simulation);
+  World(io::Simulation& simulation, Pages pages);
   ~World();
 
   Outcome run();
@@ -37,6 +42,7 @@ class World {
     void (*inflict)(World&);
   };
   static const std::vector<Fault>& faults();
+  static const std::vector<Fault>& faults_of_spreading();
 
   void choose_faults();
   void inflict_a_fault();
@@ -44,6 +50,7 @@ class World {
   void heal();
   Status check_that_it_has_healed(Outcome& outcome);
   Status check_every_member(Outcome& outcome);
+  Status check_every_copy(Primary& leader);
 
   StorageMachine& any_node() { return nodes_[random_.below(nodes_.size())]; }
   Primary& any_primary() { return primaries_[random_.below(primaries_.size())]; }
@@ -53,16 +60,23 @@ class World {
   void crash_primary(Primary& primary);
   void replace_a_node();
   StorageMachine& add_node();
+  void add_page_store();
+  StorageMachine& expendable_holder();
 
   io::Simulation& simulation_;
   io::SimulatedNetwork& network_;
   io::Random random_;
+  const Pages pages_;
   const size_t member_count_;
   storage::NodeOptions node_options_;
   std::vector<const Fault*> chosen_faults_;  // Each as often as it is likely.
   History history_;
   std::deque<StorageMachine> nodes_;
   std::deque<Primary> primaries_;
+  bool has_replaced_a_node_ = false;
+  // The last node that was allowed to lose pages, and how far the log had come by then.
+  StorageMachine* suspect_ = nullptr;
+  Lsn suspect_since_{};
 };
 
 }  // namespace spillway::simulation

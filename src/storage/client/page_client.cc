@@ -40,17 +40,40 @@ PageClient::PageClient(io::Environment& environment, ClusterId cluster, const st
   set_nodes(nodes);
 }
 
-PageClient::~PageClient() { set_nodes({}); }
+PageClient::~PageClient() {
+  set_nodes({});
+  set_placement(nullptr);
+}
 
 void PageClient::set_nodes(const std::vector<io::Address>& nodes) {
-  std::map<io::Address, std::unique_ptr<Link>> dropped;  // Their tasks need the latch in order to end.
-  const std::lock_guard lock(latch_);
-  dropped.swap(links_);
-  for (const io::Address& address : nodes) {
-    if (links_.insert(dropped.extract(address)).inserted || links_.contains(address)) continue;
-    Link& link = *(links_[address] = std::make_unique<Link>(environment_));
-    link.task.spawn_on(links_.size(), [this, address, &link] { keep_connected(address, link.replica); });
+  std::unique_lock lock(latch_);
+  if (std::exchange(nodes_, nodes) != nodes) link_stores(std::move(lock));
+}
+
+void PageClient::set_placement(SharedPlacement placement) {
+  std::unique_lock lock(latch_);
+  placement_ = placement && placement->is_spread() ? std::move(placement) : nullptr;
+  link_stores(std::move(lock));
+}
+
+void PageClient::link_stores(std::unique_lock<Latch> lock) {
+  std::vector<io::Address> addresses = placement_ ? std::vector<io::Address>() : nodes_;
+  if (placement_) {
+    for (const Placement::Store& store : placement_->stores) addresses.push_back(store.identity.address);
   }
+  auto dropped = std::exchange(links_, {});
+  replicas_.clear();
+  for (const io::Address& address : addresses) {
+    links_.insert(dropped.extract(address));
+    std::unique_ptr<Link>& link = links_[address];
+    if (!link) {
+      link = std::make_unique<Link>(environment_);
+      const auto connect = [this, address, &replica = link->replica] { keep_connected(address, replica); };
+      if (!address.host.empty()) link->task.spawn_on(links_.size(), connect);
+    }
+    replicas_.push_back(&link->replica);
+  }
+  lock.unlock();  // The tasks of the dropped links need the latch in order to end.
 }
 
 Status PageClient::read(PageId id, Lsn version, page::Page& out, page::ReadPriority priority,
@@ -65,7 +88,7 @@ Status PageClient::read(PageId id, Lsn version, page::Page& out, page::ReadPrior
 
   const io::Instant start = io::now();
   const Status status =
-      call(MessageKind::read_page, bytes_of(PageRequest{id, version}), deadline, [&](Bytes image) {
+      call(id, MessageKind::read_page, bytes_of(PageRequest{id, version}), deadline, [&](Bytes image) {
         RETURN_IF_ERROR(out.read_image(image));
         return out.expect(id, version);
       });
@@ -87,20 +110,25 @@ Result<size_t> PageClient::take_background_places(io::Deadline deadline) {
 }
 
 Status PageClient::read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) {
-  for (size_t done = 0; done < out.size(); done += VersionsRequest::max_count) {
-    const std::span<Lsn> part = out.subspan(done, std::min(out.size() - done, VersionsRequest::max_count));
-    const VersionsRequest request{first + done, part.size(), settled_end};
-    const Status status = call(MessageKind::read_versions, bytes_of(request), deadline, [&](Bytes items) {
-      if (items.size() != part.size_bytes()) return error(Code::corrupt, "a list has the wrong length");
-      copy_bytes(reinterpret_cast<char*>(part.data()), items);
-      return Status();
-    });
+  // A store answers as far as it holds the pages.
+  for (size_t done = 0; done < out.size();) {
+    const VersionsRequest request{first + done, std::min(out.size() - done, VersionsRequest::max_count),
+                                  settled_end};
+    const Status status =
+        call(request.first, MessageKind::read_versions, bytes_of(request), deadline, [&](Bytes data) {
+          if (data.empty() || data.size() % sizeof(Lsn) != 0 || data.size() / sizeof(Lsn) > request.count) {
+            return error(Code::corrupt, "a list of versions has the wrong length");
+          }
+          copy_bytes(reinterpret_cast<char*>(&out[done]), data);
+          done += data.size() / sizeof(Lsn);
+          return Status();
+        });
     RETURN_IF_ERROR(status.with_context("reading the versions of pages from storage"));
   }
   return {};
 }
 
-Status PageClient::call(MessageKind kind, Bytes request, io::Deadline deadline, Accept accept) {
+Status PageClient::call(PageId page, MessageKind kind, Bytes request, io::Deadline deadline, Accept accept) {
   const io::Instant start = io::now();
   deadline = std::min(deadline, start + longest_call);
   RETURN_IF_ERROR(places_.acquire(deadline));
@@ -109,7 +137,7 @@ Status PageClient::call(MessageKind kind, Bytes request, io::Deadline deadline, 
   std::unique_lock lock(latch_);
   const RequestId id{++serial_};
   const std::string payload = encode_request(id, request);
-  Call call{.message = {io::type_of(kind), payload}, .start = start};
+  Call call{.page = page, .message = {io::type_of(kind), payload}, .start = start};
   calls_.emplace(id, &call);
   Status status = await_answer(call, lock, deadline, accept);
   calls_.erase(id);
@@ -150,16 +178,26 @@ Status PageClient::await_answer(Call& call, std::unique_lock<Latch>& lock, io::D
 bool PageClient::send_to_another(Call& call) {
   const io::Instant now = io::now();
   Replica* best = nullptr;
-  for (const auto& [address, link] : links_) {
-    Replica& replica = link->replica;
-    if (replica.channel() == nullptr || call.attempt_on(replica) != nullptr) continue;
+  holders_of(call.page).for_each([&](size_t store) {
+    Replica& replica = *replicas_[store];
+    if (replica.channel() == nullptr || call.attempt_on(replica) != nullptr) return;
     if (best == nullptr || replica.rank(now, patience()) < best->rank(now, patience())) best = &replica;
-  }
+  });
   if (best == nullptr || !best->channel()->try_send(call.message)) return false;
   best->sent(now);
   if (!call.attempts.empty()) repeats_.add();
   call.attempts.push_back({best->connection(), now});
   return true;
+}
+
+StoreSet PageClient::holders_of(PageId page) const {
+  if (placement_) {
+    const Placement::Holders& holders = placement_->shards[placement_->shard_of_page(page)];
+    return holders.is_joint() ? holders.current | holders.next : holders.current;
+  }
+  StoreSet all;
+  for (size_t node = 0; node < std::min(replicas_.size(), max_stores); ++node) all.insert(node);
+  return all;
 }
 
 PageClient::Call::Attempt* PageClient::Call::attempt_on(const Replica& replica) {

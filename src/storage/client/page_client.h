@@ -1,7 +1,8 @@
 // PageClient is the primary's way to the page stores. Tasks on any worker may call it, and what they
 // ask for in one turn shares a message.
 //   C1. A page is returned only if its checksum, id and version are right (R2).
-//   C2. A request goes to the least busy store, and to another as well if the answer is late. So a
+//   C2. A request goes to the least busy store that holds the page, and to another as well if the answer is
+//   late. So a
 //       dead, frozen or lagging store costs milliseconds.
 //   C3. The requests under way are bounded, and background ones get few of the places.
 // It is made and destroyed in a task.
@@ -20,6 +21,7 @@
 #include "io/sync.h"
 #include "page/page_source.h"
 #include "storage/client/replica.h"
+#include "storage/placement/placement.h"
 #include "storage/service/protocol.h"
 
 namespace spillway::storage {
@@ -30,8 +32,9 @@ class PageClient final : public page::PageSource {
   PageClient(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes);
   ~PageClient() override;
 
-  // After a storage node has been replaced.
+  // It asks the keepers' nodes for every page, until it is given a placement that spreads them.
   void set_nodes(const std::vector<io::Address>& nodes);
+  void set_placement(SharedPlacement placement);
 
   Status read(PageId id, Lsn version, page::Page& out, page::ReadPriority priority,
               io::Deadline deadline) override;
@@ -56,6 +59,7 @@ class PageClient final : public page::PageSource {
 
     Attempt* attempt_on(const Replica& replica);
 
+    PageId page;
     io::Message message;
     io::Instant start;
     absl::InlinedVector<Attempt, 3> attempts;
@@ -66,11 +70,13 @@ class PageClient final : public page::PageSource {
   using Accept = absl::FunctionRef<Status(Bytes answer)>;
 
   Result<size_t> take_background_places(io::Deadline deadline);
-  Status call(MessageKind kind, Bytes request, io::Deadline deadline, Accept accept);
+  Status call(PageId page, MessageKind kind, Bytes request, io::Deadline deadline, Accept accept);
   Status await_answer(Call& call, std::unique_lock<Latch>& lock, io::Deadline deadline, Accept accept);
   bool send_to_another(Call& call);
+  StoreSet holders_of(PageId page) const;
   io::Duration patience() const;
 
+  void link_stores(std::unique_lock<Latch> lock);
   void keep_connected(const io::Address& address, Replica& replica);
   Status receive_replies(io::Channel& channel, Replica& replica);
   void deliver(const Reply& reply, Replica& replica);
@@ -91,7 +97,10 @@ class PageClient final : public page::PageSource {
   uint64_t serial_ = 0;  // Numbers requests and connections.
   io::Duration usual_latency_;
   io::Instant last_reply_at_;
+  std::vector<io::Address> nodes_;
+  SharedPlacement placement_;  // Null unless the pages are spread.
   std::map<io::Address, std::unique_ptr<Link>> links_;
+  std::vector<Replica*> replicas_;  // In the order of the placement's stores, or else of the nodes.
 };
 
 }  // namespace spillway::storage

@@ -46,7 +46,7 @@ Reads read_for(SimulatedStores& stores, PageClient& client, size_t readers, io::
 
 StoreOptions slow_options() {
   StoreOptions options = SimulatedStores::small_options();
-  options.slow_pages_per_second = 10'000;
+  options.slow_pages_per_second = 30'000;
   return options;
 }
 

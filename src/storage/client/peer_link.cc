@@ -15,15 +15,19 @@ Result<PeerLink> PeerLink::connect(io::Environment& environment, const io::Addre
   return PeerLink(std::move(channel));
 }
 
-Result<std::vector<ExtentId>> PeerLink::list_extents(Lsn position) {
+Result<Placement> PeerLink::read_placement(Lsn position) {
+  RETURN_IF_ERROR(send(MessageKind::read_placement, bytes_of(ExtentRequest{.position = position})));
+  ASSIGN_OR_RETURN(const Reply reply, receive());
+  return Placement::decode(reply.content);
+}
+
+Result<ExtentList> PeerLink::list_extents(Lsn position) {
   RETURN_IF_ERROR(send(MessageKind::list_extents, bytes_of(ExtentRequest{.position = position})));
   ASSIGN_OR_RETURN(const Reply reply, receive());
   Decoder in(reply.content);
-  std::vector<ExtentId> ids;
-  while (!in.at_end()) ids.push_back(in.get<ExtentId>());
-  if (reply.kind != MessageKind::list) in.fail();
+  ExtentList list{in.get<ShardSet>(), in.get_vector<ExtentId>()};
   RETURN_IF_ERROR(in.finish("list of extents"));
-  return ids;
+  return list;
 }
 
 Status PeerLink::copy_extent(ExtentId extent, Lsn position, const Layout& layout, TakePage take) {
@@ -31,7 +35,7 @@ Status PeerLink::copy_extent(ExtentId extent, Lsn position, const Layout& layout
   const auto page = std::make_unique<page::Page>();
   for (PageId least = layout.first_page(extent);; least = page->id() + 1) {
     ASSIGN_OR_RETURN(const Reply reply, receive());
-    if (reply.kind == MessageKind::list) return {};
+    if (reply.kind == MessageKind::data) return {};
     RETURN_IF_ERROR(page->read_image(reply.content));
     if (page->id() < least || layout.extent_of(page->id()) != extent || page->is_slice()) {
       return error(Code::corrupt, "page {} does not belong here in a copy of extent {}", page->id(), extent);

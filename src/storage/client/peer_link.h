@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "page/page.h"
+#include "storage/placement/placement.h"
 #include "storage/service/protocol.h"
 
 namespace spillway::storage {
@@ -19,8 +20,9 @@ class PeerLink {
   static Result<PeerLink> connect(io::Environment& environment, const io::Address& address,
                                   ClusterId cluster);
 
-  // These two tell the state at `position`, or at any later time.
-  Result<std::vector<ExtentId>> list_extents(Lsn position);
+  // These three tell the state at `position`, or at any later time.
+  Result<Placement> read_placement(Lsn position);
+  Result<ExtentList> list_extents(Lsn position);
   // Passes on each page, verified and in order.
   Status copy_extent(ExtentId extent, Lsn position, const Layout& layout, TakePage take);
 

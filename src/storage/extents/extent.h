@@ -7,6 +7,7 @@
 //   X3. Nothing is discarded before its replacement is written.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <set>
@@ -36,6 +37,7 @@ class Extent {
   ExtentId id() const { return id_; }
   State state() const { return state_; }
   Lsn version(Slot slot) const { return versions_[slot]; }
+  Lsn latest_version() const { return std::ranges::max(versions_); }
   const Runs& runs() const { return runs_; }
   ExtentView view() const;
 

@@ -8,14 +8,16 @@ namespace spillway::storage {
 
 Status ExtentTable::load(const Manifest& manifest, BlockFile& file) {
   applied_ = manifest.replay_from;
-  knows_all_extents_ = manifest.knows_all_extents;
-  for (const Manifest::Extent& listed : manifest.extents) {
-    Extent& extent = put(listed.id, listed.is_missing ? Extent::State::missing : Extent::State::present);
-    for (const RunDescriptor& descriptor : listed.runs) {
+  placement_ = manifest.placement;
+  held_ = placement_ ? placement_->shards_of(self_) : ShardSet();
+  listed_ = manifest.listed & held_;
+  for (const Manifest::Extent& named : manifest.extents) {
+    Extent& extent = put(named.id, named.is_missing ? Extent::State::missing : Extent::State::present);
+    for (const RunDescriptor& descriptor : named.runs) {
       Result<Run::WithVersions> stored = Run::load(file, descriptor, layout_);
       if (stored.status().is(Code::corrupt)) {
-        spdlog::error("extent {} will be copied from another storage node: {}", listed.id, stored.status());
-        put(listed.id, Extent::State::missing);
+        spdlog::error("extent {} will be copied from another storage node: {}", named.id, stored.status());
+        put(named.id, Extent::State::missing);
         break;
       }
       RETURN_IF_ERROR(stored.status());
@@ -25,36 +27,61 @@ Status ExtentTable::load(const Manifest& manifest, BlockFile& file) {
   return {};
 }
 
-Status ExtentTable::apply(Bytes groups) {
-  page::RecordReader records(groups, applied_);
-  while (const std::optional<page::Record> record = records.next()) {
-    Extent& extent = find_or_add(layout_.extent_of(record->page));
-    const Slot slot = layout_.slot_of(record->page);
-    extent.add(slot, *record, applied_);
-    if (extent.has_long_chain(slot)) hot_pages_.insert(record->page);
-  }
-  RETURN_IF_ERROR(records.status());
-  applied_ += groups.size();
+Status ExtentTable::apply(const RedoBatch& batch) {
+  CHECK(batch.start == applied_);
+  RETURN_IF_ERROR(batch.for_each_record([this](const page::Record& record) { return apply(record); }));
+  applied_ = batch.end;
   last_applied_at_ = io::now();
   log_applied.notify();
   if (!hot_pages_.empty()) page_got_hot.notify();
   return {};
 }
 
-void ExtentTable::restart_at(Lsn position) {
-  extents_.clear();
-  hot_pages_.clear();
-  applied_ = position;
-  knows_all_extents_ = false;
-  ++restarts_;
-  repair_needed.notify();
-  note_new_runs();
+Status ExtentTable::apply(const page::Record& record) {
+  if (record.page == Placement::page_id) [[unlikely]] {
+    ASSIGN_OR_RETURN(Placement placement, Placement::from_record(record));
+    learn_placement(std::move(placement));
+    return {};
+  }
+  const ExtentId id = layout_.extent_of(record.page);
+  if (!held_.contains(shard_of(id))) return {};
+  Extent& extent = find_or_add(id);
+  const Slot slot = layout_.slot_of(record.page);
+  extent.add(slot, record, applied_);
+  if (extent.has_long_chain(slot)) hot_pages_.insert(record.page);
+  return {};
 }
 
-void ExtentTable::learn_extents(const std::vector<ExtentId>& ids) {
-  for (const ExtentId id : ids) find_or_add(id);
-  knows_all_extents_ = true;
-  note_new_runs();
+void ExtentTable::restart_at(Lsn position) {
+  extents_.clear();
+  applied_ = position;
+  placement_.reset();
+  held_ = listed_ = {};
+  ++tenure_;
+  repair_needed.notify();
+  note_change();
+}
+
+void ExtentTable::learn_placement(Placement placement) {
+  if (placement_ && placement.version <= placement_->version) return;
+  placement_ = std::make_shared<const Placement>(std::move(placement));
+  const ShardSet held_before = std::exchange(held_, placement_->shards_of(self_));
+  listed_ = listed_ & held_;
+  std::erase_if(extents_, [this](const auto& entry) { return !held_.contains(shard_of(entry.first)); });
+  if (!(held_ - held_before).empty()) {
+    ++tenure_;
+    repair_needed.notify();
+  }
+  note_change();
+}
+
+void ExtentTable::learn_extents(const ExtentList& list) {
+  const ShardSet learnt = list.shards & (held_ - listed_);
+  for (const ExtentId id : list.extents) {
+    if (learnt.contains(shard_of(id))) find_or_add(id);
+  }
+  listed_ = listed_ | learnt;
+  note_change();
 }
 
 void ExtentTable::report_damage(Extent& extent, Slot slot, const Status& reason) {
@@ -67,15 +94,17 @@ void ExtentTable::report_damage(Extent& extent, Slot slot, const Status& reason)
   repair_needed.notify();
 }
 
-void ExtentTable::note_new_runs() {
+void ExtentTable::note_change() {
   ++revision_;
-  runs_changed.notify();
+  changed.notify();
 }
 
 Result<std::shared_ptr<Extent>> ExtentTable::find(ExtentId id) const {
   const auto found = extents_.find(id);
-  if (found == extents_.end() && knows_all_extents_) return std::shared_ptr<Extent>();
+  if (found == extents_.end() && listed_.contains(shard_of(id))) return std::shared_ptr<Extent>();
   if (found != extents_.end() && found->second->state() == Extent::State::present) return found->second;
+  if (placement_ && !held_.contains(shard_of(id)))
+    return error(Code::unavailable, "extent {} is on other nodes", id);
   return error(Code::unavailable, "extent {} is still to be copied from another storage node", id);
 }
 
@@ -87,9 +116,18 @@ Lsn ExtentTable::flushed() const {
   return position;
 }
 
-bool ExtentTable::is_sound() const {
-  return knows_all_extents_ &&
-         std::ranges::all_of(extents_, [](const auto& entry) { return entry.second->is_sound(); });
+ShardSet ExtentTable::sound() const {
+  ShardSet shards = listed_;
+  for (const auto& [id, extent] : extents_) {
+    if (!extent->is_sound()) shards.erase(shard_of(id));
+  }
+  return shards;
+}
+
+bool ExtentTable::is_consistent() const {
+  return sound() == ShardSet::all() && std::ranges::all_of(extents_, [this](const auto& entry) {
+           return entry.second->latest_version() < applied_;
+         });
 }
 
 std::optional<PageId> ExtentTable::take_hot_page() {
@@ -99,7 +137,8 @@ std::optional<PageId> ExtentTable::take_hot_page() {
 
 Extent& ExtentTable::find_or_add(ExtentId id) {
   if (const auto found = extents_.find(id); found != extents_.end()) return *found->second;
-  return put(id, knows_all_extents_ ? Extent::State::present : Extent::State::missing);
+  if (listed_.contains(shard_of(id))) return put(id, Extent::State::present);
+  return put(id, Extent::State::missing);
 }
 
 Extent& ExtentTable::put(ExtentId id, Extent::State state) {

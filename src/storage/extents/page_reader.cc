@@ -40,25 +40,35 @@ Status PageReader::build(Extent& extent, Slot slot, Lsn limit, page::Page& out) 
   return limit < latest ? Status() : out.expect(history.page(), latest);
 }
 
-Status PageReader::read_versions(PageId first, Lsn position, std::span<Lsn> out, io::Deadline deadline) {
+Result<std::vector<Lsn>> PageReader::read_versions(PageId first, size_t count, Lsn position,
+                                                   io::Deadline deadline) {
   RETURN_IF_ERROR(wait_for_position(position, deadline));
   const Layout& layout = table_.layout();
-  for (size_t done = 0; done < out.size();) {
-    ASSIGN_OR_RETURN(const std::shared_ptr<Extent> extent, table_.find(layout.extent_of(first + done)));
-    for (Slot slot = layout.slot_of(first + done); slot < layout.extent_pages && done < out.size(); ++slot) {
-      out[done++] = extent ? extent->version(slot) : no_lsn;
+  std::vector<Lsn> versions;
+  while (versions.size() < count) {
+    const PageId next = first + versions.size();
+    const Result<std::shared_ptr<Extent>> extent = table_.find(layout.extent_of(next));
+    if (!extent.ok() && versions.empty()) return extent.status();
+    if (!extent.ok()) break;
+    for (Slot slot = layout.slot_of(next); slot < layout.extent_pages && versions.size() < count; ++slot) {
+      versions.push_back(*extent ? (*extent)->version(slot) : no_lsn);
     }
   }
-  return {};
+  return versions;
 }
 
-Result<std::vector<ExtentId>> PageReader::list_extents(Lsn position, io::Deadline deadline) {
+Result<SharedPlacement> PageReader::read_placement(Lsn position, io::Deadline deadline) {
   RETURN_IF_ERROR(wait_for_position(position, deadline));
-  if (!table_.knows_all_extents()) return error(Code::unavailable, "this node is being seeded itself");
-  std::vector<ExtentId> ids;
-  for (const auto& [id, extent] : table_.extents()) ids.push_back(id);
-  std::ranges::sort(ids);
-  return ids;
+  if (!table_.placement()) return error(Code::unavailable, "this node is being seeded itself");
+  return table_.placement();
+}
+
+Result<ExtentList> PageReader::list_extents(Lsn position, io::Deadline deadline) {
+  RETURN_IF_ERROR(wait_for_position(position, deadline));
+  ExtentList list{.shards = table_.listed()};
+  for (const auto& [id, extent] : table_.extents()) list.extents.push_back(id);
+  std::ranges::sort(list.extents);
+  return list;
 }
 
 Status PageReader::scan_extent(ExtentId id, Lsn position, io::Deadline deadline,

@@ -21,9 +21,11 @@ class PageReader {
   Status read_exactly(PageId id, Lsn version, page::Page& out, io::Deadline deadline);
   Status read_latest(PageId id, Lsn at_least, page::Page& out, io::Deadline deadline);
 
-  // These three tell the state at `position`, or at any later time.
-  Status read_versions(PageId first, Lsn position, std::span<Lsn> out, io::Deadline deadline);
-  Result<std::vector<ExtentId>> list_extents(Lsn position, io::Deadline deadline);
+  // These tell the state at `position`, or at any later time. The versions end early at an extent
+  // that is not here, unless that is the first.
+  Result<std::vector<Lsn>> read_versions(PageId first, size_t count, Lsn position, io::Deadline deadline);
+  Result<SharedPlacement> read_placement(Lsn position, io::Deadline deadline);
+  Result<ExtentList> list_extents(Lsn position, io::Deadline deadline);
   // Passes on an image of each page, in order.
   Status scan_extent(ExtentId id, Lsn position, io::Deadline deadline,
                      absl::FunctionRef<Status(Bytes image)> take);

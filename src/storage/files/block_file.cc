@@ -24,7 +24,11 @@ BlockFile::Lease::~Lease() {
 Result<BlockId> BlockFile::Lease::extend() {
   const std::lock_guard growing(file_.growing_);
   std::optional<BlockId> block;
-  while (!(block = file_.take_free_block())) RETURN_IF_ERROR(file_.grow());
+  while (!(block = file_.take_free_block())) {
+    const Status grown = file_.grow();
+    file_.is_full_ = grown.is(Code::disk_full);
+    RETURN_IF_ERROR(grown);
+  }
   blocks_.push_back(*block);
   return *block;
 }

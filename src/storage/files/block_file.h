@@ -55,6 +55,8 @@ class BlockFile {
   Status sync();
 
   uint64_t size_bytes() const { return uint64_t{block_count_.load()} * block_bytes_; }
+  // Whether it was out of room when it last had to grow.
+  bool is_full() const { return is_full_; }
   void report(MetricsVisitor& visitor) const;
 
  private:
@@ -72,6 +74,7 @@ class BlockFile {
 
   io::Mutex growing_;
   std::atomic<uint32_t> block_count_ = 0;
+  std::atomic<bool> is_full_ = false;
   Latch latch_;
   std::set<BlockId> free_;
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/checksum.h"
-#include "base/codec.h"
+#include "log/protocol/encoding.h"
 
 namespace spillway::storage {
 namespace {
@@ -35,7 +35,8 @@ std::string Manifest::encode() const {
   std::string body;
   Encoder out(body);
   out.put_raw(magic).put(format_version).put(cluster).put(layout).put(generation);
-  out.put(replay_from).put(checkpoint).put<uint8_t>(knows_all_extents);
+  out.put(replay_from).put(listed).put(sound).put_sized(placement ? placement->encode() : "");
+  log::encoding::write(out, owner);
   for (const Extent& extent : extents) encode_extent(out, extent);
 
   std::string bytes;
@@ -56,18 +57,24 @@ Result<Manifest> Manifest::decode(Bytes bytes) {
                     .layout = in.get<Layout>(),
                     .generation = in.get<uint64_t>(),
                     .replay_from = in.get<Lsn>(),
-                    .checkpoint = in.get<Lsn>(),
-                    .knows_all_extents = in.get<uint8_t>() != 0};
+                    .placement = nullptr,
+                    .listed = in.get<ShardSet>(),
+                    .sound = in.get<ShardSet>()};
+  if (const Bytes encoded = in.get_sized(); !encoded.empty()) {
+    ASSIGN_OR_RETURN(Placement placement, Placement::decode(encoded));
+    manifest.placement = std::make_shared<const Placement>(std::move(placement));
+  }
+  log::encoding::read(in, manifest.owner);
   while (!in.at_end()) manifest.extents.push_back(decode_extent(in));
   RETURN_IF_ERROR(in.finish("manifest"));
   return manifest;
 }
 
-Result<ManifestFiles> ManifestFiles::open(io::Environment& environment, const std::string& directory,
-                                          ClusterId cluster, const Layout& layout) {
-  ManifestFiles files(environment, {.cluster = cluster, .layout = layout});
+Result<ManifestFiles> ManifestFiles::open(io::Environment& environment, const StoreOptions& options) {
+  ManifestFiles files(environment,
+                      {.cluster = options.cluster, .layout = options.layout, .owner = options.self});
   for (size_t copy = 0; copy < files.files_.size(); ++copy) {
-    const std::string path = fmt::format("{}/manifest-{}", directory, copy);
+    const std::string path = fmt::format("{}/manifest-{}", options.directory, copy);
     RETURN_IF_ERROR(files.open_copy(copy, path).with_context(path));
   }
   return files;
@@ -84,12 +91,7 @@ Status ManifestFiles::open_copy(size_t copy, const std::string& path) {
     return {};
   }
   RETURN_IF_ERROR(manifest.status());
-  if (manifest->cluster != found_.cluster) {
-    return error(Code::invalid_argument, "it belongs to cluster {:x}, not {:x}", raw(manifest->cluster),
-                 raw(found_.cluster));
-  }
-  if (manifest->layout != found_.layout)
-    return error(Code::invalid_argument, "it has another layout of pages");
+  RETURN_IF_ERROR(check_belongs_here(*manifest));
   if (manifest->generation > generation_) {
     generation_ = manifest->generation;
     found_ = *std::move(manifest);
@@ -98,9 +100,28 @@ Status ManifestFiles::open_copy(size_t copy, const std::string& path) {
   return {};
 }
 
+Status ManifestFiles::check_belongs_here(const Manifest& manifest) const {
+  if (manifest.cluster != found_.cluster) {
+    return error(Code::invalid_argument, "it belongs to cluster {:x}, not {:x}", raw(manifest.cluster),
+                 raw(found_.cluster));
+  }
+  if (manifest.layout != found_.layout)
+    return error(Code::invalid_argument, "it has another layout of pages");
+  // Under another role or name, the store would take its shards for someone else's and drop them.
+  if (manifest.owner.role != found_.owner.role) {
+    return error(Code::invalid_argument,
+                 "it belongs to another kind of node: with a log, without one, or a backup");
+  }
+  const bool is_placed =
+      manifest.owner.role != StoreRole::backup && manifest.placement && manifest.placement->is_spread();
+  if (is_placed && manifest.owner.address != found_.owner.address) {
+    return error(Code::invalid_argument, "it belongs to the node at {}, not {}", manifest.owner.address,
+                 found_.owner.address);
+  }
+  return {};
+}
+
 Status ManifestFiles::write(Manifest manifest) {
-  manifest.cluster = found_.cluster;
-  manifest.layout = found_.layout;
   manifest.generation = ++generation_;
   const std::string bytes = manifest.encode();
   for (size_t written = 0; written < files_.size(); ++written) {

@@ -13,6 +13,7 @@
 #include "io/environment.h"
 #include "storage/files/layout.h"
 #include "storage/files/run.h"
+#include "storage/store_options.h"
 
 namespace spillway::storage {
 
@@ -25,10 +26,12 @@ struct Manifest {
 
   ClusterId cluster{};
   Layout layout;
+  StoreIdentity owner;
   uint64_t generation = 0;
   Lsn replay_from{};
-  Lsn checkpoint{};
-  bool knows_all_extents = true;
+  SharedPlacement placement = std::make_shared<Placement>();  // Null if it has to be learnt from a peer.
+  ShardSet listed = ShardSet::all();                          // The shards whose extents are all known.
+  ShardSet sound = ShardSet::all();                           // Those of which nothing is missing or damaged.
   std::vector<Extent> extents;
 
   std::string encode() const;
@@ -38,14 +41,13 @@ struct Manifest {
 
 class ManifestFiles {
  public:
-  // Refuses, and leaves alone, the files of another cluster, layout or format version.
-  static Result<ManifestFiles> open(io::Environment& environment, const std::string& directory,
-                                    ClusterId cluster, const Layout& layout);
+  // Refuses, and leaves alone, the files of another cluster, store, layout or format version.
+  static Result<ManifestFiles> open(io::Environment& environment, const StoreOptions& options);
 
   // What open() found. That of an empty store if the directory is new or both copies are damaged.
   const Manifest& found() const { return found_; }
 
-  // Fills in the cluster, layout and generation. A failed sync halts the node. After any other
+  // Fills in the generation. A failed sync halts the node. After any other
   // failure, a restart may find this manifest or an earlier one.
   Status write(Manifest manifest);
 
@@ -54,6 +56,7 @@ class ManifestFiles {
       : environment_(environment), found_(std::move(empty)) {}
 
   Status open_copy(size_t copy, const std::string& path);
+  Status check_belongs_here(const Manifest& manifest) const;
   Status sync_copy(size_t copy);
 
   io::Environment& environment_;

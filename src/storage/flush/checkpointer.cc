@@ -18,14 +18,15 @@ constexpr uint64_t file_divisor = 100;
 }  // namespace
 
 Checkpointer::Checkpointer(const StoreOptions& options, ExtentTable& table, BlockFile& file,
-                           ManifestFiles manifests, log::RedoFeed& feed)
+                           ManifestFiles manifests, RedoSource& source)
     : options_(options),
       table_(table),
       file_(file),
       manifests_(std::move(manifests)),
-      feed_(feed),
-      replay_from_(manifests_.found().replay_from),
-      checkpoint_(table.is_sound() ? manifests_.found().checkpoint : Lsn{}),
+      source_(source),
+      report_{.store = options.self,
+              .replay_from = manifests_.found().replay_from,
+              .sound = manifests_.found().sound & table.sound()},
       written_revision_(table.revision()) {
   describe(named_);
 }
@@ -33,9 +34,9 @@ Checkpointer::Checkpointer(const StoreOptions& options, ExtentTable& table, Bloc
 void Checkpointer::run() {
   bool is_failing = false;
   while (!io::is_cancelled()) {
-    tell_log();
+    send_report();
     if (!is_due()) {
-      table_.runs_changed.wait(io::after(usual_interval / 4)).ignore();
+      table_.changed.wait(io::after(usual_interval / 4)).ignore();
       continue;
     }
     const Status status = take_checkpoint();
@@ -47,10 +48,14 @@ void Checkpointer::run() {
   }
 }
 
+bool Checkpointer::is_up_to_date() const {
+  return table_.revision() == written_revision_ && table_.flushed() == report_.replay_from &&
+         table_.sound() == report_.sound;
+}
+
 bool Checkpointer::is_due() const {
-  const Lsn flushed = table_.flushed();
-  const uint64_t log_won = flushed - (table_.is_sound() ? checkpoint_ : replay_from_);
-  if (log_won == 0 && table_.revision() == written_revision_) return false;
+  if (is_up_to_date()) return false;
+  const uint64_t log_won = table_.flushed() - report_.replay_from;
   uint64_t disk_won = 0;
   for (const auto& run : named_) disk_won += run.use_count() == 1 ? run->disk_bytes() : 0;
   return io::now() - written_at_ >= usual_interval || log_won > options_.log_limit_bytes / log_divisor ||
@@ -66,16 +71,21 @@ Status Checkpointer::take_checkpoint() {
   RETURN_IF_ERROR(manifests_.write(manifest));
 
   named_ = std::move(runs);
-  replay_from_ = manifest.replay_from;
-  checkpoint_ = manifest.checkpoint;
+  report_.replay_from = manifest.replay_from;
+  report_.sound = manifest.sound;
   written_revision_ = revision;
   written_at_ = io::now();
   return {};
 }
 
 Manifest Checkpointer::describe(RunSet& named) const {
-  Manifest manifest{.replay_from = table_.flushed(), .knows_all_extents = table_.knows_all_extents()};
-  manifest.checkpoint = table_.is_sound() ? manifest.replay_from : checkpoint_;
+  Manifest manifest{.cluster = options_.cluster,
+                    .layout = options_.layout,
+                    .owner = options_.self,
+                    .replay_from = table_.flushed(),
+                    .placement = table_.placement(),
+                    .listed = table_.listed(),
+                    .sound = table_.sound()};
   for (const auto& [id, extent] : table_.extents()) {
     manifest.extents.push_back({.id = id, .is_missing = extent->state() != Extent::State::present});
     for (const auto& run : extent->runs()) {
@@ -90,10 +100,11 @@ Manifest Checkpointer::describe(RunSet& named) const {
 // largest commit goes through even where the buffer is tiny.
 uint64_t Checkpointer::promised_memory_bytes() const { return options_.buffer_bytes + page::max_group_bytes; }
 
-void Checkpointer::tell_log() {
+void Checkpointer::send_report() {
   const uint64_t room = promised_memory_bytes() - std::min(promised_memory_bytes(), table_.buffered_bytes());
-  feed_.report(
-      {.replay_from = replay_from_, .checkpoint = checkpoint_, .can_apply_until = table_.applied() + room});
+  report_.applied = table_.applied();
+  report_.can_apply_until = table_.applied() + room;
+  source_.report(report_, table_.placement());
 }
 
 bool Checkpointer::has_room_for_redo() const {

@@ -1,15 +1,15 @@
-// Checkpointer makes the runs durable, records them in the manifest, and tells the log what it may
+// Checkpointer makes the runs durable, records them in the manifest, and reports what the log may
 // free. It runs on the store's worker.
 //   C1. A manifest names only runs that were synced before it was written, and their blocks are not
 //       used again while a restart might find that manifest.
-//   C2. The checkpoint stands still while any page is known to be missing or damaged (R9). The
-//       position to replay from moves on regardless, so that seeding does not pin the log.
+//   C2. A shard with a page that is known to be missing or damaged is not reported as sound, and so
+//       counts for nothing (R9). The position to replay from moves on, so seeding does not pin the log.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
-#include "log/redo_feed.h"
 #include "storage/extents/extent_table.h"
+#include "storage/feed/redo_source.h"
 #include "storage/store_options.h"
 
 namespace spillway::storage {
@@ -18,16 +18,17 @@ class Checkpointer {
  public:
   // The table holds what the manifest files were found to say.
   Checkpointer(const StoreOptions& options, ExtentTable& table, BlockFile& file, ManifestFiles manifests,
-               log::RedoFeed& feed);
+               RedoSource& source);
 
   // Until the task is cancelled.
   void run();
 
-  void tell_log();
-  // Whether more redo may be applied. It stays true up to what the log has been told.
+  void send_report();
+  // Whether more redo may be applied. It stays true up to what has been reported.
   bool has_room_for_redo() const;
 
-  Lsn checkpoint() const { return checkpoint_; }
+  const StoreReport& last_report() const { return report_; }
+  bool is_up_to_date() const;
 
  private:
   using RunSet = absl::flat_hash_set<std::shared_ptr<const Run>>;
@@ -41,10 +42,9 @@ class Checkpointer {
   ExtentTable& table_;
   BlockFile& file_;
   ManifestFiles manifests_;
-  log::RedoFeed& feed_;
+  RedoSource& source_;
 
-  Lsn replay_from_;
-  Lsn checkpoint_;
+  StoreReport report_;
   uint64_t written_revision_;
   io::Instant written_at_ = io::now();
   RunSet named_;  // By any manifest that may be on disk (C1).

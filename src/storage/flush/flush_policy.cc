@@ -81,9 +81,10 @@ FlushPlan relieve_disk(std::span<const ExtentSurvey> extents, const StoreOptions
 
 // Without pressure the checkpoint still advances, so that a restart has little to replay.
 FlushPlan tidy_up(std::span<const ExtentSurvey> extents, io::Duration idle) {
-  const io::Duration least_age = idle > quiet_time ? 0s : longest_age;
-  return {.extent =
-              best(extents, [&](const ExtentSurvey& extent) { return (extent.age - least_age).count(); })};
+  const auto overdue = [&](const ExtentSurvey& extent) {
+    return (idle > quiet_time || extent.delays_a_move ? extent.age : extent.age - longest_age).count();
+  };
+  return {.extent = best(extents, overdue)};
 }
 
 }  // namespace

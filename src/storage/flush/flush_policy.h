@@ -19,6 +19,7 @@ struct ExtentSurvey {
   ExtentId id{};
   bool can_flush = true;
   bool holds_repairs = false;
+  bool delays_a_move = false;  // A shard cannot change hands until it has been flushed.
   uint64_t memory_bytes = 0;
   uint64_t lag_bytes = 0;  // How much log its buffered changes pin,
   io::Duration age{};      // and for how long they have.

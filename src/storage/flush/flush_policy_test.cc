@@ -19,10 +19,12 @@ ExtentSurvey calm(uint64_t id) {
           .runs = 3};
 }
 
-TEST(FlushPolicy, WithoutPressureItFlushesOnlyWhenTheLogIsQuietOrABufferIsOld) {
+TEST(FlushPolicy, WithoutPressureItFlushesOnlyWhenTheLogIsQuietOrABufferIsOldOrAwaited) {
   std::vector extents{calm(0), calm(1)};
   EXPECT_FALSE(plan_flush(extents, 0s, options).extent);
   EXPECT_TRUE(plan_flush(extents, 5s, options).extent);
+  extents[0].delays_a_move = true;
+  EXPECT_EQ(plan_flush(extents, 0s, options).extent, ExtentId{0});
   extents[1].age = 2min;
   EXPECT_EQ(plan_flush(extents, 0s, options).extent, ExtentId{1});
 }

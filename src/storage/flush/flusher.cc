@@ -29,7 +29,9 @@ Flusher::Flusher(io::Environment& environment, const StoreOptions& options, Exte
 void Flusher::run() {
   io::TaskGroup flushes(environment_);
   while (!io::is_cancelled()) {
-    const FlushPlan plan = plan_flush(survey(), io::now() - table_.last_applied_at(), options_);
+    const io::Duration idle = is_draining_ ? io::Duration::max() : io::now() - table_.last_applied_at();
+    FlushPlan plan = plan_flush(survey(), idle, options_);
+    if (is_draining_) plan.pressure = 1;
     pacer_.set_rate(plan.bytes_per_second());
     if (plan.extent && under_way_ < plan.flushes_at_once() && !paused_ && io::now() >= resting_until_) {
       start_flush(table_.extents().at(*plan.extent), plan.fold, flushes);
@@ -43,6 +45,7 @@ void Flusher::run() {
 
 std::vector<ExtentSurvey> Flusher::survey() const {
   const io::Instant now = io::now();
+  const Lsn awaited = table_.placement() ? table_.placement()->latest_joint_state() : no_lsn;
   std::vector<ExtentSurvey> extents;
   extents.reserve(table_.extents().size());
   for (const auto& [id, extent] : table_.extents()) {
@@ -50,6 +53,7 @@ std::vector<ExtentSurvey> Flusher::survey() const {
     extents.push_back({.id = id,
                        .can_flush = extent->can_flush(),
                        .holds_repairs = !extent->is_sound(),
+                       .delays_a_move = oldest && oldest->since() < awaited,
                        .memory_bytes = extent->memory_bytes(),
                        .lag_bytes = oldest ? table_.applied() - oldest->since() : 0,
                        .age = oldest ? now - oldest->created() : 0s,
@@ -67,7 +71,7 @@ void Flusher::start_flush(const std::shared_ptr<Extent>& extent, bool fold, io::
     const Status status = flush(*extent, frozen, kept_runs);
     frozen = {};  // Its memory must count as free by the time that anyone hears of the flush.
     if (status.ok()) {
-      table_.note_new_runs();
+      table_.note_change();
     } else if (!status.is(Code::cancelled)) {
       if (!is_failing_) spdlog::error("cannot flush; writes will be refused unless this passes: {}", status);
       resting_until_ = io::after(rest_after_failure);

@@ -19,6 +19,9 @@ class Flusher {
   // Until the task is cancelled.
   void run();
 
+  // From now on it flushes all that there is, as fast as it can.
+  void drain() { is_draining_ = true; }
+
   // Any thread may call these.
   void set_paused(bool paused) { paused_ = paused; }
   void report(MetricsVisitor& visitor) const;
@@ -43,9 +46,10 @@ class Flusher {
   Pacer pacer_{FlushPlan().bytes_per_second()};
   std::atomic<bool> paused_ = false;
   size_t under_way_ = 0;
-  Signal flush_ended_;
+  log::Signal flush_ended_;
   io::Instant resting_until_;
   bool is_failing_ = false;
+  bool is_draining_ = false;
 
   Counter flushes_;
   Counter folds_;

@@ -13,29 +13,26 @@ using namespace std::chrono_literals;
 
 constexpr double copied_bytes_per_second = 256 * MiB;
 constexpr io::Duration rest_after_failure = 100ms;
-constexpr io::Duration grudge = 5s;
 constexpr io::Duration complaint_interval = 10s;
 
 }  // namespace
 
 Repairer::Repairer(io::Environment& environment, const StoreOptions& options, ExtentTable& table,
-                   BlockFile& file, PageReader& reader, const log::RedoFeed& feed)
+                   BlockFile& file, PageReader& reader, const RedoSource& source)
     : environment_(environment),
       options_(options),
       table_(table),
       file_(file),
       reader_(reader),
-      feed_(feed),
-      pacer_(copied_bytes_per_second) {}
+      source_(source),
+      pacer_(copied_bytes_per_second),
+      peers_(environment, options.cluster) {}
 
 void Repairer::run() {
-  const auto needs_repair = [](const auto& entry) {
-    return entry.second->state() == Extent::State::missing || !entry.second->damaged().empty();
-  };
   io::Instant next_complaint;
   while (!io::is_cancelled()) {
-    if (table_.knows_all_extents() && std::ranges::none_of(table_.extents(), needs_repair)) {
-      peers_.clear();
+    if (!has_work()) {
+      peers_.hang_up();
       table_.repair_needed.wait(io::no_deadline).ignore();
     } else if (const Status status = repair_all(); !status.ok() && !io::is_cancelled()) {
       if (io::now() >= next_complaint) {
@@ -45,17 +42,29 @@ void Repairer::run() {
       io::sleep_for(rest_after_failure).ignore();
     }
   }
-  peers_.clear();
+  peers_.hang_up();
 }
 
-// One that cannot be repaired does not hold up the others: a peer may be waiting for those.
+bool Repairer::has_work() const {
+  const auto needs_repair = [](const auto& entry) {
+    return entry.second->state() == Extent::State::missing || !entry.second->damaged().empty();
+  };
+  return !table_.placement() || table_.listed() != table_.held() ||
+         std::ranges::any_of(table_.extents(), needs_repair);
+}
+
+// What cannot be had does not hold up the rest: a peer may be waiting for that.
 Status Repairer::repair_all() {
-  if (!table_.knows_all_extents()) RETURN_IF_ERROR(learn_extents());
-  const uint64_t restarts = table_.restarts();
-  const std::map<ExtentId, std::shared_ptr<Extent>> extents(table_.extents().begin(), table_.extents().end());
-  Status failure;
-  for (const auto& [id, extent] : extents) {
-    if (table_.restarts() != restarts || io::is_cancelled()) break;
+  if (!table_.placement()) RETURN_IF_ERROR(learn_placement());
+  Status failure = table_.listed() == table_.held() ? Status() : learn_extents();
+
+  // Shard by shard, since only a whole one counts.
+  std::vector<ExtentId> ids;
+  for (const auto& [id, extent] : table_.extents()) ids.push_back(id);
+  std::ranges::sort(ids, {}, [](ExtentId id) { return std::pair(shard_of(id), id); });
+  for (const ExtentId id : ids) {
+    if (!table_.extents().contains(id) || io::is_cancelled()) continue;
+    const std::shared_ptr<Extent> extent = table_.extents().at(id);
     const Status status =
         extent->state() == Extent::State::missing ? copy_extent(*extent) : repair_pages(*extent);
     if (!status.ok()) failure = status;
@@ -63,19 +72,27 @@ Status Repairer::repair_all() {
   return failure;
 }
 
-Status Repairer::learn_extents() {
-  const uint64_t restarts = table_.restarts();
-  const Lsn position = table_.applied();
-  return ask_any_peer([&](PeerLink& link) -> Status {
-    ASSIGN_OR_RETURN(const std::vector<ExtentId> ids, link.list_extents(position));
-    if (table_.restarts() != restarts) return error(Code::unavailable, "the log has moved on");
-    table_.learn_extents(ids);
+Status Repairer::learn_placement() {
+  return peers_.ask_any(source_.keepers(), [&](PeerLink& link) -> Status {
+    const uint64_t tenure = table_.tenure();
+    ASSIGN_OR_RETURN(Placement placement, link.read_placement(table_.applied()));
+    if (table_.tenure() == tenure) table_.learn_placement(std::move(placement));
     return {};
   });
 }
 
+Status Repairer::learn_extents() {
+  return peers_.ask_any(holders_of(table_.held() - table_.listed()), [&](PeerLink& link) -> Status {
+    const uint64_t tenure = table_.tenure();
+    ASSIGN_OR_RETURN(const ExtentList list, link.list_extents(table_.applied()));
+    if (table_.tenure() == tenure) table_.learn_extents(list);
+    return table_.listed() == table_.held() ? Status()
+                                            : error(Code::unavailable, "it does not know all the shards");
+  });
+}
+
 Status Repairer::copy_extent(Extent& extent) {
-  return ask_any_peer([&](PeerLink& link) -> Status {
+  return peers_.ask_any(holders_of(extent), [&](PeerLink& link) -> Status {
     extent.begin_copy();
     Result<Run::WithVersions> copy = write_copy(link, extent.id(), table_.applied());
     if (!copy.ok()) {
@@ -83,7 +100,7 @@ Status Repairer::copy_extent(Extent& extent) {
       return copy.status();
     }
     extent.install(*std::move(copy));
-    table_.note_new_runs();
+    table_.note_change();
     copied_extents_.add();
     return {};
   });
@@ -114,8 +131,9 @@ Status Repairer::repair_page(Extent& extent, Slot slot) {
   auto page = std::make_unique<page::Page>();
   // The error may have passed, or the page may have been formatted anew.
   if (!reader_.read_latest(id, no_lsn, *page, io::now()).ok()) {
-    RETURN_IF_ERROR(
-        ask_any_peer([&](PeerLink& link) { return link.read_latest_page(id, extent.version(slot), *page); }));
+    RETURN_IF_ERROR(peers_.ask_any(holders_of(extent), [&](PeerLink& link) {
+      return link.read_latest_page(id, extent.version(slot), *page);
+    }));
   }
   RETURN_IF_ERROR(extent.adopt(slot, std::move(page), table_.applied()));
   extent.mark_repaired(slot);
@@ -123,34 +141,22 @@ Status Repairer::repair_page(Extent& extent, Slot slot) {
   return {};
 }
 
-Status Repairer::ask_any_peer(absl::FunctionRef<Status(PeerLink&)> request) {
-  Status failure = error(Code::unavailable, "none is known");
-  for (const io::Address& address : peers_in_order()) {
-    failure = ask(address, request).with_context(address.to_string());
-    if (failure.ok()) break;
-    peers_[address] = {.failed_at = io::now()};
-  }
-  return failure;
-}
-
-Status Repairer::ask(const io::Address& address, absl::FunctionRef<Status(PeerLink&)> request) {
-  std::optional<PeerLink>& link = peers_[address].link;
-  if (!link) {
-    ASSIGN_OR_RETURN(link, PeerLink::connect(environment_, address, options_.cluster));
-  }
-  return request(*link);
-}
-
-// They take turns, so that they share the load. One that has failed lately comes last.
-std::vector<io::Address> Repairer::peers_in_order() {
-  std::vector<io::Address> addresses = feed_.peers();
-  if (addresses.empty()) return addresses;
-  std::ranges::rotate(addresses, addresses.begin() + static_cast<ptrdiff_t>(++turn_ % addresses.size()));
-  std::ranges::partition(addresses, [this](const io::Address& address) {
-    const std::optional<io::Instant> failed_at = peers_[address].failed_at;
-    return !failed_at || io::now() - *failed_at > grudge;
+std::vector<io::Address> Repairer::holders_of(const ShardSet& shards) const {
+  const SharedPlacement& placement = table_.placement();
+  if (!placement || !placement->is_spread()) return source_.keepers();
+  StoreSet stores;
+  shards.for_each([&](Shard shard) {
+    stores = stores | placement->shards[shard].current | placement->shards[shard].next;
   });
+  std::vector<io::Address> addresses = placement->addresses(stores);
+  std::erase(addresses, options_.self.address);
   return addresses;
+}
+
+std::vector<io::Address> Repairer::holders_of(const Extent& extent) const {
+  ShardSet shards;
+  shards.insert(shard_of(extent.id()));
+  return holders_of(shards);
 }
 
 void Repairer::report(MetricsVisitor& visitor) const {

@@ -1,19 +1,14 @@
 // Repairer gets from other page stores what this one lacks: single pages that the disk has damaged,
-// and whole extents after a wipe or a long absence. The peers keep running, and hold nothing for us
-// between requests. It runs on the store's worker.
+// and whole extents after a wipe, after a long absence, or when it is given a shard. The peers keep running,
+// and hold nothing for us between requests. It runs on the store's worker.
 //   E1. An extent's redo is buffered from before its copy is asked for, and the copy is at least that
 //       recent. So copy and redo overlap, and never leave a gap.
-//   E2. A peer that fails costs one try. The next try goes to another.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <map>
-
-#include "log/redo_feed.h"
-#include "storage/client/peer_link.h"
 #include "storage/extents/page_reader.h"
+#include "storage/feed/redo_source.h"
 #include "storage/files/pacer.h"
+#include "storage/repair/peers.h"
 #include "storage/store_options.h"
 
 namespace spillway::storage {
@@ -21,7 +16,7 @@ namespace spillway::storage {
 class Repairer {
  public:
   Repairer(io::Environment& environment, const StoreOptions& options, ExtentTable& table, BlockFile& file,
-           PageReader& reader, const log::RedoFeed& feed);
+           PageReader& reader, const RedoSource& source);
 
   // Until the task is cancelled.
   void run();
@@ -29,32 +24,27 @@ class Repairer {
   void report(MetricsVisitor& visitor) const;
 
  private:
-  struct Peer {
-    std::optional<PeerLink> link;
-    std::optional<io::Instant> failed_at;
-  };
-
   Status repair_all();
+  bool has_work() const;
+  Status learn_placement();
   Status learn_extents();
   Status copy_extent(Extent& extent);
   Result<Run::WithVersions> write_copy(PeerLink& link, ExtentId id, Lsn position);
   Status repair_pages(Extent& extent);
   Status repair_page(Extent& extent, Slot slot);
 
-  Status ask_any_peer(absl::FunctionRef<Status(PeerLink&)> request);
-  Status ask(const io::Address& address, absl::FunctionRef<Status(PeerLink&)> request);
-  std::vector<io::Address> peers_in_order();
+  std::vector<io::Address> holders_of(const ShardSet& shards) const;
+  std::vector<io::Address> holders_of(const Extent& extent) const;
 
   io::Environment& environment_;
   const StoreOptions& options_;
   ExtentTable& table_;
   BlockFile& file_;
   PageReader& reader_;
-  const log::RedoFeed& feed_;
+  const RedoSource& source_;
 
   Pacer pacer_;
-  std::map<io::Address, Peer> peers_;
-  size_t turn_ = 0;
+  Peers peers_;
 
   Counter copied_extents_;
   Counter repaired_pages_;

@@ -58,7 +58,7 @@ void PageService::handle(const Request& request, Answer answer) {
 }
 
 Status PageService::answer_primary(const Request& request) {
-  if (!feed_.admitted()) return error(Code::unavailable, "this node is still catching up");
+  if (!source_.admitted()) return error(Code::unavailable, "this node is still catching up");
   switch (request.kind) {
     case MessageKind::read_page:
       return read_page(request);
@@ -73,6 +73,8 @@ Status PageService::answer_peer(const Request& request) {
   switch (request.kind) {
     case MessageKind::read_latest_page:
       return read_latest_page(request);
+    case MessageKind::read_placement:
+      return read_placement(request);
     case MessageKind::list_extents:
       return list_extents(request);
     case MessageKind::copy_extent:
@@ -88,9 +90,15 @@ Status PageService::read_page(const Request& request) {
   RETURN_IF_ERROR(reader_.read_exactly(wanted.page, wanted.version, page, io::after(primary_patience)));
   std::string image;
   page.write_image(image);
-  RETURN_IF_ERROR(slow_storage_.hold_back_page());
+  if (slow_storage_.is_on()) RETURN_IF_ERROR(slow_storage_.hold_back_page(store_count()));
   pages_sent_.add();
   return send_page(request.channel, request.id, image, io::after(longest_send));
+}
+
+size_t PageService::store_count() const {
+  const SharedPlacement& placement = table_.placement();
+  if (!placement || !placement->is_spread()) return source_.keepers().size() + 1;
+  return placement->stores.size() - std::ranges::count_if(placement->stores, &Placement::Store::is_vacant);
 }
 
 Status PageService::read_versions(const Request& request) {
@@ -98,10 +106,9 @@ Status PageService::read_versions(const Request& request) {
   if (wanted.count > VersionsRequest::max_count) {
     return error(Code::invalid_argument, "a request for {} versions is too large", wanted.count);
   }
-  std::vector<Lsn> versions(wanted.count);
-  RETURN_IF_ERROR(
-      reader_.read_versions(wanted.first, wanted.position, versions, io::after(primary_patience)));
-  return send_list(request.channel, request.id, bytes_of_all(versions), io::after(longest_send));
+  ASSIGN_OR_RETURN(const auto versions, reader_.read_versions(wanted.first, wanted.count, wanted.position,
+                                                              io::after(primary_patience)));
+  return send_data(request.channel, request.id, bytes_of_all(versions), io::after(longest_send));
 }
 
 Status PageService::read_latest_page(const Request& request) {
@@ -113,10 +120,19 @@ Status PageService::read_latest_page(const Request& request) {
   return send_page(request.channel, request.id, image, io::after(longest_send));
 }
 
+Status PageService::read_placement(const Request& request) {
+  ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
+  ASSIGN_OR_RETURN(const SharedPlacement placement,
+                   reader_.read_placement(wanted.position, io::after(peer_patience)));
+  return send_data(request.channel, request.id, placement->encode(), io::after(longest_send));
+}
+
 Status PageService::list_extents(const Request& request) {
   ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
-  ASSIGN_OR_RETURN(const auto ids, reader_.list_extents(wanted.position, io::after(peer_patience)));
-  return send_list(request.channel, request.id, bytes_of_all(ids), io::after(longest_send));
+  ASSIGN_OR_RETURN(const ExtentList list, reader_.list_extents(wanted.position, io::after(peer_patience)));
+  std::string data;
+  Encoder(data).put(list.shards).put_vector(list.extents);
+  return send_data(request.channel, request.id, data, io::after(longest_send));
 }
 
 Status PageService::copy_extent(const Request& request) {
@@ -126,7 +142,7 @@ Status PageService::copy_extent(const Request& request) {
         io::yield();
         return send_page(request.channel, request.id, image, io::after(longest_send));
       }));
-  return send_list(request.channel, request.id, {}, io::after(longest_send));
+  return send_data(request.channel, request.id, {}, io::after(longest_send));
 }
 
 void PageService::report(MetricsVisitor& visitor) const {

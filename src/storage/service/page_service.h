@@ -5,8 +5,8 @@
 //   V3. A malformed request ends its connection, and nothing else.
 #pragma once
 
-#include "log/redo_feed.h"
 #include "storage/extents/page_reader.h"
+#include "storage/feed/redo_source.h"
 #include "storage/service/protocol.h"
 #include "storage/service/slow_storage.h"
 #include "storage/store_options.h"
@@ -15,11 +15,12 @@ namespace spillway::storage {
 
 class PageService {
  public:
-  PageService(io::Environment& environment, const StoreOptions& options, PageReader& reader,
-              const log::RedoFeed& feed)
+  PageService(io::Environment& environment, const StoreOptions& options, const ExtentTable& table,
+              PageReader& reader, const RedoSource& source)
       : environment_(environment),
+        table_(table),
         reader_(reader),
-        feed_(feed),
+        source_(source),
         slow_storage_(options.slow_pages_per_second) {}
 
   // Each until the channel fails.
@@ -43,14 +44,17 @@ class PageService {
   Status answer_peer(const Request& request);
 
   Status read_page(const Request& request);
+  size_t store_count() const;
   Status read_versions(const Request& request);
   Status read_latest_page(const Request& request);
+  Status read_placement(const Request& request);
   Status list_extents(const Request& request);
   Status copy_extent(const Request& request);
 
   io::Environment& environment_;
+  const ExtentTable& table_;
   PageReader& reader_;
-  const log::RedoFeed& feed_;
+  const RedoSource& source_;
   SlowStorage slow_storage_;
 
   Counter pages_sent_;

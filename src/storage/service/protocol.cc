@@ -9,7 +9,7 @@ Result<Reply> Reply::parse(const io::Message& message) {
     case MessageKind::page:
       reply.content = message.attachment;
       break;
-    case MessageKind::list:
+    case MessageKind::data:
       reply.content = in.get_raw(in.rest().size());
       break;
     case MessageKind::refusal: {
@@ -35,10 +35,10 @@ Status send_page(io::Channel& channel, RequestId id, Bytes image, io::Deadline d
   return channel.send({io::type_of(MessageKind::page), bytes_of(id), image}, deadline);
 }
 
-Status send_list(io::Channel& channel, RequestId id, Bytes items, io::Deadline deadline) {
+Status send_data(io::Channel& channel, RequestId id, Bytes data, io::Deadline deadline) {
   std::string payload;
-  Encoder(payload).put(id).put_raw(items);
-  return channel.send({io::type_of(MessageKind::list), payload}, deadline);
+  Encoder(payload).put(id).put_raw(data);
+  return channel.send({io::type_of(MessageKind::data), payload}, deadline);
 }
 
 Status send_refusal(io::Channel& channel, RequestId id, const Status& reason, io::Deadline deadline) {

@@ -14,14 +14,15 @@ namespace spillway::storage {
 enum class MessageKind : io::MessageType {
   // From a primary.
   read_page = 1,  // PageRequest, for exactly that version; answered by `page`.
-  read_versions,  // VersionsRequest; answered by `list`.
+  read_versions,  // VersionsRequest; answered by `data`.
   // From another page store.
   read_latest_page,  // PageRequest, for that version or a later one; answered by `page`.
-  list_extents,      // ExtentRequest without an extent; answered by `list`.
-  copy_extent,       // ExtentRequest; answered by a `page` for each, and an empty `list`.
+  read_placement,    // ExtentRequest without an extent; answered by `data`.
+  list_extents,      // ExtentRequest without an extent; answered by `data`.
+  copy_extent,       // ExtentRequest; answered by a `page` for each, and an empty `data`.
 
   page = 64,  // With the image as the attachment.
-  list,       // With the items after the number.
+  data,       // With the answer after the number.
   refusal,    // With a Code and a text after the number. It may take the place of any reply.
 };
 
@@ -51,7 +52,7 @@ inline constexpr io::ChannelLimits page_channel_limits{.message_bytes = 4 * MiB,
 struct Reply {
   RequestId id{};
   MessageKind kind{};
-  Bytes content;   // The image, or the items.
+  Bytes content;   // The image, or the data.
   Status refusal;  // Success, unless it is one.
 
   static Result<Reply> parse(const io::Message& message);
@@ -59,7 +60,7 @@ struct Reply {
 
 std::string encode_request(RequestId id, Bytes request);
 Status send_page(io::Channel& channel, RequestId id, Bytes image, io::Deadline deadline);
-Status send_list(io::Channel& channel, RequestId id, Bytes items, io::Deadline deadline);
+Status send_data(io::Channel& channel, RequestId id, Bytes data, io::Deadline deadline);
 Status send_refusal(io::Channel& channel, RequestId id, const Status& reason, io::Deadline deadline);
 
 }  // namespace spillway::storage

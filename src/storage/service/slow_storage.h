@@ -13,23 +13,21 @@ class SlowStorage {
  public:
   static constexpr io::Duration added_delay = std::chrono::milliseconds(3);
 
-  // Zero turns it off.
-  explicit SlowStorage(uint64_t pages_per_second) {
-    if (pages_per_second == 0) return;
-    const auto second = static_cast<uint64_t>(io::Duration(std::chrono::seconds(1)).count());
-    spacing_ = io::Duration((second + pages_per_second - 1) / pages_per_second);
-  }
+  // For all the stores together. Zero turns it off.
+  explicit SlowStorage(uint64_t pages_per_second) : pages_per_second_(pages_per_second) {}
 
-  // Call it when the page is ready to be sent.
-  Status hold_back_page() {
-    if (spacing_ == io::Duration::zero()) return {};
+  bool is_on() const { return pages_per_second_ != 0; }
+
+  // Call it when the page is ready to be sent. Each of the cluster's stores gets an equal share.
+  Status hold_back_page(size_t store_count) {
+    const uint64_t nanoseconds = store_count * std::nano::den;
     const io::Instant turn = std::max(next_turn_, io::now());
-    next_turn_ = turn + spacing_;
+    next_turn_ = turn + io::Duration((nanoseconds + pages_per_second_ - 1) / pages_per_second_);
     return io::sleep_until(turn + added_delay);
   }
 
  private:
-  io::Duration spacing_{};
+  const uint64_t pages_per_second_;
   io::Instant next_turn_;
 };
 

@@ -2,11 +2,12 @@
 // what it has freed.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "log/redo_feed.h"
+#include "log/signal.h"
 #include "page/redo.h"
-#include "storage/extents/signal.h"
 
 namespace spillway::storage {
 
@@ -14,8 +15,9 @@ class MemoryFeed final : public log::RedoFeed {
  public:
   explicit MemoryFeed(std::vector<io::Address> peers) : peers_(std::move(peers)) {}
 
-  void append(Bytes groups) {
-    log_.append(groups);
+  void append(Bytes group) {
+    starts_.insert(Lsn{log_.size()});
+    log_.append(group);
     changed_.notify();
   }
   // While it is held, it yields nothing.
@@ -30,6 +32,7 @@ class MemoryFeed final : public log::RedoFeed {
   Status read(Lsn from, std::string& groups, io::Deadline deadline) override {
     while (from >= oldest_ && (held_ || raw(from) >= log_.size())) RETURN_IF_ERROR(changed_.wait(deadline));
     if (from < oldest_) return error(Code::not_found, "the log starts at {}", oldest_);
+    if (!starts_.contains(from)) return error(Code::corrupt, "no group begins at {}", from);
     size_t end = raw(from);
     while (end < log_.size() && end - raw(from) < batch_bytes)
       end += load<page::GroupHeader>(&log_[end]).size;
@@ -46,11 +49,12 @@ class MemoryFeed final : public log::RedoFeed {
 
   const std::vector<io::Address> peers_;
   std::string log_;
+  std::set<Lsn> starts_;
   Lsn oldest_{};
   bool held_ = false;
   bool admitted_ = true;
   log::StoreProgress progress_;
-  Signal changed_;
+  log::Signal changed_;
 };
 
 }  // namespace spillway::storage

@@ -39,12 +39,30 @@ std::string PageModel::change_at_random(uint64_t page_count) {
   return finish_group();
 }
 
-bool PageModel::matches(const page::Page& page) const {
+Status PageModel::check_page(page::PageSource& source, PageId id, io::Deadline deadline) const {
   std::string expected;
+  pages_.at(id).write_image(expected);
+  const Lsn wanted = version(id);
+  page::Page page;
+  RETURN_IF_ERROR(source.read(id, wanted, page, page::ReadPriority::demand, deadline));
+  RETURN_IF_ERROR(page.verify(id, wanted));
   std::string actual;
-  pages_.at(page.id()).write_image(expected);
   page.write_image(actual);
-  return actual == expected;
+  return actual == expected ? Status() : error(Code::corrupt, "page {} differs from the model", id);
+}
+
+Status PageModel::check_all_pages(page::PageSource& source) const {
+  const io::Duration patience = std::chrono::seconds(30);
+  std::vector<Lsn> versions(raw(pages_.rbegin()->first) + 50);
+  RETURN_IF_ERROR(source.read_versions(PageId{0}, end_, versions, io::after(patience)));
+  for (PageId id{}; raw(id) < versions.size(); id = id + 1) {
+    const Lsn expected = pages_.contains(id) ? version(id) : no_lsn;
+    if (versions[raw(id)] != expected) {
+      return error(Code::corrupt, "page {} is listed at {}, not {}", id, versions[raw(id)], expected);
+    }
+    if (expected != no_lsn) RETURN_IF_ERROR(check_page(source, id, io::after(patience)));
+  }
+  return {};
 }
 
 void PageModel::add_format(PageId id, size_t rows) {

@@ -6,6 +6,7 @@
 
 #include "io/random.h"
 #include "page/group_builder.h"
+#include "page/page_source.h"
 
 namespace spillway::storage {
 
@@ -19,10 +20,15 @@ class PageModel {
   // A few pages below `page_count`. Page 0 is hot, and now and then a page is formatted anew.
   std::string change_at_random(uint64_t page_count);
 
+  // For a log that also has groups from elsewhere.
+  void skip_to(Lsn position) { end_ = position; }
+
   Lsn end() const { return end_; }
   const std::map<PageId, page::Page>& pages() const { return pages_; }
   Lsn version(PageId id) const { return pages_.at(id).lsn(); }
-  bool matches(const page::Page& page) const;
+  // Reads the page, or all pages and their versions, and compares.
+  Status check_page(page::PageSource& source, PageId id, io::Deadline deadline) const;
+  Status check_all_pages(page::PageSource& source) const;
 
  private:
   void add_format(PageId id, size_t rows);

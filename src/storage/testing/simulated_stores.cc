@@ -34,8 +34,10 @@ Status SimulatedStores::start(size_t index) {
   Node& node = nodes_[index];
   if (!node.machine->is_up()) node.machine->restart();
   return node.machine->run([&]() -> Status {
-    ASSIGN_OR_RETURN(node.store, PageStore::open(*node.machine, options_, *node.feed));
+    node.relay = std::make_unique<Relay>(*node.machine, options_, *node.feed);
+    ASSIGN_OR_RETURN(node.store, PageStore::open(*node.machine, options_, *node.relay));
     ASSIGN_OR_RETURN(node.server, io::ChannelServer::listen(*node.machine, address(index), cluster));
+    node.relay->serve(*node.server);
     node.store->serve(*node.server);
     return {};
   });
@@ -47,6 +49,7 @@ void SimulatedStores::crash(size_t index) {
   node.machine->crash();
   node.server.reset();
   node.store.reset();
+  node.relay.reset();
 }
 
 void SimulatedStores::append(Bytes group) {
@@ -77,25 +80,10 @@ bool SimulatedStores::await_checkpoint(size_t node) {
   return feed(node).progress().checkpoint == model_.end();
 }
 
-Status SimulatedStores::check_all_pages(size_t node) {
-  const std::unique_ptr<PageClient> client = connect({node});
-  std::vector<Lsn> versions(raw(model_.pages().rbegin()->first) + 50);
-  RETURN_IF_ERROR(client->read_versions(PageId{0}, model_.end(), versions, io::after(30s)));
-  for (PageId id{}; raw(id) < versions.size(); id = id + 1) {
-    const Lsn expected = model_.pages().contains(id) ? model_.version(id) : no_lsn;
-    if (versions[raw(id)] != expected) {
-      return error(Code::corrupt, "page {} is listed at {}, not {}", id, versions[raw(id)], expected);
-    }
-    if (expected != no_lsn) RETURN_IF_ERROR(check_page(*client, id));
-  }
-  return {};
-}
+Status SimulatedStores::check_all_pages(size_t node) { return model_.check_all_pages(*connect({node})); }
 
 Status SimulatedStores::check_page(PageClient& client, PageId id, io::Duration patience) {
-  page::Page page;
-  RETURN_IF_ERROR(client.read(id, model_.version(id), page, page::ReadPriority::demand, io::after(patience)));
-  RETURN_IF_ERROR(page.verify(id, model_.version(id)));
-  return model_.matches(page) ? Status() : error(Code::corrupt, "page {} differs from the model", id);
+  return model_.check_page(client, id, io::after(patience));
 }
 
 double SimulatedStores::metric(size_t node, std::string_view name) const {

@@ -7,6 +7,7 @@
 
 #include "io/sim/simulation.h"
 #include "storage/client/page_client.h"
+#include "storage/feed/relay.h"
 #include "storage/page_store.h"
 #include "storage/testing/memory_feed.h"
 #include "storage/testing/page_model.h"
@@ -53,6 +54,7 @@ class SimulatedStores {
   struct Node {
     io::Machine* machine = nullptr;
     std::unique_ptr<MemoryFeed> feed;
+    std::unique_ptr<Relay> relay;
     std::unique_ptr<PageStore> store;
     std::unique_ptr<io::ChannelServer> server;
   };

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/testing/status_matchers.h"
+#include "storage/testing/simulated_fleet.h"
 #include "storage/testing/simulated_stores.h"
 
 namespace spillway::storage {
@@ -16,6 +17,16 @@ inline void with_stores(absl::FunctionRef<void(SimulatedStores&)> story,
   simulation.run([&] {
     SimulatedStores stores(simulation, options);
     story(stores);
+  });
+}
+
+// Tells a story about whole storage nodes and a primary.
+inline void with_fleet(absl::FunctionRef<void(io::Simulation&, SimulatedFleet&)> story,
+                       const NodeOptions& options = SimulatedFleet::small_options()) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    SimulatedFleet fleet(simulation, options);
+    story(simulation, fleet);
   });
 }
 

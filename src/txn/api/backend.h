@@ -9,6 +9,7 @@
 #include "io/environment.h"
 #include "log/tail.h"
 #include "page/page_source.h"
+#include "storage/fleet/store_status.h"
 
 namespace spillway::txn {
 
@@ -25,6 +26,8 @@ class Backend {
   virtual std::vector<io::Address> nodes() const = 0;
   virtual Status replace_node(const io::Address& leaving, const io::Address& joining,
                               io::Deadline deadline) = 0;
+  virtual std::vector<storage::StoreStatus> page_stores() const = 0;
+  virtual Status drain_page_store(const io::Address& store, io::Deadline deadline) = 0;
 
   virtual void report(MetricsVisitor& visitor) const = 0;
 };

@@ -36,6 +36,12 @@ void Database::set_memory_nodes(const std::vector<memory::Member>& nodes) {
 std::vector<memory::MemberStatus> Database::memory_nodes() const { return parts_->pool->memory_nodes(); }
 std::vector<io::Address> Database::storage_nodes() const { return parts_->backend->nodes(); }
 
+std::vector<storage::StoreStatus> Database::page_stores() const { return parts_->backend->page_stores(); }
+
+Status Database::drain_page_store(const io::Address& store, io::Deadline deadline) {
+  return parts_->backend->drain_page_store(store, deadline);
+}
+
 Status Database::replace_storage_node(const io::Address& leaving, const io::Address& joining,
                                       io::Deadline deadline) {
   return parts_->backend->replace_node(leaving, joining, deadline);

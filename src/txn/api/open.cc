@@ -2,7 +2,7 @@
 #include <bit>
 
 #include "log/writer.h"
-#include "storage/client/page_client.h"
+#include "storage/fleet/balancer.h"
 #include "txn/api/database_parts.h"
 
 namespace spillway {
@@ -13,9 +13,9 @@ constexpr uint64_t least_tail_bytes = 1 * MiB;
 class StorageNodes final : public txn::Backend {
  public:
   StorageNodes(io::Environment& environment, ClusterId cluster, std::unique_ptr<log::Writer> writer)
-      : writer_(std::move(writer)), pages_(environment, cluster, writer_->nodes()), tasks_(environment) {
-    tasks_.spawn([this] { follow_membership(); });
-  }
+      : writer_(std::move(writer)),
+        pages_(environment, cluster, writer_->nodes()),
+        balancer_(environment, {.cluster = cluster}, *writer_, pages_) {}
 
   Epoch epoch() const override { return writer_->epoch(); }
   log::Tail& tail() override { return writer_->tail(); }
@@ -32,25 +32,21 @@ class StorageNodes final : public txn::Backend {
                       io::Deadline deadline) override {
     return writer_->replace_node(leaving, joining, deadline);
   }
+  std::vector<storage::StoreStatus> page_stores() const override { return balancer_.stores(); }
+  Status drain_page_store(const io::Address& store, io::Deadline deadline) override {
+    return balancer_.drain(store, deadline);
+  }
 
   void report(MetricsVisitor& visitor) const override {
     writer_->report(visitor);
     pages_.report(visitor);
+    balancer_.report(visitor);
   }
 
  private:
-  // A replacement may have been begun by an earlier primary, or outlast the call that asked for it.
-  void follow_membership() {
-    std::vector<io::Address> known;
-    while (io::sleep_for(std::chrono::milliseconds(200)).ok()) {
-      const std::vector<io::Address> members = writer_->nodes();
-      if (std::exchange(known, members) != members) pages_.set_nodes(members);
-    }
-  }
-
   const std::unique_ptr<log::Writer> writer_;
   storage::PageClient pages_;
-  io::TaskGroup tasks_;
+  storage::Balancer balancer_;
 };
 
 Status check(const DatabaseOptions& options) {

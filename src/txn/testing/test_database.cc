@@ -24,6 +24,10 @@ class InProcessBackend final : public Backend {
   Status replace_node(const io::Address& leaving, const io::Address&, io::Deadline) override {
     return error(Code::not_found, "{} is not a storage node", leaving.to_string());
   }
+  std::vector<storage::StoreStatus> page_stores() const override { return {}; }
+  Status drain_page_store(const io::Address& store, io::Deadline) override {
+    return error(Code::not_found, "{} is not a storage node", store.to_string());
+  }
 
   void report(MetricsVisitor& visitor) const override { storage_.tail().report(visitor); }
 

@@ -1,0 +1,70 @@
+#include "storage/backup/archive_source.h"
+
+#include <algorithm>
+
+#include "io/task.h"
+
+namespace spillway::storage {
+
+Result<ArchiveSource::End> ArchiveSource::wait_for_end() {
+  RETURN_IF_ERROR(ended_.wait(io::no_deadline));
+  RETURN_IF_ERROR(failure_);
+  return end_;
+}
+
+Status ArchiveSource::read(Lsn from, const ShardSet&, RedoBatch& batch, io::Deadline deadline) {
+  if (ended_.is_set()) {
+    RETURN_IF_ERROR(io::sleep_until(deadline));
+    return error(Code::timed_out, "the archive has ended");
+  }
+  Result<std::optional<ArchiveChunk>> chunk = next_chunk_with(from);
+  if (!*chunk || (*chunk)->seen_at > until_) chunk = search_files(from);
+  if (!chunk.ok() || !*chunk) {
+    failure_ = chunk.status();
+    end_.position = from;
+    ended_.set();
+    return error(Code::unavailable, "the archive has ended");
+  }
+  batch = {.start = from,
+           .end = (*chunk)->end(),
+           .bytes = std::string((*chunk)->groups.substr(from - (*chunk)->start))};
+  end_.time = (*chunk)->seen_at;
+  return {};
+}
+
+std::optional<ArchiveChunk> ArchiveSource::next_chunk_with(Lsn position) {
+  while (const std::optional<ArchiveChunk> chunk = ArchiveChunk::read(cluster_, chunks_)) {
+    if (chunk->start <= position && position < chunk->end()) return chunk;
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<ArchiveChunk>> ArchiveSource::search_files(Lsn position) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> nodes, disk_.list(directory_));
+  bool is_too_late = false;
+  bool goes_on_later = false;
+  for (const std::string& node : nodes) {
+    const std::string node_directory = fmt::format("{}/{}", directory_, node);
+    ASSIGN_OR_RETURN(const std::vector<Lsn> starts, list_archive_files(disk_, node_directory));
+    const auto later = std::ranges::upper_bound(starts, position);
+    goes_on_later |= later != starts.end();
+    if (later == starts.begin()) continue;
+    RETURN_IF_ERROR(load(archive_file_of(node_directory, *std::prev(later))));
+    const std::optional<ArchiveChunk> chunk = next_chunk_with(position);
+    if (chunk && chunk->seen_at <= until_) return chunk;
+    is_too_late |= chunk.has_value();
+  }
+  if (goes_on_later && !is_too_late) {
+    return error(Code::corrupt, "the archive in {} lacks the log at position {}, or is damaged there",
+                 directory_, position);
+  }
+  return std::optional<ArchiveChunk>();
+}
+
+Status ArchiveSource::load(const std::string& path) {
+  ASSIGN_OR_RETURN(file_, disk_.read_file(path));
+  chunks_ = Decoder(file_);
+  return {};
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,45 @@
+#include "storage/backup/log_end.h"
+
+#include <map>
+
+#include "log/wire.h"
+
+namespace spillway::storage {
+namespace {
+
+constexpr io::Duration longest_call = std::chrono::seconds(2);
+
+Result<log::Ballot> ask(io::Environment& environment, ClusterId cluster, const io::Address& keeper) {
+  const io::Deadline deadline = io::after(longest_call);
+  ASSIGN_OR_RETURN(const auto channel,
+                   io::Channel::connect(environment, keeper, cluster, io::Service::log, deadline));
+  RETURN_IF_ERROR(log::send(*channel, log::Vote(), deadline));
+  return log::receive<log::Ballot>(*channel, deadline);
+}
+
+}  // namespace
+
+Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
+                               const std::vector<io::Address>& keepers) {
+  std::map<io::Address, log::Report> reports;
+  log::Membership membership;
+  for (const io::Address& keeper : keepers) {
+    const Result<log::Ballot> ballot = ask(environment, cluster, keeper);
+    if (!ballot.ok() || ballot->report.standing != log::Standing::admitted) continue;
+    reports[keeper] = ballot->report;
+    if (ballot->membership.is_newer_than(membership)) membership = ballot->membership;
+  }
+  if (reports.empty() ||
+      !membership.majority([&](const io::Address& keeper) { return reports.contains(keeper); })) {
+    return error(Code::unavailable, "no majority of the storage nodes is up");
+  }
+  Lsn durable{};
+  std::pair<Epoch, Lsn> latest;  // As a new writer would choose.
+  for (const auto& [keeper, report] : reports) {
+    durable = std::max(durable, report.durable);
+    latest = std::max(latest, {report.adopted, report.synced});
+  }
+  return LogEnd{durable, latest.second};
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "io/environment.h"
+
+namespace spillway::storage {
+
+struct LogEnd {
+  Lsn durable{};
+  // After every commit that has been acknowledged. It becomes durable too, unless the writer fails.
+  Lsn synced{};
+};
+
+// For tools. It needs a majority of the keepers, and changes nothing.
+Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
+                               const std::vector<io::Address>& keepers);
+
+}  // namespace spillway::storage

@@ -1,0 +1,23 @@
+// Checks a running cluster's page stores against their checksums and against each other. Each store
+// builds every page that it holds, and so also finds, and begins to repair, any damage to its disk.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/backup/backup_files.h"
+
+namespace spillway::storage {
+
+struct ReplicaReport {
+  uint64_t pages = 0;
+  uint64_t copies = 0;
+  std::vector<std::string> problems;  // For people.
+};
+
+// Fails only if it cannot begin. Only tasks may call it.
+Result<ReplicaReport> verify_replicas(io::Environment& environment, ClusterId cluster,
+                                      const std::vector<io::Address>& keepers, const Layout& layout,
+                                      const ShowProgress& show);
+
+}  // namespace spillway::storage

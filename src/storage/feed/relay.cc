@@ -1,0 +1,105 @@
+#include "storage/feed/relay.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/run_task.h"
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Short, so that a store soon turns to another keeper if this one is cut off from the writer.
+constexpr io::Duration longest_wait_for_redo = 50ms;
+constexpr io::Duration longest_send = 10s;
+
+}  // namespace
+
+Relay::Relay(io::Environment& environment, StoreOptions options, log::RedoFeed& feed)
+    : environment_(environment),
+      options_(std::move(options)),
+      feed_(feed),
+      tracker_(options_.log_limit_bytes),
+      reporter_(environment, options_) {}
+
+void Relay::serve(io::ChannelServer& server) {
+  const auto handler = [this](io::Channel& channel) {
+    Status status;
+    while (status.ok()) status = answer_next(channel);
+    if (status.is(Code::invalid_argument))
+      spdlog::warn("closing the connection from {}: {}", channel.peer(), status);
+  };
+  server.serve_on(options_.first_worker, io::Service::fleet, handler, fleet_channel_limits);
+}
+
+Status Relay::read(Lsn from, const ShardSet&, RedoBatch& batch, io::Deadline deadline) {
+  RETURN_IF_ERROR(feed_.read(from, batch.bytes, deadline));
+  batch.start = from;
+  batch.end = from + batch.bytes.size();
+  batch.is_excerpt = false;
+  return {};
+}
+
+void Relay::report(const StoreReport& report, const SharedPlacement& placement) {
+  tracker_.on_own_report(report, placement);
+  tell_keeper();
+  if (placement && placement->is_spread()) {
+    reporter_.set_report(report);
+    reporter_.set_seeds(feed_.peers());
+  }
+}
+
+void Relay::tell_keeper() {
+  tracker_.forget_strangers(io::now());
+  feed_.report(tracker_.progress(io::now()));
+}
+
+Status Relay::answer_next(io::Channel& channel) {
+  ASSIGN_OR_RETURN(const io::Message request, channel.receive(io::no_deadline));
+  ASSIGN_OR_RETURN(const std::string reply, answer(request));
+  return channel.send({request.type, reply}, io::after(longest_send));
+}
+
+Result<std::string> Relay::answer(const io::Message& request) {
+  switch (static_cast<FleetMessage>(request.type)) {
+    case FleetMessage::fetch_redo: {
+      ASSIGN_OR_RETURN(const auto wanted, log::decode<RedoRequest>(request.payload, "request for redo"));
+      // Sifting the log is work for the worker that serves no reads.
+      return io::run_task(environment_, options_.first_worker + 1,
+                          [&] { return log::encode(fetch_redo(wanted)); });
+    }
+    case FleetMessage::report: {
+      ASSIGN_OR_RETURN(const auto report,
+                       log::decode<StoreReport>(request.payload, "report of a page store"));
+      tracker_.on_report(report, io::now());
+      tell_keeper();
+      return KeeperList{feed_.peers()}.encode();
+    }
+    case FleetMessage::describe: {
+      FleetView view = tracker_.view(io::now());
+      view.extent_pages = options_.layout.extent_pages;
+      return view.encode();
+    }
+  }
+  return error(Code::invalid_argument, "unknown request {} to a keeper's node", request.type);
+}
+
+RedoReply Relay::fetch_redo(const RedoRequest& request) {
+  RedoReply reply{.end = request.from};
+  RedoBatch batch;
+  const auto take_if_wanted = [&](const page::Record& record) {
+    if (record.page == Placement::page_id ||
+        request.wanted.contains(shard_of(options_.layout.extent_of(record.page)))) {
+      page::write_record(Encoder(reply.excerpt).put(record.lsn), record);
+    }
+    return Status();
+  };
+  if (read(request.from, request.wanted, batch, io::after(longest_wait_for_redo)).ok() &&
+      batch.for_each_record(take_if_wanted).ok()) {
+    reply.end = batch.end;
+  }
+  reply.oldest = feed_.oldest();
+  return reply;
+}
+
+}  // namespace spillway::storage

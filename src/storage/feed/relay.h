@@ -1,0 +1,40 @@
+// Relay stands between a keeper and all page stores. It feeds the store on its own node, sends each
+// other store that asks the redo of that store's shards, and tells the keeper how far they have all
+// come. So the log's protocol, and what the primary sends, know nothing of how pages are spread.
+// It belongs to the store's worker. Stop the server and the store before destroying it.
+#pragma once
+
+#include "io/channel_server.h"
+#include "log/redo_feed.h"
+#include "storage/feed/redo_source.h"
+#include "storage/feed/reporter.h"
+#include "storage/fleet/fleet_tracker.h"
+
+namespace spillway::storage {
+
+class Relay final : public RedoSource {
+ public:
+  Relay(io::Environment& environment, StoreOptions options, log::RedoFeed& feed);
+
+  void serve(io::ChannelServer& server);
+
+  Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) override;
+  Lsn oldest() const override { return feed_.oldest(); }
+  void report(const StoreReport& report, const SharedPlacement& placement) override;
+  bool admitted() const override { return feed_.admitted(); }
+  std::vector<io::Address> keepers() const override { return feed_.peers(); }
+
+ private:
+  Status answer_next(io::Channel& channel);
+  Result<std::string> answer(const io::Message& request);
+  RedoReply fetch_redo(const RedoRequest& request);
+  void tell_keeper();
+
+  io::Environment& environment_;
+  const StoreOptions options_;
+  log::RedoFeed& feed_;
+  FleetTracker tracker_;
+  Reporter reporter_;
+};
+
+}  // namespace spillway::storage

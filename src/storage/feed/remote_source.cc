@@ -1,0 +1,60 @@
+#include "storage/feed/remote_source.h"
+
+#include <algorithm>
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr io::Duration turn_length = 1s;
+// It doubles after each failure, in case the keeper is only slow, or the group huge.
+constexpr io::Duration least_patience = 200ms;
+constexpr io::Duration most_patience = 5s;
+
+}  // namespace
+
+RemoteSource::RemoteSource(io::Environment& environment, StoreOptions options,
+                           std::vector<io::Address> keepers)
+    : environment_(environment),
+      options_(std::move(options)),
+      seeds_(std::move(keepers)),
+      patience_(least_patience),
+      turn_(environment.random() % max_stores),
+      reporter_(environment, options_) {}
+
+void RemoteSource::report(const StoreReport& report, const SharedPlacement&) {
+  reporter_.set_report(report);
+  reporter_.set_seeds(seeds_);
+}
+
+Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline) {
+  const std::vector<io::Address> addresses = reporter_.responsive_keepers();
+  Lsn least_oldest = max_lsn;
+  for (size_t tried = 0; tried < addresses.size(); ++tried) {
+    if (io::now() >= turn_ends_at_) {
+      ++turn_;
+      turn_ends_at_ = io::after(turn_length);
+    }
+    Result<RedoReply> reply = fetch(addresses[turn_ % addresses.size()], {from, wanted});
+    if (reply.ok() && reply->end > from) {
+      batch = {.start = from, .end = reply->end, .is_excerpt = true, .bytes = std::move(reply->excerpt)};
+      return {};
+    }
+    if (reply.ok() && reply->oldest > from) least_oldest = std::min(least_oldest, reply->oldest);
+    turn_ends_at_ = io::now();
+  }
+  if (least_oldest == max_lsn) return error(Code::unavailable, "no keeper has redo after {} yet", from);
+  oldest_ = least_oldest;
+  return error(Code::not_found, "the log at {} is freed", from);
+}
+
+Result<RedoReply> RemoteSource::fetch(const io::Address& keeper, const RedoRequest& request) {
+  KeeperLink& link = links_.try_emplace(keeper, environment_, options_.cluster, keeper).first->second;
+  Result<RedoReply> reply = link.fetch_redo(request, io::after(patience_));
+  if (reply.status().is(Code::timed_out)) patience_ = std::min(2 * patience_, most_patience);
+  if (reply.ok() && reply->end > request.from) patience_ = least_patience;
+  return reply;
+}
+
+}  // namespace spillway::storage

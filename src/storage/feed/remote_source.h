@@ -1,0 +1,39 @@
+// RemoteSource feeds a page store that has no keeper on its node. It asks the keepers in turn, a
+// second each, which spreads the work and bounds what a slow one can cost.
+//   R1. It gives redo up for gone only when one keeper has freed it and no other delivers it.
+#pragma once
+
+#include <map>
+
+#include "storage/feed/redo_source.h"
+#include "storage/feed/reporter.h"
+
+namespace spillway::storage {
+
+class RemoteSource final : public RedoSource {
+ public:
+  RemoteSource(io::Environment& environment, StoreOptions options, std::vector<io::Address> keepers);
+
+  Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) override;
+  Lsn oldest() const override { return oldest_; }
+  void report(const StoreReport& report, const SharedPlacement& placement) override;
+  // Each request names the version or the position that its answer must have, so nothing depends on
+  // this store's own word that it is up to date.
+  bool admitted() const override { return true; }
+  std::vector<io::Address> keepers() const override { return reporter_.keepers(); }
+
+ private:
+  Result<RedoReply> fetch(const io::Address& keeper, const RedoRequest& request);
+
+  io::Environment& environment_;
+  const StoreOptions options_;
+  const std::vector<io::Address> seeds_;
+  std::map<io::Address, KeeperLink> links_;
+  io::Duration patience_;
+  uint64_t turn_;
+  io::Instant turn_ends_at_;
+  Lsn oldest_{};
+  Reporter reporter_;
+};
+
+}  // namespace spillway::storage

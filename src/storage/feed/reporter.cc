@@ -1,0 +1,52 @@
+#include "storage/feed/reporter.h"
+
+#include <algorithm>
+
+namespace spillway::storage {
+namespace {
+
+constexpr io::Duration longest_call = std::chrono::seconds(1);
+constexpr io::Duration late = std::chrono::milliseconds(100);
+
+}  // namespace
+
+void Reporter::set_seeds(std::vector<io::Address> seeds) {
+  if (std::exchange(seeds_, std::move(seeds)) != seeds_) start_reporting();
+}
+
+std::vector<io::Address> Reporter::keepers() const {
+  std::set<io::Address> keepers(seeds_.begin(), seeds_.end());
+  for (const auto& [keeper, contact] : contacts_) keepers.insert(contact.named.begin(), contact.named.end());
+  keepers.erase(options_.self.address);
+  return {keepers.begin(), keepers.end()};
+}
+
+std::vector<io::Address> Reporter::responsive_keepers() const {
+  std::vector<io::Address> responsive;
+  for (const auto& [keeper, contact] : contacts_) {
+    if (io::now() - contact.answered_at < options_.report_interval + late) responsive.push_back(keeper);
+  }
+  return responsive.empty() ? keepers() : responsive;
+}
+
+void Reporter::start_reporting() {
+  for (const io::Address& keeper : keepers()) {
+    if (!contacts_.try_emplace(keeper).second) continue;
+    tasks_.spawn_on(options_.first_worker, [this, keeper] { keep_reporting(keeper); });
+  }
+}
+
+void Reporter::keep_reporting(const io::Address& keeper) {
+  KeeperLink link(environment_, options_.cluster, keeper);
+  while (std::ranges::count(keepers(), keeper) > 0) {
+    // A keeper that is silent keeps its say, so that the others are not forgotten with it.
+    if (Result<KeeperList> named = link.report(report_, io::after(longest_call)); named.ok()) {
+      contacts_[keeper] = {.named = std::move(named->keepers)};
+      start_reporting();
+    }
+    if (!io::sleep_for(options_.report_interval).ok()) return;
+  }
+  contacts_.erase(keeper);
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,42 @@
+// Reporter tells each keeper's node how far this page store has come, again and again, and learns from
+// the answers who the keepers are now. It belongs to the store's worker.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "storage/fleet/fleet_protocol.h"
+#include "storage/store_options.h"
+
+namespace spillway::storage {
+
+class Reporter {
+ public:
+  Reporter(io::Environment& environment, const StoreOptions& options)
+      : environment_(environment), options_(options), tasks_(environment) {}
+
+  void set_report(const StoreReport& report) { report_ = report; }
+  // These are reported to for good. The keepers that they name are, for as long as any does.
+  void set_seeds(std::vector<io::Address> seeds);
+  std::vector<io::Address> keepers() const;
+  // Less those that are late with their answer, unless all are.
+  std::vector<io::Address> responsive_keepers() const;
+
+ private:
+  struct Contact {
+    std::vector<io::Address> named;
+    io::Instant answered_at = io::now();
+  };
+
+  void start_reporting();
+  void keep_reporting(const io::Address& keeper);
+
+  io::Environment& environment_;
+  const StoreOptions& options_;
+  StoreReport report_;
+  std::vector<io::Address> seeds_;
+  std::map<io::Address, Contact> contacts_;  // One for each task.
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::storage

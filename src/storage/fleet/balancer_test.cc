@@ -1,0 +1,136 @@
+#include "storage/testing/store_story.h"
+
+namespace spillway::storage {
+namespace {
+
+// Six stores, with pages that only their runs hold.
+void spread_over_six(SimulatedFleet& fleet) {
+  ASSERT_OK(fleet.write(2000));
+  for (int added = 0; added < 3; ++added) fleet.add_store();
+  ASSERT_TRUE(fleet.settle_on(6));
+}
+
+double pages_on(SimulatedFleet& fleet, const std::vector<size_t>& nodes) {
+  pass(1s);
+  double pages = 0;
+  for (const size_t node : nodes) pages += metric_of(fleet.node(node), "store_pages");
+  return pages;
+}
+
+TEST(Spreading, NothingIsWrittenUntilANodeWithoutALogJoins) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    ASSERT_OK(fleet.write(100));
+    pass(5s);
+    EXPECT_EQ(fleet.writer().tail().end(), fleet.model().end());
+    EXPECT_CODE(fleet.balancer().drain(fleet.address(0), io::after(1s)), Code::not_permitted);
+  });
+}
+
+TEST(Spreading, NewNodesTakeAnEvenShareOfThreeCopiesUnderLoad) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    EXPECT_EQ(pages_on(fleet, {0, 1, 2, 3, 4, 5}), 3 * fleet.model().pages().size());
+    for (const StoreStatus& store : fleet.balancer().stores()) EXPECT_NEAR(store.shards, 128, 1);
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
+TEST(Spreading, ANewPrimaryFindsThePagesAndFinishesTheMoves) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    fleet.add_store();
+    ASSERT_TRUE(fleet.write_until([&] { return metric_of(fleet.balancer(), "shard_copies_moving") > 0; }));
+    fleet.fail_over();
+
+    EXPECT_OK(fleet.check_all_pages());
+    EXPECT_TRUE(fleet.settle_on(7));
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
+TEST(Spreading, TheCopiesOfALostNodeAreMadeAgainSoThatTwoMoreMayFail) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    fleet.crash(3);
+    ASSERT_TRUE(fleet.settle_on(5));
+    EXPECT_EQ(pages_on(fleet, {0, 1, 2, 4, 5}), 3 * fleet.model().pages().size());
+
+    fleet.crash(4);
+    fleet.crash(5);
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
+TEST(Spreading, ANodeThatRestartsInTimeKeepsItsPages) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    const Lsn version = fleet.balancer().placement()->version;
+    fleet.crash(3);
+    ASSERT_OK(fleet.write(300));
+    ASSERT_OK(fleet.start(3));
+    ASSERT_OK(fleet.write(300));
+    pass(2 * SimulatedFleet::lost_after);
+
+    EXPECT_EQ(fleet.balancer().placement()->version, version);
+    EXPECT_EQ(metric_of(fleet.node(3), "store_copied_extents_total"), 0);
+    EXPECT_EQ(metric_of(fleet.node(3), "store_applied_position"), raw(fleet.model().end()));
+  });
+}
+
+TEST(Spreading, ADrainedKeeperKeepsTheLogButNoPages) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    for (size_t keeper = 0; keeper < 3; ++keeper)
+      ASSERT_OK(fleet.balancer().drain(fleet.address(keeper), io::after(1min)));
+    EXPECT_EQ(pages_on(fleet, {0, 1, 2}), 0);
+    EXPECT_CODE(fleet.balancer().drain(fleet.address(3), io::after(1s)), Code::not_permitted);
+
+    const Lsn before = fleet.writer().tail().end();
+    EXPECT_TRUE(fleet.write_until([&] { return fleet.writer().checkpoint() > before; }));
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
+TEST(Spreading, TheLogIsNotFreedWhileTwoHoldersOfAShardCannotFlush) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    for (const size_t node : {3, 4, 5}) fleet.node(node).set_flusher_paused(true);
+    const Lsn stalled_at = fleet.writer().tail().end();
+    EXPECT_CODE(fleet.write(100'000), Code::overloaded);
+    EXPECT_LE(fleet.writer().checkpoint(), stalled_at);
+    EXPECT_OK(fleet.check_all_pages());
+
+    for (const size_t node : {3, 4, 5}) fleet.node(node).set_flusher_paused(false);
+    pass(3s);
+    EXPECT_OK(fleet.write(100));
+  });
+}
+
+TEST(Spreading, EverythingSurvivesAPowerCutAndAWipedDisk) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    for (size_t node = 0; node < 6; ++node) fleet.crash(node);
+    fleet.machine(4).disk().wipe();
+    for (size_t node = 0; node < 6; ++node) ASSERT_OK(fleet.start(node));
+    fleet.fail_over();
+
+    EXPECT_OK(fleet.check_all_pages());
+    EXPECT_TRUE(fleet.write_until(
+        [&] { return pages_on(fleet, {0, 1, 2, 3, 4, 5}) == 3 * fleet.model().pages().size(); }));
+  });
+}
+
+TEST(Spreading, ADirectoryIsRefusedUnderAnotherAddressOrRole) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    fleet.crash(3);
+    fleet.options(3).listen.port = 7001;
+    EXPECT_CODE(fleet.start(3), Code::invalid_argument);
+    fleet.crash(0);
+    fleet.options(0).keepers = fleet.keepers();
+    EXPECT_CODE(fleet.start(0), Code::invalid_argument);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::storage

@@ -1,0 +1,77 @@
+#include "storage/fleet/fleet_protocol.h"
+
+namespace spillway::storage {
+
+std::string KeeperList::encode() const {
+  std::string bytes;
+  Encoder out(bytes);
+  for (const io::Address& keeper : keepers) log::encoding::write(out, keeper);
+  return bytes;
+}
+
+Result<KeeperList> KeeperList::decode(Bytes bytes) {
+  Decoder in(bytes);
+  KeeperList list;
+  while (!in.at_end() && list.keepers.size() < max_stores)
+    log::encoding::read(in, list.keepers.emplace_back());
+  RETURN_IF_ERROR(in.finish("list of keepers"));
+  return list;
+}
+
+std::string FleetView::encode() const {
+  std::string bytes = log::encode(own);
+  Encoder out(bytes);
+  out.put(extent_pages).put_sized(placement ? placement->encode() : "");
+  for (const Sighting& other : others) log::encoding::write(out, other);
+  return bytes;
+}
+
+Result<FleetView> FleetView::decode(Bytes bytes) {
+  Decoder in(bytes);
+  FleetView view;
+  log::encoding::read(in, view.own);
+  view.extent_pages = in.get<uint32_t>();
+  if (const Bytes encoded = in.get_sized(); !encoded.empty()) {
+    ASSIGN_OR_RETURN(Placement placement, Placement::decode(encoded));
+    view.placement = std::make_shared<const Placement>(std::move(placement));
+  }
+  while (!in.at_end()) log::encoding::read(in, view.others.emplace_back());
+  if (view.extent_pages == 0) in.fail();
+  RETURN_IF_ERROR(in.finish("view of the page stores"));
+  return view;
+}
+
+Result<RedoReply> KeeperLink::fetch_redo(const RedoRequest& request, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const Bytes reply, call(FleetMessage::fetch_redo, log::encode(request), deadline));
+  return log::decode<RedoReply>(reply, "excerpt of the log");
+}
+
+Result<KeeperList> KeeperLink::report(const StoreReport& report, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const Bytes reply, call(FleetMessage::report, log::encode(report), deadline));
+  return KeeperList::decode(reply);
+}
+
+Result<FleetView> KeeperLink::describe(io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const Bytes reply, call(FleetMessage::describe, {}, deadline));
+  return FleetView::decode(reply);
+}
+
+Result<Bytes> KeeperLink::call(FleetMessage kind, Bytes request, io::Deadline deadline) {
+  const Result<Bytes> reply = exchange(kind, request, deadline);
+  if (reply.ok()) return reply;
+  channel_.reset();
+  return reply.status().with_context(address_.to_string());
+}
+
+Result<Bytes> KeeperLink::exchange(FleetMessage kind, Bytes request, io::Deadline deadline) {
+  if (!channel_) {
+    ASSIGN_OR_RETURN(channel_, io::Channel::connect(environment_, address_, cluster_, io::Service::fleet,
+                                                    deadline, fleet_channel_limits));
+  }
+  RETURN_IF_ERROR(channel_->send({io::type_of(kind), request}, deadline));
+  ASSIGN_OR_RETURN(const io::Message reply, channel_->receive(deadline));
+  if (reply.type != io::type_of(kind)) return error(Code::invalid_argument, "it answered another request");
+  return reply.payload;
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,82 @@
+// What page stores and the primary ask of the keepers' nodes, one request at a time on a connection.
+// docs/placement.md describes the exchanges.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/channel.h"
+#include "log/protocol/encoding.h"
+#include "storage/placement/store_report.h"
+
+namespace spillway::storage {
+
+enum class FleetMessage : io::MessageType {
+  fetch_redo = 1,  // RedoRequest; answered by RedoReply.
+  report,          // StoreReport; answered by KeeperList.
+  describe,        // Empty; answered by FleetView.
+};
+
+struct RedoRequest {
+  Lsn from{};
+  ShardSet wanted;
+
+  static auto fields(auto& m) { return std::tie(m.from, m.wanted); }
+};
+
+struct RedoReply {
+  Lsn oldest{};
+  Lsn end{};  // The request's `from` if there was nothing to be had.
+  std::string excerpt;
+
+  static auto fields(auto& m) { return std::tie(m.oldest, m.end, m.excerpt); }
+};
+
+struct KeeperList {
+  std::vector<io::Address> keepers;
+
+  std::string encode() const;
+  static Result<KeeperList> decode(Bytes bytes);
+};
+
+// What one keeper's node knows of all page stores.
+struct FleetView {
+  struct Sighting {
+    StoreReport report;
+    io::Duration silence{};
+
+    static auto fields(auto& s) { return std::tie(s.report, s.silence); }
+  };
+
+  StoreReport own;
+  uint32_t extent_pages = 0;
+  SharedPlacement placement;  // As of own.applied or later; null if the node does not know it yet.
+  std::vector<Sighting> others;
+
+  std::string encode() const;
+  static Result<FleetView> decode(Bytes bytes);
+};
+
+inline constexpr io::ChannelLimits fleet_channel_limits{.message_bytes = 2 * page::max_group_bytes};
+
+// A connection to one keeper's node, made when it is needed and dropped at any failure.
+class KeeperLink {
+ public:
+  KeeperLink(io::Environment& environment, ClusterId cluster, io::Address address)
+      : environment_(environment), cluster_(cluster), address_(std::move(address)) {}
+
+  Result<RedoReply> fetch_redo(const RedoRequest& request, io::Deadline deadline);
+  Result<KeeperList> report(const StoreReport& report, io::Deadline deadline);
+  Result<FleetView> describe(io::Deadline deadline);
+
+ private:
+  Result<Bytes> call(FleetMessage kind, Bytes request, io::Deadline deadline);
+  Result<Bytes> exchange(FleetMessage kind, Bytes request, io::Deadline deadline);
+
+  io::Environment& environment_;
+  const ClusterId cluster_;
+  const io::Address address_;
+  std::unique_ptr<io::Channel> channel_;
+};
+
+}  // namespace spillway::storage

@@ -1,0 +1,142 @@
+#include "storage/fleet/planner.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "io/random.h"
+
+namespace spillway::storage {
+namespace {
+
+// A store copies one extent at a time anyway. This only keeps a change of plan from wasting much.
+constexpr size_t most_shards_joining_a_store = 64;
+
+class Planner {
+ public:
+  Planner(Placement& placement, std::span<const StoreState> states) : placement_(placement), states_(states) {
+    for (size_t store = 0; store < states.size(); ++store) {
+      const Placement::Store& listed = placement.stores[store];
+      if (listed.is_vacant()) continue;
+      if (states[store].health == Health::up) up_.insert(store);
+      if (states[store].health != Health::lost && !listed.is_draining) staying_.insert(store);
+    }
+  }
+
+  void advance_moves() {
+    for (Shard shard = 0; shard < shard_count; ++shard) {
+      Placement::Holders& holders = placement_.shards[shard];
+      if (!holders.is_moving()) continue;
+      if (is_spoilt(holders)) {
+        holders = {holders.current, holders.current};
+      } else if (next_holders_have_checkpointed(shard, holders.joint_since)) {
+        holders = holders.is_joint() ? Placement::Holders{holders.next, holders.next}
+                                     : Placement::Holders{holders.current, holders.next, max_lsn};
+      }
+    }
+  }
+
+  void begin_moves() {
+    for (const Placement::Holders& holders : placement_.shards) count(holders, 1);
+    // Repairs come first. In this order of shards, any part of the moves is spread over all the pages.
+    for (const bool only_repairs : {true, false}) {
+      for (size_t step = 0; step < shard_count; ++step) {
+        const Shard shard = __builtin_bitreverse8(static_cast<uint8_t>(step));
+        Placement::Holders& holders = placement_.shards[shard];
+        if (holders.is_moving() || (only_repairs && (holders.current - staying_).empty())) continue;
+        count(holders, -1);
+        holders.next = best_holders(shard);
+        count(holders, 1);
+      }
+    }
+  }
+
+ private:
+  static_assert(shard_count == 256);
+
+  // By a store that has been lost or told to drain since the move began. Giving up is always safe.
+  bool is_spoilt(const Placement::Holders& holders) const {
+    const size_t good_copies = std::min((holders.current & staying_).size(), copies_per_shard);
+    return !(holders.next - holders.current - staying_).empty() ||
+           (holders.next & staying_).size() < good_copies;
+  }
+
+  bool next_holders_have_checkpointed(Shard shard, Lsn beyond) const {
+    const Placement::Holders& holders = placement_.shards[shard];
+    StoreSet done;
+    (holders.next & up_).for_each([&](size_t store) {
+      if (states_[store].report.checkpoint_of(shard) > beyond) done.insert(store);
+    });
+    return (holders.next - holders.current - done).empty() && done.size() >= majority_of(holders.next);
+  }
+
+  // The best of the sets that differ from the current one by at most one store each way.
+  StoreSet best_holders(Shard shard) const {
+    const StoreSet& current = placement_.shards[shard].current;
+    std::vector<StoreSet> remainders{current};
+    current.for_each([&](size_t leaving) { remainders.emplace_back(current).erase(leaving); });
+
+    StoreSet best = current;
+    const auto consider = [&](const StoreSet& next) {
+      if (next.empty() || !(cost(next) < cost(current))) return;
+      if (best == current ||
+          std::pair(cost(next), lot(shard, next)) < std::pair(cost(best), lot(shard, best)))
+        best = next;
+    };
+    for (const StoreSet& remainder : remainders) {
+      consider(remainder);
+      ((up_ & staying_) - current).for_each([&](size_t joining) {
+        StoreSet next = remainder;
+        next.insert(joining);
+        if (joining_[joining] < static_cast<int>(most_shards_joining_a_store)) consider(next);
+      });
+    }
+    return best;
+  }
+
+  // N3. Lower is better.
+  std::tuple<size_t, int, size_t, size_t, int> cost(const StoreSet& holders) const {
+    const size_t good = (holders & staying_).size();
+    int load = 0;
+    size_t shared_zones = 0;
+    holders.for_each([&](size_t store) {
+      load += load_[store];
+      holders.for_each([&](size_t other) { shared_zones += other < store && share_zone(store, other); });
+    });
+    return {copies_per_shard - std::min(good, copies_per_shard),
+            std::abs(static_cast<int>(holders.size()) - static_cast<int>(copies_per_shard)),
+            holders.size() - good, shared_zones, load};
+  }
+
+  bool share_zone(size_t one, size_t other) const {
+    const std::string& zone = placement_.stores[one].identity.zone;
+    return !zone.empty() && zone == placement_.stores[other].identity.zone;
+  }
+
+  // Ties are broken by lot, so that a store shares its shards with many others, and all help to replace it.
+  static uint64_t lot(Shard shard, const StoreSet& holders) {
+    return io::Random(io::Random(shard).next() ^ std::bit_cast<uint64_t>(holders)).next();
+  }
+
+  void count(const Placement::Holders& holders, int amount) {
+    holders.next.for_each([&](size_t store) { load_[store] += amount; });
+    (holders.next - holders.current).for_each([&](size_t store) { joining_[store] += amount; });
+  }
+
+  Placement& placement_;
+  const std::span<const StoreState> states_;
+  StoreSet up_;
+  StoreSet staying_;
+  std::array<int, max_stores> load_{};
+  std::array<int, max_stores> joining_{};
+};
+
+}  // namespace
+
+Placement plan_moves(Placement placement, std::span<const StoreState> states) {
+  Planner planner(placement, states);
+  planner.advance_moves();
+  planner.begin_moves();
+  return placement;
+}
+
+}  // namespace spillway::storage

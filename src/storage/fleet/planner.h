@@ -1,0 +1,24 @@
+// The planner decides how the placement should change. It is a pure function: the Balancer gathers what
+// it is given, and writes what it returns.
+//   N1. A move ends only when every store that joins, and a majority of the next holders, have
+//       checkpointed the shard beyond the start of the joint state (L3).
+//   N2. The joint state begins only when they have the shard, so the checkpoint never waits for a copy.
+//   N3. In order of importance, it seeks three good copies, different zones, and even loads.
+#pragma once
+
+#include <span>
+
+#include "storage/fleet/store_status.h"
+#include "storage/placement/store_report.h"
+
+namespace spillway::storage {
+
+struct StoreState {
+  Health health = Health::away;
+  StoreReport report;
+};
+
+// `states` has one entry for each of the placement's stores.
+Placement plan_moves(Placement placement, std::span<const StoreState> states);
+
+}  // namespace spillway::storage

@@ -1,0 +1,147 @@
+#include "storage/fleet/planner.h"
+
+#include <set>
+
+#include "base/testing/status_matchers.h"
+#include "storage/fleet/fleet_tracker.h"
+
+namespace spillway::storage {
+namespace {
+
+StoreSet set_of(std::initializer_list<size_t> stores) {
+  StoreSet set;
+  for (const size_t store : stores) set.insert(store);
+  return set;
+}
+
+// Stores that copy and checkpoint only when the test lets them.
+class Planning : public testing::Test {
+ protected:
+  void add_stores(const std::vector<std::string>& zones) {
+    for (const std::string& zone : zones) {
+      const StoreIdentity identity{StoreRole::pages_only, {fmt::format("store-{}", states_.size()), 1}, zone};
+      placement_.stores.push_back({identity});
+      states_.push_back({Health::up, {.store = identity}});
+    }
+    if (!placement_.is_spread())
+      placement_.shards.assign(shard_count, {set_of({0, 1, 2}), set_of({0, 1, 2})});
+  }
+
+  // Through the log's format, which gives the placement its version.
+  bool plan() {
+    const Placement next = plan_moves(placement_, states_);
+    if (next == placement_) return false;
+    const std::string group = next.to_group();
+    placement_ = must(Placement::from_record(page::RecordReader(group, end_).next().value()));
+    end_ += group.size();
+    return true;
+  }
+
+  void checkpoint(size_t store) {
+    StoreReport& report = states_[store].report;
+    report.applied = report.replay_from = end_;
+    report.sound = placement_.shards_of(report.store);
+  }
+
+  void settle() {
+    do {
+      for (size_t store = 0; store < states_.size(); ++store) checkpoint(store);
+    } while (plan());
+  }
+
+  size_t load(size_t store) const { return placement_.shards_of(placement_.stores[store].identity).size(); }
+
+  Lsn checkpoint_of_fleet() const {
+    FleetTracker tracker(1 * GiB);
+    tracker.on_own_report({.applied = end_}, std::make_shared<Placement>(placement_));
+    for (const StoreState& state : states_) tracker.on_report(state.report, {});
+    return tracker.progress({}).checkpoint;
+  }
+
+  Placement placement_{.extent_pages = 16};
+  std::vector<StoreState> states_;
+  Lsn end_{100};
+};
+
+TEST_F(Planning, TwentyFourStoresEndUpEvenWithEachCopyInAnotherZone) {
+  for (int round = 0; round < 8; ++round) add_stores({"a", "b", "c"});
+  settle();
+  for (size_t store = 0; store < 24; ++store) EXPECT_NEAR(load(store), 32, 1);
+  for (const Placement::Holders& holders : placement_.shards) {
+    std::set<std::string> zones;
+    holders.current.for_each([&](size_t store) { zones.insert(placement_.stores[store].identity.zone); });
+    ASSERT_EQ(zones.size(), 3);
+  }
+}
+
+TEST_F(Planning, ManyStoresShareInReplacingALostOne) {
+  add_stores(std::vector<std::string>(24));
+  settle();
+  states_[7].health = Health::away;
+  EXPECT_FALSE(plan());
+
+  states_[7].health = Health::lost;
+  ASSERT_TRUE(plan());
+  StoreSet sources;
+  StoreSet targets;
+  for (const Placement::Holders& holders : placement_.shards) {
+    if (holders.is_moving()) sources = sources | (holders.current & holders.next);
+    targets = targets | (holders.next - holders.current);
+  }
+  EXPECT_GE(sources.size(), 16);
+  EXPECT_GE(targets.size(), 16);
+  settle();
+  EXPECT_EQ(load(7), 0);
+}
+
+TEST_F(Planning, AStoreLeavesOnlyAfterTheNextHoldersHaveCheckpointedInTheJointState) {
+  add_stores({"", "", ""});
+  settle();
+  add_stores({""});
+  placement_.shards[0].next = set_of({0, 1, 3});
+  const auto shard = [&] { return placement_.shards[0]; };
+  plan();
+  EXPECT_FALSE(shard().is_joint());
+
+  // While the newcomer copies, the old holders alone move the checkpoint.
+  checkpoint(0);
+  checkpoint(2);
+  EXPECT_EQ(checkpoint_of_fleet(), end_);
+
+  checkpoint(3);
+  plan();
+  ASSERT_TRUE(shard().is_joint());
+  checkpoint(0);
+  checkpoint(2);
+  EXPECT_LT(checkpoint_of_fleet(), shard().joint_since);
+  plan();
+  EXPECT_EQ(shard().current, set_of({0, 1, 2}));
+
+  checkpoint(3);
+  plan();
+  EXPECT_EQ(shard().current, set_of({0, 1, 3}));
+}
+
+TEST_F(Planning, AMoveToAStoreThatIsLostIsGivenUp) {
+  add_stores({"", "", "", ""});
+  ASSERT_TRUE(plan());
+  ASSERT_GT(load(3), 0);
+  states_[3].health = Health::lost;
+  plan();
+  EXPECT_EQ(load(3), 0);
+}
+
+TEST_F(Planning, ALostStoreIsNotDroppedWithoutAReplacement) {
+  add_stores({"", "", ""});
+  states_[0].health = Health::lost;
+  settle();
+  EXPECT_EQ(load(0), shard_count);
+}
+
+TEST_F(Planning, TheLargestPlacementFitsItsPage) {
+  add_stores(std::vector(max_stores, std::string(Placement::most_name_bytes - 8, 'z')));
+  EXPECT_TRUE(plan());
+}
+
+}  // namespace
+}  // namespace spillway::storage

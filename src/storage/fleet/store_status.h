@@ -1,0 +1,23 @@
+#pragma once
+
+#include "storage/placement/placement.h"
+
+namespace spillway::storage {
+
+enum class Health : uint8_t {
+  up,
+  away,  // Nothing is moved to it, and it is waited for.
+  lost,  // Its copies are made again elsewhere.
+};
+
+// A page store, as the primary sees it.
+struct StoreStatus {
+  StoreIdentity identity;
+  Health health = Health::up;
+  bool is_draining = false;
+  size_t shards = 0;  // Of 256.
+  size_t incoming_shards = 0;
+  size_t outgoing_shards = 0;
+};
+
+}  // namespace spillway::storage

@@ -1,0 +1,103 @@
+#include "storage/placement/placement.h"
+
+#include "log/protocol/encoding.h"
+#include "page/apply.h"
+#include "page/group_builder.h"
+
+namespace spillway::storage {
+namespace {
+
+constexpr size_t entry_bytes = page::max_entry_bytes - 1;
+
+bool is_valid(const Placement& placement) {
+  if (!placement.is_spread()) return placement.stores.empty();
+  StoreSet named;
+  for (size_t store = 0; store < placement.stores.size(); ++store) {
+    if (!placement.stores[store].is_vacant()) named.insert(store);
+  }
+  const auto is_held = [&](const Placement::Holders& holders) {
+    return !holders.current.empty() && !holders.next.empty() &&
+           ((holders.current | holders.next) - named).empty();
+  };
+  return placement.extent_pages > 0 && placement.shards.size() == shard_count &&
+         std::ranges::all_of(placement.shards, is_held);
+}
+
+}  // namespace
+
+std::optional<size_t> Placement::index_of(const io::Address& address) const {
+  for (size_t store = 0; store < stores.size(); ++store) {
+    if (!stores[store].is_vacant() && stores[store].identity.address == address) return store;
+  }
+  return std::nullopt;
+}
+
+std::vector<io::Address> Placement::addresses(const StoreSet& members) const {
+  std::vector<io::Address> found;
+  for (size_t store = 0; store < stores.size(); ++store) {
+    if (members.contains(store) && !stores[store].is_vacant())
+      found.push_back(stores[store].identity.address);
+  }
+  return found;
+}
+
+ShardSet Placement::shards_of(const StoreIdentity& store) const {
+  if (store.role == StoreRole::backup || (!is_spread() && store.role == StoreRole::beside_keeper)) {
+    return ShardSet::all();
+  }
+  ShardSet held;
+  if (const std::optional<size_t> index = index_of(store.address)) {
+    for (Shard shard = 0; shard < shards.size(); ++shard) {
+      if ((shards[shard].current | shards[shard].next).contains(*index)) held.insert(shard);
+    }
+  }
+  return held;
+}
+
+Lsn Placement::latest_joint_state() const {
+  return is_spread() ? std::ranges::max(shards, {}, &Holders::joint_since).joint_since : no_lsn;
+}
+
+std::string Placement::encode() const {
+  std::string bytes;
+  Encoder out(bytes);
+  out.put(version).put(extent_pages).put_vector(shards);
+  for (const Store& store : stores) log::encoding::write(out, store);
+  return bytes;
+}
+
+Result<Placement> Placement::decode(Bytes bytes) {
+  Decoder in(bytes);
+  Placement placement{.version = in.get<Lsn>(), .extent_pages = in.get<uint32_t>()};
+  placement.shards = in.get_vector<Holders>();
+  while (!in.at_end() && placement.stores.size() < max_stores)
+    log::encoding::read(in, placement.stores.emplace_back());
+  if (!is_valid(placement)) in.fail();
+  RETURN_IF_ERROR(in.finish("placement of pages"));
+  return placement;
+}
+
+std::string Placement::to_group() const {
+  const std::string bytes = encode();
+  page::GroupBuilder group;
+  group.begin_format(page_id, {.kind = page::Kind::allocator});
+  for (uint8_t part = 0; part * entry_bytes < bytes.size(); ++part) {
+    group.add_entry({bytes_of(part), Bytes(bytes).substr(part * entry_bytes, entry_bytes)});
+  }
+  return std::string(group.finish());
+}
+
+Result<Placement> Placement::from_record(const page::Record& record) {
+  const auto page = std::make_unique<page::Page>();
+  RETURN_IF_ERROR(page::apply(record, *page));
+  std::string bytes;
+  for (size_t part = 0; part < page->size(); ++part) bytes.append(page->value(part));
+  ASSIGN_OR_RETURN(Placement placement, decode(bytes));
+  placement.version = record.lsn;
+  for (Holders& holders : placement.shards) {
+    if (holders.joint_since == max_lsn) holders.joint_since = record.lsn;
+  }
+  return placement;
+}
+
+}  // namespace spillway::storage

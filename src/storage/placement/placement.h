@@ -1,0 +1,94 @@
+// Placement says which page stores hold which shards. docs/placement.md explains it.
+//   L1. It is written to the log, as a format record for a page of its own. So it changes only by
+//       the one fenced writer, is as durable as a commit, and has an exact place among the redo.
+//   L2. Until the first one is written, each keeper's node holds every shard.
+//   L3. A shard moves in two steps. First a joining store copies it, and counts for nothing. Then, in
+//       the joint state, the log is freed only as far as both a majority of the current holders and
+//       a majority of the next ones have checkpointed (R9). A store leaves only after that.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+#include "page/redo.h"
+#include "storage/placement/shards.h"
+
+namespace spillway::storage {
+
+inline constexpr size_t max_stores = 64;
+inline constexpr size_t copies_per_shard = 3;
+using StoreSet = BitSet<max_stores>;  // Of indexes into Placement::stores.
+
+constexpr size_t majority_of(const StoreSet& stores) { return stores.size() / 2 + 1; }
+
+enum class StoreRole : uint8_t {
+  beside_keeper,  // On a node that also keeps the log.
+  pages_only,
+  backup,  // Holds every shard, and counts for nothing.
+  last = backup,
+};
+
+struct StoreIdentity {
+  StoreRole role = StoreRole::beside_keeper;
+  io::Address address;
+  std::string zone;  // Stores of one zone may fail together. If empty, it is alone in its zone.
+
+  static auto fields(auto& s) { return std::tie(s.role, s.address, s.zone); }
+  bool operator==(const StoreIdentity&) const = default;
+};
+
+struct Placement {
+  // Far beyond any page that is allocated.
+  static constexpr PageId page_id{uint64_t{1} << 48};
+  // So that the largest placement fits its page.
+  static constexpr size_t most_name_bytes = 128;
+
+  struct Store {
+    StoreIdentity identity;
+    bool is_draining = false;
+
+    bool is_vacant() const { return identity.address.host.empty(); }
+    static auto fields(auto& s) { return std::tie(s.identity, s.is_draining); }
+    bool operator==(const Store&) const = default;
+  };
+
+  struct Holders {
+    StoreSet current;
+    StoreSet next;
+    // The version that began the joint state. Until that version has an LSN, max_lsn stands for it.
+    Lsn joint_since = no_lsn;
+
+    bool is_moving() const { return current != next; }
+    bool is_joint() const { return joint_since != no_lsn; }
+    bool operator==(const Holders&) const = default;
+  };
+
+  Lsn version = no_lsn;
+  uint32_t extent_pages = 0;
+  std::vector<Store> stores;
+  std::vector<Holders> shards;  // Empty until the pages are spread (L2).
+
+  bool is_spread() const { return !shards.empty(); }
+  std::optional<size_t> index_of(const io::Address& address) const;
+  std::vector<io::Address> addresses(const StoreSet& members) const;
+  ShardSet shards_of(const StoreIdentity& store) const;
+  // The moves that are under way end once the stores have checkpointed beyond this.
+  Lsn latest_joint_state() const;
+  Shard shard_of_page(PageId page) const { return shard_of(ExtentId{raw(page) / extent_pages}); }
+
+  std::string encode() const;
+  static Result<Placement> decode(Bytes bytes);
+
+  // A whole group for the log, and what its record says.
+  std::string to_group() const;
+  static Result<Placement> from_record(const page::Record& record);
+
+  bool operator==(const Placement&) const = default;
+};
+
+using SharedPlacement = std::shared_ptr<const Placement>;
+
+}  // namespace spillway::storage

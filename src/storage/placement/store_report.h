@@ -1,0 +1,22 @@
+#pragma once
+
+#include "storage/placement/placement.h"
+
+namespace spillway::storage {
+
+// How far a page store has come. The keepers free the log by it, and the primary moves shards by it.
+struct StoreReport {
+  StoreIdentity store;
+  Lsn applied{};
+  Lsn can_apply_until{};  // Without waiting for its flusher.
+  // After a power cut it would go on from here, and have all earlier changes to the `sound` shards.
+  Lsn replay_from{};
+  ShardSet sound;
+
+  Lsn checkpoint_of(Shard shard) const { return sound.contains(shard) ? replay_from : Lsn{}; }
+  static auto fields(auto& r) {
+    return std::tie(r.store, r.applied, r.can_apply_until, r.replay_from, r.sound);
+  }
+};
+
+}  // namespace spillway::storage
