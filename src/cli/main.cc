@@ -34,6 +34,7 @@ int main(int argc, char** argv) {
   cli::Commands commands(app);
   cli::add_local_commands(commands);
   cli::add_operator_commands(commands);
+  cli::add_backup_commands(commands);
   cli::add_node_commands(commands);
 
   Result<std::vector<std::string>> arguments = cli::expand_config_file({argv + 1, argv + argc});

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cli/progress.h"
+
 namespace spillway::cli {
 namespace {
 
@@ -10,19 +12,6 @@ using cluster::MemoryLink;
 using cluster::NodeKind;
 using cluster::NodeRecord;
 using cluster::OrderKind;
-
-constexpr io::Duration progress_interval = 500ms;
-
-// Prints a line whenever it differs from the last.
-class Progress {
- public:
-  void show(const std::string& line) {
-    if (std::exchange(last_, line) != line) fmt::print(stderr, "{}\n", line);
-  }
-
- private:
-  std::string last_;
-};
 
 // Until the primary has heard of the change, and has moved the pages that it displaces.
 Status wait_for_balance(Target& target, const std::string& name, bool draining) {
@@ -49,7 +38,7 @@ Status order_and_print(Target& target, const cluster::Order& order) {
 
 Result<NodeRecord> find_or_start_replacement(Target& target, const std::string& joining) {
   if (!joining.empty()) return target.find(joining, NodeKind::storage);
-  if (target.local() != nullptr) return target.add_local_node(NodeKind::storage);
+  if (target.local() != nullptr) return target.add_local_node({.kind = NodeKind::storage});
   return error(Code::invalid_argument,
                "expected --with, the name of a running storage node with an empty directory");
 }
@@ -66,8 +55,9 @@ Status add_memory_node(Target& target, uint64_t capacity_bytes) {
                  "expected --dir. On a machine of its own, just start `spillway memory`");
   ASSIGN_OR_RETURN(
       const NodeRecord node,
-      target.add_local_node(NodeKind::memory,
-                            capacity_bytes != 0 ? capacity_bytes : target.local()->memory_node_bytes()));
+      target.add_local_node(
+          {.kind = NodeKind::memory,
+           .capacity_bytes = capacity_bytes != 0 ? capacity_bytes : target.local()->memory_node_bytes()}));
   RETURN_IF_ERROR(wait_for_balance(target, node.name, false));
   fmt::print("{} has joined, with {}.\n", node.name, format_size(node.capacity_bytes));
   return {};
@@ -84,6 +74,9 @@ Status drain_memory_node(Target& target, const std::string& name) {
 
 Status replace_storage_node(Target& target, const std::string& leaving, const std::string& joining) {
   ASSIGN_OR_RETURN(const NodeRecord old_node, target.find(leaving, NodeKind::storage));
+  if (!old_node.keeps_log) {
+    return error(Code::invalid_argument, "{} keeps no log; use add-storage and drain-storage", leaving);
+  }
   ASSIGN_OR_RETURN(const NodeRecord new_node, find_or_start_replacement(target, joining));
 
   io::TaskGroup display(target.environment());
@@ -105,7 +98,5 @@ Status replace_storage_node(Target& target, const std::string& leaving, const st
   fmt::print("{} has replaced {}, whose directory may be deleted.\n", new_node.name, leaving);
   return {};
 }
-
-Status verify(Target& target) { return order_and_print(target, {.kind = OrderKind::verify}); }
 
 }  // namespace spillway::cli

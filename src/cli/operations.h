@@ -17,6 +17,4 @@ Status drain_memory_node(Target& target, const std::string& name);
 // `joining` names a running storage node with an empty directory. A local cluster can start its own.
 Status replace_storage_node(Target& target, const std::string& leaving, const std::string& joining);
 
-Status verify(Target& target);
-
 }  // namespace spillway::cli

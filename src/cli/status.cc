@@ -31,7 +31,9 @@ std::string format_uptime(uint64_t seconds) {
 
 std::string format_holding(const Finding& node) {
   if (node.is_primary) return format_size(node.status.counters.local_cache_bytes) + " cached";
-  if (node.record.kind == NodeKind::storage) return format_size(node.status.held_bytes) + " on disk";
+  if (node.record.kind == NodeKind::storage) {
+    return format_size(node.status.held_bytes) + (node.record.keeps_log ? " on disk" : " on disk, no log");
+  }
   if (node.record.kind != NodeKind::memory || node.record.capacity_bytes == 0) return "";
   constexpr size_t width = 10;
   const size_t filled = std::min(

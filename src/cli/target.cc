@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using cluster::NodeRecord;
 
+constexpr size_t workers = 3;  // A backup runs a page store.
 constexpr io::Duration survey_time_limit = 1s;
 constexpr io::Duration lock_time_limit = 180s;
 
@@ -27,7 +28,7 @@ Status Target::run(const TargetOptions& options, const std::function<Status(Targ
   }
   const Access access = manifest ? manifest->access() : options.access;
   ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(access));
-  io::RealEnvironment environment({.credentials = credentials});
+  io::RealEnvironment environment({.workers = workers, .credentials = credentials});
   Target target(environment, access, std::move(manifest));
   return environment.run([&] { return command(target); });
 }
@@ -45,6 +46,15 @@ Result<NodeRecord> Target::find(const std::string& name, cluster::NodeKind kind)
                cluster::to_string(kind), name);
 }
 
+Result<std::vector<io::Address>> Target::keepers() {
+  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes());
+  std::vector<io::Address> addresses;
+  for (const NodeRecord& node : all) {
+    if (node.is_keeper()) addresses.push_back(node.address);
+  }
+  return addresses;
+}
+
 Result<std::string> Target::order_primary(const cluster::Order& order) {
   ASSIGN_OR_RETURN(const cluster::Survey found, survey());
   if (found.primary() == nullptr)
@@ -54,10 +64,10 @@ Result<std::string> Target::order_primary(const cluster::Order& order) {
   return cluster::give_order(*channel, order, io::no_deadline);
 }
 
-Result<NodeRecord> Target::add_local_node(cluster::NodeKind kind, uint64_t capacity_bytes) {
+Result<NodeRecord> Target::add_local_node(const NodeRecord& wanted) {
   NodeRecord node;
   RETURN_IF_ERROR(change_manifest([&](Manifest& manifest) -> Status {
-    ASSIGN_OR_RETURN(node, manifest.add_node(kind, capacity_bytes));
+    ASSIGN_OR_RETURN(node, manifest.add_node(wanted));
     return {};
   }));
   RETURN_IF_ERROR(Launcher(environment_, *local()).start({node}));

@@ -25,6 +25,7 @@ class Target {
   static Status run(const TargetOptions& options, const std::function<Status(Target&)>& command);
 
   io::Environment& environment() { return environment_; }
+  ClusterId cluster_id() const { return cluster_; }
   cluster::Registry& registry() { return registry_; }
   // Null for a cluster on separate machines.
   const Manifest* local() const { return manifest_ ? &*manifest_ : nullptr; }
@@ -32,10 +33,11 @@ class Target {
   // Within 2 s.
   Result<cluster::Survey> survey();
   Result<cluster::NodeRecord> find(const std::string& name, cluster::NodeKind kind);
+  Result<std::vector<io::Address>> keepers();
   Result<std::string> order_primary(const cluster::Order& order);
 
   // These change a local cluster's manifest, and start or stop the process.
-  Result<cluster::NodeRecord> add_local_node(cluster::NodeKind kind, uint64_t capacity_bytes = 0);
+  Result<cluster::NodeRecord> add_local_node(const cluster::NodeRecord& wanted);
   // Drops the node from the roster, for any cluster.
   Status remove_node(const cluster::NodeRecord& node);
 

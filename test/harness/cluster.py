@@ -42,9 +42,8 @@ class Cluster:
         self.dsn = None
 
     def __enter__(self):
-        flags = [f"--{name.replace('_', '-')}={value}" for name, value in self._flags.items() if value is not None]
         try:
-            self.up(*flags)
+            self.up(*self.flags())
         except BaseException:
             self.__exit__()
             raise
@@ -58,6 +57,9 @@ class Cluster:
         shutil.rmtree(self.directory)
         self._ports.release()
         assert not bugs, "\n".join(bugs)
+
+    def flags(self):
+        return [f"--{name.replace('_', '-')}={value}" for name, value in self._flags.items() if value is not None]
 
     def run(self, command, *arguments, check=True):
         return run_spillway(command, "--dir", self.directory, *arguments, check=check)

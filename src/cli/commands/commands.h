@@ -38,6 +38,7 @@ class Commands {
 
 void add_local_commands(Commands& commands);
 void add_operator_commands(Commands& commands);
+void add_backup_commands(Commands& commands);
 void add_node_commands(Commands& commands);
 
 // Flags whose values are checked as they are read.
@@ -47,6 +48,7 @@ CLI::Option* add_address(CLI::App& command, const std::string& flag, io::Address
 CLI::Option* add_addresses(CLI::App& command, const std::string& flag, std::vector<io::Address>& addresses,
                            const std::string& help);
 void add_access_flags(CLI::App& command, Access& access);
+void add_cluster_settings(CLI::App& command, LocalSettings& settings);
 
 template <typename Number>
 CLI::Option* add_count(CLI::App& command, const std::string& flag, Number& count, int64_t least, int64_t most,

@@ -1,3 +1,5 @@
+#include <filesystem>
+
 #include "cli/commands/commands.h"
 #include "cli/local/up_and_down.h"
 
@@ -22,35 +24,13 @@ void add_up(Commands& commands) {
         "psql \"$(spillway up --dir /var/tmp/ledger | tail -n 1)\""}},
       [flags] { return up(flags->directory, flags->settings, std::chrono::seconds(flags->timeout_s)); });
 
-  LocalSettings& settings = flags->settings;
   command.add_option("--dir", flags->directory, "Where all its data and logs live")
       ->required()
       ->type_name("DIR");
-  add_count(command, "--scale", settings.scale, 1, 1 << 20,
-            "64 GiB / N of local cache, 2 TiB / N on the memory nodes")
-      ->capture_default_str();
-  add_count(command, "--port", settings.port, 1, UINT16_MAX, "The first of its ports, on loopback")
-      ->capture_default_str();
-  add_count(command, "--memory-nodes", settings.memory_nodes, 0, 200, "How many memory nodes")
-      ->capture_default_str();
-  add_count(command, "--storage-nodes", settings.storage_nodes, 1, 32, "How many storage nodes")
-      ->capture_default_str();
-  add_count(command, "--standbys", settings.standbys, 0, 8, "How many database nodes beside the primary")
-      ->capture_default_str();
-  add_size(command, "--local-cache", settings.local_cache_bytes, "The primary's cache, whatever the scale");
-  add_size(command, "--remote-memory", settings.remote_memory_bytes,
-           "Of all memory nodes together, whatever the scale");
-  add_size(command, "--log-limit", settings.log_limit_bytes, "The most log that a storage node keeps")
-      ->default_str("4GiB");
-  command.add_flag("--slow-storage", settings.slow_storage,
-                   "Make pages from storage 3 ms late, and 30,000 a second at most");
-  command.add_flag("--tls", settings.tls, "Use TLS between nodes, to etcd and to clients");
-  add_count(command, "--database-workers", settings.database_workers, 1, 256,
-            "Threads of a database node; by default 3/8 of the cores");
+  add_cluster_settings(command, flags->settings);
   add_count(command, "--timeout", flags->timeout_s, 1, 86400,
             "Seconds to wait for the database to take transactions")
       ->capture_default_str();
-  add_addresses(command, "--etcd", settings.etcd, "Use this etcd instead of starting one");
 }
 
 void add_down(Commands& commands) {
@@ -64,6 +44,39 @@ void add_down(Commands& commands) {
 }
 
 }  // namespace
+
+void add_cluster_settings(CLI::App& command, LocalSettings& settings) {
+  add_count(command, "--scale", settings.scale, 1, 1 << 20,
+            "64 GiB / N of local cache, 2 TiB / N on the memory nodes")
+      ->capture_default_str();
+  add_count(command, "--port", settings.port, 1, UINT16_MAX, "The first of its ports, on loopback")
+      ->capture_default_str();
+  add_count(command, "--memory-nodes", settings.memory_nodes, 0, 200, "How many memory nodes")
+      ->capture_default_str();
+  add_count(command, "--storage-nodes", settings.storage_nodes, 1, 32,
+            "How many storage nodes; 3 of them keep the log, or all of 5")
+      ->capture_default_str();
+  add_count(command, "--standbys", settings.standbys, 0, 8, "How many database nodes beside the primary")
+      ->capture_default_str();
+  add_size(command, "--local-cache", settings.local_cache_bytes, "The primary's cache, whatever the scale");
+  add_size(command, "--remote-memory", settings.remote_memory_bytes,
+           "Of all memory nodes together, whatever the scale");
+  add_size(command, "--log-limit", settings.log_limit_bytes, "The most log that a storage node keeps")
+      ->default_str("4GiB");
+  command.add_flag("--slow-storage", settings.slow_storage,
+                   "Make pages from storage 3 ms late, and 30,000 a second at most");
+  command.add_flag("--tls", settings.tls, "Use TLS between nodes, to etcd and to clients");
+  add_count(command, "--database-workers", settings.database_workers, 1, 256,
+            "Threads of a database node; by default 3/8 of the cores");
+  add_addresses(command, "--etcd", settings.etcd, "Use this etcd instead of starting one");
+  const auto set_archive = [&settings](const std::string& path) {
+    settings.archive = std::filesystem::absolute(path);
+  };
+  command
+      .add_option_function<std::string>("--archive", set_archive,
+                                        "Archive the log here, for restoring to a chosen time")
+      ->type_name("PATH");
+}
 
 void add_local_commands(Commands& commands) {
   add_up(commands);

@@ -15,6 +15,7 @@ using cluster::NodeKind;
 using cluster::NodeSettings;
 
 constexpr const char* group = "One node, as on separate machines";
+constexpr size_t longest_zone = 32;
 
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -67,7 +68,10 @@ Status run_storage(const StorageFlags& flags) {
   options.listen = flags.process.self.address;
   options.directory = flags.process.directory;
   if (flags.founders.empty()) {
-    return run_node(flags.process, [&](io::Environment& environment, const NodeSettings&) {
+    NodeProcess process = flags.process;
+    process.self.keeps_log = options.keepers.empty();
+    process.self.zone = options.zone;
+    return run_node(process, [&](io::Environment& environment, const NodeSettings&) {
       return cluster::start_storage_role(environment, options);
     });
   }
@@ -96,10 +100,22 @@ void add_storage(Commands& commands) {
       ->type_name("DIR");
   add_addresses(command, "--create", flags->founders,
                 "Only make the directory of a NEW database with these storage nodes, and exit");
+  add_addresses(command, "--keepers", flags->options.keepers,
+                "Keep no log, only a share of the pages, and get the redo from these storage nodes")
+      ->excludes("--create");
+  const auto is_short = [](const std::string& name) {
+    return name.size() <= longest_zone ? "" : fmt::format("expected at most {} characters", longest_zone);
+  };
+  command.add_option("--zone", flags->options.zone, "The copies of a page go to different zones")
+      ->check(is_short)
+      ->type_name("NAME");
+  command
+      .add_option("--archive", flags->options.archive, "Archive the log here, for restoring to a chosen time")
+      ->type_name("PATH");
   add_size(command, "--log-limit", flags->options.log_limit_bytes, "The most log that it keeps")
       ->default_str("4GiB");
   add_count(command, "--slow-pages-per-second", flags->options.slow_pages_per_second, 1, 1 << 30,
-            "For benchmarks: send no more pages than this, each 3 ms late");
+            "For benchmarks: all storage nodes together send no more pages than this, each 3 ms late");
   command.add_flag("--trust-disk", flags->options.trust_disk,
                    "Vote at once: you vouch that the directory is not an old copy");
 }

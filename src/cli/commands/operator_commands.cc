@@ -1,6 +1,7 @@
 #include "cli/commands/commands.h"
 #include "cli/operations.h"
 #include "cli/status.h"
+#include "cli/storage_operations.h"
 
 namespace spillway::cli {
 namespace {
@@ -50,6 +51,26 @@ void add_memory_commands(Commands& commands) {
   drain.add_option("node", *name, "Its name")->required()->type_name("");
 }
 
+void add_storage_commands(Commands& commands) {
+  const auto zone = std::make_shared<std::string>();
+  CLI::App& add = commands.add_for_target(
+      {group,
+       "add-storage",
+       "Start one more storage node on this machine, and move its share of the pages to it",
+       {"spillway add-storage --dir /var/tmp/ledger --zone rack-2"}},
+      [zone](Target& target) { return add_storage_node(target, *zone); });
+  add.add_option("--zone", *zone, "The copies of a page go to different zones")->type_name("NAME");
+
+  const auto name = std::make_shared<std::string>();
+  CLI::App& drain = commands.add_for_target(
+      {group,
+       "drain-storage",
+       "Move a storage node's pages to the others, and remove it unless it keeps the log",
+       {"spillway drain-storage --dir /var/tmp/ledger storage-4"}},
+      [name](Target& target) { return drain_storage_node(target, *name); });
+  drain.add_option("node", *name, "Its name")->required()->type_name("");
+}
+
 void add_replace_storage(Commands& commands) {
   struct Flags {
     std::string leaving;
@@ -76,9 +97,8 @@ void add_operator_commands(Commands& commands) {
   add_status(commands);
   add_switchover(commands);
   add_memory_commands(commands);
+  add_storage_commands(commands);
   add_replace_storage(commands);
-  commands.add_for_target(
-      {group, "verify", "Check every page and tree", {"spillway verify --dir /var/tmp/ledger"}}, verify);
 }
 
 }  // namespace spillway::cli

@@ -71,8 +71,10 @@ CommandLine storage_command(const Manifest& manifest, const NodeRecord& node) {
   const LocalSettings& settings = manifest.settings();
   CommandLine command = node_command(manifest, node);
   command.add("dir", manifest.path(node.name)).add("log-limit", settings.log_limit_bytes);
-  if (settings.slow_storage)
-    command.add("slow-pages-per-second", slow_pages_per_second / settings.storage_nodes);
+  if (!node.keeps_log) command.add("keepers", fmt::to_string(fmt::join(manifest.keeper_addresses(), ",")));
+  if (!node.zone.empty()) command.add("zone", node.zone);
+  if (!settings.archive.empty()) command.add("archive", settings.archive);
+  if (settings.slow_storage) command.add("slow-pages-per-second", slow_pages_per_second);
   return command;
 }
 
@@ -87,7 +89,7 @@ CommandLine database_command(const Manifest& manifest, const NodeRecord& node) {
   command.add("dir", manifest.path(node.name))
       .add("clients", node.clients)
       .add("password-file", manifest.path("password"));
-  command.add("storage-nodes", fmt::to_string(fmt::join(manifest.storage_addresses(), ",")));
+  command.add("storage-nodes", fmt::to_string(fmt::join(manifest.keeper_addresses(), ",")));
   command.add("local-cache", manifest.local_cache_bytes())
       .add("workers", database_workers(manifest.settings()));
   if (const io::TlsFiles tls = manifest.access().tls; manifest.settings().tls) {

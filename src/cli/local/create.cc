@@ -47,18 +47,18 @@ Status check_room_for_cluster(io::Environment& environment, const Manifest& mani
   return {};
 }
 
-Status create_cluster(io::Environment& environment, const Manifest& manifest) {
+Status create_cluster(io::Environment& environment, const Manifest& manifest, Lsn start) {
   io::Disk& disk = environment.disk();
   RETURN_IF_ERROR(disk.create_directories(manifest.path("logs")));
   RETURN_IF_ERROR(write_random_secret(environment, manifest.path("password")));
   RETURN_IF_ERROR(write_random_secret(environment, manifest.access().secret_file));
   if (manifest.settings().tls) RETURN_IF_ERROR(make_certificates(disk, manifest));
-  for (const cluster::NodeRecord& node : manifest.nodes(cluster::NodeKind::storage)) {
+  for (const cluster::NodeRecord& node : manifest.keepers()) {
     const storage::NodeOptions options{.cluster = manifest.access().cluster,
                                        .listen = node.address,
                                        .directory = manifest.path(node.name),
                                        .log_limit_bytes = manifest.settings().log_limit_bytes};
-    RETURN_IF_ERROR(storage::Node::create(environment, options, manifest.storage_addresses()));
+    RETURN_IF_ERROR(storage::Node::create(environment, options, manifest.keeper_addresses(), start));
   }
   return manifest.save(disk);
 }

@@ -10,6 +10,7 @@ namespace spillway::cli {
 Status check_room_for_cluster(io::Environment& environment, const Manifest& manifest);
 
 // Writes the secrets and an empty database, and last of all the manifest, which makes it a cluster.
-Status create_cluster(io::Environment& environment, const Manifest& manifest);
+// With a `start`, the storage nodes' directories already hold the pages up to there.
+Status create_cluster(io::Environment& environment, const Manifest& manifest, Lsn start = {});
 
 }  // namespace spillway::cli

@@ -11,7 +11,8 @@ using cluster::NodeRecord;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, scale, port, memory_nodes, storage_nodes,
                                                 standbys, local_cache_bytes, remote_memory_bytes,
-                                                log_limit_bytes, slow_storage, tls, database_workers, etcd)
+                                                log_limit_bytes, slow_storage, tls, database_workers, etcd,
+                                                archive)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest::Contents, format, cluster, settings, nodes, names_given,
                                    ports_given)
 
@@ -47,14 +48,18 @@ Result<Manifest> Manifest::plan(const std::string& directory, const LocalSetting
                  format_size(manifest.memory_node_bytes()), format_size(least_cache_bytes));
   }
   for (size_t i = 0; i < databases; ++i) {
-    RETURN_IF_ERROR(manifest.add_node(NodeKind::database).status());
+    RETURN_IF_ERROR(manifest.add_node({.kind = NodeKind::database}).status());
     manifest.contents_.nodes.back().clients = {loopback, static_cast<uint16_t>(settings.port + i)};
   }
-  if (settings.etcd.empty()) RETURN_IF_ERROR(manifest.add_node(NodeKind::etcd).status());
-  for (size_t i = 0; i < settings.storage_nodes; ++i)
-    RETURN_IF_ERROR(manifest.add_node(NodeKind::storage).status());
+  if (settings.etcd.empty()) RETURN_IF_ERROR(manifest.add_node({.kind = NodeKind::etcd}).status());
+  const size_t keepers = settings.storage_nodes == 5 ? 5 : 3;
+  for (size_t i = 0; i < settings.storage_nodes; ++i) {
+    RETURN_IF_ERROR(manifest.add_node({.kind = NodeKind::storage, .keeps_log = i < keepers}).status());
+  }
   for (size_t i = 0; i < settings.memory_nodes; ++i) {
-    RETURN_IF_ERROR(manifest.add_node(NodeKind::memory, manifest.memory_node_bytes()).status());
+    RETURN_IF_ERROR(
+        manifest.add_node({.kind = NodeKind::memory, .capacity_bytes = manifest.memory_node_bytes()})
+            .status());
   }
   return manifest;
 }
@@ -83,9 +88,15 @@ std::vector<NodeRecord> Manifest::nodes(NodeKind kind) const {
   return found;
 }
 
-std::vector<io::Address> Manifest::storage_addresses() const {
+std::vector<NodeRecord> Manifest::keepers() const {
+  std::vector<NodeRecord> found = nodes();
+  std::erase_if(found, [](const NodeRecord& node) { return !node.is_keeper(); });
+  return found;
+}
+
+std::vector<io::Address> Manifest::keeper_addresses() const {
   std::vector<io::Address> addresses;
-  for (const NodeRecord& node : nodes(NodeKind::storage)) addresses.push_back(node.address);
+  for (const NodeRecord& node : keepers()) addresses.push_back(node.address);
   return addresses;
 }
 
@@ -114,11 +125,9 @@ Result<std::string> Manifest::connection_string() const {
   return text;
 }
 
-Result<NodeRecord> Manifest::add_node(NodeKind kind, uint64_t capacity_bytes) {
-  const std::string stem = to_string(kind);
-  NodeRecord node{.name = fmt::format("{}-{}", stem, contents_.names_given[stem]++),
-                  .kind = kind,
-                  .capacity_bytes = capacity_bytes};
+Result<NodeRecord> Manifest::add_node(NodeRecord node) {
+  const std::string stem = to_string(node.kind);
+  node.name = fmt::format("{}-{}", stem, contents_.names_given[stem]++);
   ASSIGN_OR_RETURN(node.address, next_address());
   ASSIGN_OR_RETURN(node.monitor, next_address());
   return contents_.nodes.emplace_back(std::move(node));

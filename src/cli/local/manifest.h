@@ -24,6 +24,7 @@ struct LocalSettings {
   uint64_t local_cache_bytes = 0;    // Zero: as the scale says.
   uint64_t remote_memory_bytes = 0;  // Likewise.
   uint64_t log_limit_bytes = 4 * GiB;
+  std::string archive;  // None: the log is not archived.
   bool slow_storage = false;
   bool tls = false;
   size_t database_workers = 0;    // Zero: as suits the machine.
@@ -48,7 +49,8 @@ class Manifest {
   const LocalSettings& settings() const { return contents_.settings; }
   const std::vector<cluster::NodeRecord>& nodes() const { return contents_.nodes; }
   std::vector<cluster::NodeRecord> nodes(cluster::NodeKind kind) const;
-  std::vector<io::Address> storage_addresses() const;
+  std::vector<cluster::NodeRecord> keepers() const;
+  std::vector<io::Address> keeper_addresses() const;
 
   uint64_t local_cache_bytes() const;
   uint64_t memory_node_bytes() const;
@@ -56,7 +58,7 @@ class Manifest {
   Result<std::string> connection_string() const;
 
   // Names and ports are never used twice.
-  Result<cluster::NodeRecord> add_node(cluster::NodeKind kind, uint64_t capacity_bytes = 0);
+  Result<cluster::NodeRecord> add_node(cluster::NodeRecord node);
   void remove_node(const std::string& name);
 
   struct Contents {

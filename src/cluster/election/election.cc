@@ -68,7 +68,7 @@ std::vector<io::Address> Election::storage_nodes() const {
     if (roster.intent_for(name) == Intent::remove) std::erase(addresses, node.address);
   }
   for (const NodeRecord& node : roster.nodes(NodeKind::storage)) {
-    if (std::ranges::find(addresses, node.address) == addresses.end()) addresses.push_back(node.address);
+    if (node.keeps_log && std::ranges::count(addresses, node.address) == 0) addresses.push_back(node.address);
   }
   return addresses;
 }

@@ -36,6 +36,16 @@ struct MemoryLink {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemoryLink, name, answers, draining)
 
+// A storage node's share of the pages, as the primary sees it.
+struct StoreLink {
+  io::Address address;
+  size_t shards = 0;
+  size_t incoming_shards = 0;
+  size_t outgoing_shards = 0;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreLink, address, shards, incoming_shards, outgoing_shards)
+
 struct NodeStatus {
   std::string name;
   NodeState state = NodeState::down;
@@ -49,9 +59,11 @@ struct NodeStatus {
   Statistics counters;
   double commit_p99_ms = 0;  // Over the last second.
   std::vector<MemoryLink> memory_links;
+  std::vector<StoreLink> store_links;  // Empty while each storage node holds every page.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, pid, uptime_s, resident_bytes,
-                                                held_bytes, epoch, counters, commit_p99_ms, memory_links)
+                                                held_bytes, epoch, counters, commit_p99_ms, memory_links,
+                                                store_links)
 
 }  // namespace spillway::cluster

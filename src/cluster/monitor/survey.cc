@@ -43,7 +43,7 @@ const Finding* Survey::primary() const {
 bool Survey::is_serving() const {
   int storage_margin = 0;
   for (const Finding& node : nodes) {
-    if (node.record.kind == NodeKind::storage) storage_margin += node.status.state == NodeState::up ? 1 : -1;
+    if (node.record.is_keeper()) storage_margin += node.status.state == NodeState::up ? 1 : -1;
   }
   return primary() != nullptr && storage_margin > 0;
 }

@@ -16,6 +16,7 @@ enum class OrderKind : uint8_t {
   hand_over,        // To the primary: let `successor` lead.
   take_over,        // To a standby, from a primary that has just stopped leading.
   replace_storage,  // To the primary: `joining` instead of `leaving`.
+  drain_storage,    // To the primary: move all pages away from `leaving`.
   verify,           // To the primary: check every page and tree.
 };
 
@@ -23,6 +24,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(OrderKind, {{OrderKind::unknown, "unknown"},
                                          {OrderKind::hand_over, "hand-over"},
                                          {OrderKind::take_over, "take-over"},
                                          {OrderKind::replace_storage, "replace-storage"},
+                                         {OrderKind::drain_storage, "drain-storage"},
                                          {OrderKind::verify, "verify"}})
 
 struct Order {

@@ -50,7 +50,14 @@ Result<std::string> Primary::carry_out(const Order& order) {
 Result<std::string> Primary::execute(const Order& order) {
   if (order.kind == OrderKind::replace_storage) {
     RETURN_IF_ERROR(database_->replace_storage_node(order.leaving, order.joining, io::no_deadline));
+    // Where pages are spread, the newcomer has only taken over the log so far.
+    if (!database_->page_stores().empty())
+      RETURN_IF_ERROR(database_->drain_page_store(order.leaving, io::no_deadline));
     return fmt::format("{} has replaced {}", order.joining, order.leaving);
+  }
+  if (order.kind == OrderKind::drain_storage) {
+    RETURN_IF_ERROR(database_->drain_page_store(order.leaving, io::no_deadline));
+    return fmt::format("{} holds no pages", order.leaving);
   }
   if (order.kind == OrderKind::verify) {
     ASSIGN_OR_RETURN(const VerifyReport found, database_->verify());
@@ -70,6 +77,10 @@ NodeStatus Primary::status() const {
     status.memory_links.push_back({.name = node.member.name,
                                    .answers = node.health != memory::Health::down,
                                    .draining = node.member.draining});
+  }
+  for (const storage::StoreStatus& store : database_->page_stores()) {
+    status.store_links.push_back(
+        {store.identity.address, store.shards, store.incoming_shards, store.outgoing_shards});
   }
   return status;
 }

@@ -26,13 +26,16 @@ struct NodeRecord {
   io::Address monitor;          // For HTTP.
   io::Address clients;          // Of a database node.
   uint64_t capacity_bytes = 0;  // Of a memory node.
+  bool keeps_log = true;        // Of a storage node,
+  std::string zone;             // as is this.
 
+  bool is_keeper() const { return kind == NodeKind::storage && keeps_log; }
   bool operator==(const NodeRecord&) const = default;
 };
 
 // Missing fields get defaults and unknown ones are skipped, so that versions can be mixed.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, kind, address, monitor, clients,
-                                                capacity_bytes)
+                                                capacity_bytes, keeps_log, zone)
 
 // For libpq, without the password.
 std::string connection_string(const std::vector<NodeRecord>& databases);

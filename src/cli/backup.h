@@ -1,0 +1,28 @@
+// Backing up, restoring and verifying. docs/backup.md is the guide.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cli/target.h"
+
+namespace spillway::cli {
+
+Status back_up(Target& target, const std::string& directory);
+Status verify(Target& target);
+
+struct RestoreRequest {
+  std::string backup;
+  std::string archive;
+  std::optional<io::WallTime> until;
+  std::string directory;
+  LocalSettings settings;
+};
+
+// Makes a cluster that `up` starts. If it fails, the directory is left as it was found.
+Status restore(const RestoreRequest& request);
+
+// As 2027-01-04T15:30:00Z, or as PostgreSQL prints a timestamptz. The offset from UTC is required.
+Result<io::WallTime> parse_time(const std::string& text);
+
+}  // namespace spillway::cli

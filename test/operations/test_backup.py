@@ -1,0 +1,91 @@
+"""Backups are taken while clients write, and restored into clusters of their own."""
+import contextlib
+import time
+
+import pytest
+from harness import Cluster, Writers, eventually, run_spillway
+
+
+@contextlib.contextmanager
+def restored(backup, *flags):
+    """A cluster made by `spillway restore`, and started by `spillway up`."""
+    cluster = Cluster()
+    run_spillway("restore", "--from", backup, "--dir", cluster.directory, *cluster.flags(), *flags)
+    with cluster:
+        yield cluster
+
+
+def ids_in(cluster):
+    return {id for id, in cluster.sql("SELECT id FROM entry")}
+
+
+@pytest.mark.parametrize("storage_nodes", [3, 6])
+def test_a_backup_under_load_has_all_that_was_acknowledged_before_it(start_cluster, tmp_path, storage_nodes):
+    cluster = start_cluster(storage_nodes=storage_nodes)
+    with Writers(cluster) as writers:
+        writers.make_progress(2000)
+        before = set(writers.acknowledged)
+        cluster.run("backup", "--to", tmp_path / "backup")
+        writers.make_progress()
+        assert writers.errors == []
+
+    with restored(tmp_path / "backup") as copy:
+        copy.sql("CREATE TABLE made_later (id bigint PRIMARY KEY)")
+        assert before <= ids_in(copy) < writers.acknowledged
+        copy.sql("INSERT INTO entry VALUES (-1, 'only in the copy')")
+        assert "copies of" in copy.run("verify").stdout
+    assert -1 not in ids_in(cluster)
+
+
+def test_an_archive_restores_to_the_moment_before_a_mistake(start_cluster, tmp_path):
+    cluster = start_cluster(archive=tmp_path / "archive")
+    cluster.run("backup", "--to", tmp_path / "backup")
+    with Writers(cluster) as writers:
+        writers.make_progress(500)
+    archived = lambda: b"".join(file.read_bytes() for file in tmp_path.glob("archive/*/*/*"))
+    cluster.sql("INSERT INTO entry VALUES (-1, 'the last good row')")
+    eventually(lambda: b"the last good row" in archived())
+    [(moment,)] = cluster.sql("SELECT now()::text")
+    time.sleep(0.01)
+    cluster.sql("DELETE FROM entry")
+    cluster.sql("INSERT INTO entry VALUES (-2, 'after the mistake')")
+    eventually(lambda: b"after the mistake" in archived())
+    cluster.run("down")
+
+    with restored(tmp_path / "backup", "--from-archive", tmp_path / "archive", "--until", moment) as copy:
+        assert ids_in(copy) == writers.acknowledged | {-1}
+    with restored(tmp_path / "backup", "--from-archive", tmp_path / "archive") as copy:
+        assert ids_in(copy) == {-2}
+
+
+def test_a_damaged_backup_and_a_directory_in_use_are_refused(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cluster.sql("CREATE TABLE entry (id int)")
+    backup, target = tmp_path / "backup", tmp_path / "target"
+    cluster.run("backup", "--to", backup)
+    assert "is not empty" in cluster.run("backup", "--to", backup, check=False).stderr
+    assert "holds a cluster" in cluster.run("restore", "--from", backup, check=False).stderr
+    assert ids_in(cluster) == set()
+
+    with open(backup / "blocks", "r+b") as blocks:
+        blocks.seek(100)
+        blocks.write(b"damage")
+    cluster.run("down")
+    refusal = run_spillway("restore", "--from", backup, "--dir", target, *cluster.flags(), check=False)
+    assert refusal.returncode != 0 and "is damaged" in refusal.stderr
+    assert list(target.iterdir()) == []
+
+
+def test_verify_finds_a_damaged_copy_which_is_then_repaired(start_cluster):
+    cluster = start_cluster()
+    with Writers(cluster) as writers:
+        writers.make_progress(500)
+    eventually(lambda: cluster.metrics("storage-1")["spillway_store_buffered_bytes"] == 0)
+    with open(cluster.directory / "storage-1/pages/blocks", "r+b") as blocks:
+        for block in range(0, blocks.seek(0, 2), 256 * 1024):
+            blocks.seek(block + 10)
+            blocks.write(b"damage")
+
+    found = cluster.run("verify", check=False)
+    assert found.returncode != 0 and cluster.node("storage-1")["address"] in found.stdout
+    eventually(lambda: cluster.run("verify", check=False).returncode == 0)
