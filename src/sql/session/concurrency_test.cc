@@ -1,0 +1,52 @@
+// Real threads, for the thread sanitizer's sake: sessions share plans, schemas and counters.
+#include "io/real/environment.h"
+#include "io/testing/temporary_directory.h"
+#include "sql/testing/test_engine.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr int writers = 4;
+constexpr int rounds = 300;
+
+void write_rows(TestEngine& engine) {
+  TestSession sql(engine);
+  const auto insert = sql.prepare("INSERT INTO t (v) VALUES ($1) RETURNING id");
+  for (int round = 0; round < rounds; ++round) {
+    const std::string id = sql.call(insert, {"0"});
+    EXPECT_EQ(sql(fmt::format("UPDATE t SET v = v + 1 WHERE id = {}", id)), "UPDATE 1");
+    sql.must("BEGIN");
+    EXPECT_EQ(sql("UPDATE total SET n = n + 1 WHERE id = 1"), "UPDATE 1");
+    sql.must("COMMIT");
+  }
+}
+
+TEST(Concurrency, WritersOnSeveralWorkersKeepEveryIndexRightWhileTheSchemaChanges) {
+  const io::TemporaryDirectory directory;
+  io::RealEnvironment environment({.workers = writers});
+  environment.run([&] {
+    TestEngine engine(environment, {.temporary_directory = directory.path()});
+    TestSession sql(engine);
+    sql.must("CREATE TABLE t (id serial PRIMARY KEY, v int); CREATE INDEX by_v ON t (v)");
+    sql.must("CREATE TABLE total (id int PRIMARY KEY, n int); INSERT INTO total VALUES (1, 0)");
+
+    io::TaskGroup group(environment);
+    for (int writer = 0; writer < writers; ++writer) {
+      group.spawn_on(writer, [&] { write_rows(engine); }, io::StackSize::large);
+    }
+    for (int change = 0; change == 0 || group.size() > 0; ++change) {
+      if (change < 20)
+        sql.must(
+            fmt::format("ALTER TABLE t ADD c{} {}", change, change % 5 == 0 ? "serial" : "int DEFAULT 7"));
+      sql.must("DROP INDEX by_v");
+      sql.must("CREATE INDEX by_v ON t (v)");
+      EXPECT_EQ(sql("SELECT (SELECT count(*) FROM t WHERE v IN (0, 1)) - (SELECT count(*) FROM t)"), "0");
+    }
+    group.join();
+    EXPECT_EQ(sql("SELECT count(*), (SELECT n FROM total) FROM t WHERE v = 1"),
+              fmt::format("{0}|{0}", writers * rounds));
+  });
+}
+
+}  // namespace
+}  // namespace spillway::sql
