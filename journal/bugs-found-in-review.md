@@ -1,0 +1,57 @@
+# What a review by reading found
+
+Someone who had written none of it read `txn`, `btree`, `page`, `pool`, `memory`, `log`, `storage`, `io`, `pgwire`
+and most of `sql` against the promises and rules, built an interleaving for each suspicion, and wrote the failing test
+before the fix. Not read: `sql/expression`, `sql/types`, `sql/system`, the COPY decoders, `cli`, and the etcd client.
+
+No fault was found in the log protocol, the pool or the page store's checkpoints. The bugs lay where two parts meet,
+each right by its own assumptions.
+
+## Lost data, wrong answers and crashes
+1. **The first CREATE TABLE after a restore replaced an old table.** Tree ids were the epoch times 2^32 plus a count,
+   so that no counter had to be stored. A restored cluster begins at epoch 1 again. Ids now start above the highest
+   one in the catalog. (`ARestoredDatabaseGivesNoNewTreeTheIdOfAnOldOne`)
+2. **An index built under REPEATABLE READ gave wrong rows to its own transaction.** It must hold the latest rows, but
+   the table is read at the snapshot. `WHERE v = 6` returned a row with 5, a deleted row was missed, a new one was
+   reported as corruption, and an upsert looped for ever. The test that existed read the index only after COMMIT.
+   The build now compares snapshot and latest rows, and if they differ, reading that index is 40001. PostgreSQL plans
+   without the index instead; that was not tried, since our plans do not depend on the transaction.
+   (`AnIndexIsNotReadUnderASnapshotOlderThanItsRows`)
+3. **A client could crash the primary with FETCH.** Binding a prepared FETCH again changed the columns of the portals
+   already bound to it, so their rows met a CHECK, or were spelled as another type. Each such portal now has its own
+   statement. The test shows the changed columns; the crash was reasoned from there.
+   (`ItsColumnsStayWhenItsFetchIsBoundAgainForAnotherCursor`)
+4. **A large commit could be seen before it was durable (R5).** Its overlay shows in the catalog a few instructions
+   before it is published, and the overlay's leaves are older than the commit. It takes a thread that is descheduled
+   just there. A reader of an unsettled tree now depends on its whole snapshot. Only reasoned about, and there is no
+   test: the simulation cannot stop a task at that point.
+
+## Bounds that did not hold
+5. **An old snapshot got all the rows of a mass DELETE in one batch**, since merges leave one leaf standing for them:
+   16 MB in the test, and up to the 8 GiB of history. They are now rewound 4 MiB at a time. Each part walks the merges
+   again, which is quadratic at worst; 400 MB of deleted rows took 0.8 s.
+6. **Statements had no bound of their own.** Peak resident memory of a primary with 32 MiB of cache, one client; the
+   figures include what the allocator kept from the statements before:
+
+   | Statement | Before | After |
+   |---|---|---|
+   | INSERT of a million rows, 13 MB of text | 1,187 MiB | 53200, 136 MiB |
+   | Sixty values of 16 MB in one select list | 1,527 MiB | 53200, 309 MiB |
+   | `max(text)` over 10,000 groups whose values grow | 1,413 MiB | 53200, 324 MiB |
+
+   Parse trees, plans, values and prepared texts now share 256 MiB (`sql/types/memory_charge.h`). The price is that
+   very long statements which used to work are refused.
+7. **A commit larger than the log was refused for ever.** With `--log-limit 8MiB`, 7 MB and 20 MB went through, and
+   9 MB did not: only the largest was staged. The first fix staged after the refusal, and failed, because by then the
+   log counted as stuck. Now a large request that finds no room is `too_large` at once, which stages it.
+
+## Left as it is
+- The separate bounds add up to more than the 512 MiB that the primary may have beside its cache: tail 128, write sets
+  96, statements 256, large messages 192, memory nodes' backlog 64, row locks 56. Fourteen sorts beside eight loads
+  peaked at 509 MiB of the 544 allowed. One shared budget would make that a guarantee.
+- In that run two of the eight loads, 300,000 disjoint rows each into one table, got 40P01: beyond 2 million row locks
+  all wait to lock the whole table. PostgreSQL has no such limit.
+- Small prepared statements are bounded for each connection, but not over all connections.
+
+A minute of concurrent transfers, bulk updates, mass deletes, TRUNCATE, index builds and audits at all three isolation
+levels, on a real cluster with 2 MiB of cache, gave no wrong answer.
