@@ -25,12 +25,15 @@ each right by its own assumptions.
    before it is published, and the overlay's leaves are older than the commit. It takes a thread that is descheduled
    just there. A reader of an unsettled tree now depends on its whole snapshot. Only reasoned about, and there is no
    test: the simulation cannot stop a task at that point.
+5. **A backup begun during a failover could end before an acknowledged commit.** It chose the log's end by the epoch
+   that a keeper had adopted, which a keeper with a short log can have: the first trap in the design, in a second place.
+   It now chooses as an election does. Only reasoned about; there is no test of this case.
 
 ## Bounds that did not hold
-5. **An old snapshot got all the rows of a mass DELETE in one batch**, since merges leave one leaf standing for them:
+6. **An old snapshot got all the rows of a mass DELETE in one batch**, since merges leave one leaf standing for them:
    16 MB in the test, and up to the 8 GiB of history. They are now rewound 4 MiB at a time. Each part walks the merges
    again, which is quadratic at worst; 400 MB of deleted rows took 0.8 s.
-6. **Statements had no bound of their own.** Peak resident memory of a primary with 32 MiB of cache, one client; the
+7. **Statements had no bound of their own.** Peak resident memory of a primary with 32 MiB of cache, one client; the
    figures include what the allocator kept from the statements before:
 
    | Statement | Before | After |
@@ -41,7 +44,7 @@ each right by its own assumptions.
 
    Parse trees, plans, values and prepared texts now share 256 MiB (`sql/types/memory_charge.h`). The price is that
    very long statements which used to work are refused.
-7. **A commit larger than the log was refused for ever.** With `--log-limit 8MiB`, 7 MB and 20 MB went through, and
+8. **A commit larger than the log was refused for ever.** With `--log-limit 8MiB`, 7 MB and 20 MB went through, and
    9 MB did not: only the largest was staged. The first fix staged after the refusal, and failed, because by then the
    log counted as stuck. Now a large request that finds no room is `too_large` at once, which stages it.
 

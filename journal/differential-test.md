@@ -29,7 +29,7 @@ value. The differences were all about whether there is an error, or which.
 
 ## Differences that remain, and that the test allows
 - **Which failing operand is reached.** PostgreSQL computes constants while planning, so `SELECT 1/0 FROM empty` fails.
-  We have made those literals parameters, and fail only if a row reaches them. The other way round, a CASE whose
+  We do so too, except for the parameters of a prepared statement, which fail only if a row reaches them. The other way round, a CASE whose
   condition holds a zone-dependent literal does not shield a failing constant. The test accepts such a difference
   only if that operand, run alone, fails alike on both servers.
 - A numeric that needs more than 38 digits is 22003, also as a quotient. What we lack is 0A000. All allowances

@@ -22,11 +22,13 @@ Result<log::Ballot> ask(io::Environment& environment, ClusterId cluster, const i
 Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
                                const std::vector<io::Address>& keepers) {
   std::map<io::Address, log::Report> reports;
+  log::LogTip latest;  // As a new writer would choose: not by the epoch that a keeper has adopted.
   log::Membership membership;
   for (const io::Address& keeper : keepers) {
     const Result<log::Ballot> ballot = ask(environment, cluster, keeper);
     if (!ballot.ok() || ballot->report.standing != log::Standing::admitted) continue;
     reports[keeper] = ballot->report;
+    latest = std::max(latest, ballot->history.tip_at(ballot->report.synced));
     if (ballot->membership.is_newer_than(membership)) membership = ballot->membership;
   }
   if (reports.empty() ||
@@ -34,12 +36,8 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
     return error(Code::unavailable, "no majority of the storage nodes is up");
   }
   Lsn durable{};
-  std::pair<Epoch, Lsn> latest;  // As a new writer would choose.
-  for (const auto& [keeper, report] : reports) {
-    durable = std::max(durable, report.durable);
-    latest = std::max(latest, {report.adopted, report.synced});
-  }
-  return LogEnd{durable, latest.second};
+  for (const auto& [keeper, report] : reports) durable = std::max(durable, report.durable);
+  return LogEnd{durable, latest.end};
 }
 
 }  // namespace spillway::storage
