@@ -207,6 +207,9 @@ class Faults:
         old, new = self._disk_victim(), self._rig.add_storage()
         self._rig.retire(old)
         self._rig.storage[self._rig.storage.index(old)], self._damaged = new, None
+        if self._random.random() < 0.5:  # Then nothing but the database nodes remember the old one's name.
+            with self.wipe_etcd():
+                self._note("etcd")
         new.start()
         for _ in range(30):  # The new node must register first.
             time.sleep(1)

@@ -10,7 +10,7 @@ from .shell import ROOT
 FAMILIES = {
     "primary": ["freeze_primary", "strand_primary_with_minority", "fail_over_while_memory_is_away", "crash_again_in_recovery"],
     "others": ["kill_all_memory", "one_way_partition", "slow_link", "stall_flushers", "kill_everything"],
-    "disks": ["wipe_disk", "roll_back_disk", "damage_disk"] + (os.geteuid() == 0) * ["fill_disks", "cut_power_of_all"],
+    "disks": ["wipe_disk", "roll_back_disk", "damage_disk", "replace_storage"] + (os.geteuid() == 0) * ["fill_disks", "cut_power_of_all"],
 }
 
 

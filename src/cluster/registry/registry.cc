@@ -22,11 +22,19 @@ Registry::Registry(io::Environment& environment, std::vector<io::Address> endpoi
       roster_prefix_(fmt::format("/spillway/{:016x}/roster/", raw(cluster))),
       leader_key_(fmt::format("/spillway/{:016x}/leader", raw(cluster))) {}
 
+std::string Registry::key_of(const NodeRecord& node) const {
+  return fmt::format("{}{}{}", roster_prefix_, nodes_folder, node.name);
+}
+
 Status Registry::announce(const NodeRecord& node) {
-  const std::string key = fmt::format("{}{}{}", roster_prefix_, nodes_folder, node.name);
+  const std::string key = key_of(node);
   const std::string value = to_text(node);
   ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(key));
   return entry && entry->value == value ? Status() : etcd_.put(key, value);
+}
+
+Status Registry::remember(const NodeRecord& node) {
+  return etcd_.put_if_unchanged(key_of(node), to_text(node), Revision{}).status();
 }
 
 Status Registry::set_intent(const std::string& name, Intent intent) {

@@ -27,6 +27,8 @@ class Registry {
 
   // Writes only if etcd says something else.
   Status announce(const NodeRecord& node);
+  // Writes only if etcd says nothing, since the node's own word is newer.
+  Status remember(const NodeRecord& node);
   Status set_intent(const std::string& name, Intent intent);
   Result<Roster> read_roster();
 
@@ -35,6 +37,8 @@ class Registry {
   Result<bool> replace_claim(const Claim& previous, const std::string& holder, Epoch epoch);
 
  private:
+  std::string key_of(const NodeRecord& node) const;
+
   Etcd etcd_;
   const std::string roster_prefix_;
   const std::string leader_key_;

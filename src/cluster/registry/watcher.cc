@@ -49,6 +49,10 @@ Status Watcher::refresh_roster() {
   for (const auto& [name, intent] : before.intents) {
     if (!news.intents.contains(name)) RETURN_IF_ERROR(registry_.set_intent(name, intent));
   }
+  // A node that is down cannot put its own record back, and the operator needs its name to replace it.
+  for (const NodeRecord& node : before.nodes()) {
+    if (!news.records.contains(node.name)) RETURN_IF_ERROR(registry_.remember(node));
+  }
   return {};
 }
 
