@@ -11,10 +11,10 @@
 namespace spillway::sql {
 namespace {
 
-constexpr int kWallets = 100'000;
-constexpr int kHistory = 4 * kWallets;
+constexpr int wallets = 100'000;
+constexpr int history = 4 * wallets;
 
-const std::string kLedger = fmt::format(R"(
+const std::string ledger = fmt::format(R"(
     CREATE TABLE wallet (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0), profile text NOT NULL);
     CREATE TABLE payment (wallet bigint, id bigint, merchant int NOT NULL, amount bigint NOT NULL CHECK (amount > 0),
         posted_at timestamptz NOT NULL DEFAULT now(), memo varchar(64) NOT NULL, PRIMARY KEY (wallet, id));
@@ -23,7 +23,7 @@ const std::string kLedger = fmt::format(R"(
     INSERT INTO wallet SELECT n, 10000000000, repeat('p', 400) FROM generate_series(0, {}) n;
     INSERT INTO history SELECT n / 4, n * 5000000000000, n * 7919::bigint % 10007, n % 1000, repeat('m', 48)
         FROM generate_series(0, {}) n)",
-                                        kWallets - 1, kHistory - 1);
+                                       wallets - 1, history - 1);
 
 // Takes rows and forgets them, and never waits for the log.
 class Driver final : private Client {
@@ -49,7 +49,7 @@ class Driver final : private Client {
   void sync() { require(session_.sync()); }
   void confirm() { require(session_.confirm()); }
 
-  std::string any_wallet() { return std::to_string(random_.below(kWallets)); }
+  std::string any_wallet() { return std::to_string(random_.below(wallets)); }
   std::string new_id() { return std::to_string(random_.next() >> 2 | uint64_t{1} << 40); }
 
  private:
@@ -128,7 +128,7 @@ void read_as_text(benchmark::State& state, Driver* sql, bool is_cached) {
 
 void report(benchmark::State& state, Driver* sql, std::string_view text) {
   for (auto _ : state) sql->query(text);
-  state.SetItemsProcessed(state.iterations() * kHistory);
+  state.SetItemsProcessed(state.iterations() * history);
 }
 
 void register_all(Driver* sql) {
@@ -165,7 +165,7 @@ int main(int argc, char** argv) {
     // On the second worker, so that the storage's share of the first is not counted.
     io::run_task(environment, 1, [&] {
       sql::Driver driver(*engine);
-      driver.query(sql::kLedger);
+      driver.query(sql::ledger);
       driver.confirm();
       sql::register_all(&driver);
       benchmark::RunSpecifiedBenchmarks();

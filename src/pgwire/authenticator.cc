@@ -41,12 +41,13 @@ Authenticator::Authenticator(const ServerOptions& options, const io::TlsContext*
 sql::Failure Authenticator::authenticate(Link& link, Database& database, const std::string& name,
                                          io::Deadline deadline, sql::User& user) const {
   if (tls_ != nullptr && !link.is_encrypted() && !link.socket().peer().is_loopback()) {
-    return failure(sqlstate::kInvalidAuthorizationSpecification, "this server requires TLS");
+    return failure(sqlstate::invalid_authorization_specification, "this server requires TLS");
   }
   // Even the administrator is looked up, because the read confirms that this node leads (A3).
   const Result<std::optional<sql::Account>> stored = sql::find_account(database, name);
   if (!stored.ok()) {
-    return failure(sqlstate::kCannotConnectNow, "the database is unavailable: {}", stored.status().message());
+    return failure(sqlstate::cannot_connect_now, "the database is unavailable: {}",
+                   stored.status().message());
   }
   if (!administrator_) {
     user = {name, sql::Access::administrator};
@@ -56,7 +57,7 @@ sql::Failure Authenticator::authenticate(Link& link, Database& database, const s
   const std::optional<sql::Account>& account = name == sql::administrator_name ? administrator_ : *stored;
   const Status proved = demand_proof(link, name, account ? account->password : decoy_for(name), deadline);
   if (proved.is(Code::not_permitted)) {
-    return failure(sqlstate::kInvalidPassword, R"(password authentication failed for user "{}")", name);
+    return failure(sqlstate::invalid_password, R"(password authentication failed for user "{}")", name);
   }
   if (!proved.ok()) return link_failure(proved);
   user = account.value().user;

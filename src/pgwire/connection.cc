@@ -36,7 +36,7 @@ void Connection::serve() {
 }
 
 void Connection::receive() {
-  const bool in_transaction = session_.status() != sql::TransactionStatus::kIdle;
+  const bool in_transaction = session_.status() != sql::TransactionStatus::idle;
   const auto patience =
       in_transaction ? settings_.idle_in_transaction_timeout() : settings_.idle_session_timeout();
   const Status received = link_.receive(patience.count() == 0 ? io::no_deadline : io::after(patience));
@@ -45,11 +45,11 @@ void Connection::receive() {
   } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));
   } else if (in_transaction) {
-    responder_.end(failure(sqlstate::kIdleInTransactionSessionTimeout,
+    responder_.end(failure(sqlstate::idle_in_transaction_session_timeout,
                            "terminating connection due to idle-in-transaction timeout"));
   } else {
     responder_.end(
-        failure(sqlstate::kIdleSessionTimeout, "terminating connection due to idle-session timeout"));
+        failure(sqlstate::idle_session_timeout, "terminating connection due to idle-session timeout"));
   }
 }
 
@@ -62,7 +62,7 @@ void Connection::handle(const Message& message) {
   if (message.type == 'Q') return simple_query(message.body);
   if (message.type == 'F') {
     return finish_round_trip(
-        failure(sqlstate::kFeatureNotSupported, "the function call protocol is not supported"));
+        failure(sqlstate::feature_not_supported, "the function call protocol is not supported"));
   }
 
   sql::Failure failed = step_of_extended_query(message);
@@ -92,7 +92,7 @@ sql::Failure Connection::step_of_extended_query(const Message& message) {
     case 'f':  // What was already on its way when a COPY failed.
       return nullptr;
     default:
-      responder_.end(failure(sqlstate::kProtocolViolation, "invalid frontend message type {}",
+      responder_.end(failure(sqlstate::protocol_violation, "invalid frontend message type {}",
                              static_cast<uint8_t>(message.type)));
       return nullptr;
   }

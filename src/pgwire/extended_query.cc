@@ -12,16 +12,16 @@ constexpr int max_prefetched_statements = 32;
 
 sql::Failure no_such_statement(std::string_view name) {
   if (name.empty())
-    return failure(sqlstate::kInvalidSqlStatementName, "unnamed prepared statement does not exist");
-  return failure(sqlstate::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)", name);
+    return failure(sqlstate::invalid_sql_statement_name, "unnamed prepared statement does not exist");
+  return failure(sqlstate::invalid_sql_statement_name, R"(prepared statement "{}" does not exist)", name);
 }
 
 sql::Failure no_such_portal(std::string_view name) {
-  return failure(sqlstate::kInvalidCursorName, R"(portal "{}" does not exist)", name);
+  return failure(sqlstate::invalid_cursor_name, R"(portal "{}" does not exist)", name);
 }
 
 sql::Failure too_many_names() {
-  return failure(sqlstate::kProgramLimitExceeded,
+  return failure(sqlstate::program_limit_exceeded,
                  "a connection may have at most {} prepared statements and portals", Prepared::max_names);
 }
 
@@ -33,7 +33,7 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   if (request.statement.empty()) {
     prepared_.close_statement("");
   } else if (prepared_.statement(request.statement) != nullptr) {
-    return failure(sqlstate::kDuplicatePreparedStatement, R"(prepared statement "{}" already exists)",
+    return failure(sqlstate::duplicate_prepared_statement, R"(prepared statement "{}" already exists)",
                    request.statement);
   } else if (prepared_.is_full()) {
     return too_many_names();
@@ -43,7 +43,7 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   for (const uint32_t oid : request.parameter_oids) {
     const std::optional<sql::Type> type = oid == 0 ? sql::Type() : sql::type_with_oid(oid);
     if (!type)
-      return failure(sqlstate::kFeatureNotSupported, "the parameter type with OID {} is not supported", oid);
+      return failure(sqlstate::feature_not_supported, "the parameter type with OID {} is not supported", oid);
     types.push_back(*type);
   }
   std::shared_ptr<sql::Statement> statement;
@@ -63,7 +63,7 @@ sql::Failure ExtendedQuery::bind(Bytes body) {
   if (sql::Failure failed = session_.bind(*statement, bind_.parameters, portal.portal)) return failed;
   const sql::ResultColumns& columns = portal.portal.columns();
   if (columns && !bind_.result_formats.suit(columns->size())) {
-    return failure(sqlstate::kProtocolViolation,
+    return failure(sqlstate::protocol_violation,
                    "bind message has {} result formats but query has {} columns",
                    bind_.result_formats.codes.size(), columns->size());
   }
@@ -75,13 +75,13 @@ sql::Failure ExtendedQuery::bind(Bytes body) {
 
 sql::Failure ExtendedQuery::check_bindable(const sql::Statement& statement) {
   if (bind_.parameters.size() != statement.parameter_types().size()) {
-    return failure(sqlstate::kProtocolViolation,
+    return failure(sqlstate::protocol_violation,
                    R"(bind message supplies {} parameters, but prepared statement "{}" requires {})",
                    bind_.parameters.size(), bind_.statement, statement.parameter_types().size());
   }
   if (bind_.portal.empty()) return nullptr;
   if (live_portal(bind_.portal) != nullptr) {
-    return failure(sqlstate::kDuplicateCursor, R"(portal "{}" already exists)", bind_.portal);
+    return failure(sqlstate::duplicate_cursor, R"(portal "{}" already exists)", bind_.portal);
   }
   return prepared_.is_full() ? too_many_names() : nullptr;
 }

@@ -5,21 +5,21 @@ namespace spillway::pgwire {
 namespace sqlstate = sql::sqlstate;
 
 sql::Failure malformed(std::string_view message_name) {
-  return failure(sqlstate::kProtocolViolation, "malformed {} message", message_name);
+  return failure(sqlstate::protocol_violation, "malformed {} message", message_name);
 }
 
 sql::Failure link_failure(const Status& status) {
   switch (status.code()) {
     case Code::cancelled:
-      return failure(sqlstate::kAdminShutdown, "terminating connection because this node no longer leads");
+      return failure(sqlstate::admin_shutdown, "terminating connection because this node no longer leads");
     case Code::invalid_argument:
-      return failure(sqlstate::kProtocolViolation, "{}", status.message());
+      return failure(sqlstate::protocol_violation, "{}", status.message());
     case Code::too_large:
-      return failure(sqlstate::kProgramLimitExceeded, "{}", status.message());
+      return failure(sqlstate::program_limit_exceeded, "{}", status.message());
     case Code::overloaded:
-      return failure(sqlstate::kOutOfMemory, "{}", status.message());
+      return failure(sqlstate::out_of_memory, "{}", status.message());
     default:
-      return failure(sqlstate::kConnectionFailure, "{}", status.message());
+      return failure(sqlstate::connection_failure, "{}", status.message());
   }
 }
 

@@ -37,7 +37,7 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
   Link link(std::move(socket), large_message_budget_, options_);
   const sql::Failure refusal = admit(link, engine);
   if (!refusal) return;
-  (refusal->state == sqlstate::kInvalidPassword ? wrong_passwords_ : other_refusals_).add();
+  (refusal->state == sqlstate::invalid_password ? wrong_passwords_ : other_refusals_).add();
   log_refusal(link.socket().peer(), *refusal);
   link.replies().report(Severity::fatal, *refusal);
   link.send_replies().ignore();
@@ -51,7 +51,7 @@ sql::Failure Reception::admit(Link& link, sql::Engine* engine) {
     sessions_.cancel(*key);
     return nullptr;
   }
-  if (engine == nullptr) return failure(sqlstate::kCannotConnectNow, "this node is a standby");
+  if (engine == nullptr) return failure(sqlstate::cannot_connect_now, "this node is a standby");
 
   const auto& startup = std::get<Startup>(*greeting);
   sql::User user;
@@ -68,7 +68,7 @@ sql::Failure Reception::admit(Link& link, sql::Engine* engine) {
 sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings settings) {
   const std::optional<CancelKey> key = sessions_.enter();
   if (!key) {
-    return failure(sqlstate::kTooManyConnections, "too many clients: the limit is {}",
+    return failure(sqlstate::too_many_connections, "too many clients: the limit is {}",
                    options_.max_connections);
   }
   logins_.add();
@@ -81,8 +81,8 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
 
 // Says nothing that the client sent, since a password is easily typed in place of a name.
 void Reception::log_refusal(const io::Address& peer, const sql::SqlError& refusal) {
-  const bool wrong_password = refusal.state == sqlstate::kInvalidPassword;
-  if (!wrong_password && refusal.state != sqlstate::kTooManyConnections) return;
+  const bool wrong_password = refusal.state == sqlstate::invalid_password;
+  if (!wrong_password && refusal.state != sqlstate::too_many_connections) return;
   if (io::now() < quiet_until_.load()) return;
   quiet_until_ = io::after(std::chrono::seconds(1));
   spdlog::warn(

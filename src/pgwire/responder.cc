@@ -12,7 +12,7 @@ namespace sqlstate = sql::sqlstate;
 constexpr auto copy_poll_interval = std::chrono::milliseconds(100);
 
 bool leaves_commit_in_doubt(const sql::SqlError& error) {
-  return error.state == sqlstate::kTransactionResolutionUnknown;
+  return error.state == sqlstate::transaction_resolution_unknown;
 }
 
 }  // namespace
@@ -49,7 +49,7 @@ void Responder::send_error(sql::Failure error) {
   }
   // What failed because the server is standing down has a misleading error of its own.
   if (io::is_cancelled()) end(link_failure(Status(Code::cancelled, "")));
-  if (has_ended() || error->state == sqlstate::kAdminShutdown) return end(std::move(error));
+  if (has_ended() || error->state == sqlstate::admin_shutdown) return end(std::move(error));
   session_->fail();
   replies_.report(Severity::error, *error);
   // The second attempt confirms nothing, so it cannot be refused.
@@ -131,7 +131,7 @@ bool Responder::awaits_answer() const {
 }
 
 void Responder::notice(sql::NoticeLevel level, const sql::SqlError& notice) {
-  const bool is_warning = level == sql::NoticeLevel::kWarning;
+  const bool is_warning = level == sql::NoticeLevel::warning;
   const std::string least = settings_.show("client_min_messages");
   if (least == "error" || (least == "warning" && !is_warning)) return;
   replies_.report(is_warning ? Severity::warning : Severity::notice, notice);
@@ -161,12 +161,12 @@ std::optional<Bytes> Responder::read_copy_data() {
     case 'c':
       return std::nullopt;
     case 'f':
-      sql::fail(sqlstate::kQueryCanceled, "COPY from stdin failed: {}", message->body);
+      sql::fail(sqlstate::query_canceled, "COPY from stdin failed: {}", message->body);
     case 'H':
     case 'S':  // Drivers send these before they know that the statement is a COPY.
       return Bytes();
     default:
-      end_and_throw(failure(sqlstate::kProtocolViolation,
+      end_and_throw(failure(sqlstate::protocol_violation,
                             "unexpected message type 0x{:02X} during COPY from stdin",
                             static_cast<uint8_t>(message->type)));
   }

@@ -65,7 +65,7 @@ TEST(Slices, AChangedSliceWhoseNodeHasDiedIsWidenedFromStorage) {
 
 TEST(Slices, APageThatIsCreatedWhileItsSliceIsOnTheWayCanStillBeRead) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
-    rig.pool().prefetch(cold_page, Need::key("kB"));
+    rig.pool().prefetch(cold_page, Need::key("b"));
     ASSERT_OK(rig.pool().create(cold_page, io::no_deadline));
     EXPECT_OK(rig.pages().check_whole(cold_page));
   });

@@ -10,7 +10,7 @@ namespace {
 
 using namespace sql;
 
-constexpr Bytes kSelect = "SELECT ";
+constexpr Bytes select_keyword = "SELECT ";
 
 bool is_value(const std::string& outcome) { return outcome.find("::") != std::string::npos; }
 
@@ -18,23 +18,23 @@ void check_normalized(const std::string& select, const std::string& expected) {
   Normalizer normalizer;
   if (!normalizer.normalize(select)) return;
   const std::string outcome =
-      evaluate_sql(normalizer.text().substr(kSelect.size()),
+      evaluate_sql(normalizer.text().substr(select_keyword.size()),
                    {.parameter_types = normalizer.types(), .parameters = normalizer.literals()});
   CHECK(!is_value(outcome) ||
-        (is_value(expected) ? outcome == expected : expected != sqlstate::kSyntaxError.code));
+        (is_value(expected) ? outcome == expected : expected != sqlstate::syntax_error.code));
 }
 
 void check_deparsed(const std::string& select, const std::string& expected) try {
   const ParseTree tree(select);
   CHECK(evaluate_sql(deparse_expression(*first_output(tree))) == expected);
 } catch (const SqlError& error) {
-  CHECK(error.state == sqlstate::kFeatureNotSupported);
+  CHECK(error.state == sqlstate::feature_not_supported);
 }
 
 }  // namespace
 
 void fuzz(Bytes input) {
-  const std::string select = std::string(kSelect).append(input);
+  const std::string select = std::string(select_keyword).append(input);
   const std::string outcome = evaluate_sql(input);
   check_normalized(select, outcome);
   if (is_value(outcome)) check_deparsed(select, outcome);

@@ -7,8 +7,8 @@
 namespace spillway::sql {
 namespace {
 
-constexpr ObjectId kIdCounter{0};
-constexpr int64_t kFirstUserOid = 16384;  // Clients take lower ones for PostgreSQL's own objects.
+constexpr ObjectId id_counter{0};
+constexpr int64_t first_user_oid = 16384;  // Clients take lower ones for PostgreSQL's own objects.
 
 void for_each_record(Transaction& transaction, RecordKind kind,
                      absl::FunctionRef<void(ObjectId, Bytes)> visit) {
@@ -25,23 +25,23 @@ Catalog::Catalog(Database& database) : database_(database) {
   or_fail(transaction.begin({.isolation = Isolation::read_committed}));
 
   std::map<ObjectId, Int128> unclaimed;
-  for_each_record(transaction, RecordKind::kCounter,
+  for_each_record(transaction, RecordKind::counter,
                   [&](ObjectId id, Bytes record) { unclaimed[id] = decode_counter(record); });
   const auto claim = [&](ObjectId id, int64_t first) {
     const auto stored = unclaimed.extract(id);
     return std::make_shared<Counter>(database, id, stored ? stored.mapped() : first);
   };
-  ids_ = claim(kIdCounter, kFirstUserOid);
+  ids_ = claim(id_counter, first_user_oid);
 
   Tables tables;
-  for_each_record(transaction, RecordKind::kTable, [&](ObjectId id, Bytes record) {
+  for_each_record(transaction, RecordKind::table, [&](ObjectId id, Bytes record) {
     tables[id] = std::make_shared<Table>(decode_table(record, claim));
   });
 
   // Counters are written outside transactions, so DROP and ROLLBACK leave theirs behind. Tidying
   // them must not keep a database whose log is full from serving reads.
   for (const auto& [id, next] : unclaimed)
-    transaction.erase(first_tree, record_key(RecordKind::kCounter, id)).ignore();
+    transaction.erase(first_tree, record_key(RecordKind::counter, id)).ignore();
   transaction.commit().ignore();
 
   current_ = make_schema(std::move(tables));
@@ -73,7 +73,7 @@ void Catalog::publish(const TableChanges& changes) {
 
 ObjectId Catalog::new_id() {
   const Int128 id = ids_->take();
-  if (id > INT32_MAX) fail(sqlstate::kProgramLimitExceeded, "the database has run out of object ids");
+  if (id > INT32_MAX) fail(sqlstate::program_limit_exceeded, "the database has run out of object ids");
   return static_cast<ObjectId>(id);
 }
 

@@ -33,13 +33,13 @@ std::shared_ptr<const Table> CatalogView::lock_owner(std::string_view name, Lock
 
 void CatalogView::store(Table table) {
   const ObjectId id = table.id;
-  or_fail(transaction_.put(first_tree, record_key(RecordKind::kTable, id), encode_table(table)));
+  or_fail(transaction_.put(first_tree, record_key(RecordKind::table, id), encode_table(table)));
   changes_[id] = std::make_shared<Table>(std::move(table));
   rebuild();
 }
 
 void CatalogView::remove(const Table& table) {
-  or_fail(transaction_.erase(first_tree, record_key(RecordKind::kTable, table.id)));
+  or_fail(transaction_.erase(first_tree, record_key(RecordKind::table, table.id)));
   changes_[table.id] = nullptr;
   rebuild();
 }

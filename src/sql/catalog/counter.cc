@@ -30,7 +30,7 @@ void Counter::reserve_block(int64_t step) {
   held.unlock();
   store(end);
   held.lock();
-  reserved_ = std::exchange(block_, std::min(2 * block_, kLargestBlock));
+  reserved_ = std::exchange(block_, std::min(2 * block_, largest_block));
 }
 
 void Counter::restart_at(Int128 next) {
@@ -41,14 +41,14 @@ void Counter::restart_at(Int128 next) {
   store(next);
   held.lock();
   next_ = next;
-  block_ = kFirstBlock;
+  block_ = first_block;
 }
 
 void Counter::store(Int128 next_after_crash) {
   Transaction transaction(database_);
   or_fail(transaction.begin({.isolation = Isolation::read_committed}));
   or_fail(
-      transaction.put(first_tree, record_key(RecordKind::kCounter, id_), encode_counter(next_after_crash)));
+      transaction.put(first_tree, record_key(RecordKind::counter, id_), encode_counter(next_after_crash)));
   const Status committed = transaction.commit();
   // Whatever became of this commit, the client's own transaction has not been committed.
   if (committed.is(Code::outcome_unknown)) fail(Status(Code::unavailable, std::string(committed.message())));

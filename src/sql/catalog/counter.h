@@ -29,8 +29,8 @@ class Counter {
 
  private:
   // Blocks begin small, so that a quiet sequence has small gaps, and grow so that a busy one seldom waits.
-  static constexpr int64_t kFirstBlock = 32;
-  static constexpr int64_t kLargestBlock = 1 << 16;
+  static constexpr int64_t first_block = 32;
+  static constexpr int64_t largest_block = 1 << 16;
 
   void reserve_block(int64_t step);
   void store(Int128 next_after_crash);
@@ -39,7 +39,7 @@ class Counter {
   const ObjectId id_;
 
   io::Mutex storing_;
-  int64_t block_ = kFirstBlock;
+  int64_t block_ = first_block;
 
   Latch latch_;
   Int128 next_;

@@ -3,7 +3,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr SqlState kSnapshotTooOld{"72000"};
+constexpr SqlState snapshot_too_old{"72000"};
 
 SqlError with_detail(SqlState state, std::string message, const Status& status) {
   SqlError error(state, std::move(message));
@@ -14,30 +14,30 @@ SqlError with_detail(SqlState state, std::string message, const Status& status) 
 SqlState state_for(Code code) {
   switch (code) {
     case Code::lock_unavailable:
-      return sqlstate::kLockNotAvailable;
+      return sqlstate::lock_not_available;
     case Code::outcome_unknown:
-      return sqlstate::kTransactionResolutionUnknown;
+      return sqlstate::transaction_resolution_unknown;
     case Code::overloaded:
     case Code::unavailable:
-      return sqlstate::kInsufficientResources;
+      return sqlstate::insufficient_resources;
     case Code::disk_full:
-      return sqlstate::kDiskFull;
+      return sqlstate::disk_full;
     case Code::too_large:
-      return sqlstate::kProgramLimitExceeded;
+      return sqlstate::program_limit_exceeded;
     case Code::fenced:
-      return sqlstate::kAdminShutdown;
+      return sqlstate::admin_shutdown;
     case Code::read_only:
-      return sqlstate::kReadOnlySqlTransaction;
+      return sqlstate::read_only_sql_transaction;
     case Code::snapshot_too_old:
-      return kSnapshotTooOld;
+      return snapshot_too_old;
     case Code::not_permitted:
-      return sqlstate::kInsufficientPrivilege;
+      return sqlstate::insufficient_privilege;
     case Code::corrupt:
-      return sqlstate::kDataCorrupted;
+      return sqlstate::data_corrupted;
     case Code::io_error:
-      return sqlstate::kIoError;
+      return sqlstate::io_error;
     default:
-      return sqlstate::kInternalError;
+      return sqlstate::internal_error;
   }
 }
 
@@ -46,14 +46,14 @@ SqlState state_for(Code code) {
 SqlError to_sql_error(const Status& status) {
   switch (status.code()) {
     case Code::conflict:
-      return with_detail(sqlstate::kSerializationFailure,
+      return with_detail(sqlstate::serialization_failure,
                          "could not serialize access due to concurrent update", status);
     case Code::deadlock:
-      return with_detail(sqlstate::kDeadlockDetected, "deadlock detected", status);
+      return with_detail(sqlstate::deadlock_detected, "deadlock detected", status);
     case Code::cancelled:
-      return {sqlstate::kQueryCanceled, "canceling statement due to user request"};
+      return {sqlstate::query_canceled, "canceling statement due to user request"};
     case Code::timed_out:
-      return with_detail(sqlstate::kQueryCanceled, "canceling statement due to statement timeout", status);
+      return with_detail(sqlstate::query_canceled, "canceling statement due to statement timeout", status);
     default:
       return {state_for(status.code()), std::string(status.message())};
   }

@@ -7,10 +7,10 @@
 namespace spillway::sql {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t format_version = 1;
 
 void finish(const Decoder& decoder) {
-  if (!decoder.ok() || !decoder.at_end()) fail(sqlstate::kDataCorrupted, "a catalog record is malformed");
+  if (!decoder.ok() || !decoder.at_end()) fail(sqlstate::data_corrupted, "a catalog record is malformed");
 }
 
 template <typename Item, typename Put>
@@ -97,7 +97,7 @@ ObjectId id_in_record_key(Bytes key) {
 }
 
 std::string name_key(std::string_view name) {
-  return static_cast<char>(RecordKind::kName) + std::string(name);
+  return static_cast<char>(RecordKind::name) + std::string(name);
 }
 
 std::string encode_counter(Int128 next) {
@@ -117,7 +117,7 @@ Int128 decode_counter(Bytes record) {
 std::string encode_table(const Table& table) {
   std::string record;
   Encoder out(record);
-  out.put(kFormatVersion).put(table.id).put_sized(table.name).put(table.tree);
+  out.put(format_version).put(table.id).put_sized(table.name).put(table.tree);
   put_list(out, table.columns, put_column);
   put_list(out, table.indexes, put_index);
   put_list(out, table.checks, put_check);
@@ -127,9 +127,9 @@ std::string encode_table(const Table& table) {
 
 Table decode_table(Bytes record, CounterSource counters) {
   Decoder in(record);
-  if (const auto version = in.get<uint8_t>(); version != kFormatVersion) {
-    fail(sqlstate::kDataCorrupted, "the catalog has format {}, and this program reads {}", version,
-         kFormatVersion);
+  if (const auto version = in.get<uint8_t>(); version != format_version) {
+    fail(sqlstate::data_corrupted, "the catalog has format {}, and this program reads {}", version,
+         format_version);
   }
   Table table{.id = in.get<ObjectId>(),
               .name = get_string(in),

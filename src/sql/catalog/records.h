@@ -11,7 +11,7 @@
 namespace spillway::sql {
 
 // The first byte of a key. Users have 'u'.
-enum class RecordKind : char { kCounter = 'c', kName = 'n', kTable = 't' };
+enum class RecordKind : char { counter = 'c', name = 'n', table = 't' };
 
 std::string record_key(RecordKind kind, ObjectId id);
 ObjectId id_in_record_key(Bytes key);

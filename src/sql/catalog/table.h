@@ -21,7 +21,7 @@ class Counter;
 // Names a table, an index, a check or a counter, and is never used again. Clients see it as an OID.
 enum class ObjectId : uint32_t {};
 
-inline constexpr size_t kMaxColumns = 1600;
+inline constexpr size_t max_columns = 1600;
 
 // The sequence of a serial or identity column.
 struct Sequence {
@@ -33,14 +33,14 @@ struct Sequence {
   std::shared_ptr<Counter> counter;
 };
 
-enum class Identity : uint8_t { kNone, kAlways, kByDefault };
+enum class Identity : uint8_t { none, always, by_default };
 
 struct Column {
   std::string name;
   Type type;
   bool not_null = false;
   std::string default_text;  // SQL; empty if there is no default, and for an identity column.
-  Identity identity = Identity::kNone;
+  Identity identity = Identity::none;
   std::optional<Sequence> sequence;
   // For a column that ADD COLUMN made: its stored form in the rows that were already there.
   std::string backfill;
@@ -52,16 +52,16 @@ struct IndexColumn {
   bool nulls_first = false;
 };
 
-enum class IndexKind : uint8_t { kPrimaryKey, kUniqueConstraint, kUnique, kPlain };
+enum class IndexKind : uint8_t { primary_key, unique_constraint, unique, plain };
 
 struct Index {
-  bool is_primary() const { return kind == IndexKind::kPrimaryKey; }
-  bool is_unique() const { return kind != IndexKind::kPlain; }
-  bool is_constraint() const { return is_primary() || kind == IndexKind::kUniqueConstraint; }
+  bool is_primary() const { return kind == IndexKind::primary_key; }
+  bool is_unique() const { return kind != IndexKind::plain; }
+  bool is_constraint() const { return is_primary() || kind == IndexKind::unique_constraint; }
 
   ObjectId id{};
   std::string name;  // Also that of its constraint.
-  IndexKind kind = IndexKind::kPlain;
+  IndexKind kind = IndexKind::plain;
   TreeId tree{};  // For the primary key, the table's own.
   std::vector<IndexColumn> columns;
 };

@@ -9,10 +9,10 @@ namespace {
 void skip_header(Decoder& decoder) {
   const Bytes signature = decoder.get_raw(CopyFormat::binary_signature.size());
   if (decoder.ok() && signature != CopyFormat::binary_signature) {
-    fail(sqlstate::kBadCopyFileFormat, "COPY file signature not recognized");
+    fail(sqlstate::bad_copy_file_format, "COPY file signature not recognized");
   }
   if (get_big_endian<uint32_t>(decoder) >> 16 != 0) {
-    fail(sqlstate::kBadCopyFileFormat, "unrecognized critical flags in COPY file header");
+    fail(sqlstate::bad_copy_file_format, "unrecognized critical flags in COPY file header");
   }
   decoder.get_raw(get_big_endian<uint32_t>(decoder));
 }
@@ -26,15 +26,15 @@ std::optional<size_t> BinaryCopyDecoder::decode_row(Bytes input) {
 
   const auto count = get_big_endian<int16_t>(decoder);
   if (count == -1) {
-    if (!decoder.at_end()) fail(sqlstate::kBadCopyFileFormat, "received copy data after EOF marker");
+    if (!decoder.at_end()) fail(sqlstate::bad_copy_file_format, "received copy data after EOF marker");
     return std::nullopt;
   }
   if (decoder.ok() && count != std::ssize(format_.columns)) {
-    fail(sqlstate::kBadCopyFileFormat, "row field count is {}, expected {}", count, format_.columns.size());
+    fail(sqlstate::bad_copy_file_format, "row field count is {}, expected {}", count, format_.columns.size());
   }
   decode_fields(decoder);
   if (!decoder.ok()) {
-    if (finished_) fail(sqlstate::kBadCopyFileFormat, "unexpected EOF in COPY data");
+    if (finished_) fail(sqlstate::bad_copy_file_format, "unexpected EOF in COPY data");
     return std::nullopt;
   }
   past_header_ = true;
@@ -44,7 +44,7 @@ std::optional<size_t> BinaryCopyDecoder::decode_row(Bytes input) {
 void BinaryCopyDecoder::decode_fields(Decoder& decoder) {
   while (decoder.ok() && fields_.size() < format_.columns.size()) {
     const auto size = get_big_endian<int32_t>(decoder);
-    if (size < -1) fail(sqlstate::kBadCopyFileFormat, "invalid field size");
+    if (size < -1) fail(sqlstate::bad_copy_file_format, "invalid field size");
     fields_.push_back(size == -1 ? CopyField() : decoder.get_raw(size));
   }
 }

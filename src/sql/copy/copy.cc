@@ -151,9 +151,9 @@ std::vector<size_t> listed_columns(const PgQuery__CopyStmt& statement, const Tab
     const std::string_view name = string_of(*item);
     const std::optional<size_t> column = table.find_column(name);
     if (!column)
-      fail(sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", name, table.name);
+      fail(sqlstate::undefined_column, R"(column "{}" of relation "{}" does not exist)", name, table.name);
     if (std::ranges::count(columns, *column) > 0) {
-      fail(sqlstate::kDuplicateColumn, R"(column "{}" specified more than once)", name);
+      fail(sqlstate::duplicate_column, R"(column "{}" specified more than once)", name);
     }
     columns.push_back(*column);
   }

@@ -16,7 +16,7 @@ void CopyDecoder::append(Bytes piece) {
   if (ended_) return;
   buffer_.erase(0, std::exchange(consumed_, 0));
   if (buffer_.size() > max_row_bytes) {
-    fail(sqlstate::kProgramLimitExceeded, "a row of COPY data is longer than {} bytes", max_row_bytes);
+    fail(sqlstate::program_limit_exceeded, "a row of COPY data is longer than {} bytes", max_row_bytes);
   }
   buffer_.append(piece);
 }
@@ -39,10 +39,10 @@ bool CopyDecoder::next() {
 
 void CopyDecoder::check_field_count() const {
   if (fields_.size() > format_.columns.size()) {
-    fail(sqlstate::kBadCopyFileFormat, "extra data after last expected column");
+    fail(sqlstate::bad_copy_file_format, "extra data after last expected column");
   }
   if (fields_.size() < format_.columns.size()) {
-    fail(sqlstate::kBadCopyFileFormat, R"(missing data for column "{}")",
+    fail(sqlstate::bad_copy_file_format, R"(missing data for column "{}")",
          format_.columns[fields_.size()].name);
   }
 }
@@ -51,7 +51,7 @@ void CopyDecoder::check_header() const {
   check_field_count();
   for (size_t i = 0; i < fields_.size(); ++i) {
     if (fields_[i] != format_.columns[i].name) {
-      fail(sqlstate::kBadCopyFileFormat, R"(column name mismatch in header line field {}: expected "{}")",
+      fail(sqlstate::bad_copy_file_format, R"(column name mismatch in header line field {}: expected "{}")",
            i + 1, format_.columns[i].name);
     }
   }

@@ -18,7 +18,7 @@ class Options {
   explicit Options(NodeList list) {
     for (const Node* node : list) {
       if (!arguments_.emplace(node->def_elem->defname, node->def_elem->arg).second) {
-        fail(sqlstate::kSyntaxError, "conflicting or redundant options");
+        fail(sqlstate::syntax_error, "conflicting or redundant options");
       }
     }
   }
@@ -32,7 +32,7 @@ class Options {
   std::optional<std::string> take_text(std::string_view name) {
     const auto argument = take(name);
     if (!argument) return std::nullopt;
-    if (*argument == nullptr) fail(sqlstate::kSyntaxError, "{} requires a parameter", name);
+    if (*argument == nullptr) fail(sqlstate::syntax_error, "{} requires a parameter", name);
     return text_of(**argument);
   }
 
@@ -47,7 +47,7 @@ class Options {
   char take_character(std::string_view name, char otherwise) {
     const std::string text = take_text(name).value_or(std::string(1, otherwise));
     if (text.size() != 1)
-      fail(sqlstate::kFeatureNotSupported, "COPY {} must be a single one-byte character", name);
+      fail(sqlstate::feature_not_supported, "COPY {} must be a single one-byte character", name);
     return text[0];
   }
 
@@ -59,7 +59,7 @@ class Options {
 
   void check_all_taken() const {
     if (!arguments_.empty())
-      fail(sqlstate::kSyntaxError, R"(option "{}" not recognized)", arguments_.begin()->first);
+      fail(sqlstate::syntax_error, R"(option "{}" not recognized)", arguments_.begin()->first);
   }
 
  private:
@@ -77,15 +77,15 @@ Kind take_kind(Options& options) {
   if (name == "text") return Kind::text;
   if (name == "csv") return Kind::csv;
   if (name == "binary") return Kind::binary;
-  fail(sqlstate::kInvalidParameterValue, R"(COPY format "{}" not recognized)", name);
+  fail(sqlstate::invalid_parameter_value, R"(COPY format "{}" not recognized)", name);
 }
 
 CopyFormat::Header take_header(Options& options, bool is_from) {
   const std::string word = options.take_switch("header");
   if (word == "false") return CopyFormat::Header::absent;
   if (word == "true") return CopyFormat::Header::present;
-  if (word != "match") fail(sqlstate::kSyntaxError, R"(header requires a Boolean value or "match")");
-  if (!is_from) fail(sqlstate::kFeatureNotSupported, R"(cannot use "match" with HEADER in COPY TO)");
+  if (word != "match") fail(sqlstate::syntax_error, R"(header requires a Boolean value or "match")");
+  if (!is_from) fail(sqlstate::feature_not_supported, R"(cannot use "match" with HEADER in COPY TO)");
   return CopyFormat::Header::must_match;
 }
 
@@ -99,12 +99,13 @@ void take_columns(Options& options, std::string_view name, bool CopyFormat::Colu
     return;
   }
   if (kind != PG_QUERY__NODE__NODE_LIST) {
-    fail(sqlstate::kInvalidParameterValue, R"(argument to option "{}" must be a list of column names)", name);
+    fail(sqlstate::invalid_parameter_value, R"(argument to option "{}" must be a list of column names)",
+         name);
   }
   for (const Node* item : items_of(**argument)) {
     const auto column = std::ranges::find(format.columns, string_of(*item), &CopyFormat::Column::name);
     if (column == format.columns.end()) {
-      fail(sqlstate::kInvalidColumnReference, R"({} column "{}" not referenced by COPY)", name,
+      fail(sqlstate::invalid_column_reference, R"({} column "{}" not referenced by COPY)", name,
            string_of(*item));
     }
     (*column).*flag = true;
@@ -119,17 +120,17 @@ void check_unambiguous(const CopyFormat& format) {
   const char delimiter = format.delimiter;
   const bool means_an_escape = delimiter == '\\' || delimiter == '.' || absl::ascii_islower(delimiter) ||
                                absl::ascii_isdigit(delimiter);
-  refuse_if(delimiter == '\n' || delimiter == '\r', sqlstate::kInvalidParameterValue,
+  refuse_if(delimiter == '\n' || delimiter == '\r', sqlstate::invalid_parameter_value,
             "delimiter cannot be newline or carriage return");
-  refuse_if(format.null.find_first_of("\r\n") != std::string::npos, sqlstate::kInvalidParameterValue,
+  refuse_if(format.null.find_first_of("\r\n") != std::string::npos, sqlstate::invalid_parameter_value,
             "null representation cannot use newline or carriage return");
-  refuse_if(!csv && means_an_escape, sqlstate::kInvalidParameterValue,
+  refuse_if(!csv && means_an_escape, sqlstate::invalid_parameter_value,
             "delimiter cannot be a backslash, a period, a digit or a lower-case letter");
-  refuse_if(csv && delimiter == format.quote, sqlstate::kInvalidParameterValue,
+  refuse_if(csv && delimiter == format.quote, sqlstate::invalid_parameter_value,
             "delimiter and quote must be different");
-  refuse_if(format.null.find(delimiter) != std::string::npos, sqlstate::kFeatureNotSupported,
+  refuse_if(format.null.find(delimiter) != std::string::npos, sqlstate::feature_not_supported,
             "delimiter must not appear in the NULL specification");
-  refuse_if(csv && format.null.find(format.quote) != std::string::npos, sqlstate::kFeatureNotSupported,
+  refuse_if(csv && format.null.find(format.quote) != std::string::npos, sqlstate::feature_not_supported,
             "quote character must not appear in the NULL specification");
 }
 
@@ -142,17 +143,17 @@ CopyFormat copy_format_of(const PgQuery__CopyStmt& statement, std::span<const st
 
   const bool csv = format.kind == Kind::csv;
   if (format.kind == Kind::binary) {
-    options.refuse({"delimiter", "null"}, sqlstate::kSyntaxError, "in BINARY mode");
+    options.refuse({"delimiter", "null"}, sqlstate::syntax_error, "in BINARY mode");
     if (format.header != CopyFormat::Header::absent) unsupported("HEADER in BINARY mode");
   }
   if (!csv) {
     options.refuse({"quote", "escape", "force_quote", "force_null", "force_not_null"},
-                   sqlstate::kFeatureNotSupported, "outside CSV mode");
+                   sqlstate::feature_not_supported, "outside CSV mode");
   }
   if (statement.is_from) {
-    options.refuse({"force_quote"}, sqlstate::kFeatureNotSupported, "with COPY FROM");
+    options.refuse({"force_quote"}, sqlstate::feature_not_supported, "with COPY FROM");
   } else {
-    options.refuse({"force_null", "force_not_null"}, sqlstate::kFeatureNotSupported, "with COPY TO");
+    options.refuse({"force_null", "force_not_null"}, sqlstate::feature_not_supported, "with COPY TO");
   }
 
   format.delimiter = options.take_character("delimiter", csv ? ',' : '\t');
@@ -164,7 +165,7 @@ CopyFormat copy_format_of(const PgQuery__CopyStmt& statement, std::span<const st
   take_columns(options, "force_not_null", &CopyFormat::Column::force_not_null, format);
   // FREEZE spares PostgreSQL a later vacuum. Our rows never need one.
   if (const std::string word = options.take_switch("freeze"); word != "true" && word != "false") {
-    fail(sqlstate::kSyntaxError, "freeze requires a Boolean value");
+    fail(sqlstate::syntax_error, "freeze requires a Boolean value");
   }
   const std::string encoding = absl::AsciiStrToLower(options.take_text("encoding").value_or("utf8"));
   if (encoding != "utf8" && encoding != "utf-8") unsupported("COPY in an encoding other than UTF8");

@@ -34,7 +34,7 @@ char take_escaped(Bytes& rest) {
   if (const auto octal = take_number(rest, 3, 8)) return *octal;
   const char letter = take(rest);
   if (letter == 'x') return take_number(rest, 2, 16).value_or('x');
-  if (letter == '.') fail(sqlstate::kBadCopyFileFormat, "end-of-copy marker corrupt");
+  if (letter == '.') fail(sqlstate::bad_copy_file_format, "end-of-copy marker corrupt");
   const size_t control = Bytes("bfnrtv").find(letter);
   return control == Bytes::npos ? letter : "\b\f\n\r\t\v"[control];
 }
@@ -46,7 +46,7 @@ bool ends_in_escape(Bytes text, bool begins_escaped) {
 }
 
 [[noreturn]] void stray_carriage_return() {
-  SqlError error(sqlstate::kBadCopyFileFormat, "literal carriage return found in data");
+  SqlError error(sqlstate::bad_copy_file_format, "literal carriage return found in data");
   error.hint = R"(Write it as \r, or in CSV quote the field.)";
   throw error;
 }
@@ -76,7 +76,7 @@ Bytes LineCopyDecoder::without_carriage_return(Bytes line) {
   const bool has_one = line.ends_with('\r') && !protects_next_byte(line.substr(0, line.size() - 1));
   if (has_one != has_carriage_returns_.value_or(has_one)) {
     if (has_one) stray_carriage_return();
-    fail(sqlstate::kBadCopyFileFormat, "literal newline found in data");
+    fail(sqlstate::bad_copy_file_format, "literal newline found in data");
   }
   has_carriage_returns_ = has_one;
   return line.substr(0, line.size() - (has_one ? 1 : 0));
@@ -169,7 +169,7 @@ void CsvCopyDecoder::unquote(Bytes& rest) {
       scratch_ += byte;
     }
   }
-  fail(sqlstate::kBadCopyFileFormat, "unterminated CSV quoted field");
+  fail(sqlstate::bad_copy_file_format, "unterminated CSV quoted field");
 }
 
 void CsvCopyDecoder::add_field(Bytes content, bool quoted) {

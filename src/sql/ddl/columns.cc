@@ -10,14 +10,14 @@
 namespace spillway::sql {
 namespace {
 
-constexpr std::string_view kSystemColumns[] = {"tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"};
+constexpr std::string_view system_columns[] = {"tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"};
 
 std::optional<TypeId> serial_type(const PgQuery__TypeName& type) {
   if (type.n_names != 1) return std::nullopt;
   const std::string_view name = string_of(*type.names[0]);
-  if (name == "smallserial" || name == "serial2") return TypeId::kInt2;
-  if (name == "serial" || name == "serial4") return TypeId::kInt4;
-  if (name == "bigserial" || name == "serial8") return TypeId::kInt8;
+  if (name == "smallserial" || name == "serial2") return TypeId::int2;
+  if (name == "serial" || name == "serial4") return TypeId::int4;
+  if (name == "bigserial" || name == "serial8") return TypeId::int8;
   return std::nullopt;
 }
 
@@ -26,12 +26,12 @@ int64_t integer_of(const Node& number) {
   int64_t wide = 0;
   if (number.node_case == PG_QUERY__NODE__NODE_FLOAT && absl::SimpleAtoi(number.float_->fval, &wide))
     return wide;
-  fail(sqlstate::kInvalidTextRepresentation, "an option of a sequence must be a bigint");
+  fail(sqlstate::invalid_text_representation, "an option of a sequence must be a bigint");
 }
 
 Sequence read_sequence(Type type, NodeList options) {
   if (!is_integer(type))
-    fail(sqlstate::kInvalidParameterValue, "identity column type must be smallint, integer, or bigint");
+    fail(sqlstate::invalid_parameter_value, "identity column type must be smallint, integer, or bigint");
   std::map<std::string_view, int64_t> given;
   for (const Node* node : options) {
     const PgQuery__DefElem& option = *node->def_elem;
@@ -40,7 +40,7 @@ Sequence read_sequence(Type type, NodeList options) {
       unsupported(fmt::format("the sequence option {}", name));
     }
     if (option.arg != nullptr && !given.emplace(name, integer_of(*option.arg)).second) {
-      fail(sqlstate::kSyntaxError, "conflicting or redundant options");
+      fail(sqlstate::syntax_error, "conflicting or redundant options");
     }
   }
   const auto option = [&](std::string_view name, int64_t otherwise) {
@@ -53,10 +53,10 @@ Sequence read_sequence(Type type, NodeList options) {
   sequence.minimum = option("minvalue", rises ? 1 : -largest - 1);
   sequence.maximum = option("maxvalue", rises ? largest : -1);
   sequence.start = option("start", rises ? sequence.minimum : sequence.maximum);
-  if (sequence.increment == 0) fail(sqlstate::kInvalidParameterValue, "INCREMENT must not be zero");
+  if (sequence.increment == 0) fail(sqlstate::invalid_parameter_value, "INCREMENT must not be zero");
   if (sequence.minimum < -largest - 1 || sequence.maximum > largest || sequence.minimum >= sequence.maximum ||
       sequence.start < sequence.minimum || sequence.start > sequence.maximum) {
-    fail(sqlstate::kInvalidParameterValue, "START, MINVALUE and MAXVALUE must be in order, and fit type {}",
+    fail(sqlstate::invalid_parameter_value, "START, MINVALUE and MAXVALUE must be in order, and fit type {}",
          to_string(type));
   }
   return sequence;
@@ -69,8 +69,7 @@ class ColumnReader {
     const std::optional<TypeId> serial = serial_type(*definition.type_name);
     column_.type = serial ? *serial : resolve_type(*definition.type_name);
     reject(column_.type.is_array || definition.type_name->n_array_bounds > 0, "a column of arrays");
-    reject(column_.type.is(TypeId::kUnknown) || column_.type.is(TypeId::kSingleChar),
-           "a column of this type");
+    reject(column_.type.is(TypeId::unknown) || column_.type.is(TypeId::single_char), "a column of this type");
     if (serial) add_sequence({});
     for (const Node* constraint : nodes(definition.constraints, definition.n_constraints))
       read(*constraint->constraint);
@@ -90,7 +89,7 @@ class ColumnReader {
         read_.default_expression = constraint.raw_expr;
         return;
       case PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY:
-        column_.identity = *constraint.generated_when == 'a' ? Identity::kAlways : Identity::kByDefault;
+        column_.identity = *constraint.generated_when == 'a' ? Identity::always : Identity::by_default;
         return add_sequence(nodes(constraint.options, constraint.n_options));
       default:
         read_.table_constraints.push_back(&constraint);
@@ -99,14 +98,14 @@ class ColumnReader {
 
   void declare_not_null(bool not_null) {
     if (std::exchange(has_nullability_, true) && column_.not_null != not_null) {
-      fail(sqlstate::kSyntaxError, R"(conflicting NULL/NOT NULL declarations for column "{}")", column_.name);
+      fail(sqlstate::syntax_error, R"(conflicting NULL/NOT NULL declarations for column "{}")", column_.name);
     }
     column_.not_null = not_null;
   }
 
   void require_no_default() const {
     if (read_.default_expression == nullptr && !column_.sequence) return;
-    fail(sqlstate::kSyntaxError, R"(multiple default values specified for column "{}")", column_.name);
+    fail(sqlstate::syntax_error, R"(multiple default values specified for column "{}")", column_.name);
   }
 
   void add_sequence(NodeList options) {
@@ -126,8 +125,8 @@ ColumnDefinition read_column(const PgQuery__ColumnDef& definition) {
   reject(definition.coll_clause != nullptr, "COLLATE on a column");
   reject(is_given(definition.compression) || definition.n_fdwoptions > 0,
          "COMPRESSION or OPTIONS on a column");
-  if (std::ranges::count(kSystemColumns, definition.colname) > 0) {
-    fail(sqlstate::kDuplicateColumn, R"(column name "{}" conflicts with a system column name)",
+  if (std::ranges::count(system_columns, definition.colname) > 0) {
+    fail(sqlstate::duplicate_column, R"(column name "{}" conflicts with a system column name)",
          definition.colname);
   }
   return ColumnReader(definition).take();

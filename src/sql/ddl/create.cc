@@ -14,8 +14,8 @@ void check_new_name(const PgQuery__RangeVar& name, const Settings& settings) {
   reject(*name.relpersistence != 'p', "a temporary or unlogged table");
   if (is_in_public(name.schemaname, settings.searches_public())) return;
   if (!is_given(name.schemaname))
-    fail(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
-  fail(sqlstate::kInvalidSchemaName, R"(schema "{}" does not exist)", name.schemaname);
+    fail(sqlstate::invalid_schema_name, "no schema has been selected to create in");
+  fail(sqlstate::invalid_schema_name, R"(schema "{}" does not exist)", name.schemaname);
 }
 
 IndexColumn read_index_column(const PgQuery__IndexElem& element, const Table& table) {
@@ -32,7 +32,7 @@ void alter(const PgQuery__AlterTableCmd& command, TableDraft& draft, SessionStat
          "ALTER TABLE other than ADD COLUMN and ADD CONSTRAINT");
   const PgQuery__ColumnDef& column = *command.def->column_def;
   if (!command.missing_ok || !draft.table().find_column(column.colname)) return draft.add_column(column);
-  session.notice(NoticeLevel::kNotice, sqlstate::kDuplicateColumn,
+  session.notice(NoticeLevel::notice, sqlstate::duplicate_column,
                  fmt::format(R"(column "{}" of relation "{}" already exists, skipping)", column.colname,
                              draft.table().name));
 }
@@ -75,7 +75,7 @@ void create_index(const PgQuery__IndexStmt& statement, Execution& execution) {
     columns.push_back(read_index_column(*element->index_elem, draft.table()));
   }
   if (statement.if_not_exists && !claim_or_skip(execution.session(), statement.idxname)) return;
-  draft.add_index(statement.idxname, statement.unique ? IndexKind::kUnique : IndexKind::kPlain,
+  draft.add_index(statement.idxname, statement.unique ? IndexKind::unique : IndexKind::plain,
                   std::move(columns));
   draft.finish();
 }
@@ -86,7 +86,7 @@ void alter_table(const PgQuery__AlterTableStmt& statement, Execution& execution)
   std::shared_ptr<const Table> table = lock_table(session, *statement.relation, statement.missing_ok);
   if (!table) {
     return session.notice(
-        NoticeLevel::kNotice, sqlstate::kSuccessfulCompletion,
+        NoticeLevel::notice, sqlstate::successful_completion,
         fmt::format(R"(relation "{}" does not exist, skipping)", statement.relation->relname));
   }
   TableDraft draft(execution, std::move(table));

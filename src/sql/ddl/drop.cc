@@ -25,10 +25,10 @@ void drop_each(const PgQuery__DropStmt& statement, SessionState& session, std::s
       drop(*owner, name);
       dropped.insert(name);
     } else if (statement.missing_ok) {
-      session.notice(NoticeLevel::kNotice, sqlstate::kSuccessfulCompletion,
+      session.notice(NoticeLevel::notice, sqlstate::successful_completion,
                      fmt::format(R"({} "{}" does not exist, skipping)", kind, name));
     } else if (!schema.empty() && schema != "public") {
-      fail(sqlstate::kInvalidSchemaName, R"(schema "{}" does not exist)", schema);
+      fail(sqlstate::invalid_schema_name, R"(schema "{}" does not exist)", schema);
     } else if (!dropped.contains(name)) {
       fail(if_missing, R"({} "{}" does not exist)", kind, name);
     }
@@ -48,7 +48,7 @@ void restart_sequences(SessionState& session, Table table) {
 
 void drop_tables(const PgQuery__DropStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
-  drop_each(statement, session, "table", sqlstate::kUndefinedTable,
+  drop_each(statement, session, "table", sqlstate::undefined_table,
             [&](const Table& table, std::string_view name) {
               if (table.name != name) fail_not_a_table(name);
               drop_trees(session.transaction, table);
@@ -58,12 +58,12 @@ void drop_tables(const PgQuery__DropStmt& statement, Execution& execution) {
 
 void drop_indexes(const PgQuery__DropStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
-  drop_each(statement, session, "index", sqlstate::kUndefinedObject,
+  drop_each(statement, session, "index", sqlstate::undefined_object,
             [&](const Table& table, std::string_view name) {
               const Index* index = table.find_index(name);
-              if (index == nullptr) fail(sqlstate::kWrongObjectType, R"("{}" is not an index)", name);
+              if (index == nullptr) fail(sqlstate::wrong_object_type, R"("{}" is not an index)", name);
               if (index->is_constraint()) {
-                fail(sqlstate::kDependentObjectsStillExist,
+                fail(sqlstate::dependent_objects_still_exist,
                      "cannot drop index {0} because constraint {0} on table {1} requires it", name,
                      table.name);
               }

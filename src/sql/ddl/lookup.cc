@@ -9,7 +9,7 @@ std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view 
   if (!is_in_public(schema, session.settings.searches_public())) return nullptr;
   std::shared_ptr<const Table> table = session.catalog.lock_owner(name);
   if (table && session.cursors.any_reads(table->tree)) {
-    fail(sqlstate::kObjectInUse, R"(table "{}" is being used by active queries in this session)",
+    fail(sqlstate::object_in_use, R"(table "{}" is being used by active queries in this session)",
          table->name);
   }
   return table;
@@ -27,13 +27,13 @@ std::shared_ptr<const Table> lock_table(SessionState& session, const PgQuery__Ra
 bool claim_or_skip(SessionState& session, std::string_view name) {
   session.catalog.refresh();
   if (session.catalog.schema()->owner_of(name) == nullptr && !session.catalog.lock_name(name)) return true;
-  session.notice(NoticeLevel::kNotice, sqlstate::kDuplicateTable,
+  session.notice(NoticeLevel::notice, sqlstate::duplicate_table,
                  fmt::format(R"(relation "{}" already exists, skipping)", name));
   return false;
 }
 
 void fail_not_a_table(std::string_view name) {
-  fail(sqlstate::kWrongObjectType, R"("{}" is not a table)", name);
+  fail(sqlstate::wrong_object_type, R"("{}" is not a table)", name);
 }
 
 }  // namespace spillway::sql

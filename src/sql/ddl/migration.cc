@@ -31,7 +31,7 @@ void fill_tree(Execution& execution, TreeId tree, Sorter& sorter, const Table& t
   for (sorter.finish(); sorter.next();) {
     const auto& [key, value] = sorter.record();
     if (key == previous) {
-      SqlError error(sqlstate::kUniqueViolation,
+      SqlError error(sqlstate::unique_violation,
                      fmt::format(R"(could not create unique index "{}")", index->name));
       error.table = table.name;
       error.constraint = index->name;

@@ -13,8 +13,8 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kMaxNameBytes = 63;
-constexpr size_t kMaxIndexColumns = 32;
+constexpr size_t max_name_bytes = 63;
+constexpr size_t max_index_columns = 32;
 
 std::string_view without_partial_character(std::string_view text, size_t bytes) {
   while (bytes < text.size() && is_continuation_byte(text[bytes])) --bytes;
@@ -23,7 +23,7 @@ std::string_view without_partial_character(std::string_view text, size_t bytes) 
 
 // Joins the three with underscores, shortening the longer of the first two until the name fits.
 std::string compose_name(std::string_view table, std::string_view middle, std::string_view label) {
-  const size_t room = kMaxNameBytes - label.size() - (middle.empty() ? 1 : 2);
+  const size_t room = max_name_bytes - label.size() - (middle.empty() ? 1 : 2);
   size_t table_bytes = table.size();
   size_t middle_bytes = middle.size();
   while (table_bytes + middle_bytes > room) --(table_bytes > middle_bytes ? table_bytes : middle_bytes);
@@ -62,11 +62,11 @@ TableDraft::TableDraft(Execution& execution, std::shared_ptr<const Table> old)
 
 void TableDraft::add_column(const PgQuery__ColumnDef& definition) {
   if (table_.find_column(definition.colname)) {
-    fail(sqlstate::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)", definition.colname,
+    fail(sqlstate::duplicate_column, R"(column "{}" of relation "{}" already exists)", definition.colname,
          table_.name);
   }
-  if (table_.columns.size() == kMaxColumns)
-    fail(sqlstate::kTooManyColumns, "tables can have at most {} columns", kMaxColumns);
+  if (table_.columns.size() == max_columns)
+    fail(sqlstate::too_many_columns, "tables can have at most {} columns", max_columns);
 
   ColumnDefinition read = read_column(definition);
   Column& column = read.column;
@@ -76,7 +76,7 @@ void TableDraft::add_column(const PgQuery__ColumnDef& definition) {
   if (column.sequence) {
     column.sequence->name = choose_name(column.name, "seq", true);
     column.sequence->counter = execution_.session().catalog.catalog().new_counter(column.sequence->start);
-    if (column.identity == Identity::kNone) {
+    if (column.identity == Identity::none) {
       column.default_text = fmt::format("nextval('{}'::regclass)", quoted_if_needed(column.sequence->name));
     }
   }
@@ -86,8 +86,8 @@ void TableDraft::add_column(const PgQuery__ColumnDef& definition) {
 }
 
 void TableDraft::add_index(std::string_view name, IndexKind kind, std::vector<IndexColumn> columns) {
-  if (columns.size() > kMaxIndexColumns)
-    fail(sqlstate::kTooManyColumns, "cannot use more than {} columns in an index", kMaxIndexColumns);
+  if (columns.size() > max_index_columns)
+    fail(sqlstate::too_many_columns, "cannot use more than {} columns in an index", max_index_columns);
   Index index{.id = execution_.session().catalog.catalog().new_id(),
               .name = std::string(name),
               .kind = kind,
@@ -136,7 +136,7 @@ void TableDraft::add_check(const PgQuery__Constraint& constraint) {
   std::set<std::string_view> columns;
   const Expression& bound = *bind_check(*constraint.raw_expr, table_, planner_);
   sql::visit(bound, [&](const Expression& node) {
-    if (node.kind == ExpressionKind::kColumn) columns.insert(node.name);
+    if (node.kind == ExpressionKind::column) columns.insert(node.name);
     return true;
   });
   std::string name = constraint.conname;
@@ -151,7 +151,7 @@ void TableDraft::add_key(const PendingConstraint& pending) {
   check_storage_options(nodes(constraint.options, constraint.n_options));
   const bool is_primary = is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY);
   if (is_primary && table_.primary_key() != nullptr) {
-    fail(sqlstate::kInvalidTableDefinition, R"(multiple primary keys for table "{}" are not allowed)",
+    fail(sqlstate::invalid_table_definition, R"(multiple primary keys for table "{}" are not allowed)",
          table_.name);
   }
   std::vector<IndexColumn> columns = key_columns(pending);
@@ -160,7 +160,7 @@ void TableDraft::add_key(const PendingConstraint& pending) {
     return std::ranges::equal(index.columns, columns, {}, &IndexColumn::column, &IndexColumn::column);
   });
   if (is_repeated && !old_ && !is_given(constraint.conname)) return;
-  add_index(constraint.conname, is_primary ? IndexKind::kPrimaryKey : IndexKind::kUniqueConstraint,
+  add_index(constraint.conname, is_primary ? IndexKind::primary_key : IndexKind::unique_constraint,
             std::move(columns));
 }
 
@@ -172,7 +172,7 @@ std::vector<IndexColumn> TableDraft::key_columns(const PendingConstraint& pendin
   std::vector<IndexColumn> columns;
   for (const std::string_view name : names) {
     if (std::ranges::count(names, name) > 1)
-      fail(sqlstate::kDuplicateColumn, R"(column "{}" appears twice in a key)", name);
+      fail(sqlstate::duplicate_column, R"(column "{}" appears twice in a key)", name);
     columns.push_back({static_cast<uint16_t>(target_column(table_, name))});
   }
   return columns;
@@ -185,7 +185,7 @@ bool TableDraft::has_constraint(std::string_view name) const {
 }
 
 void TableDraft::fail_duplicate_constraint(std::string_view name) const {
-  fail(sqlstate::kDuplicateObject, R"(constraint "{}" for relation "{}" already exists)", name, table_.name);
+  fail(sqlstate::duplicate_object, R"(constraint "{}" for relation "{}" already exists)", name, table_.name);
 }
 
 bool TableDraft::try_claim(std::string_view name) {
@@ -194,7 +194,7 @@ bool TableDraft::try_claim(std::string_view name) {
 }
 
 void TableDraft::claim(std::string_view name) {
-  if (!try_claim(name)) fail(sqlstate::kDuplicateTable, R"(relation "{}" already exists)", name);
+  if (!try_claim(name)) fail(sqlstate::duplicate_table, R"(relation "{}" already exists)", name);
 }
 
 std::string TableDraft::choose_name(std::string_view middle, std::string_view label, bool is_relation) {

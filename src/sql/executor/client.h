@@ -28,7 +28,7 @@ struct Completion {
   std::optional<uint64_t> rows = {};
 };
 
-enum class NoticeLevel : uint8_t { kNotice, kWarning };
+enum class NoticeLevel : uint8_t { notice, warning };
 
 class RowSink {
  public:

@@ -7,7 +7,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kMaxCursors = 1000;
+constexpr size_t max_cursors = 1000;
 
 }  // namespace
 
@@ -18,13 +18,13 @@ Run* Cursors::find(std::string_view name) const {
 
 Run& Cursors::get(std::string_view name) const {
   Run* run = find(name);
-  if (run == nullptr) fail(sqlstate::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
+  if (run == nullptr) fail(sqlstate::invalid_cursor_name, R"(cursor "{}" does not exist)", name);
   return *run;
 }
 
 void Cursors::add(std::string_view name, std::unique_ptr<Run> run) {
-  if (find(name) != nullptr) fail(sqlstate::kDuplicateCursor, R"(cursor "{}" already exists)", name);
-  if (open_.size() == kMaxCursors) fail(sqlstate::kProgramLimitExceeded, "too many open cursors");
+  if (find(name) != nullptr) fail(sqlstate::duplicate_cursor, R"(cursor "{}" already exists)", name);
+  if (open_.size() == max_cursors) fail(sqlstate::program_limit_exceeded, "too many open cursors");
   open_.push_back({std::string(name), Mark{++declared_}, std::move(run)});
 }
 

@@ -69,12 +69,12 @@ class Execution {
 
   // Every loop over rows calls this, so that it can be cancelled and lets other tasks run.
   void poll() {
-    if (++steps_ % kStepsBetweenYields == 0) [[unlikely]]
+    if (++steps_ % steps_between_yields == 0) [[unlikely]]
       yield();
   }
 
  private:
-  static constexpr uint32_t kStepsBetweenYields = 1024;
+  static constexpr uint32_t steps_between_yields = 1024;
 
   void yield();
 

@@ -8,16 +8,16 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kIndent = 6;
+constexpr size_t indent = 6;
 
 }  // namespace
 
 void Explanation::step(std::string_view title) {
-  lines_.push_back(fmt::format("{:>{}}{}", depth_ == 0 ? "" : "->  ", depth_ * kIndent, title));
+  lines_.push_back(fmt::format("{:>{}}{}", depth_ == 0 ? "" : "->  ", depth_ * indent, title));
 }
 
 void Explanation::detail(std::string_view label, std::string_view text) {
-  lines_.push_back(fmt::format("{:{}}{}: {}", "", depth_ * kIndent + 2, label, text));
+  lines_.push_back(fmt::format("{:{}}{}: {}", "", depth_ * indent + 2, label, text));
 }
 
 void Explanation::detail(std::string_view label, const Expression* expression) {

@@ -54,7 +54,7 @@ class Upserter {
 
   bool update_locked_row() {
     if (written_.contains(buffers_.locked_key)) {
-      fail(sqlstate::kCardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
+      fail(sqlstate::cardinality_violation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
     if (!evaluation_.holds(update_.condition)) return false;
     update_.change.apply(execution_, evaluation_, parts_.writer, buffers_.locked_key);

@@ -3,7 +3,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kMaxBatchBytes = size_t{64} << 10;
+constexpr size_t max_batch_bytes = size_t{64} << 10;
 
 class LookaheadRows final : public Rows {
  public:
@@ -32,7 +32,7 @@ class LookaheadRows final : public Rows {
     const Arena old_rows = std::exchange(rows_, {});
     batch_.clear();
     taken_ = 0;
-    while (has_more_input_ && batch_.size() < size && rows_.reserved_bytes() < kMaxBatchBytes) {
+    while (has_more_input_ && batch_.size() < size && rows_.reserved_bytes() < max_batch_bytes) {
       has_more_input_ = input_->next();
       if (!has_more_input_) return;
       pack_slots(execution_.frame(), plan_.slots, buffer_);

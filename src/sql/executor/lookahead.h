@@ -11,10 +11,10 @@
 namespace spillway::sql {
 
 // How many lookups are started before the first is waited for.
-inline constexpr size_t kLookahead = 64;
+inline constexpr size_t lookahead = 64;
 
 // The size of each batch of lookups, given that of the last. The first is small for the sake of a LIMIT.
-constexpr size_t next_batch_size(size_t last) { return std::clamp<size_t>(4 * last, 4, kLookahead); }
+constexpr size_t next_batch_size(size_t last) { return std::clamp<size_t>(4 * last, 4, lookahead); }
 
 struct Lookahead final : Operator {
   std::unique_ptr<Rows> open(Execution& execution) const override;

@@ -64,8 +64,8 @@ uint64_t Modification::modify_by_scan(Execution& execution, RowSink& sink) const
   const std::unique_ptr<Rows> rows = parts_.scan->open(execution);
   for (rows->start(); rows->next(); evaluation.reset()) {
     const RowLock::Outcome outcome = parts_.lock.acquire_scanned(execution, execution.buffers().locked_value);
-    if (outcome == RowLock::Outcome::kGone) continue;
-    if (outcome == RowLock::Outcome::kChanged && !evaluation.holds(parts_.condition)) continue;
+    if (outcome == RowLock::Outcome::gone) continue;
+    if (outcome == RowLock::Outcome::changed && !evaluation.holds(parts_.condition)) continue;
     modify_locked(execution, evaluation, execution.frame()[parts_.lock.slots().key()].bytes(), sink);
     ++count;
   }

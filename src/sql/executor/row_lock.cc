@@ -20,9 +20,9 @@ class LockedRows final : public Rows {
   bool next() override {
     while (input_->next()) {
       const RowLock::Outcome outcome = lock_all();
-      if (outcome == RowLock::Outcome::kUnchanged) return true;
+      if (outcome == RowLock::Outcome::unchanged) return true;
       evaluation_.reset();
-      if (outcome == RowLock::Outcome::kGone || !evaluation_.holds(plan_.condition)) continue;
+      if (outcome == RowLock::Outcome::gone || !evaluation_.holds(plan_.condition)) continue;
       evaluation_.assign(plan_.outputs);
       return true;
     }
@@ -31,8 +31,8 @@ class LockedRows final : public Rows {
 
  private:
   RowLock::Outcome lock_all() {
-    auto worst = RowLock::Outcome::kUnchanged;
-    for (size_t i = 0; i < buffers_.size() && worst != RowLock::Outcome::kGone; ++i) {
+    auto worst = RowLock::Outcome::unchanged;
+    for (size_t i = 0; i < buffers_.size() && worst != RowLock::Outcome::gone; ++i) {
       worst = std::max(worst, plan_.locks[i].acquire_scanned(execution_, buffers_[i]));
     }
     return worst;
@@ -48,22 +48,22 @@ class LockedRows final : public Rows {
 }  // namespace
 
 RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffer) const {
-  const LockWait wait = policy_ == WhenLocked::kWait ? LockWait::wait : LockWait::no_wait;
+  const LockWait wait = policy_ == WhenLocked::wait ? LockWait::wait : LockWait::no_wait;
   Result<bool> found = execution.transaction().get_for_update(slots_.table->tree, key, buffer, wait);
-  if (policy_ == WhenLocked::kSkip && found.status().is(Code::lock_unavailable)) return Found::kSkipped;
-  if (!or_fail(std::move(found))) return Found::kNo;
+  if (policy_ == WhenLocked::skip && found.status().is(Code::lock_unavailable)) return Found::skipped;
+  if (!or_fail(std::move(found))) return Found::no;
   reader_.read(key, buffer, execution.frame() + slots_.first);
-  return Found::kYes;
+  return Found::yes;
 }
 
 RowLock::Outcome RowLock::acquire_scanned(Execution& execution, std::string& buffer) const {
   const Value* frame = execution.frame();
   const Found found = lock(execution, frame[slots_.key()].bytes(), buffer);
-  if (found == Found::kNo && *slots_.table->has_moved_rows) {
+  if (found == Found::no && *slots_.table->has_moved_rows) {
     fail(Status(Code::conflict, "the row was deleted, or its primary key was changed"));
   }
-  if (found != Found::kYes) return Outcome::kGone;
-  return buffer == frame[slots_.value()].bytes() ? Outcome::kUnchanged : Outcome::kChanged;
+  if (found != Found::yes) return Outcome::gone;
+  return buffer == frame[slots_.value()].bytes() ? Outcome::unchanged : Outcome::changed;
 }
 
 std::unique_ptr<Rows> LockRows::open(Execution& execution) const {

@@ -12,13 +12,13 @@
 
 namespace spillway::sql {
 
-enum class WhenLocked : uint8_t { kWait, kFail, kSkip };
+enum class WhenLocked : uint8_t { wait, fail, skip };
 
 class RowLock {
  public:
-  enum class Outcome : uint8_t { kUnchanged, kChanged, kGone };
+  enum class Outcome : uint8_t { unchanged, changed, gone };
 
-  explicit RowLock(TableSlots slots, WhenLocked policy = WhenLocked::kWait)
+  explicit RowLock(TableSlots slots, WhenLocked policy = WhenLocked::wait)
       : slots_(slots), policy_(policy), reader_(*slots.table) {}
 
   const TableSlots& slots() const { return slots_; }
@@ -27,13 +27,13 @@ class RowLock {
   // Locks the row at `key`, and reads all its latest columns into the frame, by way of `buffer`.
   // False if there is no such row, or it is skipped.
   bool acquire(Execution& execution, Bytes key, std::string& buffer) const {
-    return lock(execution, key, buffer) == Found::kYes;
+    return lock(execution, key, buffer) == Found::yes;
   }
   // The same for the row that a scan left in the frame.
   Outcome acquire_scanned(Execution& execution, std::string& buffer) const;
 
  private:
-  enum class Found : uint8_t { kYes, kNo, kSkipped };
+  enum class Found : uint8_t { yes, no, skipped };
 
   Found lock(Execution& execution, Bytes key, std::string& buffer) const;
 

@@ -41,23 +41,23 @@ class KeptRows final : public Rows, public RowSink {
 
 void Run::reset() {
   if (plan_) close();
-  state_ = State::kReady;
+  state_ = State::ready;
   parameters_.clear();
   if (arena_.reserved_bytes() > 0) arena_.reset();
 }
 
 Completion Run::run(const Plan& plan, RowSink& sink) {
-  state_ = State::kSpent;
+  state_ = State::spent;
   const absl::Cleanup finish = [this] { execution_.finish(); };
   execution_.start(plan, parameters_);
   completion_ = plan.command->run(execution_, sink);
   is_exhausted_ = true;
-  if (plan.command->columns()) state_ = State::kOpen;  // Asking for more rows is no error.
+  if (plan.command->columns()) state_ = State::open;  // Asking for more rows is no error.
   return completion_;
 }
 
 void Run::open(const Plan& plan, const Command& command) {
-  state_ = State::kSpent;
+  state_ = State::spent;
   plan_ = plan.shared_from_this();
   command_ = &command;
   execution_.start(plan, parameters_);
@@ -73,12 +73,12 @@ void Run::open(const Plan& plan, const Command& command) {
     row_ = kept_row_;
   }
   rewind();
-  state_ = State::kOpen;
+  state_ = State::open;
 }
 
 Completion Run::fetch(uint64_t max_rows, RowSink& sink) {
-  if (state_ != State::kOpen) fail(sqlstate::kObjectNotInPrerequisiteState, "the portal cannot be run");
-  state_ = State::kSpent;  // For good, if a step throws.
+  if (state_ != State::open) fail(sqlstate::object_not_in_prerequisite_state, "the portal cannot be run");
+  state_ = State::spent;  // For good, if a step throws.
   uint64_t count = 0;
   while (count < max_rows && !is_exhausted_) {
     is_exhausted_ = !rows_->next();
@@ -86,7 +86,7 @@ Completion Run::fetch(uint64_t max_rows, RowSink& sink) {
     sink.row(row_);
     ++count;
   }
-  state_ = State::kOpen;
+  state_ = State::open;
   fetched_ += count;
   return {completion_.verb, completion_.rows ? std::optional(count) : std::nullopt};
 }

@@ -16,7 +16,7 @@ namespace spillway::sql {
 
 class Run {
  public:
-  enum class State : uint8_t { kReady, kOpen, kSpent };
+  enum class State : uint8_t { ready, open, spent };
 
   explicit Run(SessionState& session) : execution_(session) {}
 
@@ -46,7 +46,7 @@ class Run {
  private:
   void close();
 
-  State state_ = State::kReady;
+  State state_ = State::ready;
   Arena arena_;
   std::vector<Value> parameters_;
   std::shared_ptr<const Plan> plan_;

@@ -50,7 +50,7 @@ class Entries {
   // True if the range is a single key, and that was found.
   bool open_next_range() {
     execution_.poll();
-    for (; prefetched_ < std::min(ranges_.size(), opened_ + kLookahead); ++prefetched_) {
+    for (; prefetched_ < std::min(ranges_.size(), opened_ + lookahead); ++prefetched_) {
       prefetch(ranges_.prefix(in_scan_order(prefetched_)));
     }
     const size_t position = in_scan_order(opened_++);
@@ -100,7 +100,7 @@ class IndexedRows {
     if (taken_ == keys_.size()) read_batch();
     if (keys_.empty()) return false;
     if (or_fail(execution_.view().get(scan_.slots.table->tree, keys_[taken_++], value_))) return true;
-    fail(sqlstate::kDataCorrupted, R"(index "{}" points to a row that does not exist)", scan_.index->name);
+    fail(sqlstate::data_corrupted, R"(index "{}" points to a row that does not exist)", scan_.index->name);
   }
 
   Bytes key() const { return keys_[taken_ - 1]; }

@@ -27,14 +27,14 @@ std::string relation_named(std::string_view text) {
 
 const Table& owner_of(const Schema& schema, std::string_view name) {
   const Table* owner = schema.owner_of(name);
-  if (owner == nullptr) fail(sqlstate::kUndefinedTable, R"(relation "{}" does not exist)", name);
+  if (owner == nullptr) fail(sqlstate::undefined_table, R"(relation "{}" does not exist)", name);
   return *owner;
 }
 
 const Sequence& sequence_named(const Schema& schema, std::string_view text) {
   const std::string name = relation_named(text);
   const Sequence* sequence = owner_of(schema, name).find_sequence(name);
-  if (sequence == nullptr) fail(sqlstate::kWrongObjectType, R"("{}" is not a sequence)", name);
+  if (sequence == nullptr) fail(sqlstate::wrong_object_type, R"("{}" is not a sequence)", name);
   return *sequence;
 }
 
@@ -43,7 +43,7 @@ Value next_value(SessionState& session, const Sequence& sequence) {
   const Int128 wide = sequence.counter->take(sequence.increment);
   if (wide < sequence.minimum || wide > sequence.maximum) {
     const bool rises = sequence.increment > 0;
-    fail(sqlstate::kSequenceGeneratorLimitExceeded, R"(nextval: reached {} value of sequence "{}" ({}))",
+    fail(sqlstate::sequence_generator_limit_exceeded, R"(nextval: reached {} value of sequence "{}" ({}))",
          rises ? "maximum" : "minimum", sequence.name, rises ? sequence.maximum : sequence.minimum);
   }
   const auto value = static_cast<int64_t>(wide);
@@ -55,20 +55,21 @@ Value next_value(SessionState& session, const Sequence& sequence) {
 Value current_value(SessionState& session, const Sequence& sequence) {
   const auto found = session.sequence_values.find(sequence.counter->id());
   if (found != session.sequence_values.end()) return Value::of_integer(found->second);
-  fail(sqlstate::kObjectNotInPrerequisiteState,
+  fail(sqlstate::object_not_in_prerequisite_state,
        R"(currval of sequence "{}" is not yet defined in this session)", sequence.name);
 }
 
 Value last_value(SessionState& session) {
   if (session.last_sequence_value) return Value::of_integer(*session.last_sequence_value);
-  fail(sqlstate::kObjectNotInPrerequisiteState, "lastval is not yet defined in this session");
+  fail(sqlstate::object_not_in_prerequisite_state, "lastval is not yet defined in this session");
 }
 
 Value set_value(SessionState& session, const Sequence& sequence, int64_t value, bool is_spent) {
   session.block.require_writable("setval()");
   if (value < sequence.minimum || value > sequence.maximum) {
-    fail(sqlstate::kNumericValueOutOfRange, R"(setval: value {} is out of bounds for sequence "{}" ({}..{}))",
-         value, sequence.name, sequence.minimum, sequence.maximum);
+    fail(sqlstate::numeric_value_out_of_range,
+         R"(setval: value {} is out of bounds for sequence "{}" ({}..{}))", value, sequence.name,
+         sequence.minimum, sequence.maximum);
   }
   sequence.counter->restart_at(Int128{value} + (is_spent ? sequence.increment : 0));
   if (is_spent) session.sequence_values[sequence.counter->id()] = value;
@@ -80,7 +81,7 @@ Value sequence_of_column(const Schema& schema, std::string_view table_text, std:
   const Table& table = owner_of(schema, relation_named(table_text));
   const std::optional<size_t> position = table.find_column(column);
   if (!position) {
-    fail(sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", column, table.name);
+    fail(sqlstate::undefined_column, R"(column "{}" of relation "{}" does not exist)", column, table.name);
   }
   const std::optional<Sequence>& sequence = table.columns[*position].sequence;
   return sequence ? Value::of_bytes(arena.copy("public." + quoted_if_needed(sequence->name))) : Value::null();
@@ -100,16 +101,16 @@ Value SequenceCall::evaluate(const Expression& call, EvaluationContext& context)
   SessionState& session = Execution::of(context).session();
   const Schema& schema = *session.catalog.schema();
   switch (function_) {
-    case Function::kNextValue:
+    case Function::next_value:
       return next_value(session, sequence_named(schema, arguments[0].bytes()));
-    case Function::kCurrentValue:
+    case Function::current_value:
       return current_value(session, sequence_named(schema, arguments[0].bytes()));
-    case Function::kLastValue:
+    case Function::last_value:
       return last_value(session);
-    case Function::kSetValue:
+    case Function::set_value:
       return set_value(session, sequence_named(schema, arguments[0].bytes()), arguments[1].integer(),
                        arguments.size() < 3 || arguments[2].boolean());
-    case Function::kSequenceOfColumn:
+    case Function::sequence_of_column:
       return sequence_of_column(schema, arguments[0].bytes(), arguments[1].bytes(), *context.arena);
   }
   UNREACHABLE();

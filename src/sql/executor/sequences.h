@@ -23,7 +23,7 @@ class NextValue final : public External {
 // A call that names its sequence, or the sequence's column, in text.
 class SequenceCall final : public External {
  public:
-  enum class Function : uint8_t { kNextValue, kCurrentValue, kLastValue, kSetValue, kSequenceOfColumn };
+  enum class Function : uint8_t { next_value, current_value, last_value, set_value, sequence_of_column };
 
   explicit SequenceCall(Function function) : function_(function) {}
 

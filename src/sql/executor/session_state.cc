@@ -30,7 +30,7 @@ bool SessionState::is_current(const Plan& plan) const {
 
 void SessionState::require_runnable(const Plan& plan) const {
   if (!block.has_failed() || plan.ends_failed_block) return;
-  fail(sqlstate::kInFailedSqlTransaction,
+  fail(sqlstate::in_failed_sql_transaction,
        "current transaction is aborted, commands ignored until end of transaction block");
 }
 
@@ -58,7 +58,7 @@ uint64_t SessionState::random_bits() {
     random_words_.resize(batch);
     if (RAND_bytes(reinterpret_cast<unsigned char*>(random_words_.data()), batch * sizeof(uint64_t)) != 1) {
       random_words_.clear();
-      fail(sqlstate::kInternalError, "could not generate random values");
+      fail(sqlstate::internal_error, "could not generate random values");
     }
   }
   const uint64_t bits = random_words_.back();

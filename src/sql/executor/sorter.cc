@@ -7,8 +7,8 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kMergeWidth = 64;
-constexpr size_t kLeastDropped = 256;
+constexpr size_t merge_width = 64;
+constexpr size_t least_dropped = 256;
 
 uint64_t start_of(Bytes key) {
   char start[sizeof(uint64_t)] = {};
@@ -28,7 +28,7 @@ Sorter::Sorter(Execution& execution, uint64_t wanted)
 void Sorter::add(Bytes key, Bytes payload) {
   if (!keep({key, payload})) {
     spill();
-  } else if (entries_.size() / 2 > wanted_ && entries_.size() > kLeastDropped) {
+  } else if (entries_.size() / 2 > wanted_ && entries_.size() > least_dropped) {
     drop_unwanted();
   }
 }
@@ -75,8 +75,8 @@ void Sorter::spill() {
 void Sorter::finish() {
   if (!file_) return sort_entries();
   spill();
-  while (runs_.size() > kMergeWidth) {
-    begin_merge(std::min(kMergeWidth, runs_.size() - kMergeWidth + 1));
+  while (runs_.size() > merge_width) {
+    begin_merge(std::min(merge_width, runs_.size() - merge_width + 1));
     while (next_merged()) file_->append(record_);
     runs_.push_back(file_->finish_run());
   }

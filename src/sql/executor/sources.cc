@@ -42,7 +42,7 @@ class SeriesRows final : public Rows {
     next_ = first.integer();
     last_ = last.integer();
     step_ = step.integer();
-    if (!is_empty_ && step_ == 0) fail(sqlstate::kInvalidParameterValue, "step size cannot equal zero");
+    if (!is_empty_ && step_ == 0) fail(sqlstate::invalid_parameter_value, "step size cannot equal zero");
   }
 
   bool next() override {

@@ -8,7 +8,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kBufferBytes = size_t{64} << 10;
+constexpr size_t buffer_bytes = size_t{64} << 10;
 
 struct Header {
   uint32_t key_bytes;
@@ -20,7 +20,7 @@ struct Header {
 void SpillFile::append(const Record& record) {
   const Header header{static_cast<uint32_t>(record.key.size()), static_cast<uint32_t>(record.payload.size())};
   Encoder(buffer_).put(header).put_raw(record.key).put_raw(record.payload);
-  if (buffer_.size() >= kBufferBytes) flush();
+  if (buffer_.size() >= buffer_bytes) flush();
 }
 
 SpillFile::Extent SpillFile::finish_run() {
@@ -51,8 +51,8 @@ void SpillFile::Reader::require(size_t bytes) {
   if (buffer_.size() - consumed_ >= bytes) return;
   buffer_.erase(0, std::exchange(consumed_, 0));
   const size_t kept = buffer_.size();
-  const size_t wanted = std::min<uint64_t>(std::max(bytes, kBufferBytes) - kept, unread_.end - unread_.begin);
-  if (kept + wanted < bytes) fail(sqlstate::kDataCorrupted, "a temporary file is damaged");
+  const size_t wanted = std::min<uint64_t>(std::max(bytes, buffer_bytes) - kept, unread_.end - unread_.begin);
+  if (kept + wanted < bytes) fail(sqlstate::data_corrupted, "a temporary file is damaged");
   buffer_.resize(kept + wanted);
   or_fail(file_->read(unread_.begin, {buffer_.data() + kept, wanted}));
   unread_.begin += wanted;

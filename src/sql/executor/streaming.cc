@@ -158,9 +158,9 @@ OperatorPointer concatenate(std::vector<OperatorPointer> inputs) {
 RowWindow::Bounds RowWindow::evaluate(Execution& execution) const {
   Evaluation evaluate(execution);
   const Value skipped = offset == nullptr ? Value::null() : evaluate(*offset);
-  if (skipped.integer() < 0) fail(sqlstate::kInvalidRowCountInOffset, "OFFSET must not be negative");
+  if (skipped.integer() < 0) fail(sqlstate::invalid_row_count_in_offset, "OFFSET must not be negative");
   const Value wanted = count == nullptr ? Value::null() : evaluate(*count);
-  if (wanted.integer() < 0) fail(sqlstate::kInvalidRowCountInLimit, "LIMIT must not be negative");
+  if (wanted.integer() < 0) fail(sqlstate::invalid_row_count_in_limit, "LIMIT must not be negative");
 
   Bounds bounds{.skipped = static_cast<uint64_t>(skipped.integer())};
   if (!wanted.is_null()) bounds.end = bounds.skipped + static_cast<uint64_t>(wanted.integer());

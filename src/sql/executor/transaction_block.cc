@@ -7,7 +7,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kMaxSavepoints = 100'000;
+constexpr size_t max_savepoints = 100'000;
 
 }  // namespace
 
@@ -15,12 +15,12 @@ void TransactionBlock::begin(int64_t now) {
   options_ = settings_.transaction_options();
   // READ ONLY is enforced here rather than in the engine, since a savepoint can take it back.
   or_fail(transaction_.begin({.isolation = options_.isolation}));
-  state_ = State::kImplicit;
+  state_ = State::implicit;
   start_time_ = now;
 }
 
 void TransactionBlock::make_implicit_block() {
-  if (state_ == State::kImplicit) state_ = State::kImplicitBlock;
+  if (state_ == State::implicit) state_ = State::implicit_block;
 }
 
 void TransactionBlock::commit() {
@@ -42,13 +42,13 @@ void TransactionBlock::rollback() {
 
 void TransactionBlock::fail() {
   if (!is_explicit()) return rollback();
-  state_ = State::kFailed;
+  state_ = State::failed;
   if (marks_.empty() || !undo_to(marks_.back()).ok()) undo_all();
 }
 
 void TransactionBlock::savepoint(std::string_view name) {
   require_explicit("SAVEPOINT");
-  if (marks_.size() == kMaxSavepoints) sql::fail(sqlstate::kProgramLimitExceeded, "too many savepoints");
+  if (marks_.size() == max_savepoints) sql::fail(sqlstate::program_limit_exceeded, "too many savepoints");
   marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
                     settings_.mark(), cursors_.mark()});
 }
@@ -64,7 +64,7 @@ void TransactionBlock::rollback_to(std::string_view name) {
   require_explicit("ROLLBACK TO SAVEPOINT");
   marks_.resize(find_mark(name) + 1);
   or_fail(undo_to(marks_.back()));
-  state_ = State::kExplicit;
+  state_ = State::explicit_block;
 }
 
 void TransactionBlock::adopt_settings() {
@@ -72,13 +72,13 @@ void TransactionBlock::adopt_settings() {
   const bool is_under_way = has_queried_ || !marks_.empty();
   if (wanted.isolation != options_.isolation) {
     if (is_under_way) {
-      sql::fail(sqlstate::kActiveSqlTransaction,
+      sql::fail(sqlstate::active_sql_transaction,
                 "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
     or_fail(transaction_.set_options({.isolation = wanted.isolation}));
   }
   if (options_.read_only && !wanted.read_only && is_under_way) {
-    sql::fail(sqlstate::kActiveSqlTransaction, "transaction read-write mode must be set before any query");
+    sql::fail(sqlstate::active_sql_transaction, "transaction read-write mode must be set before any query");
   }
   options_ = wanted;
 }
@@ -90,7 +90,7 @@ void TransactionBlock::require_readable(TreeId index) const {
 
 void TransactionBlock::require_writable(std::string_view statement) const {
   if (!options_.read_only) return;
-  sql::fail(sqlstate::kReadOnlySqlTransaction, "cannot execute {} in a read-only transaction", statement);
+  sql::fail(sqlstate::read_only_sql_transaction, "cannot execute {} in a read-only transaction", statement);
 }
 
 void TransactionBlock::require_block(std::string_view statement) const {
@@ -99,19 +99,19 @@ void TransactionBlock::require_block(std::string_view statement) const {
 
 void TransactionBlock::forbid_block(std::string_view statement) const {
   if (is_block())
-    sql::fail(sqlstate::kActiveSqlTransaction, "{} cannot run inside a transaction block", statement);
+    sql::fail(sqlstate::active_sql_transaction, "{} cannot run inside a transaction block", statement);
 }
 
 void TransactionBlock::require_explicit(std::string_view statement) const {
   if (is_explicit()) return;
-  sql::fail(sqlstate::kNoActiveSqlTransaction, "{} can only be used in transaction blocks", statement);
+  sql::fail(sqlstate::no_active_sql_transaction, "{} can only be used in transaction blocks", statement);
 }
 
 size_t TransactionBlock::find_mark(std::string_view name) const {
   for (size_t position = marks_.size(); position-- > 0;) {
     if (marks_[position].name == name) return position;
   }
-  sql::fail(sqlstate::kInvalidSavepointSpecification, R"(savepoint "{}" does not exist)", name);
+  sql::fail(sqlstate::invalid_savepoint_specification, R"(savepoint "{}" does not exist)", name);
 }
 
 Status TransactionBlock::undo_to(const Mark& mark) {
@@ -131,7 +131,7 @@ void TransactionBlock::undo_all() {
 }
 
 void TransactionBlock::end() {
-  state_ = State::kNone;
+  state_ = State::none;
   has_queried_ = false;
   marks_.clear();
   indexes_ahead_of_snapshot_.clear();

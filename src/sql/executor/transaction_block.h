@@ -22,11 +22,11 @@ class TransactionBlock {
   TransactionBlock(Transaction& transaction, CatalogView& catalog, Settings& settings, Cursors& cursors)
       : transaction_(transaction), catalog_(catalog), settings_(settings), cursors_(cursors) {}
 
-  bool is_open() const { return state_ != State::kNone; }
-  bool is_explicit() const { return state_ == State::kExplicit || has_failed(); }
-  bool has_failed() const { return state_ == State::kFailed; }
+  bool is_open() const { return state_ != State::none; }
+  bool is_explicit() const { return state_ == State::explicit_block || has_failed(); }
+  bool has_failed() const { return state_ == State::failed; }
   // Whether other statements may share the transaction: after BEGIN, or within one simple query.
-  bool is_block() const { return is_explicit() || state_ == State::kImplicitBlock; }
+  bool is_block() const { return is_explicit() || state_ == State::implicit_block; }
   // Rises when a transaction ends.
   uint64_t number() const { return number_; }
   int64_t start_time() const { return start_time_; }
@@ -34,7 +34,7 @@ class TransactionBlock {
 
   void begin(int64_t now);
   void make_implicit_block();
-  void make_explicit() { state_ = State::kExplicit; }
+  void make_explicit() { state_ = State::explicit_block; }
   void commit();
   void commit_if_implicit() {
     if (is_open() && !is_explicit()) commit();
@@ -57,7 +57,7 @@ class TransactionBlock {
   void forbid_block(std::string_view statement) const;
 
  private:
-  enum class State : uint8_t { kNone, kImplicit, kImplicitBlock, kExplicit, kFailed };
+  enum class State : uint8_t { none, implicit, implicit_block, explicit_block, failed };
 
   struct Mark {
     std::string name;
@@ -78,7 +78,7 @@ class TransactionBlock {
   Settings& settings_;
   Cursors& cursors_;
 
-  State state_ = State::kNone;
+  State state_ = State::none;
   bool has_queried_ = false;
   TransactionOptions options_;
   uint64_t number_ = 1;

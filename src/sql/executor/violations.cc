@@ -8,7 +8,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kShownCharacters = 64;
+constexpr size_t shown_characters = 64;
 
 std::string text_of(Execution& execution, const Column& column, Value value) {
   if (value.is_null()) return "null";
@@ -21,7 +21,7 @@ std::string failing_row(Execution& execution, const Table& table, const Value* r
   std::vector<std::string> values;
   for (const Column& column : table.columns) {
     const std::string text = text_of(execution, column, *row++);
-    const std::string_view shown = first_characters(text, kShownCharacters);
+    const std::string_view shown = first_characters(text, shown_characters);
     values.push_back(fmt::format("{}{}", shown, shown.size() < text.size() ? "..." : ""));
   }
   return fmt::format("Failing row contains ({}).", fmt::join(values, ", "));
@@ -30,7 +30,7 @@ std::string failing_row(Execution& execution, const Table& table, const Value* r
 }  // namespace
 
 void fail_not_null(Execution& execution, const Table& table, const Column& column, const Value* row) {
-  SqlError error(sqlstate::kNotNullViolation,
+  SqlError error(sqlstate::not_null_violation,
                  fmt::format(R"(null value in column "{}" of relation "{}" violates not-null constraint)",
                              column.name, table.name));
   error.detail = failing_row(execution, table, row);
@@ -41,7 +41,7 @@ void fail_not_null(Execution& execution, const Table& table, const Column& colum
 
 void fail_check(Execution& execution, const Table& table, const Check& check, const Value* row) {
   SqlError error(
-      sqlstate::kCheckViolation,
+      sqlstate::check_violation,
       fmt::format(R"(new row for relation "{}" violates check constraint "{}")", table.name, check.name));
   error.detail = failing_row(execution, table, row);
   error.table = table.name;
@@ -56,7 +56,7 @@ void fail_unique(Execution& execution, const Table& table, const Index& index, c
     names.emplace_back(table.columns[part.column].name);
     values.push_back(text_of(execution, table.columns[part.column], row[part.column]));
   }
-  SqlError error(sqlstate::kUniqueViolation,
+  SqlError error(sqlstate::unique_violation,
                  fmt::format(R"(duplicate key value violates unique constraint "{}")", index.name));
   error.detail =
       fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "), fmt::join(values, ", "));

@@ -8,7 +8,7 @@ std::unique_ptr<io::File> Workspace::temporary_file() { return or_fail(disk_.ope
 
 void MemoryGrant::use(size_t bytes, std::string_view purpose) {
   if (use_within(bytes, workspace_.total_bytes_ / 2)) return;
-  fail(sqlstate::kOutOfMemory, "{} needs more memory than a statement may have", purpose);
+  fail(sqlstate::out_of_memory, "{} needs more memory than a statement may have", purpose);
 }
 
 void MemoryGrant::release() {

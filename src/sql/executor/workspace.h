@@ -47,11 +47,11 @@ class MemoryGrant {
   void release();
 
  private:
-  static constexpr size_t kStepBytes = size_t{64} << 10;
+  static constexpr size_t step_bytes = size_t{64} << 10;
 
   bool use_within(size_t bytes, size_t limit) {
     used_ += bytes;
-    return used_ <= granted_ + kStepBytes || extend(limit);
+    return used_ <= granted_ + step_bytes || extend(limit);
   }
   bool extend(size_t limit);
 

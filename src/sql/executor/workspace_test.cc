@@ -4,7 +4,7 @@
 namespace spillway::sql {
 namespace {
 
-const EngineOptions kLittleMemory{.operator_memory_bytes = 1, .total_memory_bytes = 512 * KiB};
+const EngineOptions little_memory{.operator_memory_bytes = 1, .total_memory_bytes = 512 * KiB};
 
 // 7919 is prime, so this is each number below the count once, in a scrambled order.
 std::string scrambled(int count) {
@@ -20,7 +20,7 @@ TEST(Workspace, ASortOfManyMoreRunsThanOneMergeTakesIsComplete) {
         EXPECT_TRUE(sql(fmt::format("SELECT n FROM {} ORDER BY n DESC", scrambled(100'000))) ==
                     fmt::format("{}", fmt::join(expected, ";")));
       },
-      kLittleMemory);
+      little_memory);
 }
 
 TEST(Workspace, ASortUnderALimitDropsOnlyRowsThatAreNotWanted) {
@@ -32,7 +32,7 @@ TEST(Workspace, ASortUnderALimitDropsOnlyRowsThatAreNotWanted) {
         EXPECT_EQ(sql(fmt::format("SELECT n FROM {} ORDER BY n LIMIT 2 OFFSET 9000", scrambled(20'000))),
                   "9000;9001");
       },
-      kLittleMemory);
+      little_memory);
 }
 
 TEST(Workspace, GroupsThatDoNotFitAreStillCountedOnce) {
@@ -44,7 +44,7 @@ TEST(Workspace, GroupsThatDoNotFitAreStillCountedOnce) {
                                   scrambled(20'000))),
                   "5000|4|4|199990000");
       },
-      kLittleMemory);
+      little_memory);
 }
 
 TEST(Workspace, WhatCannotSpillFailsCleanlyAndGivesItsMemoryBack) {
@@ -59,7 +59,7 @@ TEST(Workspace, WhatCannotSpillFailsCleanlyAndGivesItsMemoryBack) {
         }
         EXPECT_EQ(sql(fmt::format("SELECT count(DISTINCT n) FROM {}", scrambled(3000))), "3000");
       },
-      kLittleMemory);
+      little_memory);
 }
 
 TEST(Workspace, AMaximumThatGrowsCountsTowardTheBound) {
@@ -70,7 +70,7 @@ TEST(Workspace, AMaximumThatGrowsCountsTowardTheBound) {
                                       "GROUP BY n) groups"),
                   "53200");
       },
-      kLittleMemory);
+      little_memory);
 }
 
 TEST(Workspace, NeitherALongStatementNorManyLongValuesExhaustTheProcess) {
@@ -89,7 +89,7 @@ TEST(Workspace, PreparedStatementsCountTowardTheBoundUntilTheyAreClosed) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
     const std::string text = "SELECT 1 --" + std::string(8 * MiB, 'x');
-    std::vector<std::shared_ptr<Statement>> kept(MemoryCharge::kLimitBytes / text.size() + 1);
+    std::vector<std::shared_ptr<Statement>> kept(MemoryCharge::limit_bytes / text.size() + 1);
     const auto is_refused = [&](std::shared_ptr<Statement>& statement) {
       return sql->prepare(text, {}, statement) != nullptr;
     };

@@ -42,7 +42,7 @@ void add_floating(const AggregateCall&, Accumulator& accumulator, Value input) {
   const double before = accumulator.value.floating();
   const double sum = accumulator.count == 0 ? input.floating() : before + input.floating();
   if (std::isinf(sum) && !std::isinf(before) && !std::isinf(input.floating())) {
-    fail(sqlstate::kNumericValueOutOfRange, "value out of range: overflow");
+    fail(sqlstate::numeric_value_out_of_range, "value out of range: overflow");
   }
   accumulator.value = Value::of_floating(sum);
 }
@@ -53,9 +53,9 @@ void add_interval(const AggregateCall&, Accumulator& accumulator, Value input) {
   keep(accumulator, Value::of_bytes({reinterpret_cast<const char*>(&sum), sizeof(sum)}));
 }
 
-template <int kDirection>
+template <int direction>
 void add_extreme(const AggregateCall& call, Accumulator& accumulator, Value input) {
-  if (accumulator.count == 0 || compare(call.type, input, kept(accumulator)) * kDirection > 0)
+  if (accumulator.count == 0 || compare(call.type, input, kept(accumulator)) * direction > 0)
     keep(accumulator, input);
 }
 
@@ -69,24 +69,24 @@ Value finish_kept(const AggregateCall&, const Accumulator& accumulator, Arena& a
 
 Value finish_sum(const AggregateCall& call, const Accumulator& accumulator, Arena& arena) {
   if (accumulator.count == 0) return Value::null();
-  if (call.type.is(kNumeric)) return Value::of_numeric({accumulator.sum, accumulator.scale}, arena);
-  if (!call.type.is(kInt8)) return finish_kept(call, accumulator, arena);
-  if (accumulator.sum != static_cast<int64_t>(accumulator.sum)) integer_out_of_range(kInt8);
+  if (call.type.is(numeric)) return Value::of_numeric({accumulator.sum, accumulator.scale}, arena);
+  if (!call.type.is(int8)) return finish_kept(call, accumulator, arena);
+  if (accumulator.sum != static_cast<int64_t>(accumulator.sum)) integer_out_of_range(int8);
   return Value::of_integer(static_cast<int64_t>(accumulator.sum));
 }
 
 Value finish_average(const AggregateCall& call, const Accumulator& accumulator, Arena& arena) {
   if (accumulator.count == 0) return Value::null();
   const auto count = static_cast<double>(accumulator.count);
-  if (call.type.is(kFloat8)) return Value::of_floating(accumulator.value.floating() / count);
-  if (call.type.is(kInterval)) return Value::of_interval(divide(kept(accumulator).interval(), count), arena);
+  if (call.type.is(float8)) return Value::of_floating(accumulator.value.floating() / count);
+  if (call.type.is(interval)) return Value::of_interval(divide(kept(accumulator).interval(), count), arena);
   return Value::of_numeric(divide(Numeric{accumulator.sum, accumulator.scale}, Numeric{accumulator.count}),
                            arena);
 }
 
 auto summing_step(Type input) {
   if (is_integer(input)) return add_integer;
-  return input.is(kNumeric) ? add_numeric : input.is(kFloat8) ? add_floating : add_interval;
+  return input.is(numeric) ? add_numeric : input.is(float8) ? add_floating : add_interval;
 }
 
 Routines overloads_of(std::string_view name) {
@@ -96,14 +96,14 @@ Routines overloads_of(std::string_view name) {
     for (const TypeId input : inputs) overloads.push_back({name, {input}, result.value_or(input), nullptr});
   };
   if (name == "sum" || name == "avg") {
-    add_overloads({kInt2, kInt4}, name == "sum" ? kInt8 : kNumeric);
-    add_overloads({kInt8, kNumeric}, kNumeric);
-    add_overloads({kFloat8, kInterval});
+    add_overloads({int2, int4}, name == "sum" ? int8 : numeric);
+    add_overloads({int8, numeric}, numeric);
+    add_overloads({float8, interval});
   } else if (name == "min" || name == "max") {
-    add_overloads({kInt2, kInt4, kInt8, kOid, kNumeric, kFloat8, kText, kChar, kDate, kTimestamp,
-                   kTimestampTz, kInterval});
+    add_overloads(
+        {int2, int4, int8, oid, numeric, float8, text, bpchar, date, timestamp, timestamp_tz, interval});
   } else if (name != "count") {
-    add_overloads({kBool});
+    add_overloads({boolean});
   }
   return overloads;
 }
@@ -111,22 +111,22 @@ Routines overloads_of(std::string_view name) {
 }  // namespace
 
 bool is_aggregate_name(std::string_view name) {
-  constexpr std::array<std::string_view, 8> kNames = {"count", "sum",      "avg",     "min",
-                                                      "max",   "bool_and", "bool_or", "every"};
-  return std::ranges::count(kNames, name) > 0;
+  constexpr std::array<std::string_view, 8> names = {"count", "sum",      "avg",     "min",
+                                                     "max",   "bool_and", "bool_or", "every"};
+  return std::ranges::count(names, name) > 0;
 }
 
 AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Binder& binder) {
   AggregateCall call{
-      .name = binder.arena().copy(name), .type = kInt8, .step = add_nothing, .finish = finish_count};
+      .name = binder.arena().copy(name), .type = int8, .step = add_nothing, .finish = finish_count};
   if (name == "count" && arguments.size() <= 1) {
     call.argument =
-        arguments.empty() ? make_constant(kInt4, Value::of_integer(1), binder.arena()) : arguments[0];
+        arguments.empty() ? make_constant(int4, Value::of_integer(1), binder.arena()) : arguments[0];
     return call;
   }
   const Routines overloads = overloads_of(name);
-  const Routine* chosen = choose_routine(ExpressionKind::kFunction, name, overloads, arguments);
-  if (chosen == nullptr) no_such_routine(ExpressionKind::kFunction, name, arguments);
+  const Routine* chosen = choose_routine(ExpressionKind::function, name, overloads, arguments);
+  if (chosen == nullptr) no_such_routine(ExpressionKind::function, name, arguments);
   call.type = chosen->result;
   call.argument = pass_as(arguments[0], chosen->parameters[0], binder);
   if (name == "sum" || name == "avg") {

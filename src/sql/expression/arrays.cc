@@ -31,16 +31,16 @@ Value convert_array(const Expression& node, EvaluationContext& context) {
 }
 
 // An IN list of parameters would otherwise be built again for each row of a scan.
-template <Evaluator kBuild>
+template <Evaluator build>
 Value built_once_if_possible(const Expression& node, EvaluationContext& context) {
-  if (node.depends_on.none() || !node.depends_on.same_for_all_rows()) return kBuild(node, context);
-  return context.cache->once(&node, [&] { return kBuild(node, context); });
+  if (node.depends_on.none() || !node.depends_on.same_for_all_rows()) return build(node, context);
+  return context.cache->once(&node, [&] { return build(node, context); });
 }
 
 }  // namespace
 
 const Expression* make_array(Type element, Expressions elements, Arena& arena) {
-  return make_node({.kind = ExpressionKind::kFunction,
+  return make_node({.kind = ExpressionKind::function,
                     .type = element.array(),
                     .evaluator = built_once_if_possible<build_array>,
                     .name = "ARRAY"},
@@ -48,14 +48,13 @@ const Expression* make_array(Type element, Expressions elements, Arena& arena) {
 }
 
 const Expression* make_array_cast(const Expression* array, const Expression* conversion, Arena& arena) {
-  return make_node(
-      {.kind = ExpressionKind::kCast,
-       .stability = conversion->depends_on.statement ? Stability::kStable : Stability::kImmutable,
-       .is_strict = true,
-       .type = conversion->type.array(),
-       .evaluator = built_once_if_possible<convert_array>,
-       .element = conversion},
-      {&array, 1}, arena);
+  return make_node({.kind = ExpressionKind::cast,
+                    .stability = conversion->depends_on.statement ? Stability::stable : Stability::immutable,
+                    .is_strict = true,
+                    .type = conversion->type.array(),
+                    .evaluator = built_once_if_possible<convert_array>,
+                    .element = conversion},
+                   {&array, 1}, arena);
 }
 
 Value convert_element(const Expression& conversion, Value element, EvaluationContext context) {

@@ -16,7 +16,7 @@ using enum ExpressionKind;
 using enum TypeId;
 
 // Ordering two rows takes an expression that is two levels deeper for each field.
-constexpr size_t kMostRowFields = 32;
+constexpr size_t most_row_fields = 32;
 
 bool is_row(const Node& node) { return node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR; }
 bool is_null_literal(const Node& node) {
@@ -27,16 +27,16 @@ bool is_null_literal(const Node& node) {
 Type comparison_type(std::string_view symbol, const Expression* left, const Expression* right) {
   static const Routines comparisons = [] {
     Routines all;
-    for (const TypeId id : {kInt4, kInt8, kInt2, kText, kChar, kName, kNumeric, kFloat8, kOid, kBool, kBytea,
-                            kUuid, kDate, kTimestamp, kTimestampTz, kInterval}) {
-      all.push_back({.parameters = {id, id}, .result = kBool});
+    for (const TypeId id : {int4, int8, int2, text, bpchar, name, numeric, float8, oid, boolean, bytea, uuid,
+                            date, timestamp, timestamp_tz, interval}) {
+      all.push_back({.parameters = {id, id}, .result = boolean});
     }
     return all;
   }();
   if (!comparison_with_symbol(symbol)) unsupported(fmt::format("operator {} with ANY or ALL", symbol));
   if (left->type.is_array || right->type.is_array) unsupported("comparing arrays");
-  const Routine* chosen = choose_routine(kOperator, symbol, comparisons, std::array{left, right});
-  if (chosen == nullptr) no_such_routine(kOperator, symbol, std::array{left, right});
+  const Routine* chosen = choose_routine(operation, symbol, comparisons, std::array{left, right});
+  if (chosen == nullptr) no_such_routine(operation, symbol, std::array{left, right});
   return chosen->parameters[0];
 }
 
@@ -44,23 +44,23 @@ const Expression* call_operator(std::string_view symbol, Expressions operands, B
   const std::span<const Routine> candidates = routines_named(symbol);
   const auto has_arity = [&](const Routine& routine) { return routine.parameters.size() == operands.size(); };
   if (std::ranges::none_of(candidates, has_arity)) unsupported(fmt::format("operator {}", symbol));
-  if (const Routine* chosen = choose_routine(kOperator, symbol, candidates, operands)) {
-    return make_call(kOperator, *chosen, operands, binder);
+  if (const Routine* chosen = choose_routine(operation, symbol, candidates, operands)) {
+    return make_call(operation, *chosen, operands, binder);
   }
   // PostgreSQL would take the literal for JSON, and the string for a key to remove.
-  if (symbol == "-" && operands[0]->type.is(kUnknown) &&
-      category_of(operands.back()->type) == TypeCategory::kString) {
+  if (symbol == "-" && operands[0]->type.is(unknown) &&
+      category_of(operands.back()->type) == TypeCategory::string) {
     unsupported("type jsonb");
   }
-  if (symbol != "||") no_such_routine(kOperator, symbol, operands);
+  if (symbol != "||") no_such_routine(operation, symbol, operands);
 
   if (operands[0]->type.is_array || operands[1]->type.is_array) unsupported("concatenating arrays");
   const auto is_text = [](const Expression* operand) {
-    return can_cast(operand->type, kText, Coercion::kImplicit);
+    return can_cast(operand->type, text, Coercion::implicit);
   };
-  if (std::ranges::none_of(operands, is_text)) no_such_routine(kOperator, symbol, operands);
+  if (std::ranges::none_of(operands, is_text)) no_such_routine(operation, symbol, operands);
   const auto as_text = [&](const Expression* operand) {
-    return binder.coerce(operand, kText, Coercion::kExplicit);
+    return binder.coerce(operand, text, Coercion::explicit_cast);
   };
   return call_operator(symbol, std::array{as_text(operands[0]), as_text(operands[1])}, binder);
 }
@@ -88,8 +88,8 @@ const Expression* NodeBinder::bind_operation(const PgQuery__AExpr& operation) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL: {
       const Expression* left = bind(*operation.lexpr);
-      return quantify(operation.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY ? kAny : kAll, symbol, left,
-                      bind(*operation.rexpr));
+      return quantify(operation.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY ? any : ExpressionKind::all,
+                      symbol, left, bind(*operation.rexpr));
     }
     case PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT:
       return bind_is_distinct(*operation.lexpr, *operation.rexpr);
@@ -117,13 +117,14 @@ const Expression* NodeBinder::compare_rows(std::string_view symbol, const Node& 
   const Operands lefts = bind_all(nodes(left.row_expr->args, left.row_expr->n_args));
   const Operands rights = bind_all(nodes(right.row_expr->args, right.row_expr->n_args));
   if (lefts.size() != rights.size())
-    fail(sqlstate::kSyntaxError, "unequal number of entries in row expressions");
-  if (lefts.empty() || lefts.size() > kMostRowFields) unsupported("comparing rows of this many fields");
+    fail(sqlstate::syntax_error, "unequal number of entries in row expressions");
+  if (lefts.empty() || lefts.size() > most_row_fields) unsupported("comparing rows of this many fields");
   Operands fields;
   for (size_t index = 0; index < lefts.size(); ++index) {
     fields.push_back(binder_.apply_operator(symbol, lefts[index], rights[index]));
   }
-  if (symbol == "=" || symbol == "<>") return make_connective(symbol == "=" ? kAnd : kOr, fields, arena_);
+  if (symbol == "=" || symbol == "<>")
+    return make_connective(symbol == "=" ? logical_and : logical_or, fields, arena_);
 
   // (a, b) < (x, y) becomes a <= x AND (a < x OR b < y), whose first half an index can serve.
   const bool less = symbol[0] == '<';
@@ -133,11 +134,11 @@ const Expression* NodeBinder::compare_rows(std::string_view symbol, const Node& 
     const auto field = [&](Comparison comparison) {
       return make_comparison(comparison, fields[index]->arguments[0], fields[index]->arguments[1], arena_);
     };
-    result = make_connective(kOr, std::array{field(less ? Comparison::kLess : Comparison::kGreater), result},
-                             arena_);
     result = make_connective(
-        kAnd, std::array{field(less ? Comparison::kLessOrEqual : Comparison::kGreaterOrEqual), result},
-        arena_);
+        logical_or, std::array{field(less ? Comparison::less : Comparison::greater), result}, arena_);
+    result = make_connective(
+        logical_and,
+        std::array{field(less ? Comparison::less_or_equal : Comparison::greater_or_equal), result}, arena_);
   }
   return result;
 }
@@ -152,16 +153,17 @@ const Expression* NodeBinder::bind_between(const PgQuery__AExpr& between) {
   const Expression* low = bind(*bounds[0]);
   const Expression* above = binder_.apply_operator(negated ? "<" : ">=", subject, low);
   // The first comparison may have settled a parameter's type.
-  if (subject->kind == kParameter) subject = bind(*between.lexpr);
+  if (subject->kind == parameter) subject = bind(*between.lexpr);
   const Expression* high = bind(*bounds[1]);
   const Expression* below = binder_.apply_operator(negated ? ">" : "<=", subject, high);
-  const Expression* forward = make_connective(negated ? kOr : kAnd, std::array{above, below}, arena_);
+  const Expression* forward =
+      make_connective(negated ? logical_or : logical_and, std::array{above, below}, arena_);
   if (!symmetric) return forward;
   const std::array reversed = {binder_.apply_operator(negated ? "<" : ">=", subject, high),
                                binder_.apply_operator(negated ? ">" : "<=", subject, low)};
-  return make_connective(negated ? kAnd : kOr,
-                         std::array{forward, make_connective(negated ? kOr : kAnd, reversed, arena_)},
-                         arena_);
+  return make_connective(
+      negated ? logical_and : logical_or,
+      std::array{forward, make_connective(negated ? logical_or : logical_and, reversed, arena_)}, arena_);
 }
 
 // As in PostgreSQL, the items that use no column share one type if they can; the others are
@@ -171,7 +173,7 @@ const Expression* NodeBinder::bind_in(std::string_view symbol, const Node& left,
   Operands tests;
   if (is_row(left)) {
     for (const Node* item : items) tests.push_back(bind_binary(symbol, left, *item));
-    return make_connective(negated ? kAnd : kOr, tests, arena_);
+    return make_connective(negated ? logical_and : logical_or, tests, arena_);
   }
   const Expression* subject = bind(left);
   Operands separate = bind_all(items);
@@ -180,22 +182,23 @@ const Expression* NodeBinder::bind_in(std::string_view symbol, const Node& left,
   std::ranges::copy_if(separate, std::back_inserter(listed), is_listable);
   const std::optional<Type> type = listed.size() > 2 ? common_type(listed) : std::nullopt;
   const auto converts = [&](const Expression* item) {
-    return can_cast(item->type, *type, Coercion::kImplicit);
+    return can_cast(item->type, *type, Coercion::implicit);
   };
   if (type && !type->is_array && std::ranges::all_of(listed, converts)) {
     listed.erase(listed.begin());
-    for (const Expression*& item : listed) item = binder_.coerce(item, *type, Coercion::kImplicit);
-    tests.push_back(quantify(negated ? kAll : kAny, symbol, subject, make_array(*type, listed, arena_)));
+    for (const Expression*& item : listed) item = binder_.coerce(item, *type, Coercion::implicit);
+    tests.push_back(
+        quantify(negated ? ExpressionKind::all : any, symbol, subject, make_array(*type, listed, arena_)));
     std::erase_if(separate, is_listable);
   }
   for (const Expression* item : separate) tests.push_back(binder_.apply_operator(symbol, subject, item));
-  return make_connective(negated ? kAnd : kOr, tests, arena_);
+  return make_connective(negated ? logical_and : logical_or, tests, arena_);
 }
 
 const Expression* NodeBinder::quantify(ExpressionKind kind, std::string_view symbol, const Expression* left,
                                        const Expression* array) {
-  if (!array->type.is_array && !array->type.is(kUnknown)) {
-    fail(sqlstate::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
+  if (!array->type.is_array && !array->type.is(unknown)) {
+    fail(sqlstate::wrong_object_type, "op ANY/ALL (array) requires array on right side");
   }
   const Type type = comparison_type(symbol, left, make_column(0, array->type.element(), "", arena_));
   left = pass_as(left, type, binder_);
@@ -205,7 +208,7 @@ const Expression* NodeBinder::quantify(ExpressionKind kind, std::string_view sym
 
 const Expression* NodeBinder::bind_is_distinct(const Node& left, const Node& right) {
   if (is_null_literal(left) || is_null_literal(right)) {
-    return make_null_test(kIsNotNull, bind(is_null_literal(right) ? left : right), arena_);
+    return make_null_test(is_not_null, bind(is_null_literal(right) ? left : right), arena_);
   }
   if (is_row(left)) unsupported("IS DISTINCT FROM on rows");
   const Expressions sides = bind_binary("=", left, right)->arguments;
@@ -218,8 +221,8 @@ const Expression* NodeBinder::bind_nullif(const Node& left, const Node& right) {
   const Expression* equal = binder_.apply_operator("=", subject, bind(right));
   // The result has the type that PostgreSQL's operator takes on its left. It has operators between
   // any two kinds of moment, and none for varchar.
-  if (category_of(subject->type) != TypeCategory::kDateTime) subject = equal->arguments[0];
-  if (subject->type.is(kVarchar)) subject = binder_.coerce(subject, kText, Coercion::kImplicit);
+  if (category_of(subject->type) != TypeCategory::date_time) subject = equal->arguments[0];
+  if (subject->type.is(varchar)) subject = binder_.coerce(subject, text, Coercion::implicit);
   return make_case(subject->type,
                    std::array{equal, make_constant(subject->type, Value::null(), arena_), subject}, arena_);
 }
@@ -230,7 +233,7 @@ const Expression* NodeBinder::bind_subquery(const PgQuery__SubLink& link) {
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK)
     return make_exists(*planned.subquery, arena_);
   const Expression* left = link.testexpr == nullptr ? nullptr : bind(*link.testexpr);
-  if (planned.column_types.size() != 1) fail(sqlstate::kSyntaxError, "subquery must return only one column");
+  if (planned.column_types.size() != 1) fail(sqlstate::syntax_error, "subquery must return only one column");
   if (left == nullptr) return make_scalar_subquery(*planned.subquery, planned.column_types[0], arena_);
 
   const std::string_view symbol =
@@ -238,8 +241,9 @@ const Expression* NodeBinder::bind_subquery(const PgQuery__SubLink& link) {
   const Expression* column = make_column(0, planned.column_types[0], "", arena_);
   const Type type = comparison_type(symbol, left, column);
   const Expression* set = make_subquery_set(*planned.subquery, pass_as(column, type, binder_), arena_);
-  return make_quantified(link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK ? kAll : kAny,
-                         *comparison_with_symbol(symbol), pass_as(left, type, binder_), set, arena_);
+  return make_quantified(
+      link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK ? ExpressionKind::all : any,
+      *comparison_with_symbol(symbol), pass_as(left, type, binder_), set, arena_);
 }
 
 }  // namespace spillway::sql

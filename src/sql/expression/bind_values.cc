@@ -19,9 +19,9 @@ const Expression* make_number(std::string_view text, Arena& arena) {
   int64_t number = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   if (error != std::errc() || end != text.end()) {
-    return make_constant(kNumeric, Value::of_numeric(parse_numeric(text), arena), arena);
+    return make_constant(numeric, Value::of_numeric(parse_numeric(text), arena), arena);
   }
-  return make_constant(is_in_range(kInt4, number) ? kInt4 : kInt8, Value::of_integer(number), arena);
+  return make_constant(is_in_range(int4, number) ? int4 : int8, Value::of_integer(number), arena);
 }
 
 }  // namespace
@@ -47,7 +47,7 @@ const Expression* NodeBinder::bind(const Node& node) {
       return bind_connective(*node.bool_expr);
     case PG_QUERY__NODE__NODE_NULL_TEST:
       return make_null_test(
-          node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL ? kIsNull : kIsNotNull,
+          node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL ? is_null : is_not_null,
           bind(*node.null_test->arg), arena_);
     case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
       return bind_boolean_test(*node.boolean_test);
@@ -66,7 +66,7 @@ const Expression* NodeBinder::bind(const Node& node) {
     case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
       return bind_value_function(*node.sqlvalue_function);
     case PG_QUERY__NODE__NODE_SET_TO_DEFAULT:
-      fail(sqlstate::kSyntaxError, "DEFAULT is not allowed in this context");
+      fail(sqlstate::syntax_error, "DEFAULT is not allowed in this context");
     case PG_QUERY__NODE__NODE_ROW_EXPR:
       unsupported("a row constructor outside a comparison");
     case PG_QUERY__NODE__NODE_A_INDIRECTION:
@@ -83,16 +83,16 @@ NodeBinder::Operands NodeBinder::bind_all(NodeList list) {
 }
 
 const Expression* NodeBinder::bind_constant(const PgQuery__AConst& constant) {
-  if (constant.isnull) return make_constant(kUnknown, Value::null(), arena_);
+  if (constant.isnull) return make_constant(unknown, Value::null(), arena_);
   switch (constant.val_case) {
     case PG_QUERY__A__CONST__VAL_IVAL:
-      return make_constant(kInt4, Value::of_integer(constant.ival->ival), arena_);
+      return make_constant(int4, Value::of_integer(constant.ival->ival), arena_);
     case PG_QUERY__A__CONST__VAL_FVAL:
       return make_number(constant.fval->fval, arena_);
     case PG_QUERY__A__CONST__VAL_BOOLVAL:
-      return make_constant(kBool, Value::of_bool(constant.boolval->boolval != 0), arena_);
+      return make_constant(boolean, Value::of_bool(constant.boolval->boolval != 0), arena_);
     case PG_QUERY__A__CONST__VAL_SVAL:
-      return make_node({.kind = kConstant,
+      return make_node({.kind = ExpressionKind::constant,
                         .index = static_cast<uint32_t>(constant.location),
                         .constant = Value::of_bytes(arena_.copy(constant.sval->sval))},
                        {}, arena_);
@@ -117,8 +117,8 @@ const Expression* NodeBinder::bind_cast(const PgQuery__TypeCast& cast) {
 }
 
 const Expression* NodeBinder::cast_explicitly(const Expression* operand, Type type) {
-  if (const Expression* converted = binder_.coerce(operand, type, Coercion::kExplicit)) return converted;
-  fail(sqlstate::kCannotCoerce, "cannot cast type {} to {}", to_string(operand->type.unmodified()),
+  if (const Expression* converted = binder_.coerce(operand, type, Coercion::explicit_cast)) return converted;
+  fail(sqlstate::cannot_coerce, "cannot cast type {} to {}", to_string(operand->type.unmodified()),
        to_string(type.unmodified()));
 }
 
@@ -129,14 +129,14 @@ const Expression* NodeBinder::bind_array(const PgQuery__AArrayExpr& array, std::
     if (element) item = cast_explicitly(item, *element);
   }
   if (!element && elements.empty())
-    fail(sqlstate::kIndeterminateDatatype, "cannot determine type of empty array");
+    fail(sqlstate::indeterminate_datatype, "cannot determine type of empty array");
   return make_array(element ? *element : binder_.unify(elements, "ARRAY"), elements, arena_);
 }
 
 const Expression* NodeBinder::bind_collate(const PgQuery__CollateClause& clause) {
   const Expression* operand = bind(*clause.arg);
-  if (!operand->type.is(kUnknown) && category_of(operand->type.element()) != TypeCategory::kString) {
-    fail(sqlstate::kDatatypeMismatch, "collations are not supported by type {}", to_string(operand->type));
+  if (!operand->type.is(unknown) && category_of(operand->type.element()) != TypeCategory::string) {
+    fail(sqlstate::datatype_mismatch, "collations are not supported by type {}", to_string(operand->type));
   }
   const std::string_view name = builtin_name(nodes(clause.collname, clause.n_collname));
   if (name != "C" && name != "POSIX" && name != "default") unsupported(fmt::format("collation \"{}\"", name));
@@ -148,13 +148,14 @@ const Expression* NodeBinder::bind_connective(const PgQuery__BoolExpr& connectiv
   const bool is_and = connective.boolop == PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR;
   Operands conditions;
   for (const Node* node : nodes(connective.args, connective.n_args)) {
-    conditions.push_back(binder_.require(bind(*node), kBool, is_not ? "NOT" : is_and ? "AND" : "OR"));
+    conditions.push_back(binder_.require(bind(*node), boolean, is_not ? "NOT" : is_and ? "AND" : "OR"));
   }
-  return is_not ? make_not(conditions[0], arena_) : make_connective(is_and ? kAnd : kOr, conditions, arena_);
+  return is_not ? make_not(conditions[0], arena_)
+                : make_connective(is_and ? logical_and : logical_or, conditions, arena_);
 }
 
 const Expression* NodeBinder::bind_boolean_test(const PgQuery__BooleanTest& test) {
-  const Expression* condition = binder_.require(bind(*test.arg), kBool, "IS");
+  const Expression* condition = binder_.require(bind(*test.arg), boolean, "IS");
   switch (test.booltesttype) {
     case PG_QUERY__BOOL_TEST_TYPE__IS_TRUE:
       return make_truth_test(true, condition, arena_);
@@ -165,9 +166,9 @@ const Expression* NodeBinder::bind_boolean_test(const PgQuery__BooleanTest& test
     case PG_QUERY__BOOL_TEST_TYPE__IS_NOT_FALSE:
       return make_not(make_truth_test(false, condition, arena_), arena_);
     case PG_QUERY__BOOL_TEST_TYPE__IS_UNKNOWN:
-      return make_null_test(kIsNull, condition, arena_);
+      return make_null_test(is_null, condition, arena_);
     default:
-      return make_null_test(kIsNotNull, condition, arena_);
+      return make_null_test(is_not_null, condition, arena_);
   }
 }
 
@@ -180,11 +181,11 @@ const Expression* NodeBinder::bind_case(const PgQuery__CaseExpr& choice) {
   for (const Node* node : nodes(choice.args, choice.n_args)) {
     const Expression* test = bind(*node->case_when->expr);
     if (subject != nullptr) test = binder_.apply_operator("=", subject, test);
-    conditions.push_back(binder_.require(test, kBool, "CASE/WHEN"));
+    conditions.push_back(binder_.require(test, boolean, "CASE/WHEN"));
     results.push_back(bind(*node->case_when->result));
   }
   results[0] =
-      choice.defresult != nullptr ? bind(*choice.defresult) : make_constant(kUnknown, Value::null(), arena_);
+      choice.defresult != nullptr ? bind(*choice.defresult) : make_constant(unknown, Value::null(), arena_);
   const Type type = binder_.unify(results, "CASE");
 
   Operands branches;
@@ -205,7 +206,7 @@ const Expression* NodeBinder::bind_extreme(const PgQuery__MinMaxExpr& extreme) {
   const bool greatest = extreme.op == PG_QUERY__MIN_MAX_OP__IS_GREATEST;
   Operands choices = bind_all(nodes(extreme.args, extreme.n_args));
   const Type type = binder_.unify(choices, greatest ? "GREATEST" : "LEAST");
-  return make_extreme(greatest ? Extreme::kGreatest : Extreme::kLeast, type, choices, arena_);
+  return make_extreme(greatest ? Extreme::greatest : Extreme::least, type, choices, arena_);
 }
 
 }  // namespace spillway::sql

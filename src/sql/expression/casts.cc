@@ -21,7 +21,7 @@ using enum TypeId;
 struct Cast {
   Coercion coercion;
   Evaluator evaluator;
-  Stability stability = kImmutable;
+  Stability stability = immutable;
 };
 
 Value unchanged(const Expression& node, EvaluationContext& context) {
@@ -36,7 +36,7 @@ int64_t oid_to_int4(int64_t oid) { return static_cast<int32_t>(oid); }
 
 int64_t integer_to_oid(Call call, int64_t number) {
   const auto oid = static_cast<uint32_t>(number);
-  if (call.argument_type(0).is(kInt8) && oid != number) integer_out_of_range(kOid);
+  if (call.argument_type(0).is(int8) && oid != number) integer_out_of_range(TypeId::oid);
   return oid;
 }
 
@@ -63,7 +63,7 @@ Value through_text(Call call, Value value) {
 }
 
 Value between_strings(Call call, std::string_view text) {
-  if (call.argument_type(0).is(kChar)) text = without_padding(text);
+  if (call.argument_type(0).is(bpchar)) text = without_padding(text);
   const bool has_fixed_size = declared_size(call.node.type) > 0;
   return has_fixed_size ? parse_text(call.node.type, text, {}, call.arena()) : Value::of_bytes(text);
 }
@@ -71,15 +71,15 @@ Value between_strings(Call call, std::string_view text) {
 int64_t between_moments(Call call, int64_t moment) {
   const Type from = call.argument_type(0);
   const TypeId to = call.result_type();
-  const TimeZone zone = from.is(kTimestampTz) || to == kTimestampTz ? call.time().zone : TimeZone();
-  if (from.is(kDate)) return start_of_date(moment, zone);
-  if (to == kDate) return date_of_timestamp(moment, zone);
-  return to == kTimestamp ? local_timestamp(moment, zone) : instant_of_timestamp(moment, zone);
+  const TimeZone zone = from.is(timestamp_tz) || to == timestamp_tz ? call.time().zone : TimeZone();
+  if (from.is(date)) return start_of_date(moment, zone);
+  if (to == date) return date_of_timestamp(moment, zone);
+  return to == timestamp ? local_timestamp(moment, zone) : instant_of_timestamp(moment, zone);
 }
 
-template <Excess kExcess>
+template <Excess excess>
 Value enforce_modifier(Call call, Value value) {
-  return apply_modifier(call.node.type, value, kExcess, call.arena());
+  return apply_modifier(call.node.type, value, excess, call.arena());
 }
 
 Value read_literal_once(const Expression& node, EvaluationContext& context) {
@@ -88,47 +88,47 @@ Value read_literal_once(const Expression& node, EvaluationContext& context) {
 
 std::optional<Cast> cast_between_numbers(Type from, Type to) {
   if (is_integer(from)) {
-    if (is_subtype(from, to)) return Cast{kImplicit, unchanged};
-    if (is_integer(to)) return Cast{kAssignment, strict<narrow_integer>};
-    if (to.is(kOid)) return Cast{kImplicit, strict<integer_to_oid>};
-    return Cast{kImplicit, to.is(kNumeric) ? strict<integer_to_numeric> : strict<integer_to_floating>};
+    if (is_subtype(from, to)) return Cast{implicit, unchanged};
+    if (is_integer(to)) return Cast{assignment, strict<narrow_integer>};
+    if (to.is(TypeId::oid)) return Cast{implicit, strict<integer_to_oid>};
+    return Cast{implicit, to.is(numeric) ? strict<integer_to_numeric> : strict<integer_to_floating>};
   }
-  if (from.is(kOid) && to.is(kInt4)) return Cast{kAssignment, strict<oid_to_int4>};
-  if (from.is(kOid) && to.is(kInt8)) return Cast{kAssignment, unchanged};
-  if (from.is(kOid) || to.is(kOid)) return std::nullopt;
-  if (to.is(kFloat8)) return Cast{kImplicit, strict<through_text>};
-  if (to.is(kNumeric)) return Cast{kAssignment, strict<floating_to_numeric>};
-  return Cast{kAssignment, from.is(kNumeric) ? strict<numeric_to_integer> : strict<floating_to_integer>};
+  if (from.is(TypeId::oid) && to.is(int4)) return Cast{assignment, strict<oid_to_int4>};
+  if (from.is(TypeId::oid) && to.is(int8)) return Cast{assignment, unchanged};
+  if (from.is(TypeId::oid) || to.is(TypeId::oid)) return std::nullopt;
+  if (to.is(float8)) return Cast{implicit, strict<through_text>};
+  if (to.is(numeric)) return Cast{assignment, strict<floating_to_numeric>};
+  return Cast{assignment, from.is(numeric) ? strict<numeric_to_integer> : strict<floating_to_integer>};
 }
 
 // For two different types that are not both arrays.
 std::optional<Cast> find_cast(Type from, Type to) {
   const TypeCategory source = category_of(from);
   const TypeCategory target = category_of(to);
-  if (source == target && source == TypeCategory::kNumber) return cast_between_numbers(from, to);
-  if (source == target && source == TypeCategory::kString) {
-    const bool leaves_catalog = (from.is(kName) || from.is(kSingleChar)) && !to.is(kText);
-    return Cast{leaves_catalog || to.is(kSingleChar) ? kAssignment : kImplicit, strict<between_strings>};
+  if (source == target && source == TypeCategory::number) return cast_between_numbers(from, to);
+  if (source == target && source == TypeCategory::string) {
+    const bool leaves_catalog = (from.is(name) || from.is(single_char)) && !to.is(TypeId::text);
+    return Cast{leaves_catalog || to.is(single_char) ? assignment : implicit, strict<between_strings>};
   }
-  if (source == target && source == TypeCategory::kDateTime) {
-    return Cast{from.is(kDate) || to.is(kTimestampTz) ? kImplicit : kAssignment, strict<between_moments>,
-                from.is(kTimestampTz) || to.is(kTimestampTz) ? kStable : kImmutable};
+  if (source == target && source == TypeCategory::date_time) {
+    return Cast{from.is(date) || to.is(timestamp_tz) ? implicit : assignment, strict<between_moments>,
+                from.is(timestamp_tz) || to.is(timestamp_tz) ? stable : immutable};
   }
-  if (from.is(kBool) && to.is(kInt4)) return Cast{kExplicit, unchanged};
-  if (from.is(kInt4) && to.is(kBool)) return Cast{kExplicit, strict<integer_to_boolean>};
-  if (from.is(kBool) && target == TypeCategory::kString && !to.is(kName))
-    return Cast{kAssignment, strict<boolean_to_text>};
-  if (source != TypeCategory::kString && target != TypeCategory::kString) return std::nullopt;
+  if (from.is(boolean) && to.is(int4)) return Cast{explicit_cast, unchanged};
+  if (from.is(int4) && to.is(boolean)) return Cast{explicit_cast, strict<integer_to_boolean>};
+  if (from.is(boolean) && target == TypeCategory::string && !to.is(name))
+    return Cast{assignment, strict<boolean_to_text>};
+  if (source != TypeCategory::string && target != TypeCategory::string) return std::nullopt;
   const auto follows_settings = [](Type type) {
-    return type.is_array || type.is(kInterval) || category_of(type) == TypeCategory::kDateTime;
+    return type.is_array || type.is(interval) || category_of(type) == TypeCategory::date_time;
   };
-  return Cast{target == TypeCategory::kString ? kAssignment : kExplicit, strict<through_text>,
-              follows_settings(from) || follows_settings(to) ? kStable : kImmutable};
+  return Cast{target == TypeCategory::string ? assignment : explicit_cast, strict<through_text>,
+              follows_settings(from) || follows_settings(to) ? stable : immutable};
 }
 
 const Expression* wrap(const Expression* operand, Type to, Evaluator evaluator, Stability stability,
                        Arena& arena) {
-  return make_node({.kind = ExpressionKind::kCast,
+  return make_node({.kind = ExpressionKind::cast,
                     .stability = stability,
                     .is_strict = true,
                     .type = to,
@@ -137,8 +137,8 @@ const Expression* wrap(const Expression* operand, Type to, Evaluator evaluator, 
 }
 
 bool depends_on_session(Type type, std::string_view text, Value in_utc_at_zero, Arena& arena) {
-  if (category_of(type.element()) != TypeCategory::kDateTime) return false;
-  const TimeContext elsewhere{TimeZone::fixed(1), 1000 * kMicrosPerDay};
+  if (category_of(type.element()) != TypeCategory::date_time) return false;
+  const TimeContext elsewhere{TimeZone::fixed(1), 1000 * micros_per_day};
   const Value other = parse_text(type, text, elsewhere, arena);
   return type.is_array ? other.bytes() != in_utc_at_zero.bytes()
                        : other.integer() != in_utc_at_zero.integer();
@@ -151,11 +151,11 @@ bool is_subtype(Type from, Type to) {
   if (is_integer(from.element()) && is_integer(to.element()))
     return declared_size(from.id) <= declared_size(to.id);
   return from.id == to.id ||
-         (to.id == kText && (from.id == kVarchar || from.id == kName || from.id == kSingleChar));
+         (to.id == TypeId::text && (from.id == varchar || from.id == name || from.id == single_char));
 }
 
 bool can_cast(Type from, Type to, Coercion coercion) {
-  if (from.is(kUnknown) || from.unmodified() == to.unmodified()) return true;
+  if (from.is(unknown) || from.unmodified() == to.unmodified()) return true;
   if (from.is_array && to.is_array) return can_cast(from.element(), to.element(), coercion);
   const std::optional<Cast> cast = find_cast(from, to);
   return cast && cast->coercion <= coercion;
@@ -171,13 +171,13 @@ const Expression* make_cast(const Expression* operand, Type to, Coercion coercio
     const Expression* element = make_column(0, operand->type.element(), "", arena);
     return make_array_cast(operand, make_cast(element, to.element(), coercion, arena), arena);
   }
-  if (to.modifier == Type::kNoModifier) {
-    return coercion == kExplicit ? wrap(operand, to, unchanged, kImmutable, arena) : operand;
+  if (to.modifier == Type::no_modifier) {
+    return coercion == explicit_cast ? wrap(operand, to, unchanged, immutable, arena) : operand;
   }
   return wrap(operand, to,
-              coercion == kExplicit ? strict<enforce_modifier<Excess::kCut>>
-                                    : strict<enforce_modifier<Excess::kRefuse>>,
-              kImmutable, arena);
+              coercion == explicit_cast ? strict<enforce_modifier<Excess::cut>>
+                                        : strict<enforce_modifier<Excess::refuse>>,
+              immutable, arena);
 }
 
 const Expression* make_literal(const Expression& quoted, Type type, Arena& arena) {
@@ -185,22 +185,22 @@ const Expression* make_literal(const Expression& quoted, Type type, Arena& arena
   const Value value = parse_text(type, quoted.constant.bytes(), {}, arena);
   if (!depends_on_session(type, quoted.constant.bytes(), value, arena))
     return make_constant(type, value, arena);
-  return wrap(&quoted, type, read_literal_once, kStable, arena);
+  return wrap(&quoted, type, read_literal_once, stable, arena);
 }
 
 std::optional<Type> common_type(Expressions expressions) {
   Type chosen;
   for (const Expression* expression : expressions) {
     const Type type = expression->type.unmodified();
-    if (type.is(kUnknown)) continue;
-    if (!chosen.is(kUnknown) &&
+    if (type.is(unknown)) continue;
+    if (!chosen.is(unknown) &&
         (category_of(type) != category_of(chosen) || type.is_array != chosen.is_array)) {
       return std::nullopt;
     }
-    if (!is_preferred(chosen) && can_cast(chosen, type, kImplicit) && !can_cast(type, chosen, kImplicit))
+    if (!is_preferred(chosen) && can_cast(chosen, type, implicit) && !can_cast(type, chosen, implicit))
       chosen = type;
   }
-  return chosen.is(kUnknown) ? kText : chosen;
+  return chosen.is(unknown) ? TypeId::text : chosen;
 }
 
 }  // namespace spillway::sql

@@ -9,7 +9,7 @@
 namespace spillway::sql {
 
 // Where a conversion happens. Each allows the casts of those before it, too.
-enum class Coercion : uint8_t { kImplicit, kAssignment, kExplicit };
+enum class Coercion : uint8_t { implicit, assignment, explicit_cast };
 
 // Modifiers do not matter. Unknown converts to anything.
 bool can_cast(Type from, Type to, Coercion coercion);

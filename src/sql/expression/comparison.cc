@@ -44,14 +44,14 @@ constexpr ComparisonFacts facts(std::string_view symbol, Comparison mirrored) {
           compare_values<Holds>};
 }
 
-constexpr std::array kComparisons = {
-    facts<std::equal_to<>>("=", kEqual), facts<std::not_equal_to<>>("<>", kNotEqual),
-    facts<std::less<>>("<", kGreater),   facts<std::less_equal<>>("<=", kGreaterOrEqual),
-    facts<std::greater<>>(">", kLess),   facts<std::greater_equal<>>(">=", kLessOrEqual),
+constexpr std::array comparisons = {
+    facts<std::equal_to<>>("=", equal), facts<std::not_equal_to<>>("<>", not_equal),
+    facts<std::less<>>("<", greater),   facts<std::less_equal<>>("<=", greater_or_equal),
+    facts<std::greater<>>(">", less),   facts<std::greater_equal<>>(">=", less_or_equal),
 };
 
 const ComparisonFacts& facts_of(Comparison comparison) {
-  return kComparisons[static_cast<size_t>(comparison)];
+  return comparisons[static_cast<size_t>(comparison)];
 }
 
 // An OR (for ANY) or an AND (for ALL) of the comparisons with each element.
@@ -59,7 +59,7 @@ Value quantify_by_scan(const Expression& node, EvaluationContext& context) {
   const Value left = node.argument(0).evaluate(context);
   const Value right = node.argument(1).evaluate(context);
   if (right.is_null()) return Value::null();
-  const bool deciding = node.kind == kAny;
+  const bool deciding = node.kind == any;
   const Array array(right);
   Value result = Value::of_bool(!deciding);
   for (size_t index = 0, size = array.size(); index < size; ++index) {
@@ -77,7 +77,7 @@ Value quantify_by_scan(const Expression& node, EvaluationContext& context) {
 Value quantify_by_search(const Expression& node, EvaluationContext& context) {
   const Value left = node.argument(0).evaluate(context);
   const Array array(node.argument(1).evaluate(context));
-  const bool deciding = node.kind == kAny;
+  const bool deciding = node.kind == any;
   if (array.size() == 0) return Value::of_bool(!deciding);
   if (left.is_null()) return left;
   for (size_t begin = 0, end = array.size(); begin < end;) {
@@ -98,13 +98,12 @@ Value evaluate_is_distinct(const Expression& node, EvaluationContext& context) {
   return Value::of_bool(compare(node.argument(0).type, left, node.argument(1).evaluate(context)) != 0);
 }
 
-template <int kDirection>
+template <int direction>
 Value evaluate_extreme(const Expression& node, EvaluationContext& context) {
   Value best;
   for (const Expression* choice : node.arguments) {
     const Value value = choice->evaluate(context);
-    if (!value.is_null() && (best.is_null() || compare(node.type, value, best) * kDirection > 0))
-      best = value;
+    if (!value.is_null() && (best.is_null() || compare(node.type, value, best) * direction > 0)) best = value;
   }
   return best;
 }
@@ -115,18 +114,18 @@ Comparison mirrored(Comparison comparison) { return facts_of(comparison).mirrore
 std::string_view symbol_of(Comparison comparison) { return facts_of(comparison).symbol; }
 
 std::optional<Comparison> comparison_with_symbol(std::string_view symbol) {
-  const auto* found = std::ranges::find(kComparisons, symbol, &ComparisonFacts::symbol);
-  if (found == kComparisons.end()) return std::nullopt;
-  return static_cast<Comparison>(found - kComparisons.begin());
+  const auto* found = std::ranges::find(comparisons, symbol, &ComparisonFacts::symbol);
+  if (found == comparisons.end()) return std::nullopt;
+  return static_cast<Comparison>(found - comparisons.begin());
 }
 
 const Expression* make_comparison(Comparison comparison, const Expression* left, const Expression* right,
                                   Arena& arena) {
   const ComparisonFacts& facts = facts_of(comparison);
-  return make_node({.kind = kComparison,
+  return make_node({.kind = ExpressionKind::comparison,
                     .comparison = comparison,
                     .is_strict = true,
-                    .type = TypeId::kBool,
+                    .type = TypeId::boolean,
                     .evaluator = is_ordered_as_integer(left->type) ? facts.for_integers : facts.for_values,
                     .name = facts.symbol},
                    std::array{left, right}, arena);
@@ -134,31 +133,31 @@ const Expression* make_comparison(Comparison comparison, const Expression* left,
 
 const Expression* make_quantified(ExpressionKind kind, Comparison comparison, const Expression* left,
                                   const Expression* array, Arena& arena) {
-  const bool is_membership = comparison == (kind == kAny ? kEqual : kNotEqual);
-  const bool is_known = array->kind == kConstant && !array->constant.is_null();
+  const bool is_membership = comparison == (kind == any ? equal : not_equal);
+  const bool is_known = array->kind == constant && !array->constant.is_null();
   if (is_membership && is_known) {
     array = make_constant(array->type, sorted_array(array->type.element(), array->constant, arena), arena);
   }
-  const bool is_sorted = is_known || (array->kind == kSubquery && array->element != nullptr);
+  const bool is_sorted = is_known || (array->kind == subquery && array->element != nullptr);
   return make_node({.kind = kind,
                     .comparison = comparison,
-                    .type = TypeId::kBool,
+                    .type = TypeId::boolean,
                     .evaluator = is_membership && is_sorted ? quantify_by_search : quantify_by_scan,
                     .name = symbol_of(comparison)},
                    std::array{left, array}, arena);
 }
 
 const Expression* make_is_distinct(const Expression* left, const Expression* right, Arena& arena) {
-  return make_node({.kind = kOperator,
-                    .type = TypeId::kBool,
+  return make_node({.kind = operation,
+                    .type = TypeId::boolean,
                     .evaluator = evaluate_is_distinct,
                     .name = "IS DISTINCT FROM"},
                    std::array{left, right}, arena);
 }
 
 const Expression* make_extreme(Extreme extreme, Type type, Expressions choices, Arena& arena) {
-  const bool least = extreme == Extreme::kLeast;
-  return make_node({.kind = kFunction,
+  const bool least = extreme == Extreme::least;
+  return make_node({.kind = function,
                     .type = type,
                     .evaluator = least ? evaluate_extreme<-1> : evaluate_extreme<1>,
                     .name = least ? "LEAST" : "GREATEST"},

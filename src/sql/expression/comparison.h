@@ -12,12 +12,12 @@ std::optional<Comparison> comparison_with_symbol(std::string_view symbol);
 
 const Expression* make_comparison(Comparison comparison, const Expression* left, const Expression* right,
                                   Arena& arena);
-// kAny or kAll.
+// any or all.
 const Expression* make_quantified(ExpressionKind kind, Comparison comparison, const Expression* left,
                                   const Expression* array, Arena& arena);
 const Expression* make_is_distinct(const Expression* left, const Expression* right, Arena& arena);
 
-enum class Extreme : uint8_t { kLeast, kGreatest };
+enum class Extreme : uint8_t { least, greatest };
 const Expression* make_extreme(Extreme extreme, Type type, Expressions choices, Arena& arena);
 
 }  // namespace spillway::sql

@@ -16,10 +16,10 @@ std::string joined(Expressions expressions, std::string_view separator) {
 
 std::string display_constant(Type type, Value value) {
   if (value.is_null()) return "NULL";
-  if (type.is(TypeId::kBool)) return value.boolean() ? "true" : "false";
+  if (type.is(TypeId::boolean)) return value.boolean() ? "true" : "false";
   std::string text;
   append_text(type, value, TimeZone(), text);
-  if (category_of(type) == TypeCategory::kNumber) return text;
+  if (category_of(type) == TypeCategory::number) return text;
   std::string quoted = "'";
   for (const char character : text) quoted.append(character == '\'' ? 2 : 1, character);
   return quoted + "'";
@@ -39,25 +39,25 @@ std::string to_string(const Expression& expression) {
   const auto argument = [&](size_t position) { return to_string(expression.argument(position)); };
   const std::string_view name = expression.name;
   switch (expression.kind) {
-    case kConstant:
+    case constant:
       return display_constant(expression.type, expression.constant);
-    case kParameter:
+    case parameter:
       return fmt::format("${}", expression.index + 1);
-    case kColumn:
+    case column:
       return std::string(name);
-    case kSubquery:
+    case subquery:
       return "(subquery)";
-    case kCast:
+    case cast:
       return fmt::format("{}::{}", argument(0), to_string(expression.type));
-    case kCase:
+    case case_when:
       return display_case(expression.arguments);
-    case kAny:
-    case kAll:
-      return fmt::format("({} {} {} ({}))", argument(0), name, expression.kind == kAny ? "ANY" : "ALL",
+    case any:
+    case all:
+      return fmt::format("({} {} {} ({}))", argument(0), name, expression.kind == any ? "ANY" : "ALL",
                          argument(1));
-    case kCoalesce:
-    case kFunction:
-    case kExternal:
+    case coalesce:
+    case function:
+    case external:
       return fmt::format("{}({})", name, joined(expression.arguments, ", "));
     default:
       if (expression.arguments.size() > 1)

@@ -2,9 +2,9 @@
 //   E1. It is immutable and lives in the Arena of its plan, so threads may share it.
 //   E2. Evaluating it allocates only from the context's arena. The result may point there, or into
 //       the row, the parameters or the expression.
-//   E3. The two sides of a kComparison or kAny are ordered alike (see compare.h), but their types
+//   E3. The two sides of a comparison or any are ordered alike (see compare.h), but their types
 //       may differ: two integer types, or varchar and text. A bigint may not fit an int column.
-//   E4. BETWEEN appears as two comparisons, and IN as kAny or as an OR of comparisons.
+//   E4. BETWEEN appears as two comparisons, and IN as any or as an OR of comparisons.
 #pragma once
 
 #include <cstdint>
@@ -18,33 +18,33 @@
 namespace spillway::sql {
 
 enum class ExpressionKind : uint8_t {
-  kConstant,    // `constant`. For a quoted literal of unknown type, `index` is its offset in the text.
-  kParameter,   // context.parameters[index]
-  kColumn,      // context.row[index]
-  kComparison,  // arguments[0] `comparison` arguments[1]
-  kAny,         // arguments[0] `comparison` ANY (the array arguments[1])
-  kAll,
-  kAnd,  // Of two or more arguments.
-  kOr,
-  kNot,
-  kIsNull,
-  kIsNotNull,
-  kCase,  // Condition, result, condition, result, ..., and the result if none holds.
-  kCoalesce,
-  kOperator,  // `name` is its symbol. LIKE is "~~".
-  kFunction,
-  kCast,
-  kSubquery,  // Made by the binder around a Subquery.
-  kExternal,  // Made by the planner around an External.
+  constant,    // `constant`. For a quoted literal of unknown type, `index` is its offset in the text.
+  parameter,   // context.parameters[index]
+  column,      // context.row[index]
+  comparison,  // arguments[0] `comparison` arguments[1]
+  any,         // arguments[0] `comparison` ANY (the array arguments[1])
+  all,
+  logical_and,  // Of two or more arguments.
+  logical_or,
+  logical_not,
+  is_null,
+  is_not_null,
+  case_when,  // Condition, result, condition, result, ..., and the result if none holds.
+  coalesce,
+  operation,  // `name` is its symbol. LIKE is "~~".
+  function,
+  cast,
+  subquery,  // Made by the binder around a Subquery.
+  external,  // Made by the planner around an External.
 };
 
 enum class Comparison : uint8_t {
-  kEqual,
-  kNotEqual,
-  kLess,
-  kLessOrEqual,
-  kGreater,
-  kGreaterOrEqual,
+  equal,
+  not_equal,
+  less,
+  less_or_equal,
+  greater,
+  greater_or_equal,
 };
 
 // The comparison that holds when the sides are swapped.
@@ -52,7 +52,7 @@ Comparison mirrored(Comparison comparison);
 std::string_view symbol_of(Comparison comparison);
 
 // Whether a node gives the same result for the same arguments: always, within a statement, or not.
-enum class Stability : uint8_t { kImmutable, kStable, kVolatile };
+enum class Stability : uint8_t { immutable, stable, volatile_call };
 
 // What the value of an expression, with all its arguments, depends on.
 struct Dependencies {
@@ -71,9 +71,9 @@ using Evaluator = Value (*)(const Expression&, EvaluationContext&);
 
 struct Expression {
   Value evaluate(EvaluationContext& context) const {
-    if (kind == ExpressionKind::kColumn) return context.row[index];
-    if (kind == ExpressionKind::kConstant) return constant;
-    if (kind == ExpressionKind::kParameter) return context.parameters[index];
+    if (kind == ExpressionKind::column) return context.row[index];
+    if (kind == ExpressionKind::constant) return constant;
+    if (kind == ExpressionKind::parameter) return context.parameters[index];
     return evaluator(*this, context);
   }
 
@@ -82,9 +82,9 @@ struct Expression {
 
   const Expression& argument(size_t position) const { return *arguments[position]; }
 
-  ExpressionKind kind = ExpressionKind::kConstant;
-  Comparison comparison = Comparison::kEqual;
-  Stability stability = Stability::kImmutable;
+  ExpressionKind kind = ExpressionKind::constant;
+  Comparison comparison = Comparison::equal;
+  Stability stability = Stability::immutable;
   bool is_strict = false;  // NULL if any argument is.
   Dependencies depends_on = {};
   uint32_t index = 0;

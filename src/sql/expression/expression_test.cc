@@ -31,9 +31,9 @@ class CountingSubquery : public Subquery {
 class BindingTest : public testing::Test, public EmptyScope {
  protected:
   const Expression* column(std::string_view, std::string_view name) override {
-    return name == "i" ? make_column(0, kInt4, name, arena_) : make_column(1, kVarchar, name, arena_);
+    return name == "i" ? make_column(0, int4, name, arena_) : make_column(1, varchar, name, arena_);
   }
-  PlannedSubquery subquery(const PgQuery__SelectStmt&) override { return {&subquery_, {kInt4}}; }
+  PlannedSubquery subquery(const PgQuery__SelectStmt&) override { return {&subquery_, {int4}}; }
 
   const Expression& bind(std::string_view text) {
     const ParseTree tree(fmt::format("SELECT {}", text));
@@ -56,13 +56,13 @@ class BindingTest : public testing::Test, public EmptyScope {
 TEST_F(BindingTest, ParametersTakeTheTypeOfTheirFirstUse) {
   bind("i + $1 = $1 AND v = $2 AND i = ANY($3) AND $4 AND now() - $5 * interval '1 day' < $6");
   EXPECT_THAT(parameters_.types,
-              ElementsAre(kInt4, kText, Type(kInt4).array(), kBool, kFloat8, kTimestampTz));
+              ElementsAre(int4, TypeId::text, Type(int4).array(), boolean, float8, timestamp_tz));
 }
 
 TEST_F(BindingTest, ParameterWithoutContextIsAnError) {
   bind("$1 IS NULL");
   EXPECT_THAT([&] { parameters_.check_all_known(); },
-              testing::Throws<SqlError>(testing::Field(&SqlError::state, sqlstate::kIndeterminateDatatype)));
+              testing::Throws<SqlError>(testing::Field(&SqlError::state, sqlstate::indeterminate_datatype)));
 }
 
 TEST_F(BindingTest, ColumnsStayBareWhereAnIndexCouldServe) {
@@ -94,7 +94,7 @@ TEST_F(BindingTest, SharedPlanReadsATimeInEachSessionsZone) {
   EXPECT_EQ(evaluate(midnight, 0).integer(), 0);
   time_.zone = TimeZone::fixed(-3600);
   cache_.clear();
-  EXPECT_EQ(evaluate(midnight, 0).integer(), kMicrosPerHour);
+  EXPECT_EQ(evaluate(midnight, 0).integer(), micros_per_hour);
 }
 
 TEST(Expression, DoublingAtEachLevelIsRefused) {

@@ -11,23 +11,23 @@ namespace {
 
 using enum ExpressionKind;
 
-bool is_constant(const Expression* expression) { return expression->kind == kConstant; }
-bool is_null(const Expression* expression) {
+bool is_constant(const Expression* expression) { return expression->kind == constant; }
+bool is_null_constant(const Expression* expression) {
   return is_constant(expression) && expression->constant.is_null();
 }
 
 const Expression* fold_connective(const Expression& node, Arena& arena) {
-  const bool deciding = node.kind == kOr;
+  const bool deciding = node.kind == logical_or;
   std::vector<const Expression*> kept;
   for (const Expression* argument : node.arguments) {
     const Expression* folded = fold_constants(*argument, arena);
-    if (!is_constant(folded) || is_null(folded)) {
+    if (!is_constant(folded) || is_null_constant(folded)) {
       kept.push_back(folded);
     } else if (folded->constant.boolean() == deciding) {
       return folded;
     }
   }
-  if (!kept.empty() && std::ranges::all_of(kept, is_null)) return kept.front();
+  if (!kept.empty() && std::ranges::all_of(kept, is_null_constant)) return kept.front();
   return make_connective(node.kind, kept, arena);
 }
 
@@ -48,11 +48,11 @@ std::vector<const Expression*> reachable_branches(Expressions branches, Arena& a
 }
 
 std::vector<const Expression*> folded_arguments(const Expression& node, Arena& arena) {
-  if (node.kind == kCase) return reachable_branches(node.arguments, arena);
+  if (node.kind == case_when) return reachable_branches(node.arguments, arena);
   std::vector<const Expression*> folded;
   for (const Expression* argument : node.arguments) {
     folded.push_back(fold_constants(*argument, arena));
-    if (node.kind == kCoalesce && is_constant(folded.back()) && !is_null(folded.back())) break;
+    if (node.kind == coalesce && is_constant(folded.back()) && !is_null_constant(folded.back())) break;
   }
   return folded;
 }
@@ -66,13 +66,13 @@ Value evaluate_now(const Expression& node, Arena& arena) {
 }  // namespace
 
 const Expression* fold_constants(const Expression& root, Arena& arena) {
-  if (root.kind == kConstant || root.kind == kColumn || root.kind == kParameter) return &root;
-  if (root.kind == kAnd || root.kind == kOr) return fold_connective(root, arena);
+  if (root.kind == constant || root.kind == column || root.kind == parameter) return &root;
+  if (root.kind == logical_and || root.kind == logical_or) return fold_connective(root, arena);
   const std::vector<const Expression*> arguments = folded_arguments(root, arena);
-  if (root.is_strict && std::ranges::any_of(arguments, is_null))
+  if (root.is_strict && std::ranges::any_of(arguments, is_null_constant))
     return make_constant(root.type, Value::null(), arena);
   const Expression* node =
-      root.kind == kAny || root.kind == kAll
+      root.kind == any || root.kind == all
           ? make_quantified(root.kind, root.comparison, arguments[0], arguments[1], arena)
           : make_node(root, arguments, arena);
   return node->depends_on.none() ? make_constant(root.type, evaluate_now(*node, arena), arena) : node;

@@ -6,11 +6,11 @@
 
 namespace spillway::sql {
 
-// kAnd or kOr, of any number of conditions. Those of the same kind are flattened into it.
+// logical_and or logical_or, of any number of conditions. Those of the same kind are flattened into it.
 const Expression* make_connective(ExpressionKind kind, Expressions conditions, Arena& arena);
 const Expression* make_not(const Expression* condition, Arena& arena);
 
-// kIsNull or kIsNotNull.
+// is_null or is_not_null.
 const Expression* make_null_test(ExpressionKind kind, const Expression* operand, Arena& arena);
 // IS TRUE or IS FALSE.
 const Expression* make_truth_test(bool truth, const Expression* condition, Arena& arena);

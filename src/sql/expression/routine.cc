@@ -13,13 +13,13 @@ namespace {
 
 using Candidates = std::vector<const Routine*>;
 
-bool is_unknown(const Expression* argument) { return argument->type.is(TypeId::kUnknown); }
+bool is_unknown(const Expression* argument) { return argument->type.is(TypeId::unknown); }
 
 // "operator integer + text" or "function abs(text)".
 std::string describe(ExpressionKind kind, std::string_view name, Expressions arguments) {
   std::vector<std::string> types;
   for (const Expression* argument : arguments) types.push_back(to_string(argument->type.unmodified()));
-  if (kind == ExpressionKind::kFunction) return fmt::format("function {}({})", name, fmt::join(types, ", "));
+  if (kind == ExpressionKind::function) return fmt::format("function {}({})", name, fmt::join(types, ", "));
   return fmt::format("operator {}{} {}", types.size() == 2 ? types[0] + " " : "", name, types.back());
 }
 
@@ -46,7 +46,7 @@ void guess_categories(Candidates& candidates, Expressions arguments) {
     const auto category_at = [&](const Routine* routine) {
       return category_of(routine->parameters[position]);
     };
-    TypeCategory category = TypeCategory::kString;
+    TypeCategory category = TypeCategory::string;
     if (std::ranges::count(candidates, category, category_at) == 0) {
       category = category_at(candidates[0]);
       if (std::ranges::count(candidates, category, category_at) < std::ssize(candidates)) return;
@@ -75,7 +75,7 @@ std::optional<Type> only_known_type(Expressions arguments) {
 
 bool accepts(const Routine& routine, Expressions arguments) {
   return std::ranges::equal(arguments, routine.parameters, [](const Expression* argument, TypeId parameter) {
-    return can_cast(argument->type, parameter, Coercion::kImplicit);
+    return can_cast(argument->type, parameter, Coercion::implicit);
   });
 }
 
@@ -102,7 +102,7 @@ const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::s
     if (!accepts(routine, arguments)) continue;
     // Beside an operator, a literal is first taken to have the type of the other side.
     const auto is_known = [&](TypeId parameter) { return known == parameter; };
-    if (kind == ExpressionKind::kOperator && std::ranges::all_of(routine.parameters, is_known))
+    if (kind == ExpressionKind::operation && std::ranges::all_of(routine.parameters, is_known))
       return &routine;
     remaining.push_back(&routine);
   }
@@ -117,24 +117,24 @@ const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::s
   if (remaining.size() > 1 && known && std::ranges::any_of(arguments, is_unknown)) {
     std::erase_if(remaining, [&](const Routine* routine) {
       return !std::ranges::all_of(routine->parameters, [&](TypeId parameter) {
-        return can_cast(*known, parameter, Coercion::kImplicit);
+        return can_cast(*known, parameter, Coercion::implicit);
       });
     });
   }
   if (remaining.size() != 1)
-    fail(sqlstate::kAmbiguousFunction, "{} is not unique", describe(kind, name, arguments));
+    fail(sqlstate::ambiguous_function, "{} is not unique", describe(kind, name, arguments));
   return remaining[0];
 }
 
 void no_such_routine(ExpressionKind kind, std::string_view name, Expressions arguments) {
-  SqlError error(sqlstate::kUndefinedFunction, describe(kind, name, arguments) + " does not exist");
+  SqlError error(sqlstate::undefined_function, describe(kind, name, arguments) + " does not exist");
   error.hint = "An explicit cast of an argument may help.";
   throw error;
 }
 
 const Expression* pass_as(const Expression* argument, Type parameter, Binder& binder) {
   return is_subtype(argument->type, parameter) ? argument
-                                               : binder.coerce(argument, parameter, Coercion::kImplicit);
+                                               : binder.coerce(argument, parameter, Coercion::implicit);
 }
 
 const Expression* make_call(ExpressionKind kind, const Routine& routine, Expressions arguments,

@@ -18,7 +18,7 @@ struct Routine {
   // Strict. Null for an overload that PostgreSQL has and we lack: it must still take part in the
   // choice, or a call would quietly mean something else.
   Evaluator evaluator;
-  Stability stability = Stability::kImmutable;
+  Stability stability = Stability::immutable;
 };
 
 using Routines = std::vector<Routine>;
@@ -35,7 +35,7 @@ std::span<const Routine> routines_named(std::string_view name);
 // Whether PostgreSQL 15 has a function of this name that is meant to be called from SQL.
 bool is_postgres_function(std::string_view name);
 
-// `kind` is kOperator or kFunction. Null if no candidate fits; 42725 if no single one fits best.
+// `kind` is operation or function. Null if no candidate fits; 42725 if no single one fits best.
 const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::span<const Routine> candidates,
                               Expressions arguments);
 [[noreturn]] void no_such_routine(ExpressionKind kind, std::string_view name, Expressions arguments);

@@ -48,12 +48,12 @@ inline std::string_view unbox(Value value, As<std::string_view>) { return value.
 inline Numeric unbox(Value value, As<Numeric>) { return value.numeric(); }
 inline Interval unbox(Value value, As<Interval>) { return value.interval(); }
 
-template <typename... Parameters, size_t... kPositions>
-[[gnu::always_inline]] inline Value apply(auto function, Call call, std::index_sequence<kPositions...>) {
+template <typename... Parameters, size_t... positions>
+[[gnu::always_inline]] inline Value apply(auto function, Call call, std::index_sequence<positions...>) {
   [[maybe_unused]] const std::array<Value, sizeof...(Parameters)> values = {
-      call.node.argument(kPositions).evaluate(call.context)...};
-  if ((values[kPositions].is_null() || ...)) return Value::null();
-  return box(function(unbox(values[kPositions], As<std::remove_cvref_t<Parameters>>())...), call);
+      call.node.argument(positions).evaluate(call.context)...};
+  if ((values[positions].is_null() || ...)) return Value::null();
+  return box(function(unbox(values[positions], As<std::remove_cvref_t<Parameters>>())...), call);
 }
 
 template <typename Result, typename... Parameters>
@@ -69,9 +69,9 @@ template <typename Result, typename... Parameters>
 
 }  // namespace strict_internal
 
-template <auto kFunction>
+template <auto implementation>
 Value strict(const Expression& node, EvaluationContext& context) {
-  return strict_internal::invoke(+kFunction, Call{node, context});
+  return strict_internal::invoke(+implementation, Call{node, context});
 }
 
 }  // namespace spillway::sql

@@ -31,7 +31,7 @@ Value find_only_row(const Expression& node, EvaluationContext& context, Arena& r
   std::optional<Value> only;
   run(node, context, [&](Value value) {
     if (only)
-      fail(sqlstate::kCardinalityViolation, "more than one row returned by a subquery used as an expression");
+      fail(sqlstate::cardinality_violation, "more than one row returned by a subquery used as an expression");
     only = value.copy_to(results);
     return true;
   });
@@ -44,8 +44,8 @@ Value collect_rows(const Expression& node, EvaluationContext& context, Arena& re
   std::vector<Value> rows;
   run(node, context, [&](Value value) {
     rows.push_back(convert_element(*node.element, value.copy_to(results), converting));
-    if (rows.size() * sizeof(Value) + results.reserved_bytes() > kMaxValueBytes) {
-      fail(sqlstate::kProgramLimitExceeded, "the result of a subquery exceeds {} bytes", kMaxValueBytes);
+    if (rows.size() * sizeof(Value) + results.reserved_bytes() > max_value_bytes) {
+      fail(sqlstate::program_limit_exceeded, "the result of a subquery exceeds {} bytes", max_value_bytes);
     }
     return true;
   });
@@ -54,16 +54,16 @@ Value collect_rows(const Expression& node, EvaluationContext& context, Arena& re
   return Array::pack(rows, results);
 }
 
-template <auto kCompute>
+template <auto compute>
 Value once(const Expression& node, EvaluationContext& context) {
   Arena results;
-  return context.cache->once(node.subquery, [&] { return kCompute(node, context, results); });
+  return context.cache->once(node.subquery, [&] { return compute(node, context, results); });
 }
 
 const Expression* make_subquery(const Subquery& subquery, Type type, Evaluator evaluator,
                                 const Expression* element, Arena& arena) {
-  return make_node({.kind = ExpressionKind::kSubquery,
-                    .stability = Stability::kStable,
+  return make_node({.kind = ExpressionKind::subquery,
+                    .stability = Stability::stable,
                     .type = type,
                     .evaluator = evaluator,
                     .element = element,
@@ -74,7 +74,7 @@ const Expression* make_subquery(const Subquery& subquery, Type type, Evaluator e
 }  // namespace
 
 const Expression* make_exists(const Subquery& subquery, Arena& arena) {
-  return make_subquery(subquery, TypeId::kBool, once<find_any_row>, nullptr, arena);
+  return make_subquery(subquery, TypeId::boolean, once<find_any_row>, nullptr, arena);
 }
 
 const Expression* make_scalar_subquery(const Subquery& subquery, Type type, Arena& arena) {

@@ -12,12 +12,12 @@ namespace {
 using enum ExpressionKind;
 
 // BETWEEN and its kin use an operand twice, so nesting them doubles the work at each level.
-constexpr uint32_t kMostWeight = 10'000'000;
+constexpr uint32_t most_weight = 10'000'000;
 
 // Stricter than equality: 1.0 and 1.00 print differently.
 bool identical(Type type, Value left, Value right) {
   if (left.is_null() || right.is_null()) return left.is_null() == right.is_null();
-  if (type.is(TypeId::kNumeric) && left.numeric().scale != right.numeric().scale) return false;
+  if (type.is(TypeId::numeric) && left.numeric().scale != right.numeric().scale) return false;
   if (left.has_bytes() != right.has_bytes()) return false;
   return left.has_bytes() ? left.bytes() == right.bytes() : left.integer() == right.integer();
 }
@@ -27,27 +27,27 @@ bool identical(Type type, Value left, Value right) {
 const Expression* make_node(Expression node, Expressions arguments, Arena& arena) {
   node.arguments = arena.copy(arguments);
   node.weight = 1;
-  node.depends_on = {.columns = node.kind == kColumn,
-                     .parameters = node.kind == kParameter,
-                     .statement = node.stability == Stability::kStable,
-                     .is_volatile = node.stability == Stability::kVolatile};
+  node.depends_on = {.columns = node.kind == column,
+                     .parameters = node.kind == parameter,
+                     .statement = node.stability == Stability::stable,
+                     .is_volatile = node.stability == Stability::volatile_call};
   for (const Expression* argument : arguments) {
     node.depends_on.columns |= argument->depends_on.columns;
     node.depends_on.parameters |= argument->depends_on.parameters;
     node.depends_on.statement |= argument->depends_on.statement;
     node.depends_on.is_volatile |= argument->depends_on.is_volatile;
     node.weight += argument->weight;
-    if (node.weight > kMostWeight) fail(sqlstate::kStatementTooComplex, "expression is too complex");
+    if (node.weight > most_weight) fail(sqlstate::statement_too_complex, "expression is too complex");
   }
   return arena.make(node);
 }
 
 const Expression* make_constant(Type type, Value value, Arena& arena) {
-  return make_node({.kind = kConstant, .type = type, .constant = value.copy_to(arena)}, {}, arena);
+  return make_node({.kind = constant, .type = type, .constant = value.copy_to(arena)}, {}, arena);
 }
 
 const Expression* make_column(uint32_t index, Type type, std::string_view name, Arena& arena) {
-  return make_node({.kind = kColumn, .index = index, .type = type, .name = arena.copy(name)}, {}, arena);
+  return make_node({.kind = column, .index = index, .type = type, .name = arena.copy(name)}, {}, arena);
 }
 
 const Expression* make_external(const External& function, std::string_view name, Type type,
@@ -55,8 +55,8 @@ const Expression* make_external(const External& function, std::string_view name,
   const auto call = [](const Expression& self, EvaluationContext& context) {
     return self.external->evaluate(self, context);
   };
-  return make_node({.kind = kExternal,
-                    .stability = Stability::kVolatile,
+  return make_node({.kind = external,
+                    .stability = Stability::volatile_call,
                     .type = type,
                     .evaluator = call,
                     .name = arena.copy(name),
@@ -65,18 +65,18 @@ const Expression* make_external(const External& function, std::string_view name,
 }
 
 const Expression* make_conjunction(Expressions conditions, Arena& arena) {
-  return make_connective(kAnd, conditions, arena);
+  return make_connective(logical_and, conditions, arena);
 }
 
 std::vector<const Expression*> conjuncts_of(const Expression& condition) {
-  if (condition.kind != kAnd) return {&condition};
+  if (condition.kind != logical_and) return {&condition};
   return {condition.arguments.begin(), condition.arguments.end()};
 }
 
 bool equivalent(const Expression& left, const Expression& right) {
   if (left.kind != right.kind || left.type != right.type) return false;
-  if (left.kind == kColumn || left.kind == kParameter) return left.index == right.index;
-  if (left.kind == kConstant) return identical(left.type, left.constant, right.constant);
+  if (left.kind == column || left.kind == parameter) return left.index == right.index;
+  if (left.kind == constant) return identical(left.type, left.constant, right.constant);
   return left.comparison == right.comparison && left.evaluator == right.evaluator &&
          left.name == right.name && left.subquery == right.subquery && left.external == right.external &&
          std::ranges::equal(
@@ -96,7 +96,7 @@ const Expression* rewrite(const Expression& root, Arena& arena,
   for (const Expression* argument : root.arguments)
     arguments.push_back(rewrite(*argument, arena, replacement));
   if (std::ranges::equal(arguments, root.arguments)) return &root;
-  if (root.kind == kAny || root.kind == kAll) {
+  if (root.kind == any || root.kind == all) {
     return make_quantified(root.kind, root.comparison, arguments[0], arguments[1], arena);
   }
   return make_node(root, arguments, arena);

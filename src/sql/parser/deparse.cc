@@ -13,7 +13,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr std::string_view kSelect = "SELECT ";
+constexpr std::string_view select_keyword = "SELECT ";
 
 Node*& only_output(const Node& select) { return select.select_stmt->target_list[0]->res_target->val; }
 
@@ -102,7 +102,7 @@ std::string deparse_faithfully(const Node& written, const Respellings& respellin
   const Node& expression = respelled(written, respellings, arena);
   for (const Node* spelling : {&expression, &with_all_brackets(expression, arena)}) {
     const std::string select = deparse_as_select(*spelling);
-    if (parses_to(select, expression)) return select.substr(kSelect.size());
+    if (parses_to(select, expression)) return select.substr(select_keyword.size());
   }
   unsupported("storing an expression of this form");
 }

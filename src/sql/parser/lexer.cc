@@ -43,47 +43,47 @@ void Lexer::skip_block_comment() {
 }
 
 TokenKind Lexer::scan() {
-  if (scanner_.done()) return kEnd;
+  if (scanner_.done()) return end;
   const char first = scanner_.peek();
   if ((first | 0x20) == 'e' && scanner_.peek(1) == '\'') {
     scanner_.take(2);
     scan_string(/*backslash_escapes=*/true);
-    return kOtherString;
+    return other_string;
   }
   if (starts_word(first)) {
     scanner_.take_while(continues_word);
-    return kWord;
+    return word;
   }
   if (is_digit(first) || (first == '.' && is_digit(scanner_.peek(1)))) return scan_number();
   scanner_.take(1);
   if (first == '\'') return scan_string(/*backslash_escapes=*/false);
   if (first == '$') return scan_after_dollar();
-  if (first != '"') return kSymbol;
+  if (first != '"') return symbol;
   scanner_.take_while([](char next) { return next != '"'; });
   scanner_.take(1);
-  return kQuotedName;
+  return quoted_name;
 }
 
 TokenKind Lexer::scan_number() {
-  TokenKind kind = kInteger;
+  TokenKind kind = integer;
   scanner_.digits();
   if (scanner_.skip('.')) {
     scanner_.digits();
-    kind = kDecimal;
+    kind = decimal;
   }
   const size_t marker_bytes = scanner_.peek(1) == '+' || scanner_.peek(1) == '-' ? 2 : 1;
   if ((scanner_.peek() | 0x20) == 'e' && is_digit(scanner_.peek(marker_bytes))) {
     scanner_.take(marker_bytes);
     scanner_.digits();
-    kind = kDecimal;
+    kind = decimal;
   }
   return kind;
 }
 
 TokenKind Lexer::scan_string(bool backslash_escapes) {
-  for (TokenKind kind = kPlainString;; kind = kOtherString) {
+  for (TokenKind kind = plain_string;; kind = other_string) {
     scanner_.take_while([&](char next) { return next != '\'' && !(backslash_escapes && next == '\\'); });
-    if (scanner_.done()) return kOtherString;
+    if (scanner_.done()) return other_string;
     if (scanner_.take(1) == "\\") {
       scanner_.take(1);
     } else if (!scanner_.skip('\'') && !skip_string_continuation()) {
@@ -107,16 +107,16 @@ bool Lexer::skip_string_continuation() {
 }
 
 TokenKind Lexer::scan_after_dollar() {
-  if (!scanner_.digits().empty()) return kParameter;
+  if (!scanner_.digits().empty()) return parameter;
   const char* dollar = scanner_.rest().data() - 1;
   TextScanner ahead = scanner_;
   ahead.take_while(continues_tag);
-  if (!ahead.skip('$')) return kSymbol;
+  if (!ahead.skip('$')) return symbol;
   const std::string_view quote(dollar, ahead.rest().data());
   ahead.take(ahead.rest().find(quote));
   ahead.take(quote.size());
   scanner_ = ahead;
-  return kOtherString;
+  return other_string;
 }
 
 }  // namespace spillway::sql

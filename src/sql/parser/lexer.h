@@ -10,24 +10,24 @@
 namespace spillway::sql {
 
 enum class TokenKind : uint8_t {
-  kEnd,
-  kWord,  // A keyword or a bare name.
-  kQuotedName,
-  kInteger,
-  kDecimal,
-  kPlainString,  // In single quotes, which are all that has to be removed to get its value.
-  kOtherString,
-  kParameter,
-  kSymbol,  // One character of an operator or of punctuation.
+  end,
+  word,  // A keyword or a bare name.
+  quoted_name,
+  integer,
+  decimal,
+  plain_string,  // In single quotes, which are all that has to be removed to get its value.
+  other_string,
+  parameter,
+  symbol,  // One character of an operator or of punctuation.
 };
 
 struct Token {
-  bool is(char symbol) const { return kind == TokenKind::kSymbol && text[0] == symbol; }
+  bool is(char symbol) const { return kind == TokenKind::symbol && text[0] == symbol; }
   bool is(std::string_view lower_case_word) const {
-    return kind == TokenKind::kWord && equals_ignoring_case(text, lower_case_word);
+    return kind == TokenKind::word && equals_ignoring_case(text, lower_case_word);
   }
 
-  TokenKind kind = TokenKind::kEnd;
+  TokenKind kind = TokenKind::end;
   std::string_view text;
 };
 

@@ -51,12 +51,12 @@ ProtobufCMessage* unpack(const ProtobufCMessageDescriptor& descriptor, std::stri
                          Arena& arena) {
   // No exception may cross the library, so a size that the arena would refuse is refused here.
   const auto allocate = [](void* owner, size_t bytes) -> void* {
-    return bytes > kMaxValueBytes ? nullptr : static_cast<Arena*>(owner)->allocate(bytes);
+    return bytes > max_value_bytes ? nullptr : static_cast<Arena*>(owner)->allocate(bytes);
   };
   ProtobufCAllocator allocator{.alloc = allocate, .free = [](void*, void*) {}, .allocator_data = &arena};
   ProtobufCMessage* message = protobuf_c_message_unpack(&descriptor, &allocator, packed.size(),
                                                         reinterpret_cast<const uint8_t*>(packed.data()));
-  if (message == nullptr) fail(sqlstate::kProgramLimitExceeded, "statement is too large");
+  if (message == nullptr) fail(sqlstate::program_limit_exceeded, "statement is too large");
   return message;
 }
 

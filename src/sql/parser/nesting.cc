@@ -33,7 +33,7 @@ class NestingCounter {
     const auto is_keyword = [&](std::string_view word) { return !is_column_name && token.is(word); };
     if (token.is('(') || token.is('[') || is_keyword("case")) {
       ++level.item_tokens;
-      levels_.push_back({.is_case = token.kind == TokenKind::kWord});
+      levels_.push_back({.is_case = token.kind == TokenKind::word});
     } else if (token.is(')') || token.is(']')) {
       close_cases();
       if (levels_.size() > 1) close();
@@ -84,7 +84,7 @@ size_t nesting_bound(std::string_view sql, size_t enough) {
   NestingCounter counter;
   Lexer lexer(sql);
   Token previous;
-  for (Token token = lexer.next(); token.kind != TokenKind::kEnd; previous = token, token = lexer.next()) {
+  for (Token token = lexer.next(); token.kind != TokenKind::end; previous = token, token = lexer.next()) {
     counter.count(token, previous.is('.'));
     if (counter.open_levels() > enough) break;
   }

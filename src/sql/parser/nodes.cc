@@ -21,23 +21,23 @@ struct ColumnName {
 };
 
 std::string_view name_of_value_function(PgQuery__SQLValueFunctionOp function) {
-  constexpr std::array<std::string_view, 16> kNames = {"",
-                                                       "current_date",
-                                                       "current_time",
-                                                       "current_time",
-                                                       "current_timestamp",
-                                                       "current_timestamp",
-                                                       "localtime",
-                                                       "localtime",
-                                                       "localtimestamp",
-                                                       "localtimestamp",
-                                                       "current_role",
-                                                       "current_user",
-                                                       "user",
-                                                       "session_user",
-                                                       "current_catalog",
-                                                       "current_schema"};
-  return kNames.at(function);
+  constexpr std::array<std::string_view, 16> names = {"",
+                                                      "current_date",
+                                                      "current_time",
+                                                      "current_time",
+                                                      "current_timestamp",
+                                                      "current_timestamp",
+                                                      "localtime",
+                                                      "localtime",
+                                                      "localtimestamp",
+                                                      "localtimestamp",
+                                                      "current_role",
+                                                      "current_user",
+                                                      "user",
+                                                      "session_user",
+                                                      "current_catalog",
+                                                      "current_schema"};
+  return names.at(function);
 }
 
 ColumnName name_of(const Node* node);
@@ -123,7 +123,7 @@ Type resolve_type(const PgQuery__TypeName& name) {
   for (const Node* modifier : nodes(name.typmods, name.n_typmods)) {
     if (modifier->node_case != PG_QUERY__NODE__NODE_A_CONST ||
         modifier->a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
-      fail(sqlstate::kSyntaxError, "type modifiers must be simple integer constants");
+      fail(sqlstate::syntax_error, "type modifiers must be simple integer constants");
     }
     modifiers.push_back(modifier->a_const->ival->ival);
   }

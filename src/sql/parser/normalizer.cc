@@ -13,11 +13,11 @@ namespace {
 using enum TokenKind;
 
 // A statement with more is a bulk load, which would only push useful plans out of the cache.
-constexpr size_t kMostLiterals = 1000;
+constexpr size_t most_literals = 1000;
 
 // After any other token, a literal may belong to the syntax: DATE '...', ESCAPE '!'.
 bool expects_expression(const Token& previous) {
-  if (previous.kind == kSymbol)
+  if (previous.kind == symbol)
     return std::string_view("(,=<>+-*/%|").find(previous.text[0]) != std::string_view::npos;
   return previous.is("and") || previous.is("between") || previous.is("like") || previous.is("limit") ||
          previous.is("offset");
@@ -26,20 +26,20 @@ bool expects_expression(const Token& previous) {
 // BETWEEN and IN read a quoted literal on their left anew for each comparison, perhaps as different
 // types, but a parameter has only one.
 bool repeats_left_side(const Token& previous, const Token& token) {
-  const bool may_end_literal = previous.kind == kPlainString || previous.is(')');
+  const bool may_end_literal = previous.kind == plain_string || previous.is(')');
   return may_end_literal && (token.is("between") || token.is("in") || token.is("not") || token.is("collate"));
 }
 
 // The type that PostgreSQL gives to the literal, if the token is one that can be replaced.
 std::optional<Type> literal_type(const Token& token) {
-  if (token.kind == kPlainString) return TypeId::kUnknown;
-  if (token.kind == kDecimal) return TypeId::kNumeric;
-  if (token.kind != kInteger) return std::nullopt;
+  if (token.kind == plain_string) return TypeId::unknown;
+  if (token.kind == decimal) return TypeId::numeric;
+  if (token.kind != integer) return std::nullopt;
   // The type of a number at the edge of a range depends on a minus sign that may precede it.
-  constexpr int64_t kEdgeOfInt4 = int64_t{std::numeric_limits<int32_t>::max()} + 1;
+  constexpr int64_t edge_of_int4 = int64_t{std::numeric_limits<int32_t>::max()} + 1;
   const int64_t number = saturated_value(token.text);
-  if (number == kEdgeOfInt4 || number == std::numeric_limits<int64_t>::max()) return std::nullopt;
-  return number < kEdgeOfInt4 ? TypeId::kInt4 : TypeId::kInt8;
+  if (number == edge_of_int4 || number == std::numeric_limits<int64_t>::max()) return std::nullopt;
+  return number < edge_of_int4 ? TypeId::int4 : TypeId::int8;
 }
 
 }  // namespace
@@ -55,15 +55,15 @@ bool Normalizer::normalize(std::string_view sql) {
   }
   const char* copied_to = sql.data();
   bool may_replace = true;
-  for (Token token = lexer.next(); token.kind != kEnd; previous = token, token = lexer.next()) {
-    if (token.kind == kParameter || previous.is(';') || literals_.size() > kMostLiterals) return false;
-    if (repeats_left_side(previous, token) && std::ranges::count(types_, Type(TypeId::kUnknown)) > 0)
+  for (Token token = lexer.next(); token.kind != end; previous = token, token = lexer.next()) {
+    if (token.kind == parameter || previous.is(';') || literals_.size() > most_literals) return false;
+    if (repeats_left_side(previous, token) && std::ranges::count(types_, Type(TypeId::unknown)) > 0)
       return false;
     // In ORDER BY, GROUP BY and DISTINCT ON, a number may be the position of a column.
     if (token.is("by") || (token.is("on") && previous.is("distinct"))) may_replace = false;
     const std::optional<Type> type = may_replace ? literal_type(token) : std::nullopt;
     if (!type || !expects_expression(previous)) continue;
-    const bool quoted = token.kind == kPlainString;
+    const bool quoted = token.kind == plain_string;
     replace({copied_to, token.text.begin()},
             quoted ? token.text.substr(1, token.text.size() - 2) : token.text, *type);
     copied_to = token.text.end();

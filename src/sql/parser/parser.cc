@@ -18,10 +18,10 @@ namespace spillway::sql {
 namespace {
 
 // In units of nesting_bound: what the libraries can do on a task's stack, and on a thread's.
-constexpr size_t kNestingForTask = 48;
-constexpr size_t kNestingForThread = 1000;
+constexpr size_t nesting_for_task = 48;
+constexpr size_t nesting_for_thread = 1000;
 
-constexpr size_t kMostStatementBytes = size_t{16} << 20;
+constexpr size_t most_statement_bytes = size_t{16} << 20;
 
 // libpg_query builds two trees of its own, from memory that we cannot watch.
 MemoryCharge charge_for_library(std::string_view text) {
@@ -30,13 +30,13 @@ MemoryCharge charge_for_library(std::string_view text) {
   constexpr size_t copies_of_text = 4;
   if (text.size() <= uncharged_text_bytes) return {};
   size_t tokens = 0;
-  for (Lexer lexer(text); lexer.next().kind != TokenKind::kEnd;) ++tokens;
+  for (Lexer lexer(text); lexer.next().kind != TokenKind::end;) ++tokens;
   return MemoryCharge(tokens * bytes_per_token + copies_of_text * text.size());
 }
 
 [[noreturn]] void too_deep() {
-  SqlError error(sqlstate::kStatementTooComplex, "stack depth limit exceeded");
-  error.detail = fmt::format("A statement may be nested {} levels deep.", kMaxTreeDepth);
+  SqlError error(sqlstate::statement_too_complex, "stack depth limit exceeded");
+  error.detail = fmt::format("A statement may be nested {} levels deep.", max_tree_depth);
   throw error;
 }
 
@@ -45,11 +45,11 @@ SqlState state_of(std::string_view message) {
   message = message.substr(0, message.find(" at or near "));
   const auto mentions = [&](std::string_view words) { return message.find(words) != std::string_view::npos; };
   if (mentions("not yet implemented") || mentions("not supported") || mentions("no longer supported")) {
-    return sqlstate::kFeatureNotSupported;
+    return sqlstate::feature_not_supported;
   }
-  if (mentions("invalid byte sequence")) return sqlstate::kCharacterNotInRepertoire;
-  if (mentions("precision for type float")) return sqlstate::kInvalidParameterValue;
-  return mentions("memory exhausted") ? sqlstate::kStatementTooComplex : sqlstate::kSyntaxError;
+  if (mentions("invalid byte sequence")) return sqlstate::character_not_in_repertoire;
+  if (mentions("precision for type float")) return sqlstate::invalid_parameter_value;
+  return mentions("memory exhausted") ? sqlstate::statement_too_complex : sqlstate::syntax_error;
 }
 
 void check_depth(const Node& node, int levels_left) {
@@ -71,7 +71,7 @@ const PgQuery__ParseResult& parse(const char* text, Arena& arena) {
   const auto* tree = reinterpret_cast<const PgQuery__ParseResult*>(
       unpack(pg_query__parse_result__descriptor, {result.parse_tree.data, result.parse_tree.len}, arena));
   for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
-    check_depth(*statement->stmt, kMaxTreeDepth);
+    check_depth(*statement->stmt, max_tree_depth);
   }
   return *tree;
 }
@@ -79,19 +79,19 @@ const PgQuery__ParseResult& parse(const char* text, Arena& arena) {
 }  // namespace
 
 ParseTree::ParseTree(std::string_view text) {
-  if (text.size() > kMostStatementBytes) {
-    fail(sqlstate::kProgramLimitExceeded, "statement is longer than {} bytes", kMostStatementBytes);
+  if (text.size() > most_statement_bytes) {
+    fail(sqlstate::program_limit_exceeded, "statement is longer than {} bytes", most_statement_bytes);
   }
   check_utf8(text);
-  const size_t nesting = nesting_bound(text, kNestingForThread);
-  if (nesting >= kNestingForThread) too_deep();
+  const size_t nesting = nesting_bound(text, nesting_for_thread);
+  if (nesting >= nesting_for_thread) too_deep();
 
   const MemoryCharge library_memory = charge_for_library(text);
   char* terminated = arena_.allocate(text.size() + 1);
   *std::ranges::copy(text, terminated).out = '\0';
   const auto parse_text = [&] { return &parse(terminated, arena_); };
   const PgQuery__ParseResult* tree =
-      nesting <= kNestingForTask ? parse_text() : std::async(std::launch::async, parse_text).get();
+      nesting <= nesting_for_task ? parse_text() : std::async(std::launch::async, parse_text).get();
 
   for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
     const size_t bytes = statement->stmt_len > 0 ? statement->stmt_len : std::string_view::npos;

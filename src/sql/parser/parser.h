@@ -1,5 +1,5 @@
 // ParseTree is SQL text as PostgreSQL's own grammar reads it (libpg_query, through protobuf-c).
-//   P1. A tree is at most kMaxTreeDepth nodes deep, so code may recurse over it on a task's stack.
+//   P1. A tree is at most max_tree_depth nodes deep, so code may recurse over it on a task's stack.
 //       Deeper text fails with 54001, however deep it is.
 //   P2. It is immutable, so threads may share it, and its nodes stay in place when it is moved.
 #pragma once
@@ -18,7 +18,7 @@ namespace spillway::sql {
 
 using Node = PgQuery__Node;
 
-inline constexpr int kMaxTreeDepth = 150;
+inline constexpr int max_tree_depth = 150;
 
 struct ParsedStatement {
   const Node* node;

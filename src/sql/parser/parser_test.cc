@@ -36,7 +36,7 @@ struct Nesting {
   std::string at_depth(int depth) const { return repeated(before, depth) + "1" + repeated(after, depth); }
 };
 
-constexpr auto kNestings = std::to_array<Nesting>({
+constexpr auto nestings = std::to_array<Nesting>({
     {"(", "+1)"},
     {"", "+1"},
     {"- ", ""},
@@ -55,7 +55,7 @@ constexpr auto kNestings = std::to_array<Nesting>({
 
 TEST(Parser, NoNestingOverflowsTheStackOfATask) {
   io::RealEnvironment().run([] {
-    for (const Nesting& nesting : kNestings) {
+    for (const Nesting& nesting : nestings) {
       for (const int depth : {10, 22, 45, 70, 140, 300, 900}) evaluate_sql(nesting.at_depth(depth));
       EXPECT_EQ(state_of_parsing("SELECT " + nesting.at_depth(100'000)), "54001") << nesting.at_depth(1);
     }
@@ -126,7 +126,7 @@ TEST(Normalizer, ReplacesLiteralsWithTypedParameters) {
   EXPECT_EQ(normalizer.text(), "update t1 SET a = a-$1, b=$2 /* = 1 */ WHERE \"=2\"=$3 AND $4<$5;");
   EXPECT_THAT(normalizer.literals(), ElementsAre("5", "x", "5000000000", "y", "1.5"));
   using enum TypeId;
-  EXPECT_THAT(normalizer.types(), ElementsAre(kInt4, kUnknown, kInt8, kUnknown, kNumeric));
+  EXPECT_THAT(normalizer.types(), ElementsAre(int4, unknown, int8, unknown, numeric));
 }
 
 TEST(Normalizer, LeavesLiteralsThatAParameterWouldChange) {

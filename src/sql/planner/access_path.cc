@@ -7,7 +7,7 @@
 namespace spillway::sql {
 namespace {
 
-enum class Test : uint8_t { kEqual, kInList, kAbove, kBelow, kLike, kNotNull };
+enum class Test : uint8_t { equal, in_list, above, below, like, not_null };
 
 // A condition of the form: column, test, a value that is known when the scan starts.
 struct Restriction {
@@ -18,7 +18,7 @@ struct Restriction {
 };
 
 std::optional<size_t> column_in(const TableSlots& slots, const Expression& expression) {
-  const bool is_own = expression.kind == ExpressionKind::kColumn && expression.index >= slots.first &&
+  const bool is_own = expression.kind == ExpressionKind::column && expression.index >= slots.first &&
                       expression.index < slots.key();
   return is_own ? std::optional<size_t>(expression.index - slots.first) : std::nullopt;
 }
@@ -30,13 +30,13 @@ bool is_known_before_scan(const TableSlots& slots, const Expression& expression)
 }
 
 bool may_have_prefix(const Expression& pattern) {
-  return pattern.kind != ExpressionKind::kConstant || pattern.constant.bytes().find_first_of("%_\\") != 0;
+  return pattern.kind != ExpressionKind::constant || pattern.constant.bytes().find_first_of("%_\\") != 0;
 }
 
 std::optional<Restriction> as_restriction(const TableSlots& slots, const Expression& condition, bool mirror) {
-  if (condition.kind == ExpressionKind::kIsNotNull && !mirror) {
+  if (condition.kind == ExpressionKind::is_not_null && !mirror) {
     const auto column = column_in(slots, condition.argument(0));
-    return column ? std::optional(Restriction{&condition, *column, Test::kNotNull, {}}) : std::nullopt;
+    return column ? std::optional(Restriction{&condition, *column, Test::not_null, {}}) : std::nullopt;
   }
   if (condition.arguments.size() != 2) return std::nullopt;
   const Expression& tested = condition.argument(mirror ? 1 : 0);
@@ -47,29 +47,29 @@ std::optional<Restriction> as_restriction(const TableSlots& slots, const Express
     return Restriction{&condition, *column, test, {&value, inclusive}};
   };
 
-  if (condition.kind == ExpressionKind::kComparison) {
+  if (condition.kind == ExpressionKind::comparison) {
     switch (mirror ? mirrored(condition.comparison) : condition.comparison) {
-      case Comparison::kEqual:
-        return restrict(Test::kEqual);
-      case Comparison::kLess:
-        return restrict(Test::kBelow, false);
-      case Comparison::kLessOrEqual:
-        return restrict(Test::kBelow);
-      case Comparison::kGreater:
-        return restrict(Test::kAbove, false);
-      case Comparison::kGreaterOrEqual:
-        return restrict(Test::kAbove);
-      case Comparison::kNotEqual:
+      case Comparison::equal:
+        return restrict(Test::equal);
+      case Comparison::less:
+        return restrict(Test::below, false);
+      case Comparison::less_or_equal:
+        return restrict(Test::below);
+      case Comparison::greater:
+        return restrict(Test::above, false);
+      case Comparison::greater_or_equal:
+        return restrict(Test::above);
+      case Comparison::not_equal:
         return std::nullopt;
     }
   }
   if (mirror) return std::nullopt;
-  if (condition.kind == ExpressionKind::kAny && condition.comparison == Comparison::kEqual)
-    return restrict(Test::kInList);
-  const bool is_like = condition.kind == ExpressionKind::kOperator && condition.name == "~~";
+  if (condition.kind == ExpressionKind::any && condition.comparison == Comparison::equal)
+    return restrict(Test::in_list);
+  const bool is_like = condition.kind == ExpressionKind::operation && condition.name == "~~";
   const Type type = slots.table->columns[*column].type;
-  if (is_like && (type.is(TypeId::kText) || type.is(TypeId::kVarchar)) && may_have_prefix(value))
-    return restrict(Test::kLike);
+  if (is_like && (type.is(TypeId::text) || type.is(TypeId::varchar)) && may_have_prefix(value))
+    return restrict(Test::like);
   return std::nullopt;
 }
 
@@ -110,31 +110,31 @@ class PathBuilder {
   static KeyBound use(const Restriction* restriction, AccessPath& path) {
     if (restriction == nullptr) return {};
     path.searched.push_back(restriction->condition);
-    if (restriction->test != Test::kLike) std::erase(path.remaining, restriction->condition);
+    if (restriction->test != Test::like) std::erase(path.remaining, restriction->condition);
     path.depends_on_outer_row |=
         restriction->bound.value != nullptr && restriction->bound.value->depends_on.columns;
     return restriction->bound;
   }
 
   bool add_equality(const IndexColumn& column, AccessPath& path) const {
-    const Restriction* restriction = find(column.column, Test::kEqual);
+    const Restriction* restriction = find(column.column, Test::equal);
     if (restriction == nullptr && std::ranges::none_of(path.search.equal, &KeyPart::is_list)) {
-      restriction = find(column.column, Test::kInList);
+      restriction = find(column.column, Test::in_list);
     }
     if (restriction == nullptr) return false;
     path.search.equal.push_back(
-        {key_field(table_, column), use(restriction, path).value, restriction->test == Test::kInList});
+        {key_field(table_, column), use(restriction, path).value, restriction->test == Test::in_list});
     return true;
   }
 
   void add_range(const IndexColumn& column, AccessPath& path) const {
     KeySearch& search = path.search;
     const size_t used_before = path.searched.size();
-    search.lower = use(find(column.column, Test::kAbove), path);
-    search.upper = use(find(column.column, Test::kBelow), path);
+    search.lower = use(find(column.column, Test::above), path);
+    search.upper = use(find(column.column, Test::below), path);
     if (path.searched.size() == used_before)
-      search.like_pattern = use(find(column.column, Test::kLike), path).value;
-    if (path.searched.size() == used_before) use(find(column.column, Test::kNotNull), path);
+      search.like_pattern = use(find(column.column, Test::like), path).value;
+    if (path.searched.size() == used_before) use(find(column.column, Test::not_null), path);
     if (path.searched.size() > used_before) search.ranged = key_field(table_, column);
   }
 
@@ -150,7 +150,7 @@ class PathBuilder {
     if (order.empty()) return std::nullopt;
     std::vector<bool> settled(table_.columns.size());
     for (const Restriction& restriction : restrictions_) {
-      if (restriction.test == Test::kEqual) settled[restriction.column] = true;
+      if (restriction.test == Test::equal) settled[restriction.column] = true;
     }
     const std::vector<IndexColumn> columns = ordering_columns(*path.index);
     std::optional<bool> backward;

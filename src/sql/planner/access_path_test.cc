@@ -8,7 +8,7 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::Not;
 
-constexpr std::string_view kLedger = R"(
+constexpr std::string_view ledger = R"(
     CREATE TABLE wallet (id bigint PRIMARY KEY, owner text UNIQUE, balance bigint);
     CREATE TABLE payment (wallet bigint, id bigint, merchant int, memo text, PRIMARY KEY (wallet, id));
     CREATE INDEX by_merchant ON payment (merchant DESC);
@@ -17,7 +17,7 @@ constexpr std::string_view kLedger = R"(
 TEST(AccessPath, KeysServeEqualityPrefixesRangesListsAndPatterns) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
-    sql.must(kLedger);
+    sql.must(ledger);
     const auto by = [](std::string_view index) {
       return AllOf(HasSubstr(fmt::format("using {} ", index)), Not(HasSubstr("Filter")));
     };
@@ -35,7 +35,7 @@ TEST(AccessPath, KeysServeEqualityPrefixesRangesListsAndPatterns) {
 TEST(AccessPath, KeysGiveOrderInBothDirectionsAndExtremes) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
-    sql.must(kLedger);
+    sql.must(ledger);
     const auto unsorted = [](std::string_view scan) {
       return AllOf(HasSubstr(std::string(scan)), Not(HasSubstr("Sort")));
     };
@@ -52,7 +52,7 @@ TEST(AccessPath, KeysGiveOrderInBothDirectionsAndExtremes) {
 TEST(AccessPath, AJoinLooksRowsUpInAnIndexIfThereIsOneAndOtherwiseInAHashTable) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
-    sql.must(kLedger);
+    sql.must(ledger);
     EXPECT_THAT(sql("EXPLAIN SELECT * FROM wallet w JOIN note n ON n.wallet = w.id"),
                 testing::ContainsRegex("Seq Scan on note n.*Index Scan using wallet_pkey"));
     EXPECT_THAT(sql("EXPLAIN SELECT * FROM payment p, wallet w WHERE p.wallet = w.id AND w.owner = 'a' ORDER "

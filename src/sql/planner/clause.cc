@@ -21,7 +21,7 @@ NodeList name_if_star(const Node& node) {
 }  // namespace
 
 const Expression* Clause::bind_condition(const Node* node) {
-  return node == nullptr ? nullptr : planner_.binder().require(bind(*node), TypeId::kBool, title_);
+  return node == nullptr ? nullptr : planner_.binder().require(bind(*node), TypeId::boolean, title_);
 }
 
 NamedValues Clause::bind_targets(NodeList targets) {
@@ -44,7 +44,7 @@ NamedValues Clause::bind_targets(NodeList targets) {
 void Clause::expand_star(NodeList name, NamedValues& targets) {
   reject(name.size() > 2, "a star qualified by a schema");
   if (name.size() == 1 && names_.empty())
-    fail(sqlstate::kSyntaxError, "SELECT * with no tables specified is not valid");
+    fail(sqlstate::syntax_error, "SELECT * with no tables specified is not valid");
   for (const NamedValue& column : names_.columns(string_of(*name.front()))) {
     planner_.mark_used(*column.value);
     targets.push_back(column);
@@ -61,16 +61,16 @@ const Expression* Clause::column(std::string_view table, std::string_view name) 
   }
   if (table.empty()) {
     reject(names_.has_table(name), "a reference to a whole row");
-    fail(sqlstate::kUndefinedColumn, R"(column "{}" does not exist)", name);
+    fail(sqlstate::undefined_column, R"(column "{}" does not exist)", name);
   }
   if (!names_.has_table(table))
-    fail(sqlstate::kUndefinedTable, R"(missing FROM-clause entry for table "{}")", table);
-  fail(sqlstate::kUndefinedColumn, "column {}.{} does not exist", table, name);
+    fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", table);
+  fail(sqlstate::undefined_column, "column {}.{} does not exist", table, name);
 }
 
 const Expression* Clause::aggregate(const AggregateCall& call) {
   if (aggregates_ == nullptr)
-    fail(sqlstate::kGroupingError, "aggregate functions are not allowed in {}", title_);
+    fail(sqlstate::grouping_error, "aggregate functions are not allowed in {}", title_);
   limit_list(aggregates_->size(), "the aggregates of a query");
   auto known = std::ranges::find_if(*aggregates_,
                                     [&](const Aggregate& other) { return equivalent(other.call, call); });

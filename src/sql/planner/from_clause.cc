@@ -12,7 +12,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kMaxRelations = 32;
+constexpr size_t max_relations = 32;
 
 NamedValues output_of(const PlannedQuery& query, Arena& arena) {
   NamedValues columns;
@@ -44,7 +44,7 @@ std::vector<std::string_view> shared_names(const PgQuery__JoinExpr& join, const 
 
 const NamedValue& using_column(const Names& side, std::string_view name) {
   if (const NamedValue* column = side.find({}, name)) return *column;
-  fail(sqlstate::kUndefinedColumn, R"(column "{}" specified in USING clause does not exist in both tables)",
+  fail(sqlstate::undefined_column, R"(column "{}" specified in USING clause does not exist in both tables)",
        name);
 }
 
@@ -83,7 +83,7 @@ const Relation* FromClause::relation_holding(Slot slot) const {
 RelationSet FromClause::relations_in(const Expression& expression) const {
   RelationSet found = 0;
   sql::visit(expression, [&](const Expression& node) {
-    for (size_t i = 0; node.kind == ExpressionKind::kColumn && i < relations_.size(); ++i) {
+    for (size_t i = 0; node.kind == ExpressionKind::column && i < relations_.size(); ++i) {
       if (relations_[i].holds(node.index)) found |= RelationSet{1} << i;
     }
     return node.depends_on.columns;
@@ -173,7 +173,7 @@ NamedValues FromClause::merge_columns(const PgQuery__JoinExpr& join, const Names
   NamedValues columns;
   for (const std::string_view name : shared) {
     if (find_named(columns, name) != nullptr) {
-      fail(sqlstate::kDuplicateColumn, R"(column name "{}" appears more than once in USING clause)", name);
+      fail(sqlstate::duplicate_column, R"(column name "{}" appears more than once in USING clause)", name);
     }
     const Expression* left_value = using_column(left, name).value;
     const Expression* right_value = using_column(right, name).value;
@@ -193,12 +193,12 @@ NamedValues FromClause::merge_columns(const PgQuery__JoinExpr& join, const Names
 
 FromClause::Part FromClause::add_relation(Relation relation, NamedValues columns,
                                           const PgQuery__Alias* alias) {
-  if (relations_.size() == kMaxRelations)
-    fail(sqlstate::kStatementTooComplex, "a query may join at most {} tables", kMaxRelations);
+  if (relations_.size() == max_relations)
+    fail(sqlstate::statement_too_complex, "a query may join at most {} tables", max_relations);
   if (alias != nullptr) {
     relation.alias = alias->aliasname;
     if (alias->n_colnames > columns.size()) {
-      fail(sqlstate::kInvalidColumnReference,
+      fail(sqlstate::invalid_column_reference,
            R"(table "{}" has {} columns available but {} columns specified)", relation.alias, columns.size(),
            alias->n_colnames);
     }

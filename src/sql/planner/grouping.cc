@@ -13,7 +13,7 @@ const Expression* make_not_null(const Expression* value, Arena& arena) {
   const Evaluator test = [](const Expression& node, EvaluationContext& context) {
     return Value::of_bool(!node.argument(0).evaluate(context).is_null());
   };
-  return make_node({.kind = ExpressionKind::kIsNotNull, .type = TypeId::kBool, .evaluator = test},
+  return make_node({.kind = ExpressionKind::is_not_null, .type = TypeId::boolean, .evaluator = test},
                    {&value, 1}, arena);
 }
 
@@ -26,7 +26,7 @@ void Grouping::add_key(const Expression* key) {
 bool Grouping::holds_aggregate(const Expression& expression) const {
   bool found = false;
   sql::visit(expression, [&](const Expression& node) {
-    found |= node.kind == ExpressionKind::kColumn &&
+    found |= node.kind == ExpressionKind::column &&
              std::ranges::count(aggregates_, node.index, &Aggregate::slot) > 0;
     return !found;
   });
@@ -36,12 +36,12 @@ bool Grouping::holds_aggregate(const Expression& expression) const {
 const Expression* Grouping::over_groups(const Expression& expression) {
   return rewrite(expression, planner_.arena(), [&](const Expression& node) -> const Expression* {
     const Relation* relation =
-        node.kind == ExpressionKind::kColumn ? from_.relation_holding(node.index) : nullptr;
+        node.kind == ExpressionKind::column ? from_.relation_holding(node.index) : nullptr;
     if (relation != nullptr && is_determined_by_keys(*relation)) add_key(&node);
     if (const Assignment* key = find_key(node))
       return make_column(key->slot, node.type, to_string(node), planner_.arena());
     if (relation == nullptr) return nullptr;
-    fail(sqlstate::kGroupingError,
+    fail(sqlstate::grouping_error,
          R"(column "{}.{}" must appear in the GROUP BY clause or be used in an aggregate function)",
          relation->alias, node.name);
   });
@@ -72,7 +72,7 @@ bool Grouping::is_determined_by_keys(const Relation& relation) const {
   const Index* primary_key = relation.table == nullptr ? nullptr : relation.table->primary_key();
   return primary_key != nullptr && std::ranges::all_of(primary_key->columns, [&](const IndexColumn& column) {
            return std::ranges::any_of(keys_, [&](const Assignment& key) {
-             return key.value->kind == ExpressionKind::kColumn &&
+             return key.value->kind == ExpressionKind::column &&
                     key.value->index == relation.first + column.column;
            });
          });
@@ -94,7 +94,7 @@ OperatorPointer Grouping::read_only_extremes() {
     paths.push_back(choose_access_path(relation.table_slots(), conditions, {&order, 1}));
     if (!paths.back().gives_order) return nullptr;
   }
-  const RowWindow first_row{make_constant(TypeId::kInt8, Value::of_integer(1), planner_.arena())};
+  const RowWindow first_row{make_constant(TypeId::int8, Value::of_integer(1), planner_.arena())};
   std::vector<OperatorPointer> scans;
   for (const AccessPath& path : paths) {
     scans.push_back(with_limit(make_scan(relation.table_slots(), relation.alias, path, planner_), first_row));

@@ -12,7 +12,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kMaxValues = 1 << 20;
+constexpr size_t max_values = 1 << 20;
 
 // Such a list gives each value straight to its column, and may say DEFAULT.
 bool is_plain_values(const PgQuery__SelectStmt& select) {
@@ -23,9 +23,9 @@ bool is_plain_values(const PgQuery__SelectStmt& select) {
 std::vector<const Index*> arbiters_named(const Table& table, std::string_view name) {
   if (const Index* index = table.find_index(name); index != nullptr && index->is_constraint()) return {index};
   if (std::ranges::count(table.checks, name, &Check::name) > 0) {
-    fail(sqlstate::kWrongObjectType, "constraint in ON CONFLICT clause has no associated index");
+    fail(sqlstate::wrong_object_type, "constraint in ON CONFLICT clause has no associated index");
   }
-  fail(sqlstate::kUndefinedObject, R"(constraint "{}" for table "{}" does not exist)", name, table.name);
+  fail(sqlstate::undefined_object, R"(constraint "{}" for table "{}" does not exist)", name, table.name);
 }
 
 std::set<size_t> conflict_columns(const Table& table, const PgQuery__InferClause& target) {
@@ -37,7 +37,7 @@ std::set<size_t> conflict_columns(const Table& table, const PgQuery__InferClause
            "this target of ON CONFLICT");
     if (element.ordering != PG_QUERY__SORT_BY_DIR__SORTBY_DEFAULT ||
         element.nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) {
-      fail(sqlstate::kInvalidColumnReference, "an order is not allowed in ON CONFLICT clause");
+      fail(sqlstate::invalid_column_reference, "an order is not allowed in ON CONFLICT clause");
     }
     columns.insert(target_column(table, element.name));
   }
@@ -54,7 +54,7 @@ std::vector<const Index*> find_arbiters(const Table& table, const PgQuery__Infer
     if (index.is_unique() && (target == nullptr || columns == wanted)) arbiters.push_back(&index);
   }
   if (target != nullptr && arbiters.empty()) {
-    fail(sqlstate::kInvalidColumnReference,
+    fail(sqlstate::invalid_column_reference,
          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
   }
   return arbiters;
@@ -98,7 +98,7 @@ class InsertPlanner {
       reject(node->res_target->n_indirection > 0, "assigning to part of a column");
       const size_t column = target_column(table_, node->res_target->name);
       if (std::ranges::count(columns_, column) > 0) {
-        fail(sqlstate::kDuplicateColumn, R"(column "{}" specified more than once)", node->res_target->name);
+        fail(sqlstate::duplicate_column, R"(column "{}" specified more than once)", node->res_target->name);
       }
       columns_.push_back(column);
     }
@@ -107,9 +107,9 @@ class InsertPlanner {
   }
 
   void add_values(NodeList rows) {
-    if (rows.size() * table_.columns.size() > kMaxValues) {
-      fail(sqlstate::kProgramLimitExceeded,
-           "an INSERT can make at most {} values, defaults included; use COPY", kMaxValues);
+    if (rows.size() * table_.columns.size() > max_values) {
+      fail(sqlstate::program_limit_exceeded,
+           "an INSERT can make at most {} values, defaults included; use COPY", max_values);
     }
     const Names none;
     Clause clause(planner_, none, "VALUES");
@@ -118,7 +118,7 @@ class InsertPlanner {
       for (const Node* item : items_of(*row))
         values.push_back(is_default(*item) ? nullptr : clause.bind(*item));
       if (values.size() != items_of(*rows.front()).size())
-        fail(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
+        fail(sqlstate::syntax_error, "VALUES lists must all be the same length");
       add_row(values);
     }
   }
@@ -139,9 +139,9 @@ class InsertPlanner {
   // A null value stands for DEFAULT.
   void add_row(Expressions values) {
     if (values.size() > columns_.size())
-      fail(sqlstate::kSyntaxError, "INSERT has more expressions than target columns");
+      fail(sqlstate::syntax_error, "INSERT has more expressions than target columns");
     if (values.size() < insert_.n_cols)
-      fail(sqlstate::kSyntaxError, "INSERT has more target columns than expressions");
+      fail(sqlstate::syntax_error, "INSERT has more target columns than expressions");
     std::vector<Assignment>& row = parts_.rows.emplace_back(table_.columns.size());
     for (size_t i = 0; i < values.size(); ++i) {
       const Column& column = table_.columns[columns_[i]];
@@ -156,12 +156,12 @@ class InsertPlanner {
   }
 
   bool takes_given_value(const Column& column) const {
-    if (column.identity == Identity::kNone) return true;
+    if (column.identity == Identity::none) return true;
     if (insert_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) return false;
-    if (column.identity == Identity::kByDefault ||
+    if (column.identity == Identity::by_default ||
         insert_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE)
       return true;
-    fail(sqlstate::kGeneratedAlways, R"(cannot insert a non-DEFAULT value into column "{}")", column.name);
+    fail(sqlstate::generated_always, R"(cannot insert a non-DEFAULT value into column "{}")", column.name);
   }
 
   const Expression* default_of(size_t position) {
@@ -174,7 +174,7 @@ class InsertPlanner {
     if (clause.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_NOTHING)
       return {find_arbiters(table_, clause.infer)};
     if (clause.infer == nullptr) {
-      fail(sqlstate::kSyntaxError,
+      fail(sqlstate::syntax_error,
            "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
     Names names = target_.names_at(target_.slots.first, planner_);

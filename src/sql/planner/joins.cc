@@ -173,7 +173,7 @@ class JoinPlanner {
 
   // For an equality between the item alone and others: which argument is the item's.
   std::optional<size_t> hashed_side(const Expression& condition, const JoinItem& item) const {
-    if (condition.kind != ExpressionKind::kComparison || condition.comparison != Comparison::kEqual)
+    if (condition.kind != ExpressionKind::comparison || condition.comparison != Comparison::equal)
       return std::nullopt;
     for (const size_t side : {0, 1}) {
       const RelationSet others = from_.relations_in(condition.argument(1 - side));

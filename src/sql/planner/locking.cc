@@ -6,8 +6,8 @@ namespace spillway::sql {
 namespace {
 
 WhenLocked policy_of(PgQuery__LockWaitPolicy policy) {
-  if (policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError) return WhenLocked::kFail;
-  return policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitSkip ? WhenLocked::kSkip : WhenLocked::kWait;
+  if (policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError) return WhenLocked::fail;
+  return policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitSkip ? WhenLocked::skip : WhenLocked::wait;
 }
 
 void check_clause(const PgQuery__LockingClause& clause, const FromClause& from) {
@@ -16,9 +16,9 @@ void check_clause(const PgQuery__LockingClause& clause, const FromClause& from) 
   for (const Node* node : nodes(clause.locked_rels, clause.n_locked_rels)) {
     const PgQuery__RangeVar& name = *node->range_var;
     if (is_given(name.schemaname))
-      fail(sqlstate::kSyntaxError, "FOR UPDATE must specify unqualified relation names");
+      fail(sqlstate::syntax_error, "FOR UPDATE must specify unqualified relation names");
     if (from.names().has_table(name.relname)) continue;
-    fail(sqlstate::kUndefinedTable, R"(relation "{}" in FOR UPDATE clause not found in FROM clause)",
+    fail(sqlstate::undefined_table, R"(relation "{}" in FOR UPDATE clause not found in FROM clause)",
          name.relname);
   }
 }

@@ -16,7 +16,7 @@ const Node& assigned_value(const PgQuery__ResTarget& target) {
   const PgQuery__MultiAssignRef& part = *target.val->multi_assign_ref;
   reject(part.source->node_case != PG_QUERY__NODE__NODE_ROW_EXPR, "setting several columns from a subquery");
   if (part.source->row_expr->n_args != static_cast<size_t>(part.ncolumns)) {
-    fail(sqlstate::kSyntaxError, "number of columns does not match number of values");
+    fail(sqlstate::syntax_error, "number of columns does not match number of values");
   }
   return *part.source->row_expr->args[part.colno - 1];
 }
@@ -65,7 +65,7 @@ TargetTable::TargetTable(const PgQuery__RangeVar& name, Planner& planner)
 Returning plan_returning(NodeList targets, const Names& names, Planner& planner) {
   if (targets.empty()) return {};
   NamedValues values = Clause(planner, names, "RETURNING").bind_targets(targets);
-  if (values.empty()) fail(sqlstate::kSyntaxError, "RETURNING must have at least one column");
+  if (values.empty()) fail(sqlstate::syntax_error, "RETURNING must have at least one column");
   Returning returning{.columns = std::vector<ResultColumn>()};
   Slot slot = planner.add_slots(values.size());
   for (NamedValue& output : values) {
@@ -94,10 +94,10 @@ RowChange plan_set_clause(NodeList targets, const TargetTable& target, const Nam
                                   ? plan_default(column, planner)
                                   : planner.binder().assign(values[i], column.type, column.name);
     if (std::ranges::count(change.assignments, slot, &Assignment::slot) > 0) {
-      fail(sqlstate::kSyntaxError, R"(multiple assignments to same column "{}")", column.name);
+      fail(sqlstate::syntax_error, R"(multiple assignments to same column "{}")", column.name);
     }
-    if (column.identity == Identity::kAlways && values[i] != nullptr) {
-      fail(sqlstate::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)", column.name);
+    if (column.identity == Identity::always && values[i] != nullptr) {
+      fail(sqlstate::generated_always, R"(column "{}" can only be updated to DEFAULT)", column.name);
     }
     change.assignments.push_back({slot, value});
   }

@@ -20,7 +20,7 @@ const NamedValue* find_named(std::span<const NamedValue> columns, std::string_vi
   const NamedValue* found = nullptr;
   for (const NamedValue& column : columns) {
     if (column.name != name) continue;
-    if (found != nullptr) fail(sqlstate::kAmbiguousColumn, R"(column reference "{}" is ambiguous)", name);
+    if (found != nullptr) fail(sqlstate::ambiguous_column, R"(column reference "{}" is ambiguous)", name);
     found = &column;
   }
   return found;
@@ -32,7 +32,7 @@ Names::Names(std::string alias, NamedValues columns)
 void Names::add(const Names& other) {
   for (const Aliased& table : other.tables_) {
     if (find_table(table.alias) != nullptr) {
-      fail(sqlstate::kDuplicateAlias, R"(table name "{}" specified more than once)", table.alias);
+      fail(sqlstate::duplicate_alias, R"(table name "{}" specified more than once)", table.alias);
     }
     tables_.push_back(table);
   }
@@ -42,7 +42,7 @@ void Names::add(const Names& other) {
 std::span<const NamedValue> Names::columns(std::string_view alias) const {
   if (alias.empty()) return unqualified_;
   const Aliased* table = find_table(alias);
-  if (table == nullptr) fail(sqlstate::kUndefinedTable, R"(missing FROM-clause entry for table "{}")", alias);
+  if (table == nullptr) fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", alias);
   return table->columns;
 }
 

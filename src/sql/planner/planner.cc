@@ -7,8 +7,8 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kMaxHints = 64;
-constexpr size_t kMaxSlots = 1 << 16;
+constexpr size_t max_hints = 64;
+constexpr size_t max_slots = 1 << 16;
 
 }  // namespace
 
@@ -19,7 +19,7 @@ const Table& Planner::use_table(const PgQuery__RangeVar& name) {
   if (table == nullptr) fail_undefined_table(name);
   if (table->name != name.relname) {
     reject(table->find_sequence(name.relname) != nullptr, "using a sequence as a table");
-    fail(sqlstate::kWrongObjectType, R"("{}" is an index)", name.relname);
+    fail(sqlstate::wrong_object_type, R"("{}" is an index)", name.relname);
   }
   use_table(*table);
   return *table;
@@ -31,15 +31,15 @@ void Planner::use_table(const Table& table) {
 }
 
 Slot Planner::add_slots(size_t count) {
-  if (plan_.slots + count > kMaxSlots)
-    fail(sqlstate::kStatementTooComplex, "the statement involves too many columns");
+  if (plan_.slots + count > max_slots)
+    fail(sqlstate::statement_too_complex, "the statement involves too many columns");
 
   return static_cast<Slot>(std::exchange(plan_.slots, plan_.slots + count));
 }
 
 void Planner::mark_used(const Expression& expression) {
   sql::visit(expression, [&](const Expression& node) {
-    if (node.kind == ExpressionKind::kColumn) mark_used(node.index);
+    if (node.kind == ExpressionKind::column) mark_used(node.index);
     return true;
   });
 }
@@ -55,7 +55,7 @@ const Expression* Planner::fold(const Expression* expression) {
   sql::visit(*folded, [&](const Expression& node) {
     if (!node.depends_on.parameters) return false;
     if (!node.depends_on.same_for_all_rows() || node.depends_on.statement) return true;
-    if (node.kind != ExpressionKind::kParameter) plan_.foldable.push_back(&node);
+    if (node.kind != ExpressionKind::parameter) plan_.foldable.push_back(&node);
     return false;
   });
   return folded;
@@ -69,12 +69,12 @@ void Planner::hint(KeyHint key) {
   const auto is_known_early = [](const KeyPart& part) {
     return part.value->depends_on.same_for_all_rows() && !part.value->depends_on.statement;
   };
-  if (key.parts.empty() || plan_.hints.size() == kMaxHints || !std::ranges::all_of(key.parts, is_known_early))
+  if (key.parts.empty() || plan_.hints.size() == max_hints || !std::ranges::all_of(key.parts, is_known_early))
     return;
 
   for (const KeyPart& part : key.parts) {
     sql::visit(*part.value, [&](const Expression& node) {
-      if (node.kind == ExpressionKind::kParameter) plan_.hinted_parameters.push_back(node.index);
+      if (node.kind == ExpressionKind::parameter) plan_.hinted_parameters.push_back(node.index);
       return true;
     });
   }
@@ -86,7 +86,7 @@ bool is_in_public(std::string_view schema, bool searches_public) {
 }
 
 void fail_undefined_table(const PgQuery__RangeVar& name) {
-  SqlError error(sqlstate::kUndefinedTable,
+  SqlError error(sqlstate::undefined_table,
                  fmt::format(R"(relation "{}{}{}" does not exist)", name.schemaname,
                              is_given(name.schemaname) ? "." : "", name.relname));
   error.position = name.location + 1;

@@ -68,7 +68,7 @@ inline void reject(bool is_present, std::string_view feature) {
 // Planning compares the entries of a list with one another, and cannot be interrupted.
 inline void limit_list(size_t entries, std::string_view list) {
   constexpr size_t most = 1664;
-  if (entries > most) fail(sqlstate::kTooManyColumns, "{} can have at most {} entries", list, most);
+  if (entries > most) fail(sqlstate::too_many_columns, "{} can have at most {} entries", list, most);
 }
 
 // protobuf-c gives absent text as an empty string.

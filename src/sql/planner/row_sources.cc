@@ -11,7 +11,7 @@ namespace {
 
 PlannedQuery plan_series(std::vector<const Expression*> arguments, Planner& planner) {
   if (arguments.size() == 2)
-    arguments.push_back(make_constant(TypeId::kInt4, Value::of_integer(1), planner.arena()));
+    arguments.push_back(make_constant(TypeId::int4, Value::of_integer(1), planner.arena()));
   const Type type = planner.binder().unify(arguments, "generate_series");
   reject(!is_integer(type), "generate_series over anything but integers");
   auto series = std::make_unique<Series>();
@@ -20,7 +20,7 @@ PlannedQuery plan_series(std::vector<const Expression*> arguments, Planner& plan
   series->last = planner.fold(arguments[1]);
   series->step = planner.fold(arguments[2]);
   return {
-      std::move(series), slot, {{"generate_series", type.is(TypeId::kInt8) ? TypeId::kInt8 : TypeId::kInt4}}};
+      std::move(series), slot, {{"generate_series", type.is(TypeId::int8) ? TypeId::int8 : TypeId::int4}}};
 }
 
 PlannedQuery plan_unnest(const Expression& array, Planner& planner) {
@@ -39,7 +39,7 @@ PlannedQuery plan_values(NodeList rows, Planner& planner) {
   for (const Node* row : rows) {
     const NodeList items = items_of(*row);
     if (items.size() != columns.size())
-      fail(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
+      fail(sqlstate::syntax_error, "VALUES lists must all be the same length");
     for (size_t i = 0; i < items.size(); ++i) columns[i].push_back(clause.bind(*items[i]));
   }
 

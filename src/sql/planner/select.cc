@@ -99,8 +99,8 @@ class SelectPlanner {
     const bool needs_ordering = is_distinct_ || select_.n_group_clause > 0;
     for (size_t i = 0; i < targets_.size(); ++i) {
       const Expression*& value = targets_[i].value;
-      if (value->type.is(TypeId::kUnknown) && i < destinations.size() && !needs_ordering) {
-        value = planner_.binder().coerce(value, destinations[i].unmodified(), Coercion::kAssignment);
+      if (value->type.is(TypeId::unknown) && i < destinations.size() && !needs_ordering) {
+        value = planner_.binder().coerce(value, destinations[i].unmodified(), Coercion::assignment);
       }
       value = planner_.binder().resolve(value);
     }
@@ -110,10 +110,10 @@ class SelectPlanner {
   std::optional<size_t> find_output(const Node& node, std::string_view clause) const {
     if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) {
       if (node.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL)
-        fail(sqlstate::kSyntaxError, "non-integer constant in {}", clause);
+        fail(sqlstate::syntax_error, "non-integer constant in {}", clause);
       const int32_t number = node.a_const->ival->ival;
       if (number >= 1 && static_cast<size_t>(number) <= visible_) return number - 1;
-      fail(sqlstate::kInvalidColumnReference, "{} position {} is not in select list", clause, number);
+      fail(sqlstate::invalid_column_reference, "{} position {} is not in select list", clause, number);
     }
     const std::string_view name = bare_name(node);
     std::optional<size_t> found;
@@ -121,7 +121,7 @@ class SelectPlanner {
       if (name.empty() || targets_[i].name != name) continue;
       if (!found) found = i;
       if (!equivalent(*targets_[*found].value, *targets_[i].value))
-        fail(sqlstate::kAmbiguousColumn, R"({} "{}" is ambiguous)", clause, name);
+        fail(sqlstate::ambiguous_column, R"({} "{}" is ambiguous)", clause, name);
     }
     return found;
   }
@@ -131,7 +131,7 @@ class SelectPlanner {
       if (equivalent(*targets_[i].value, *value)) return i;
     }
     if (is_distinct_) {
-      fail(sqlstate::kInvalidColumnReference,
+      fail(sqlstate::invalid_column_reference,
            "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
     targets_.push_back({.value = value});
@@ -152,16 +152,16 @@ class SelectPlanner {
     const Expression* key =
         target ? targets_[*target].value : Clause(planner_, from_.names(), "GROUP BY").bind_value(node);
     if (grouping_.holds_aggregate(*key))
-      fail(sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
+      fail(sqlstate::grouping_error, "aggregate functions are not allowed in GROUP BY");
     grouping_.add_key(key);
   }
 
   const Expression* bind_row_count(const Node* node, std::string_view clause) {
     if (node == nullptr) return nullptr;
     const Expression* count =
-        planner_.binder().require(Clause(planner_, from_.names(), clause).bind(*node), TypeId::kInt8, clause);
+        planner_.binder().require(Clause(planner_, from_.names(), clause).bind(*node), TypeId::int8, clause);
     if (count->depends_on.columns)
-      fail(sqlstate::kInvalidColumnReference, "argument of {} must not contain variables", clause);
+      fail(sqlstate::invalid_column_reference, "argument of {} must not contain variables", clause);
     return planner_.fold(count);
   }
 

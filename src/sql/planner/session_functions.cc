@@ -18,36 +18,36 @@ struct Signature {
   TypeId result;
 };
 
-const SequenceCall kNextValue(SequenceCall::Function::kNextValue);
-const SequenceCall kCurrentValue(SequenceCall::Function::kCurrentValue);
-const SequenceCall kLastValue(SequenceCall::Function::kLastValue);
-const SequenceCall kSetValue(SequenceCall::Function::kSetValue);
-const SequenceCall kSequenceOfColumn(SequenceCall::Function::kSequenceOfColumn);
-const Sleep kSleep;
+const SequenceCall next_value(SequenceCall::Function::next_value);
+const SequenceCall current_value(SequenceCall::Function::current_value);
+const SequenceCall last_value(SequenceCall::Function::last_value);
+const SequenceCall set_value(SequenceCall::Function::set_value);
+const SequenceCall sequence_of_column(SequenceCall::Function::sequence_of_column);
+const Sleep sleep_call;
 
-const Signature kSignatures[] = {
-    {"nextval", kNextValue, 1, {TypeId::kText}, TypeId::kInt8},
-    {"currval", kCurrentValue, 1, {TypeId::kText}, TypeId::kInt8},
-    {"lastval", kLastValue, 0, {}, TypeId::kInt8},
-    {"setval", kSetValue, 2, {TypeId::kText, TypeId::kInt8}, TypeId::kInt8},
-    {"setval", kSetValue, 3, {TypeId::kText, TypeId::kInt8, TypeId::kBool}, TypeId::kInt8},
-    {"pg_get_serial_sequence", kSequenceOfColumn, 2, {TypeId::kText, TypeId::kText}, TypeId::kText},
-    {"pg_sleep", kSleep, 1, {TypeId::kFloat8}, TypeId::kText},
+const Signature signatures[] = {
+    {"nextval", next_value, 1, {TypeId::text}, TypeId::int8},
+    {"currval", current_value, 1, {TypeId::text}, TypeId::int8},
+    {"lastval", last_value, 0, {}, TypeId::int8},
+    {"setval", set_value, 2, {TypeId::text, TypeId::int8}, TypeId::int8},
+    {"setval", set_value, 3, {TypeId::text, TypeId::int8, TypeId::boolean}, TypeId::int8},
+    {"pg_get_serial_sequence", sequence_of_column, 2, {TypeId::text, TypeId::text}, TypeId::text},
+    {"pg_sleep", sleep_call, 1, {TypeId::float8}, TypeId::text},
 };
 
 }  // namespace
 
 const Expression* bind_session_function(std::string_view name, Expressions arguments, Planner& planner) {
-  const auto* signature = std::ranges::find_if(kSignatures, [&](const Signature& candidate) {
+  const auto* signature = std::ranges::find_if(signatures, [&](const Signature& candidate) {
     return candidate.name == name && candidate.count == arguments.size();
   });
-  if (signature == std::end(kSignatures)) return nullptr;
+  if (signature == std::end(signatures)) return nullptr;
   std::vector<const Expression*> coerced;
   for (const Expression* argument : arguments) {
     coerced.push_back(
-        planner.binder().coerce(argument, signature->parameters[coerced.size()], Coercion::kImplicit));
+        planner.binder().coerce(argument, signature->parameters[coerced.size()], Coercion::implicit));
     if (coerced.back() == nullptr)
-      fail(sqlstate::kUndefinedFunction, "function {} does not take these types", name);
+      fail(sqlstate::undefined_function, "function {} does not take these types", name);
   }
   return make_external(signature->function, name, signature->result, coerced, planner.arena());
 }

@@ -13,7 +13,7 @@ class CheckClause : public Clause {
   using Clause::Clause;
 
   PlannedSubquery subquery(const PgQuery__SelectStmt& /*select*/) override {
-    fail(sqlstate::kFeatureNotSupported, "cannot use subquery in a check constraint or DEFAULT expression");
+    fail(sqlstate::feature_not_supported, "cannot use subquery in a check constraint or DEFAULT expression");
   }
 };
 
@@ -22,7 +22,7 @@ class DefaultClause final : public CheckClause {
   using CheckClause::CheckClause;
 
   const Expression* column(std::string_view /*table*/, std::string_view /*name*/) override {
-    fail(sqlstate::kFeatureNotSupported, "cannot use column reference in DEFAULT expression");
+    fail(sqlstate::feature_not_supported, "cannot use column reference in DEFAULT expression");
   }
 };
 
@@ -54,7 +54,7 @@ const Expression* bind_check(const Node& expression, const Table& table, Planner
 std::string stored_text(const Node& written, const Expression& bound, const TimeContext& time) {
   Respellings respellings;
   sql::visit(bound, [&](const Expression& node) {
-    if (node.kind != ExpressionKind::kCast || !node.argument(0).type.is(TypeId::kUnknown)) return true;
+    if (node.kind != ExpressionKind::cast || !node.argument(0).type.is(TypeId::unknown)) return true;
     const Expression& literal = node.argument(0);
     Arena arena;
     const Value value = parse_text(node.type, literal.constant.bytes(), time, arena);
@@ -84,7 +84,7 @@ TableWriter plan_writer(const Table& table, Planner& planner) {
 
 size_t target_column(const Table& table, std::string_view name) {
   if (const std::optional<size_t> position = table.find_column(name)) return *position;
-  fail(sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", name, table.name);
+  fail(sqlstate::undefined_column, R"(column "{}" of relation "{}" does not exist)", name, table.name);
 }
 
 }  // namespace spillway::sql

@@ -25,7 +25,7 @@ Bytes row_key_in(const Table& table, const Index& index, Bytes entry_key, Bytes 
 
 void check_key_size(const Index& index, Bytes key) {
   if (key.size() <= max_key_bytes) return;
-  fail(sqlstate::kProgramLimitExceeded, R"(index row size {} exceeds maximum {} for index "{}")", key.size(),
+  fail(sqlstate::program_limit_exceeded, R"(index row size {} exceeds maximum {} for index "{}")", key.size(),
        max_key_bytes, index.name);
 }
 

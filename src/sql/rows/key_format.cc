@@ -12,31 +12,31 @@
 namespace spillway::sql {
 namespace {
 
-constexpr char kNullFirst = 0;
-constexpr char kNotNull = 1;
-constexpr char kNullLast = 2;
+constexpr char null_first = 0;
+constexpr char not_null = 1;
+constexpr char null_last = 2;
 
-constexpr size_t kNumericKeyBytes = 19;
-constexpr size_t kWideKeyBytes = 16;
+constexpr size_t numeric_key_bytes = 19;
+constexpr size_t wide_key_bytes = 16;
 
-enum class KeyForm : uint8_t { kInteger, kText, kBytea, kUuid, kFloat, kNumeric, kInterval, kArray };
+enum class KeyForm : uint8_t { integer, text, bytea, uuid, floating, numeric, interval, array };
 
 KeyForm form_of(Type type) {
-  if (is_ordered_as_integer(type)) return KeyForm::kInteger;
-  if (type.is_array) return KeyForm::kArray;
+  if (is_ordered_as_integer(type)) return KeyForm::integer;
+  if (type.is_array) return KeyForm::array;
   switch (type.id) {
-    case TypeId::kBytea:
-      return KeyForm::kBytea;
-    case TypeId::kUuid:
-      return KeyForm::kUuid;
-    case TypeId::kFloat8:
-      return KeyForm::kFloat;
-    case TypeId::kNumeric:
-      return KeyForm::kNumeric;
-    case TypeId::kInterval:
-      return KeyForm::kInterval;
+    case TypeId::bytea:
+      return KeyForm::bytea;
+    case TypeId::uuid:
+      return KeyForm::uuid;
+    case TypeId::float8:
+      return KeyForm::floating;
+    case TypeId::numeric:
+      return KeyForm::numeric;
+    case TypeId::interval:
+      return KeyForm::interval;
     default:
-      return KeyForm::kText;
+      return KeyForm::text;
   }
 }
 
@@ -55,7 +55,7 @@ void append_integer(int64_t number, std::string& key) {
   char bytes[1 + sizeof bits];
   store(bytes + 1, __builtin_bswap64(bits));
   char* start = bytes + sizeof bits - count;
-  *start = static_cast<char>(number < 0 ? kKeyZeroTag - 1 - count : kKeyZeroTag + count);
+  *start = static_cast<char>(number < 0 ? key_zero_tag - 1 - count : key_zero_tag + count);
   key.append(start, count + 1);
 }
 
@@ -84,7 +84,7 @@ void append_numeric_key(const Numeric& number, std::string& key) {
   key.push_back(negative ? 0 : 1);
   const size_t start = key.size();
   append_low_bytes(magnitude == 0 ? 0 : exponent_bias + digits - number.scale, 2, key);
-  append_low_bytes(magnitude * power_of_ten(Numeric::kMaxDigits - digits), kWideKeyBytes, key);
+  append_low_bytes(magnitude * power_of_ten(Numeric::max_digits - digits), wide_key_bytes, key);
   if (negative) invert_from(start, key);
 }
 
@@ -95,23 +95,23 @@ void append_array(Type type, const Array& array, std::string& key) {
 
 void append_ascending(Type type, Value value, std::string& key) {
   switch (form_of(type)) {
-    case KeyForm::kInteger:
+    case KeyForm::integer:
       return append_integer(value.integer(), key);
-    case KeyForm::kText:
-      key.append(type.is(TypeId::kChar) ? without_padding(value.bytes()) : value.bytes());
+    case KeyForm::text:
+      key.append(type.is(TypeId::bpchar) ? without_padding(value.bytes()) : value.bytes());
       return key.push_back(0);
-    case KeyForm::kBytea:
+    case KeyForm::bytea:
       return append_bytea(value.bytes(), key);
-    case KeyForm::kUuid:
+    case KeyForm::uuid:
       key.append(value.bytes());
       return;
-    case KeyForm::kFloat:
+    case KeyForm::floating:
       return append_float(value.floating(), key);
-    case KeyForm::kNumeric:
+    case KeyForm::numeric:
       return append_numeric_key(value.numeric(), key);
-    case KeyForm::kInterval:
-      return append_low_bytes(value.interval().span_micros() + (Int128{1} << 126), kWideKeyBytes, key);
-    case KeyForm::kArray:
+    case KeyForm::interval:
+      return append_low_bytes(value.interval().span_micros() + (Int128{1} << 126), wide_key_bytes, key);
+    case KeyForm::array:
       return append_array(type, Array(value), key);
   }
 }
@@ -119,22 +119,22 @@ void append_ascending(Type type, Value value, std::string& key) {
 // `flip` is what the bytes were XORed with.
 size_t encoded_size(Type type, Bytes key, char flip) {
   switch (form_of(type)) {
-    case KeyForm::kInteger: {
+    case KeyForm::integer: {
       const auto tag = static_cast<uint8_t>(key.front() ^ flip);
-      return 1 + (tag < kKeyZeroTag ? kKeyZeroTag - 1 - tag : tag - kKeyZeroTag);
+      return 1 + (tag < key_zero_tag ? key_zero_tag - 1 - tag : tag - key_zero_tag);
     }
-    case KeyForm::kText:
+    case KeyForm::text:
       return key.find(flip) + 1;
-    case KeyForm::kBytea:
+    case KeyForm::bytea:
       return key.find(std::string(2, flip)) + 2;
-    case KeyForm::kFloat:
+    case KeyForm::floating:
       return sizeof(double);
-    case KeyForm::kNumeric:
-      return kNumericKeyBytes;
-    case KeyForm::kUuid:
-    case KeyForm::kInterval:
-      return kWideKeyBytes;
-    case KeyForm::kArray:
+    case KeyForm::numeric:
+      return numeric_key_bytes;
+    case KeyForm::uuid:
+    case KeyForm::interval:
+      return wide_key_bytes;
+    case KeyForm::array:
       break;
   }
   UNREACHABLE();
@@ -150,7 +150,7 @@ KeyField key_field(const Table& table, const IndexColumn& column) {
 void append_key(const KeyField& field, Value value, std::string& key) {
   if (value.is_null()) {
     CHECK(field.nullable);
-    key.push_back(field.nulls_first ? kNullFirst : kNullLast);
+    key.push_back(field.nulls_first ? null_first : null_last);
     return;
   }
   append_not_null_prefix(field, key);
@@ -160,7 +160,7 @@ void append_key(const KeyField& field, Value value, std::string& key) {
 }
 
 void append_not_null_prefix(const KeyField& field, std::string& key) {
-  if (field.nullable) key.push_back(kNotNull);
+  if (field.nullable) key.push_back(not_null);
 }
 
 void append_text_prefix(const KeyField& field, std::string_view beginning, std::string& key) {
@@ -170,7 +170,7 @@ void append_text_prefix(const KeyField& field, std::string_view beginning, std::
 
 void skip_key(const KeyField& field, Bytes& key) {
   if (field.nullable) {
-    const bool is_null = key.front() != kNotNull;
+    const bool is_null = key.front() != not_null;
     key.remove_prefix(1);
     if (is_null) return;
   }
@@ -179,8 +179,8 @@ void skip_key(const KeyField& field, Bytes& key) {
 
 bool is_recoverable_from_key(Type type) {
   const KeyForm form = form_of(type);
-  return form == KeyForm::kInteger || form == KeyForm::kUuid ||
-         (form == KeyForm::kText && !type.is(TypeId::kChar));
+  return form == KeyForm::integer || form == KeyForm::uuid ||
+         (form == KeyForm::text && !type.is(TypeId::bpchar));
 }
 
 }  // namespace spillway::sql

@@ -33,14 +33,14 @@ void skip_key(const KeyField& field, Bytes& key);
 // Whether a value can be had back from its ascending key, without copying.
 bool is_recoverable_from_key(Type type);
 
-inline constexpr uint8_t kKeyZeroTag = 0x80;
+inline constexpr uint8_t key_zero_tag = 0x80;
 
 // An integer is a tag that gives its sign and length, then its significant bytes.
 inline int64_t take_integer_key(const char*& at) {
   const auto tag = static_cast<uint8_t>(*at++);
-  const bool negative = tag < kKeyZeroTag;
+  const bool negative = tag < key_zero_tag;
   uint64_t bits = negative ? ~uint64_t{0} : 0;
-  for (const char* end = at + (negative ? kKeyZeroTag - 1 - tag : tag - kKeyZeroTag); at != end; ++at) {
+  for (const char* end = at + (negative ? key_zero_tag - 1 - tag : tag - key_zero_tag); at != end; ++at) {
     bits = bits << 8 | static_cast<uint8_t>(*at);
   }
   return static_cast<int64_t>(bits);

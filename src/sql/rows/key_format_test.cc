@@ -13,22 +13,22 @@ struct Samples {
   std::vector<std::string_view> texts;
 };
 
-const Samples kSamples[] = {
-    {TypeId::kInt8,
+const Samples samples[] = {
+    {TypeId::int8,
      {"-9223372036854775808", "-65537", "-65536", "-257", "-256", "-2", "-1", "0", "1", "255", "256",
       "9223372036854775807"}},
-    {TypeId::kText, {"", "a", "a ", "a\x01", "ab", "b", "é"}},
-    {TypeId::kChar, {"", "a", "a  ", "a\x01", "ab"}},
-    {TypeId::kBytea,
+    {TypeId::text, {"", "a", "a ", "a\x01", "ab", "b", "é"}},
+    {TypeId::bpchar, {"", "a", "a  ", "a\x01", "ab"}},
+    {TypeId::bytea,
      {"\\x", "\\x00", "\\x0000", "\\x0001", "\\x00ff", "\\x01", "\\xff", "\\xff00", "\\xffff"}},
-    {TypeId::kNumeric,
+    {TypeId::numeric,
      {"-99999999999999999999999999999999999999", "-10", "-1.50", "-1.5", "-0.001", "0", "0.00", "0.001",
       "0.01", "1", "1.0", "1.05", "10", "99999999999999999999999999999999999999"}},
-    {TypeId::kFloat8, {"-Infinity", "-1", "-5e-324", "-0", "0", "1", "Infinity", "NaN"}},
-    {TypeId::kInterval,
+    {TypeId::float8, {"-Infinity", "-1", "-5e-324", "-0", "0", "1", "Infinity", "NaN"}},
+    {TypeId::interval,
      {"-178000000 years", "-1 day", "0", "24 hours", "1 day", "30 days", "1 mon", "178000000 years"}},
-    {TypeId::kDate, {"-infinity", "1999-12-31", "2000-01-01", "infinity"}},
-    {TypeId::kUuid, {"00000000-0000-0000-0000-000000000000", "ff000000-0000-0000-0000-000000000000"}},
+    {TypeId::date, {"-infinity", "1999-12-31", "2000-01-01", "infinity"}},
+    {TypeId::uuid, {"00000000-0000-0000-0000-000000000000", "ff000000-0000-0000-0000-000000000000"}},
 };
 
 int sign(int number) { return (number > 0) - (number < 0); }
@@ -54,7 +54,7 @@ void check_field(const KeyField& field, const std::vector<Value>& values) {
 }
 
 TEST(KeyFormat, BytesCompareAsValuesDoInBothDirectionsAndNoneIsAPrefix) {
-  for (const auto& [type, texts] : kSamples) {
+  for (const auto& [type, texts] : samples) {
     SCOPED_TRACE(to_string(type));
     Arena arena;
     std::vector<Value> values{Value::null()};
@@ -65,7 +65,7 @@ TEST(KeyFormat, BytesCompareAsValuesDoInBothDirectionsAndNoneIsAPrefix) {
 }
 
 TEST(KeyFormat, AnIntegerComesBackFromAKeyThatHoldsOnlyItsSignificantBytes) {
-  const KeyField field{.type = TypeId::kInt8, .nullable = false};
+  const KeyField field{.type = TypeId::int8, .nullable = false};
   for (const int64_t number : {INT64_MIN, -257L, -256L, -1L, 0L, 1L, 256L, INT64_MAX}) {
     const std::string key = key_of(field, Value::of_integer(number));
     const char* at = key.data();

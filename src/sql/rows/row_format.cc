@@ -10,32 +10,32 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kWideBytes = 16;
-constexpr uint16_t kWideNumeric = 0x8000;  // Set in the scale if the coefficient has 128 bits.
-constexpr uint8_t kMoreSizeBytes = 0x80;
+constexpr size_t wide_bytes = 16;
+constexpr uint16_t wide_numeric = 0x8000;  // Set in the scale if the coefficient has 128 bits.
+constexpr uint8_t more_size_bytes = 0x80;
 
 Storage storage_of(Type type) {
   switch (type.id) {
-    case TypeId::kBool:
-      return Storage::kOneByte;
-    case TypeId::kInt2:
-      return Storage::kTwoBytes;
-    case TypeId::kInt4:
-    case TypeId::kDate:
-      return Storage::kFourBytes;
-    case TypeId::kInt8:
-    case TypeId::kOid:
-    case TypeId::kFloat8:
-    case TypeId::kTimestamp:
-    case TypeId::kTimestampTz:
-      return Storage::kEightBytes;
-    case TypeId::kUuid:
-    case TypeId::kInterval:
-      return Storage::kSixteenBytes;
-    case TypeId::kNumeric:
-      return Storage::kNumeric;
+    case TypeId::boolean:
+      return Storage::one_byte;
+    case TypeId::int2:
+      return Storage::two_bytes;
+    case TypeId::int4:
+    case TypeId::date:
+      return Storage::four_bytes;
+    case TypeId::int8:
+    case TypeId::oid:
+    case TypeId::float8:
+    case TypeId::timestamp:
+    case TypeId::timestamp_tz:
+      return Storage::eight_bytes;
+    case TypeId::uuid:
+    case TypeId::interval:
+      return Storage::sixteen_bytes;
+    case TypeId::numeric:
+      return Storage::numeric;
     default:
-      return Storage::kSized;
+      return Storage::sized;
   }
 }
 
@@ -77,7 +77,7 @@ size_t most_stored_bytes(Value value) {
 
 void put_sized(char*& at, Bytes bytes) {
   size_t size = bytes.size();
-  for (; size >= kMoreSizeBytes; size >>= 7) put(at, static_cast<uint8_t>(size | kMoreSizeBytes));
+  for (; size >= more_size_bytes; size >>= 7) put(at, static_cast<uint8_t>(size | more_size_bytes));
   put(at, static_cast<uint8_t>(size));
   at = copy_bytes(at, bytes);
 }
@@ -86,13 +86,13 @@ Value take_sized(const char*& at) {
   size_t size = 0;
   for (int shift = 0;; shift += 7) {
     const auto byte = take<uint8_t>(at);
-    size |= size_t{byte & (kMoreSizeBytes - 1U)} << shift;
-    if (byte < kMoreSizeBytes) return take_bytes(at, size);
+    size |= size_t{byte & (more_size_bytes - 1U)} << shift;
+    if (byte < more_size_bytes) return take_bytes(at, size);
   }
 }
 
 void put_numeric(char*& at, Value value) {
-  put(at, static_cast<uint16_t>(value.numeric().scale | (value.has_bytes() ? kWideNumeric : 0)));
+  put(at, static_cast<uint16_t>(value.numeric().scale | (value.has_bytes() ? wide_numeric : 0)));
   if (value.has_bytes()) {
     at = copy_bytes(at, value.bytes());
   } else {
@@ -102,28 +102,28 @@ void put_numeric(char*& at, Value value) {
 
 Value take_numeric(const char*& at) {
   const auto scale = take<uint16_t>(at);
-  if (scale < kWideNumeric) return Value::of_scaled(Value::of_integer(take<int64_t>(at)), scale);
-  return Value::of_scaled(take_bytes(at, kWideBytes), scale - kWideNumeric);
+  if (scale < wide_numeric) return Value::of_scaled(Value::of_integer(take<int64_t>(at)), scale);
+  return Value::of_scaled(take_bytes(at, wide_bytes), scale - wide_numeric);
 }
 
 void put_field(char*& at, StoredField field, Value value) {
   if (field.nullable) put<uint8_t>(at, value.is_null() ? 0 : 1);
   if (value.is_null()) return;
   switch (field.storage) {
-    case Storage::kOneByte:
+    case Storage::one_byte:
       return put(at, static_cast<int8_t>(value.integer()));
-    case Storage::kTwoBytes:
+    case Storage::two_bytes:
       return put(at, static_cast<int16_t>(value.integer()));
-    case Storage::kFourBytes:
+    case Storage::four_bytes:
       return put(at, static_cast<int32_t>(value.integer()));
-    case Storage::kEightBytes:
+    case Storage::eight_bytes:
       return put(at, value.integer());
-    case Storage::kSixteenBytes:
+    case Storage::sixteen_bytes:
       at = copy_bytes(at, value.bytes());
       return;
-    case Storage::kSized:
+    case Storage::sized:
       return put_sized(at, value.bytes());
-    case Storage::kNumeric:
+    case Storage::numeric:
       return put_numeric(at, value);
   }
 }
@@ -131,19 +131,19 @@ void put_field(char*& at, StoredField field, Value value) {
 [[gnu::always_inline]] inline Value take_field(const char*& at, StoredField field) {
   if (field.nullable && take<uint8_t>(at) == 0) return Value::null();
   switch (field.storage) {
-    case Storage::kOneByte:
+    case Storage::one_byte:
       return Value::of_integer(take<int8_t>(at));
-    case Storage::kTwoBytes:
+    case Storage::two_bytes:
       return Value::of_integer(take<int16_t>(at));
-    case Storage::kFourBytes:
+    case Storage::four_bytes:
       return Value::of_integer(take<int32_t>(at));
-    case Storage::kEightBytes:
+    case Storage::eight_bytes:
       return Value::of_integer(take<int64_t>(at));
-    case Storage::kSixteenBytes:
-      return take_bytes(at, kWideBytes);
-    case Storage::kSized:
+    case Storage::sixteen_bytes:
+      return take_bytes(at, wide_bytes);
+    case Storage::sized:
       return take_sized(at);
-    case Storage::kNumeric:
+    case Storage::numeric:
       return take_numeric(at);
   }
   __builtin_unreachable();
@@ -174,10 +174,10 @@ RowReader::RowReader(const Table& table, const std::vector<bool>& wanted)
     : table_(&table), fields_(stored_fields(table)) {
   for (const IndexColumn& column : key_columns(table)) {
     const Type type = table.columns[column.column].type;
-    KeyPart part = KeyPart::kText;
-    if (is_ordered_as_integer(type)) part = KeyPart::kInteger;
-    if (type.is(TypeId::kUuid)) part = KeyPart::kUuid;
-    if (!is_recoverable_from_key(type)) part = KeyPart::kSkipped;
+    KeyPart part = KeyPart::text;
+    if (is_ordered_as_integer(type)) part = KeyPart::integer;
+    if (type.is(TypeId::uuid)) part = KeyPart::uuid;
+    if (!is_recoverable_from_key(type)) part = KeyPart::skipped;
     key_steps_.push_back({column.column, part});
   }
   while (!key_steps_.empty() && !wanted[key_steps_.back().column]) key_steps_.pop_back();
@@ -199,13 +199,13 @@ void RowReader::read(Bytes key, Bytes value, Value* row) const {
 void RowReader::read_key(Bytes key, Value* row) const {
   const char* at = key.data();
   for (const auto [column, part] : key_steps_) {
-    if (part == KeyPart::kInteger) {
+    if (part == KeyPart::integer) {
       row[column] = Value::of_integer(take_integer_key(at));
-    } else if (part == KeyPart::kText) {
+    } else if (part == KeyPart::text) {
       row[column] = take_bytes(at, std::strlen(at));
       ++at;
-    } else if (part == KeyPart::kUuid) {
-      row[column] = take_bytes(at, kWideBytes);
+    } else if (part == KeyPart::uuid) {
+      row[column] = take_bytes(at, wide_bytes);
     } else {
       Bytes rest = key.substr(at - key.data());
       skip_key({.type = table_->columns[column].type, .nullable = false}, rest);
@@ -216,7 +216,7 @@ void RowReader::read_key(Bytes key, Value* row) const {
 
 void encode_row_id(int64_t row_id, std::string& key) {
   key.clear();
-  append_key({.type = TypeId::kInt8, .nullable = false}, Value::of_integer(row_id), key);
+  append_key({.type = TypeId::int8, .nullable = false}, Value::of_integer(row_id), key);
 }
 
 std::string stored_form(const Column& column, Value value) {

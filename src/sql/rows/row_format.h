@@ -15,15 +15,7 @@
 
 namespace spillway::sql {
 
-enum class Storage : uint8_t {
-  kOneByte,
-  kTwoBytes,
-  kFourBytes,
-  kEightBytes,
-  kSixteenBytes,
-  kSized,
-  kNumeric
-};
+enum class Storage : uint8_t { one_byte, two_bytes, four_bytes, eight_bytes, sixteen_bytes, sized, numeric };
 
 struct StoredField {
   uint16_t column;
@@ -55,7 +47,7 @@ class RowReader {
   void read(Bytes key, Bytes value, Value* row) const;
 
  private:
-  enum class KeyPart : uint8_t { kInteger, kText, kUuid, kSkipped };
+  enum class KeyPart : uint8_t { integer, text, uuid, skipped };
   struct KeyStep {
     uint16_t column;
     KeyPart part;

@@ -35,7 +35,7 @@ TEST(RowFormat, EveryTypeComesBackExactlyFromAKeyAndFromAValue) {
 
 TEST(RowFormat, ChangingANumberMovesNoOtherByte) {
   const Table table{
-      .columns = {{"name", TypeId::kText}, {"balance", TypeId::kInt8}, {"profile", TypeId::kText}}};
+      .columns = {{"name", TypeId::text}, {"balance", TypeId::int8}, {"profile", TypeId::text}}};
   const auto encoded = [&](int64_t balance) {
     const Value row[] = {Value::of_bytes("alice"), Value::of_integer(balance),
                          Value::of_bytes("a long profile")};

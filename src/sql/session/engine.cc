@@ -12,7 +12,7 @@ Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, Datab
   try {
     return std::unique_ptr<Engine>(new Engine(environment, database, options));
   } catch (const SqlError& failure) {
-    const Code code = failure.state == sqlstate::kDataCorrupted ? Code::corrupt : Code::unavailable;
+    const Code code = failure.state == sqlstate::data_corrupted ? Code::corrupt : Code::unavailable;
     return error(code, "cannot read the catalog: {}", failure.message);
   }
 }

@@ -3,7 +3,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kMaxBytes = size_t{16} << 20;
+constexpr size_t max_bytes = size_t{16} << 20;
 
 // Operators and parse trees lie outside the arena, and grow with the text.
 size_t estimated_bytes(std::string_view key, const Plan& plan) {
@@ -23,7 +23,7 @@ void PlanCache::add(std::string_view key, std::shared_ptr<const Plan> plan) {
   const std::lock_guard held(mutex_);
   const SchemaVersion version = plan->schema->version();
   if (version < version_) return;
-  if (version > version_ || bytes_ > kMaxBytes) {
+  if (version > version_ || bytes_ > max_bytes) {
     dropped.swap(plans_);
     bytes_ = 0;
     version_ = version;

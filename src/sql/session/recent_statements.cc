@@ -7,7 +7,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kMaxRecent = 64;
+constexpr size_t max_recent = 64;
 
 }  // namespace
 
@@ -15,7 +15,7 @@ std::shared_ptr<Statement> RecentStatements::prepare(std::string_view text,
                                                      std::span<const Type> parameter_types) {
   // A text that is cut here makes a key too long to be cached.
   // The zero byte keeps it apart from every simple query, and the next one from every normalized one.
-  key_.assign(text.substr(0, PlanCache::kMaxTextBytes)).append({0, '\xff'});
+  key_.assign(text.substr(0, PlanCache::max_text_bytes)).append({0, '\xff'});
   for (const Type type : parameter_types)
     Encoder(key_).put(type.id).put<uint8_t>(type.is_array).put(type.modifier);
   if (const auto* statement = find(key_, text)) return *statement;
@@ -54,7 +54,7 @@ std::shared_ptr<Statement> RecentStatements::prepare_again(const Statement& stat
 void RecentStatements::replan(Statement& statement) {
   std::shared_ptr<const Plan> plan = prepare(statement.text_, statement.parameter_types())->plan_;
   if (!same_types(plan->command->columns(), statement.columns())) {
-    SqlError error(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+    SqlError error(sqlstate::feature_not_supported, "cached plan must not change result type");
     error.routine = "RevalidateCachedQuery";  // On which JDBC and asyncpg prepare the statement again.
     throw error;
   }
@@ -69,7 +69,7 @@ const std::shared_ptr<Statement>* RecentStatements::find_own(std::string_view ke
 // Only a statement that comes a second time is kept here, so sessions do not pin throwaway plans.
 const std::shared_ptr<Statement>* RecentStatements::find(std::string_view key, std::string_view text) {
   if (const auto* own = find_own(key)) return own;
-  std::shared_ptr<const Plan> plan = key.size() > PlanCache::kMaxTextBytes ? nullptr : shared_.find(key);
+  std::shared_ptr<const Plan> plan = key.size() > PlanCache::max_text_bytes ? nullptr : shared_.find(key);
   if (!plan || !session_.is_current(*plan)) return nullptr;
   return &remember(key, std::make_shared<Statement>(text, std::move(plan)));
 }
@@ -79,11 +79,11 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
   const auto tree = std::make_shared<const ParseTree>(text);
   const std::span<const ParsedStatement> parsed = tree->statements();
   if (parsed.size() > 1)
-    fail(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
+    fail(sqlstate::syntax_error, "cannot insert multiple commands into a prepared statement");
   std::shared_ptr<const Plan> plan =
       make_plan(session_, tree, parsed.empty() ? nullptr : parsed[0].node, std::move(parameters));
   newest_ = std::make_shared<Statement>(text, plan);
-  if (!plan->is_reusable || key.size() > PlanCache::kMaxTextBytes) return newest_;
+  if (!plan->is_reusable || key.size() > PlanCache::max_text_bytes) return newest_;
   if (!session_.catalog.changes().empty()) return remember(key, newest_);
   shared_.add(key, std::move(plan));
   return newest_;
@@ -91,7 +91,7 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
 
 const std::shared_ptr<Statement>& RecentStatements::remember(std::string_view key,
                                                              std::shared_ptr<Statement> statement) {
-  if (recent_.size() == kMaxRecent) recent_.clear();
+  if (recent_.size() == max_recent) recent_.clear();
   return recent_[std::string(key)] = std::move(statement);
 }
 

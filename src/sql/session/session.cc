@@ -45,7 +45,7 @@ Failure Session::guarded(Action action) {
   } catch (SqlError& error) {
     failure = std::make_unique<SqlError>(std::move(error));
   } catch (const std::bad_alloc&) {
-    failure = std::make_unique<SqlError>(sqlstate::kOutOfMemory, "out of memory");
+    failure = std::make_unique<SqlError>(sqlstate::out_of_memory, "out of memory");
   }
   fail();
   return failure;
@@ -80,7 +80,7 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
     Run& run = *portal.run_;
     const std::span<const Type> types = statement->parameter_types();
     if (parameters.size() != types.size()) {
-      sql::fail(sqlstate::kProtocolViolation,
+      sql::fail(sqlstate::protocol_violation,
                 "bind message supplies {} parameters, but the statement requires {}", parameters.size(),
                 types.size());
     }
@@ -99,13 +99,13 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
   return guarded([&] {
     completion.reset();
     if (!is_live(portal))
-      sql::fail(sqlstate::kInvalidCursorName, "the portal has ended with its transaction");
+      sql::fail(sqlstate::invalid_cursor_name, "the portal has ended with its transaction");
     Statement& statement = *portal.statement_;
     Run& run = *portal.run_;
     state_->require_runnable(statement.plan());
     state_->begin_statement();
 
-    if (run.state() == Run::State::kReady) {
+    if (run.state() == Run::State::ready) {
       while (!state_->lock_tables(statement.plan())) statements_.replan(statement);
       if (max_rows == 0 || !statement.columns()) {
         completion = run.run(statement.plan(), state_->client);
@@ -153,8 +153,8 @@ Failure Session::confirm() {
 void Session::cancel() { state_->transaction.cancel(); }
 
 TransactionStatus Session::status() const {
-  if (state_->block.has_failed()) return TransactionStatus::kFailed;
-  return state_->block.is_explicit() ? TransactionStatus::kInBlock : TransactionStatus::kIdle;
+  if (state_->block.has_failed()) return TransactionStatus::failed;
+  return state_->block.is_explicit() ? TransactionStatus::in_block : TransactionStatus::idle;
 }
 
 const ResultColumns* Session::cursor_columns(std::string_view name) const {

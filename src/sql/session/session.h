@@ -33,7 +33,7 @@ class Settings;
 // Null means success.
 using Failure = std::unique_ptr<SqlError>;
 
-enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
+enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' };
 
 struct RawParameter {
   std::optional<Bytes> bytes;  // Absent for NULL.

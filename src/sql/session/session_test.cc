@@ -17,7 +17,7 @@ TEST(Session, TheStatementsOfOneQueryAreOneTransactionUnlessTheyCommit) {
     EXPECT_EQ(sql("INSERT INTO t VALUES (4); COMMIT; INSERT INTO t VALUES (5); SELECT 1 / 0"), "22012");
     EXPECT_EQ(sql("INSERT INTO t VALUES (6); COMMIT; SELEC"), "42601");
     EXPECT_EQ(sql("SELECT max(n) FROM t"), "4");
-    EXPECT_EQ(sql->status(), TransactionStatus::kIdle);
+    EXPECT_EQ(sql->status(), TransactionStatus::idle);
   });
 }
 
@@ -37,7 +37,7 @@ TEST(Session, AFailedBlockRefusesWorkHoldsNoLocksAndCommitsNothing) {
   with_numbers([](TestSession& sql, TestSession& other) {
     sql.must("SELECT 1");
     EXPECT_EQ(sql("BEGIN; DELETE FROM t; INSERT INTO t VALUES (NULL)"), "23502");
-    EXPECT_EQ(sql->status(), TransactionStatus::kFailed);
+    EXPECT_EQ(sql->status(), TransactionStatus::failed);
     EXPECT_EQ(sql("SELECT 1"), "25P02");
     EXPECT_EQ(other("SELECT n FROM t FOR UPDATE NOWAIT"), "1;2;3");
     EXPECT_EQ(sql("COMMIT"), "ROLLBACK");

@@ -34,7 +34,7 @@ void SimpleQuery::split(std::string_view text) {
   if (text.find(';') >= text.find_last_not_of(" \t\r\n")) return;
   Lexer lexer(text);
   const char* start = nullptr;
-  for (Token token = lexer.next(); token.kind != TokenKind::kEnd; token = lexer.next()) {
+  for (Token token = lexer.next(); token.kind != TokenKind::end; token = lexer.next()) {
     if (!token.is(';')) {
       if (start == nullptr) start = token.text.data();
     } else if (start != nullptr) {
@@ -50,7 +50,7 @@ bool SimpleQuery::prefetch_if_all_cached() {
   constexpr size_t max_prefetched = 32;
   session_.catalog.refresh();
   for (size_t i = 0; i < pieces_.size(); ++i) {
-    const Plan* plan = find_plan(pieces_[i], IfMissing::kGiveUp);
+    const Plan* plan = find_plan(pieces_[i], IfMissing::give_up);
     if (plan == nullptr) return false;
     if (i == 0 || i > max_prefetched || plan->hints.empty()) continue;
     try {
@@ -69,7 +69,7 @@ void SimpleQuery::run_statement(std::string_view text, bool is_last) {
   const Plan* plan = nullptr;
   do {
     session_.catalog.refresh();
-    plan = find_plan(text, IfMissing::kPlan);
+    plan = find_plan(text, IfMissing::plan);
     session_.require_runnable(*plan);
     bind_literals(*plan);
     // PostgreSQL computes constants while planning, so 1 / 0 fails even if no row reaches it.
@@ -85,9 +85,9 @@ void SimpleQuery::run_statement(std::string_view text, bool is_last) {
 }
 
 const Plan* SimpleQuery::find_plan(std::string_view text, IfMissing if_missing) {
-  const bool may_plan = if_missing == IfMissing::kPlan;
+  const bool may_plan = if_missing == IfMissing::plan;
   literals_ = {};
-  if (text.size() <= PlanCache::kMaxTextBytes) {
+  if (text.size() <= PlanCache::max_text_bytes) {
     if (const Plan* plan = statements_.find_recent(text)) return plan;
     if (normalizer_.normalize(text)) {
       const Plan* plan = statements_.find_cached(normalizer_.cache_key());

@@ -23,7 +23,7 @@ class SimpleQuery {
   void run(std::string_view text);
 
  private:
-  enum class IfMissing : uint8_t { kPlan, kGiveUp };
+  enum class IfMissing : uint8_t { plan, give_up };
 
   void split(std::string_view text);
   bool prefetch_if_all_cached();

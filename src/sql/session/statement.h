@@ -14,7 +14,7 @@ namespace spillway::sql {
 class Statement {
  public:
   Statement(std::string_view text, std::shared_ptr<const Plan> plan)
-      : memory_(text.size() > kUnchargedTextBytes ? MemoryCharge(text.size()) : MemoryCharge()),
+      : memory_(text.size() > uncharged_text_bytes ? MemoryCharge(text.size()) : MemoryCharge()),
         text_(text),
         plan_(std::move(plan)) {}
 
@@ -25,7 +25,7 @@ class Statement {
  private:
   friend class RecentStatements;
 
-  static constexpr size_t kUnchargedTextBytes = size_t{4} << 10;
+  static constexpr size_t uncharged_text_bytes = size_t{4} << 10;
 
   MemoryCharge memory_;
   std::string text_;

@@ -29,7 +29,7 @@ std::string_view trimmed(std::string_view text) {
 bool is_among(std::string_view word, Words words) { return std::ranges::find(words, word) != words.end(); }
 
 [[noreturn]] void invalid(const Parameter& parameter, std::string_view value) {
-  fail(sqlstate::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")", parameter.name, value);
+  fail(sqlstate::invalid_parameter_value, R"(invalid value for parameter "{}": "{}")", parameter.name, value);
 }
 
 [[noreturn]] void not_honoured(const Parameter& parameter, std::string_view value) {
@@ -55,7 +55,7 @@ std::string boolean(const Parameter& parameter, std::string_view value) {
   const std::string word = lower_case(value);
   if (is_among(word, {"on", "true", "t", "yes", "y", "1"})) return "on";
   if (is_among(word, {"off", "false", "f", "no", "n", "0"})) return "off";
-  fail(sqlstate::kInvalidParameterValue, R"(parameter "{}" requires a Boolean value)", parameter.name);
+  fail(sqlstate::invalid_parameter_value, R"(parameter "{}" requires a Boolean value)", parameter.name);
 }
 
 std::string fixed_boolean(const Parameter& parameter, std::string_view value) {

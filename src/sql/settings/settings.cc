@@ -13,7 +13,7 @@ constexpr size_t max_changes_per_transaction = 10'000;
 const Parameter& parameter_named(std::string_view name) {
   const Parameter* parameter = find_parameter(name);
   if (parameter == nullptr)
-    fail(sqlstate::kUndefinedObject, R"(unrecognized configuration parameter "{}")", name);
+    fail(sqlstate::undefined_object, R"(unrecognized configuration parameter "{}")", name);
   return *parameter;
 }
 
@@ -39,7 +39,7 @@ std::string Settings::show(std::string_view name) const {
 
 void Settings::set(std::string_view name, std::optional<std::string_view> value, bool local) {
   if (changes_.size() >= max_changes_per_transaction) {
-    fail(sqlstate::kProgramLimitExceeded, "too many settings were changed in one transaction");
+    fail(sqlstate::program_limit_exceeded, "too many settings were changed in one transaction");
   }
   const Parameter& parameter = parameter_named(name);
   std::string canonical = checked(parameter, value.value_or(initial_value_of(parameter)));
@@ -64,14 +64,14 @@ void Settings::set_initial(std::string_view name, std::string_view value) {
 
 std::string Settings::checked(const Parameter& parameter, std::string_view value) const {
   if (parameter.canonical == nullptr) {
-    fail(sqlstate::kCantChangeRuntimeParameter, R"(parameter "{}" cannot be changed)", parameter.name);
+    fail(sqlstate::cant_change_runtime_parameter, R"(parameter "{}" cannot be changed)", parameter.name);
   }
   if (value.size() > max_value_bytes) {
-    fail(sqlstate::kInvalidParameterValue, R"(the value for parameter "{}" is too long)", parameter.name);
+    fail(sqlstate::invalid_parameter_value, R"(the value for parameter "{}" is too long)", parameter.name);
   }
   std::string canonical = parameter.canonical(parameter, value);
   if (parameter.name == "transaction_read_only" && canonical == "off" && user_.access == Access::read_only) {
-    fail(sqlstate::kInsufficientPrivilege, R"(user "{}" may only read)", user_.name);
+    fail(sqlstate::insufficient_privilege, R"(user "{}" may only read)", user_.name);
   }
   return canonical;
 }

@@ -8,9 +8,9 @@ namespace spillway::sql {
 namespace {
 
 // The bits of DeclareCursorStmt::options.
-constexpr int kBinary = 0x1;
-constexpr int kScroll = 0x2;
-constexpr int kWithHold = 0x20;
+constexpr int binary = 0x1;
+constexpr int scroll = 0x2;
+constexpr int with_hold = 0x20;
 
 struct Discard final : RowSink {
   void row(std::span<const Value> /*values*/) override {}
@@ -38,9 +38,9 @@ class Fetch final : public Command {
 }  // namespace
 
 std::unique_ptr<Command> plan_declare(const PgQuery__DeclareCursorStmt& statement, Planner& planner) {
-  reject((statement.options & kBinary) != 0, "a BINARY cursor");
-  reject((statement.options & kScroll) != 0, "a SCROLL cursor");
-  reject((statement.options & kWithHold) != 0, "a cursor WITH HOLD");
+  reject((statement.options & binary) != 0, "a BINARY cursor");
+  reject((statement.options & scroll) != 0, "a SCROLL cursor");
+  reject((statement.options & with_hold) != 0, "a cursor WITH HOLD");
   return make_action("DECLARE CURSOR", [&statement, query = plan_select(*statement.query->select_stmt,
                                                                         planner)](Execution& execution) {
     SessionState& session = execution.session();

@@ -10,7 +10,7 @@ namespace {
 class Explain final : public Command {
  public:
   explicit Explain(Explanation explanation)
-      : Command(std::vector{ResultColumn{"QUERY PLAN", TypeId::kText}}),
+      : Command(std::vector{ResultColumn{"QUERY PLAN", TypeId::text}}),
         explanation_(std::move(explanation)) {}
 
   Completion run(Execution& /*execution*/, RowSink& rows) const override {

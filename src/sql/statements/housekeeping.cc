@@ -39,7 +39,7 @@ std::unique_ptr<Command> plan_deallocate(const PgQuery__DeallocateStmt& statemen
   const std::string_view name = statement.name;
   return make_action(name.empty() ? "DEALLOCATE ALL" : "DEALLOCATE", [name](Execution& execution) {
     if (execution.client().deallocate(name) || name.empty()) return;
-    fail(sqlstate::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)", name);
+    fail(sqlstate::invalid_sql_statement_name, R"(prepared statement "{}" does not exist)", name);
   });
 }
 

@@ -18,7 +18,7 @@ std::string text_of(const Node& argument) {
 std::string value_of(const PgQuery__VariableSetStmt& statement) {
   const std::string_view name = statement.name;
   if (statement.n_args > 1 && name != "search_path" && name != "datestyle") {
-    fail(sqlstate::kInvalidParameterValue, "SET {} takes only one argument", name);
+    fail(sqlstate::invalid_parameter_value, "SET {} takes only one argument", name);
   }
   std::vector<std::string> parts;
   for (const Node* argument : nodes(statement.args, statement.n_args)) {
@@ -29,7 +29,7 @@ std::string value_of(const PgQuery__VariableSetStmt& statement) {
 
 void warn_outside_block(SessionState& session, std::string_view statement) {
   if (session.block.is_block()) return;
-  session.notice(NoticeLevel::kWarning, sqlstate::kNoActiveSqlTransaction,
+  session.notice(NoticeLevel::warning, sqlstate::no_active_sql_transaction,
                  fmt::format("{} can only be used in transaction blocks", statement));
 }
 
@@ -61,7 +61,7 @@ void set(const PgQuery__VariableSetStmt& statement, SessionState& session) {
 class Show final : public Command {
  public:
   explicit Show(std::string_view name)
-      : Command(std::vector{ResultColumn{std::string(name), TypeId::kText}}) {}
+      : Command(std::vector{ResultColumn{std::string(name), TypeId::text}}) {}
 
   Completion run(Execution& execution, RowSink& rows) const override {
     const std::string text = execution.settings().show(columns()->front().name);

@@ -12,7 +12,7 @@ std::unique_ptr<Command> plan_begin(std::string_view tag, const PgQuery__Transac
   return make_action(tag, [modes](Execution& execution) {
     SessionState& session = execution.session();
     if (session.block.is_explicit()) {
-      session.notice(NoticeLevel::kWarning, sqlstate::kActiveSqlTransaction,
+      session.notice(NoticeLevel::warning, sqlstate::active_sql_transaction,
                      "there is already a transaction in progress");
     }
     session.block.make_explicit();
@@ -28,8 +28,8 @@ class EndTransaction final : public Command {
     SessionState& session = execution.session();
     if (!session.block.is_explicit()) {
       if (chains_)
-        fail(sqlstate::kNoActiveSqlTransaction, "AND CHAIN can only be used in transaction blocks");
-      session.notice(NoticeLevel::kWarning, sqlstate::kNoActiveSqlTransaction,
+        fail(sqlstate::no_active_sql_transaction, "AND CHAIN can only be used in transaction blocks");
+      session.notice(NoticeLevel::warning, sqlstate::no_active_sql_transaction,
                      "there is no transaction in progress");
     }
     if (!chains_) return end(session.block);

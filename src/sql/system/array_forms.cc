@@ -20,7 +20,7 @@ Row elements_of(Value array) {
 }
 
 Query series(std::string name, ExpressionList bounds) {
-  return {{{std::move(name), TypeId::kInt4}}, [=](Evaluation& evaluation) {
+  return {{{std::move(name), TypeId::int4}}, [=](Evaluation& evaluation) {
             auto rows = std::make_shared<Rows>();
             const Row range = evaluation.values_of(bounds);
             if (range[0].is_null() || range[1].is_null()) return rows;
@@ -48,7 +48,7 @@ const Expression* SelectScope::array_operator(std::string_view symbol, const Exp
   const Type type = left->type.unmodified();
   const Expression* sides[] = {left, compiler_.coerced(right, type)};
   if (symbol == "=") {
-    return compiler_.computed(TypeId::kBool, sides, [=](Evaluation&, Arguments values) {
+    return compiler_.computed(TypeId::boolean, sides, [=](Evaluation&, Arguments values) {
       if (values[0].is_null() || values[1].is_null()) return Value::null();
       const auto same = [&](Value one, Value other) { return compare(type.element(), one, other) == 0; };
       return Value::of_bool(std::ranges::equal(elements_of(values[0]), elements_of(values[1]), same));
@@ -69,9 +69,9 @@ const Expression* SelectScope::element(const PgQuery__AIndirection& indirection)
   const std::string_view field = string_of(selector);
   const Expression* position = nullptr;
   if (selector.node_case == PG_QUERY__NODE__NODE_A_INDICES && !selector.a_indices->is_slice) {
-    position = bind_clause(selector.a_indices->uidx, TypeId::kInt8, "array subscript");
+    position = bind_clause(selector.a_indices->uidx, TypeId::int8, "array subscript");
   } else if (field == "x" || field == "n") {
-    position = make_constant(TypeId::kInt8, Value::of_integer(field == "x" ? 1 : 2), compiler_.arena());
+    position = make_constant(TypeId::int8, Value::of_integer(field == "x" ? 1 : 2), compiler_.arena());
   }
   if (position == nullptr || !array->type.is_array || indirection.n_indirection > 1)
     unsupported("this subscript or field");
@@ -103,7 +103,7 @@ const Expression* SelectScope::expanded(const Expression* array) {
       }
       return rows;
     };
-    add_source({{{"", Type(TypeId::kInt4).array()}}, expand}, "", nullptr);
+    add_source({{{"", Type(TypeId::int4).array()}}, expand}, "", nullptr);
   }
   return compiler_.columns_of(select_->sources.back()).front();
 }
@@ -120,7 +120,7 @@ void SelectScope::add_function_source(const PgQuery__RangeFunction& item) {
     arguments.push_back(bind(*argument));
 
   if (function == "generate_series" && arguments.size() == 2) {
-    for (const Expression*& bound : arguments) bound = compiler_.coerced(bound, TypeId::kInt4);
+    for (const Expression*& bound : arguments) bound = compiler_.coerced(bound, TypeId::int4);
     add_source(series(column, arguments), function, item.alias);
   } else if (function == "unnest" && arguments.size() == 1 && arguments[0]->type.is_array) {
     add_source(unnested(column, arguments[0]), function, item.alias);

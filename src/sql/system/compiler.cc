@@ -28,7 +28,7 @@ class ComputedExternal final : public External {
 
 void check_same_width(const Query& left, const Query& right) {
   if (left.columns.size() != right.columns.size()) {
-    fail(sqlstate::kSyntaxError, "each UNION query must have the same number of columns");
+    fail(sqlstate::syntax_error, "each UNION query must have the same number of columns");
   }
 }
 
@@ -155,7 +155,7 @@ Query Compiler::relation(const PgQuery__RangeVar& name) {
 
 Source Compiler::source(std::string alias, Query query) {
   if (++sources_ > max_sources)
-    fail(sqlstate::kStatementTooComplex, "a query on the catalog has too many parts");
+    fail(sqlstate::statement_too_complex, "a query on the catalog has too many parts");
   const Slot first_slot = add_slots(query.columns.size());
   return {.alias = std::move(alias), .query = std::move(query), .first_slot = first_slot};
 }
@@ -173,7 +173,7 @@ const Expression* Compiler::computed(Type type, Expressions arguments, Computati
       planner_.plan().externals.emplace_back(std::make_unique<ComputedExternal>(std::move(computation)));
   // It may read the frame, but unlike other externals it can be evaluated twice.
   Expression call = *make_external(*external, "catalog", type, arguments, arena());
-  call.stability = Stability::kStable;
+  call.stability = Stability::stable;
   call.depends_on.is_volatile =
       std::ranges::any_of(arguments, [](const Expression* each) { return each->depends_on.is_volatile; });
   call.depends_on.columns = true;
@@ -184,7 +184,7 @@ const Expression* Compiler::coerced(const Expression* expression, Type type, Coe
   if (expression->type == type) return expression;
   const Expression* result = binder().coerce(expression, type.unmodified(), coercion);
   if (result == nullptr) {
-    fail(sqlstate::kCannotCoerce, "cannot cast type {} to {}", to_string(expression->type.unmodified()),
+    fail(sqlstate::cannot_coerce, "cannot cast type {} to {}", to_string(expression->type.unmodified()),
          to_string(type.unmodified()));
   }
   return result;
@@ -192,7 +192,7 @@ const Expression* Compiler::coerced(const Expression* expression, Type type, Coe
 
 void rename_columns(Query& query, NodeList names) {
   if (names.size() > query.columns.size())
-    fail(sqlstate::kInvalidColumnReference, "too many column names specified");
+    fail(sqlstate::invalid_column_reference, "too many column names specified");
   for (size_t i = 0; i < names.size(); ++i) query.columns[i].name = string_of(*names[i]);
 }
 

@@ -32,7 +32,7 @@ class Compiler {
 
   const Expression* computed(Type type, Expressions arguments, Computation computation);
   // Fails unless there is a cast of that strength.
-  const Expression* coerced(const Expression* expression, Type type, Coercion coercion = Coercion::kImplicit);
+  const Expression* coerced(const Expression* expression, Type type, Coercion coercion = Coercion::implicit);
 
   Binder& binder() { return planner_.binder(); }
   Arena& arena() { return planner_.arena(); }

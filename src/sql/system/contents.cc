@@ -15,7 +15,7 @@ constexpr int64_t default_collation = 100;
 constexpr int64_t utf8_encoding = 6;
 
 int64_t collation_of(Type type) {
-  return category_of(type.element()) == TypeCategory::kString ? default_collation : 0;
+  return category_of(type.element()) == TypeCategory::string ? default_collation : 0;
 }
 
 template <typename Number>
@@ -107,8 +107,8 @@ void fill_attributes(RowWriter& writer) {
   for_each_column(writer, [&](const Table& table, const Column& column, size_t number) {
     add_attribute(writer, {"attrelid", table.id}, column.name, column.type, number);
     writer.amend({{"attnotnull", column.not_null}, {"atthasdef", !column.default_text.empty()}});
-    if (column.identity != Identity::kNone)
-      writer.amend({{"attidentity", column.identity == Identity::kAlways ? "a" : "d"}});
+    if (column.identity != Identity::none)
+      writer.amend({{"attidentity", column.identity == Identity::always ? "a" : "d"}});
   });
   for (const Table* table : writer.tables()) {
     for (const Index& index : table->indexes) {
@@ -194,7 +194,7 @@ void fill_dependencies(RowWriter& writer) {
                 {"refclassid", oids::pg_class},
                 {"refobjid", table.id},
                 {"refobjsubid", number},
-                {"deptype", column.identity == Identity::kNone ? "a" : "i"}});
+                {"deptype", column.identity == Identity::none ? "a" : "i"}});
   });
 }
 
@@ -235,7 +235,7 @@ void fill_databases(RowWriter& writer) {
 
 void fill_types(RowWriter& writer) {
   for (const Type type : all_type_ids()) {
-    if (type.is(TypeId::kUnknown)) continue;
+    if (type.is(TypeId::unknown)) continue;
     const std::string name(internal_name(type.id));
     add_type(writer, type, name);
     writer.amend({{"typarray", oid_of(type.array())}, {"typinput", name + "in"}});

@@ -6,7 +6,7 @@ namespace {
 constexpr size_t max_bytes = size_t{64} << 20;
 
 void check_size(size_t bytes) {
-  if (bytes > max_bytes) fail(sqlstate::kOutOfMemory, "a query on the catalog needs too much memory");
+  if (bytes > max_bytes) fail(sqlstate::out_of_memory, "a query on the catalog needs too much memory");
 }
 
 }  // namespace
@@ -27,7 +27,7 @@ Row Evaluation::values_of(Expressions expressions) {
 void Evaluation::for_each_in_group(absl::FunctionRef<void()> visit) {
   // There is none for an aggregate that serves as a group key, or lies inside another.
   const Group* group = set_group(nullptr);
-  if (group == nullptr) fail(sqlstate::kGroupingError, "aggregate functions are not allowed here");
+  if (group == nullptr) fail(sqlstate::grouping_error, "aggregate functions are not allowed here");
   (*group)(visit);
   set_group(group);
 }

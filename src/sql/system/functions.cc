@@ -15,7 +15,7 @@ namespace {
 using Arguments = std::span<const Value>;
 using enum TypeId;
 
-constexpr Type text_array = Type(kText).array();
+constexpr Type text_array = Type(TypeId::text).array();
 
 std::string column_list(const Table& table, const Index& index) {
   std::string list;
@@ -64,8 +64,8 @@ Value constraint_definition(Evaluation& evaluation, Arguments values) {
 Value format_type(Evaluation& evaluation, Arguments values) {
   std::optional<Type> type = type_with_oid(values[0].integer());
   if (!type) return evaluation.text("???");
-  const bool takes_modifier = type->id == kChar || type->id == kVarchar || type->id == kNumeric ||
-                              type->id == kTimestamp || type->id == kTimestampTz;
+  const bool takes_modifier = type->id == bpchar || type->id == varchar || type->id == numeric ||
+                              type->id == timestamp || type->id == timestamp_tz;
   if (takes_modifier && !values[1].is_null() && values[1].integer() >= 0)
     type->modifier = static_cast<int32_t>(values[1].integer());
   return evaluation.text(to_string(*type));
@@ -107,7 +107,7 @@ Value array_to_string(Evaluation& evaluation, Arguments values) {
   const Array array(values[0]);
   std::string text;
   std::string_view separator;
-  for (size_t i = 0; i < array.size() && text.size() <= kMaxValueBytes; ++i) {
+  for (size_t i = 0; i < array.size() && text.size() <= max_value_bytes; ++i) {
     if (!array[i].is_null())
       text.append(std::exchange(separator, values[1].bytes())).append(array[i].bytes());
   }
@@ -145,28 +145,32 @@ struct Function {
 
 const Function* find_function(std::string_view name) {
   static const Function functions[] = {
-      {"array_position", kInt4, {text_array, kText}, 2, array_position},
-      {"array_to_string", kText, {text_array, kText}, 2, array_to_string},
-      {"array_upper", kInt4, {Type(kInt8).array(), kInt4}, 2, array_upper},
-      {"current_schemas", Type(kName).array(), {kBool}, 1, current_schemas},
-      {"format_type", kText, {kOid, kInt4}, 2, format_type},
-      {"pg_encoding_to_char", kName, {kInt4}, 1, encoding_name},
-      {"pg_get_constraintdef", kText, {kOid, kBool}, 1, constraint_definition},
-      {"pg_get_expr", kText, {kText, kOid, kBool}, 2, first_argument},  // Expressions are kept as text.
-      {"pg_get_indexdef", kText, {kOid, kInt4, kBool}, 1, index_definition},
-      {"pg_get_userbyid", kName, {kOid}, 1, user_name},
-      {"pg_relation_is_publishable", kBool, {kOid}, 1, no},
-      {"pg_table_is_visible", kBool, {kOid}, 1, table_is_visible},
-      {"pg_type_is_visible", kBool, {kOid}, 1, yes},
-      {"quote_ident", kText, {kText}, 1, quoted},
-      {"to_regclass", *reference_type_named("regclass"), {kText}, 1, class_named},
+      {"array_position", int4, {text_array, TypeId::text}, 2, array_position},
+      {"array_to_string", TypeId::text, {text_array, TypeId::text}, 2, array_to_string},
+      {"array_upper", int4, {Type(int8).array(), int4}, 2, array_upper},
+      {"current_schemas", Type(TypeId::name).array(), {boolean}, 1, current_schemas},
+      {"format_type", TypeId::text, {TypeId::oid, int4}, 2, format_type},
+      {"pg_encoding_to_char", TypeId::name, {int4}, 1, encoding_name},
+      {"pg_get_constraintdef", TypeId::text, {TypeId::oid, boolean}, 1, constraint_definition},
+      {"pg_get_expr",
+       TypeId::text,
+       {TypeId::text, TypeId::oid, boolean},
+       2,
+       first_argument},  // Expressions are kept as text.
+      {"pg_get_indexdef", TypeId::text, {TypeId::oid, int4, boolean}, 1, index_definition},
+      {"pg_get_userbyid", TypeId::name, {TypeId::oid}, 1, user_name},
+      {"pg_relation_is_publishable", boolean, {TypeId::oid}, 1, no},
+      {"pg_table_is_visible", boolean, {TypeId::oid}, 1, table_is_visible},
+      {"pg_type_is_visible", boolean, {TypeId::oid}, 1, yes},
+      {"quote_ident", TypeId::text, {TypeId::text}, 1, quoted},
+      {"to_regclass", *reference_type_named("regclass"), {TypeId::text}, 1, class_named},
       // There are no comments and no extended statistics, and the size of a table is not known.
-      {"col_description", kText, {kOid, kInt4}, 2, nothing},
-      {"obj_description", kText, {kOid, kText}, 1, nothing},
-      {"shobj_description", kText, {kOid, kText}, 2, nothing},
-      {"pg_get_statisticsobjdef_columns", kText, {kOid}, 1, nothing},
-      {"pg_table_size", kInt8, {kOid}, 1, nothing},
-      {"pg_size_pretty", kText, {kInt8}, 1, size_in_bytes},
+      {"col_description", TypeId::text, {TypeId::oid, int4}, 2, nothing},
+      {"obj_description", TypeId::text, {TypeId::oid, TypeId::text}, 1, nothing},
+      {"shobj_description", TypeId::text, {TypeId::oid, TypeId::text}, 2, nothing},
+      {"pg_get_statisticsobjdef_columns", TypeId::text, {TypeId::oid}, 1, nothing},
+      {"pg_table_size", int8, {TypeId::oid}, 1, nothing},
+      {"pg_size_pretty", TypeId::text, {int8}, 1, size_in_bytes},
   };
   const Function* found = std::ranges::find(functions, name, &Function::name);
   return found == std::end(functions) ? nullptr : found;
@@ -182,7 +186,7 @@ const Expression* call_catalog_function(Compiler& compiler, std::string_view nam
   const Function* function = find_function(name);
   if (function == nullptr) return nullptr;
   if (arguments.size() < function->required || arguments.size() > function->parameters.size()) {
-    fail(sqlstate::kUndefinedFunction, "function {} does not take {} arguments", name, arguments.size());
+    fail(sqlstate::undefined_function, "function {} does not take {} arguments", name, arguments.size());
   }
   ExpressionList coerced;
   for (const Expression* argument : arguments)

@@ -13,9 +13,9 @@ namespace {
 
 using Arguments = std::span<const Value>;
 
-constexpr Type regclass{TypeId::kOid, oids::pg_class};
-constexpr Type regtype{TypeId::kOid, 1247};
-constexpr Type regnamespace{TypeId::kOid, 2615};
+constexpr Type regclass{TypeId::oid, oids::pg_class};
+constexpr Type regtype{TypeId::oid, 1247};
+constexpr Type regnamespace{TypeId::oid, 2615};
 
 std::string_view relation_of(Type reference) { return reference == regclass ? "pg_class" : "pg_namespace"; }
 
@@ -27,7 +27,7 @@ auto with_parsed_name(std::string_view name, Use use) {
   const bool plain =
       tree.statements().size() == 1 && statement.select_stmt->n_target_list == 1 &&
       statement.select_stmt->target_list[0]->res_target->val->node_case == PG_QUERY__NODE__NODE_TYPE_CAST;
-  if (!plain) fail(sqlstate::kInvalidName, "invalid name syntax");
+  if (!plain) fail(sqlstate::invalid_name, "invalid name syntax");
   return use(*statement.select_stmt->target_list[0]->res_target->val->type_cast->type_name);
 }
 
@@ -61,8 +61,8 @@ Value look_up(Evaluation& evaluation, Type reference, std::string_view name) {
   const Value oid = reference == regclass ? find_class(evaluation, name)
                                           : oid_named(evaluation, "pg_namespace", parts_of(name).back());
   if (!oid.is_null()) return oid;
-  if (reference == regclass) fail(sqlstate::kUndefinedTable, R"(relation "{}" does not exist)", name);
-  fail(sqlstate::kInvalidSchemaName, R"(schema "{}" does not exist)", name);
+  if (reference == regclass) fail(sqlstate::undefined_table, R"(relation "{}" does not exist)", name);
+  fail(sqlstate::invalid_schema_name, R"(schema "{}" does not exist)", name);
 }
 
 std::string name_of(Evaluation& evaluation, Type reference, Value oid) {
@@ -94,8 +94,8 @@ std::optional<Type> reference_type_named(std::string_view name) {
 }
 
 const Expression* as_reference(Compiler& compiler, const Expression* value, Type type) {
-  const bool by_number = category_of(value->type) == TypeCategory::kNumber;
-  const Expression* argument = compiler.coerced(value, by_number ? TypeId::kOid : TypeId::kText);
+  const bool by_number = category_of(value->type) == TypeCategory::number;
+  const Expression* argument = compiler.coerced(value, by_number ? TypeId::oid : TypeId::text);
   return compiler.computed(type, {&argument, 1}, [=](Evaluation& evaluation, Arguments values) {
     return by_number || values[0].is_null() ? values[0] : look_up(evaluation, type, values[0].bytes());
   });
@@ -104,7 +104,7 @@ const Expression* as_reference(Compiler& compiler, const Expression* value, Type
 const Expression* spelt_out(Compiler& compiler, const Expression* value) {
   const Type type = value->type;
   if (type != regclass && type != regtype && type != regnamespace) return value;
-  return compiler.computed(TypeId::kText, {&value, 1}, [=](Evaluation& evaluation, Arguments values) {
+  return compiler.computed(TypeId::text, {&value, 1}, [=](Evaluation& evaluation, Arguments values) {
     return values[0].is_null() ? values[0] : evaluation.text(name_of(evaluation, type, values[0]));
   });
 }

@@ -21,7 +21,7 @@ inline constexpr int64_t pg_class = 1259;
 
 // The catalog's lists of column numbers count from 0. A modifier, which smallint has no other use
 // for, carries that through subqueries.
-inline constexpr Type vector_type{TypeId::kInt2, 0, true};
+inline constexpr Type vector_type{TypeId::int2, 0, true};
 constexpr int64_t lower_bound_of(Type array) { return array == vector_type ? 0 : 1; }
 
 struct Relation {

@@ -31,7 +31,7 @@ Query SelectScope::compile(const PgQuery__SelectStmt& statement) {
   for (const Node* key : nodes(statement.group_clause, statement.n_group_clause)) {
     select_->group_keys.push_back({output_or_expression(*key, false)});
   }
-  select_->having = bind_clause(statement.having_clause, TypeId::kBool, "HAVING");
+  select_->having = bind_clause(statement.having_clause, TypeId::boolean, "HAVING");
   select_->distinct = statement.n_distinct_clause > 0;
   return finish(statement);
 }
@@ -47,8 +47,8 @@ Query SelectScope::finish(const PgQuery__SelectStmt& statement) {
   refuse_rare_clauses(statement);
   select_->order = ordering(nodes(statement.sort_clause, statement.n_sort_clause), true);
   SelectScope without_columns(compiler_, outer_);
-  select_->offset = without_columns.bind_clause(statement.limit_offset, TypeId::kInt8, "OFFSET");
-  select_->limit = without_columns.bind_clause(statement.limit_count, TypeId::kInt8, "LIMIT");
+  select_->offset = without_columns.bind_clause(statement.limit_offset, TypeId::int8, "OFFSET");
+  select_->limit = without_columns.bind_clause(statement.limit_count, TypeId::int8, "LIMIT");
 
   select_->is_grouped |= !select_->group_keys.empty() || select_->having != nullptr;
   if (select_->is_grouped) {
@@ -84,7 +84,7 @@ void SelectScope::add_from(const Node& item) {
     add_from(*join.larg);
     add_from(*join.rarg);
     select_->sources.back().is_outer = is_outer;
-    if (const Expression* on = bind_clause(join.quals, TypeId::kBool, "JOIN/ON")) {
+    if (const Expression* on = bind_clause(join.quals, TypeId::boolean, "JOIN/ON")) {
       select_->sources.back().join_conditions = {on};
     }
   } else {
@@ -106,13 +106,13 @@ void SelectScope::add_where(const Node& condition) {
     return;
   }
   sources_used_ = 0;
-  const Expression* bound = bind_clause(&condition, TypeId::kBool, "WHERE");
+  const Expression* bound = bind_clause(&condition, TypeId::boolean, "WHERE");
   (sources_used_ == 0 ? select_->preconditions : select_->sources[sources_used_ - 1].filters)
       .push_back(bound);
 }
 
 void SelectScope::add_target(const PgQuery__ResTarget& target) {
-  if (columns_.size() >= max_output_columns) fail(sqlstate::kTooManyColumns, "too many output columns");
+  if (columns_.size() >= max_output_columns) fail(sqlstate::too_many_columns, "too many output columns");
   if (target.val->node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
     const NodeList fields = nodes(target.val->column_ref->fields, target.val->column_ref->n_fields);
     if (fields.back()->node_case == PG_QUERY__NODE__NODE_A_STAR) {
@@ -132,7 +132,7 @@ void SelectScope::add_all_columns(std::string_view table) {
     std::ranges::copy(compiler_.columns_of(source), std::back_inserter(select_->outputs));
     std::ranges::copy(source.query.columns, std::back_inserter(columns_));
   }
-  if (!found) fail(sqlstate::kUndefinedTable, R"(missing FROM-clause entry for "{}.*")", table);
+  if (!found) fail(sqlstate::undefined_table, R"(missing FROM-clause entry for "{}.*")", table);
 }
 
 const Expression* SelectScope::output_or_expression(const Node& node, bool outputs_by_name) {
@@ -140,7 +140,7 @@ const Expression* SelectScope::output_or_expression(const Node& node, bool outpu
       node.a_const->val_case == PG_QUERY__A__CONST__VAL_IVAL) {
     const int position = node.a_const->ival->ival;
     if (position < 1 || position > std::ssize(columns_)) {
-      fail(sqlstate::kInvalidColumnReference, "position {} is not in select list", position);
+      fail(sqlstate::invalid_column_reference, "position {} is not in select list", position);
     }
     return select_->outputs[position - 1];
   }
@@ -177,8 +177,8 @@ void SelectScope::check_grouped(const Expression& expression) const {
       return part.index - source.first_slot < source.query.columns.size();
     };
     if (std::ranges::any_of(select_->group_keys, is_part)) return false;
-    if (part.kind == ExpressionKind::kColumn && std::ranges::any_of(select_->sources, has_part)) {
-      fail(sqlstate::kGroupingError,
+    if (part.kind == ExpressionKind::column && std::ranges::any_of(select_->sources, has_part)) {
+      fail(sqlstate::grouping_error,
            R"(column "{}" must appear in the GROUP BY clause or be used in an aggregate function)",
            part.name);
     }
@@ -193,14 +193,14 @@ const Expression* SelectScope::column(std::string_view table, std::string_view n
     if (!table.empty() && source.alias != table) continue;
     for (size_t i = 0; i < source.query.columns.size(); ++i) {
       if (source.query.columns[i].name != name) continue;
-      if (found != nullptr) fail(sqlstate::kAmbiguousColumn, R"(column reference "{}" is ambiguous)", name);
+      if (found != nullptr) fail(sqlstate::ambiguous_column, R"(column reference "{}" is ambiguous)", name);
       found = make_column(source.first_slot + i, source.query.columns[i].type, name, compiler_.arena());
       sources_used_ = std::max(sources_used_, position + 1);
     }
   }
   if (found != nullptr) return found;
   if (outer_ != nullptr) return outer_->column(table, name);
-  fail(sqlstate::kUndefinedColumn, R"(column "{}" does not exist in Spillway's catalog)", name);
+  fail(sqlstate::undefined_column, R"(column "{}" does not exist in Spillway's catalog)", name);
 }
 
 }  // namespace spillway::sql::system

@@ -27,7 +27,7 @@ Value first_column_as_array(const Rows& rows, Arena& arena) {
 
 Value only_value(const Rows& rows) {
   if (rows.size() > 1)
-    fail(sqlstate::kCardinalityViolation, "more than one row returned by a subquery used as an expression");
+    fail(sqlstate::cardinality_violation, "more than one row returned by a subquery used as an expression");
   return rows.empty() ? Value::null() : rows.front().front();
 }
 
@@ -69,11 +69,11 @@ const Expression* SelectScope::function(std::string_view name, Expressions argum
 const Expression* SelectScope::sublink(const PgQuery__SubLink& link) {
   const Query query = compiler_.query(*link.subselect->select_stmt, this);
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
-    return compiler_.computed(TypeId::kBool, {}, [=](Evaluation& evaluation, Arguments) {
+    return compiler_.computed(TypeId::boolean, {}, [=](Evaluation& evaluation, Arguments) {
       return Value::of_bool(!query.run(evaluation)->empty());
     });
   }
-  if (query.columns.size() != 1) fail(sqlstate::kSyntaxError, "subquery must return only one column");
+  if (query.columns.size() != 1) fail(sqlstate::syntax_error, "subquery must return only one column");
   const Type type = query.columns.front().type;
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
     return compiler_.computed(
@@ -90,8 +90,8 @@ const Expression* SelectScope::sublink(const PgQuery__SubLink& link) {
   const Expression* test = compiler_.binder().apply_operator(
       link.n_oper_name == 0 ? "=" : last_name(nodes(link.oper_name, link.n_oper_name)), bind(*link.testexpr),
       make_column(candidate, type, "", compiler_.arena()));
-  test = compiler_.binder().require(test, TypeId::kBool, "ANY");
-  return compiler_.computed(TypeId::kBool, {}, [=](Evaluation& evaluation, Arguments) {
+  test = compiler_.binder().require(test, TypeId::boolean, "ANY");
+  return compiler_.computed(TypeId::boolean, {}, [=](Evaluation& evaluation, Arguments) {
     Value verdict = Value::of_bool(false);
     const SharedRows rows = query.run(evaluation);
     for (const Row& row : *rows) {
@@ -115,11 +115,11 @@ const Expression* SelectScope::special_operator(const PgQuery__AExpr& operation)
                                : compiler_.binder().apply_operator(symbol, left, right);
   }
   if (symbol != "~" && symbol != "!~" && symbol != "~*" && symbol != "!~*") return nullptr;
-  const Expression* sides[] = {compiler_.coerced(bind(*operation.lexpr), TypeId::kText),
-                               compiler_.coerced(bind(*operation.rexpr), TypeId::kText)};
+  const Expression* sides[] = {compiler_.coerced(bind(*operation.lexpr), TypeId::text),
+                               compiler_.coerced(bind(*operation.rexpr), TypeId::text)};
   const bool negated = symbol.starts_with('!');
   const bool case_sensitive = !symbol.ends_with('*');
-  return compiler_.computed(TypeId::kBool, sides, [=](Evaluation&, Arguments values) {
+  return compiler_.computed(TypeId::boolean, sides, [=](Evaluation&, Arguments values) {
     if (values[0].is_null() || values[1].is_null()) return Value::null();
     return Value::of_bool(matches(values[0].bytes(), values[1].bytes(), case_sensitive) != negated);
   });
@@ -132,7 +132,7 @@ const Expression* SelectScope::special_cast(const PgQuery__TypeCast& cast) {
   if (const std::optional<Type> reference = reference_type_named(name))
     return as_reference(compiler_, bind(*cast.arg), *reference);
   if (name != "text" && name != "varchar" && name != "name") return nullptr;
-  return compiler_.coerced(spelt_out(compiler_, bind(*cast.arg)), type_named(name), Coercion::kExplicit);
+  return compiler_.coerced(spelt_out(compiler_, bind(*cast.arg)), type_named(name), Coercion::explicit_cast);
 }
 
 const Expression* SelectScope::special_call(const PgQuery__FuncCall& call) {
@@ -154,7 +154,7 @@ const Expression* SelectScope::row_number(const PgQuery__WindowDef& window) {
     numbering.partition.push_back({bind_value(*key)});
   }
   numbering.order = ordering(nodes(window.order_clause, window.n_order_clause), false);
-  return make_column(numbering.slot, TypeId::kInt8, "row_number", compiler_.arena());
+  return make_column(numbering.slot, TypeId::int8, "row_number", compiler_.arena());
 }
 
 const Expression* SelectScope::aggregate(const AggregateCall& call) {
@@ -173,7 +173,7 @@ const Expression* SelectScope::aggregate(const AggregateCall& call) {
 // array_agg and string_agg.
 const Expression* SelectScope::collected(const PgQuery__FuncCall& call, bool as_string) {
   const Expression* value =
-      as_string ? compiler_.coerced(bind(*call.args[0]), TypeId::kText) : bind_value(*call.args[0]);
+      as_string ? compiler_.coerced(bind(*call.args[0]), TypeId::text) : bind_value(*call.args[0]);
   if (value->type.is_array) unsupported("an array of arrays");
   const Ordering order = ordering(nodes(call.agg_order, call.n_agg_order), false);
   const Expression* array =
@@ -195,7 +195,7 @@ const Expression* SelectScope::collected(const PgQuery__FuncCall& call, bool as_
 }
 
 const Expression* SelectScope::over_group(Type type, Compiler::Computation computation) {
-  if (!past_where_) fail(sqlstate::kGroupingError, "aggregate functions are not allowed here");
+  if (!past_where_) fail(sqlstate::grouping_error, "aggregate functions are not allowed here");
   select_->is_grouped = true;
   return compiler_.computed(type, {}, std::move(computation));
 }

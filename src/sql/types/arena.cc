@@ -7,16 +7,16 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t kSmallestBlockBytes = 1024;
-constexpr size_t kLargestKeptBlockBytes = size_t{16} * 1024;
-constexpr size_t kLargestSharedBlockBytes = size_t{256} * 1024;
+constexpr size_t smallest_block_bytes = 1024;
+constexpr size_t largest_kept_block_bytes = size_t{16} * 1024;
+constexpr size_t largest_shared_block_bytes = size_t{256} * 1024;
 
 }  // namespace
 
 void check_value_size(size_t bytes) {
-  if (bytes > kMaxValueBytes) {
-    fail(sqlstate::kProgramLimitExceeded, "a value of {} bytes exceeds the limit of {}", bytes,
-         kMaxValueBytes);
+  if (bytes > max_value_bytes) {
+    fail(sqlstate::program_limit_exceeded, "a value of {} bytes exceeds the limit of {}", bytes,
+         max_value_bytes);
   }
 }
 
@@ -28,9 +28,10 @@ std::string_view Arena::copy(std::string_view bytes) {
 
 char* Arena::allocate_in_new_block(size_t bytes) {
   check_value_size(bytes);
-  const size_t usual_bytes = std::clamp(2 * reserved_bytes_, kSmallestBlockBytes, kLargestSharedBlockBytes);
+  const size_t usual_bytes =
+      std::clamp(2 * reserved_bytes_, smallest_block_bytes, largest_shared_block_bytes);
   const size_t block_bytes = std::max(usual_bytes, rounded(bytes));
-  MemoryCharge charge = block_bytes > kLargestKeptBlockBytes ? MemoryCharge(block_bytes) : MemoryCharge();
+  MemoryCharge charge = block_bytes > largest_kept_block_bytes ? MemoryCharge(block_bytes) : MemoryCharge();
   blocks_.push_back({std::move(charge), std::make_unique_for_overwrite<char[]>(block_bytes), block_bytes});
   reserved_bytes_ += block_bytes;
   char* start = blocks_.back().memory.get();
@@ -41,9 +42,9 @@ char* Arena::allocate_in_new_block(size_t bytes) {
 
 void Arena::reset() {
   if (blocks_.empty()) return;
-  if (blocks_.size() > 1 || reserved_bytes_ > kLargestKeptBlockBytes) {
+  if (blocks_.size() > 1 || reserved_bytes_ > largest_kept_block_bytes) {
     // The latest small block is the likeliest to hold all that the next use needs.
-    std::erase_if(blocks_, [](const Block& block) { return block.bytes > kLargestKeptBlockBytes; });
+    std::erase_if(blocks_, [](const Block& block) { return block.bytes > largest_kept_block_bytes; });
     if (!blocks_.empty()) blocks_.erase(blocks_.begin(), blocks_.end() - 1);
   }
   reserved_bytes_ = blocks_.empty() ? 0 : blocks_.front().bytes;

@@ -16,7 +16,7 @@
 namespace spillway::sql {
 
 // No single value may be larger.
-inline constexpr size_t kMaxValueBytes = size_t{64} << 20;
+inline constexpr size_t max_value_bytes = size_t{64} << 20;
 
 // Fails with 54000 above the limit.
 void check_value_size(size_t bytes);
@@ -41,7 +41,7 @@ class Arena {
 
   template <typename T>
   std::span<T> copy(std::span<const T> objects) {
-    static_assert(std::is_trivially_destructible_v<T> && alignof(T) <= kAlignment);
+    static_assert(std::is_trivially_destructible_v<T> && alignof(T) <= alignment);
     T* start = reinterpret_cast<T*>(allocate(objects.size_bytes()));
     std::uninitialized_copy(objects.begin(), objects.end(), start);
     return {start, objects.size()};
@@ -51,8 +51,8 @@ class Arena {
   size_t reserved_bytes() const { return reserved_bytes_; }
 
  private:
-  static constexpr size_t kAlignment = 8;
-  static constexpr size_t rounded(size_t bytes) { return (bytes + kAlignment - 1) & -kAlignment; }
+  static constexpr size_t alignment = 8;
+  static constexpr size_t rounded(size_t bytes) { return (bytes + alignment - 1) & -alignment; }
 
   struct Block {
     MemoryCharge charge;

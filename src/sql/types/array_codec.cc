@@ -11,16 +11,16 @@ namespace spillway::sql {
 namespace {
 
 // Beyond this the packed array could not be allocated anyway.
-constexpr size_t kMostElements = kMaxValueBytes / sizeof(Value);
+constexpr size_t most_elements = max_value_bytes / sizeof(Value);
 
 [[noreturn]] void reject_shape() { unsupported("an array with several dimensions or its own bounds"); }
 
 [[noreturn]] void reject_literal(std::string_view text) {
-  fail(sqlstate::kInvalidTextRepresentation, "malformed array literal: \"{}\"", text);
+  fail(sqlstate::invalid_text_representation, "malformed array literal: \"{}\"", text);
 }
 
 void push(Value element, std::vector<Value>& elements) {
-  if (elements.size() == kMostElements) fail(sqlstate::kProgramLimitExceeded, "array has too many elements");
+  if (elements.size() == most_elements) fail(sqlstate::program_limit_exceeded, "array has too many elements");
   elements.push_back(element);
 }
 
@@ -96,9 +96,9 @@ Value parse_binary_array(Type element, std::string_view bytes, Arena& arena) {
   NetworkReader reader(bytes);
   const auto dimensions = reader.read<int32_t>();
   const auto flags = reader.read<uint32_t>();
-  if (dimensions < 0 || flags > 1) fail(sqlstate::kInvalidBinaryRepresentation, "invalid array header");
+  if (dimensions < 0 || flags > 1) fail(sqlstate::invalid_binary_representation, "invalid array header");
   if (reader.read<uint32_t>() != oid_of(element)) {
-    fail(sqlstate::kDatatypeMismatch, "binary array does not have element type {}", to_string(element));
+    fail(sqlstate::datatype_mismatch, "binary array does not have element type {}", to_string(element));
   }
   if (dimensions > 1) reject_shape();
   const uint32_t count = dimensions == 0 ? 0 : reader.read<uint32_t>();

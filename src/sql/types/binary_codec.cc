@@ -12,28 +12,28 @@ using enum TypeId;
 
 Value read_fixed_size(TypeId id, NetworkReader& reader, Arena& arena) {
   switch (id) {
-    case kBool:
+    case boolean:
       return Value::of_bool(reader.read<uint8_t>() != 0);
-    case kInt2:
+    case int2:
       return Value::of_integer(reader.read<int16_t>());
-    case kInt4:
+    case int4:
       return Value::of_integer(reader.read<int32_t>());
-    case kOid:
+    case oid:
       return Value::of_integer(reader.read<uint32_t>());
-    case kDate: {
+    case TypeId::date: {
       const auto date = reader.read<int32_t>();
       return Value::of_integer(is_finite_date(date) ? checked_date(date) : date);
     }
-    case kTimestamp:
-    case kTimestampTz: {
+    case TypeId::timestamp:
+    case timestamp_tz: {
       const auto timestamp = reader.read<int64_t>();
       return Value::of_integer(is_finite_timestamp(timestamp) ? checked_timestamp(timestamp) : timestamp);
     }
-    case kInterval:
+    case interval:
       return Value::of_interval({reader.read<int64_t>(), reader.read<int32_t>(), reader.read<int32_t>()},
                                 arena);
-    case kUuid:
-      return Value::of_bytes(reader.take(kUuidBytes));
+    case uuid:
+      return Value::of_bytes(reader.take(uuid_bytes));
     default:  // A bigint, or the bits of a double.
       return Value::of_integer(reader.read<int64_t>());
   }
@@ -43,13 +43,13 @@ Value read_fixed_size(TypeId id, NetworkReader& reader, Arena& arena) {
 
 Value parse_binary(Type type, std::string_view bytes, Arena& arena) {
   if (type.is_array) return parse_binary_array(type.element(), bytes, arena);
-  if (type.id == kBytea) return Value::of_bytes(bytes);
-  if (type.id == kSingleChar && bytes.starts_with('\0')) return Value::of_bytes("");
-  if (type.id == kUnknown || category_of(type) == TypeCategory::kString)
+  if (type.id == bytea) return Value::of_bytes(bytes);
+  if (type.id == single_char && bytes.starts_with('\0')) return Value::of_bytes("");
+  if (type.id == unknown || category_of(type) == TypeCategory::string)
     return parse_text(type, bytes, {}, arena);
   Value value;
-  if (type.id == kNumeric) {
-    const bool has_scale = type.modifier != Type::kNoModifier;
+  if (type.id == numeric) {
+    const bool has_scale = type.modifier != Type::no_modifier;
     value = Value::of_numeric(
         parse_binary_numeric(bytes, has_scale ? std::optional(numeric_scale(type)) : std::nullopt), arena);
   } else {
@@ -57,30 +57,30 @@ Value parse_binary(Type type, std::string_view bytes, Arena& arena) {
     value = read_fixed_size(type.id, reader, arena);
     reader.expect_end();
   }
-  return apply_modifier(type, value, Excess::kRefuse, arena);
+  return apply_modifier(type, value, Excess::refuse, arena);
 }
 
 void append_binary(Type type, Value value, std::string& out) {
   if (type.is_array) return append_binary_array(type.element(), Array(value), out);
   switch (type.id) {
-    case kBool:
+    case boolean:
       return append_network<uint8_t>(value.integer(), out);
-    case kInt2:
+    case int2:
       return append_network<uint16_t>(value.integer(), out);
-    case kInt4:
-    case kOid:
-    case kDate:
+    case int4:
+    case oid:
+    case TypeId::date:
       return append_network<uint32_t>(value.integer(), out);
-    case kInt8:
-    case kFloat8:
-    case kTimestamp:
-    case kTimestampTz:
+    case int8:
+    case float8:
+    case TypeId::timestamp:
+    case timestamp_tz:
       return append_network<int64_t>(value.integer(), out);
-    case kSingleChar:
+    case single_char:
       return out.push_back(value.bytes().empty() ? '\0' : value.bytes()[0]);
-    case kNumeric:
+    case numeric:
       return append_binary_numeric(value.numeric(), out);
-    case kInterval:
+    case interval:
       append_network<int64_t>(value.interval().micros, out);
       append_network<int32_t>(value.interval().days, out);
       return append_network<int32_t>(value.interval().months, out);

@@ -23,17 +23,17 @@ std::string_view parse_hex(std::string_view text, Arena& arena) {
   TextScanner scanner(text);
   while (scanner.skip_spaces(), !scanner.done()) {
     const std::optional<char> byte = take_byte(scanner, 2, 16);
-    if (!byte) fail(sqlstate::kInvalidParameterValue, "invalid hexadecimal data");
+    if (!byte) fail(sqlstate::invalid_parameter_value, "invalid hexadecimal data");
     bytes[size++] = *byte;
   }
   return {bytes, size};
 }
 
 void append_hex(std::string_view bytes, std::string& out) {
-  constexpr std::string_view kDigits = "0123456789abcdef";
+  constexpr std::string_view hex_digits = "0123456789abcdef";
   for (const char byte : bytes) {
-    out += kDigits[(byte >> 4) & 0xf];
-    out += kDigits[byte & 0xf];
+    out += hex_digits[(byte >> 4) & 0xf];
+    out += hex_digits[byte & 0xf];
   }
 }
 
@@ -44,7 +44,7 @@ std::string_view parse_bytea(std::string_view text, Arena& arena) {
   for (TextScanner scanner(text); !scanner.done();) {
     const bool octal = scanner.skip('\\') && scanner.peek() != '\\';
     const std::optional<char> byte = octal ? take_byte(scanner, 3, 8) : scanner.take(1).front();
-    if (!byte) fail(sqlstate::kInvalidTextRepresentation, "invalid input syntax for type bytea");
+    if (!byte) fail(sqlstate::invalid_text_representation, "invalid input syntax for type bytea");
     bytes[size++] = *byte;
   }
   return {bytes, size};
@@ -53,15 +53,15 @@ std::string_view parse_bytea(std::string_view text, Arena& arena) {
 std::optional<std::string_view> parse_uuid(std::string_view text, Arena& arena) {
   TextScanner scanner(text);
   const bool braced = scanner.skip('{');
-  char* bytes = arena.allocate(kUuidBytes);
-  for (size_t index = 0; index < kUuidBytes; ++index) {
+  char* bytes = arena.allocate(uuid_bytes);
+  for (size_t index = 0; index < uuid_bytes; ++index) {
     if (index > 0 && index % 2 == 0) scanner.skip('-');
     const std::optional<char> byte = take_byte(scanner, 2, 16);
     if (!byte) return std::nullopt;
     bytes[index] = *byte;
   }
   if (scanner.rest() != (braced ? "}" : "")) return std::nullopt;
-  return std::string_view(bytes, kUuidBytes);
+  return std::string_view(bytes, uuid_bytes);
 }
 
 void append_uuid(std::string_view bytes, std::string& out) {

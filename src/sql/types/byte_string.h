@@ -9,7 +9,7 @@
 
 namespace spillway::sql {
 
-inline constexpr size_t kUuidBytes = 16;
+inline constexpr size_t uuid_bytes = 16;
 
 std::string_view parse_hex(std::string_view text, Arena& arena);
 void append_hex(std::string_view bytes, std::string& out);

@@ -36,17 +36,17 @@ std::string from_binary(Type type, std::string_view bytes) {
 
 TEST(Codec, ValuesSurviveTextAndBinary) {
   const std::vector<std::pair<Type, std::vector<std::string_view>>> samples = {
-      {kInt2, {"-32768", "32767"}},
-      {kInt8, {"-9223372036854775808", "0"}},
-      {kFloat8, {"0.1", "1e+15", "-Infinity", "NaN", "5e-324"}},
-      {kNumeric, {"0.000", "-12345.678", "10000", "0.00001", "99999999999999999999999999999999999999"}},
-      {kBytea, {"\\x", "\\x00ff"}},
-      {kUuid, {"a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"}},
-      {kDate, {"4714-11-24 BC", "5874897-12-31", "-infinity"}},
-      {kTimestampTz, {"1999-12-31 23:59:59.999999+00", "0044-03-15 12:00:00+00 BC", "infinity"}},
-      {kInterval, {"00:00:00", "-1 years -2 mons +3 days -04:05:06.7"}},
-      {Type(kText).array(), {"{}", R"({a,"",NULL,"null","x\"y, z"})"}},
-      {Type(kNumeric).array(), {"{1.50,123456789012345678901234567890}"}},
+      {int2, {"-32768", "32767"}},
+      {int8, {"-9223372036854775808", "0"}},
+      {float8, {"0.1", "1e+15", "-Infinity", "NaN", "5e-324"}},
+      {numeric, {"0.000", "-12345.678", "10000", "0.00001", "99999999999999999999999999999999999999"}},
+      {bytea, {"\\x", "\\x00ff"}},
+      {uuid, {"a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"}},
+      {date, {"4714-11-24 BC", "5874897-12-31", "-infinity"}},
+      {timestamp_tz, {"1999-12-31 23:59:59.999999+00", "0044-03-15 12:00:00+00 BC", "infinity"}},
+      {interval, {"00:00:00", "-1 years -2 mons +3 days -04:05:06.7"}},
+      {Type(TypeId::text).array(), {"{}", R"({a,"",NULL,"null","x\"y, z"})"}},
+      {Type(numeric).array(), {"{1.50,123456789012345678901234567890}"}},
   };
   for (const auto& [type, texts] : samples) {
     for (const std::string_view text : texts) {
@@ -67,32 +67,31 @@ TEST(Codec, ModifierPadsRoundsOrRefuses) {
 }
 
 TEST(Codec, NumericBeyond38DigitsIsRefusedNotRounded) {
-  EXPECT_EQ(from_text(kNumeric, "0." + std::string(39, '3')), "22003");
-  EXPECT_EQ(from_text(kNumeric, "1e38"), "22003");
-  EXPECT_EQ(from_text(kNumeric, "0e1000000000"), "0");
+  EXPECT_EQ(from_text(numeric, "0." + std::string(39, '3')), "22003");
+  EXPECT_EQ(from_text(numeric, "1e38"), "22003");
+  EXPECT_EQ(from_text(numeric, "0e1000000000"), "0");
 }
 
 TEST(Codec, TextMustBeUtf8WithoutZeroBytes) {
   for (const std::string_view text :
        {"\xc0\x80"sv, "\xed\xa0\x80"sv, "\xf4\x90\x80\x80"sv, "abcdefg\xc3"sv, "abcd\0efgh"sv}) {
-    EXPECT_EQ(from_text(kText, text), "22021");
-    EXPECT_EQ(from_binary(kVarchar, text), "22021");
+    EXPECT_EQ(from_text(TypeId::text, text), "22021");
+    EXPECT_EQ(from_binary(varchar, text), "22021");
   }
 }
 
 TEST(Codec, BinaryOfTheWrongSizeOrRangeIsRefused) {
-  EXPECT_EQ(from_binary(kInt4, "abc"), "08P01");
-  EXPECT_EQ(from_binary(kInt4, "abcde"), "22P03");
-  EXPECT_EQ(from_binary(kDate, "\x7f\xff\xff\xfe"), "22008");
-  EXPECT_EQ(from_binary(Type(kInt4).array(), "\0\0\0\1\0\0\0\0\0\0\0\x17\x7f\xff\xff\xff\0\0\0\1"sv),
-            "08P01");
+  EXPECT_EQ(from_binary(int4, "abc"), "08P01");
+  EXPECT_EQ(from_binary(int4, "abcde"), "22P03");
+  EXPECT_EQ(from_binary(date, "\x7f\xff\xff\xfe"), "22008");
+  EXPECT_EQ(from_binary(Type(int4).array(), "\0\0\0\1\0\0\0\0\0\0\0\x17\x7f\xff\xff\xff\0\0\0\1"sv), "08P01");
 }
 
 TEST(Codec, SkippedAndRepeatedClockTimesMeanTheLaterInstant) {
   const TimeContext time{.zone = TimeZone::find("america/new_york").value()};
   Arena arena;
   const auto read = [&](std::string_view text) {
-    return text_of(kTimestampTz, parse_text(kTimestampTz, text, time, arena), time.zone);
+    return text_of(timestamp_tz, parse_text(timestamp_tz, text, time, arena), time.zone);
   };
   EXPECT_EQ(read("2024-03-10 02:30"), "2024-03-10 03:30:00-04");
   EXPECT_EQ(read("2024-11-03 01:30"), "2024-11-03 01:30:00-05");
@@ -107,11 +106,11 @@ TEST(TimeZone, PosixOffsetsPointWestAndPathsAreNoNames) {
 
 TEST(Compare, EqualValuesHashAlikeHoweverTheyAreSpelled) {
   const std::vector<std::tuple<Type, std::string_view, std::string_view>> pairs = {
-      {kNumeric, "1.5", "1.50000000000000000000000"},
-      {kInterval, "1 mon", "720 hours"},
-      {kChar, "a", "a  "},
-      {kFloat8, "0", "-0"},
-      {kFloat8, "NaN", "-NaN"}};
+      {numeric, "1.5", "1.50000000000000000000000"},
+      {interval, "1 mon", "720 hours"},
+      {bpchar, "a", "a  "},
+      {float8, "0", "-0"},
+      {float8, "NaN", "-NaN"}};
   Arena arena;
   for (const auto& [type, one, other] : pairs) {
     const Value left = parse_text(type, one, {}, arena);

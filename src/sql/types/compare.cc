@@ -38,13 +38,13 @@ int compare(Type type, Value left, Value right) {
   if (is_ordered_as_integer(type)) return order(left.integer(), right.integer());
   if (type.is_array) return compare_arrays(type.element(), Array(left), Array(right));
   switch (type.id) {
-    case kNumeric:
+    case TypeId::numeric:
       return compare(left.numeric(), right.numeric());
-    case kFloat8:
+    case float8:
       return compare_floating(left.floating(), right.floating());
-    case kInterval:
+    case interval:
       return order(left.interval().span_micros(), right.interval().span_micros());
-    case kChar:
+    case bpchar:
       return order(without_padding(left.bytes()).compare(without_padding(right.bytes())), 0);
     default:
       return order(left.bytes().compare(right.bytes()), 0);
@@ -60,15 +60,15 @@ uint64_t hash(Type type, Value value, uint64_t seed) {
     return seed;
   }
   switch (type.id) {
-    case kNumeric: {
+    case TypeId::numeric: {
       const Numeric number = trim_scale(value.numeric());
       return absl::HashOf(seed, absl::int128(number.coefficient), number.scale);
     }
-    case kFloat8:
+    case float8:
       return std::isnan(value.floating()) ? seed : absl::HashOf(seed, value.floating());
-    case kInterval:
+    case interval:
       return absl::HashOf(seed, absl::int128(value.interval().span_micros()));
-    case kChar:
+    case bpchar:
       return absl::HashOf(seed, without_padding(value.bytes()));
     default:
       return absl::HashOf(seed, value.bytes());

@@ -18,8 +18,8 @@ uint64_t hash(Type type, Value value, uint64_t seed = 0);
 
 // Whether the order of the type's values is that of Value::integer().
 constexpr bool is_ordered_as_integer(Type type) {
-  return is_integer(type) || type.is(TypeId::kBool) || type.is(TypeId::kOid) || type.is(TypeId::kDate) ||
-         type.is(TypeId::kTimestamp) || type.is(TypeId::kTimestampTz);
+  return is_integer(type) || type.is(TypeId::boolean) || type.is(TypeId::oid) || type.is(TypeId::date) ||
+         type.is(TypeId::timestamp) || type.is(TypeId::timestamp_tz);
 }
 
 }  // namespace spillway::sql

@@ -5,17 +5,17 @@
 namespace spillway::sql {
 namespace {
 
-constexpr int64_t kFirstDate = -2'451'545;             // 4714-11-24 BC.
-constexpr int64_t kEndOfDates = 2'145'031'949;         // 5874898-01-01.
-constexpr int64_t kEndOfTimestampDates = 106'751'983;  // 294277-01-01.
+constexpr int64_t first_date = -2'451'545;               // 4714-11-24 BC.
+constexpr int64_t end_of_dates = 2'145'031'949;          // 5874898-01-01.
+constexpr int64_t end_of_timestamp_dates = 106'751'983;  // 294277-01-01.
 
 // Moves the calendar day and leaves the time on the clock alone.
 template <typename Move>
 int64_t move_day(int64_t timestamp, const TimeZone& zone, Move move) {
   const int64_t local = zone.to_local(timestamp);
-  const int64_t date = move(floor_divide(local, kMicrosPerDay));
+  const int64_t date = move(floor_divide(local, micros_per_day));
   return instant_of_timestamp(
-      checked_timestamp(Int128{date} * kMicrosPerDay + floor_modulo(local, kMicrosPerDay)), zone);
+      checked_timestamp(Int128{date} * micros_per_day + floor_modulo(local, micros_per_day)), zone);
 }
 
 int64_t add_months(int64_t date, int32_t months) {
@@ -27,13 +27,13 @@ int64_t add_months(int64_t date, int32_t months) {
 }  // namespace
 
 int64_t checked_date(int64_t date) {
-  if (date < kFirstDate || date >= kEndOfDates) fail(sqlstate::kDatetimeFieldOverflow, "date out of range");
+  if (date < first_date || date >= end_of_dates) fail(sqlstate::datetime_field_overflow, "date out of range");
   return date;
 }
 
 int64_t checked_timestamp(Int128 timestamp) {
-  if (timestamp < kFirstDate * kMicrosPerDay || timestamp >= kEndOfTimestampDates * kMicrosPerDay) {
-    fail(sqlstate::kDatetimeFieldOverflow, "timestamp out of range");
+  if (timestamp < first_date * micros_per_day || timestamp >= end_of_timestamp_dates * micros_per_day) {
+    fail(sqlstate::datetime_field_overflow, "timestamp out of range");
   }
   return static_cast<int64_t>(timestamp);
 }
@@ -47,13 +47,13 @@ int64_t instant_of_timestamp(int64_t local, const TimeZone& zone) {
 }
 
 int64_t start_of_date(int64_t date, const TimeZone& zone) {
-  if (!is_finite_date(date)) return date > 0 ? kInfiniteTimestamp : ~kInfiniteTimestamp;
-  return instant_of_timestamp(checked_timestamp(Int128{date} * kMicrosPerDay), zone);
+  if (!is_finite_date(date)) return date > 0 ? infinite_timestamp : ~infinite_timestamp;
+  return instant_of_timestamp(checked_timestamp(Int128{date} * micros_per_day), zone);
 }
 
 int64_t date_of_timestamp(int64_t timestamp, const TimeZone& zone) {
-  if (!is_finite_timestamp(timestamp)) return timestamp > 0 ? kInfiniteDate : ~kInfiniteDate;
-  return floor_divide(zone.to_local(timestamp), kMicrosPerDay);
+  if (!is_finite_timestamp(timestamp)) return timestamp > 0 ? infinite_date : ~infinite_date;
+  return floor_divide(zone.to_local(timestamp), micros_per_day);
 }
 
 int64_t add_interval(int64_t timestamp, const Interval& interval, const TimeZone& zone) {
@@ -74,10 +74,10 @@ int64_t round_timestamp(int64_t timestamp, int decimals) {
 
 Interval timestamp_difference(int64_t later, int64_t earlier) {
   if (!is_finite_timestamp(later) || !is_finite_timestamp(earlier)) {
-    fail(sqlstate::kDatetimeFieldOverflow, "cannot subtract infinite timestamps");
+    fail(sqlstate::datetime_field_overflow, "cannot subtract infinite timestamps");
   }
   const int64_t micros = subtract(Interval{.micros = later}, Interval{.micros = earlier}).micros;
-  return {.micros = micros % kMicrosPerDay, .days = static_cast<int32_t>(micros / kMicrosPerDay)};
+  return {.micros = micros % micros_per_day, .days = static_cast<int32_t>(micros / micros_per_day)};
 }
 
 }  // namespace spillway::sql

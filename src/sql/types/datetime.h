@@ -14,12 +14,12 @@
 
 namespace spillway::sql {
 
-inline constexpr int64_t kInfiniteDate = std::numeric_limits<int32_t>::max();
-inline constexpr int64_t kInfiniteTimestamp = std::numeric_limits<int64_t>::max();
+inline constexpr int64_t infinite_date = std::numeric_limits<int32_t>::max();
+inline constexpr int64_t infinite_timestamp = std::numeric_limits<int64_t>::max();
 
-constexpr bool is_finite_date(int64_t date) { return date != kInfiniteDate && date != ~kInfiniteDate; }
+constexpr bool is_finite_date(int64_t date) { return date != infinite_date && date != ~infinite_date; }
 constexpr bool is_finite_timestamp(int64_t timestamp) {
-  return timestamp != kInfiniteTimestamp && timestamp != ~kInfiniteTimestamp;
+  return timestamp != infinite_timestamp && timestamp != ~infinite_timestamp;
 }
 
 constexpr int64_t floor_divide(int64_t dividend, int64_t positive_divisor) {

@@ -16,23 +16,23 @@ struct Moment {
 
   bool is_finite() const { return is_finite_date(date); }
   int64_t local() const {
-    return is_finite() ? checked_timestamp(Int128{date} * kMicrosPerDay + clock_micros)
+    return is_finite() ? checked_timestamp(Int128{date} * micros_per_day + clock_micros)
                        : start_of_date(date, {});
   }
 };
 
 std::optional<Moment> moment_named(std::string_view word, const TimeContext& time) {
-  if (equals_ignoring_case(word, "infinity")) return Moment{.date = kInfiniteDate};
-  if (equals_ignoring_case(word, "-infinity")) return Moment{.date = ~kInfiniteDate};
+  if (equals_ignoring_case(word, "infinity")) return Moment{.date = infinite_date};
+  if (equals_ignoring_case(word, "-infinity")) return Moment{.date = ~infinite_date};
   if (equals_ignoring_case(word, "epoch"))
     return Moment{.date = date_of(absl::CivilDay(1970)), .zone = TimeZone()};
   const int64_t now = time.zone.to_local(time.transaction_start);
-  const int64_t today = floor_divide(now, kMicrosPerDay);
+  const int64_t today = floor_divide(now, micros_per_day);
   if (equals_ignoring_case(word, "today")) return Moment{.date = today};
   if (equals_ignoring_case(word, "tomorrow")) return Moment{.date = today + 1};
   if (equals_ignoring_case(word, "yesterday")) return Moment{.date = today - 1};
   if (!equals_ignoring_case(word, "now")) return std::nullopt;
-  return Moment{today, floor_modulo(now, kMicrosPerDay),
+  return Moment{today, floor_modulo(now, micros_per_day),
                 TimeZone::fixed(time.zone.seconds_east_at(time.transaction_start))};
 }
 
@@ -77,9 +77,9 @@ class MomentParser {
     if (scanner_.peek() == '.') other_notation();
     const int64_t seconds = scanner_.peek() == ':' ? read_field_after(':') : 0;
     if (hours > 24 || minutes > 59 || seconds > 60) overflow();
-    moment_.clock_micros = hours * kMicrosPerHour + minutes * kMicrosPerMinute + seconds * kMicrosPerSecond +
-                           std::llrint(scanner_.fraction() * kMicrosPerSecond);
-    if (moment_.clock_micros > kMicrosPerDay) overflow();
+    moment_.clock_micros = hours * micros_per_hour + minutes * micros_per_minute +
+                           seconds * micros_per_second + std::llrint(scanner_.fraction() * micros_per_second);
+    if (moment_.clock_micros > micros_per_day) overflow();
   }
 
   int64_t read_field_after(char separator) {
@@ -100,7 +100,7 @@ class MomentParser {
       set_zone(TimeZone());
     } else if (word.find('/') != std::string_view::npos) {
       const std::optional<TimeZone> zone = TimeZone::find(word);
-      if (!zone) fail(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", word);
+      if (!zone) fail(sqlstate::invalid_parameter_value, "time zone \"{}\" not recognized", word);
       set_zone(*zone);
     } else {
       other_notation();
@@ -121,7 +121,7 @@ class MomentParser {
     }
     const int64_t seconds = scanner_.peek() == ':' ? read_field_after(':') : 0;
     if (hours > 15 || minutes > 59 || seconds > 59) {
-      fail(sqlstate::kInvalidTimeZoneDisplacement, "time zone displacement out of range: \"{}\"", text_);
+      fail(sqlstate::invalid_time_zone_displacement, "time zone displacement out of range: \"{}\"", text_);
     }
     return TimeZone::fixed(static_cast<int32_t>(sign * (hours * 3600 + minutes * 60 + seconds)));
   }
@@ -139,11 +139,11 @@ class MomentParser {
   }
 
   [[noreturn]] void reject() const {
-    fail(sqlstate::kInvalidDatetimeFormat, "invalid input syntax for type {}: \"{}\"", type_name_, text_);
+    fail(sqlstate::invalid_datetime_format, "invalid input syntax for type {}: \"{}\"", type_name_, text_);
   }
 
   [[noreturn]] void overflow() const {
-    fail(sqlstate::kDatetimeFieldOverflow, "date/time field value out of range: \"{}\"", text_);
+    fail(sqlstate::datetime_field_overflow, "date/time field value out of range: \"{}\"", text_);
   }
 
   [[noreturn]] void other_notation() const {

@@ -10,12 +10,12 @@
 
 namespace spillway::sql {
 
-inline constexpr int64_t kMicrosPerSecond = 1'000'000;
-inline constexpr int64_t kMicrosPerMinute = 60 * kMicrosPerSecond;
-inline constexpr int64_t kMicrosPerHour = 60 * kMicrosPerMinute;
-inline constexpr int64_t kMicrosPerDay = 24 * kMicrosPerHour;
-inline constexpr int kDaysPerMonth = 30;
-inline constexpr int kMonthsPerYear = 12;
+inline constexpr int64_t micros_per_second = 1'000'000;
+inline constexpr int64_t micros_per_minute = 60 * micros_per_second;
+inline constexpr int64_t micros_per_hour = 60 * micros_per_minute;
+inline constexpr int64_t micros_per_day = 24 * micros_per_hour;
+inline constexpr int days_per_month = 30;
+inline constexpr int months_per_year = 12;
 
 struct Interval {
   int64_t micros = 0;
@@ -23,7 +23,7 @@ struct Interval {
   int32_t months = 0;
 
   // Intervals are ordered, and equal, by this number.
-  Int128 span_micros() const { return (Int128{months} * kDaysPerMonth + days) * kMicrosPerDay + micros; }
+  Int128 span_micros() const { return (Int128{months} * days_per_month + days) * micros_per_day + micros; }
 };
 
 Interval parse_interval(std::string_view text);

@@ -26,7 +26,7 @@ class IntervalParser {
     if (units_seen_ == 0) reject();
     if (micros_ != static_cast<int64_t>(micros_) || days_ != static_cast<int32_t>(days_)) overflow();
     if (months_ != static_cast<int32_t>(months_))
-      fail(sqlstate::kDatetimeFieldOverflow, "interval out of range");
+      fail(sqlstate::datetime_field_overflow, "interval out of range");
     return {static_cast<int64_t>(micros_), static_cast<int32_t>(days_), static_cast<int32_t>(months_)};
   }
 
@@ -54,10 +54,10 @@ class IntervalParser {
     if (amount.fraction == 0 && scanner_.skip(':')) return read_clock(amount);
     if (amount.fraction == 0 && scanner_.skip('-')) return read_years_and_months(amount);
     skip_separators();
-    if (scanner_.done()) return add(amount, kSecond);
-    if (!is_letter(scanner_.peek())) return add(amount, kDay);
+    if (scanner_.done()) return add(amount, second);
+    if (!is_letter(scanner_.peek())) return add(amount, day);
     const std::optional<TimeUnit> unit = time_unit_named(scanner_.letters());
-    if (!unit || unit == kQuarter) reject();
+    if (!unit || unit == quarter) reject();
     add(amount, *unit);
   }
 
@@ -74,19 +74,19 @@ class IntervalParser {
       seconds.fraction = scanner_.fraction();
     }
     if (minutes.whole > 59 || seconds.whole > 60) overflow();
-    add(hours, kHour);
-    add(minutes, kMinute);
-    add(seconds, kSecond);
+    add(hours, hour);
+    add(minutes, minute);
+    add(seconds, second);
     if (seconds.fraction == 0) note_fractions_of_second();
   }
 
   void read_years_and_months(const Amount& years) {
     const int64_t months = saturated_value(scanner_.digits());
     // PostgreSQL reads from the right, so it trips over the era of a date before its month.
-    if (months >= kMonthsPerYear && !is_letter(text_.back())) overflow();
-    if (months >= kMonthsPerYear || scanner_.peek() == '-') reject();
-    months_ += Int128{years.whole} * years.sign * kMonthsPerYear;
-    add({years.sign, months, 0}, kMonth);
+    if (months >= months_per_year && !is_letter(text_.back())) overflow();
+    if (months >= months_per_year || scanner_.peek() == '-') reject();
+    months_ += Int128{years.whole} * years.sign * months_per_year;
+    add({years.sign, months, 0}, month);
   }
 
   void read_iso_8601() {
@@ -101,8 +101,8 @@ class IntervalParser {
       if (found == std::string_view::npos) unsupported("this form of ISO 8601 interval");
       scanner_.take(1);
       units_seen_ = 0;  // This notation may repeat a unit.
-      add(amount, in_time ? std::array{kHour, kMinute, kSecond}[found]
-                          : std::array{kYear, kMonth, kWeek, kDay}[found]);
+      add(amount,
+          in_time ? std::array{hour, minute, second}[found] : std::array{year, month, week, day}[found]);
     }
   }
 
@@ -116,22 +116,22 @@ class IntervalParser {
 
   void add(const Amount& amount, TimeUnit unit) {
     note(unit);
-    if (unit == kSecond && amount.fraction != 0) note_fractions_of_second();
+    if (unit == second && amount.fraction != 0) note_fractions_of_second();
     const Int128 whole = Int128{amount.whole} * amount.sign;
     const double fraction = amount.fraction * amount.sign;
-    if (unit <= kHour) {
+    if (unit <= hour) {
       micros_ += whole * micros_in(unit);
       add_micros(fraction * static_cast<double>(micros_in(unit)));
       return;
     }
     if (whole != static_cast<int32_t>(whole)) overflow();
-    if (unit <= kWeek) {
-      const int days = unit == kWeek ? 7 : 1;
+    if (unit <= week) {
+      const int days = unit == week ? 7 : 1;
       days_ += whole * days;
       add_days(fraction * days);
-    } else if (unit == kMonth) {
+    } else if (unit == month) {
       months_ += whole;
-      add_days(fraction * kDaysPerMonth);
+      add_days(fraction * days_per_month);
     } else {
       months_ += whole * months_in(unit) + std::llrint(fraction * months_in(unit));
     }
@@ -139,7 +139,7 @@ class IntervalParser {
 
   void add_days(double days) {
     days_ += static_cast<int64_t>(days);
-    add_micros((days - std::trunc(days)) * kMicrosPerDay);
+    add_micros((days - std::trunc(days)) * micros_per_day);
   }
 
   void add_micros(double micros) {
@@ -154,8 +154,8 @@ class IntervalParser {
   }
 
   void note_fractions_of_second() {
-    note(kMillisecond);
-    note(kMicrosecond);
+    note(millisecond);
+    note(microsecond);
   }
 
   void skip_separators() {
@@ -166,11 +166,11 @@ class IntervalParser {
   }
 
   [[noreturn]] void reject() const {
-    fail(sqlstate::kInvalidDatetimeFormat, "invalid input syntax for type interval: \"{}\"", text_);
+    fail(sqlstate::invalid_datetime_format, "invalid input syntax for type interval: \"{}\"", text_);
   }
 
   [[noreturn]] void overflow() const {
-    fail(sqlstate::kIntervalFieldOverflow, "interval field value out of range: \"{}\"", text_);
+    fail(sqlstate::interval_field_overflow, "interval field value out of range: \"{}\"", text_);
   }
 
   std::string_view text_;
@@ -198,8 +198,8 @@ void append_interval(const Interval& interval, std::string& out) {
     begin_part(amount < 0);
     fmt::format_to(std::back_inserter(out), "{} {}{}", amount, unit, amount == 1 ? "" : "s");
   };
-  append_part(interval.months / kMonthsPerYear, "year");
-  append_part(interval.months % kMonthsPerYear, "mon");
+  append_part(interval.months / months_per_year, "year");
+  append_part(interval.months % months_per_year, "mon");
   append_part(interval.days, "day");
   if (interval.micros == 0 && out.size() > start) return;
   begin_part(interval.micros < 0);

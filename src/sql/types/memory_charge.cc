@@ -14,9 +14,9 @@ std::atomic<size_t> charged_bytes = 0;
 MemoryCharge::MemoryCharge(size_t bytes) : bytes_(bytes) {
   size_t before = charged_bytes.load();
   do {
-    if (bytes > kLimitBytes - before) {
-      fail(sqlstate::kOutOfMemory, "statements may use {} bytes of memory together, and {} more do not fit",
-           kLimitBytes, bytes);
+    if (bytes > limit_bytes - before) {
+      fail(sqlstate::out_of_memory, "statements may use {} bytes of memory together, and {} more do not fit",
+           limit_bytes, bytes);
     }
   } while (!charged_bytes.compare_exchange_weak(before, before + bytes));
 }

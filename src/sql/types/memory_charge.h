@@ -1,6 +1,6 @@
 // MemoryCharge counts memory that statements use for parsing, plans and values against one bound.
 // The bound belongs to the process, as the heap does. Any thread may make a charge.
-//   M1. All live charges together stay within kLimitBytes. One that would not fails with 53200.
+//   M1. All live charges together stay within limit_bytes. One that would not fails with 53200.
 #pragma once
 
 #include <cstddef>
@@ -10,7 +10,7 @@ namespace spillway::sql {
 
 class MemoryCharge {
  public:
-  static constexpr size_t kLimitBytes = size_t{256} << 20;
+  static constexpr size_t limit_bytes = size_t{256} << 20;
 
   MemoryCharge() = default;
   explicit MemoryCharge(size_t bytes);

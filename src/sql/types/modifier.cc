@@ -12,8 +12,8 @@ namespace {
 // Spaces beyond the limit are dropped in silence, as the standard demands.
 std::string_view limit_length(Type type, std::string_view text, Excess excess) {
   const std::string_view kept = first_characters(text, maximum_length(type));
-  if (excess == Excess::kRefuse && kept.size() < text.size() && without_padding(text).size() > kept.size()) {
-    fail(sqlstate::kStringDataRightTruncation, "value too long for type {}", to_string(type));
+  if (excess == Excess::refuse && kept.size() < text.size() && without_padding(text).size() > kept.size()) {
+    fail(sqlstate::string_data_right_truncation, "value too long for type {}", to_string(type));
   }
   return kept;
 }
@@ -29,13 +29,13 @@ std::string_view pad(std::string_view text, size_t characters, Arena& arena) {
 }  // namespace
 
 Value apply_modifier(Type type, Value value, Excess excess, Arena& arena) {
-  if (type.modifier == Type::kNoModifier) return value;
+  if (type.modifier == Type::no_modifier) return value;
   switch (type.id) {
-    case TypeId::kVarchar:
+    case TypeId::varchar:
       return Value::of_bytes(limit_length(type, value.bytes(), excess));
-    case TypeId::kChar:
+    case TypeId::bpchar:
       return Value::of_bytes(pad(limit_length(type, value.bytes(), excess), maximum_length(type), arena));
-    case TypeId::kNumeric:
+    case TypeId::numeric:
       return Value::of_numeric(constrain(value.numeric(), numeric_precision(type), numeric_scale(type)),
                                arena);
     default:
@@ -44,7 +44,7 @@ Value apply_modifier(Type type, Value value, Excess excess, Arena& arena) {
 }
 
 void integer_out_of_range(TypeId integer_type) {
-  fail(sqlstate::kNumericValueOutOfRange, "{} out of range", to_string(integer_type));
+  fail(sqlstate::numeric_value_out_of_range, "{} out of range", to_string(integer_type));
 }
 
 }  // namespace spillway::sql

@@ -8,13 +8,13 @@
 namespace spillway::sql {
 
 // A string that is too long is cut by an explicit cast, and refused anywhere else.
-enum class Excess : uint8_t { kRefuse, kCut };
+enum class Excess : uint8_t { refuse, cut };
 
 Value apply_modifier(Type type, Value value, Excess excess, Arena& arena);
 
 constexpr bool is_in_range(TypeId integer_type, int64_t number) {
-  if (integer_type == TypeId::kInt2) return number == static_cast<int16_t>(number);
-  return integer_type != TypeId::kInt4 || number == static_cast<int32_t>(number);
+  if (integer_type == TypeId::int2) return number == static_cast<int16_t>(number);
+  return integer_type != TypeId::int4 || number == static_cast<int32_t>(number);
 }
 
 [[noreturn]] void integer_out_of_range(TypeId integer_type);

@@ -15,7 +15,7 @@ class NetworkReader {
   explicit NetworkReader(std::string_view bytes) : rest_(bytes) {}
 
   std::string_view take(size_t count) {
-    if (count > rest_.size()) fail(sqlstate::kProtocolViolation, "insufficient data left in message");
+    if (count > rest_.size()) fail(sqlstate::protocol_violation, "insufficient data left in message");
     const std::string_view taken = rest_.substr(0, count);
     rest_.remove_prefix(count);
     return taken;
@@ -29,7 +29,7 @@ class NetworkReader {
   }
 
   void expect_end() const {
-    if (!rest_.empty()) fail(sqlstate::kInvalidBinaryRepresentation, "incorrect binary data format");
+    if (!rest_.empty()) fail(sqlstate::invalid_binary_representation, "incorrect binary data format");
   }
 
  private:

@@ -13,19 +13,19 @@ namespace {
 using Wide =
     boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>, boost::multiprecision::et_off>;
 
-constexpr auto kPowersOfTen = [] {
-  std::array<Int128, Numeric::kMaxDigits + 1> powers{1};
+constexpr auto powers_of_ten = [] {
+  std::array<Int128, Numeric::max_digits + 1> powers{1};
   for (size_t exponent = 1; exponent < powers.size(); ++exponent)
     powers[exponent] = powers[exponent - 1] * 10;
   return powers;
 }();
-constexpr Int128 kLimit = kPowersOfTen.back();
+constexpr Int128 limit = powers_of_ten.back();
 
 Int128 magnitude(Int128 number) { return number < 0 ? -number : number; }
 
 template <typename Integer>
 Numeric checked(const Integer& coefficient, int scale) {
-  if (coefficient >= kLimit || coefficient <= -kLimit || scale > Numeric::kMaxScale) numeric_overflow();
+  if (coefficient >= limit || coefficient <= -limit || scale > Numeric::max_scale) numeric_overflow();
   return {static_cast<Int128>(coefficient), scale};
 }
 
@@ -34,10 +34,10 @@ Numeric checked(const Integer& coefficient, int scale) {
 template <typename Operation>
 auto with_shifted(Int128 left, int left_shift, Int128 right, int right_shift, Operation operation) {
   const auto fits = [](Int128 number, int shift) {
-    return shift < Numeric::kMaxDigits && magnitude(number) < kPowersOfTen[Numeric::kMaxDigits - 1 - shift];
+    return shift < Numeric::max_digits && magnitude(number) < powers_of_ten[Numeric::max_digits - 1 - shift];
   };
   if (fits(left, left_shift) && fits(right, right_shift)) {
-    return operation(left * kPowersOfTen[left_shift], right * kPowersOfTen[right_shift]);
+    return operation(left * powers_of_ten[left_shift], right * powers_of_ten[right_shift]);
   }
   return operation(Wide(left) * pow(Wide(10), left_shift), Wide(right) * pow(Wide(10), right_shift));
 }
@@ -56,9 +56,9 @@ Integer rounded_quotient(const Integer& dividend, const Integer& divisor, Roundi
   if (remainder == 0) return quotient;
   const bool negative = (dividend < 0) != (divisor < 0);
   const auto absolute = [](const Integer& number) { return number < 0 ? -number : number; };
-  const bool away = rounding == Rounding::kHalfAwayFromZero
+  const bool away = rounding == Rounding::half_away_from_zero
                         ? 2 * absolute(remainder) >= absolute(divisor)
-                        : rounding == (negative ? Rounding::kDown : Rounding::kUp);
+                        : rounding == (negative ? Rounding::down : Rounding::up);
   return away ? quotient + (negative ? -1 : 1) : quotient;
 }
 
@@ -74,34 +74,34 @@ LeadingGroup leading_group(const Numeric& number) {
   const int weight = exponent >> 2;
   const int shift = number.scale + 4 * weight;
   const Int128 size = magnitude(number.coefficient);
-  return {weight, shift >= 0 ? size / kPowersOfTen[shift] : size * kPowersOfTen[-shift]};
+  return {weight, shift >= 0 ? size / powers_of_ten[shift] : size * powers_of_ten[-shift]};
 }
 
 int quotient_scale(const Numeric& left, const Numeric& right) {
-  constexpr int kLeastSignificantDigits = 16;
+  constexpr int least_significant_digits = 16;
   const LeadingGroup dividend = leading_group(left);
   const LeadingGroup divisor = leading_group(right);
   const int weight = dividend.weight - divisor.weight - (dividend.digits <= divisor.digits ? 1 : 0);
-  return std::min(std::max({kLeastSignificantDigits - 4 * weight, left.scale, right.scale}),
-                  Numeric::kMaxScale);
+  return std::min(std::max({least_significant_digits - 4 * weight, left.scale, right.scale}),
+                  Numeric::max_scale);
 }
 
 void check_divisor(const Numeric& divisor) {
-  if (divisor.coefficient == 0) fail(sqlstate::kDivisionByZero, "division by zero");
+  if (divisor.coefficient == 0) fail(sqlstate::division_by_zero, "division by zero");
 }
 
 }  // namespace
 
 void numeric_overflow() {
-  fail(sqlstate::kNumericValueOutOfRange, "value overflows numeric format, which holds {} digits",
-       Numeric::kMaxDigits);
+  fail(sqlstate::numeric_value_out_of_range, "value overflows numeric format, which holds {} digits",
+       Numeric::max_digits);
 }
 
-Int128 power_of_ten(int exponent) { return kPowersOfTen[exponent]; }
+Int128 power_of_ten(int exponent) { return powers_of_ten[exponent]; }
 
 int digit_count(Int128 coefficient) {
-  return static_cast<int>(std::ranges::upper_bound(kPowersOfTen, magnitude(coefficient)) -
-                          kPowersOfTen.begin());
+  return static_cast<int>(std::ranges::upper_bound(powers_of_ten, magnitude(coefficient)) -
+                          powers_of_ten.begin());
 }
 
 Numeric add(const Numeric& left, const Numeric& right) {
@@ -129,7 +129,7 @@ Numeric divide(const Numeric& left, const Numeric& right) {
   const int scale = quotient_scale(left, right);
   return with_shifted(left.coefficient, scale - left.scale + right.scale, right.coefficient, 0,
                       [&](const auto& dividend, const auto& divisor) {
-                        return checked(rounded_quotient(dividend, divisor, Rounding::kHalfAwayFromZero),
+                        return checked(rounded_quotient(dividend, divisor, Rounding::half_away_from_zero),
                                        scale);
                       });
 }
@@ -167,8 +167,8 @@ Numeric rescale(const Numeric& number, int scale, Rounding rounding) {
 
 Numeric constrain(const Numeric& number, int precision, int scale) {
   const Numeric rounded = rescale(number, scale);
-  if (magnitude(rounded.coefficient) < kPowersOfTen[precision]) return rounded;
-  SqlError error(sqlstate::kNumericValueOutOfRange, "numeric field overflow");
+  if (magnitude(rounded.coefficient) < powers_of_ten[precision]) return rounded;
+  SqlError error(sqlstate::numeric_value_out_of_range, "numeric field overflow");
   error.detail = fmt::format("With precision {} and scale {}, a value must round to less than 10^{} in size.",
                              precision, scale, precision - scale);
   throw error;

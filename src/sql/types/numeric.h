@@ -14,14 +14,14 @@ __extension__ using Int128 = __int128;
 
 // The number coefficient / 10^scale. The scale shows in the output: 1.5 and 1.50 differ in it.
 struct Numeric {
-  static constexpr int kMaxDigits = 38;
-  static constexpr int kMaxScale = 1000;
+  static constexpr int max_digits = 38;
+  static constexpr int max_scale = 1000;
 
   Int128 coefficient = 0;
   int scale = 0;
 };
 
-enum class Rounding : uint8_t { kHalfAwayFromZero, kTowardZero, kDown, kUp };
+enum class Rounding : uint8_t { half_away_from_zero, toward_zero, down, up };
 
 // Given a scale, this rounds as it reads, so that the text may hold any number of decimals.
 Numeric parse_numeric(std::string_view text, std::optional<int> scale = std::nullopt);
@@ -38,7 +38,7 @@ Numeric modulo(const Numeric& left, const Numeric& right);
 int compare(const Numeric& left, const Numeric& right);
 
 // A negative scale rounds to tens, hundreds and so on.
-Numeric rescale(const Numeric& number, int scale, Rounding rounding = Rounding::kHalfAwayFromZero);
+Numeric rescale(const Numeric& number, int scale, Rounding rounding = Rounding::half_away_from_zero);
 // Makes it fit numeric(precision, scale), or fails.
 Numeric constrain(const Numeric& number, int precision, int scale);
 // Drops trailing zero decimals, so that equal numbers become identical.
@@ -48,6 +48,6 @@ Numeric trim_scale(Numeric number);
 
 std::optional<int64_t> round_to_int64(const Numeric& number);
 int digit_count(Int128 coefficient);
-Int128 power_of_ten(int exponent);  // From 0 to kMaxDigits.
+Int128 power_of_ten(int exponent);  // From 0 to max_digits.
 
 }  // namespace spillway::sql

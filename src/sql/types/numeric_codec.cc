@@ -9,11 +9,11 @@ namespace spillway::sql {
 namespace {
 
 // The binary form counts in groups of four decimal digits.
-constexpr int kGroupDigits = 4;
-constexpr uint16_t kPositiveSign = 0x0000;
-constexpr uint16_t kNegativeSign = 0x4000;
-constexpr uint16_t kSpecialSigns = 0xc000;
-constexpr uint16_t kLargestBinaryScale = 0x3fff;
+constexpr int group_digits = 4;
+constexpr uint16_t positive_sign = 0x0000;
+constexpr uint16_t negative_sign = 0x4000;
+constexpr uint16_t special_signs = 0xc000;
+constexpr uint16_t largest_binary_scale = 0x3fff;
 
 [[noreturn]] void reject_special_value() { unsupported("a numeric that is NaN or infinite"); }
 
@@ -23,13 +23,13 @@ constexpr uint16_t kLargestBinaryScale = 0x3fff;
   for (const std::string_view special : {"nan", "inf", "infinity"}) {
     if (equals_ignoring_case(scanner.rest(), special)) reject_special_value();
   }
-  fail(sqlstate::kInvalidTextRepresentation, "invalid input syntax for type numeric: \"{}\"", text);
+  fail(sqlstate::invalid_text_representation, "invalid input syntax for type numeric: \"{}\"", text);
 }
 
 // The number whole.decimals times 10^exponent, rounded to `scale`.
 Numeric assemble(int sign, std::string_view whole, std::string_view decimals, int64_t exponent,
                  int64_t scale) {
-  if (scale > Numeric::kMaxScale) numeric_overflow();
+  if (scale > Numeric::max_scale) numeric_overflow();
   const auto written = static_cast<int64_t>(whole.size() + decimals.size());
   const auto digit_at = [&](int64_t position) {
     if (position < 0 || position >= written) return 0;
@@ -37,13 +37,13 @@ Numeric assemble(int sign, std::string_view whole, std::string_view decimals, in
     return (index < whole.size() ? whole[index] : decimals[index - whole.size()]) - '0';
   };
   const int64_t kept = static_cast<int64_t>(whole.size()) + exponent + scale;
-  const Int128 largest_to_extend = power_of_ten(Numeric::kMaxDigits - 1) - 1;
+  const Int128 largest_to_extend = power_of_ten(Numeric::max_digits - 1) - 1;
   Int128 coefficient = 0;
   for (int64_t position = 0; position < kept && (position < written || coefficient != 0); ++position) {
     if (coefficient > largest_to_extend) numeric_overflow();
     coefficient = coefficient * 10 + digit_at(position);
   }
-  if (digit_at(kept) >= 5 && ++coefficient == power_of_ten(Numeric::kMaxDigits)) numeric_overflow();
+  if (digit_at(kept) >= 5 && ++coefficient == power_of_ten(Numeric::max_digits)) numeric_overflow();
   return {sign * coefficient, static_cast<int>(scale)};
 }
 
@@ -86,40 +86,40 @@ Numeric parse_binary_numeric(std::string_view bytes, std::optional<int> scale) {
   const auto weight = reader.read<int16_t>();
   const auto sign = reader.read<uint16_t>();
   const auto sent_scale = reader.read<uint16_t>();
-  if ((sign & kSpecialSigns) == kSpecialSigns) reject_special_value();
-  if ((sign != kPositiveSign && sign != kNegativeSign) || sent_scale > kLargestBinaryScale) {
-    fail(sqlstate::kInvalidBinaryRepresentation, "invalid sign or scale in external \"numeric\" value");
+  if ((sign & special_signs) == special_signs) reject_special_value();
+  if ((sign != positive_sign && sign != negative_sign) || sent_scale > largest_binary_scale) {
+    fail(sqlstate::invalid_binary_representation, "invalid sign or scale in external \"numeric\" value");
   }
   std::string digits;
   for (int group = 0; group < groups; ++group) {
     const auto value = reader.read<uint16_t>();
     if (value > 9999)
-      fail(sqlstate::kInvalidBinaryRepresentation, "invalid digit in external \"numeric\" value");
+      fail(sqlstate::invalid_binary_representation, "invalid digit in external \"numeric\" value");
     fmt::format_to(std::back_inserter(digits), "{:04}", value);
   }
   reader.expect_end();
-  const int exponent = (weight + 1) * kGroupDigits;
+  const int exponent = (weight + 1) * group_digits;
   // Digits beyond the scale that was sent do not count, not even for rounding.
   digits.resize(std::min<size_t>(digits.size(), std::max(exponent + sent_scale, 0)));
-  return assemble(sign == kNegativeSign ? -1 : 1, "", digits, exponent, scale.value_or(sent_scale));
+  return assemble(sign == negative_sign ? -1 : 1, "", digits, exponent, scale.value_or(sent_scale));
 }
 
 void append_binary_numeric(const Numeric& number, std::string& out) {
   std::string digits = padded_digits(number);
   const int whole_digits = static_cast<int>(digits.size()) - number.scale;
-  digits.insert(0, -whole_digits & (kGroupDigits - 1), '0');
-  digits.append(-number.scale & (kGroupDigits - 1), '0');
-  int weight = (whole_digits - 1) / kGroupDigits;
+  digits.insert(0, -whole_digits & (group_digits - 1), '0');
+  digits.append(-number.scale & (group_digits - 1), '0');
+  int weight = (whole_digits - 1) / group_digits;
   std::string_view groups = digits;
-  for (; groups.starts_with("0000"); --weight) groups.remove_prefix(kGroupDigits);
-  while (groups.ends_with("0000")) groups.remove_suffix(kGroupDigits);
+  for (; groups.starts_with("0000"); --weight) groups.remove_prefix(group_digits);
+  while (groups.ends_with("0000")) groups.remove_suffix(group_digits);
 
-  append_network<uint16_t>(groups.size() / kGroupDigits, out);
+  append_network<uint16_t>(groups.size() / group_digits, out);
   append_network<int16_t>(static_cast<int16_t>(groups.empty() ? 0 : weight), out);
-  append_network<uint16_t>(number.coefficient < 0 ? kNegativeSign : kPositiveSign, out);
+  append_network<uint16_t>(number.coefficient < 0 ? negative_sign : positive_sign, out);
   append_network<uint16_t>(number.scale, out);
-  for (; !groups.empty(); groups.remove_prefix(kGroupDigits)) {
-    append_network<uint16_t>(saturated_value(groups.substr(0, kGroupDigits)), out);
+  for (; !groups.empty(); groups.remove_prefix(group_digits)) {
+    append_network<uint16_t>(saturated_value(groups.substr(0, group_digits)), out);
   }
 }
 

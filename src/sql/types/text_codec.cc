@@ -18,12 +18,13 @@ using enum TypeId;
 
 [[noreturn]] void reject(TypeId id, std::string_view text) {
   check_utf8(text);
-  fail(sqlstate::kInvalidTextRepresentation, "invalid input syntax for type {}: \"{}\"", to_string(id), text);
+  fail(sqlstate::invalid_text_representation, "invalid input syntax for type {}: \"{}\"", to_string(id),
+       text);
 }
 
 [[noreturn]] void reject_size(TypeId id, std::string_view text) {
   check_utf8(text);
-  fail(sqlstate::kNumericValueOutOfRange, "value \"{}\" is out of range for type {}", text, to_string(id));
+  fail(sqlstate::numeric_value_out_of_range, "value \"{}\" is out of range for type {}", text, to_string(id));
 }
 
 // from_chars takes a minus sign but no plus sign.
@@ -42,9 +43,9 @@ int64_t parse_integer(TypeId id, std::string_view text) {
 }
 
 int64_t parse_oid(std::string_view text) {
-  const int64_t number = parse_integer(kOid, text);
+  const int64_t number = parse_integer(oid, text);
   if (number != static_cast<uint32_t>(number) && number != static_cast<int32_t>(number))
-    reject_size(kOid, text);
+    reject_size(oid, text);
   return static_cast<uint32_t>(number);
 }
 
@@ -52,8 +53,8 @@ double parse_floating(std::string_view text) {
   const std::string_view digits = bare_number(text);
   double number = 0;
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
-  if (error == std::errc::result_out_of_range) reject_size(kFloat8, text);
-  if (error != std::errc() || end != digits.end()) reject(kFloat8, text);
+  if (error == std::errc::result_out_of_range) reject_size(float8, text);
+  if (error != std::errc() || end != digits.end()) reject(float8, text);
   return number;
 }
 
@@ -65,45 +66,45 @@ bool parse_boolean(std::string_view text) {
   };
   if (abbreviates("true") || abbreviates("yes") || abbreviates("on") || word == "1") return true;
   if (abbreviates("false") || abbreviates("no") || abbreviates("off") || word == "0") return false;
-  reject(kBool, text);
+  reject(boolean, text);
 }
 
 std::string_view clip_name(std::string_view text) {
-  size_t end = std::min<size_t>(text.size(), declared_size(kName) - 1);
+  size_t end = std::min<size_t>(text.size(), declared_size(name) - 1);
   while (end < text.size() && is_continuation_byte(text[end])) --end;
   return text.substr(0, end);
 }
 
 Value parse_unmodified(Type type, std::string_view text, const TimeContext& time, Arena& arena) {
   switch (type.id) {
-    case kOid:
+    case oid:
       return Value::of_integer(parse_oid(text));
-    case kBool:
+    case boolean:
       return Value::of_bool(parse_boolean(text));
-    case kFloat8:
+    case float8:
       return Value::of_floating(parse_floating(text));
-    case kNumeric:
-      if (type.modifier == Type::kNoModifier) return Value::of_numeric(parse_numeric(text), arena);
+    case numeric:
+      if (type.modifier == Type::no_modifier) return Value::of_numeric(parse_numeric(text), arena);
       return Value::of_numeric(parse_numeric(text, numeric_scale(type)), arena);
-    case kDate:
+    case date:
       return Value::of_integer(parse_date(text, time));
-    case kTimestamp:
+    case timestamp:
       return Value::of_integer(parse_timestamp(text, time));
-    case kTimestampTz:
+    case timestamp_tz:
       return Value::of_integer(parse_timestamp_with_zone(text, time));
-    case kInterval:
+    case interval:
       return Value::of_interval(parse_interval(text), arena);
-    case kBytea:
+    case bytea:
       return Value::of_bytes(parse_bytea(text, arena));
-    case kUuid:
+    case uuid:
       if (const std::optional<std::string_view> bytes = parse_uuid(text, arena))
         return Value::of_bytes(*bytes);
-      reject(kUuid, text);
-    case kSingleChar:
+      reject(uuid, text);
+    case single_char:
       if (!text.empty() && (text[0] == '\\' || (text[0] & 0x80) != 0))
         unsupported("a \"char\" that is not plain ASCII");
       return Value::of_bytes(text.substr(0, 1));
-    case kName:
+    case name:
       return Value::of_bytes(clip_name(text));
     default:
       return Value::of_bytes(text);
@@ -129,38 +130,38 @@ Value parse_text(Type type, std::string_view text, const TimeContext& time, Aren
   if (is_integer(type)) return Value::of_integer(parse_integer(type.id, text));
   check_utf8(text);
   if (type.is_array) return parse_text_array(type.element(), text, time, arena);
-  return apply_modifier(type, parse_unmodified(type, text, time, arena), Excess::kRefuse, arena);
+  return apply_modifier(type, parse_unmodified(type, text, time, arena), Excess::refuse, arena);
 }
 
 void append_text(Type type, Value value, const TimeZone& zone, std::string& out) {
   if (type.is_array) return append_text_array(type.element(), Array(value), zone, out);
   switch (type.id) {
-    case kInt2:
-    case kInt4:
-    case kInt8:
-    case kOid: {
+    case int2:
+    case int4:
+    case int8:
+    case oid: {
       const fmt::format_int digits(value.integer());
       out.append(digits.data(), digits.size());
       return;
     }
-    case kBool:
+    case boolean:
       return out.push_back(value.boolean() ? 't' : 'f');
-    case kFloat8:
+    case float8:
       return append_floating(value.floating(), out);
-    case kNumeric:
+    case numeric:
       return append_numeric(value.numeric(), out);
-    case kDate:
+    case date:
       return append_date(value.integer(), out);
-    case kTimestamp:
+    case timestamp:
       return append_timestamp(value.integer(), out);
-    case kTimestampTz:
+    case timestamp_tz:
       return append_timestamp_with_zone(value.integer(), zone, out);
-    case kInterval:
+    case interval:
       return append_interval(value.interval(), out);
-    case kBytea:
+    case bytea:
       out += "\\x";
       return append_hex(value.bytes(), out);
-    case kUuid:
+    case uuid:
       return append_uuid(value.bytes(), out);
     default:
       out += value.bytes();

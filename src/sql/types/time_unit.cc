@@ -14,16 +14,16 @@ struct UnitFacts {
 };
 
 // PostgreSQL looks only at a word's first ten letters.
-constexpr size_t kSignificantLetters = 10;
+constexpr size_t significant_letters = 10;
 
-constexpr auto kUnits = std::to_array<UnitFacts>({
+constexpr auto units = std::to_array<UnitFacts>({
     {1, {"microsecon", "us", "usec", "usecs", "usecond", "useconds"}},
     {1000, {"millisecon", "ms", "msec", "msecs", "msecond", "mseconds"}},
-    {kMicrosPerSecond, {"second", "seconds", "s", "sec", "secs"}},
-    {kMicrosPerMinute, {"minute", "minutes", "m", "min", "mins"}},
-    {kMicrosPerHour, {"hour", "hours", "h", "hr", "hrs"}},
-    {kMicrosPerDay, {"day", "days", "d"}},
-    {7 * kMicrosPerDay, {"week", "weeks", "w"}},
+    {micros_per_second, {"second", "seconds", "s", "sec", "secs"}},
+    {micros_per_minute, {"minute", "minutes", "m", "min", "mins"}},
+    {micros_per_hour, {"hour", "hours", "h", "hr", "hrs"}},
+    {micros_per_day, {"day", "days", "d"}},
+    {7 * micros_per_day, {"week", "weeks", "w"}},
     {1, {"month", "months", "mon", "mons"}},
     {3, {"quarter", "qtr"}},
     {12, {"year", "years", "y", "yr", "yrs"}},
@@ -36,16 +36,16 @@ constexpr auto kUnits = std::to_array<UnitFacts>({
 
 std::optional<TimeUnit> time_unit_named(std::string_view name) {
   if (name.empty()) return std::nullopt;
-  for (size_t unit = 0; unit < kUnits.size(); ++unit) {
-    for (const std::string_view spelling : kUnits[unit].spellings) {
-      if (equals_ignoring_case(name.substr(0, kSignificantLetters), spelling))
+  for (size_t unit = 0; unit < units.size(); ++unit) {
+    for (const std::string_view spelling : units[unit].spellings) {
+      if (equals_ignoring_case(name.substr(0, significant_letters), spelling))
         return static_cast<TimeUnit>(unit);
     }
   }
   return std::nullopt;
 }
 
-int64_t micros_in(TimeUnit unit) { return kUnits[static_cast<size_t>(unit)].size; }
-int32_t months_in(TimeUnit unit) { return static_cast<int32_t>(kUnits[static_cast<size_t>(unit)].size); }
+int64_t micros_in(TimeUnit unit) { return units[static_cast<size_t>(unit)].size; }
+int32_t months_in(TimeUnit unit) { return static_cast<int32_t>(units[static_cast<size_t>(unit)].size); }
 
 }  // namespace spillway::sql

@@ -8,19 +8,19 @@ namespace spillway::sql {
 
 // The units that an interval literal, date_trunc and EXTRACT name, from small to large.
 enum class TimeUnit : uint8_t {
-  kMicrosecond,
-  kMillisecond,
-  kSecond,
-  kMinute,
-  kHour,
-  kDay,
-  kWeek,
-  kMonth,
-  kQuarter,
-  kYear,
-  kDecade,
-  kCentury,
-  kMillennium,
+  microsecond,
+  millisecond,
+  second,
+  minute,
+  hour,
+  day,
+  week,
+  month,
+  quarter,
+  year,
+  decade,
+  century,
+  millennium,
 };
 
 // Takes all of PostgreSQL's spellings, in either case.

@@ -11,8 +11,8 @@
 namespace spillway::sql {
 namespace {
 
-constexpr int64_t kUnixSecondsAt2000 = -timestamp_from_unix_micros(0) / kMicrosPerSecond;
-constexpr int64_t kHoursPerWeek = 168;
+constexpr int64_t unix_seconds_at2000 = -timestamp_from_unix_micros(0) / micros_per_second;
+constexpr int64_t hours_per_week = 168;
 
 // PostgreSQL ignores the case of a zone's name. Listing the names first also keeps a client from
 // making Abseil open any file it likes, or remember any number of names that do not exist.
@@ -37,7 +37,7 @@ std::optional<int32_t> parse_seconds_east(std::string_view name) {
   const int sign = scanner.sign();
   const std::string_view digits = scanner.digits();
   const int64_t hours = saturated_value(digits);
-  if (digits.empty() || hours >= kHoursPerWeek) return std::nullopt;
+  if (digits.empty() || hours >= hours_per_week) return std::nullopt;
   int64_t seconds = hours * 3600;
   const bool points_west = has_name || scanner.peek() == ':';
   if (!points_west) seconds += static_cast<int64_t>(scanner.fraction() * 3600);
@@ -72,20 +72,20 @@ TimeZone TimeZone::fixed(int32_t seconds_east) {
 
 int32_t TimeZone::seconds_east_at(int64_t instant) const {
   if (!rules_) return fixed_seconds_east_;
-  return rules_->At(absl::FromUnixSeconds(floor_divide(instant, kMicrosPerSecond) + kUnixSecondsAt2000))
+  return rules_->At(absl::FromUnixSeconds(floor_divide(instant, micros_per_second) + unix_seconds_at2000))
       .offset;
 }
 
 int64_t TimeZone::to_local(int64_t instant) const {
-  return instant + seconds_east_at(instant) * kMicrosPerSecond;
+  return instant + seconds_east_at(instant) * micros_per_second;
 }
 
 int64_t TimeZone::to_instant(int64_t local) const {
-  if (!rules_) return local - fixed_seconds_east_ * kMicrosPerSecond;
+  if (!rules_) return local - fixed_seconds_east_ * micros_per_second;
   const absl::TimeZone::TimeInfo instants =
-      rules_->At(absl::CivilSecond(2000) + floor_divide(local, kMicrosPerSecond));
-  const int64_t seconds = absl::ToUnixSeconds(std::max(instants.pre, instants.post)) - kUnixSecondsAt2000;
-  return seconds * kMicrosPerSecond + floor_modulo(local, kMicrosPerSecond);
+      rules_->At(absl::CivilSecond(2000) + floor_divide(local, micros_per_second));
+  const int64_t seconds = absl::ToUnixSeconds(std::max(instants.pre, instants.post)) - unix_seconds_at2000;
+  return seconds * micros_per_second + floor_modulo(local, micros_per_second);
 }
 
 }  // namespace spillway::sql

@@ -11,7 +11,6 @@ namespace spillway::sql {
 namespace {
 
 using enum TypeId;
-using enum TypeCategory;
 
 struct TypeFacts {
   TypeId id;
@@ -22,30 +21,30 @@ struct TypeFacts {
   std::string_view sql_name;
 };
 
-constexpr auto kTypes = std::to_array<TypeFacts>({
-    {kInt4, 1007, 4, kNumber, "int4", "integer"},
-    {kInt8, 1016, 8, kNumber, "int8", "bigint"},
-    {kText, 1009, -1, kString, "text", "text"},
-    {kVarchar, 1015, -1, kString, "varchar", "character varying"},
-    {kNumeric, 1231, -1, kNumber, "numeric", "numeric"},
-    {kInt2, 1005, 2, kNumber, "int2", "smallint"},
-    {kBool, 1000, 1, kBoolean, "bool", "boolean"},
-    {kBytea, 1001, -1, kOther, "bytea", "bytea"},
-    {kChar, 1014, -1, kString, "bpchar", "character"},
-    {kDate, 1182, 4, kDateTime, "date", "date"},
-    {kFloat8, 1022, 8, kNumber, "float8", "double precision"},
-    {kInterval, 1187, 16, kTimespan, "interval", "interval"},
-    {kName, 1003, 64, kString, "name", "name"},
-    {kOid, 1028, 4, kNumber, "oid", "oid"},
-    {kTimestamp, 1115, 8, kDateTime, "timestamp", "timestamp without time zone"},
-    {kTimestampTz, 1185, 8, kDateTime, "timestamptz", "timestamp with time zone"},
-    {kSingleChar, 1002, 1, kString, "char", "\"char\""},
-    {kUuid, 2951, 16, kOther, "uuid", "uuid"},
-    {kUnknown, 705, -2, kOther, "unknown", "unknown"},
+constexpr auto types = std::to_array<TypeFacts>({
+    {int4, 1007, 4, TypeCategory::number, "int4", "integer"},
+    {int8, 1016, 8, TypeCategory::number, "int8", "bigint"},
+    {text, 1009, -1, TypeCategory::string, "text", "text"},
+    {varchar, 1015, -1, TypeCategory::string, "varchar", "character varying"},
+    {numeric, 1231, -1, TypeCategory::number, "numeric", "numeric"},
+    {int2, 1005, 2, TypeCategory::number, "int2", "smallint"},
+    {TypeId::boolean, 1000, 1, TypeCategory::boolean, "bool", "boolean"},
+    {bytea, 1001, -1, TypeCategory::other, "bytea", "bytea"},
+    {bpchar, 1014, -1, TypeCategory::string, "bpchar", "character"},
+    {date, 1182, 4, TypeCategory::date_time, "date", "date"},
+    {float8, 1022, 8, TypeCategory::number, "float8", "double precision"},
+    {interval, 1187, 16, TypeCategory::timespan, "interval", "interval"},
+    {TypeId::name, 1003, 64, TypeCategory::string, "name", "name"},
+    {TypeId::oid, 1028, 4, TypeCategory::number, "oid", "oid"},
+    {timestamp, 1115, 8, TypeCategory::date_time, "timestamp", "timestamp without time zone"},
+    {timestamp_tz, 1185, 8, TypeCategory::date_time, "timestamptz", "timestamp with time zone"},
+    {single_char, 1002, 1, TypeCategory::string, "char", "\"char\""},
+    {uuid, 2951, 16, TypeCategory::other, "uuid", "uuid"},
+    {unknown, 705, -2, TypeCategory::other, "unknown", "unknown"},
 });
 
 // Types that PostgreSQL has and we lack get a different error from types that nobody has.
-constexpr auto kMissingTypes = std::to_array<std::string_view>({"aclitem",
+constexpr auto missing_types = std::to_array<std::string_view>({"aclitem",
                                                                 "bit",
                                                                 "box",
                                                                 "cid",
@@ -107,54 +106,54 @@ constexpr auto kMissingTypes = std::to_array<std::string_view>({"aclitem",
                                                                 "xml"});
 
 const TypeFacts& facts_of(TypeId id) {
-  const auto* found = std::ranges::find(kTypes, id, &TypeFacts::id);
-  CHECK(found != kTypes.end());
+  const auto* found = std::ranges::find(types, id, &TypeFacts::id);
+  CHECK(found != types.end());
   return *found;
 }
 
 int32_t only_modifier(std::span<const int32_t> modifiers) {
-  if (modifiers.size() != 1) fail(sqlstate::kInvalidParameterValue, "invalid type modifier");
+  if (modifiers.size() != 1) fail(sqlstate::invalid_parameter_value, "invalid type modifier");
   return modifiers[0];
 }
 
 int32_t length_modifier(std::string_view name, int32_t length) {
-  constexpr int32_t kLongest = 10 * 1024 * 1024;
-  if (length < 1 || length > kLongest) {
-    fail(sqlstate::kInvalidParameterValue, "length for type {} must be between 1 and {}", name, kLongest);
+  constexpr int32_t longest = 10 * 1024 * 1024;
+  if (length < 1 || length > longest) {
+    fail(sqlstate::invalid_parameter_value, "length for type {} must be between 1 and {}", name, longest);
   }
-  return length + kModifierBias;
+  return length + modifier_bias;
 }
 
 int32_t numeric_modifier(std::span<const int32_t> modifiers) {
   const int32_t precision = modifiers[0];
   const int32_t scale = modifiers.size() > 1 ? modifiers[1] : 0;
-  const auto beyond_postgres = [](int32_t number) { return std::abs(int64_t{number}) > Numeric::kMaxScale; };
+  const auto beyond_postgres = [](int32_t number) { return std::abs(int64_t{number}) > Numeric::max_scale; };
   if (modifiers.size() > 2 || precision < 1 || beyond_postgres(precision) || beyond_postgres(scale)) {
-    fail(sqlstate::kInvalidParameterValue, "invalid NUMERIC type modifier");
+    fail(sqlstate::invalid_parameter_value, "invalid NUMERIC type modifier");
   }
-  if (precision > Numeric::kMaxDigits) unsupported("a NUMERIC precision above 38");
+  if (precision > Numeric::max_digits) unsupported("a NUMERIC precision above 38");
   if (scale < 0) unsupported("a negative NUMERIC scale");
-  return ((precision << 16) | scale) + kModifierBias;
+  return ((precision << 16) | scale) + modifier_bias;
 }
 
 int32_t encode_modifier(TypeId id, std::span<const int32_t> modifiers) {
-  constexpr int32_t kMostDecimals = 6;
+  constexpr int32_t most_decimals = 6;
   switch (id) {
-    case kChar:
+    case bpchar:
       return length_modifier("char", only_modifier(modifiers));
-    case kVarchar:
+    case varchar:
       return length_modifier("varchar", only_modifier(modifiers));
-    case kNumeric:
+    case numeric:
       return numeric_modifier(modifiers);
-    case kTimestamp:
-    case kTimestampTz:
+    case timestamp:
+    case timestamp_tz:
       if (only_modifier(modifiers) < 0)
-        fail(sqlstate::kInvalidParameterValue, "precision must not be negative");
-      return std::min(modifiers[0], kMostDecimals);
-    case kInterval:
+        fail(sqlstate::invalid_parameter_value, "precision must not be negative");
+      return std::min(modifiers[0], most_decimals);
+    case interval:
       unsupported("an interval with fields or a precision");
     default:
-      fail(sqlstate::kSyntaxError, "type modifier is not allowed for type \"{}\"", internal_name(id));
+      fail(sqlstate::syntax_error, "type modifier is not allowed for type \"{}\"", internal_name(id));
   }
 }
 
@@ -162,7 +161,7 @@ int32_t encode_modifier(TypeId id, std::span<const int32_t> modifiers) {
 
 std::vector<TypeId> all_type_ids() {
   std::vector<TypeId> ids;
-  for (const TypeFacts& facts : kTypes) ids.push_back(facts.id);
+  for (const TypeFacts& facts : types) ids.push_back(facts.id);
   return ids;
 }
 
@@ -171,7 +170,7 @@ uint32_t oid_of(Type type) {
 }
 
 std::optional<Type> type_with_oid(uint32_t oid) {
-  for (const TypeFacts& facts : kTypes) {
+  for (const TypeFacts& facts : types) {
     if (oid == static_cast<uint32_t>(facts.id)) return Type(facts.id);
     if (oid == facts.array_oid) return Type(facts.id).array();
   }
@@ -185,24 +184,26 @@ std::string_view internal_name(TypeId id) { return facts_of(id).internal_name; }
 std::string to_string(Type type) {
   if (type.is_array) return to_string(type.element()) + "[]";
   const std::string_view name = facts_of(type.id).sql_name;
-  if (type.modifier == Type::kNoModifier) return std::string(name);
-  if (type.id == kNumeric) return fmt::format("numeric({},{})", numeric_precision(type), numeric_scale(type));
-  if (category_of(type) == kString) return fmt::format("{}({})", name, maximum_length(type));
+  if (type.modifier == Type::no_modifier) return std::string(name);
+  if (type.id == numeric) return fmt::format("numeric({},{})", numeric_precision(type), numeric_scale(type));
+  if (category_of(type) == TypeCategory::string) return fmt::format("{}({})", name, maximum_length(type));
   return fmt::format("timestamp({}){}", type.modifier, name.substr(name.find(' ')));
 }
 
 Type type_named(std::string_view name, std::span<const int32_t> modifiers) {
-  if (std::ranges::count(kMissingTypes, name) > 0) unsupported(fmt::format("type {}", name));
-  const auto* found = std::ranges::find(kTypes, name, &TypeFacts::internal_name);
-  if (found == kTypes.end()) fail(sqlstate::kUndefinedObject, "type \"{}\" does not exist", name);
-  return {found->id, modifiers.empty() ? Type::kNoModifier : encode_modifier(found->id, modifiers)};
+  if (std::ranges::count(missing_types, name) > 0) unsupported(fmt::format("type {}", name));
+  const auto* found = std::ranges::find(types, name, &TypeFacts::internal_name);
+  if (found == types.end()) fail(sqlstate::undefined_object, "type \"{}\" does not exist", name);
+  return {found->id, modifiers.empty() ? Type::no_modifier : encode_modifier(found->id, modifiers)};
 }
 
-TypeCategory category_of(Type type) { return type.is_array ? kOther : facts_of(type.id).category; }
+TypeCategory category_of(Type type) {
+  return type.is_array ? TypeCategory::other : facts_of(type.id).category;
+}
 
 bool is_preferred(Type type) {
-  return type.is(kBool) || type.is(kText) || type.is(kFloat8) || type.is(kOid) || type.is(kTimestampTz) ||
-         type.is(kInterval);
+  return type.is(TypeId::boolean) || type.is(text) || type.is(float8) || type.is(TypeId::oid) ||
+         type.is(timestamp_tz) || type.is(interval);
 }
 
 }  // namespace spillway::sql

@@ -12,47 +12,47 @@ namespace spillway::sql {
 
 // Each enumerator's number is the type's OID in PostgreSQL, so it is safe to store.
 enum class TypeId : uint16_t {
-  kBool = 16,
-  kBytea = 17,
-  kSingleChar = 18,  // "char", which PostgreSQL's catalogs use for one-letter codes.
-  kName = 19,
-  kInt8 = 20,
-  kInt2 = 21,
-  kInt4 = 23,
-  kText = 25,
-  kOid = 26,
-  kFloat8 = 701,
-  kUnknown = 705,  // A quoted literal, NULL or parameter whose context has not yet given it a type.
-  kChar = 1042,    // character(n), which PostgreSQL calls bpchar.
-  kVarchar = 1043,
-  kDate = 1082,
-  kTimestamp = 1114,
-  kTimestampTz = 1184,
-  kInterval = 1186,
-  kNumeric = 1700,
-  kUuid = 2950,
+  boolean = 16,
+  bytea = 17,
+  single_char = 18,  // "char", which PostgreSQL's catalogs use for one-letter codes.
+  name = 19,
+  int8 = 20,
+  int2 = 21,
+  int4 = 23,
+  text = 25,
+  oid = 26,
+  float8 = 701,
+  unknown = 705,  // A quoted literal, NULL or parameter whose context has not yet given it a type.
+  bpchar = 1042,  // character(n), which PostgreSQL calls bpchar.
+  varchar = 1043,
+  date = 1082,
+  timestamp = 1114,
+  timestamp_tz = 1184,
+  interval = 1186,
+  numeric = 1700,
+  uuid = 2950,
 };
 
 // Overloads and common types are chosen within a category.
-enum class TypeCategory : uint8_t { kBoolean, kNumber, kString, kDateTime, kTimespan, kOther };
+enum class TypeCategory : uint8_t { boolean, number, string, date_time, timespan, other };
 
 struct Type {
-  static constexpr int32_t kNoModifier = -1;
+  static constexpr int32_t no_modifier = -1;
 
   constexpr Type() = default;
   // NOLINTNEXTLINE(google-explicit-constructor): a TypeId is the type without a modifier.
-  constexpr Type(TypeId type_id, int32_t type_modifier = kNoModifier, bool array = false)
+  constexpr Type(TypeId type_id, int32_t type_modifier = no_modifier, bool array = false)
       : id(type_id), is_array(array), modifier(type_modifier) {}
 
   constexpr bool is(TypeId other) const { return id == other && !is_array; }
   constexpr Type element() const { return {id, modifier}; }
   constexpr Type array() const { return {id, modifier, true}; }
-  constexpr Type unmodified() const { return {id, kNoModifier, is_array}; }
+  constexpr Type unmodified() const { return {id, no_modifier, is_array}; }
   friend constexpr bool operator==(Type, Type) = default;
 
-  TypeId id = TypeId::kUnknown;
+  TypeId id = TypeId::unknown;
   bool is_array = false;           // One dimension, counted from 1. For expressions, not columns.
-  int32_t modifier = kNoModifier;  // Encoded as in the protocol's RowDescription.
+  int32_t modifier = no_modifier;  // Encoded as in the protocol's RowDescription.
 };
 
 std::vector<TypeId> all_type_ids();
@@ -74,13 +74,13 @@ TypeCategory category_of(Type type);
 bool is_preferred(Type type);
 
 constexpr bool is_integer(Type type) {
-  return type.is(TypeId::kInt2) || type.is(TypeId::kInt4) || type.is(TypeId::kInt8);
+  return type.is(TypeId::int2) || type.is(TypeId::int4) || type.is(TypeId::int8);
 }
 
 // The parts of a modifier, which must be present.
-constexpr int32_t kModifierBias = 4;
-constexpr int32_t maximum_length(Type string) { return string.modifier - kModifierBias; }
-constexpr int32_t numeric_precision(Type type) { return (type.modifier - kModifierBias) >> 16; }
-constexpr int32_t numeric_scale(Type type) { return (type.modifier - kModifierBias) & 0xffff; }
+constexpr int32_t modifier_bias = 4;
+constexpr int32_t maximum_length(Type string) { return string.modifier - modifier_bias; }
+constexpr int32_t numeric_precision(Type type) { return (type.modifier - modifier_bias) >> 16; }
+constexpr int32_t numeric_scale(Type type) { return (type.modifier - modifier_bias) & 0xffff; }
 
 }  // namespace spillway::sql

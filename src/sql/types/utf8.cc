@@ -35,7 +35,7 @@ void check_utf8(std::string_view text) {
   while (!text.empty()) {
     const size_t bytes = text.size() >= 8 && is_plain_word(text.data()) ? 8 : valid_sequence_bytes(text);
     if (bytes == 0) {
-      fail(sqlstate::kCharacterNotInRepertoire, "invalid byte sequence for encoding \"UTF8\": {:#04x}",
+      fail(sqlstate::character_not_in_repertoire, "invalid byte sequence for encoding \"UTF8\": {:#04x}",
            static_cast<uint8_t>(text[0]));
     }
     text.remove_prefix(bytes);

@@ -29,23 +29,23 @@ class Value {
 
   static constexpr Value null() { return {}; }
   static constexpr Value of_bool(bool truth) { return of_integer(truth ? 1 : 0); }
-  static constexpr Value of_integer(int64_t number) { return {number, kWord}; }
+  static constexpr Value of_integer(int64_t number) { return {number, word_flag}; }
   static constexpr Value of_floating(double number) { return of_integer(std::bit_cast<int64_t>(number)); }
   static Value of_bytes(std::string_view bytes) {
-    return {std::bit_cast<int64_t>(bytes.data()), kBytes | (bytes.size() << kSizeShift)};
+    return {std::bit_cast<int64_t>(bytes.data()), bytes_flag | (bytes.size() << size_shift)};
   }
   static Value of_interval(const Interval& interval, Arena& arena) { return of_object(interval, arena); }
   // Touches the arena only for a coefficient beyond 64 bits.
   static Value of_numeric(const Numeric& number, Arena& arena) {
     const auto narrow = static_cast<int64_t>(number.coefficient);
     Value value = narrow == number.coefficient ? of_integer(narrow) : of_object(number.coefficient, arena);
-    value.tag_ |= static_cast<uint64_t>(number.scale) << kScaleShift;
+    value.tag_ |= static_cast<uint64_t>(number.scale) << scale_shift;
     return value;
   }
 
   // `coefficient` is an integer, or the bytes of an Int128.
   static constexpr Value of_scaled(Value coefficient, uint16_t scale) {
-    return {coefficient.word_, coefficient.tag_ | uint64_t{scale} << kScaleShift};
+    return {coefficient.word_, coefficient.tag_ | uint64_t{scale} << scale_shift};
   }
 
   constexpr bool is_null() const { return tag_ == 0; }
@@ -54,14 +54,14 @@ class Value {
   constexpr bool boolean() const { return word_ != 0; }
   constexpr int64_t integer() const { return word_; }
   constexpr double floating() const { return std::bit_cast<double>(word_); }
-  std::string_view bytes() const { return {std::bit_cast<const char*>(word_), tag_ >> kSizeShift}; }
+  std::string_view bytes() const { return {std::bit_cast<const char*>(word_), tag_ >> size_shift}; }
   Interval interval() const { return object<Interval>(); }
   Numeric numeric() const {
-    return {has_bytes() ? object<Int128>() : word_, static_cast<uint16_t>(tag_ >> kScaleShift)};
+    return {has_bytes() ? object<Int128>() : word_, static_cast<uint16_t>(tag_ >> scale_shift)};
   }
 
   // Whatever the type, bytes() is all that the value points at.
-  constexpr bool has_bytes() const { return (tag_ & kBytes) != 0; }
+  constexpr bool has_bytes() const { return (tag_ & bytes_flag) != 0; }
   // The same value, over a copy of its bytes that the caller made.
   Value relocated(const char* copy) const { return {std::bit_cast<int64_t>(copy), tag_}; }
   Value copy_to(Arena& arena) const { return has_bytes() ? relocated(arena.copy(bytes()).data()) : *this; }
@@ -69,10 +69,10 @@ class Value {
  private:
   friend class Array;
 
-  static constexpr uint64_t kWord = 1;
-  static constexpr uint64_t kBytes = 2;
-  static constexpr int kScaleShift = 16;
-  static constexpr int kSizeShift = 32;
+  static constexpr uint64_t word_flag = 1;
+  static constexpr uint64_t bytes_flag = 2;
+  static constexpr int scale_shift = 16;
+  static constexpr int size_shift = 32;
 
   constexpr Value(int64_t word, uint64_t tag) : word_(word), tag_(tag) {}
 

@@ -79,20 +79,20 @@ Options options_of(NodeList list) {
 
 void require_administrator(const Execution& execution) {
   if (execution.settings().user().access != Access::administrator) {
-    fail(sqlstate::kInsufficientPrivilege, "only the administrator may manage users");
+    fail(sqlstate::insufficient_privilege, "only the administrator may manage users");
   }
 }
 
 std::optional<Account> locked(Execution& execution, std::string_view name) {
   if (name == administrator_name) {
-    fail(sqlstate::kReservedName, R"(user "{}" is set in the nodes' configuration, not by SQL)", name);
+    fail(sqlstate::reserved_name, R"(user "{}" is set in the nodes' configuration, not by SQL)", name);
   }
   return or_fail(lock_account(execution.transaction(), name));
 }
 
 Account existing(Execution& execution, std::string_view name) {
   std::optional<Account> account = locked(execution, name);
-  if (!account) fail(sqlstate::kUndefinedObject, R"(role "{}" does not exist)", name);
+  if (!account) fail(sqlstate::undefined_object, R"(role "{}" does not exist)", name);
   return *std::move(account);
 }
 
@@ -107,12 +107,12 @@ std::unique_ptr<Command> plan_create(const PgQuery__CreateRoleStmt& statement) {
   if (!options.password) unsupported("a user without a password");
   const Account account{{statement.role, options.access.value_or(Access::read_only)}, *options.password};
   if (account.user.name.starts_with("pg_"))
-    fail(sqlstate::kReservedName, R"(role name "{}" is reserved)", account.user.name);
+    fail(sqlstate::reserved_name, R"(role name "{}" is reserved)", account.user.name);
 
   return std::make_unique<UserCommand>("CREATE ROLE", [=](Execution& execution) {
     require_administrator(execution);
     if (locked(execution, account.user.name))
-      fail(sqlstate::kDuplicateObject, R"(role "{}" already exists)", account.user.name);
+      fail(sqlstate::duplicate_object, R"(role "{}" already exists)", account.user.name);
     or_fail(put_account(execution.transaction(), account));
   });
 }

@@ -12,14 +12,14 @@ namespace {
 using enum TimeUnit;
 using enum TypeId;
 
-constexpr int kMicrosecondDecimals = 6;
+constexpr int microsecond_decimals = 6;
 
 [[noreturn]] void reject_unit(std::string_view name) {
   for (const std::string_view known : {"timezone", "timezone_hour", "timezone_minute", "julian", "epoch",
                                        "dow", "isodow", "doy", "isoyear"}) {
     if (equals_ignoring_case(name, known)) unsupported(fmt::format("unit \"{}\" for this type", name));
   }
-  fail(sqlstate::kInvalidParameterValue, "unit \"{}\" not recognized", name);
+  fail(sqlstate::invalid_parameter_value, "unit \"{}\" not recognized", name);
 }
 
 TimeUnit unit_named(std::string_view name) {
@@ -37,29 +37,29 @@ absl::CivilDay thursday_of_week(int64_t date) { return calendar_day(date - days_
 int64_t skipping_zero(int64_t ordinal) { return ordinal > 0 ? ordinal : ordinal - 1; }
 
 int64_t first_day_of(TimeUnit unit, int64_t date) {
-  if (unit == kDay) return date;
-  if (unit == kWeek) return date - days_since_monday(date);
+  if (unit == TimeUnit::day) return date;
+  if (unit == week) return date - days_since_monday(date);
   // Decades begin in years that end in 0, but centuries and millennia in years that end in 1.
-  const absl::CivilMonth origin(unit > kDecade ? 1 : 0);
+  const absl::CivilMonth origin(unit > decade ? 1 : 0);
   const absl::CivilMonth month(calendar_day(date));
   return date_of(absl::CivilDay(month - floor_modulo(month - origin, months_in(unit))));
 }
 
-template <TypeId kType>
+template <TypeId source_type>
 int64_t truncate(Call call, std::string_view unit_name, int64_t moment) {
   if (!is_finite_timestamp(moment)) return moment;
   const std::optional<TimeUnit> unit = time_unit_named(unit_name);
-  if (!unit) fail(sqlstate::kInvalidParameterValue, "unit \"{}\" not recognized", unit_name);
-  const TimeZone zone = kType == kTimestampTz ? call.time().zone : TimeZone();
+  if (!unit) fail(sqlstate::invalid_parameter_value, "unit \"{}\" not recognized", unit_name);
+  const TimeZone zone = source_type == timestamp_tz ? call.time().zone : TimeZone();
   const int64_t local = zone.to_local(moment);
-  if (*unit < kDay) return moment - floor_modulo(local, micros_in(*unit));
-  return start_of_date(first_day_of(*unit, floor_divide(local, kMicrosPerDay)), zone);
+  if (*unit < TimeUnit::day) return moment - floor_modulo(local, micros_in(*unit));
+  return start_of_date(first_day_of(*unit, floor_divide(local, micros_per_day)), zone);
 }
 
 Numeric clock_field(TimeUnit unit, int64_t micros) {
-  if (unit == kHour) return {micros / kMicrosPerHour};
-  if (unit == kMinute) return {micros % kMicrosPerHour / kMicrosPerMinute};
-  return {micros % kMicrosPerMinute, unit == kSecond ? kMicrosecondDecimals : unit == kMillisecond ? 3 : 0};
+  if (unit == hour) return {micros / micros_per_hour};
+  if (unit == minute) return {micros % micros_per_hour / micros_per_minute};
+  return {micros % micros_per_minute, unit == second ? microsecond_decimals : unit == millisecond ? 3 : 0};
 }
 
 int64_t calendar_field(std::string_view name, int64_t date) {
@@ -69,20 +69,20 @@ int64_t calendar_field(std::string_view name, int64_t date) {
   if (equals_ignoring_case(name, "doy")) return absl::GetYearDay(day);
   if (equals_ignoring_case(name, "isoyear")) return skipping_zero(thursday_of_week(date).year());
   switch (const TimeUnit unit = unit_named(name)) {
-    case kDay:
+    case TimeUnit::day:
       return day.day();
-    case kWeek:
+    case week:
       return (absl::GetYearDay(thursday_of_week(date)) - 1) / 7 + 1;
-    case kMonth:
+    case TimeUnit::month:
       return day.month();
-    case kQuarter:
+    case quarter:
       return (day.month() - 1) / 3 + 1;
-    case kDecade:
+    case decade:
       return floor_divide(day.year(), 10);
-    case kYear:
-    case kCentury:
-    case kMillennium:
-      return skipping_zero(floor_divide(day.year() - 1, months_in(unit) / kMonthsPerYear) + 1);
+    case year:
+    case century:
+    case millennium:
+      return skipping_zero(floor_divide(day.year() - 1, months_in(unit) / months_per_year) + 1);
     default:
       unsupported(fmt::format("unit \"{}\" for type date", name));
   }
@@ -92,41 +92,43 @@ Numeric date_field(Call /*call*/, std::string_view name, Value value) {
   const int64_t date = value.integer();
   if (!is_finite_date(date)) unsupported("a field of an infinite date");
   if (equals_ignoring_case(name, "epoch"))
-    return {(date - date_of(absl::CivilDay(1970))) * (kMicrosPerDay / kMicrosPerSecond)};
+    return {(date - date_of(absl::CivilDay(1970))) * (micros_per_day / micros_per_second)};
   return {calendar_field(name, date)};
 }
 
 Numeric timestamp_field(Call call, std::string_view name, Value value) {
   const Type type = call.argument_type(1);
-  const int64_t moment = type.is(kDate) ? start_of_date(value.integer(), {}) : value.integer();
+  const int64_t moment = type.is(TypeId::date) ? start_of_date(value.integer(), {}) : value.integer();
   if (!is_finite_timestamp(moment)) unsupported("a field of an infinite timestamp");
   if (equals_ignoring_case(name, "epoch"))
-    return {Int128{moment} - timestamp_from_unix_micros(0), kMicrosecondDecimals};
-  const int64_t local = type.is(kTimestampTz) ? call.time().zone.to_local(moment) : moment;
+    return {Int128{moment} - timestamp_from_unix_micros(0), microsecond_decimals};
+  const int64_t local = type.is(timestamp_tz) ? call.time().zone.to_local(moment) : moment;
   const std::optional<TimeUnit> unit = time_unit_named(name);
-  if (unit && *unit < kDay) return clock_field(*unit, floor_modulo(local, kMicrosPerDay));
-  return {calendar_field(name, floor_divide(local, kMicrosPerDay))};
+  if (unit && *unit < TimeUnit::day) return clock_field(*unit, floor_modulo(local, micros_per_day));
+  return {calendar_field(name, floor_divide(local, micros_per_day))};
 }
 
 Numeric interval_field(Call /*call*/, std::string_view name, Value value) {
   const Interval interval = value.interval();
-  const int32_t months = interval.months % kMonthsPerYear;
+  const int32_t months = interval.months % months_per_year;
   if (equals_ignoring_case(name, "epoch")) {
-    constexpr int64_t kMicrosPerYear = 1461 * kMicrosPerDay / 4;
-    const Int128 years = interval.months / kMonthsPerYear;
-    return {years * kMicrosPerYear + Interval{interval.micros, interval.days, months}.span_micros(),
-            kMicrosecondDecimals};
+    constexpr int64_t micros_per_year = 1461 * micros_per_day / 4;
+    const Int128 years = interval.months / months_per_year;
+    return {years * micros_per_year + Interval{interval.micros, interval.days, months}.span_micros(),
+            microsecond_decimals};
   }
   const TimeUnit unit = unit_named(name);
-  if (unit < kDay) return clock_field(unit, interval.micros);
-  if (unit == kWeek) unsupported("unit \"week\" for type interval");
-  if (unit == kQuarter) return {months / 3 + 1};
-  return {unit == kDay ? interval.days : unit == kMonth ? months : interval.months / months_in(unit)};
+  if (unit < TimeUnit::day) return clock_field(unit, interval.micros);
+  if (unit == week) unsupported("unit \"week\" for type interval");
+  if (unit == quarter) return {months / 3 + 1};
+  return {unit == TimeUnit::day     ? interval.days
+          : unit == TimeUnit::month ? months
+                                    : interval.months / months_in(unit)};
 }
 
-template <auto kField>
+template <auto wanted_field>
 double as_floating(Call call, std::string_view name, Value value) {
-  const Numeric field = kField(call, name, value);
+  const Numeric field = wanted_field(call, name, value);
   return static_cast<double>(field.coefficient) / static_cast<double>(power_of_ten(field.scale));
 }
 
@@ -135,18 +137,18 @@ double as_floating(Call call, std::string_view name, Value value) {
 Routines calendar_routines() {
   using enum Stability;
   return {
-      {"date_trunc", {kText, kTimestamp}, kTimestamp, strict<truncate<kTimestamp>>},
-      {"date_trunc", {kText, kTimestampTz}, kTimestampTz, strict<truncate<kTimestampTz>>, kStable},
-      {"date_trunc", {kText, kTimestampTz, kText}, kTimestampTz, nullptr},
-      {"date_trunc", {kText, kInterval}, kInterval, nullptr},
-      {"extract", {kText, kDate}, kNumeric, strict<date_field>},
-      {"extract", {kText, kTimestamp}, kNumeric, strict<timestamp_field>},
-      {"extract", {kText, kTimestampTz}, kNumeric, strict<timestamp_field>, kStable},
-      {"extract", {kText, kInterval}, kNumeric, strict<interval_field>},
-      {"date_part", {kText, kDate}, kFloat8, strict<as_floating<timestamp_field>>},
-      {"date_part", {kText, kTimestamp}, kFloat8, strict<as_floating<timestamp_field>>},
-      {"date_part", {kText, kTimestampTz}, kFloat8, strict<as_floating<timestamp_field>>, kStable},
-      {"date_part", {kText, kInterval}, kFloat8, strict<as_floating<interval_field>>},
+      {"date_trunc", {text, timestamp}, timestamp, strict<truncate<timestamp>>},
+      {"date_trunc", {text, timestamp_tz}, timestamp_tz, strict<truncate<timestamp_tz>>, stable},
+      {"date_trunc", {text, timestamp_tz, text}, timestamp_tz, nullptr},
+      {"date_trunc", {text, TypeId::interval}, TypeId::interval, nullptr},
+      {"extract", {text, TypeId::date}, numeric, strict<date_field>},
+      {"extract", {text, timestamp}, numeric, strict<timestamp_field>},
+      {"extract", {text, timestamp_tz}, numeric, strict<timestamp_field>, stable},
+      {"extract", {text, TypeId::interval}, numeric, strict<interval_field>},
+      {"date_part", {text, TypeId::date}, float8, strict<as_floating<timestamp_field>>},
+      {"date_part", {text, timestamp}, float8, strict<as_floating<timestamp_field>>},
+      {"date_part", {text, timestamp_tz}, float8, strict<as_floating<timestamp_field>>, stable},
+      {"date_part", {text, TypeId::interval}, float8, strict<as_floating<interval_field>>},
   };
 }
 

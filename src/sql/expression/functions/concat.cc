@@ -34,11 +34,11 @@ const Expression* make_concat(std::string_view name, Expressions arguments, Bind
   const bool separated = name == "concat_ws";
   if ((!separated && name != "concat") || arguments.size() < (separated ? 2 : 1)) return nullptr;
   std::vector<const Expression*> passed(arguments.begin(), arguments.end());
-  if (separated) passed[0] = pass_as(passed[0], TypeId::kText, binder);
-  if (passed[0] == nullptr) no_such_routine(ExpressionKind::kFunction, name, arguments);
-  return make_node({.kind = ExpressionKind::kFunction,
-                    .stability = Stability::kStable,
-                    .type = TypeId::kText,
+  if (separated) passed[0] = pass_as(passed[0], TypeId::text, binder);
+  if (passed[0] == nullptr) no_such_routine(ExpressionKind::function, name, arguments);
+  return make_node({.kind = ExpressionKind::function,
+                    .stability = Stability::stable,
+                    .type = TypeId::text,
                     .evaluator = separated ? concat_with_separator : concat,
                     .name = separated ? "concat_ws" : "concat"},
                    passed, binder.arena());

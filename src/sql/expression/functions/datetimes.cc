@@ -20,7 +20,7 @@ int64_t subtract_days(int64_t date, int64_t days) { return add_days(date, -days)
 
 int64_t days_between(int64_t later, int64_t earlier) {
   if (!is_finite_date(later) || !is_finite_date(earlier)) {
-    fail(sqlstate::kDatetimeFieldOverflow, "cannot subtract infinite dates");
+    fail(sqlstate::datetime_field_overflow, "cannot subtract infinite dates");
   }
   return later - earlier;
 }
@@ -32,21 +32,21 @@ Interval multiply_interval(Interval interval, double factor) { return multiply(i
 Interval multiply_by_interval(double factor, Interval interval) { return multiply(interval, factor); }
 Interval divide_interval(Interval interval, double divisor) { return divide(interval, divisor); }
 
-template <TypeId kType>
+template <TypeId type>
 int64_t advance(Call call, int64_t moment, Interval interval) {
-  return add_interval(kType == kDate ? start_of_date(moment, {}) : moment, interval,
-                      kType == kTimestampTz ? call.time().zone : TimeZone());
+  return add_interval(type == TypeId::date ? start_of_date(moment, {}) : moment, interval,
+                      type == timestamp_tz ? call.time().zone : TimeZone());
 }
 
-template <TypeId kType>
+template <TypeId type>
 int64_t advance_from(Call call, Interval interval, int64_t moment) {
-  return advance<kType>(call, moment, interval);
+  return advance<type>(call, moment, interval);
 }
 
-template <TypeId kType>
+template <TypeId type>
 int64_t go_back(Call call, int64_t moment, Interval interval) {
-  const bool is_finite = kType == kDate ? is_finite_date(moment) : is_finite_timestamp(moment);
-  return advance<kType>(call, moment, is_finite ? negate_interval(interval) : Interval());
+  const bool is_finite = type == TypeId::date ? is_finite_date(moment) : is_finite_timestamp(moment);
+  return advance<type>(call, moment, is_finite ? negate_interval(interval) : Interval());
 }
 
 // PostgreSQL reads names such as CET as abbreviations, without summer time, and signs as POSIX's.
@@ -55,7 +55,7 @@ TimeZone zone_named(std::string_view name) {
                         equals_ignoring_case(name, "gmt");
   if (!is_plain) unsupported(fmt::format("a time zone that is not UTC or Region/City (\"{}\")", name));
   const std::optional<TimeZone> zone = TimeZone::find(name);
-  if (!zone) fail(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+  if (!zone) fail(sqlstate::invalid_parameter_value, "time zone \"{}\" not recognized", name);
   return *zone;
 }
 
@@ -68,16 +68,17 @@ int64_t instant_in_zone(std::string_view zone, int64_t local) {
 }
 
 int64_t from_unix_seconds(double seconds) {
-  if (std::isinf(seconds)) return seconds > 0 ? kInfiniteTimestamp : ~kInfiniteTimestamp;
-  constexpr int64_t kEpochSeconds = timestamp_from_unix_micros(0) / kMicrosPerSecond;
-  const double micros = std::rint((seconds + kEpochSeconds) * kMicrosPerSecond);
-  return checked_timestamp(std::abs(micros) < 0x1p64 ? static_cast<Int128>(micros) : kInfiniteTimestamp);
+  if (std::isinf(seconds)) return seconds > 0 ? infinite_timestamp : ~infinite_timestamp;
+  constexpr int64_t epoch_seconds = timestamp_from_unix_micros(0) / micros_per_second;
+  const double micros = std::rint((seconds + epoch_seconds) * micros_per_second);
+  return checked_timestamp(std::abs(micros) < 0x1p64 ? static_cast<Int128>(micros) : infinite_timestamp);
 }
 
 int64_t make_date(int64_t year, int64_t month, int64_t day) {
   const absl::CivilDay made(year < 0 ? year + 1 : year, month, day);
   if (year == 0 || made.month() != month || made.day() != day) {
-    fail(sqlstate::kDatetimeFieldOverflow, "date field value out of range: {}-{:02}-{:02}", year, month, day);
+    fail(sqlstate::datetime_field_overflow, "date field value out of range: {}-{:02}-{:02}", year, month,
+         day);
   }
   return checked_date(date_of(made));
 }
@@ -89,38 +90,38 @@ bool is_finite_interval(Value /*interval*/) { return true; }
 Routines datetime_routines() {
   using enum Stability;
   return {
-      {"+", {kDate, kInt4}, kDate, strict<add_days>},
-      {"+", {kInt4, kDate}, kDate, strict<add_to_days>},
-      {"-", {kDate, kInt4}, kDate, strict<subtract_days>},
-      {"-", {kDate, kDate}, kInt4, strict<days_between>},
-      {"+", {kDate, kInterval}, kTimestamp, strict<advance<kDate>>},
-      {"+", {kInterval, kDate}, kTimestamp, strict<advance_from<kDate>>},
-      {"-", {kDate, kInterval}, kTimestamp, strict<go_back<kDate>>},
-      {"+", {kTimestamp, kInterval}, kTimestamp, strict<advance<kTimestamp>>},
-      {"+", {kInterval, kTimestamp}, kTimestamp, strict<advance_from<kTimestamp>>},
-      {"-", {kTimestamp, kInterval}, kTimestamp, strict<go_back<kTimestamp>>},
-      {"-", {kTimestamp, kTimestamp}, kInterval, strict<timestamp_difference>},
-      {"+", {kTimestampTz, kInterval}, kTimestampTz, strict<advance<kTimestampTz>>, kStable},
-      {"+", {kInterval, kTimestampTz}, kTimestampTz, strict<advance_from<kTimestampTz>>, kStable},
-      {"-", {kTimestampTz, kInterval}, kTimestampTz, strict<go_back<kTimestampTz>>, kStable},
-      {"-", {kTimestampTz, kTimestampTz}, kInterval, strict<timestamp_difference>},
-      {"+", {kInterval, kInterval}, kInterval, strict<add_intervals>},
-      {"-", {kInterval, kInterval}, kInterval, strict<subtract_intervals>},
-      {"-", {kInterval}, kInterval, strict<negate_interval>},
-      {"*", {kInterval, kFloat8}, kInterval, strict<multiply_interval>},
-      {"*", {kFloat8, kInterval}, kInterval, strict<multiply_by_interval>},
-      {"/", {kInterval, kFloat8}, kInterval, strict<divide_interval>},
-      {"isfinite", {kDate}, kBool, strict<is_finite_date>},
-      {"isfinite", {kTimestamp}, kBool, strict<is_finite_timestamp>},
-      {"isfinite", {kTimestampTz}, kBool, strict<is_finite_timestamp>},
-      {"isfinite", {kInterval}, kBool, strict<is_finite_interval>},
-      {"make_date", {kInt4, kInt4, kInt4}, kDate, strict<make_date>},
-      {"timezone", {kText, kTimestampTz}, kTimestamp, strict<clock_in_zone>},
-      {"timezone", {kText, kTimestamp}, kTimestampTz, strict<instant_in_zone>},
-      {"timezone", {kInterval, kTimestampTz}, kTimestamp, nullptr},
-      {"timezone", {kInterval, kTimestamp}, kTimestampTz, nullptr},
-      {"to_timestamp", {kFloat8}, kTimestampTz, strict<from_unix_seconds>},
-      {"to_timestamp", {kText, kText}, kTimestampTz, nullptr},
+      {"+", {TypeId::date, int4}, TypeId::date, strict<add_days>},
+      {"+", {int4, TypeId::date}, TypeId::date, strict<add_to_days>},
+      {"-", {TypeId::date, int4}, TypeId::date, strict<subtract_days>},
+      {"-", {TypeId::date, TypeId::date}, int4, strict<days_between>},
+      {"+", {TypeId::date, TypeId::interval}, timestamp, strict<advance<TypeId::date>>},
+      {"+", {TypeId::interval, TypeId::date}, timestamp, strict<advance_from<TypeId::date>>},
+      {"-", {TypeId::date, TypeId::interval}, timestamp, strict<go_back<TypeId::date>>},
+      {"+", {timestamp, TypeId::interval}, timestamp, strict<advance<timestamp>>},
+      {"+", {TypeId::interval, timestamp}, timestamp, strict<advance_from<timestamp>>},
+      {"-", {timestamp, TypeId::interval}, timestamp, strict<go_back<timestamp>>},
+      {"-", {timestamp, timestamp}, TypeId::interval, strict<timestamp_difference>},
+      {"+", {timestamp_tz, TypeId::interval}, timestamp_tz, strict<advance<timestamp_tz>>, stable},
+      {"+", {TypeId::interval, timestamp_tz}, timestamp_tz, strict<advance_from<timestamp_tz>>, stable},
+      {"-", {timestamp_tz, TypeId::interval}, timestamp_tz, strict<go_back<timestamp_tz>>, stable},
+      {"-", {timestamp_tz, timestamp_tz}, TypeId::interval, strict<timestamp_difference>},
+      {"+", {TypeId::interval, TypeId::interval}, TypeId::interval, strict<add_intervals>},
+      {"-", {TypeId::interval, TypeId::interval}, TypeId::interval, strict<subtract_intervals>},
+      {"-", {TypeId::interval}, TypeId::interval, strict<negate_interval>},
+      {"*", {TypeId::interval, float8}, TypeId::interval, strict<multiply_interval>},
+      {"*", {float8, TypeId::interval}, TypeId::interval, strict<multiply_by_interval>},
+      {"/", {TypeId::interval, float8}, TypeId::interval, strict<divide_interval>},
+      {"isfinite", {TypeId::date}, boolean, strict<is_finite_date>},
+      {"isfinite", {timestamp}, boolean, strict<is_finite_timestamp>},
+      {"isfinite", {timestamp_tz}, boolean, strict<is_finite_timestamp>},
+      {"isfinite", {TypeId::interval}, boolean, strict<is_finite_interval>},
+      {"make_date", {int4, int4, int4}, TypeId::date, strict<make_date>},
+      {"timezone", {text, timestamp_tz}, timestamp, strict<clock_in_zone>},
+      {"timezone", {text, timestamp}, timestamp_tz, strict<instant_in_zone>},
+      {"timezone", {TypeId::interval, timestamp_tz}, timestamp, nullptr},
+      {"timezone", {TypeId::interval, timestamp}, timestamp_tz, nullptr},
+      {"to_timestamp", {float8}, timestamp_tz, strict<from_unix_seconds>},
+      {"to_timestamp", {text, text}, timestamp_tz, nullptr},
   };
 }
 

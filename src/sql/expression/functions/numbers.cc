@@ -11,13 +11,13 @@ namespace {
 
 using enum TypeId;
 
-[[noreturn]] void division_by_zero() { fail(sqlstate::kDivisionByZero, "division by zero"); }
+[[noreturn]] void division_by_zero() { fail(sqlstate::division_by_zero, "division by zero"); }
 
-template <TypeId kType>
+template <TypeId type>
 struct Integers {
   static int64_t checked(Int128 number) {
     const auto narrow = static_cast<int64_t>(number);
-    if (narrow != number || !is_in_range(kType, narrow)) integer_out_of_range(kType);
+    if (narrow != number || !is_in_range(type, narrow)) integer_out_of_range(type);
     return narrow;
   }
 
@@ -46,89 +46,89 @@ int64_t bitwise(int64_t left, int64_t right) {
 
 Value identity(Value number) { return number; }
 
-template <TypeId kType>
+template <TypeId type>
 Routines integer_routines() {
-  using Math = Integers<kType>;
+  using Math = Integers<type>;
   return {
-      {"+", {kType, kType}, kType, strict<Math::add>},
-      {"-", {kType, kType}, kType, strict<Math::subtract>},
-      {"*", {kType, kType}, kType, strict<Math::multiply>},
-      {"/", {kType, kType}, kType, strict<Math::divide>},
-      {"%", {kType, kType}, kType, strict<Math::modulo>},
-      {"&", {kType, kType}, kType, strict<bitwise<std::bit_and<>>>},
-      {"|", {kType, kType}, kType, strict<bitwise<std::bit_or<>>>},
-      {"#", {kType, kType}, kType, strict<bitwise<std::bit_xor<>>>},
-      {"+", {kType}, kType, strict<identity>},
-      {"-", {kType}, kType, strict<Math::negate>},
-      {"abs", {kType}, kType, strict<Math::absolute>},
-      {"mod", {kType, kType}, kType, strict<Math::modulo>},
+      {"+", {type, type}, type, strict<Math::add>},
+      {"-", {type, type}, type, strict<Math::subtract>},
+      {"*", {type, type}, type, strict<Math::multiply>},
+      {"/", {type, type}, type, strict<Math::divide>},
+      {"%", {type, type}, type, strict<Math::modulo>},
+      {"&", {type, type}, type, strict<bitwise<std::bit_and<>>>},
+      {"|", {type, type}, type, strict<bitwise<std::bit_or<>>>},
+      {"#", {type, type}, type, strict<bitwise<std::bit_xor<>>>},
+      {"+", {type}, type, strict<identity>},
+      {"-", {type}, type, strict<Math::negate>},
+      {"abs", {type}, type, strict<Math::absolute>},
+      {"mod", {type, type}, type, strict<Math::modulo>},
   };
 }
 
 // Picks the overload for numerics out of a name that intervals share.
-template <Numeric (*kOperation)(const Numeric&, const Numeric&)>
-constexpr Evaluator kOnNumerics = strict<kOperation>;
+template <Numeric (*operation)(const Numeric&, const Numeric&)>
+constexpr Evaluator on_numerics = strict<operation>;
 
 Numeric negate_numeric(Numeric number) { return {-number.coefficient, number.scale}; }
 Numeric absolute_numeric(Numeric number) { return number.coefficient < 0 ? negate_numeric(number) : number; }
 Numeric sign_of_numeric(Numeric number) { return {compare(number, Numeric())}; }
 int64_t scale_of(Numeric number) { return number.scale; }
 
-template <Rounding kRounding>
+template <Rounding rounding>
 Numeric to_whole(Numeric number) {
-  return rescale(number, 0, kRounding);
+  return rescale(number, 0, rounding);
 }
 
-template <Rounding kRounding>
+template <Rounding rounding>
 Numeric to_decimals(Numeric number, int64_t decimals) {
-  constexpr int64_t kFarthest = int64_t{2} * Numeric::kMaxScale;
-  return rescale(number, static_cast<int>(std::clamp(decimals, -kFarthest, kFarthest)), kRounding);
+  constexpr int64_t farthest = int64_t{2} * Numeric::max_scale;
+  return rescale(number, static_cast<int>(std::clamp(decimals, -farthest, farthest)), rounding);
 }
 
 Routines numeric_routines() {
   using enum Rounding;
   return {
-      {"+", {kNumeric, kNumeric}, kNumeric, kOnNumerics<add>},
-      {"-", {kNumeric, kNumeric}, kNumeric, kOnNumerics<subtract>},
-      {"*", {kNumeric, kNumeric}, kNumeric, kOnNumerics<multiply>},
-      {"/", {kNumeric, kNumeric}, kNumeric, kOnNumerics<divide>},
-      {"%", {kNumeric, kNumeric}, kNumeric, kOnNumerics<modulo>},
-      {"+", {kNumeric}, kNumeric, strict<identity>},
-      {"-", {kNumeric}, kNumeric, strict<negate_numeric>},
-      {"abs", {kNumeric}, kNumeric, strict<absolute_numeric>},
-      {"ceil", {kNumeric}, kNumeric, strict<to_whole<kUp>>},
-      {"ceiling", {kNumeric}, kNumeric, strict<to_whole<kUp>>},
-      {"div", {kNumeric, kNumeric}, kNumeric, kOnNumerics<divide_to_integer>},
-      {"floor", {kNumeric}, kNumeric, strict<to_whole<kDown>>},
-      {"mod", {kNumeric, kNumeric}, kNumeric, kOnNumerics<modulo>},
-      {"round", {kNumeric}, kNumeric, strict<to_whole<kHalfAwayFromZero>>},
-      {"round", {kNumeric, kInt4}, kNumeric, strict<to_decimals<kHalfAwayFromZero>>},
-      {"scale", {kNumeric}, kInt4, strict<scale_of>},
-      {"sign", {kNumeric}, kNumeric, strict<sign_of_numeric>},
-      {"trim_scale", {kNumeric}, kNumeric, strict<trim_scale>},
-      {"trunc", {kNumeric}, kNumeric, strict<to_whole<kTowardZero>>},
-      {"trunc", {kNumeric, kInt4}, kNumeric, strict<to_decimals<kTowardZero>>},
+      {"+", {numeric, numeric}, numeric, on_numerics<add>},
+      {"-", {numeric, numeric}, numeric, on_numerics<subtract>},
+      {"*", {numeric, numeric}, numeric, on_numerics<multiply>},
+      {"/", {numeric, numeric}, numeric, on_numerics<divide>},
+      {"%", {numeric, numeric}, numeric, on_numerics<modulo>},
+      {"+", {numeric}, numeric, strict<identity>},
+      {"-", {numeric}, numeric, strict<negate_numeric>},
+      {"abs", {numeric}, numeric, strict<absolute_numeric>},
+      {"ceil", {numeric}, numeric, strict<to_whole<up>>},
+      {"ceiling", {numeric}, numeric, strict<to_whole<up>>},
+      {"div", {numeric, numeric}, numeric, on_numerics<divide_to_integer>},
+      {"floor", {numeric}, numeric, strict<to_whole<down>>},
+      {"mod", {numeric, numeric}, numeric, on_numerics<modulo>},
+      {"round", {numeric}, numeric, strict<to_whole<half_away_from_zero>>},
+      {"round", {numeric, int4}, numeric, strict<to_decimals<half_away_from_zero>>},
+      {"scale", {numeric}, int4, strict<scale_of>},
+      {"sign", {numeric}, numeric, strict<sign_of_numeric>},
+      {"trim_scale", {numeric}, numeric, strict<trim_scale>},
+      {"trunc", {numeric}, numeric, strict<to_whole<toward_zero>>},
+      {"trunc", {numeric, int4}, numeric, strict<to_decimals<toward_zero>>},
   };
 }
 
 // An infinity or a zero is an error unless an operand explains it.
 template <typename Operation>
 double on_floats(double left, double right) {
-  constexpr bool kDivides = std::is_same_v<Operation, std::divides<>>;
-  constexpr bool kScales = kDivides || std::is_same_v<Operation, std::multiplies<>>;
-  if (kDivides && right == 0 && !std::isnan(left)) division_by_zero();
+  constexpr bool divides = std::is_same_v<Operation, std::divides<>>;
+  constexpr bool scales = divides || std::is_same_v<Operation, std::multiplies<>>;
+  if (divides && right == 0 && !std::isnan(left)) division_by_zero();
   const double result = Operation()(left, right);
   if (std::isinf(left) || std::isinf(right)) return result;
-  if (std::isinf(result)) fail(sqlstate::kNumericValueOutOfRange, "value out of range: overflow");
-  if (kScales && result == 0 && left != 0 && right != 0) {
-    fail(sqlstate::kNumericValueOutOfRange, "value out of range: underflow");
+  if (std::isinf(result)) fail(sqlstate::numeric_value_out_of_range, "value out of range: overflow");
+  if (scales && result == 0 && left != 0 && right != 0) {
+    fail(sqlstate::numeric_value_out_of_range, "value out of range: underflow");
   }
   return result;
 }
 
-template <double (*kOperation)(double)>
+template <double (*operation)(double)>
 double on_float(double number) {
-  return kOperation(number);
+  return operation(number);
 }
 
 double negate_float(double number) { return -number; }
@@ -136,19 +136,19 @@ double sign_of_float(double number) { return number > 0 ? 1 : number < 0 ? -1 : 
 
 Routines floating_routines() {
   return {
-      {"+", {kFloat8, kFloat8}, kFloat8, strict<on_floats<std::plus<>>>},
-      {"-", {kFloat8, kFloat8}, kFloat8, strict<on_floats<std::minus<>>>},
-      {"*", {kFloat8, kFloat8}, kFloat8, strict<on_floats<std::multiplies<>>>},
-      {"/", {kFloat8, kFloat8}, kFloat8, strict<on_floats<std::divides<>>>},
-      {"+", {kFloat8}, kFloat8, strict<identity>},
-      {"-", {kFloat8}, kFloat8, strict<negate_float>},
-      {"abs", {kFloat8}, kFloat8, strict<on_float<std::fabs>>},
-      {"ceil", {kFloat8}, kFloat8, strict<on_float<std::ceil>>},
-      {"ceiling", {kFloat8}, kFloat8, strict<on_float<std::ceil>>},
-      {"floor", {kFloat8}, kFloat8, strict<on_float<std::floor>>},
-      {"round", {kFloat8}, kFloat8, strict<on_float<std::rint>>},
-      {"sign", {kFloat8}, kFloat8, strict<sign_of_float>},
-      {"trunc", {kFloat8}, kFloat8, strict<on_float<std::trunc>>},
+      {"+", {float8, float8}, float8, strict<on_floats<std::plus<>>>},
+      {"-", {float8, float8}, float8, strict<on_floats<std::minus<>>>},
+      {"*", {float8, float8}, float8, strict<on_floats<std::multiplies<>>>},
+      {"/", {float8, float8}, float8, strict<on_floats<std::divides<>>>},
+      {"+", {float8}, float8, strict<identity>},
+      {"-", {float8}, float8, strict<negate_float>},
+      {"abs", {float8}, float8, strict<on_float<std::fabs>>},
+      {"ceil", {float8}, float8, strict<on_float<std::ceil>>},
+      {"ceiling", {float8}, float8, strict<on_float<std::ceil>>},
+      {"floor", {float8}, float8, strict<on_float<std::floor>>},
+      {"round", {float8}, float8, strict<on_float<std::rint>>},
+      {"sign", {float8}, float8, strict<sign_of_float>},
+      {"trunc", {float8}, float8, strict<on_float<std::trunc>>},
   };
 }
 
@@ -156,8 +156,8 @@ Routines floating_routines() {
 
 Routines number_routines() {
   Routines all;
-  for (const Routines& group : {integer_routines<kInt2>(), integer_routines<kInt4>(),
-                                integer_routines<kInt8>(), numeric_routines(), floating_routines()}) {
+  for (const Routines& group : {integer_routines<int2>(), integer_routines<int4>(), integer_routines<int8>(),
+                                numeric_routines(), floating_routines()}) {
     all.insert(all.end(), group.begin(), group.end());
   }
   return all;

@@ -11,28 +11,28 @@ namespace {
 using enum TypeId;
 using Text = std::string_view;
 
-enum class Matching : uint8_t { kExactCase, kAnyCase, kBytes };
+enum class Matching : uint8_t { exact_case, any_case, bytes };
 
-template <Matching kMatching>
+template <Matching matching>
 Text after_one(Text text) {
-  return text.substr(kMatching == Matching::kBytes ? 1 : first_characters(text, 1).size());
+  return text.substr(matching == Matching::bytes ? 1 : first_characters(text, 1).size());
 }
 
 // Takes the pattern's next literal byte, which may be escaped.
 char take_literal(Text& pattern) {
   if (pattern[0] == '\\') pattern.remove_prefix(1);
   if (pattern.empty())
-    fail(sqlstate::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
+    fail(sqlstate::invalid_escape_sequence, "LIKE pattern must not end with escape character");
   const char literal = pattern[0];
   pattern.remove_prefix(1);
   return literal;
 }
 
 // Only the latest % ever needs another try, so this neither recurses nor takes exponential time.
-template <Matching kMatching>
+template <Matching matching>
 bool matches(Text text, Text pattern) {
   const auto fold = [](char byte) {
-    return kMatching == Matching::kAnyCase ? absl::ascii_tolower(byte) : byte;
+    return matching == Matching::any_case ? absl::ascii_tolower(byte) : byte;
   };
   std::optional<std::pair<Text, Text>> retry;
   while (!text.empty()) {
@@ -42,11 +42,11 @@ bool matches(Text text, Text pattern) {
       retry = {text, pattern};
     } else if (pattern.starts_with('_')) {
       pattern.remove_prefix(1);
-      text = after_one<kMatching>(text);
+      text = after_one<matching>(text);
     } else if (!pattern.empty() && fold(take_literal(pattern)) == fold(text[0])) {
       text.remove_prefix(1);
     } else if (retry) {
-      retry->first = after_one<kMatching>(retry->first);
+      retry->first = after_one<matching>(retry->first);
       std::tie(text, pattern) = *retry;
     } else {
       return false;
@@ -55,14 +55,14 @@ bool matches(Text text, Text pattern) {
   return pattern.find_first_not_of('%') == Text::npos;
 }
 
-template <Matching kMatching>
+template <Matching matching>
 bool differs(Text text, Text pattern) {
-  return !matches<kMatching>(text, pattern);
+  return !matches<matching>(text, pattern);
 }
 
 // The parser turns an ESCAPE clause into this call, which rewrites the pattern to use backslashes.
 std::string like_escape(Text pattern, Text escape) {
-  if (character_count(escape) > 1) fail(sqlstate::kInvalidEscapeSequence, "invalid escape string");
+  if (character_count(escape) > 1) fail(sqlstate::invalid_escape_sequence, "invalid escape string");
   std::string rewritten;
   for (bool escaped = false; !pattern.empty();) {
     const Text character = first_characters(pattern, 1);
@@ -80,17 +80,17 @@ std::string like_escape(Text pattern, Text escape) {
 Routines pattern_routines() {
   using enum Matching;
   Routines all = {
-      {"~~", {kBytea, kBytea}, kBool, strict<matches<kBytes>>},
-      {"!~~", {kBytea, kBytea}, kBool, strict<differs<kBytes>>},
-      {"like_escape", {kText, kText}, kText, strict<like_escape>},
-      {"like_escape", {kBytea, kBytea}, kBytea, nullptr},
+      {"~~", {bytea, bytea}, boolean, strict<matches<bytes>>},
+      {"!~~", {bytea, bytea}, boolean, strict<differs<bytes>>},
+      {"like_escape", {TypeId::text, TypeId::text}, TypeId::text, strict<like_escape>},
+      {"like_escape", {bytea, bytea}, bytea, nullptr},
   };
   // Here alone the padding of a char(n) counts.
-  for (const TypeId subject : {kText, kChar, kName}) {
-    all.push_back({"~~", {subject, kText}, kBool, strict<matches<kExactCase>>});
-    all.push_back({"!~~", {subject, kText}, kBool, strict<differs<kExactCase>>});
-    all.push_back({"~~*", {subject, kText}, kBool, strict<matches<kAnyCase>>});
-    all.push_back({"!~~*", {subject, kText}, kBool, strict<differs<kAnyCase>>});
+  for (const TypeId subject : {TypeId::text, bpchar, name}) {
+    all.push_back({"~~", {subject, TypeId::text}, boolean, strict<matches<exact_case>>});
+    all.push_back({"!~~", {subject, TypeId::text}, boolean, strict<differs<exact_case>>});
+    all.push_back({"~~*", {subject, TypeId::text}, boolean, strict<matches<any_case>>});
+    all.push_back({"!~~*", {subject, TypeId::text}, boolean, strict<differs<any_case>>});
   }
   return all;
 }

@@ -8,12 +8,12 @@
 namespace spillway::sql {
 namespace {
 
-constexpr auto kFamilies =
+constexpr auto families =
     std::to_array<std::string_view>({"array_", "enum_", "has_", "inet", "json", "justify_", "lo_", "make_",
                                      "pg_", "range_", "regexp_", "regr_", "to_", "ts_", "txid_", "xml"});
 
 // From pg_proc in PostgreSQL 15, without the functions behind operators, types and indexes.
-constexpr std::string_view kNames =
+constexpr std::string_view names =
     " abbrev abs acos acosd acosh age area ascii asin asind asinh atan atan2 atan2d atand atanh avg bit "
     "bit_and bit_count bit_length bit_or bit_xor bool bool_and bool_or box bpchar broadcast btrim "
     "cardinality cash_words cbrt ceil ceiling center char char_length character_length chr cidr circle "
@@ -42,8 +42,8 @@ constexpr std::string_view kNames =
 }  // namespace
 
 bool is_postgres_function(std::string_view name) {
-  return std::ranges::any_of(kFamilies, [&](std::string_view prefix) { return name.starts_with(prefix); }) ||
-         kNames.find(" " + std::string(name) + " ") != std::string_view::npos;
+  return std::ranges::any_of(families, [&](std::string_view prefix) { return name.starts_with(prefix); }) ||
+         names.find(" " + std::string(name) + " ") != std::string_view::npos;
 }
 
 }  // namespace spillway::sql

@@ -16,7 +16,7 @@ int64_t clock_timestamp(Call call) { return call.host().clock_timestamp(); }
 double random_fraction(Call call) { return static_cast<double>(call.host().random_bits() >> 11) * 0x1p-53; }
 
 Text random_uuid(Call call) {
-  auto bytes = std::bit_cast<std::array<char, kUuidBytes>>(
+  auto bytes = std::bit_cast<std::array<char, uuid_bytes>>(
       std::array{call.host().random_bits(), call.host().random_bits()});
   bytes[6] = static_cast<char>((bytes[6] & 0x0f) | 0x40);  // Version 4,
   bytes[8] = static_cast<char>((bytes[8] & 0x3f) | 0x80);  // of RFC 4122's variant.
@@ -44,22 +44,22 @@ Text release_advisory_locks() { return ""; }
 Routines session_routines() {
   using enum Stability;
   return {
-      {"clock_timestamp", {}, kTimestampTz, strict<clock_timestamp>, kVolatile},
-      {"current_database", {}, kName, strict<current_database>, kStable},
-      {"current_schema", {}, kName, strict<current_schema>, kStable},
-      {"current_setting", {kText}, kText, strict<current_setting>, kStable},
-      {"current_setting", {kText, kBool}, kText, nullptr},
-      {"gen_random_uuid", {}, kUuid, strict<random_uuid>, kVolatile},
-      {"now", {}, kTimestampTz, strict<transaction_timestamp>, kStable},
-      {"pg_advisory_unlock_all", {}, kText, strict<release_advisory_locks>, kVolatile},
-      {"pg_backend_pid", {}, kInt4, strict<backend_id>, kStable},
-      {"pg_is_in_recovery", {}, kBool, strict<is_in_recovery>, kStable},
-      {"random", {}, kFloat8, strict<random_fraction>, kVolatile},
-      {"session_user", {}, kName, strict<session_user>, kStable},
-      {"set_config", {kText, kText, kBool}, kText, strict<set_config>, kVolatile},
-      {"statement_timestamp", {}, kTimestampTz, strict<statement_timestamp>, kStable},
-      {"transaction_timestamp", {}, kTimestampTz, strict<transaction_timestamp>, kStable},
-      {"version", {}, kText, strict<version>, kStable},
+      {"clock_timestamp", {}, timestamp_tz, strict<clock_timestamp>, volatile_call},
+      {"current_database", {}, TypeId::name, strict<current_database>, stable},
+      {"current_schema", {}, TypeId::name, strict<current_schema>, stable},
+      {"current_setting", {text}, text, strict<current_setting>, stable},
+      {"current_setting", {text, boolean}, text, nullptr},
+      {"gen_random_uuid", {}, uuid, strict<random_uuid>, volatile_call},
+      {"now", {}, timestamp_tz, strict<transaction_timestamp>, stable},
+      {"pg_advisory_unlock_all", {}, text, strict<release_advisory_locks>, volatile_call},
+      {"pg_backend_pid", {}, int4, strict<backend_id>, stable},
+      {"pg_is_in_recovery", {}, boolean, strict<is_in_recovery>, stable},
+      {"random", {}, float8, strict<random_fraction>, volatile_call},
+      {"session_user", {}, TypeId::name, strict<session_user>, stable},
+      {"set_config", {text, text, boolean}, text, strict<set_config>, volatile_call},
+      {"statement_timestamp", {}, timestamp_tz, strict<statement_timestamp>, stable},
+      {"transaction_timestamp", {}, timestamp_tz, strict<transaction_timestamp>, stable},
+      {"version", {}, text, strict<version>, stable},
   };
 }
 

@@ -24,7 +24,7 @@ Text right(Text text, int64_t count) { return after_first(text, count < 0 ? -cou
 
 // Positions before the first character count towards the length.
 int64_t visible_length(int64_t start, int64_t count) {
-  if (count < 0) fail(sqlstate::kSubstringError, "negative substring length not allowed");
+  if (count < 0) fail(sqlstate::substring_error, "negative substring length not allowed");
   return std::max<int64_t>(count + std::min<int64_t>(start - 1, 0), 0);
 }
 
@@ -57,10 +57,10 @@ Text repeat(Call call, Text text, int64_t times) {
 }
 
 // The C locale knows no letters beyond ASCII.
-template <char (*kConvert)(unsigned char)>
+template <char (*convert)(unsigned char)>
 Text change_case(Call call, Text text) {
   char* changed = call.arena().allocate(text.size());
-  return {changed, std::ranges::transform(text, changed, kConvert).out};
+  return {changed, std::ranges::transform(text, changed, convert).out};
 }
 
 Text last_character(Text text) {
@@ -88,22 +88,22 @@ Text trim_right(Text text, Text characters) {
 
 Text trim_both(Text text, Text characters) { return trim_left(trim_right(text, characters), characters); }
 
-template <Text (*kTrim)(Text, Text)>
+template <Text (*trim)(Text, Text)>
 Text trim_spaces(Text text) {
-  return kTrim(text, " ");
+  return trim(text, " ");
 }
 
-template <bool kOnLeft>
+template <bool on_left>
 Text pad(Call call, Text text, int64_t width, Text filler) {
   const int64_t missing = width - length(text);
   if (missing <= 0 || filler.empty()) return first(text, width);
   const Text padding = first(repeat(call, filler, missing / length(filler) + 1), missing);
-  return kOnLeft ? concatenate(call, padding, text) : concatenate(call, text, padding);
+  return on_left ? concatenate(call, padding, text) : concatenate(call, text, padding);
 }
 
-template <bool kOnLeft>
+template <bool on_left>
 Text pad_with_spaces(Call call, Text text, int64_t width) {
-  return pad<kOnLeft>(call, text, width, " ");
+  return pad<on_left>(call, text, width, " ");
 }
 
 int64_t position(Text text, Text sought) {
@@ -124,7 +124,7 @@ std::string replace(Text text, Text sought, Text replacement) {
 }
 
 Text split_part(Text text, Text separator, int64_t field) {
-  if (field == 0) fail(sqlstate::kInvalidParameterValue, "field position must not be zero");
+  if (field == 0) fail(sqlstate::invalid_parameter_value, "field position must not be zero");
   const auto end_of_field = [&](Text rest) { return separator.empty() ? Text::npos : rest.find(separator); };
   const auto skip_field = [&](Text& rest) {
     const size_t end = end_of_field(rest);
@@ -143,7 +143,7 @@ std::string digest(Text bytes, const EVP_MD* algorithm) {
   std::string result(EVP_MD_size(algorithm), '\0');
   if (EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<uint8_t*>(result.data()), nullptr, algorithm,
                  nullptr) != 1) {
-    fail(sqlstate::kInternalError, "OpenSSL could not compute the hash");
+    fail(sqlstate::internal_error, "OpenSSL could not compute the hash");
   }
   return result;
 }
@@ -167,54 +167,54 @@ std::string sha256(Text bytes) { return digest(bytes, EVP_sha256()); }
 
 Routines string_routines() {
   Routines all = {
-      {"||", {kText, kText}, kText, strict<concatenate>},
-      {"||", {kBytea, kBytea}, kBytea, strict<concatenate>},
-      {"btrim", {kText}, kText, strict<trim_spaces<trim_both>>},
-      {"btrim", {kText, kText}, kText, strict<trim_both>},
-      {"btrim", {kBytea, kBytea}, kBytea, nullptr},
-      {"decode", {kText, kText}, kBytea, strict<decode>},
-      {"encode", {kBytea, kText}, kText, strict<encode>},
-      {"left", {kText, kInt4}, kText, strict<left>},
-      {"length", {kBytea}, kInt4, strict<byte_length>},
-      {"lower", {kText}, kText, strict<change_case<absl::ascii_tolower>>},
-      {"lpad", {kText, kInt4}, kText, strict<pad_with_spaces<true>>},
-      {"lpad", {kText, kInt4, kText}, kText, strict<pad<true>>},
-      {"ltrim", {kText}, kText, strict<trim_spaces<trim_left>>},
-      {"ltrim", {kText, kText}, kText, strict<trim_left>},
-      {"ltrim", {kBytea, kBytea}, kBytea, nullptr},
-      {"md5", {kText}, kText, strict<md5>},
-      {"md5", {kBytea}, kText, strict<md5>},
-      {"octet_length", {kText}, kInt4, strict<byte_length>},
-      {"octet_length", {kChar}, kInt4, strict<byte_length>},
-      {"octet_length", {kBytea}, kInt4, strict<byte_length>},
-      {"position", {kText, kText}, kInt4, strict<position>},
-      {"position", {kBytea, kBytea}, kInt4, nullptr},
-      {"repeat", {kText, kInt4}, kText, strict<repeat>},
-      {"replace", {kText, kText, kText}, kText, strict<replace>},
-      {"reverse", {kText}, kText, strict<reverse>},
-      {"right", {kText, kInt4}, kText, strict<right>},
-      {"rpad", {kText, kInt4}, kText, strict<pad_with_spaces<false>>},
-      {"rpad", {kText, kInt4, kText}, kText, strict<pad<false>>},
-      {"rtrim", {kText}, kText, strict<trim_spaces<trim_right>>},
-      {"rtrim", {kText, kText}, kText, strict<trim_right>},
-      {"rtrim", {kBytea, kBytea}, kBytea, nullptr},
-      {"sha256", {kBytea}, kBytea, strict<sha256>},
-      {"split_part", {kText, kText, kInt4}, kText, strict<split_part>},
-      {"starts_with", {kText, kText}, kBool, strict<starts_with>},
-      {"strpos", {kText, kText}, kInt4, strict<position>},
-      {"substring", {kText, kText}, kText, nullptr},
-      {"substring", {kText, kText, kText}, kText, nullptr},
-      {"upper", {kText}, kText, strict<change_case<absl::ascii_toupper>>},
+      {"||", {TypeId::text, TypeId::text}, TypeId::text, strict<concatenate>},
+      {"||", {bytea, bytea}, bytea, strict<concatenate>},
+      {"btrim", {TypeId::text}, TypeId::text, strict<trim_spaces<trim_both>>},
+      {"btrim", {TypeId::text, TypeId::text}, TypeId::text, strict<trim_both>},
+      {"btrim", {bytea, bytea}, bytea, nullptr},
+      {"decode", {TypeId::text, TypeId::text}, bytea, strict<decode>},
+      {"encode", {bytea, TypeId::text}, TypeId::text, strict<encode>},
+      {"left", {TypeId::text, int4}, TypeId::text, strict<left>},
+      {"length", {bytea}, int4, strict<byte_length>},
+      {"lower", {TypeId::text}, TypeId::text, strict<change_case<absl::ascii_tolower>>},
+      {"lpad", {TypeId::text, int4}, TypeId::text, strict<pad_with_spaces<true>>},
+      {"lpad", {TypeId::text, int4, TypeId::text}, TypeId::text, strict<pad<true>>},
+      {"ltrim", {TypeId::text}, TypeId::text, strict<trim_spaces<trim_left>>},
+      {"ltrim", {TypeId::text, TypeId::text}, TypeId::text, strict<trim_left>},
+      {"ltrim", {bytea, bytea}, bytea, nullptr},
+      {"md5", {TypeId::text}, TypeId::text, strict<md5>},
+      {"md5", {bytea}, TypeId::text, strict<md5>},
+      {"octet_length", {TypeId::text}, int4, strict<byte_length>},
+      {"octet_length", {bpchar}, int4, strict<byte_length>},
+      {"octet_length", {bytea}, int4, strict<byte_length>},
+      {"position", {TypeId::text, TypeId::text}, int4, strict<position>},
+      {"position", {bytea, bytea}, int4, nullptr},
+      {"repeat", {TypeId::text, int4}, TypeId::text, strict<repeat>},
+      {"replace", {TypeId::text, TypeId::text, TypeId::text}, TypeId::text, strict<replace>},
+      {"reverse", {TypeId::text}, TypeId::text, strict<reverse>},
+      {"right", {TypeId::text, int4}, TypeId::text, strict<right>},
+      {"rpad", {TypeId::text, int4}, TypeId::text, strict<pad_with_spaces<false>>},
+      {"rpad", {TypeId::text, int4, TypeId::text}, TypeId::text, strict<pad<false>>},
+      {"rtrim", {TypeId::text}, TypeId::text, strict<trim_spaces<trim_right>>},
+      {"rtrim", {TypeId::text, TypeId::text}, TypeId::text, strict<trim_right>},
+      {"rtrim", {bytea, bytea}, bytea, nullptr},
+      {"sha256", {bytea}, bytea, strict<sha256>},
+      {"split_part", {TypeId::text, TypeId::text, int4}, TypeId::text, strict<split_part>},
+      {"starts_with", {TypeId::text, TypeId::text}, boolean, strict<starts_with>},
+      {"strpos", {TypeId::text, TypeId::text}, int4, strict<position>},
+      {"substring", {TypeId::text, TypeId::text}, TypeId::text, nullptr},
+      {"substring", {TypeId::text, TypeId::text, TypeId::text}, TypeId::text, nullptr},
+      {"upper", {TypeId::text}, TypeId::text, strict<change_case<absl::ascii_toupper>>},
   };
   for (const std::string_view name : {"length", "char_length", "character_length"}) {
-    all.push_back({name, {kText}, kInt4, strict<length>});
-    all.push_back({name, {kChar}, kInt4, strict<unpadded_length>});
+    all.push_back({name, {TypeId::text}, int4, strict<length>});
+    all.push_back({name, {bpchar}, int4, strict<unpadded_length>});
   }
   for (const std::string_view name : {"substr", "substring"}) {
-    all.push_back({name, {kText, kInt4}, kText, strict<text_from>});
-    all.push_back({name, {kText, kInt4, kInt4}, kText, strict<text_between>});
-    all.push_back({name, {kBytea, kInt4}, kBytea, strict<bytes_from>});
-    all.push_back({name, {kBytea, kInt4, kInt4}, kBytea, strict<bytes_between>});
+    all.push_back({name, {TypeId::text, int4}, TypeId::text, strict<text_from>});
+    all.push_back({name, {TypeId::text, int4, int4}, TypeId::text, strict<text_between>});
+    all.push_back({name, {bytea, int4}, bytea, strict<bytes_from>});
+    all.push_back({name, {bytea, int4, int4}, bytea, strict<bytes_between>});
   }
   return all;
 }

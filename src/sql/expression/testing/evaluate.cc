@@ -51,7 +51,7 @@ std::string evaluate_or_throw(std::string_view sql, const EvaluationOptions& opt
 }  // namespace
 
 const Expression* EmptyScope::column(std::string_view, std::string_view name) {
-  fail(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
+  fail(sqlstate::undefined_column, "column \"{}\" does not exist", name);
 }
 
 const Expression* EmptyScope::aggregate(const AggregateCall&) { unsupported("an aggregate"); }
