@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "sql/types/big_endian.h"
 #include "sql/types/error.h"
-#include "sql/types/network_order.h"
 #include "sql/types/text_scanner.h"
 
 namespace spillway::sql {
@@ -115,17 +115,17 @@ Value parse_binary_array(Type element, std::string_view bytes, Arena& arena) {
 void append_binary_array(Type element, Array array, std::string& out) {
   bool has_nulls = false;
   for (size_t index = 0; index < array.size(); ++index) has_nulls |= array[index].is_null();
-  append_network<int32_t>(array.size() > 0 ? 1 : 0, out);
-  append_network<int32_t>(has_nulls ? 1 : 0, out);
-  append_network<uint32_t>(oid_of(element), out);
+  append_big_endian<int32_t>(out, array.size() > 0 ? 1 : 0);
+  append_big_endian<int32_t>(out, has_nulls ? 1 : 0);
+  append_big_endian<uint32_t>(out, oid_of(element));
   if (array.size() == 0) return;
-  append_network<uint32_t>(array.size(), out);
-  append_network<int32_t>(1, out);
+  append_big_endian<uint32_t>(out, array.size());
+  append_big_endian<int32_t>(out, 1);
   std::string bytes;
   for (size_t index = 0; index < array.size(); ++index) {
     bytes.clear();
     if (!array[index].is_null()) append_binary(element, array[index], bytes);
-    append_network<int32_t>(array[index].is_null() ? -1 : static_cast<int32_t>(bytes.size()), out);
+    append_big_endian<int32_t>(out, array[index].is_null() ? -1 : static_cast<int32_t>(bytes.size()));
     out += bytes;
   }
 }

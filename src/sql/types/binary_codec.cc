@@ -1,9 +1,9 @@
 #include "sql/types/array_codec.h"
+#include "sql/types/big_endian.h"
 #include "sql/types/byte_string.h"
 #include "sql/types/codec.h"
 #include "sql/types/datetime.h"
 #include "sql/types/modifier.h"
-#include "sql/types/network_order.h"
 
 namespace spillway::sql {
 namespace {
@@ -64,26 +64,26 @@ void append_binary(Type type, Value value, std::string& out) {
   if (type.is_array) return append_binary_array(type.element(), Array(value), out);
   switch (type.id) {
     case boolean:
-      return append_network<uint8_t>(value.integer(), out);
+      return append_big_endian<uint8_t>(out, value.integer());
     case int2:
-      return append_network<uint16_t>(value.integer(), out);
+      return append_big_endian<uint16_t>(out, value.integer());
     case int4:
     case oid:
     case TypeId::date:
-      return append_network<uint32_t>(value.integer(), out);
+      return append_big_endian<uint32_t>(out, value.integer());
     case int8:
     case float8:
     case TypeId::timestamp:
     case timestamp_tz:
-      return append_network<int64_t>(value.integer(), out);
+      return append_big_endian<int64_t>(out, value.integer());
     case single_char:
       return out.push_back(value.bytes().empty() ? '\0' : value.bytes()[0]);
     case numeric:
       return append_binary_numeric(value.numeric(), out);
     case interval:
-      append_network<int64_t>(value.interval().micros, out);
-      append_network<int32_t>(value.interval().days, out);
-      return append_network<int32_t>(value.interval().months, out);
+      append_big_endian<int64_t>(out, value.interval().micros);
+      append_big_endian<int32_t>(out, value.interval().days);
+      return append_big_endian<int32_t>(out, value.interval().months);
     default:
       out += value.bytes();
   }

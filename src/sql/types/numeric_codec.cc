@@ -1,7 +1,7 @@
 #include <algorithm>
 
+#include "sql/types/big_endian.h"
 #include "sql/types/error.h"
-#include "sql/types/network_order.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text_scanner.h"
 
@@ -114,12 +114,12 @@ void append_binary_numeric(const Numeric& number, std::string& out) {
   for (; groups.starts_with("0000"); --weight) groups.remove_prefix(group_digits);
   while (groups.ends_with("0000")) groups.remove_suffix(group_digits);
 
-  append_network<uint16_t>(groups.size() / group_digits, out);
-  append_network<int16_t>(static_cast<int16_t>(groups.empty() ? 0 : weight), out);
-  append_network<uint16_t>(number.coefficient < 0 ? negative_sign : positive_sign, out);
-  append_network<uint16_t>(number.scale, out);
+  append_big_endian<uint16_t>(out, groups.size() / group_digits);
+  append_big_endian<int16_t>(out, static_cast<int16_t>(groups.empty() ? 0 : weight));
+  append_big_endian<uint16_t>(out, number.coefficient < 0 ? negative_sign : positive_sign);
+  append_big_endian<uint16_t>(out, number.scale);
   for (; !groups.empty(); groups.remove_prefix(group_digits)) {
-    append_network<uint16_t>(saturated_value(groups.substr(0, group_digits)), out);
+    append_big_endian<uint16_t>(out, saturated_value(groups.substr(0, group_digits)));
   }
 }
 
