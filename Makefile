@@ -17,7 +17,8 @@ bench: all
 # An hour of random faults, the planted bugs, and the table of limits: see docs/promises.md.
 chaos: all
 	status=0; \
-	test/chaos/run random --seeds $$(seq 20) --seconds 180 || status=1; \
+	test/chaos/run random --seeds $$(seq 14) --seconds 180 || status=1; \
+	test/chaos/run random --seeds $$(seq 15 20) --seconds 180 --page-stores 3 || status=1; \
 	test/chaos/planted_bugs/run || status=1; \
 	test/chaos/run limits || status=1; \
 	exit $$status

@@ -6,10 +6,12 @@ import shutil
 import signal
 import string
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from .connection import Connection, Lost, Refused
 from .network import CLIENTS
+from .shell import shell
 
 
 @contextmanager
@@ -59,17 +61,19 @@ def cut_off(rig, *nodes, from_clients=False):
 
 
 class Faults:
-    """Each method draws its victims, and tells `note` who they are."""
+    """Each method draws its victims, and notes who they are."""
 
     ANYWHERE = ("kill", "kill_primary", "freeze", "freeze_primary", "isolate", "isolate_primary", "cut_primary_from_storage",
                 "strand_primary_with_minority", "fail_over_while_memory_is_away", "partition",
                 "one_way_partition", "lossy_link", "slow_link", "kill_all_memory", "kill_storage_majority",
-                "kill_everything", "crash_again_in_recovery", "stall_flushers", "wipe_etcd", "switch_over")
+                "kill_everything", "crash_again_in_recovery", "stall_flushers", "wipe_etcd", "switch_over", "back_up")
     ON_VOLUMES = ("fill_disks", "cut_power_of_one", "cut_power_of_all")
+    ON_PAGE_STORES = ("add_page_store", "drain_page_store")
+    ERRANDS = ("back_up", "drain_page_store")  # They are waited for last, once the other faults are gone.
     DISK_LOSSES = ("wipe_disk", "roll_back_disk", "damage_disk", "replace_storage")
 
-    def __init__(self, rig, random, note):
-        self._rig, self._random, self._note = rig, random, note
+    def __init__(self, rig, trial, random):
+        self._rig, self._trial, self._random = rig, trial, random
         self._damaged = None  # Damage may lie unnoticed, so until this disk is gone no other may lose anything.
 
     def kill(self):
@@ -138,13 +142,13 @@ class Faults:
             pass
         for _ in range(3):
             time.sleep(self._random.uniform(0, 2.5))
-            with killed(*self._some(self._rig.databases + self._rig.storage)):
+            with killed(*self._some(self._rig.databases + self._with_disks())):
                 pass
         yield
 
     @contextmanager
     def stall_flushers(self):
-        with flushers_stalled(*self._some(self._rig.storage)):
+        with flushers_stalled(*self._some(self._with_disks())):
             self._use_up_the_log()
             yield
 
@@ -160,8 +164,46 @@ class Faults:
         yield
 
     @contextmanager
+    def back_up(self):
+        """No fault, but it runs across those that follow. It may fail; if it succeeds, it must be right."""
+        backup, copy = self._trial.directory / "backup", self._trial.directory / "restored"
+        start = time.monotonic()
+        with ThreadPoolExecutor() as thread:
+            taking = thread.submit(lambda: (self._rig.operate("backup", "--to", backup), time.monotonic()))
+            yield
+        taken, end = taking.result()
+        self._note(f"exit status {taken.returncode} {taken.stderr.strip()[-200:]}")
+        if taken.returncode == 0:
+            shell(self._rig.spillway, "restore", "--from", backup, "--dir", copy, "--memory-nodes=0", "--standbys=0", "--database-workers=2")
+            self._trial.record_backup(start, end, shell(self._rig.spillway, "up", "--dir", copy).splitlines()[-1])
+            shell(self._rig.spillway, "down", "--dir", copy)
+        shell("rm", "-rf", backup, copy)
+
+    @contextmanager
+    def add_page_store(self):
+        if len(self._rig.page_stores) < 4:
+            self._rig.page_stores += self._chosen([self._rig.add_page_store()])
+            self._rig.page_stores[-1].start()
+        yield
+
+    @contextmanager
+    def drain_page_store(self):
+        """Also across the faults that follow. If they defeat it, the node stays."""
+        if not self._rig.page_stores:
+            yield
+            return
+        node = self._some(self._rig.page_stores, at_most=1)[0]
+        with ThreadPoolExecutor() as thread:
+            draining = thread.submit(self._rig.operate, "drain-storage", node.name)
+            yield
+        self._note(f"exit status {draining.result().returncode} {draining.result().stderr.strip()[-200:]}")
+        if draining.result().returncode == 0:
+            self._rig.retire(node)
+            self._rig.page_stores.remove(node)
+
+    @contextmanager
     def fill_disks(self):
-        nodes = self._some(self._rig.storage)
+        nodes = self._some(self._with_disks())
         for node in nodes:
             node.disk.fill()
         self._use_up_the_log()
@@ -170,14 +212,14 @@ class Faults:
             node.disk.make_room()
 
     def cut_power_of_one(self):
-        return self._without_power(self._some(self._rig.storage, at_most=1))
+        return self._without_power(self._some(self._with_disks(), at_most=1))
 
     def cut_power_of_all(self):
         return self._without_power(self._rig.nodes)
 
     @contextmanager
     def wipe_disk(self):
-        node = self._disk_victim()
+        node = self._disk_victim(self._with_disks())
         with killed(node):
             node.disk.wipe()
         self._damaged = None
@@ -185,7 +227,7 @@ class Faults:
 
     @contextmanager
     def roll_back_disk(self):
-        node = self._disk_victim()
+        node = self._disk_victim(self._with_disks())
         with frozen(node):
             time.sleep(0.2)  # For the writes that the kernel already has.
             node.disk.take_copy()
@@ -196,7 +238,7 @@ class Faults:
 
     @contextmanager
     def damage_disk(self):
-        node = self._damaged = self._disk_victim()
+        node = self._damaged = self._disk_victim(self._with_disks())
         with self._random.choice([killed, frozen])(node):
             time.sleep(0.2)
             node.disk.damage(self._random)
@@ -204,9 +246,11 @@ class Faults:
 
     @contextmanager
     def replace_storage(self):
-        old, new = self._disk_victim(), self._rig.add_storage()
-        self._rig.retire(old)
-        self._rig.storage[self._rig.storage.index(old)], self._damaged = new, None
+        if self._damaged in self._rig.page_stores:
+            yield
+            return
+        old = self._disk_victim(self._rig.storage)
+        new, self._damaged = self._rig.replace_keeper(old), None
         if self._random.random() < 0.5:  # Then nothing but the database nodes remember the old one's name.
             with self.wipe_etcd():
                 self._note("etcd")
@@ -239,16 +283,19 @@ class Faults:
         except (Lost, Refused) as failure:
             self._note(str(failure))
 
-    def _disk_victim(self):
-        drawn = self._random.choice(self._rig.storage)
-        return self._chosen([self._damaged or drawn])[0]
+    def _with_disks(self):
+        return self._rig.storage + self._rig.page_stores
+
+    def _disk_victim(self, nodes):
+        drawn = self._random.choice(nodes)
+        return self._chosen([self._damaged if self._damaged in nodes else drawn])[0]
 
     def _primary(self):
         return self._chosen([self._rig.leader() or self._rig.databases[0]])[0]
 
     def _any_node(self):
         rig = self._rig
-        return self._some(self._random.choice(3 * [rig.storage, rig.memory] + [rig.databases, [rig.etcd]]), at_most=1)[0]
+        return self._some(self._random.choice(3 * [self._with_disks(), rig.memory] + [rig.databases, [rig.etcd]]), at_most=1)[0]
 
     def _some(self, nodes, at_least=1, at_most=None):
         return self._chosen(self._random.sample(nodes, self._random.randint(at_least, at_most or len(nodes))))
@@ -256,3 +303,6 @@ class Faults:
     def _chosen(self, nodes):
         self._note(" ".join(node.name for node in nodes))
         return nodes
+
+    def _note(self, text):
+        self._trial.note(f"    {text}")

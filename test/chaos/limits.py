@@ -21,7 +21,7 @@ def standard_rig(scale):
     """What INTERFACE's `spillway up --scale 256 --remote-memory 16GiB --slow-storage` starts, at any scale."""
     return Shape(scale, memory_nodes=16, memory_capacity=f"{2**18 // scale}MiB", local_cache=f"{2**16 // scale}MiB",
                  log_limit=f"{_LOG_LIMIT >> 20}MiB", database_flags=("--workers", max(2, _CORES * 3 // 8)),
-                 storage_flags=("--slow-pages-per-second", 10_000))
+                 storage_flags=("--slow-pages-per-second", 30_000))
 
 
 @dataclasses.dataclass

@@ -27,7 +27,7 @@ def create_tables(dsns):
 
 
 def read_lists(dsns):
-    connection = Connection.to_leader(dsns, timeout_s=300)
+    connection = Connection.to_leader(dsns, timeout_s=60)
     tables = connection.run([f"SELECT id, items FROM list_{table} WHERE id % {_SPACING} = 0" for table in range(TABLES)])
     lists = {int(id) // _SPACING * TABLES + table: items for table, rows in enumerate(tables) for id, items in rows}
     lists[WIDE_KEY] = _wide_list(*connection.run([_READ_WIDE]))

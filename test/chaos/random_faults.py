@@ -3,6 +3,7 @@
 The seed fixes the faults, their victims and their lengths. It cannot fix how real processes interleave."""
 import collections
 import contextlib
+import dataclasses
 import random
 import time
 
@@ -21,7 +22,7 @@ _COUNTERS = ("remote_reads_total", "storage_reads_total", "remote_copies_rejecte
 class RandomFaults:
     def __init__(self, rig, trial, seed, names, longest_s):
         self._rig, self._trial, self._random = rig, trial, random.Random(seed)
-        self._faults = Faults(rig, self._random, lambda text: trial.note(f"    {text}"))
+        self._faults = Faults(rig, trial, self._random)
         self._names, self._deck, self._longest_s = names, [], longest_s
         self.injected, self.counters, self._last_counters = collections.Counter(), collections.Counter(), {}
 
@@ -53,7 +54,7 @@ class RandomFaults:
             undoings[-1][1].enter_context(getattr(self._faults, name)())
             time.sleep(self._random.choice([0, 0.1, 1, 2]))
         time.sleep(min(self._longest_s, self._random.choice([0, 1, 3, 3, 6, 6, 20])))
-        for name, undoing in self._random.sample(undoings, len(undoings)):
+        for name, undoing in sorted(self._random.sample(undoings, len(undoings)), key=lambda pair: pair[0] in Faults.ERRANDS):
             undoing.close()
             self._trial.note(f"end {name}")
             time.sleep(self._random.choice([0, 0, 1]))
@@ -85,9 +86,11 @@ class RandomFaults:
                 self._last_counters[node, name] = now
 
 
-def run(spillway, directory, seed, seconds, rate, names=None, longest_s=20):
-    names = names or [*Faults.ANYWHERE, *Faults.DISK_LOSSES, *Faults.ON_VOLUMES * is_privileged()]
-    with Rig(spillway, directory, SMALL, Volume if is_privileged() else Directory) as rig:
+def run(spillway, directory, seed, seconds, rate, names, longest_s, page_stores):
+    names = names or [*Faults.ANYWHERE, *Faults.DISK_LOSSES, *Faults.ON_VOLUMES * is_privileged(),
+                      *Faults.ON_PAGE_STORES * bool(page_stores)]
+    shape = dataclasses.replace(SMALL, page_stores=page_stores)
+    with Rig(spillway, directory, shape, Volume if is_privileged() else Directory) as rig:
         if missing := rig.wait_until_whole():
             raise RuntimeError(f"the cluster did not start: {missing}")
         trial = Trial(rig.dsns, SMALL.scale, directory)
@@ -99,4 +102,4 @@ def run(spillway, directory, seed, seconds, rate, names=None, longest_s=20):
         trial.judge()
         if not trial.violations and (verified := rig.operate("verify")).returncode:
             trial.fail("verify", verified.stdout + verified.stderr)
-    return trial, {"seed": seed, "seconds": seconds, "faults": faults.injected, **faults.counters}
+    return trial, {"seed": seed, "page_stores": page_stores, "seconds": seconds, "faults": faults.injected, **faults.counters}

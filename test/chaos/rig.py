@@ -23,6 +23,7 @@ class Shape:
     log_limit: str
     database_flags: tuple = ()
     storage_flags: tuple = ()
+    page_stores: int = 0  # Storage nodes that keep no log, only a share of the pages.
 
 
 class Node:
@@ -30,10 +31,10 @@ class Node:
         self.name, self.host, self.address, self.log = name, host, host.address, log
         self.command, self.disk, self._process = None, None, None
 
-    def start(self, *flags):
+    def start(self):
         if self._process is None:
             with open(self.log, "a") as log:
-                self._process = subprocess.Popen([*self.host.prefix, *map(str, self.command), *flags], stdout=log, stderr=log)
+                self._process = subprocess.Popen([*self.host.prefix, *map(str, self.command)], stdout=log, stderr=log)
 
     def signal(self, number):
         if self._process:
@@ -68,21 +69,21 @@ class Node:
 class Rig:
     def __init__(self, spillway, directory, shape, disk_type):
         self.shape, self.network, self.nodes = shape, Network(), []
-        self._spillway, self._directory, self._disk_type = spillway, directory, disk_type
+        self.spillway, self._directory, self._disk_type = spillway, directory, disk_type
         self._config = directory / "nodes" / "spillway.toml"
         self._config.parent.mkdir()
         (directory / "logs").mkdir()
         self.etcd = self._add_etcd()
         self._write_config()
         self.storage = [self.add_storage() for _ in range(3)]
+        self.page_stores = [self.add_page_store() for _ in range(shape.page_stores)]
         self.memory = [self._add("memory", "--capacity", shape.memory_capacity) for _ in range(shape.memory_nodes)]
         self.databases = [self._add_database() for _ in range(2)]
         self.dsns = [f"host={node.address} port={_CLIENT_PORT} user=spillway password={PASSWORD} dbname=chaos" for node in self.databases]
 
     def __enter__(self):
-        members = ",".join(f"{node.address}:{_NODE_PORT}" for node in self.storage)
         for node in self.storage:
-            shell(*node.host.prefix, *node.command, "--create", members)
+            shell(*node.host.prefix, *node.command, "--create", self._keepers())
         for node in self.nodes:
             node.start()
         return self
@@ -98,6 +99,19 @@ class Rig:
         node.command += ["--dir", node.disk.data]
         return node
 
+    def add_page_store(self):
+        node = self.add_storage()
+        node.command += ["--keepers", self._keepers()]
+        return node
+
+    def replace_keeper(self, old):
+        """Only the machines and their settings. The cluster has yet to be told."""
+        new = self.storage[self.storage.index(old)] = self.add_storage()
+        self.retire(old)
+        for node in self.page_stores:
+            node.command[node.command.index("--keepers") + 1] = self._keepers()
+        return new
+
     def retire(self, node):
         node.kill()
         self.nodes.remove(node)
@@ -105,7 +119,9 @@ class Rig:
             node.disk.close()
 
     def operate(self, command, *arguments):
-        return subprocess.run([self._spillway, command, "--config", self._config, *arguments], capture_output=True, text=True)
+        """An operator's command. Exit status 124 means that it hung."""
+        words = ["timeout", "180", self.spillway, command, "--config", self._config, *arguments]
+        return subprocess.run(words, capture_output=True, text=True)
 
     def leader(self):
         for node, dsn in zip(self.databases, self.dsns):
@@ -129,6 +145,9 @@ class Rig:
             time.sleep(0.1)
         return missing
 
+    def _keepers(self):
+        return ",".join(f"{node.address}:{_NODE_PORT}" for node in self.storage)
+
     def _new_node(self, role):
         number = len(list(self._directory.glob(f"logs/{role}-*")))
         node = Node(f"{role}-{number}", self.network.add_host(), self._directory / "logs" / f"{role}-{number}.log")
@@ -138,7 +157,7 @@ class Rig:
 
     def _add(self, role, *flags):
         node = self._new_node(role)
-        node.command = [self._spillway, role, "--config", self._config, "--name", node.name,
+        node.command = [self.spillway, role, "--config", self._config, "--name", node.name,
                         "--listen", f"{node.address}:{_NODE_PORT}", *flags]
         return node
 

@@ -1,7 +1,7 @@
 """The checker on records made by hand: it must find each kind of wrong, and allow what is right."""
 import pytest
 
-from .checker import check
+from .checker import check, check_reads_alone
 from .history import ACKNOWLEDGED, REFUSED, UNKNOWN, Transaction
 
 X, Y = 1, 2
@@ -80,3 +80,10 @@ def test_a_read_of_half_a_commit_is_a_cycle():
 
 def test_an_error_must_be_one_that_the_documents_name():
     assert verdict({}, during(0, 1, outcome=REFUSED, sqlstate="XX000")) == {"undocumented error"}
+
+
+def test_without_the_final_lists_reads_must_still_agree_with_each_other():
+    history = [during(0, 1, append(X, 1), read(X, " 1")), during(0, 1, append(Y, 2))]
+    assert not check_reads_alone(history)
+    history.append(during(0, 1, append(X, 3), read(X, " 3")))
+    assert [violation.kind for violation in check_reads_alone(history)] == ["reads disagree"]
