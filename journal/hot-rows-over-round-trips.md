@@ -28,6 +28,9 @@ The row that was written does derive from the undurable one. So the debt is only
 for it, and the commit follows it in the log. Putting it off twice would be wrong, since the durable version knows
 nothing of the transaction's own first change. A pipeline skips all this, because it waits only once anyway.
 
+With the verdict on the durable row ignored on purpose, `EarlyAnswer.AnAnswerThatACrashCouldMakeWrongWaitsForTheLog`
+fails in three of its seven cases; the other four never get that far.
+
 ## Measured
 
 `bench/main_job/run --workloads interactive unprepared --scale 1024 --seconds 10`, on a 32-core VM that other work

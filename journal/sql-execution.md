@@ -6,7 +6,7 @@ A payment is five statements, and the primary has some 25 us for all of it, sock
 one small statement takes 22 us. So SQL had to cost next to nothing when repeated, stay right while the schema
 changes under it, and still be small.
 
-Prefetching for a whole transaction is in pipeline-prefetch.md. Times are the CPU of one core in `build/sql_bench`, engine included, with the pages in the cache, on a shared
+Times are the CPU of one core in `build/sql_bench`, engine included, with the pages in the cache, on a shared
 32-core VM with a load of 25 to 45. Options without figures were reasoned about and not built.
 
 ## The plan cache
