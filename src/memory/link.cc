@@ -216,16 +216,12 @@ Status Link::receive_replies(io::Channel& channel) {
 }
 
 Status Link::deliver(const io::Message& reply, const Request& request) {
-  Decoder answers(reply.payload);
-  Decoder copies(reply.attachment);
-  note_occupancy(answers.get<Occupancy>());
-  for_each_operation(request, [&](const Operation& operation) {
-    const auto answer = answers.get<Answer>();
-    const Bytes copy = copies.get_raw(answer.copy_size);
-    if (answers.ok() && copies.ok()) context_.listener.on_answer(operation, holder(), answer.outcome, copy);
-  });
-  RETURN_IF_ERROR(answers.finish("reply from a memory node"));
-  return copies.finish("pages from a memory node");
+  const auto tell_listener = [this](const Operation& operation, Outcome outcome, Bytes copy) {
+    context_.listener.on_answer(operation, holder(), outcome, copy);
+  };
+  ASSIGN_OR_RETURN(const Occupancy occupancy, read_reply(request.operations, reply, tell_listener));
+  note_occupancy(occupancy);
+  return {};
 }
 
 void Link::note_occupancy(const Occupancy& occupancy) {

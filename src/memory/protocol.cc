@@ -36,6 +36,22 @@ std::optional<Operation> read_operation(Decoder& request) {
   return Operation{header.action, header.page, header.version, body};
 }
 
+Result<Occupancy> read_reply(Bytes request, const io::Message& reply, AnswerVisitor visit) {
+  Decoder operations(request);
+  Decoder answers(reply.payload);
+  Decoder copies(reply.attachment);
+  const auto occupancy = answers.get<Occupancy>();
+  while (const std::optional<Operation> operation = read_operation(operations)) {
+    const auto answer = answers.get<Answer>();
+    const Bytes copy = copies.get_raw(answer.copy_size);
+    if (!answers.ok() || !copies.ok()) break;
+    visit(*operation, answer.outcome, copy);
+  }
+  RETURN_IF_ERROR(answers.finish("reply from a memory node"));
+  RETURN_IF_ERROR(copies.finish("pages from a memory node"));
+  return occupancy;
+}
+
 KeysBody write_keys(page::KeySpan keys, bool includes_upper) {
   // The key that follows `upper` is `upper` and a zero.
   KeysBody body(sizeof(uint32_t) + keys.lower.size() + keys.upper.size() + (includes_upper ? 1 : 0));

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <optional>
@@ -87,6 +88,10 @@ static_assert(Plain<Hello> && Plain<Welcome> && Plain<Answer> && sizeof(Answer) 
 void write_operation(std::string& request, const Operation& operation);
 // Nothing at the end of the request, or if `request` fails.
 std::optional<Operation> read_operation(Decoder& request);
+
+// Walks a request and its reply side by side. Answers before a flaw in the reply have been visited.
+using AnswerVisitor = absl::FunctionRef<void(const Operation&, Outcome, Bytes copy)>;
+Result<Occupancy> read_reply(Bytes request, const io::Message& reply, AnswerVisitor visit);
 
 // The body of a fetch for a slice.
 using KeysBody = absl::InlinedVector<char, 128>;

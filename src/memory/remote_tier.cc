@@ -15,13 +15,15 @@ constexpr size_t total_backlog_bytes = 64 * MiB;
 constexpr io::Duration tuning_period = 50ms;
 
 // While misses are few, each leaves at once. As they multiply, the links wait longer for company,
-// so that all of them together stay near a fixed number of messages.
-io::Duration send_interval_for(double fetches_per_second, size_t links) {
+// so that all of them together stay near a fixed number of messages. And where the nodes are far
+// away, two requests in flight hide the distance; more would only be thinner.
+io::Duration send_interval_for(double fetches_per_second, size_t links, io::Duration round_trip) {
   constexpr double affordable_messages_per_second = 40'000;
   constexpr io::Duration longest = 1ms;
   const double pressure = std::clamp(fetches_per_second / affordable_messages_per_second - 1, 0.0, 2.0) / 2;
-  const std::chrono::duration<double> interval(static_cast<double>(links) / affordable_messages_per_second);
-  return std::chrono::duration_cast<io::Duration>(pressure * std::min<decltype(interval)>(interval, longest));
+  const auto for_load = std::chrono::duration_cast<io::Duration>(1s * pressure * static_cast<double>(links) /
+                                                                 affordable_messages_per_second);
+  return std::min(std::max(for_load, round_trip / 2), longest);
 }
 
 }  // namespace
@@ -138,7 +140,7 @@ void RemoteTier::keep_tuning() {
     const uint64_t fetches = context_.fetches.value();
     const auto recent_fetches = static_cast<double>(fetches - std::exchange(fetches_before, fetches));
     context_.send_interval =
-        send_interval_for(recent_fetches / io::to_seconds(io::now() - start), round_trips.size());
+        send_interval_for(recent_fetches / io::to_seconds(io::now() - start), round_trips.size(), *median);
   }
 }
 
