@@ -14,10 +14,10 @@
 
 #include "base/check.h"
 #include "base/ids.h"
-#include "base/latch.h"
 #include "memory/holder.h"
 #include "memory/lazy_memory.h"
 #include "page/page.h"
+#include "pool/page_latch.h"
 
 namespace spillway::pool {
 
@@ -72,7 +72,7 @@ inline bool is_whole(const page::Page& page) { return page.kind() != page::Kind:
 // All zeros is the entry of a page about which nothing is known.
 struct Entry {
   Residence residence;  // Guarded by `latch`, as is the content of a resident page.
-  Latch latch;
+  PageLatch latch;
   std::atomic<uint16_t> pins;
   std::atomic<memory::Holder> holder;
 };

@@ -15,7 +15,12 @@ namespace spillway::pool {
 class SharedPage {
  public:
   SharedPage() = default;
-  explicit SharedPage(Entry& entry) : entry_(&entry) { entry.latch.lock_shared(); }
+  explicit SharedPage(Entry& entry) : entry_(&entry, Unlatch{entry.latch.try_announce_reader()}) {
+    if (entry_.get_deleter().announcement != nullptr) return;
+    entry.latch.lock_shared();
+    // Inner pages are read by everyone, and written only by splits and merges.
+    if (entry.residence.is_resident() && entry.residence.page()->level() > 0) entry.latch.favour_readers();
+  }
 
   explicit operator bool() const { return entry_ != nullptr; }
   const page::Page& operator*() const { return *entry_->residence.page(); }
@@ -24,7 +29,11 @@ class SharedPage {
 
  private:
   struct Unlatch {
-    void operator()(Entry* entry) const { entry->latch.unlock_shared(); }
+    PageLatch::Announcement* announcement;
+    void operator()(Entry* entry) const {
+      if (announcement == nullptr) return entry->latch.unlock_shared();
+      announcement->store(nullptr, std::memory_order_release);
+    }
   };
 
   std::unique_ptr<Entry, Unlatch> entry_;

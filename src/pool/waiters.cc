@@ -4,7 +4,7 @@
 
 namespace spillway::pool {
 
-Status Waiters::wait(PageId id, std::unique_lock<Latch> page_latch, io::Deadline deadline) {
+Status Waiters::wait(PageId id, std::unique_lock<PageLatch> page_latch, io::Deadline deadline) {
   Bucket& bucket = bucket_of(id);
   Waiter waiter{.id = id};
   std::unique_lock lock(bucket.latch);

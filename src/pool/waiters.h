@@ -10,13 +10,14 @@
 #include "base/latch.h"
 #include "io/intrusive_list.h"
 #include "io/wakeup.h"
+#include "pool/page_latch.h"
 
 namespace spillway::pool {
 
 class Waiters {
  public:
   // Lets go of the latch for good. Returns how the fetch ended, unless the wait did first.
-  Status wait(PageId id, std::unique_lock<Latch> page_latch, io::Deadline deadline);
+  Status wait(PageId id, std::unique_lock<PageLatch> page_latch, io::Deadline deadline);
   void wake_all(PageId id, const Status& outcome);
 
  private:

@@ -1,0 +1,56 @@
+// PageLatch is a Latch that the readers of a popular page can share without writing to it. Every
+// descent reads its tree's root, and would otherwise pull that cache line from the last core to do so.
+//   A1. While the latch favours readers, a reader only announces itself, in a line of its own thread.
+//   A2. A writer marks the latch and then looks for announcements. A reader announces itself and then
+//       looks for the mark. So one of the two sees the other. (Dice and Kogan's BRAVO.)
+//   A3. A write ends the favour. A reader that holds the latch in the ordinary way may bring it back.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/latch.h"
+
+namespace spillway::pool {
+
+class PageLatch {
+ public:
+  using Announcement = std::atomic<const PageLatch*>;
+
+  void lock() {
+    if (!try_lock_unfavoured()) [[unlikely]]
+      lock_slowly();
+  }
+  bool try_lock();
+  void unlock() { state_.fetch_sub(writer, std::memory_order_release); }
+
+  void lock_shared() {
+    if ((state_.fetch_add(1, std::memory_order_acquire) & writer) != 0) [[unlikely]]
+      lock_shared_slowly();
+  }
+  void unlock_shared() { state_.fetch_sub(1, std::memory_order_release); }
+
+  // Null if the reader has to use lock_shared() instead. Storing null into it unlocks.
+  Announcement* try_announce_reader() {
+    return (state_.load(std::memory_order_relaxed) & favour) != 0 ? announce() : nullptr;
+  }
+  // Under lock_shared().
+  void favour_readers() { state_.fetch_or(favour); }
+
+ private:
+  static constexpr uint32_t writer = 1U << 31;
+  static constexpr uint32_t favour = 1U << 30;  // The bits below count ordinary readers.
+
+  bool try_lock_unfavoured() {
+    uint32_t idle = 0;
+    return state_.compare_exchange_strong(idle, writer, std::memory_order_acquire);
+  }
+  void lock_slowly();
+  void lock_shared_slowly();
+  Announcement* announce();
+  bool has_announced_readers() const;
+
+  std::atomic<uint32_t> state_{0};
+};
+
+}  // namespace spillway::pool
