@@ -1,0 +1,73 @@
+# What leaves the local cache
+
+## Problem
+
+The cache is 1/24 of the data. Under `uniform` nearly every leaf is used once, half a million times a second,
+and the inner pages and the merchants must survive that stream. Under `regulars` a quarter of the cache is hot,
+and moves. Reports scan everything meanwhile. A hit must not take a lock or write a shared line, and a miss
+has about a microsecond for its bookkeeping.
+
+## Options
+
+Only the last was built; the others were rejected on paper.
+
+| Option | Trouble |
+|---|---|
+| LRU, or any list that a hit reorders | A lock and three cache lines for each hit. A scan empties it |
+| One clock | A page must be used once in every lap to stay, and a scan or a load makes the laps as short as it likes |
+| 2Q or S3-FIFO with real queues | The right policy, but each miss takes a queue's lock twice, or the queues are sharded and uneven |
+| LeanStore's cooling stage | Needs pointer swizzling, and has no memory of pages that have left |
+| **2Q on one clock** | Chosen |
+
+## Choice
+
+Each frame is *on probation* or *protected*. The hand evicts probationers as it meets them, and passes over
+protected pages for as long as they hold no more than three quarters of the frames. Cold misses therefore only
+displace each other, and a hot page cools only when another page has earned protection. Since a freed frame is
+refilled where the hand is, probation is first in, first out without a queue. Workers take the hand 32 frames
+at a time.
+
+A page is protected if it is an inner page, if it was used five times on probation, or if it is missed again
+soon. Five, because one transaction alone uses its leaf three times. "Soon" is a table of the ids that left
+lately, half as long as the cache, in which newer ids overwrite older ones.
+
+The same second miss decides between a slice and the whole page. So the chance that a page is fetched whole
+grows with how often it is used, and needs no counters.
+
+## Eviction is not done ahead
+
+The plan was a background evictor and free lists. But an eviction never waits: it is a version stored in the
+directory, and at worst a copy into an outbox. Doing it where the frame is needed saves a hand-over between
+threads. In a profile of `pool_bench`, `Frames::take` and `try_evict` together were 3% of the primary.
+
+## A collapse, and its cure
+
+The first version gave up protected pages only after a whole lap had found nothing. With 1,500 clients on
+8,192 frames, more changed pages were waiting for their redo than probation had frames. Every miss then swept
+the whole pool, and the sweeping starved the task that forwards redo, which is what makes pages evictable.
+
+| `pool_bench --pages 200000 --cache-mib 128 --workers 10 --work-us 20` | Transfers a second | Primary CPU each |
+|---|---|---|
+| 1,500 clients, before | 29,000 | 294 us |
+| 1,500 clients, after | 312,000 | 31 us |
+| 5,000 clients, after | 199,000 | 46 us |
+
+(Single runs, on a machine with a load average of 35 to 42 from other work.) Now eight refusals in one search
+make protected pages give way, 64 end the search, and those who wait for a frame share a fixed effort. It was
+found by accident, while trying more clients for another measurement. No test had that many.
+
+## Not done
+
+A slice takes a whole frame. So hot rows that are scattered one to a page cache no better than their pages
+would. Small frames need a page format of variable size, or a second form of the slice to expand on every use.
+The main job does not have that shape, and it was not built.
+
+## The hit path
+
+With the policy out of the way, a hit still wrote one shared line: the latch, and for a root that is the same
+line for everyone. Inner pages now favour readers, who announce themselves in a line of their own thread
+(`src/pool/page_latch.h`). Optimistic reads with a version check would write nothing at all, but every reader
+of a page would then have to survive half-written bytes, and ThreadSanitizer could no longer check any of them.
+
+`engine_bench read --data 128mb --memory-nodes 0`, 12 workers, three alternating runs on a busy machine:
+5.3, 4.8 and 4.6 million point reads a second before; 7.5, 7.8 and 6.6 million after.
