@@ -210,6 +210,26 @@ TEST_F(Trap, AFailedSyncStopsTheNode) {
   });
 }
 
+TEST_F(Trap, WhatAKilledProcessLeftUnsyncedIsSyncedAtStartUp) {
+  for (int power_cut = 0; power_cut < 10; ++power_cut) {
+    run([&](SimulatedKeepers& keepers) {
+      strand(keepers, keepers.elect(), std::string(5000, 's'));
+      keepers.crash(0);
+      io::Machine& machine = keepers.node(0).machine;
+      machine.restart();
+      const std::string path = "/log/000000000000.log";
+      const std::string segment = must(machine.disk().read_file(path));
+      ASSERT_OK(machine.disk().replace_file(path, std::string(segment.size(), '\0')));
+      ASSERT_OK(must(machine.disk().open(path, {}))->write(0, segment));
+
+      keepers.start(0);
+      ASSERT_GT(keepers.survey(0).report.synced, Lsn{5000});
+      keepers.restart(0);
+      EXPECT_TRUE(must(machine.disk().read_file(path)) == segment);
+    });
+  }
+}
+
 TEST_F(Trap, APromiseIsOnDiskBeforeTheBallotEvenIfTheDiskIsFull) {
   run([&](SimulatedKeepers& keepers) {
     io::SimulatedDisk& disk = keepers.node(0).machine.disk();

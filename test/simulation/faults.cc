@@ -70,6 +70,13 @@ const std::vector<World::Fault>& World::faults() {
          node.wipe();
          node.start_if_down();
        }},
+      {"roll a disk back and split anew", 12,
+       [](World& w) {
+         StorageMachine& node = w.expendable_node();
+         node.roll_back();
+         w.split();
+         node.start_if_down();
+       }},
       {"damage a disk", 2, [](World& w) { w.expendable_node().damage(w.random_); }},
       {"replace a node", 2, [](World& w) { w.replace_a_node(); }},
   };

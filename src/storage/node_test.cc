@@ -1,0 +1,94 @@
+// Whole storage nodes, on real threads, sockets and files as well as in the simulation.
+#include "storage/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/testing/status_matchers.h"
+#include "io/testing/any_environment.h"
+#include "page/group_builder.h"
+#include "storage/client/page_client.h"
+#include "storage/testing/cluster.h"
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+using io::name_of_world;
+using io::World;
+
+TEST_IN_BOTH_WORLDS(StorageNodes);
+
+constexpr io::Duration patience = 60s;
+
+// Rewrites one page over and over, and knows what was last acknowledged.
+struct Committer {
+  PageId page{};
+  Lsn version = no_lsn;
+  size_t count = 0;
+
+  std::string value() const { return fmt::format("{:>2000}", count); }
+
+  void commit(log::Tail& tail) {
+    ++count;
+    page::GroupBuilder builder;
+    builder.begin_format(page, {});
+    builder.add_entry({"row", value()});
+    const Bytes group = builder.finish();
+    // A loaded machine may keep the nodes from answering for long enough to have a commit refused.
+    for (version = no_lsn; version == no_lsn;) {
+      auto reservation = tail.reserve(group.size(), io::after(patience));
+      CHECK_OK(tail.failure());
+      if (reservation.ok()) version = tail.append(*reservation, group) + sizeof(page::GroupHeader);
+    }
+    CHECK_OK(tail.confirm(version, io::after(patience)));
+  }
+};
+
+TEST_P(StorageNodes, KeepWhatEveryWorkerCommitsWhileEachNodeRestartsInTurn) {
+  spdlog::set_level(spdlog::level::off);
+  run([&](io::Environment& environment) {
+    TestCluster cluster(environment, path("cluster"), {.log_limit_bytes = 1 * MiB});
+    std::array<Committer, workers> committers;
+    for (size_t node = 0; node < 3; ++node) {
+      const auto writer =
+          must(log::Writer::take_over(environment, cluster.writer_options(), io::after(patience)));
+      for (size_t index = 0; index < 3; ++index) {
+        while (!cluster.node(index).is_admitted()) ASSERT_OK(io::sleep_for(1ms));
+      }
+      io::TaskGroup load(environment);
+      for (size_t worker = 0; worker < workers; ++worker) {
+        load.spawn_on(worker, [&, worker] {
+          committers[worker].page = PageId{worker};
+          for (int count = 0; count < 200; ++count) committers[worker].commit(writer->tail());
+        });
+      }
+      ASSERT_OK(writer->tail().wait_durable(writer->tail().start() + 100 * KiB, io::after(patience)));
+      cluster.stop(node);
+      load.join();  // More than the log holds, so the node will have to copy pages.
+      cluster.start(node);
+    }
+
+    const auto writer =
+        must(log::Writer::take_over(environment, cluster.writer_options(), io::after(patience)));
+    const auto page = std::make_unique<page::Page>();
+    for (const io::Address& node : cluster.addresses()) {
+      PageClient client(environment, cluster.id(), {node});
+      for (const Committer& committer : committers) {
+        ASSERT_OK(client.read(committer.page, committer.version, *page, page::ReadPriority::demand,
+                              io::after(patience)));
+        EXPECT_EQ(page->find("row"), committer.value());
+      }
+    }
+  });
+}
+
+TEST_P(StorageNodes, AreNotCreatedOverAnExistingOne) {
+  run([&](io::Environment& environment) {
+    const NodeOptions options{.cluster = ClusterId{1}, .directory = path("node")};
+    ASSERT_OK(Node::create(environment, options, {{"a", 1}}));
+    EXPECT_CODE(Node::create(environment, options, {{"a", 1}}), Code::already_exists);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::storage
