@@ -14,7 +14,7 @@ from .trial import Trial
 
 _CORES = len(os.sched_getaffinity(0))
 _CLIENTS, _THREADS, _LOG_LIMIT = 512, max(1, _CORES // 4), 4 * 2**30
-_SETTLE_S, _BEFORE_S, _PATIENCE_S = 3, 5, 5
+_WARM_UP_S, _SETTLE_S, _BEFORE_S, _PATIENCE_S = 10, 2, 5, 4
 
 
 def standard_rig(scale):
@@ -139,6 +139,7 @@ def find_peak(spillway, directory, scale):
 def run(spillway, directory, scale, rate, names):
     with Rig(spillway, directory, standard_rig(scale), Directory) as rig:
         trial = _loaded(rig, directory)
+        trial.ledger.start(_WARM_UP_S, None, _CLIENTS, _THREADS).wait()
         with trial.recording(seed=1, large_commits=False):
             results = [_measure(rig, trial, name, rate) for name in names]
         trial.judge()
