@@ -17,6 +17,8 @@ class BatchWriter {
       : workshop_(workshop), splitter_(splitter), merger_(merger), deadline_(deadline) {}
 
   Result<Lsn> apply(std::span<const Mutation> batch, const Validator* validator);
+  // The first half of that. It changes no key.
+  Status plan(std::span<const Mutation> batch);
 
  private:
   // The mutations that go to one leaf.
@@ -27,7 +29,6 @@ class BatchWriter {
   };
 
   Status estimate_redo(std::span<const Mutation> batch);
-  Status plan(std::span<const Mutation> batch);
   Status plan_tree(std::span<const Mutation> pending);
   Result<std::optional<Lsn>> try_to_commit(const Validator* validator);
   static bool write_redo(Run& run, PageGroup& group);

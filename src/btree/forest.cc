@@ -45,7 +45,10 @@ Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& va
   ASSIGN_OR_RETURN(pool::SharedPage leaf,
                    parts_->workshop.navigator.find(destination_of(root, key, leaf_hint), deadline));
   const std::optional<Bytes> latest = leaf->find(key);
-  Lookup lookup{.found = latest.has_value(), .leaf = leaf->id(), .leaf_version = leaf->lsn()};
+  Lookup lookup{.found = latest.has_value(),
+                .leaf = leaf->id(),
+                .leaf_version = leaf->lsn(),
+                .leaf_free_bytes = leaf->free_bytes()};
   if (latest) value = *latest;
   leaf.release();
   RETURN_IF_ERROR(for_each_edit_of_key(parts_->history, position, lookup.leaf_version, key,
@@ -83,6 +86,10 @@ Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline dead
 Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline deadline, Validator validator) {
   return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline)
       .apply(mutations, &validator);
+}
+
+Status Forest::make_room(const Mutation& mutation, io::Deadline deadline) {
+  return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline).plan({&mutation, 1});
 }
 
 Result<RootId> Forest::create_tree(io::Deadline deadline) { return plant_tree(parts_->workshop, deadline); }

@@ -31,6 +31,7 @@ struct Lookup {
   bool found = false;
   PageId leaf = no_hint;
   Lsn leaf_version = no_lsn;  // The answer depends on no later record.
+  size_t leaf_free_bytes = 0;
 };
 
 // Has the last word on a batch. It is given the end of the log, which stands still meanwhile, and
@@ -66,6 +67,9 @@ class Forest {
   // frames or redo than one group may have; a single mutation never does.
   Result<Lsn> apply(std::span<const Mutation> mutations, io::Deadline deadline);
   Result<Lsn> apply(std::span<const Mutation> mutations, io::Deadline deadline, Validator validator);
+
+  // Does now the splits that applying this mutation would need.
+  Status make_room(const Mutation& mutation, io::Deadline deadline);
 
   // A tree exists, across crashes too, from create_tree() to the end of destroy_tree(). An
   // interrupted destroy_tree() can be repeated. list_trees() reads a page for each 512 MiB of data.

@@ -198,6 +198,20 @@ TEST_F(Isolations, WhoeverWaitsForALockNeedNotFetchItsPagesAgainUnderIt) {
   });
 }
 
+TEST_F(Isolations, AFullLeafIsSplitBeforeTheNextRowIsLocked) {
+  tell([&] {
+    commit_rows(numbered_rows(0, 100, 3000));
+    Client payer = client();
+    std::string value;
+    ASSERT_OK(payer.start().insert(first_tree, key_of(10) + "+", std::string(3000, 'v')));
+    const double splits_before = database().metric("node_splits_total");
+    ASSERT_OK(payer.get_for_update(first_tree, key_of(90), value));
+    EXPECT_EQ(database().metric("node_splits_total"), splits_before + 1);
+    ASSERT_OK(payer.commit());
+    EXPECT_EQ(database().metric("node_splits_total"), splits_before + 1);
+  });
+}
+
 TEST_F(Isolations, MisuseIsAnErrorAndChangesNothing) {
   tell([&] {
     Client user = client();

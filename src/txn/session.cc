@@ -56,7 +56,7 @@ void Session::rollback() {
   if (!context_.is_open()) return;
   context_.close();
   reader_.end_transaction();
-  writer_.forget_row();
+  writer_.forget_rows();
   savepoints_.clear();
 }
 
@@ -79,7 +79,7 @@ Result<std::vector<Session::Mark>::iterator> Session::find(Savepoint savepoint) 
 Status Session::rollback_to(Savepoint savepoint) {
   ASSIGN_OR_RETURN(const auto mark, find(savepoint));
   reader_.end_views_after(mark->step);
-  writer_.forget_row();
+  writer_.forget_rows();
   context_.writes().roll_back_to(mark->step);
   context_.engine().locks().release_since(context_.locker(), mark->locks);
   savepoints_.erase(std::next(mark), savepoints_.end());

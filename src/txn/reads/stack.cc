@@ -32,6 +32,7 @@ Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadl
     if (!part.is_own) {
       found.depends_on = std::max(found.depends_on, std::min(lookup.leaf_version, position_));
       found.leaf = lookup.leaf;
+      found.leaf_free_bytes = lookup.leaf_free_bytes;
     }
     if (lookup.found) {
       found.exists = tag_of(stored_value) != Tag::erased;

@@ -18,6 +18,7 @@ struct Found {
   bool is_own = false;           // The transaction itself has written or erased the key.
   Lsn depends_on = no_lsn;       // The answer holds only if the log is durable this far.
   PageId leaf = btree::no_hint;  // Of the lowest tree that was read.
+  size_t leaf_free_bytes = SIZE_MAX;
 };
 
 class Stack {

@@ -13,7 +13,7 @@ class LockScope {
   ~LockScope() {
     if (is_kept_) return;
     context_.engine().locks().release_since(context_.locker(), mark_);
-    writer_.forget_row();
+    writer_.forget_rows();
   }
 
   void keep() { is_kept_ = true; }
@@ -41,7 +41,7 @@ Status Writer::enter(Bytes key, Bytes value) {
 }
 
 Status Writer::choose_row(TreeId tree, Bytes key, LockWait wait) {
-  forget_row();
+  row_.is_locked = false;
   ASSIGN_OR_RETURN(row_.tree, context_.use_tree(tree, TreeMode::write, wait));
   make_row_key(key, row_.stored_key);
   row_.changed_since_snapshot = false;
@@ -105,6 +105,16 @@ Writer::KeptLeaves Writer::keep_leaves() {
   return kept;
 }
 
+Status Writer::split_crowded_leaf() {
+  const Tree& tree = *std::exchange(crowded_tree_, nullptr);
+  const Draft::Rows& rows = context_.writes().draft_of(tree)->rows;
+  const auto row = rows.find(crowded_key_);
+  if (row == rows.end()) return {};  // It has been spilled.
+  const btree::Mutation mutation{tree.base(), crowded_key_, row->second.newest->stored_value(),
+                                 row->second.leaf_hint};
+  return context_.engine().forest().make_room(mutation, context_.deadline());
+}
+
 Result<bool> Writer::has_changed_since_snapshot() {
   Engine& engine = context_.engine();
   const Lsn snapshot = reader_.transaction_snapshot();
@@ -137,6 +147,7 @@ Status Writer::refuse_changed_row() {
 Result<bool> Writer::get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait) {
   RETURN_IF_ERROR(enter({}, {}));
   if (key.size() > max_key_bytes) return false;
+  if (crowded_tree_ != nullptr) RETURN_IF_ERROR(split_crowded_leaf());
   LockScope locks(context_, *this);
   RETURN_IF_ERROR(choose_row(tree, key, wait));
   if (uses_one_snapshot()) {
@@ -199,7 +210,7 @@ Status Writer::erase(TreeId tree, Bytes key) {
     context_.writes().write(*row_.tree, row_.stored_key, {}, Tag::erased, row_.found.leaf);
     erase_chunks(0);
   }
-  forget_row();
+  row_.is_locked = false;
   return {};
 }
 
@@ -208,6 +219,11 @@ void Writer::write_value(Bytes value) {
   size_t chunk_count = 0;
   if (fits_in_row(key_of_row(row_.stored_key), value)) [[likely]] {
     writes.write(*row_.tree, row_.stored_key, value, Tag::whole, row_.found.leaf);
+    const size_t bytes = page::Page::footprint(row_.stored_key.size(), value.size() + sizeof(Tag));
+    if (!row_.found.exists && bytes > row_.found.leaf_free_bytes) [[unlikely]] {
+      crowded_tree_ = row_.tree;
+      crowded_key_ = row_.stored_key;
+    }
   } else {
     const ChunkedValue chunked{.size = static_cast<uint32_t>(value.size()),
                                .revision = row_.chunks.revision + 1};
@@ -219,7 +235,7 @@ void Writer::write_value(Bytes value) {
     }
   }
   erase_chunks(chunk_count);
-  forget_row();
+  row_.is_locked = false;
 }
 
 // Those of the row's old value, from the given one on.
@@ -265,7 +281,7 @@ Status Writer::replace_tree(TreeId tree_id, Draft::Kind kind) {
   ASSIGN_OR_RETURN(Tree* const tree, context_.use_tree(tree_id, TreeMode::exclusive));
   context_.note_lock();
   context_.writes().begin_draft(*tree, kind);
-  forget_row();
+  forget_rows();
   return {};
 }
 

@@ -5,6 +5,8 @@
 //   U3. While a transaction waits for a lock, the leaves that it will change stay in the pool.
 //       Otherwise it would fetch them again under that lock, and so lengthen the queue that made it
 //       lose them.
+//   U4. A leaf that is too full for a new row is split before the next locked read, not at commit.
+//       A split fetches the whole page, and the row that is locked last is often the hottest.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -30,7 +32,10 @@ class Writer {
   Status replace_tree(TreeId tree, Draft::Kind kind);
 
   // Call it whenever locks are released or writes are undone.
-  void forget_row() { row_.is_locked = false; }
+  void forget_rows() {
+    row_.is_locked = false;
+    crowded_tree_ = nullptr;
+  }
 
  private:
   // The row in hand. It is kept, since a write so often follows a locked read.
@@ -54,6 +59,7 @@ class Writer {
   Status read_and_lock(const Stack& stack, std::string& stored_value, IfAbsent if_absent, LockWait wait);
   Status lock_row(RowName name, LockWait wait);
   KeptLeaves keep_leaves();
+  Status split_crowded_leaf();
   Result<bool> has_changed_since_snapshot();
   Result<bool> exists_in_snapshot(std::string& scratch);
   void note_read(const Stack& stack);
@@ -67,6 +73,8 @@ class Writer {
   Context& context_;
   Reader& reader_;
   Row row_;
+  const Tree* crowded_tree_ = nullptr;  // Of the last new row that its leaf had no room for.
+  std::string crowded_key_;
   std::string scratch_;
 };
 
