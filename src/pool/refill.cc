@@ -18,6 +18,9 @@ constexpr io::Duration patience = 10s;
 constexpr uint64_t entries_per_step = 2048;
 constexpr io::Duration rest = 250us;
 constexpr size_t most_pages_at_once = 64;
+// A probe moves no bytes, but it does cost its node a few cache misses.
+constexpr uint64_t probes_for_the_price_of_a_page = 25;
+constexpr uint64_t probes_per_step = 256;
 
 }  // namespace
 
@@ -96,22 +99,28 @@ Refill::Chore Refill::chore_for(PageId id) const {
 Status Refill::do_chores() {
   const size_t window = std::clamp<size_t>(parts_.frames.count() / 16, 1, most_pages_at_once);
   std::vector<PageId> ids;
+  uint64_t probes = 0;
   RETURN_IF_ERROR(for_each_chore([&](PageId id, Chore chore) {
-    if (chore == Chore::probe) return probe(id);
+    if (chore == Chore::probe) {
+      probe(id);
+      if (++probes % probes_per_step == 0)
+        return io::sleep_for(time_for(probes_per_step) / probes_for_the_price_of_a_page);
+    }
     if (chore == Chore::move) ids.push_back(id);
     return ids.size() == window ? move(ids) : Status();
   }));
   return move(ids);
 }
 
-Status Refill::probe(PageId id) {
+void Refill::probe(PageId id) {
   Entry& entry = parts_.directory[id];
   const std::shared_lock lock(entry.latch);
-  if (!entry.residence.is_absent()) return {};
+  if (!entry.residence.is_absent()) return;
   const Holder holder = parts_.remote.resolve(id, Holder::presumed());
   parts_.remote.submit(holder, {memory::Action::probe, id, entry.residence.version()});
-  return {};
 }
+
+io::Duration Refill::time_for(uint64_t pages) const { return io::Duration(1s) * pages / pages_per_second_; }
 
 Status Refill::move(std::vector<PageId>& ids) {
   while (loader_.queued_demands() > 0) RETURN_IF_ERROR(io::sleep_for(5ms));
@@ -130,7 +139,7 @@ Status Refill::move(std::vector<PageId>& ids) {
     parts_.counters.refilled_pages.add();
     if (pages_to_refill_ > 0) --pages_to_refill_;
   }
-  return io::sleep_until(start + io::Duration(1s) * pins.size() / pages_per_second_);
+  return io::sleep_until(start + time_for(pins.size()));
 }
 
 }  // namespace spillway::pool

@@ -31,7 +31,8 @@ class Refill {
   Status for_each_chore(Visit visit);
   Chore chore_for(PageId id) const;
   Status do_chores();
-  Status probe(PageId id);
+  void probe(PageId id);
+  io::Duration time_for(uint64_t pages) const;
   Status move(std::vector<PageId>& ids);
 
   const Loader::Parts parts_;
