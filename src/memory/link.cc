@@ -172,7 +172,7 @@ void Link::write_requests(io::Channel& channel) {
     const Request& request = unanswered_[unanswered_.size() - unwritten_];
     if (!channel.try_send({io::type_of(MessageKind::request), request.operations})) return;
     context_.requests.add();
-    context_.fetches.add(request.fetches);
+
     context_.sent_bytes.add(request.operations.size());
   }
 }

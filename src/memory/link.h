@@ -33,7 +33,7 @@ struct LinkContext {
 
   Counter health_changes;
   Counter requests;
-  Counter fetches;
+
   Counter sent_bytes;
   Counter received_bytes;
   Histogram round_trips;

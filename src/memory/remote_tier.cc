@@ -12,25 +12,20 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t total_backlog_bytes = 64 * MiB;
-constexpr io::Duration tuning_period = 50ms;
+constexpr io::Duration watch_period = 50ms;
 
-// While misses are few, each leaves at once. As they multiply, the links wait longer for company,
-// so that all of them together stay near a fixed number of messages. And where the nodes are far
-// away, two requests in flight hide the distance; more would only be thinner.
-io::Duration send_interval_for(double fetches_per_second, size_t links, io::Duration round_trip) {
-  constexpr double affordable_messages_per_second = 40'000;
-  constexpr io::Duration longest = 1ms;
-  const double pressure = std::clamp(fetches_per_second / affordable_messages_per_second - 1, 0.0, 2.0) / 2;
-  const auto for_load = std::chrono::duration_cast<io::Duration>(1s * pressure * static_cast<double>(links) /
-                                                                 affordable_messages_per_second);
-  return std::min(std::max(for_load, round_trip / 2), longest);
+// A link waits up to one round trip for company. On an idle machine that is next to nothing. On a
+// busy one, or a distant one, round trips grow, and so do the batches. Many nodes make thin batches,
+// so they may wait longer.
+io::Duration send_interval_for(io::Duration typical_round_trip, size_t links) {
+  return std::min(typical_round_trip, std::clamp<io::Duration>(16us * static_cast<int>(links), 1ms, 2ms));
 }
 
 }  // namespace
 
 RemoteTier::RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, Listener& listener)
     : context_{environment, listener, cluster, epoch}, tasks_(environment) {
-  tasks_.spawn([this] { keep_tuning(); });
+  tasks_.spawn([this] { keep_watch(); });
 }
 
 void RemoteTier::stop() {
@@ -51,7 +46,7 @@ std::vector<Link*> RemoteTier::seat_members(const std::vector<Member>& members) 
     link_in(seat.slot)->set_address(std::nullopt);
   }
   std::vector<Link*> seated;
-  std::vector<Placement::Candidate> homes;
+
   for (const Member& member : members) {
     Seat* seat = seat_for(member.name);
     if (seat == nullptr) {
@@ -62,12 +57,31 @@ std::vector<Link*> RemoteTier::seat_members(const std::vector<Member>& members) 
     Link* link = seated.emplace_back(link_in(seat->slot));
     link->set_backlog_limit(std::clamp(total_backlog_bytes / members.size(), 512 * KiB, 16 * MiB));
     link->set_address(member.address);
-    if (!member.draining) homes.push_back({seat->slot, member.name, member.capacity_bytes});
+  }
+  place_pages();
+  member_count_ = seated.size();
+  return seated;
+}
+
+// A page's few preferences get it past a few dead nodes at once. Only when they might all be dead
+// is it worth the time to make them anew. That changes no other page's home (H3).
+std::vector<NodeSlot> RemoteTier::nodes_to_leave_out() const {
+  std::vector<NodeSlot> down;
+  for (const auto& [name, seat] : seats_) {
+    if (seat.member && link_in(seat.slot)->health() == Health::down) down.push_back(seat.slot);
+  }
+  if (down.size() < Placement::Preferences().size()) down.clear();
+  return down;
+}
+
+void RemoteTier::place_pages() {
+  std::vector<Placement::Candidate> homes;
+  for (const auto& [name, seat] : seats_) {
+    if (!seat.member || seat.member->draining || std::ranges::count(left_out_, seat.slot) > 0) continue;
+    homes.push_back({seat.slot, name, seat.member->capacity_bytes});
   }
   placement_.rebuild(homes);
-  member_count_ = seated.size();
   context_.health_changes.add();
-  return seated;
 }
 
 RemoteTier::Seat* RemoteTier::seat_for(const std::string& name) {
@@ -123,25 +137,27 @@ bool RemoteTier::submit(Holder holder, const Operation& operation) {
   return link != nullptr && link->holder() == holder && link->submit(operation);
 }
 
-void RemoteTier::keep_tuning() {
-  uint64_t fetches_before = 0;
-  std::vector<io::Duration> round_trips;
-  for (io::Instant start = io::now(); io::sleep_for(tuning_period).ok(); start = io::now()) {
-    round_trips.clear();
-    for (uint16_t slot = 1; slot <= Holder::max_nodes && link_in(NodeSlot{slot}) != nullptr; ++slot) {
-      const Link& link = *link_in(NodeSlot{slot});
-      if (link.health() != Health::down) round_trips.push_back(link.round_trip());
-    }
-    if (round_trips.empty()) continue;
-    const auto median = round_trips.begin() + (std::ssize(round_trips) - 1) / 2;
-    std::ranges::nth_element(round_trips, median);
-    context_.typical_round_trip = *median;
-
-    const uint64_t fetches = context_.fetches.value();
-    const auto recent_fetches = static_cast<double>(fetches - std::exchange(fetches_before, fetches));
-    context_.send_interval =
-        send_interval_for(recent_fetches / io::to_seconds(io::now() - start), round_trips.size(), *median);
+void RemoteTier::keep_watch() {
+  while (io::sleep_for(watch_period).ok()) {
+    const std::lock_guard lock(membership_mutex_);
+    pace_links();
+    std::vector<NodeSlot> left_out = nodes_to_leave_out();
+    if (left_out == left_out_) continue;
+    left_out_ = std::move(left_out);
+    place_pages();
   }
+}
+
+void RemoteTier::pace_links() {
+  std::vector<io::Duration> round_trips;
+  for (const auto& link : links_) {
+    if (link->health() != Health::down) round_trips.push_back(link->round_trip());
+  }
+  if (round_trips.empty()) return;
+  const auto median = round_trips.begin() + (std::ssize(round_trips) - 1) / 2;
+  std::ranges::nth_element(round_trips, median);
+  context_.typical_round_trip = *median;
+  context_.send_interval = send_interval_for(*median, round_trips.size());
 }
 
 void RemoteTier::report(MetricsVisitor& visitor) const {

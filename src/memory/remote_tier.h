@@ -53,7 +53,12 @@ class RemoteTier {
   Link* link_in(NodeSlot slot) const { return links_by_slot_[raw(slot)].load(std::memory_order_acquire); }
   Seat* seat_for(const std::string& name);
   std::vector<Link*> seat_members(const std::vector<Member>& members);
-  void keep_tuning();
+  void keep_watch();
+
+  // Under the membership's mutex.
+  std::vector<NodeSlot> nodes_to_leave_out() const;
+  void place_pages();
+  void pace_links();
 
   LinkContext context_;
   Placement placement_;
@@ -62,6 +67,7 @@ class RemoteTier {
 
   mutable std::mutex membership_mutex_;
   std::map<std::string, Seat> seats_;
+  std::vector<NodeSlot> left_out_;
   std::vector<std::unique_ptr<Link>> links_;
 
   io::TaskGroup tasks_;

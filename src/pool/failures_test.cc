@@ -23,6 +23,17 @@ TEST(MemoryNodeFailure, TheChangedPagesOfADeadNodeAreRebuiltAndRefilledElsewhere
   });
 }
 
+TEST(MemoryNodeFailure, TheLastOfManyNodesBecomesHomeToEveryPageAndGivesThemBack) {
+  SimulatedPool::run({.memory_nodes = 8}, [](SimulatedPool& rig) {
+    for (size_t node = 1; node < 8; ++node) rig.kill_node(node);
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+    for (size_t node = 1; node < 8; ++node) rig.start_node(node);
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_LT(rig.pages_on(0), 100);
+  });
+}
+
 TEST(MemoryNodeFailure, AFrozenNodeHoldsUpNothingAndIsUsedAgainWhenItWakes) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
     rig.machine(2).pause();
