@@ -1,0 +1,46 @@
+# Prefetching for a whole pipeline
+
+## Problem
+
+A payment misses two pages: its payment leaf and its wallet. Statement by statement, those are two round trips to
+memory nodes, one after the other, and two suspensions. But a pipelined payment arrives in one read, and its keys are in
+its parameters. This is the third trade-off of issue 6.
+
+## Options
+
+1. **Fetch as each statement needs it** (d0f6f25). Nothing is done twice.
+2. **Prefetch first** (43e15a1). The connection looks through the messages that have arrived, works out the keys of
+   each bound statement from its plan's hints, and starts their fetches before it runs anything or takes any lock.
+   It parses those parameters twice and descends each tree twice.
+
+## Measured
+
+The standard rig at half size (`up --scale 512 --remote-memory 8GiB --slow-storage`), on an otherwise idle 32-core
+machine. The yardstick's `run`, in a closed loop, for 6 s (2 s with one client), after a fresh load. Three runs
+of each commit, alternating:
+
+| | 1: as needed | 2: prefetch |
+|---|---|---|
+| `uniform`, 256 clients, a second | 72,500; 65,300; 60,700 | 92,800; 113,600; 112,400 |
+| its p50, ms | 2.8; 2.4; 2.5 | 2.1; 1.8; 1.9 |
+| its p99, ms | 6.5; 12.2; 11.5 | 7.5; 3.1; 3.2 |
+| `regulars`, 256 clients, a second | 133,600; 133,300; 129,100 | 138,400; 144,100; 141,000 |
+| One client, p50, ms | 0.91; 0.86; 0.74 | 0.76; 0.65; 0.72 |
+
+Prefetching stays. It wins on `regulars` too, where most hints are for pages that are resident.
+
+## What these figures do not say
+
+- The gain on `uniform` is larger than one round trip explains. The runs came just after the load, when every leaf is
+  full and splitting was slow (it has been mended since), and the slower variant spends more of its run in that phase.
+  Expect less in a steady state.
+- It was not run on separate machines. There a round trip is ten times longer and the bytes are the same, so the case for it
+  should only be stronger; that is reasoning, not measurement.
+
+## Wrong turns
+
+- The engine's own benchmark first showed prefetching *losing*, 131,000 against 195,000. It ran the two workloads one after
+  the other on the same data, and the payments table had grown out of the cache in between: 1.5 misses a payment against
+  1.1. Variants need fresh data.
+- A hint took its page's exclusive latch just to find that the page was resident, and every payment hints at a hot
+  merchant leaf. It now looks under the shared latch first.
