@@ -29,10 +29,18 @@ at a time.
 
 A page is protected if it is an inner page, if it was used five times on probation, or if it is missed again
 soon. Five, because one transaction alone uses its leaf three times. "Soon" is a table of the ids that left
-lately, half as long as the cache, in which newer ids overwrite older ones.
+lately, an eighth as long as the cache, in which newer ids overwrite older ones.
 
 The same second miss decides between a slice and the whole page. So the chance that a page is fetched whole
-grows with how often it is used, and needs no counters.
+grows with how often it is used, and needs no counters. The table was half as long as the cache at first, the
+order of size that 2Q's authors suggest. But here a false promotion costs 16 KiB on the wire. In `pool_bench`,
+with 200,000 pages:
+
+| Misses and bytes fetched, a transfer | A half | **An eighth** |
+|---|---|---|
+| uniform, 128 MiB | 1.94, 1,885 | 1.94, 1,425 |
+| a hot set of 33 MiB in 48 | 0.40, 272 | 0.39, 237 |
+| a hot set of 33 MiB in 20 | 1.25, 5,516 | 1.24, 3,833 |
 
 ## Eviction is not done ahead
 

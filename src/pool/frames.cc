@@ -20,7 +20,7 @@ Frames::Frames(size_t count)
       protected_share_(count * 3 / 4),
       stretch_length_(std::clamp<size_t>(count / 256, 1, 32)),
       memory_(count * sizeof(Frame)),
-      ghosts_(count / 2) {}
+      ghosts_(std::max<size_t>(count / 8, 16)) {}
 
 Frame* Frames::take(Evict evict, size_t most_refusals) {
   size_t refusals = 0;
