@@ -74,7 +74,7 @@ class Faults:
 
     def __init__(self, rig, trial, random):
         self._rig, self._trial, self._random = rig, trial, random
-        self._damaged = None  # Damage may lie unnoticed, so until this disk is gone no other may lose anything.
+        self.damaged = None  # Damage may lie unnoticed, so until this disk is gone no other may lose anything.
 
     def kill(self):
         return killed(self._any_node())
@@ -222,7 +222,7 @@ class Faults:
         node = self._disk_victim(self._with_disks())
         with killed(node):
             node.disk.wipe()
-        self._damaged = None
+        self.damaged = None
         yield
 
     @contextmanager
@@ -238,7 +238,7 @@ class Faults:
 
     @contextmanager
     def damage_disk(self):
-        node = self._damaged = self._disk_victim(self._with_disks())
+        node = self.damaged = self._disk_victim(self._with_disks())
         with self._random.choice([killed, frozen])(node):
             time.sleep(0.2)
             node.disk.damage(self._random)
@@ -246,11 +246,11 @@ class Faults:
 
     @contextmanager
     def replace_storage(self):
-        if self._damaged in self._rig.page_stores:
+        if self.damaged in self._rig.page_stores:
             yield
             return
         old = self._disk_victim(self._rig.storage)
-        new, self._damaged = self._rig.replace_keeper(old), None
+        new, self.damaged = self._rig.replace_keeper(old), None
         if self._random.random() < 0.5:  # Then nothing but the database nodes remember the old one's name.
             with self.wipe_etcd():
                 self._note("etcd")
@@ -288,7 +288,7 @@ class Faults:
 
     def _disk_victim(self, nodes):
         drawn = self._random.choice(nodes)
-        return self._chosen([self._damaged if self._damaged in nodes else drawn])[0]
+        return self._chosen([self.damaged if self.damaged in nodes else drawn])[0]
 
     def _primary(self):
         return self._chosen([self._rig.leader() or self._rig.databases[0]])[0]

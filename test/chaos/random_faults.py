@@ -35,6 +35,19 @@ class RandomFaults:
             self._episode(self._draw())
             self._recover()
 
+    def verify(self):
+        """Only a disk that we have damaged may be found unsound, and that one must be mended as its damage is found."""
+        damaged = self._faults.damaged
+        for _ in range(60):
+            if (done := self._rig.operate("verify")).returncode == 0:
+                return
+            self._trial.note(done.stdout)
+            *problems, trees = done.stdout.splitlines() or [""]
+            if not (damaged and problems and trees.endswith("are sound.") and all(f" on {damaged.address}:" in line for line in problems)):
+                break
+            time.sleep(1)
+        self._trial.fail("verify", done.stdout + done.stderr)
+
     def _draw(self):
         """From a shuffled deck, so that every fault has its turn. A disk is lost first, while the cluster is whole."""
         self._deck = self._deck or self._random.sample(self._names, len(self._names))
@@ -100,6 +113,6 @@ def run(spillway, directory, seed, seconds, rate, names, longest_s, page_stores)
             faults.run(seconds)
             seconds = round(time.monotonic() - start)
         trial.judge()
-        if not trial.violations and (verified := rig.operate("verify")).returncode:
-            trial.fail("verify", verified.stdout + verified.stderr)
+        if not trial.violations:
+            faults.verify()
     return trial, {"seed": seed, "page_stores": page_stores, "seconds": seconds, "faults": faults.injected, **faults.counters}

@@ -57,7 +57,6 @@ class Trial:
         for log in self.directory.glob("logs/*.log"):
             if match := _CRASH.search(log.read_text(errors="replace")):
                 self.fail("crash", f"{log.name}: {match[0]}")
-        (self.directory / "violations.txt").write_text("".join(f"{kind}: {evidence}\n" for kind, evidence in self.violations))
 
     def summary(self):
         return {"outcomes": collections.Counter(transaction.outcome for transaction in self.history),
