@@ -27,11 +27,13 @@ def killed(*nodes):
 
 @contextmanager
 def signalled(nodes, first, last):
-    for node in nodes:
-        node.signal(first)
+    """The last signal is for the same processes only. One that has just been started in their place would die of it."""
+    processes = [node.process for node in nodes if node.process]
+    for process in processes:
+        process.send_signal(first)
     yield
-    for node in nodes:
-        node.signal(last)
+    for process in processes:
+        process.send_signal(last)
 
 
 def frozen(*nodes):

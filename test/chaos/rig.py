@@ -29,26 +29,26 @@ class Shape:
 class Node:
     def __init__(self, name, host, log):
         self.name, self.host, self.address, self.log = name, host, host.address, log
-        self.command, self.disk, self._process = None, None, None
+        self.command, self.disk, self.process = None, None, None
 
     def start(self):
-        if self._process is None:
+        if self.process is None:
             with open(self.log, "a") as log:
-                self._process = subprocess.Popen([*self.host.prefix, *map(str, self.command)], stdout=log, stderr=log)
+                self.process = subprocess.Popen([*self.host.prefix, *map(str, self.command)], stdout=log, stderr=log)
 
     def signal(self, number):
-        if self._process:
-            self._process.send_signal(number)
+        if self.process:
+            self.process.send_signal(number)
 
     def kill(self):
-        if self._process:
-            self._process.kill()
-            self._process.wait()
-            self._process = None
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+            self.process = None
 
     def exit_status(self):
         """None unless it has ended by itself."""
-        return self._process and self._process.poll()
+        return self.process and self.process.poll()
 
     def fetch(self, path):
         try:
