@@ -141,6 +141,7 @@ class KeeperStory : public testing::Test {
 
   void SetUp() override { spdlog::set_level(spdlog::level::off); }
 
+  io::Environment& environment() { return simulation_->environment(); }
   io::SimulatedNetwork& network() { return simulation_->network(); }
   static void pass(io::Duration time) { CHECK_OK(io::sleep_for(time)); }
 

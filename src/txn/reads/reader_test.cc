@@ -1,0 +1,48 @@
+#include <gtest/gtest.h>
+
+#include "base/testing/status_matchers.h"
+#include "io/sim/simulation.h"
+#include "log/testing/in_process_storage.h"
+#include "txn/session.h"
+
+namespace spillway::txn {
+namespace {
+
+// No task can be stopped between placing a large commit and publishing it, but a thread can. So the
+// test takes the committer's steps itself, up to that point.
+TEST(Reader, ARowOfAnOverlayIsNotConfirmedBeforeTheCommitThatNamesTheOverlayIsDurable) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    io::Environment& environment = simulation.environment();
+    log::InProcessStorage storage(environment);
+    pool::BufferPool pool(environment, storage.tail(), storage, {.epoch = Epoch{1}, .cache_bytes = 4 * MiB});
+    const auto engine =
+        must(Engine::open(environment, storage.tail(), pool, {.epoch = Epoch{1}}, io::no_deadline));
+    const auto put = [&](RootId root, Bytes key, Bytes value) {
+      const btree::Mutation mutation{root, key, value};
+      return must(engine->store().apply({&mutation, 1}, io::no_deadline));
+    };
+
+    const RootId overlay = must(engine->store().create(io::no_deadline));
+    std::string stored_key;
+    const Lsn staged = put(overlay, make_row_key("a", stored_key), std::string("loaded") + raw(Tag::whole));
+    ASSERT_OK(storage.tail().wait_durable(staged, io::no_deadline));
+    storage.pause();
+    engine->catalog().find(first_tree)->unsettle();
+    put(catalog_root, overlay_key(first_tree, overlay), {});
+
+    Session session(*engine, Confirmation::deferred);
+    ASSERT_OK(session.begin({}));
+    ASSERT_OK(session.writer().lock_key(first_tree, "other", LockWait::wait));  // So it reads the very end.
+    ReadView* const view = must(session.reader().open_view(Reader::Freshness::by_isolation));
+    std::string value;
+    EXPECT_TRUE(must(session.reader().get(*view, first_tree, "a", value)));
+    session.reader().release(view);
+    EXPECT_CODE(session.context().gate().confirm(), Code::unavailable);
+    storage.resume();
+    EXPECT_OK(session.context().gate().confirm());
+  });
+}
+
+}  // namespace
+}  // namespace spillway::txn
