@@ -23,11 +23,13 @@ each right by its own assumptions.
    (`ItsColumnsStayWhenItsFetchIsBoundAgainForAnotherCursor`)
 4. **A large commit could be seen before it was durable (R5).** Its overlay shows in the catalog a few instructions
    before it is published, and the overlay's leaves are older than the commit. It takes a thread that is descheduled
-   just there. A reader of an unsettled tree now depends on its whole snapshot. Only reasoned about, and there is no
-   test: the simulation cannot stop a task at that point.
+   just there. A reader of an unsettled tree now depends on its whole snapshot. The simulation cannot stop a task at
+   that point, so the test takes the committer's steps itself. It came after the fix, and fails without it.
+   (`ARowOfAnOverlayIsNotConfirmedBeforeTheCommitThatNamesTheOverlayIsDurable`)
 5. **A backup begun during a failover could end before an acknowledged commit.** It chose the log's end by the epoch
    that a keeper had adopted, which a keeper with a short log can have: the first trap in the design, in a second place.
-   It now chooses as an election does. Only reasoned about; there is no test of this case.
+   It now chooses as an election does. The test came after the fix, and fails without it.
+   (`AKeeperThatHasAdoptedANewEpochButLacksTheOldLogHidesNoCommit`)
 
 ## Bounds that did not hold
 6. **An old snapshot got all the rows of a mass DELETE in one batch**, since merges leave one leaf standing for them:
@@ -42,13 +44,14 @@ each right by its own assumptions.
    | Sixty values of 16 MB in one select list | 1,527 MiB | 53200, 309 MiB |
    | `max(text)` over 10,000 groups whose values grow | 1,413 MiB | 53200, 324 MiB |
 
-   Parse trees, plans, values and prepared texts now share 256 MiB (`sql/types/memory_charge.h`). The price is that
+   Parse trees, plans, values and prepared texts now share 256 MiB. The price is that
    very long statements which used to work are refused.
 8. **A commit larger than the log was refused for ever.** With `--log-limit 8MiB`, 7 MB and 20 MB went through, and
    9 MB did not: only the largest was staged. The first fix staged after the refusal, and failed, because by then the
    log counted as stuck. Now a large request that finds no room is `too_large` at once, which stages it.
 
-## Left as it is
+## Left for later
+[memory-budget.md](memory-budget.md) has since dealt with the first and the last, and eased the second.
 - The separate bounds add up to more than the 512 MiB that the primary may have beside its cache: tail 128, write sets
   96, statements 256, large messages 192, memory nodes' backlog 64, row locks 56. Fourteen sorts beside eight loads
   peaked at 509 MiB of the 544 allowed. One shared budget would make that a guarantee.

@@ -20,9 +20,16 @@ sql::Failure no_such_portal(std::string_view name) {
   return failure(sqlstate::invalid_cursor_name, R"(portal "{}" does not exist)", name);
 }
 
-sql::Failure too_many_names() {
-  return failure(sqlstate::program_limit_exceeded,
-                 "a connection may have at most {} prepared statements and portals", Prepared::max_names);
+sql::Failure check_room_for_a_name(const Prepared& prepared) {
+  if (prepared.is_full()) {
+    return failure(sqlstate::program_limit_exceeded,
+                   "a connection may have at most {} prepared statements and portals", Prepared::max_names);
+  }
+  if (MemoryBudget::of_process().is_exhausted(MemoryNeed::refusable)) {
+    return failure(sqlstate::out_of_memory,
+                   "there is no memory left for another prepared statement or portal");
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -35,8 +42,8 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   } else if (prepared_.statement(request.statement) != nullptr) {
     return failure(sqlstate::duplicate_prepared_statement, R"(prepared statement "{}" already exists)",
                    request.statement);
-  } else if (prepared_.is_full()) {
-    return too_many_names();
+  } else if (sql::Failure refusal = check_room_for_a_name(prepared_)) {
+    return refusal;
   }
 
   std::vector<sql::Type> types;
@@ -83,7 +90,7 @@ sql::Failure ExtendedQuery::check_bindable(const sql::Statement& statement) {
   if (live_portal(bind_.portal) != nullptr) {
     return failure(sqlstate::duplicate_cursor, R"(portal "{}" already exists)", bind_.portal);
   }
-  return prepared_.is_full() ? too_many_names() : nullptr;
+  return check_room_for_a_name(prepared_);
 }
 
 sql::Failure ExtendedQuery::describe(Bytes body) {

@@ -11,11 +11,9 @@ constexpr size_t header_bytes = 1 + sizeof(uint32_t);  // The type, and a length
 
 constexpr size_t initial_capacity = 2 << 10;
 constexpr size_t idle_capacity = 8 << 10;
-constexpr size_t unbudgeted_capacity = 64 << 10;
+constexpr size_t streaming_capacity = 64 << 10;
 
 size_t announced_bytes(Bytes input) { return size_t{1} + sql::big_endian(load<uint32_t>(input.data() + 1)); }
-
-size_t budgeted_part(size_t capacity) { return capacity - std::min(capacity, unbudgeted_capacity); }
 
 }  // namespace
 
@@ -28,12 +26,10 @@ std::optional<Message> take_message(Bytes& rest) {
   return message;
 }
 
-Inbox::Inbox(io::Semaphore& budget_bytes, io::Duration stall_timeout)
-    : budget_bytes_(budget_bytes), stall_timeout_(stall_timeout) {
+Inbox::Inbox(MemoryBudget& budget, io::Duration stall_timeout)
+    : memory_(budget), stall_timeout_(stall_timeout) {
   move_to_buffer_of(initial_capacity);
 }
-
-Inbox::~Inbox() { budget_bytes_.release(budgeted_part(capacity_)); }
 
 std::optional<Message> Inbox::take() {
   Bytes rest = unread();
@@ -70,12 +66,15 @@ Result<size_t> Inbox::next_message_bytes(size_t max_body_bytes) const {
   return size;
 }
 
-// A read that filled the buffer doubles it: for the message that does not fit yet, and so that a
-// stream of small ones takes fewer reads.
+// A read that filled the buffer doubles it: for the message that does not fit yet, and, while memory
+// is plentiful, so that a stream of small ones takes fewer reads.
 Status Inbox::make_room(size_t message_bytes) {
-  const size_t ceiling = std::max(message_bytes, unbudgeted_capacity);
+  const bool may_read_ahead = end_ == capacity_ && !memory_.budget().is_exhausted(MemoryNeed::spillable);
+  const size_t ceiling =
+      std::max(message_bytes, may_read_ahead ? streaming_capacity : std::min(capacity_, streaming_capacity));
   const size_t capacity = std::min(end_ == capacity_ ? 2 * capacity_ : capacity_, ceiling);
-  if (message_bytes > unbudgeted_capacity && large_message_deadline_ == io::no_deadline) {
+  const bool is_large = message_bytes > streaming_capacity;
+  if (is_large && large_message_deadline_ == io::no_deadline) {
     large_message_deadline_ = io::after(stall_timeout_);
   }
   if (capacity == capacity_) {
@@ -83,8 +82,7 @@ Status Inbox::make_room(size_t message_bytes) {
     end_ -= std::exchange(begin_, 0);
     return {};
   }
-  if (budgeted_part(capacity) > budgeted_part(capacity_) &&
-      !budget_bytes_.try_acquire(budgeted_part(capacity) - budgeted_part(capacity_))) {
+  if (!memory_.try_resize(capacity, is_large ? MemoryNeed::refusable : MemoryNeed::vital)) {
     return error(Code::overloaded, "too many large messages are arriving at once");
   }
   move_to_buffer_of(capacity);
@@ -96,9 +94,7 @@ void Inbox::shrink() {
 }
 
 void Inbox::move_to_buffer_of(size_t capacity) {
-  if (budgeted_part(capacity) < budgeted_part(capacity_)) {
-    budget_bytes_.release(budgeted_part(capacity_) - budgeted_part(capacity));
-  }
+  memory_.resize(capacity);
   auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
   copy_bytes(buffer.get(), unread());
   buffer_ = std::move(buffer);

@@ -8,9 +8,9 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/memory_budget.h"
 #include "base/status.h"
 #include "io/network.h"
-#include "io/sync.h"
 
 namespace spillway::pgwire {
 
@@ -24,10 +24,7 @@ std::optional<Message> take_message(Bytes& rest);
 
 class Inbox {
  public:
-  Inbox(io::Semaphore& budget_bytes, io::Duration stall_timeout);
-  Inbox(const Inbox&) = delete;
-  Inbox& operator=(const Inbox&) = delete;
-  ~Inbox();
+  Inbox(MemoryBudget& budget, io::Duration stall_timeout);
 
   // The next message, if it is here already.
   std::optional<Message> take();
@@ -44,7 +41,7 @@ class Inbox {
   Status make_room(size_t message_bytes);
   void move_to_buffer_of(size_t capacity);
 
-  io::Semaphore& budget_bytes_;
+  MemoryShare memory_;
   const io::Duration stall_timeout_;
   std::unique_ptr<char[]> buffer_;
   size_t capacity_ = 0;

@@ -13,8 +13,8 @@ namespace spillway::pgwire {
 
 class Link {
  public:
-  Link(std::unique_ptr<io::Socket> socket, io::Semaphore& budget_bytes, const ServerOptions& options)
-      : socket_(std::move(socket)), options_(options), inbox_(budget_bytes, options.stall_timeout) {}
+  Link(std::unique_ptr<io::Socket> socket, MemoryBudget& budget, const ServerOptions& options)
+      : socket_(std::move(socket)), options_(options), inbox_(budget, options.stall_timeout) {}
 
   io::Socket& socket() { return *socket_; }
   Inbox& inbox() { return inbox_; }

@@ -16,6 +16,7 @@ struct BoundPortal {
   sql::Portal portal;
   Formats result_formats;
   bool bound = false;
+  MemoryShare memory;
 };
 
 class Prepared {

@@ -10,6 +10,9 @@ namespace {
 
 namespace sqlstate = sql::sqlstate;
 
+// The stack, small buffers and session of one client, as measured in journal/postgres-protocol.md.
+constexpr size_t connection_bytes = 28 * KiB;
+
 sql::Failure apply(const Startup& startup, sql::Settings& settings) {
   try {
     sql::check_utf8(startup.user);
@@ -66,6 +69,10 @@ sql::Failure Reception::admit(Link& link, sql::Engine* engine) {
 }
 
 sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings settings) {
+  MemoryShare memory;
+  if (!memory.try_resize(connection_bytes, MemoryNeed::vital)) {
+    return failure(sqlstate::too_many_connections, "there is no memory left for another client");
+  }
   const std::optional<CancelKey> key = sessions_.enter();
   if (!key) {
     return failure(sqlstate::too_many_connections, "too many clients: the limit is {}",

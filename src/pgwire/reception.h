@@ -31,7 +31,7 @@ class Reception {
   const ServerOptions options_;
   const std::optional<io::TlsContext> tls_;
   const Authenticator authenticator_;
-  io::Semaphore large_message_budget_;
+  MemoryBudget large_message_budget_;
   Sessions sessions_;
 
   Counter logins_;

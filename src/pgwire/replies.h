@@ -37,6 +37,7 @@ class Replies {
  public:
   Bytes bytes() const { return buffer_; }
   void clear() { buffer_.clear(); }
+  void cut_back_to(size_t bytes) { buffer_.resize(bytes); }
   // For a client that may now be idle for long.
   void shrink();
 

@@ -2,6 +2,7 @@
 
 #include "io/task.h"
 #include "pgwire/failures.h"
+#include "sql/types/memory_charge.h"
 
 namespace spillway::pgwire {
 namespace {
@@ -100,6 +101,18 @@ void Responder::flush_or_throw() {
   if (const sql::Failure failed = flush()) throw sql::SqlError(*failed);
 }
 
+// A client that does not read can keep the buffer for a minute, and one row may be very long.
+void Responder::flush_rows(size_t start_of_last) {
+  MemoryShare memory;
+  try {
+    sql::charge_memory(memory, replies_.bytes().size());
+  } catch (const sql::SqlError&) {
+    replies_.cut_back_to(start_of_last);
+    throw;
+  }
+  flush_or_throw();
+}
+
 void Responder::end_and_throw(sql::Failure reason) {
   end(std::move(reason));
   throw sql::SqlError(*farewell_);
@@ -119,8 +132,9 @@ void Responder::describe(std::span<const sql::ResultColumn> columns) {
 
 void Responder::row(std::span<const sql::Value> values) {
   CHECK(values.size() == row_types_.size());
+  const size_t start = replies_.bytes().size();
   replies_.data_row(values, row_types_, *row_formats_, settings_.time_zone());
-  if (is_full()) flush_or_throw();
+  if (is_full()) flush_rows(start);
 }
 
 void Responder::complete(const sql::Completion& completion) { replies_.command_complete(completion); }
@@ -177,8 +191,9 @@ void Responder::begin_copy_out(size_t columns, bool binary) {
 }
 
 void Responder::write_copy_data(Bytes line) {
+  const size_t start = replies_.bytes().size();
   replies_.copy_data(line);
-  if (is_full()) flush_or_throw();
+  if (is_full()) flush_rows(start);
 }
 
 void Responder::end_copy_out() { replies_.signal(Signal::copy_done); }

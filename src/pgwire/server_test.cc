@@ -1,5 +1,6 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "base/memory_budget.h"
 #include "pgwire/testing/test_server.h"
 
 namespace spillway::pgwire {
@@ -92,6 +93,22 @@ TEST(Limits, OnlyBytesThatHaveArrivedDrawOnTheSharedBudget) {
     TestClient later = server.log_in();
     later.send(large);
     EXPECT_EQ(later.replies(), "T D(1) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST(Limits, WithoutMemoryLongRowsAndNewNamesFailFirstAndNewClientsLast) {
+  with_server({}, [](TestServer& server) {
+    MemoryShare others;
+    others.resize(raw(MemoryNeed::refusable));
+    TestClient client = server.log_in();
+    EXPECT_THAT(client.query("SELECT repeat('x', 1000) FROM generate_series(1, 100)"),
+                testing::EndsWith("E(ERROR 53200) Z(I)"));
+    client.send(parse_message("named", "SELECT 1") + frame('S'));
+    EXPECT_EQ(client.replies(), "E(ERROR 53200) Z(I)");
+
+    others.resize(raw(MemoryNeed::vital));
+    EXPECT_THAT(server.connect().log_in(), testing::HasSubstr("53300"));
+    EXPECT_EQ(client.query("SELECT 1"), "T D(1) C(SELECT 1) Z(I)");
   });
 }
 

@@ -5,10 +5,10 @@
 #include <memory>
 #include <string>
 
+#include "base/memory_budget.h"
 #include "btree/forest.h"
 #include "log/tail.h"
 #include "pool/buffer_pool.h"
-#include "txn/budget.h"
 #include "txn/limits.h"
 #include "txn/locks/lock_manager.h"
 #include "txn/reads/snapshots.h"
@@ -43,7 +43,7 @@ class Engine {
   const Limits& limits() const { return limits_; }
   log::Tail& tail() { return tail_; }
   pool::BufferPool& pool() { return pool_; }
-  Budget& memory() { return memory_; }
+  MemoryBudget& memory() { return memory_; }
   LockManager& locks() { return locks_; }
   Snapshots& snapshots() { return snapshots_; }
   btree::History& history() { return history_; }
@@ -68,7 +68,7 @@ class Engine {
   pool::BufferPool& pool_;
   std::atomic<Lsn> published_ = no_lsn;
   Counters counters_;
-  Budget memory_;
+  MemoryBudget memory_;
   LockManager locks_;
   Snapshots snapshots_;
   SpilledHistory history_;

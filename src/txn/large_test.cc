@@ -1,3 +1,4 @@
+#include "base/memory_budget.h"
 #include "txn/testing/story.h"
 #include "txn/writes/staging.h"
 
@@ -45,6 +46,20 @@ TEST_F(Large, TheLongestValueRoundTripsThroughATinyPoolAndItsPagesAreFreed) {
     commit_rows({{key, "short now"}});
     let_others_run();
     EXPECT_LT(must(database()->verify()).entries, 10);
+  });
+}
+
+TEST_F(Large, WhileOthersHaveTheMemoryALoadSpillsAndOnlyALongValueIsRefused) {
+  tell([&] {
+    MemoryShare others;
+    others.resize(raw(MemoryNeed::refusable));
+    const Rows rows = numbered_rows(0, 3000);
+    Client loader = client();
+    ASSERT_OK(loader.start().put_all(rows));
+    EXPECT_LT(database().metric("transaction_memory_bytes"), 64 * KiB);
+    EXPECT_CODE(loader.put(first_tree, "long", std::string(1 * MiB, 'v')), Code::overloaded);
+    ASSERT_OK(loader.commit());
+    EXPECT_TRUE(committed_rows() == rows);
   });
 }
 

@@ -16,7 +16,7 @@ struct Limits {
   size_t write_set_bytes = 24 * MiB;
   size_t all_write_sets_bytes = 96 * MiB;
   // Of all transactions together.
-  size_t row_locks = size_t{1} << 21;
+  size_t row_locks = size_t{6} << 20;
   // How far behind the end of the log a snapshot may fall.
   uint64_t history_bytes = 8 * GiB;
 };

@@ -34,7 +34,7 @@ class Session {
   Status lock_tree(TreeId tree, LockMode mode, LockWait wait);
 
   // Call it before each write. It keeps the write sets within their bounds.
-  Status make_room() { return context_.writes().should_spill() ? spill() : Status(); }
+  Status make_room(size_t value_bytes);
 
  private:
   struct Mark {

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "cli/allocator.h"
 #include "cli/commands/commands.h"
 #include "cli/run_node.h"
 #include "cluster/node/database_role.h"
@@ -132,6 +133,7 @@ Status run_database(DatabaseFlags& flags) {
   if (!flags.password_file.empty()) {
     ASSIGN_OR_RETURN(flags.settings.clients.password, read_secret(flags.password_file));
   }
+  return_freed_memory_promptly();
   return run_node(flags.process, [&](io::Environment& environment, const NodeSettings& node) {
     return cluster::start_database_role(environment, node, flags.settings);
   });

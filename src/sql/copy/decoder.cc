@@ -3,6 +3,7 @@
 #include "sql/copy/binary_decoder.h"
 #include "sql/copy/line_decoders.h"
 #include "sql/types/error.h"
+#include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
 
@@ -18,6 +19,7 @@ void CopyDecoder::append(Bytes piece) {
   if (buffer_.size() > max_row_bytes) {
     fail(sqlstate::program_limit_exceeded, "a row of COPY data is longer than {} bytes", max_row_bytes);
   }
+  charge_memory(memory_, std::max(buffer_.capacity(), buffer_.size() + piece.size()));
   buffer_.append(piece);
 }
 

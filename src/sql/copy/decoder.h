@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/memory_budget.h"
 #include "sql/copy/format.h"
 
 namespace spillway::sql {
@@ -49,6 +50,7 @@ class CopyDecoder {
   void check_field_count() const;
   void check_header() const;
 
+  MemoryShare memory_{MemoryBudget::of_process()};
   std::string buffer_;
   size_t consumed_ = 0;
   uint64_t rows_ = 0;

@@ -58,7 +58,7 @@ class Totals {
     std::string key;
     Encoder(key).put(static_cast<uint32_t>(position));
     append_key({call.argument->type}, input, key);
-    const size_t bytes = key.size() + 2 * sizeof(std::string);
+    const size_t bytes = key.capacity() + 2 * sizeof(std::string);
     if (!distinct_inputs_.insert(std::move(key)).second) return false;
     distinct_memory_.use(bytes, "an aggregate with DISTINCT");
     return true;
@@ -203,7 +203,7 @@ class Groups {
 
   Totals totals_;
   MemoryGrant memory_;
-  Arena arena_;
+  Arena arena_ = Arena::prepaid();
   absl::flat_hash_map<Bytes, size_t> groups_;
   std::vector<Bytes> packed_keys_;
   size_t emitted_ = 0;

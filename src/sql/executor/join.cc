@@ -99,7 +99,7 @@ class HashLookupRows final : public Rows {
   Execution& execution_;
   Evaluation evaluation_;
   MemoryGrant memory_;
-  Arena arena_;
+  Arena arena_ = Arena::prepaid();
   absl::flat_hash_map<Bytes, Chain> chains_;
   bool is_built_ = false;
   std::string key_;

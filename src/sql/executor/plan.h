@@ -24,6 +24,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::shared_ptr<const Schema> schema;
   std::shared_ptr<const ParseTree> parse_tree;
   Arena arena;
+  MemoryShare memory;  // An estimate of all but the large blocks of arenas, which count themselves.
   std::vector<std::unique_ptr<Subquery>> subqueries;
   std::vector<std::unique_ptr<External>> externals;
 

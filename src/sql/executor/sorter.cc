@@ -57,7 +57,7 @@ void Sorter::drop_unwanted() {
   sort_entries();
   entries_.resize(wanted_);
   cutoff_ = entries_.back().record().key;
-  const Arena old_arena = std::exchange(arena_, {});
+  const Arena old_arena = std::exchange(arena_, Arena::prepaid());
   memory_.release();
   for (const Entry& entry : std::exchange(entries_, {})) keep(entry.record());
 }
@@ -93,6 +93,7 @@ bool Sorter::next() {
 
 void Sorter::begin_merge(size_t runs) {
   readers_.clear();
+  charge_memory(reader_memory_, runs * SpillFile::buffer_bytes);
   for (; runs > 0; --runs, runs_.pop_front()) {
     SpillFile::Reader& reader = readers_.emplace_back(*file_, runs_.front());
     if (reader.next()) heap_.push_back(&reader);

@@ -8,8 +8,6 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t buffer_bytes = size_t{64} << 10;
-
 struct Header {
   uint32_t key_bytes;
   uint32_t payload_bytes;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "base/units.h"
 #include "io/disk.h"
 #include "spillway/keys.h"
 
@@ -17,6 +18,8 @@ struct Record {
 
 class SpillFile {
  public:
+  static constexpr size_t buffer_bytes = 64 * KiB;  // Of the writer, and of each reader.
+
   struct Extent {
     uint64_t begin = 0;
     uint64_t end = 0;

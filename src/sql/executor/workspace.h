@@ -2,12 +2,12 @@
 // that no number of queries takes the primary over its limit (R7). Any thread may call it.
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 #include <memory>
 #include <string>
 #include <string_view>
 
+#include "base/memory_budget.h"
 #include "io/disk.h"
 
 namespace spillway::sql {
@@ -18,7 +18,7 @@ class Workspace {
       : disk_(disk),
         directory_(std::move(directory)),
         operator_bytes_(operator_bytes),
-        total_bytes_(total_bytes) {}
+        memory_(total_bytes) {}
 
   std::unique_ptr<io::File> temporary_file();
 
@@ -28,36 +28,32 @@ class Workspace {
   io::Disk& disk_;
   const std::string directory_;
   const size_t operator_bytes_;
-  const size_t total_bytes_;
-  std::atomic<size_t> granted_bytes_ = 0;
+  MemoryBudget memory_;
 };
 
 // One operator's share. Its first few kilobytes are free, so small queries touch nothing shared.
 class MemoryGrant {
  public:
-  explicit MemoryGrant(Workspace& workspace) : workspace_(workspace) {}
-  MemoryGrant(const MemoryGrant&) = delete;
-  MemoryGrant& operator=(const MemoryGrant&) = delete;
-  ~MemoryGrant() { release(); }
+  explicit MemoryGrant(Workspace& workspace) : workspace_(workspace), share_(workspace.memory_, step_bytes) {}
 
   // For an operator that can spill: false once it should.
-  bool try_use(size_t bytes) { return use_within(bytes, workspace_.operator_bytes_); }
+  bool try_use(size_t bytes) { return use_within(bytes, workspace_.operator_bytes_, MemoryNeed::spillable); }
   // For one that cannot: it may have half of everything, and then fails with 53200.
   void use(size_t bytes, std::string_view purpose);
   void release();
 
  private:
-  static constexpr size_t step_bytes = size_t{64} << 10;
+  static constexpr size_t step_bytes = 64 * KiB;
 
-  bool use_within(size_t bytes, size_t limit) {
-    used_ += bytes;
-    return used_ <= granted_ + step_bytes || extend(limit);
+  bool use_within(size_t bytes, size_t limit_bytes, MemoryNeed need) {
+    used_bytes_ += bytes;
+    if (used_bytes_ < share_.bytes() + step_bytes) return true;
+    return used_bytes_ <= limit_bytes && share_.try_resize(used_bytes_, need);
   }
-  bool extend(size_t limit);
 
   Workspace& workspace_;
-  size_t used_ = 0;
-  size_t granted_ = 0;
+  MemoryShare share_;
+  size_t used_bytes_ = 0;
 };
 
 }  // namespace spillway::sql

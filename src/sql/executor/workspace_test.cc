@@ -62,6 +62,20 @@ TEST(Workspace, WhatCannotSpillFailsCleanlyAndGivesItsMemoryBack) {
       little_memory);
 }
 
+TEST(Workspace, WhileOthersHaveTheMemoryASortSpillsAndAHashTableIsRefusedLater) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    const std::string distinct = fmt::format("SELECT count(DISTINCT n) FROM {}", scrambled(20'000));
+    MemoryShare others;
+    others.resize(raw(MemoryNeed::refusable) - 8 * MiB);
+    EXPECT_EQ(sql(fmt::format("SELECT n FROM {} ORDER BY n OFFSET 299999", scrambled(300'000))), "299999");
+    EXPECT_EQ(sql(distinct), "20000");
+    others.resize(raw(MemoryNeed::refusable));
+    EXPECT_EQ(sql(distinct), "53200");
+    EXPECT_EQ(sql("SELECT 1"), "1");
+  });
+}
+
 TEST(Workspace, AMaximumThatGrowsCountsTowardTheBound) {
   with_engine(
       [](TestEngine& engine) {
@@ -89,7 +103,7 @@ TEST(Workspace, PreparedStatementsCountTowardTheBoundUntilTheyAreClosed) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
     const std::string text = "SELECT 1 --" + std::string(8 * MiB, 'x');
-    std::vector<std::shared_ptr<Statement>> kept(MemoryCharge::limit_bytes / text.size() + 1);
+    std::vector<std::shared_ptr<Statement>> kept(raw(MemoryNeed::refusable) / text.size() + 1);
     const auto is_refused = [&](std::shared_ptr<Statement>& statement) {
       return sql->prepare(text, {}, statement) != nullptr;
     };

@@ -24,14 +24,14 @@ constexpr size_t nesting_for_thread = 1000;
 constexpr size_t most_statement_bytes = size_t{16} << 20;
 
 // libpg_query builds two trees of its own, from memory that we cannot watch.
-MemoryCharge charge_for_library(std::string_view text) {
+MemoryShare charge_for_library(std::string_view text) {
   constexpr size_t uncharged_text_bytes = size_t{4} << 10;
   constexpr size_t bytes_per_token = 128;
   constexpr size_t copies_of_text = 4;
   if (text.size() <= uncharged_text_bytes) return {};
   size_t tokens = 0;
   for (Lexer lexer(text); lexer.next().kind != TokenKind::end;) ++tokens;
-  return MemoryCharge(tokens * bytes_per_token + copies_of_text * text.size());
+  return charge_memory(tokens * bytes_per_token + copies_of_text * text.size());
 }
 
 [[noreturn]] void too_deep() {
@@ -86,7 +86,7 @@ ParseTree::ParseTree(std::string_view text) {
   const size_t nesting = nesting_bound(text, nesting_for_thread);
   if (nesting >= nesting_for_thread) too_deep();
 
-  const MemoryCharge library_memory = charge_for_library(text);
+  const MemoryShare library_memory = charge_for_library(text);
   char* terminated = arena_.allocate(text.size() + 1);
   *std::ranges::copy(text, terminated).out = '\0';
   const auto parse_text = [&] { return &parse(terminated, arena_); };

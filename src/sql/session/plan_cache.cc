@@ -5,11 +5,6 @@ namespace {
 
 constexpr size_t max_bytes = size_t{16} << 20;
 
-// Operators and parse trees lie outside the arena, and grow with the text.
-size_t estimated_bytes(std::string_view key, const Plan& plan) {
-  return 2048 + 32 * key.size() + plan.arena.reserved_bytes();
-}
-
 }  // namespace
 
 std::shared_ptr<const Plan> PlanCache::find(std::string_view key) const {
@@ -28,7 +23,7 @@ void PlanCache::add(std::string_view key, std::shared_ptr<const Plan> plan) {
     bytes_ = 0;
     version_ = version;
   }
-  bytes_ += estimated_bytes(key, *plan);
+  bytes_ += plan->memory.bytes() + plan->arena.reserved_bytes();
   plans_[std::string(key)] = std::move(plan);
 }
 

@@ -9,6 +9,11 @@ namespace {
 
 constexpr size_t max_recent = 64;
 
+// Operators and parse trees grow with the text, until they lie in blocks that count themselves.
+size_t estimated_plan_bytes(std::string_view text) {
+  return 2 * KiB + 32 * std::min(text.size(), PlanCache::max_text_bytes);
+}
+
 }  // namespace
 
 std::shared_ptr<Statement> RecentStatements::prepare(std::string_view text,
@@ -80,8 +85,9 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
   const std::span<const ParsedStatement> parsed = tree->statements();
   if (parsed.size() > 1)
     fail(sqlstate::syntax_error, "cannot insert multiple commands into a prepared statement");
-  std::shared_ptr<const Plan> plan =
+  std::shared_ptr<Plan> plan =
       make_plan(session_, tree, parsed.empty() ? nullptr : parsed[0].node, std::move(parameters));
+  plan->memory.resize(estimated_plan_bytes(text));
   newest_ = std::make_shared<Statement>(text, plan);
   if (!plan->is_reusable || key.size() > PlanCache::max_text_bytes) return newest_;
   if (!session_.catalog.changes().empty()) return remember(key, newest_);

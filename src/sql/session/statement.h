@@ -13,10 +13,12 @@ namespace spillway::sql {
 // parameter and result types stay.
 class Statement {
  public:
-  Statement(std::string_view text, std::shared_ptr<const Plan> plan)
-      : memory_(text.size() > uncharged_text_bytes ? MemoryCharge(text.size()) : MemoryCharge()),
-        text_(text),
-        plan_(std::move(plan)) {}
+  Statement(std::string_view text, std::shared_ptr<const Plan> plan) : plan_(std::move(plan)) {
+    // A short statement is never refused: it may be the ROLLBACK or DEALLOCATE that frees memory.
+    if (text.size() > short_text_bytes) charge_memory(memory_, text.size());
+    memory_.resize(sizeof(Statement) + text.size());
+    text_ = text;
+  }
 
   const Plan& plan() const { return *plan_; }
   std::span<const Type> parameter_types() const { return plan_->parameter_types; }
@@ -25,9 +27,9 @@ class Statement {
  private:
   friend class RecentStatements;
 
-  static constexpr size_t uncharged_text_bytes = size_t{4} << 10;
+  static constexpr size_t short_text_bytes = 4 * KiB;
 
-  MemoryCharge memory_;
+  MemoryShare memory_;
   std::string text_;
   std::shared_ptr<const Plan> plan_;
 };

@@ -82,8 +82,8 @@ std::unique_ptr<Command> plan_other_statement(const Node& statement, Planner& pl
 
 }  // namespace
 
-std::shared_ptr<const Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
-                                      const Node* statement, ParameterTypes parameters) {
+std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
+                                const Node* statement, ParameterTypes parameters) {
   auto plan = std::make_shared<Plan>();
   plan->schema = session.catalog.schema();
   plan->searches_public = session.settings.searches_public();

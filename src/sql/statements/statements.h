@@ -9,8 +9,8 @@
 namespace spillway::sql {
 
 // `statement` belongs to the tree, and is null for an empty query. Planning never suspends.
-std::shared_ptr<const Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
-                                      const Node* statement, ParameterTypes parameters);
+std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
+                                const Node* statement, ParameterTypes parameters);
 
 // SELECT, INSERT, UPDATE or DELETE. Null for any other.
 std::unique_ptr<Command> plan_data_statement(const Node& statement, Planner& planner);

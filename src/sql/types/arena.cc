@@ -31,7 +31,8 @@ char* Arena::allocate_in_new_block(size_t bytes) {
   const size_t usual_bytes =
       std::clamp(2 * reserved_bytes_, smallest_block_bytes, largest_shared_block_bytes);
   const size_t block_bytes = std::max(usual_bytes, rounded(bytes));
-  MemoryCharge charge = block_bytes > largest_kept_block_bytes ? MemoryCharge(block_bytes) : MemoryCharge();
+  MemoryShare charge;
+  if (block_bytes > largest_kept_block_bytes && !is_prepaid_) charge_memory(charge, block_bytes);
   blocks_.push_back({std::move(charge), std::make_unique_for_overwrite<char[]>(block_bytes), block_bytes});
   reserved_bytes_ += block_bytes;
   char* start = blocks_.back().memory.get();

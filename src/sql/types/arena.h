@@ -1,7 +1,7 @@
 // Arena hands out memory that is released all at once. One task uses it at a time.
 //   A1. What it returned stays in place until reset() or destruction, also if the arena is moved.
 //   A2. reset() keeps one small block, so an arena that is reused for each row allocates nothing.
-//   A3. Its large blocks count toward the bound on all statements, and fail with 53200 beyond it.
+//   A3. Its large blocks draw on the memory budget, and fail with 53200 beyond it.
 #pragma once
 
 #include <cstddef>
@@ -23,6 +23,13 @@ void check_value_size(size_t bytes);
 
 class Arena {
  public:
+  // For an owner that draws on the budget itself, for this and its other memory.
+  static Arena prepaid() {
+    Arena arena;
+    arena.is_prepaid_ = true;
+    return arena;
+  }
+
   // Aligned for any type up to 8 bytes. Checks the size.
   char* allocate(size_t bytes) {
     if (bytes >= free_bytes_ || blocks_.empty()) return allocate_in_new_block(bytes);
@@ -55,7 +62,7 @@ class Arena {
   static constexpr size_t rounded(size_t bytes) { return (bytes + alignment - 1) & -alignment; }
 
   struct Block {
-    MemoryCharge charge;
+    MemoryShare charge;
     std::unique_ptr<char[]> memory;
     size_t bytes;
   };
@@ -66,6 +73,7 @@ class Arena {
   char* next_ = nullptr;
   size_t free_bytes_ = 0;
   size_t reserved_bytes_ = 0;
+  bool is_prepaid_ = false;
 };
 
 }  // namespace spillway::sql

@@ -1,28 +1,19 @@
 #include "sql/types/memory_charge.h"
 
-#include <atomic>
-
 #include "sql/types/error.h"
 
 namespace spillway::sql {
-namespace {
 
-std::atomic<size_t> charged_bytes = 0;
-
-}  // namespace
-
-MemoryCharge::MemoryCharge(size_t bytes) : bytes_(bytes) {
-  size_t before = charged_bytes.load();
-  do {
-    if (bytes > limit_bytes - before) {
-      fail(sqlstate::out_of_memory, "statements may use {} bytes of memory together, and {} more do not fit",
-           limit_bytes, bytes);
-    }
-  } while (!charged_bytes.compare_exchange_weak(before, before + bytes));
+void charge_memory(MemoryShare& share, size_t bytes) {
+  if (share.try_resize(bytes, MemoryNeed::refusable)) return;
+  fail(sqlstate::out_of_memory, "the memory that all statements share has no room for {} more",
+       format_size(bytes - share.bytes()));
 }
 
-MemoryCharge::~MemoryCharge() {
-  if (bytes_ > 0) charged_bytes -= bytes_;
+MemoryShare charge_memory(size_t bytes) {
+  MemoryShare share;
+  charge_memory(share, bytes);
+  return share;
 }
 
 }  // namespace spillway::sql

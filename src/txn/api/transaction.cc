@@ -85,17 +85,17 @@ void Transaction::prefetch_prefix(TreeId tree, Bytes prefix) {
 }
 
 Result<InsertOutcome> Transaction::insert(TreeId tree, Bytes key, Bytes value) {
-  RETURN_IF_ERROR(session_->make_room());
+  RETURN_IF_ERROR(session_->make_room(value.size()));
   return answer(*session_, session_->writer().insert(tree, key, value));
 }
 
 Status Transaction::put(TreeId tree, Bytes key, Bytes value) {
-  RETURN_IF_ERROR(session_->make_room());
+  RETURN_IF_ERROR(session_->make_room(value.size()));
   return answer(*session_, session_->writer().put(tree, key, value));
 }
 
 Status Transaction::erase(TreeId tree, Bytes key) {
-  RETURN_IF_ERROR(session_->make_room());
+  RETURN_IF_ERROR(session_->make_room(0));
   return answer(*session_, session_->writer().erase(tree, key));
 }
 

@@ -1,18 +1,27 @@
 #include "txn/locks/lock_manager.h"
 
+#include <algorithm>
+
 namespace spillway::txn {
 namespace {
 
 // An attempt looks at every locker, so it is not made for every row.
 constexpr size_t rows_between_attempts = 1024;
+constexpr size_t most_escalation_rows = size_t{1} << 18;
 
 }  // namespace
 
 LockManager::LockManager(size_t max_row_locks, uint64_t seed)
-    : escalation_rows_(max_row_locks / 8),
+    : escalation_rows_(std::min(max_row_locks / 8, most_escalation_rows)),
       memory_(max_row_locks * sizeof(RowHold)),
-      rows_(waits_, max_row_locks / 8, seed),
+      rows_(waits_, escalation_rows_, seed),
       trees_(waits_, lockers_) {}
+
+LockerLoan LockManager::new_locker() {
+  LockerLoan locker = lockers_.borrow();
+  locker->memory = MemoryShare(memory_);
+  return locker;
+}
 
 Status LockManager::lock_row(Locker& locker, TreeLock& lock, RowName row, LockWait wait,
                              const Interrupt& interrupt) {
@@ -23,14 +32,14 @@ Status LockManager::lock_row(Locker& locker, TreeLock& lock, RowName row, LockWa
   }
   locker.worker.store(io::worker_index(), std::memory_order_relaxed);
   RETURN_IF_ERROR(rows_.acquire(locker, row, wait, interrupt));
-  locker.memory.set(memory_, locker.rows.size() * sizeof(RowHold));
+  locker.memory.resize(locker.rows.size() * sizeof(RowHold));
   return {};
 }
 
 Result<bool> LockManager::escalate(Locker& locker, TreeLock& lock, LockWait wait,
                                    const Interrupt& interrupt) {
   const size_t rows = locker.rows.size();
-  if (memory_.exhausted()) {
+  if (memory_.is_exhausted(MemoryNeed::vital)) {
     RETURN_IF_ERROR(trees_.acquire(locker, lock, TreeMode::all_rows, wait, interrupt));
   } else if (rows < escalation_rows_ || rows % rows_between_attempts != 0 ||
              !trees_.acquire(locker, lock, TreeMode::all_rows, LockWait::no_wait, interrupt).ok()) {
@@ -42,7 +51,7 @@ Result<bool> LockManager::escalate(Locker& locker, TreeLock& lock, LockWait wait
 
 void LockManager::release_since(Locker& locker, LockMark mark) {
   rows_.release(locker, mark.rows);
-  locker.memory.set(memory_, locker.rows.size() * sizeof(RowHold));
+  locker.memory.resize(locker.rows.size() * sizeof(RowHold));
   trees_.release(locker, mark.trees);
 }
 

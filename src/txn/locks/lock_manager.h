@@ -5,8 +5,8 @@
 //       both waited for that would deadlock.
 #pragma once
 
+#include "base/memory_budget.h"
 #include "base/metrics.h"
-#include "txn/budget.h"
 #include "txn/locks/lock_waits.h"
 #include "txn/locks/row_locks.h"
 #include "txn/locks/tree_locks.h"
@@ -32,7 +32,7 @@ class LockManager {
   LockManager(size_t max_row_locks, uint64_t seed);
 
   // Release its locks before giving it back.
-  LockerLoan new_locker() { return lockers_.borrow(); }
+  LockerLoan new_locker();
 
   Status lock_tree(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait, const Interrupt& interrupt) {
     return trees_.acquire(locker, lock, mode, wait, interrupt);
@@ -57,7 +57,7 @@ class LockManager {
   Result<bool> escalate(Locker& locker, TreeLock& lock, LockWait wait, const Interrupt& interrupt);
 
   const size_t escalation_rows_;
-  Budget memory_;
+  MemoryBudget memory_;
   SlotPool<Locker> lockers_;
   LockWaits waits_;
   RowLocks rows_;

@@ -3,12 +3,14 @@
 #include <gmock/gmock.h>
 
 #include <array>
+#include <deque>
 #include <numeric>
 
 #include "base/testing/status_matchers.h"
 #include "io/random.h"
 #include "io/real/environment.h"
 #include "io/sim/simulation.h"
+#include "txn/limits.h"
 
 namespace spillway::txn {
 namespace {
@@ -152,6 +154,20 @@ TEST_F(Locks, TwoLargeWritersDoNotDeadlockWhileThereIsMemory) {
     ASSERT_OK(bob_.lock_row(-1));
     EXPECT_OK(alice_.lock_rows(0, max_row_locks / 3));
     EXPECT_OK(bob_.lock_rows(max_row_locks, max_row_locks / 3));
+  });
+}
+
+TEST_F(Locks, EightParallelLoadsOfDisjointRowsDoNotWaitForEachOther) {
+  run([&](io::TaskGroup&) {
+    constexpr int rows_each = 300'000;
+    Table table{.locks = {Limits().row_locks, 1}};
+    std::deque<Client> loaders;
+    for (int load = 0; load < 8; ++load) ASSERT_OK(loaders.emplace_back(table).lock_row(-1 - load));
+    int row = 0;
+    for (Client& loader : loaders) {
+      for (const int end = row + rows_each; row < end; ++row)
+        ASSERT_OK(loader.lock_row(row, LockWait::no_wait));
+    }
   });
 }
 

@@ -1,5 +1,5 @@
 // A Locker is the holder of one transaction's locks. It is separate from the transaction so that a
-// commit can leave its locks to a background task (txn/janitor.h). One task uses it at a time.
+// commit can leave its locks to a background task (txn/trees/overlay_folder.h). One task uses it at a time.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -10,9 +10,9 @@
 #include <vector>
 
 #include "base/latch.h"
+#include "base/memory_budget.h"
 #include "io/task.h"
 #include "io/wakeup.h"
-#include "txn/budget.h"
 
 namespace spillway::txn {
 
@@ -58,7 +58,7 @@ struct alignas(cache_line_bytes) Locker {
   std::vector<TreeHold> trees;  // Changed, or read by others, only under `latch`.
   Latch latch;
 
-  BudgetShare memory;
+  MemoryShare memory;
   std::atomic<size_t> worker = 0;  // Or `asleep`, while it waits for a lock. Only a hint for spinners.
   io::Wakeup wakeup;               // Only says "look again".
 

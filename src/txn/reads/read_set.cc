@@ -24,13 +24,14 @@ void ReadSet::add_key(RootId root, Bytes key) { push({root, std::string(key), st
 void ReadSet::push(Range range) {
   memory_bytes_ += range.memory_bytes();
   ranges_.push_back(std::move(range));
-  const size_t limit_bytes = budget_.exhausted() ? BudgetShare::step_bytes : max_memory_bytes;
+  const bool is_short = !share_.is_free() && share_.budget().is_exhausted(MemoryNeed::spillable);
+  const size_t limit_bytes = is_short ? MemoryShare::usual_step_bytes : max_memory_bytes;
   // Waiting for the count to grow by half keeps the sorting amortised when nothing can be merged.
   if (memory_bytes_ > limit_bytes && ranges_.size() > normal_count_ * 3 / 2) {
     normalise(false);
     if (memory_bytes_ > limit_bytes / 2) normalise(true);
   }
-  share_.set(budget_, memory_bytes_);
+  share_.resize(memory_bytes_);
 }
 
 // Joins ranges that touch and, to coarsen, every second one to its neighbour.
@@ -80,7 +81,7 @@ void ReadSet::clear() {
   normal_count_ = 0;
   has_read_past_snapshot_ = false;
   memory_bytes_ = 0;
-  share_.set(budget_, 0);
+  share_.resize(0);
 }
 
 }  // namespace spillway::txn

@@ -7,16 +7,15 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/memory_budget.h"
 #include "btree/history.h"
 #include "page/key_span.h"
-#include "txn/budget.h"
 
 namespace spillway::txn {
 
 class ReadSet {
  public:
-  explicit ReadSet(Budget& budget) : budget_(budget) {}
-  ~ReadSet() { clear(); }
+  explicit ReadSet(MemoryBudget& budget) : share_(budget) {}
 
   // `keys` must have an upper bound.
   void add(RootId root, page::KeySpan keys);
@@ -47,8 +46,7 @@ class ReadSet {
   void normalise(bool coarsen);
   bool covers_when_prepared(RootId root, Bytes key) const;
 
-  Budget& budget_;
-  BudgetShare share_;
+  MemoryShare share_;
   std::vector<Range> ranges_;
   size_t normal_count_ = 0;  // How many there were when they were last sorted.
   size_t memory_bytes_ = 0;

@@ -32,7 +32,7 @@ void WriteSet::write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageI
   row.newest = new (memory) Version{.older = row.newest, .step = next_step(), .size = size};
   *copy_bytes(memory + sizeof(Version), payload) = raw(tag);
   if (keeps_undo_) undo_.push_back(&row);
-  share_.set(budget_, memory_bytes());
+  share_.resize(memory_bytes());
 }
 
 Step WriteSet::prepare_for_rollback() {
@@ -71,7 +71,7 @@ void WriteSet::free_memory() {
   for (Draft& draft : drafts_) draft.rows.clear();
   undo_ = std::vector<DraftRow*>();
   arena_.clear();
-  share_.set(budget_, 0);
+  share_.resize(0);
 }
 
 Status WriteSet::spill(std::span<const Step> marks, const Interrupt& interrupt) {

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "txn/budget.h"
+#include "base/memory_budget.h"
 #include "txn/interrupt.h"
 #include "txn/stored_format.h"
 #include "txn/trees/tree_store.h"
@@ -18,8 +18,8 @@ namespace spillway::txn {
 
 class WriteSet {
  public:
-  WriteSet(TreeStore& store, Budget& budget, size_t limit_bytes)
-      : store_(store), budget_(budget), limit_bytes_(limit_bytes) {}
+  WriteSet(TreeStore& store, MemoryBudget& budget, size_t limit_bytes)
+      : store_(store), limit_bytes_(limit_bytes), share_(budget) {}
   ~WriteSet() { clear(); }
 
   Step step() const { return step_; }
@@ -43,7 +43,8 @@ class WriteSet {
   void clear();
 
   bool should_spill() const {
-    return !share_.is_free() && (memory_bytes() > limit_bytes_ || budget_.exhausted());
+    return !share_.is_free() &&
+           (memory_bytes() > limit_bytes_ || share_.budget().is_exhausted(MemoryNeed::spillable));
   }
   // Empties the memory into layers. `marks` are the live views and savepoints, in ascending order.
   Status spill(std::span<const Step> marks, const Interrupt& interrupt);
@@ -55,9 +56,8 @@ class WriteSet {
   void free_memory();
 
   TreeStore& store_;
-  Budget& budget_;
   const size_t limit_bytes_;
-  BudgetShare share_;
+  MemoryShare share_;
   Arena arena_;
   std::vector<Draft> drafts_;  // In the order in which they were begun.
   std::vector<DraftRow*> undo_;

@@ -1,0 +1,57 @@
+"""The primary stays within its cache plus 512 MiB, whatever its clients ask for at once (docs/memory.md)."""
+import re
+import resource
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+
+from harness import eventually
+
+MIB = 1 << 20
+CACHE_MIB = 32
+LOADS, ROWS_PER_LOAD = 16, 40_000
+ROWS = LOADS * ROWS_PER_LOAD
+
+
+def load(connection, part):
+    ids = range(part * ROWS_PER_LOAD, (part + 1) * ROWS_PER_LOAD)
+    with connection.cursor().copy("COPY wallet FROM STDIN") as copy:
+        copy.write("".join(f"{id}\t{id * 7919 % ROWS}\t{'x' * 90}\n" for id in ids))
+
+
+def outcome_of(connection, statement):
+    try:
+        return connection.execute(statement).fetchall()
+    except psycopg.errors.OutOfMemory:
+        return "refused"
+
+
+def test_loads_and_audits_go_on_beside_5000_connections_and_greedy_statements_are_refused(start_cluster):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cluster = start_cluster(local_cache=f"{CACHE_MIB}MiB", remote_memory="1GiB", standbys=0, database_workers=8)
+    primary = cluster.primary()
+    cluster.sql("CREATE TABLE wallet (id int PRIMARY KEY, owner int, memo text)")
+
+    def connect_and_read(id):
+        client = psycopg.pq.PGconn.connect(cluster.dsn.encode())
+        assert client.exec_params(b"SELECT memo FROM wallet WHERE id = $1", [b"%d" % id]).nfields == 1
+        return client
+
+    audit = "SELECT count(*) FROM (SELECT owner, count(*) FROM wallet GROUP BY owner ORDER BY 2, 1) owners"
+    greedy = ["SELECT " + ", ".join(["length(repeat('x', 20000000))"] * 30),
+              "SELECT count(DISTINCT memo || memo || id) FROM wallet"]
+    busy = [cluster.connect() for _ in range(LOADS)]  # First, since psycopg cannot wait on a descriptor over 1023.
+    with ThreadPoolExecutor(LOADS) as pool:
+        idle = list(pool.map(connect_and_read, range(5000)))
+        list(pool.map(load, busy, range(LOADS)))
+        assert list(pool.map(outcome_of, busy, [audit] * 6)) == [[(ROWS,)]] * 6
+        assert list(pool.map(outcome_of, busy, greedy * 8)) == ["refused"] * 16
+
+    peak_kib = int(re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{primary['pid']}/status").read_text())[1])
+    assert peak_kib < (CACHE_MIB + 512) * 1024
+    for client in idle:
+        client.finish()
+    for connection in busy:
+        connection.close()
+    eventually(lambda: cluster.metrics(primary["name"])["spillway_memory_budget_used_bytes"] < MIB)
