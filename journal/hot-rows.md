@@ -34,7 +34,7 @@ For the main job it makes no difference: even strict order does 231,000. What ma
 does while it holds.
 
 - **Pages lost while waiting.** A payment reads its two cold leaves, then waits for the merchant. The pool
-  evicts such pages within milliseconds, so the waiter fetched them again at commit, under the lock, and made the
+  soon evicts such pages, so the waiter fetched them again at commit, under the lock, and made the
   queue longer. We saw it in a count: 1.34 remote reads for each `pay-fee` payment, against 1.05 for `pay`. Now a
   waiter keeps its leaves, out of a budget of an eighth of the pool. That is the last row of the table: without it
   `pay` loses 40%, and its p99 rises from about 4-6 ms to 50-200 ms.
