@@ -1,6 +1,6 @@
 # The log on disk, and what a commit waits for
 
-A commit waits for one direct write with `O_DSYNC` on two of three nodes. The format ([docs/log-format.md](../docs/log-format.md))
+A commit waits for one direct write and its sync on two of three nodes. The format ([docs/log-format.md](../docs/log-format.md))
 has to make that one write enough, and still tell a torn tail from damage.
 
 ## The format: reasoned, not measured
@@ -44,3 +44,19 @@ Under the main job on the same busy machine (scale 2048, 4 memory nodes, 256 cli
 We kept at most half the limit as spare segments and deleted the rest, to be polite about disk. The storage benchmark then showed one
 stall of 270 ms just after a bulk load, when 2 GiB were freed at once on a file system mounted with `discard`. Spares are now deleted
 only to get under the limit. We did not confirm that this was the cause.
+
+## Another: that one request is quicker than two
+
+The write first carried `RWF_DSYNC`, to save a trip to the kernel. Under the main job a keeper's sync then took 0.5 to 1.2 ms,
+with the flusher idle, while a blocking `pwritev2` of the same size to the same disk at the same time took 0.25 ms. So it was not
+the disk. An asynchronous synced write is finished by a work queue on the CPU that took the interrupt, this disk has one
+interrupt, and in that run other programs kept its CPU busy. Any thread of ours could do the same. Standard rig on 26 cores,
+512 clients, one run each:
+
+| The keeper | Its sync, mean | Commit, mean | Transactions a second |
+|---|---|---|---|
+| Writes with `RWF_DSYNC` | 0.53 to 1.22 ms | 1.9 to 4.1 ms | 114,000 to 182,000 |
+| Writes, then calls `fdatasync` (kept) | 0.35 to 0.38 ms | 1.1 to 1.3 ms | 197,000 to 211,000 |
+| Blocks its thread in `pwritev2` | 0.30 ms | 1.3 ms | 191,000 to 207,000 |
+
+Blocking gained nothing for a commit, and a stalled disk would have stopped the keeper from answering.

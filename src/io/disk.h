@@ -39,7 +39,7 @@ class File {
   virtual Status read_many(std::span<const ReadRequest> requests) = 0;
 
   virtual Status write(uint64_t offset, Bytes bytes) = 0;
-  // These bytes are durable on return. Cheaper than write() and sync(): one trip to the kernel.
+  // These bytes are durable on return. Unlike sync(), it promises nothing about earlier writes.
   virtual Status write_durably(uint64_t offset, Bytes bytes) = 0;
   virtual Status sync() = 0;
 

@@ -78,9 +78,23 @@ class RealFile final : public File {
     return {};
   }
 
-  Status write(uint64_t offset, Bytes bytes) override { return write_with_flags(offset, bytes, 0); }
+  Status write(uint64_t offset, Bytes bytes) override {
+    while (!bytes.empty()) {
+      const int result = perform([&](io_uring_sqe* entry) {
+        io_uring_prep_write(entry, file_.number(), bytes.data(), bytes.size(), offset);
+      });
+      RETURN_IF_ERROR(check(result == 0 ? -EIO : result, "writing", path_));
+      offset += result;
+      bytes.remove_prefix(result);
+    }
+    return {};
+  }
+
+  // Not RWF_DSYNC: the kernel finishes such a write in a work queue on the one CPU that takes the
+  // disk's interrupts, and there it can wait a millisecond behind any busy thread.
   Status write_durably(uint64_t offset, Bytes bytes) override {
-    return write_with_flags(offset, bytes, RWF_DSYNC);
+    RETURN_IF_ERROR(write(offset, bytes));
+    return sync();
   }
 
   Status sync() override {
@@ -109,19 +123,6 @@ class RealFile final : public File {
   }
 
  private:
-  Status write_with_flags(uint64_t offset, Bytes bytes, int flags) {
-    while (!bytes.empty()) {
-      const int result = perform([&](io_uring_sqe* entry) {
-        io_uring_prep_write(entry, file_.number(), bytes.data(), bytes.size(), offset);
-        entry->rw_flags = flags;
-      });
-      RETURN_IF_ERROR(check(result == 0 ? -EIO : result, "writing", path_));
-      offset += result;
-      bytes.remove_prefix(result);
-    }
-    return {};
-  }
-
   // A system call costs far less than the turn of a busy worker that the ring would take.
   bool read_from_kernel_cache(uint64_t offset, std::span<char> buffer) {
     const iovec part{buffer.data(), buffer.size()};
