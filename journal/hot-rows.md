@@ -41,6 +41,12 @@ does while it holds.
 - **That budget is why `pay-fee` is poor in the table.** 64 MiB keeps 512 leaves, and 512 waiters want three or four each.
   A temporary probe showed that 3 to 6% of the commits took 70% of all commit time. With the standard rig's 256 MiB
   there were no second fetches, and fewer than 1% of the commits were slow.
+- **A larger budget only moves the cliff.** Tuning the I/O loop ran into it again (`io-model.md`): once a queue is longer than
+  the budget, most holders fetch under the lock, the row serves one of them per round trip, and the queue never drains. So now
+  only the first 64 of a queue keep their leaves, and the others are told to fetch theirs again as they come near. The main
+  job at scale 1024 with 2,000 clients, on 26 cores, one run each: 76,000 to 91,000 a second before, 142,000 to 160,000 after,
+  which is what 512 clients get. It costs 2.2 fetches a transaction instead of 2.0. Some 1,400 of those clients still wait
+  for locks at any moment: with so many, a woken sleeper is slow to get a turn. (The table above is from before this.)
 - **Splits.** A full leaf needs its whole page, and it was split at commit, under every lock. Now it is split before
   the next locked read. A test shows that the split has moved; its gain has not been measured on a quiet machine.
 

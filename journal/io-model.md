@@ -39,6 +39,38 @@ Only the last was built.
 So a deadline costs 25 ns, most of it reading the clock. That is because a timer is not removed when its wait ends. It stays
 in the heap, and serves the task's next wait if that one ends later, as it nearly always does.
 
+## Tuning the loop: nothing won
+
+On the main job a quarter of the primary's CPU is wake-ups: 18% in waking whoever reads its sockets, 6 to 10% in its own
+sleeping. The remedies below were built as one throwaway patch, not kept, whose settings could be changed in the running
+cluster. That allowed rounds of 0.2 s for each setting in random order, and the median ratio within a round. Scale 1024,
+512 clients, slow storage.
+
+| Against no change | 32 cores full of compilers (28 rounds) | Idle machine, 17 workers (13 rounds) |
+|---|---|---|
+| Busy workers nap for 100 us instead of being woken | 1.23 | 0.98 |
+| Naps of 250 us | | 0.98 |
+| Naps, Reno instead of BBR, and 300 us between log batches | | 1.01 |
+| The same, with workers pinned to cores | | 1.07 |
+| Memory nodes nap | 0.92 | |
+| Spinning for 30 us before sleeping | 0.96 | |
+| `SCHED_BATCH` | 0.98 | |
+| Turns of 50 us, or of 1 ms, instead of 200 us | 0.96, 1.06 | |
+| No change, transactions a second | 33,000 | 198,000 |
+
+On the full machine the quartiles were about 0.2 either side, so only the first figure means anything, and it nearly got naps
+adopted. On the idle one they save 3 us of the primary's 67, and give it back in latency. Pinning gains a little, but would
+set two clusters on one machine, or a primary and its clients, against each other. The loop stayed as it was.
+
+**What the experiment did find.** Four of the six runs on the idle machine ran at 74,000 to 90,000 with cores to spare, and in
+those every delay cost far more than it should: sending to memory nodes every 800 us instead of every 400 us gave 50,000. Both
+rates are what the busiest merchant allows if each holder of its lock waits for one fetch. `hot-rows.md` has the cure. The other
+settings' figures from those four runs are left out above, since they measured the queue and not the loop.
+
+**TLS.** The same experiment with TLS between all nodes and to the clients ran at 168,000 on 12 workers, which were saturated.
+The primary spent 67 us on a transaction, the memory nodes 19 and storage 11, against 67, 15 and 9 in the run above. The
+worker counts differ, so this bounds the cost rather than measures it.
+
 ## Details that were decided by reasoning
 
 - **A wait that times out races with its wake.** Both take the task's address out of one atomic word, and only the winner

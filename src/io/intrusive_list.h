@@ -15,7 +15,7 @@ class IntrusiveList {
  public:
   bool empty() const { return first_ == nullptr; }
   Node* first() const { return first_; }
-  bool contains(const Node& node) const { return node.previous != nullptr || first_ == &node; }
+  Node* last() const { return last_; }
 
   void push_back(Node& node) {
     node.previous = last_;

@@ -24,14 +24,14 @@ LockerLoan LockManager::new_locker() {
 }
 
 Status LockManager::lock_row(Locker& locker, TreeLock& lock, RowName row, LockWait wait,
-                             const Interrupt& interrupt) {
+                             const Interrupt& interrupt, GetReady get_ready) {
   if (TreeLocks::held(locker, lock) >= TreeMode::all_rows) return {};
   if (!locker.memory.is_free()) [[unlikely]] {
     ASSIGN_OR_RETURN(const bool escalated, escalate(locker, lock, wait, interrupt));
     if (escalated) return {};
   }
   locker.worker.store(io::worker_index(), std::memory_order_relaxed);
-  RETURN_IF_ERROR(rows_.acquire(locker, row, wait, interrupt));
+  RETURN_IF_ERROR(rows_.acquire(locker, row, wait, interrupt, get_ready));
   locker.memory.resize(locker.rows.size() * sizeof(RowHold));
   return {};
 }

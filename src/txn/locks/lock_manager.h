@@ -43,7 +43,9 @@ class LockManager {
     const RowName name = rows_.name_of(tree, key);
     return {name, rows_.releases(name)};
   }
-  Status lock_row(Locker& locker, TreeLock& lock, RowName row, LockWait wait, const Interrupt& interrupt);
+  Status lock_row(
+      Locker& locker, TreeLock& lock, RowName row, LockWait wait, const Interrupt& interrupt,
+      GetReady get_ready = [] {});
   // With the row locked: false if what was read of it since the watch began is still the latest.
   // Whoever changes a row releases its lock afterwards, and the watch would have seen that.
   bool may_have_changed(const RowWatch& watch) { return rows_.releases(watch.name) != watch.releases; }

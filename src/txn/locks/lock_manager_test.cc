@@ -33,10 +33,10 @@ struct Client {
   Status lock_tree(TreeMode mode, LockWait wait = LockWait::wait) {
     return table.locks.lock_tree(*locker, table.lock, mode, wait, interrupt);
   }
-  Status lock_row(int row, LockWait wait = LockWait::wait) {
+  Status lock_row(int row, LockWait wait = LockWait::wait, GetReady get_ready = [] {}) {
     RETURN_IF_ERROR(lock_tree(TreeMode::write, wait));
     const RowName name = table.locks.watch_row(first_tree, bytes_of(row)).name;
-    return table.locks.lock_row(*locker, table.lock, name, wait, interrupt);
+    return table.locks.lock_row(*locker, table.lock, name, wait, interrupt, get_ready);
   }
   Status lock_rows(int first, int count) {
     for (int row = first; row < first + count; ++row) RETURN_IF_ERROR(lock_row(row));
@@ -66,6 +66,29 @@ class Locks : public testing::Test {
   Client bob_{table_};
   Client carol_{table_};
 };
+
+TEST_F(Locks, InALongQueueEachSleeperGetsReadyOnceShortlyBeforeItsTurn) {
+  constexpr int sleepers = 500;
+  constexpr int near = RowLocks::ready_sleepers;
+  int served = 0;
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_row(1));
+    for (int place = 0; place < sleepers; ++place) {
+      others.spawn([&, place] {
+        Client client(table_);
+        std::vector<int> still_ahead;
+        EXPECT_OK(client.lock_row(1, LockWait::wait, [&] { still_ahead.push_back(place - served); }));
+        EXPECT_THAT(still_ahead,
+                    ElementsAre(testing::AllOf(testing::Ge(std::min(place, near / 2)), testing::Le(near))));
+        EXPECT_OK(io::sleep_for(20us));
+        ++served;
+      });
+    }
+    let_others_run();
+    alice_.release();
+  });
+  EXPECT_EQ(served, sleepers);
+}
 
 TEST_F(Locks, SleepersAreServedInOrderOfArrival) {
   std::vector<int> served;

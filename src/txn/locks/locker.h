@@ -42,6 +42,9 @@ struct TreeHold {
   TreeMode mode;
 };
 
+// Called once on a locker that has to sleep for a row, when its turn draws near. It must not suspend.
+using GetReady = absl::FunctionRef<void()>;
+
 // Appends the lockers that a request is waiting for.
 using ListBlockers = absl::FunctionRef<void(std::vector<Locker*>&)>;
 

@@ -14,6 +14,8 @@ namespace {
 
 // Some tens of microseconds: several times what a commit takes, and about what a sleep would cost.
 constexpr uint32_t spin_steps = 600;
+// Giving notice walks the front of the queue, which is too dear to do at every grant.
+constexpr uint32_t grants_between_notices = 16;
 
 void relax_processor() {
 #if defined(__x86_64__)
@@ -54,10 +56,24 @@ void RowLocks::Bucket::unlink(const RowHold& hold) {
   releases.store(releases.load(std::memory_order_relaxed) + 1, std::memory_order_release);
 }
 
+void RowLocks::Bucket::enqueue(Sleeper& sleeper) {
+  sleeper.ticket = sleepers.empty() ? 0 : sleepers.last()->ticket + 1;
+  sleepers.push_back(sleeper);
+  sleeper.is_near = sleeper.ticket - sleepers.first()->ticket < ready_sleepers;
+}
+
 void RowLocks::Bucket::grant(Sleeper& sleeper) {
   sleepers.erase(sleeper);
   link(*sleeper.hold);
   sleeper.granted = true;
+  if (sleeper.ticket % grants_between_notices == 0) tell_those_near();
+}
+
+void RowLocks::Bucket::tell_those_near() {
+  Sleeper* sleeper = sleepers.first();
+  for (uint32_t place = 0; place < ready_sleepers && sleeper != nullptr; ++place, sleeper = sleeper->next) {
+    if (!std::exchange(sleeper->is_near, true)) sleeper->hold->owner->wakeup.wake();
+  }
 }
 
 // Offers a free lock to its first sleeper. Returns whom to rouse once the latch is released.
@@ -80,7 +96,8 @@ RowName RowLocks::name_of(TreeId tree, Bytes key) const {
   return RowName{XXH3_64bits_withSeed(key.data(), key.size(), seed_) + raw(tree) * 0x9e3779b97f4a7c15};
 }
 
-Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Interrupt& interrupt) {
+Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Interrupt& interrupt,
+                         GetReady get_ready) {
   Bucket& bucket = bucket_of(name);
   RowHold& hold = locker.rows.emplace_back(RowHold{.name = name, .owner = &locker});
   const Locker* holder = try_acquire(bucket, hold);
@@ -93,7 +110,7 @@ Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Inte
       status = {Code::lock_unavailable, "another transaction has locked the row"};
     } else {
       if (spin(bucket, hold)) return {};
-      status = sleep(bucket, hold, interrupt);
+      status = sleep(bucket, hold, interrupt, get_ready);
       if (status.ok()) return {};
     }
   }
@@ -124,20 +141,26 @@ bool RowLocks::spin(Bucket& bucket, RowHold& hold) {
   return false;
 }
 
-Status RowLocks::sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt) {
+Status RowLocks::sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt, GetReady get_ready) {
   Sleeper sleeper;
   sleeper.hold = &hold;
   {
     const std::lock_guard guard(bucket.latch);
-    bucket.sleepers.push_back(sleeper);
+    bucket.enqueue(sleeper);
   }
+  bool is_ready = false;
   const auto try_take = [&] {
-    const std::lock_guard guard(bucket.latch);
+    std::unique_lock guard(bucket.latch);
     sleeper.roused = false;
     if (bucket.holder_of(hold.name) == nullptr && bucket.first_sleeper(hold.name) == &sleeper) {
       bucket.grant(sleeper);
     }
-    return sleeper.granted;
+    if (sleeper.granted) return true;
+    if (sleeper.is_near && !std::exchange(is_ready, true)) {
+      guard.unlock();
+      get_ready();
+    }
+    return false;
   };
   const auto list_blockers = [&](std::vector<Locker*>& blockers) {
     const std::lock_guard guard(bucket.latch);

@@ -4,6 +4,8 @@
 //       only max_overtakes times; then the lock is handed to the sleeper. A lock is held for
 //       microseconds and a wake-up takes a hundred, so strict order would leave a hot row idle
 //       most of the time (journal/hot-rows.md).
+//   R3. A sleeper is told to get ready when it is among the first ready_sleepers or so. However long
+//       the queue, only those need their pages in the cache, and none fetches them under the lock.
 #pragma once
 
 #include <atomic>
@@ -25,6 +27,8 @@ namespace spillway::txn {
 class RowLocks {
  public:
   static constexpr uint32_t max_overtakes = 16;
+  // Enough that a fetch ends before they have all had their turn.
+  static constexpr uint32_t ready_sleepers = 64;
 
   // The seed keeps clients from choosing keys that collide.
   RowLocks(LockWaits& waits, size_t expected_locks, uint64_t seed);
@@ -35,14 +39,16 @@ class RowLocks {
   uint32_t releases(RowName name) { return bucket_of(name).releases.load(std::memory_order_acquire); }
 
   // A lock that the locker did not have yet becomes the last of its `rows`.
-  Status acquire(Locker& locker, RowName name, LockWait wait, const Interrupt& interrupt);
+  Status acquire(Locker& locker, RowName name, LockWait wait, const Interrupt& interrupt, GetReady get_ready);
   // Releases all but the first `kept` of the locker's rows.
   void release(Locker& locker, size_t kept);
 
  private:
   struct Sleeper : io::ListLinks<Sleeper> {
     RowHold* hold = nullptr;
+    uint32_t ticket = 0;  // One more than that of the sleeper ahead.
     uint32_t overtakes = 0;
+    bool is_near = false;
     bool roused = false;
     bool granted = false;
   };
@@ -57,14 +63,16 @@ class RowLocks {
     Sleeper* first_sleeper(RowName name) const;
     void link(RowHold& hold);
     void unlink(const RowHold& hold);
+    void enqueue(Sleeper& sleeper);
     void grant(Sleeper& sleeper);
+    void tell_those_near();
     Locker* pass_on(RowName name);
   };
 
   Bucket& bucket_of(RowName name) { return buckets_[raw(name) & (buckets_.size() - 1)]; }
   static Locker* try_acquire(Bucket& bucket, RowHold& hold);
   static bool spin(Bucket& bucket, RowHold& hold);
-  Status sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt);
+  Status sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt, GetReady get_ready);
 
   LockWaits& waits_;
   const uint64_t seed_;

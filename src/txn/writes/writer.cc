@@ -77,29 +77,27 @@ Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, IfAb
 }
 
 Status Writer::lock_row(RowName name, LockWait wait) {
-  const auto lock = [&](LockWait how) {
-    return context_.engine().locks().lock_row(context_.locker(), row_.tree->lock(), name, how,
-                                              context_.interrupt());
-  };
   context_.note_lock();
-  Status at_once = lock(LockWait::no_wait);
-  if (at_once.ok() || wait == LockWait::no_wait) [[likely]]
-    return at_once;
-  const KeptLeaves kept = keep_leaves();
-  return lock(LockWait::wait);
+  KeptLeaves kept;
+  return context_.engine().locks().lock_row(context_.locker(), row_.tree->lock(), name, wait,
+                                            context_.interrupt(), [&] { kept = keep_leaves(); });
 }
 
+// A leaf that has left the cache while we were far back in the queue is fetched again.
 Writer::KeptLeaves Writer::keep_leaves() {
   KeptLeaves kept;
-  const auto keep = [&](PageId leaf) {
-    if (leaf != btree::no_hint) kept.push_back(context_.engine().pool().keep(leaf));
+  const auto keep = [&](const Tree& tree, Bytes key, PageId leaf) {
+    if (leaf == btree::no_hint) return;
+    kept.push_back(context_.engine().pool().keep(leaf));
+    context_.engine().forest().prefetch(tree.base(), key);
   };
-  keep(row_.found.leaf);
+  keep(*row_.tree, row_.stored_key, row_.found.leaf);
   size_t rows = 0;
   for (const Draft& draft : context_.writes().drafts()) {
+    if (draft.kind != Draft::Kind::changes) continue;
     for (const auto& [key, row] : draft.rows) {
       if (++rows == most_kept_leaves) return kept;
-      keep(row.leaf_hint);
+      keep(*draft.tree, key, row.leaf_hint);
     }
   }
   return kept;
