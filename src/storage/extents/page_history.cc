@@ -36,6 +36,7 @@ Status PageHistory::apply_parts(Lsn limit, page::Page& page) const {
     RETURN_IF_ERROR(parts_[part].kind == FragmentKind::image ? page.read_image(body)
                                                              : apply_redo(body, limit, page));
   }
+  if (page.kind() == page::Kind::blank) return error(Code::corrupt, "page {} is never formatted", page_);
   return page.expect(page_, page.lsn());
 }
 
