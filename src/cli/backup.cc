@@ -7,9 +7,7 @@
 #include "cli/directory_lock.h"
 #include "cli/local/create.h"
 #include "io/real/environment.h"
-#include "storage/backup/backup.h"
 #include "storage/backup/verify.h"
-#include "storage/node.h"
 
 namespace spillway::cli {
 namespace {
@@ -17,10 +15,7 @@ namespace {
 void show(const std::string& line) { fmt::print(stderr, "{}\n", line); }
 
 Status restore_into(io::Environment& environment, const RestoreRequest& request, const Manifest& manifest) {
-  storage::RestoreOptions options{.backup = request.backup,
-                                  .archive = request.archive,
-                                  .until = request.until.value_or(io::WallTime::max()),
-                                  .new_cluster = manifest.access().cluster};
+  storage::RestoreOptions options{.source = request.source, .new_cluster = manifest.access().cluster};
   for (const cluster::NodeRecord& node : manifest.keepers()) {
     options.store_directories.push_back(storage::Node::pages_directory(manifest.path(node.name)));
   }
@@ -32,9 +27,9 @@ Status restore_into(io::Environment& environment, const RestoreRequest& request,
 }
 
 // It held nothing else before.
-void remove_what_was_made(const Manifest& manifest) {
+void remove_what_was_made(const std::string& directory) {
   std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(manifest.directory(), ignored)) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
     if (entry.path().filename() != "lost+found") std::filesystem::remove_all(entry.path(), ignored);
   }
 }
@@ -73,7 +68,7 @@ Status restore(const RestoreRequest& request) {
   return environment.run([&]() -> Status {
     ASSIGN_OR_RETURN(const Manifest manifest,
                      Manifest::plan(request.directory, request.settings, ClusterId{environment.random()}));
-    RETURN_IF_ERROR(storage::BackupLabel::load(environment.disk(), request.backup).status());
+    RETURN_IF_ERROR(storage::BackupLabel::load(environment.disk(), request.source.backup).status());
     RETURN_IF_ERROR(environment.disk().create_directories(request.directory));
     ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(request.directory, io::now()));
     if (Manifest::load(request.directory).ok()) {
@@ -81,8 +76,35 @@ Status restore(const RestoreRequest& request) {
     }
     RETURN_IF_ERROR(check_room_for_cluster(environment, manifest));
     Status status = restore_into(environment, request, manifest);
-    if (!status.ok()) remove_what_was_made(manifest);
+    if (!status.ok()) remove_what_was_made(manifest.directory());
     return status;
+  });
+}
+
+Status restore_node(const storage::RestoreSource& source, const storage::NodeOptions& node,
+                    const std::vector<io::Address>& keepers) {
+  io::RealEnvironment environment({.workers = storage::Node::recommended_workers});
+  return environment.run([&]() -> Status {
+    RETURN_IF_ERROR(environment.disk().create_directories(node.directory));
+    ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(node.directory, io::now()));
+    ASSIGN_OR_RETURN(std::vector<std::string> names, environment.disk().list(node.directory));
+    std::erase(names, "lost+found");
+    if (!names.empty())
+      return error(Code::already_exists, "{} is not empty, so it is left alone", node.directory);
+
+    const Result<storage::Restored> restored = storage::restore_pages(
+        environment, {source, node.cluster, {storage::Node::pages_directory(node.directory)}}, show);
+    Status status = restored.ok() ? storage::Node::create(environment, node, keepers, restored->position)
+                                  : restored.status();
+    if (!status.ok()) {
+      remove_what_was_made(node.directory);
+      return status;
+    }
+    fmt::print(
+        "Restored the database as of {}, at position {}. Start the nodes only if all have that same "
+        "position.\n",
+        storage::format_time(restored->as_of), restored->position);
+    return {};
   });
 }
 

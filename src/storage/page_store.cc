@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "io/run_task.h"
+#include "storage/repair/scrubber.h"
 
 namespace spillway::storage {
 namespace {
@@ -57,6 +58,7 @@ void PageStore::start() {
   tasks_.spawn([this] { flusher_.run(); });
   tasks_.spawn([this] { checkpointer_.run(); });
   tasks_.spawn([this] { repairer_.run(); });
+  tasks_.spawn([this] { scrub_continually(*table_, reader_, environment_.random()); });
   tasks_.spawn([this] { keep_figures_fresh(); });
 }
 

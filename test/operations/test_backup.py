@@ -1,5 +1,7 @@
 """Backups are taken while clients write, and restored into clusters of their own."""
 import contextlib
+import json
+import shutil
 import time
 
 import pytest
@@ -56,6 +58,28 @@ def test_an_archive_restores_to_the_moment_before_a_mistake(start_cluster, tmp_p
         assert ids_in(copy) == writers.acknowledged | {-1}
     with restored(tmp_path / "backup", "--from-archive", tmp_path / "archive") as copy:
         assert ids_in(copy) == {-2}
+
+
+def test_storage_nodes_are_restored_one_by_one_as_on_separate_machines(start_cluster, tmp_path):
+    original, copy = start_cluster(), start_cluster()
+    original.sql("CREATE TABLE entry (id int); INSERT INTO entry VALUES (7)")
+    original.run("backup", "--to", tmp_path / "backup")
+    nodes = copy.nodes("storage")
+    copy.run("down")
+
+    def restore(node, cluster):
+        cluster_id = json.loads((cluster.directory / "cluster.json").read_text())["cluster"]
+        return run_spillway("storage", "--cluster", cluster_id, "--listen", node["address"], "--dir", node["data_dir"],
+                            "--log-limit", "256MiB", "--create", ",".join(node["address"] for node in nodes),
+                            "--restore", tmp_path / "backup", check=False)
+
+    for node in nodes:
+        assert "is not empty" in restore(node, copy).stderr
+        shutil.rmtree(node["data_dir"])
+        assert "needs a new id" in restore(node, original).stderr
+        assert restore(node, copy).returncode == 0
+    copy.up()
+    assert ids_in(copy) == {7}
 
 
 def test_a_damaged_backup_and_a_directory_in_use_are_refused(start_cluster, tmp_path):

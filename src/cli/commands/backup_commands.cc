@@ -27,25 +27,31 @@ void add_restore(Commands& commands) {
                      "spillway restore --from /backups/monday --from-archive /archive --until "
                      "2027-01-05T09:30:00Z --dir /var/tmp/copy"}},
                    [request] { return restore(*request); });
-  command.add_option("--from", request->backup, "The backup")->required()->type_name("PATH");
+  add_restore_flags(command, "--from", request->source)->required();
+  command.add_option("--dir", request->directory, "A new or empty directory")->required()->type_name("DIR");
+  add_cluster_settings(command, request->settings);
+}
+
+}  // namespace
+
+CLI::Option* add_restore_flags(CLI::App& command, const std::string& flag, storage::RestoreSource& source) {
+  CLI::Option* backup = command.add_option(flag, source.backup, "The backup to restore")->type_name("PATH");
   CLI::Option* archive =
-      command.add_option("--from-archive", request->archive, "Also apply the log that was archived here")
+      command.add_option("--from-archive", source.archive, "Also apply the log that was archived here")
+          ->needs(backup)
           ->type_name("PATH");
-  const auto set_until = [request](const std::string& text) {
+  const auto set_until = [&source](const std::string& text) {
     const Result<io::WallTime> time = parse_time(text);
     if (!time.ok()) throw CLI::ValidationError("--until", std::string(time.status().message()));
-    request->until = *time;
+    source.until = *time;
   };
   command
       .add_option_function<std::string>("--until", set_until,
                                         "Leave out what was committed later; by default nothing")
       ->needs(archive)
       ->type_name("TIME");
-  command.add_option("--dir", request->directory, "A new or empty directory")->required()->type_name("DIR");
-  add_cluster_settings(command, request->settings);
+  return backup;
 }
-
-}  // namespace
 
 void add_backup_commands(Commands& commands) {
   add_backup(commands);

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "cli/allocator.h"
+#include "cli/backup.h"
 #include "cli/commands/commands.h"
 #include "cli/run_node.h"
 #include "cluster/node/database_role.h"
@@ -61,6 +62,7 @@ struct StorageFlags {
   NodeProcess process;
   storage::NodeOptions options;
   std::vector<io::Address> founders;
+  storage::RestoreSource restore;
 };
 
 Status run_storage(const StorageFlags& flags) {
@@ -76,6 +78,7 @@ Status run_storage(const StorageFlags& flags) {
       return cluster::start_storage_role(environment, options);
     });
   }
+  if (!flags.restore.backup.empty()) return restore_node(flags.restore, options, flags.founders);
   io::RealEnvironment environment;
   RETURN_IF_ERROR(
       environment.run([&] { return storage::Node::create(environment, options, flags.founders); }));
@@ -101,6 +104,7 @@ void add_storage(Commands& commands) {
       ->type_name("DIR");
   add_addresses(command, "--create", flags->founders,
                 "Only make the directory of a NEW database with these storage nodes, and exit");
+  add_restore_flags(command, "--restore", flags->restore)->needs("--create");
   add_addresses(command, "--keepers", flags->options.keepers,
                 "Keep no log, only a share of the pages, and get the redo from these storage nodes")
       ->excludes("--create");
@@ -113,6 +117,9 @@ void add_storage(Commands& commands) {
   command
       .add_option("--archive", flags->options.archive, "Archive the log here, for restoring to a chosen time")
       ->type_name("PATH");
+  add_size(command, "--buffer", flags->options.store_buffer_bytes,
+           "Memory for redo that is not flushed yet; at most 3GiB")
+      ->default_str("576MiB");
   add_size(command, "--log-limit", flags->options.log_limit_bytes, "The most log that it keeps")
       ->default_str("4GiB");
   add_count(command, "--slow-pages-per-second", flags->options.slow_pages_per_second, 1, 1 << 30,

@@ -65,8 +65,8 @@ Result<Lsn> seed_store(io::Environment& environment, const BackupOptions& backup
 
 Result<Restored> roll_forward(io::Environment& environment, const RestoreOptions& restore,
                               const BackupLabel& label, const ShowProgress& show) {
-  ArchiveSource source(environment.disk(), archive_directory_of(restore.archive, label.cluster),
-                       label.cluster, restore.until);
+  ArchiveSource source(environment.disk(), archive_directory_of(restore.source.archive, label.cluster),
+                       label.cluster, restore.source.until);
   const StoreOptions options = store_options(label.cluster, label.layout, restore.store_directories.front());
   ASSIGN_OR_RETURN(const std::unique_ptr<PageStore> store, PageStore::open(environment, options, source));
   io::TaskGroup display(environment);
@@ -107,18 +107,22 @@ Result<BackupLabel> take_backup(io::Environment& environment, const BackupOption
 Result<Restored> restore_pages(io::Environment& environment, const RestoreOptions& options,
                                const ShowProgress& show) {
   io::Disk& disk = environment.disk();
-  ASSIGN_OR_RETURN(const BackupLabel label, BackupLabel::load(disk, options.backup));
-  if (options.until < label.taken_at) {
+  ASSIGN_OR_RETURN(const BackupLabel label, BackupLabel::load(disk, options.source.backup));
+  if (options.source.until < label.taken_at) {
     return error(Code::invalid_argument, "the backup ended at {}, after that time; restore an older one",
                  format_time(label.taken_at));
   }
+  if (options.new_cluster == label.cluster) {
+    return error(Code::invalid_argument,
+                 "a restored cluster needs a new id, or the old one's nodes would be taken for its own");
+  }
   const std::string& first = options.store_directories.front();
-  ASSIGN_OR_RETURN(const StoreSums sums, copy_store(disk, options.backup, first, show));
+  ASSIGN_OR_RETURN(const StoreSums sums, copy_store(disk, options.source.backup, first, show));
   if (sums != label.sums)
-    return error(Code::corrupt, "the backup in {} is damaged: it fails its checksums", options.backup);
+    return error(Code::corrupt, "the backup in {} is damaged: it fails its checksums", options.source.backup);
 
   Restored restored{label.position, label.taken_at};
-  if (!options.archive.empty()) {
+  if (!options.source.archive.empty()) {
     ASSIGN_OR_RETURN(restored, roll_forward(environment, options, label, show));
   }
   RETURN_IF_ERROR(

@@ -22,12 +22,15 @@ struct BackupOptions {
 Result<BackupLabel> take_backup(io::Environment& environment, const BackupOptions& options,
                                 const ShowProgress& show);
 
-struct RestoreOptions {
+struct RestoreSource {
   std::string backup;
   // If not empty, the log in this archive is applied as well, up to `until`.
   std::string archive;
   io::WallTime until = io::WallTime::max();
+};
 
+struct RestoreOptions {
+  RestoreSource source;
   ClusterId new_cluster{};
   std::vector<std::string> store_directories;  // Each gets all the pages.
 };

@@ -47,14 +47,12 @@ void gather_archives(io::Simulation& simulation, SimulatedFleet& fleet) {
   simulation.environment().disk().restore(gathered);
 }
 
-Result<Restored> restore(io::Environment& environment, RestoreOptions options) {
-  options.backup = "/backup";
-  options.new_cluster = new_cluster;
-  options.store_directories = {Node::pages_directory("/restored")};
-  return restore_pages(environment, options, quietly);
+Result<Restored> restore(io::Environment& environment, RestoreSource source) {
+  source.backup = "/backup";
+  return restore_pages(environment, {source, new_cluster, {Node::pages_directory("/restored")}}, quietly);
 }
 
-void expect_to_restore(io::Simulation& simulation, const RestoreOptions& options, const PageModel& expected) {
+void expect_to_restore(io::Simulation& simulation, const RestoreSource& source, const PageModel& expected) {
   NodeOptions node_options = SimulatedFleet::small_options();
   node_options.cluster = new_cluster;
   node_options.directory = "/restored";
@@ -62,7 +60,7 @@ void expect_to_restore(io::Simulation& simulation, const RestoreOptions& options
       simulation, node_options,
       [&](io::Machine& machine, const NodeOptions& node, const std::vector<io::Address>& nodes) -> Status {
         machine.disk().restore(simulation.environment().disk().snapshot());
-        ASSIGN_OR_RETURN(const Restored pages, restore(machine, options));
+        ASSIGN_OR_RETURN(const Restored pages, restore(machine, source));
         return Node::create(machine, node, nodes, pages.position);
       });
   restored.model() = expected;

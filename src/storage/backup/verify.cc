@@ -96,10 +96,11 @@ class Verifier {
     for (Copy& copy : copies) {
       readers.spawn([&] {
         copy.status = links_.at(copy.store).ask(copy.store, [&](PeerLink& link) {
-          return link.copy_extent(extent, position_, layout_, [&](const page::Page& page, Bytes) {
-            copy.pages[layout_.slot_of(page.id())] = sum_of(page);
-            return Status();
-          });
+          return link.copy_extent(extent, position_, Haste::none, layout_,
+                                  [&](const page::Page& page, Bytes) {
+                                    copy.pages[layout_.slot_of(page.id())] = sum_of(page);
+                                    return Status();
+                                  });
         });
       });
     }

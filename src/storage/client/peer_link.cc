@@ -30,8 +30,9 @@ Result<ExtentList> PeerLink::list_extents(Lsn position) {
   return list;
 }
 
-Status PeerLink::copy_extent(ExtentId extent, Lsn position, const Layout& layout, TakePage take) {
-  RETURN_IF_ERROR(send(MessageKind::copy_extent, bytes_of(ExtentRequest{extent, position})));
+Status PeerLink::copy_extent(ExtentId extent, Lsn position, Haste haste, const Layout& layout,
+                             TakePage take) {
+  RETURN_IF_ERROR(send(MessageKind::copy_extent, bytes_of(ExtentRequest{extent, position, haste})));
   const auto page = std::make_unique<page::Page>();
   for (PageId least = layout.first_page(extent);; least = page->id() + 1) {
     ASSIGN_OR_RETURN(const Reply reply, receive());

@@ -24,7 +24,7 @@ class PeerLink {
   Result<Placement> read_placement(Lsn position);
   Result<ExtentList> list_extents(Lsn position);
   // Passes on each page, verified and in order.
-  Status copy_extent(ExtentId extent, Lsn position, const Layout& layout, TakePage take);
+  Status copy_extent(ExtentId extent, Lsn position, Haste haste, const Layout& layout, TakePage take);
 
   Status read_latest_page(PageId id, Lsn at_least, page::Page& out);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/latch.h"
 #include "page/apply.h"
 
 namespace spillway::storage {
@@ -59,6 +60,13 @@ void RedoBuffer::collect(Slot slot, PageHistory& history) const {
     copy_out(offset, sizeof link, reinterpret_cast<char*>(&link));
     left -= link.size;
     copy_out(offset - link.size, link.size, &out[start + left]);
+  }
+}
+
+void RedoBuffer::prefetch_all() const {
+  for (const auto& chunk : chunks_) {
+    for (size_t offset = 0; offset < chunk_bytes; offset += cache_line_bytes)
+      __builtin_prefetch(chunk->data() + offset);
   }
 }
 

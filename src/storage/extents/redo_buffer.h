@@ -28,6 +28,8 @@ class RedoBuffer {
   void forget(Slot slot);
 
   void collect(Slot slot, PageHistory& history) const;
+  // Before collecting every page: reading the stream in order is far cheaper than missing on each link.
+  void prefetch_all() const;
   size_t chain_bytes(Slot slot) const { return chains_[slot].bytes; }
   bool has_image(Slot slot) const { return chains_[slot].kind == FragmentKind::image; }
 

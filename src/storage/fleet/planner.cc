@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <numeric>
 
 #include "io/random.h"
 
@@ -10,6 +11,15 @@ namespace {
 
 // A store copies one extent at a time anyway. This only keeps a change of plan from wasting much.
 constexpr size_t most_shards_joining_a_store = 64;
+
+// Small databases fill only the first shards. Any regular order of moves spreads those badly for some
+// number of stores.
+std::array<Shard, shard_count> shuffled_shards() {
+  std::array<Shard, shard_count> order{};
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [](Shard shard) { return io::Random(shard).next(); });
+  return order;
+}
 
 class Planner {
  public:
@@ -37,10 +47,10 @@ class Planner {
 
   void begin_moves() {
     for (const Placement::Holders& holders : placement_.shards) count(holders, 1);
-    // Repairs come first. In this order of shards, any part of the moves is spread over all the pages.
+    const std::array order = shuffled_shards();
+    // Repairs come first.
     for (const bool only_repairs : {true, false}) {
-      for (size_t step = 0; step < shard_count; ++step) {
-        const Shard shard = __builtin_bitreverse8(static_cast<uint8_t>(step));
+      for (const Shard shard : order) {
         Placement::Holders& holders = placement_.shards[shard];
         if (holders.is_moving() || (only_repairs && (holders.current - staying_).empty())) continue;
         count(holders, -1);
@@ -51,8 +61,6 @@ class Planner {
   }
 
  private:
-  static_assert(shard_count == 256);
-
   // By a store that has been lost or told to drain since the move began. Giving up is always safe.
   bool is_spoilt(const Placement::Holders& holders) const {
     const size_t good_copies = std::min((holders.current & staying_).size(), copies_per_shard);

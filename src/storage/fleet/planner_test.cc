@@ -74,6 +74,17 @@ TEST_F(Planning, TwentyFourStoresEndUpEvenWithEachCopyInAnotherZone) {
   }
 }
 
+TEST_F(Planning, ADatabaseThatFillsHalfOfTheShardsIsSpreadEvenlyToo) {
+  add_stores({"a", "b", "c"});
+  settle();
+  add_stores({"a", "b", "c"});
+  settle();
+  for (size_t store = 0; store < 6; ++store) {
+    const auto holds = [store](const Placement::Holders& holders) { return holders.current.contains(store); };
+    EXPECT_NEAR(std::ranges::count_if(std::span(placement_.shards).first(125), holds), 62, 8);
+  }
+}
+
 TEST_F(Planning, ManyStoresShareInReplacingALostOne) {
   add_stores(std::vector<std::string>(24));
   settle();

@@ -100,6 +100,7 @@ Status Flusher::flush(Extent& extent, const Extent::Frozen& frozen, size_t kept_
 
 Result<std::shared_ptr<const Run>> Flusher::write_run(const Extent::Frozen& frozen, size_t kept_runs,
                                                       std::vector<Damage>& damage) {
+  for (const auto& buffer : frozen.view.buffers) buffer->prefetch_all();
   ExtentScanner scanner(file_, options_.layout, frozen.view, kept_runs);
   RunWriter writer(file_, pacer_, environment_.random());
   for (Slot slot = 0; slot < options_.layout.extent_pages; ++slot) {

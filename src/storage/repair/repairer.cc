@@ -110,10 +110,11 @@ Result<Run::WithVersions> Repairer::write_copy(PeerLink& link, ExtentId id, Lsn 
   const Layout& layout = options_.layout;
   RunWriter writer(file_, pacer_, environment_.random());
   Versions versions(layout.extent_pages);
-  RETURN_IF_ERROR(link.copy_extent(id, position, layout, [&](const page::Page& page, Bytes image) {
-    versions[layout.slot_of(page.id())] = page.lsn();
-    return writer.add(layout.slot_of(page.id()), {FragmentKind::image, image});
-  }));
+  RETURN_IF_ERROR(
+      link.copy_extent(id, position, haste_for(id), layout, [&](const page::Page& page, Bytes image) {
+        versions[layout.slot_of(page.id())] = page.lsn();
+        return writer.add(layout.slot_of(page.id()), {FragmentKind::image, image});
+      }));
   ASSIGN_OR_RETURN(std::shared_ptr<const Run> run, writer.finish(versions));
   return Run::WithVersions{std::move(run), std::move(versions)};
 }
@@ -139,6 +140,14 @@ Status Repairer::repair_page(Extent& extent, Slot slot) {
   extent.mark_repaired(slot);
   repaired_pages_.add();
   return {};
+}
+
+Haste Repairer::haste_for(ExtentId extent) const {
+  const SharedPlacement& placement = table_.placement();
+  if (options_.self.role == StoreRole::backup) return Haste::none;
+  if (!placement || !placement->is_spread()) return Haste::urgent;
+  const std::optional<size_t> self = placement->index_of(options_.self.address);
+  return self && placement->shards[shard_of(extent)].current.contains(*self) ? Haste::urgent : Haste::none;
 }
 
 std::vector<io::Address> Repairer::holders_of(const ShardSet& shards) const {

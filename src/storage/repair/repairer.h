@@ -33,6 +33,7 @@ class Repairer {
   Status repair_pages(Extent& extent);
   Status repair_page(Extent& extent, Slot slot);
 
+  Haste haste_for(ExtentId extent) const;
   std::vector<io::Address> holders_of(const ShardSet& shards) const;
   std::vector<io::Address> holders_of(const Extent& extent) const;
 

@@ -52,6 +52,18 @@ TEST(Repair, DamageThatAMergeMeetsIsMendedFromAPeer) {
   });
 }
 
+TEST(Repair, DamageThatNobodyMeetsIsFoundWithinADay) {
+  with_stores([](SimulatedStores& stores) {
+    write_and_free_log(stores);
+    stores.crash(2);
+    damage_each_block(stores, 0, 10);
+
+    pass(25h);
+    EXPECT_GT(stores.metric(0, "store_repaired_pages_total"), 0);
+    expect_to_stand_alone(stores, 0);
+  });
+}
+
 TEST(Repair, TheCheckpointWaitsForAKnownDamageToBeMended) {
   with_stores([](SimulatedStores& stores) {
     write_and_free_log(stores);

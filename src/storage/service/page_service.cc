@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr size_t most_requests_at_once = 1024;
 constexpr size_t most_request_bytes = 64;
+constexpr size_t paced_piece_bytes = 128 * KiB;
 constexpr io::Duration primary_patience = 20ms;
 constexpr io::Duration peer_patience = 500ms;
 constexpr io::Duration longest_send = 5s;
@@ -137,11 +138,16 @@ Status PageService::list_extents(const Request& request) {
 
 Status PageService::copy_extent(const Request& request) {
   ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
-  RETURN_IF_ERROR(
-      reader_.scan_extent(wanted.extent, wanted.position, io::after(peer_patience), [&](Bytes image) {
-        io::yield();
-        return send_page(request.channel, request.id, image, io::after(longest_send));
-      }));
+  size_t unpaced_bytes = 0;
+  const auto send = [&](Bytes image) -> Status {
+    io::yield();
+    unpaced_bytes += image.size();
+    if (wanted.haste != Haste::urgent && unpaced_bytes >= paced_piece_bytes) {
+      RETURN_IF_ERROR(unhurried_copies_.pace(std::exchange(unpaced_bytes, 0)));
+    }
+    return send_page(request.channel, request.id, image, io::after(longest_send));
+  };
+  RETURN_IF_ERROR(reader_.scan_extent(wanted.extent, wanted.position, io::after(peer_patience), send));
   return send_data(request.channel, request.id, {}, io::after(longest_send));
 }
 

@@ -7,6 +7,7 @@
 
 #include "storage/extents/page_reader.h"
 #include "storage/feed/redo_source.h"
+#include "storage/files/pacer.h"
 #include "storage/service/protocol.h"
 #include "storage/service/slow_storage.h"
 #include "storage/store_options.h"
@@ -56,6 +57,8 @@ class PageService {
   PageReader& reader_;
   const RedoSource& source_;
   SlowStorage slow_storage_;
+  // One for all who copy from this store, since its link and its disk also carry commits.
+  Pacer unhurried_copies_{64 * MiB};
 
   Counter pages_sent_;
   Counter refusals_;

@@ -41,9 +41,15 @@ struct VersionsRequest {
   Lsn position;
 };
 
+enum class Haste : uint64_t {
+  none,
+  urgent,  // For a store that is counted on as one of the three copies.
+};
+
 struct ExtentRequest {
   ExtentId extent;
   Lsn position;
+  Haste haste;
 };
 
 inline constexpr io::ChannelLimits page_channel_limits{.message_bytes = 4 * MiB, .send_queue_bytes = 2 * MiB};

@@ -1,0 +1,33 @@
+#include "storage/repair/scrubber.h"
+
+#include <algorithm>
+
+#include "io/random.h"
+#include "io/task.h"
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr io::Duration round_time = 24h;
+constexpr io::Duration shortest_pause = 1s;
+constexpr io::Duration pause_between_rounds = 1min;
+
+}  // namespace
+
+void scrub_continually(ExtentTable& table, PageReader& reader, uint64_t seed) {
+  // In a random order, so that frequent restarts do not leave the same extents out.
+  for (io::Random random(seed); io::sleep_for(pause_between_rounds).ok();) {
+    std::vector<ExtentId> ids;
+    for (const auto& [id, extent] : table.extents()) ids.push_back(id);
+    std::ranges::shuffle(ids, random);
+    for (const ExtentId id : ids) {
+      if (!io::sleep_for(std::max(shortest_pause, round_time / std::ssize(ids))).ok()) return;
+      // The reader reports what it finds.
+      reader.scan_extent(id, Lsn{}, io::now(), [](Bytes) { return io::sleep_for(100us); }).ignore();
+    }
+  }
+}
+
+}  // namespace spillway::storage
