@@ -1,0 +1,83 @@
+# The page store
+
+The design is in [docs/page-store.md](../docs/page-store.md). Unless it says otherwise, figures are from
+`storage_bench` with three nodes on one 32-core machine and one disk, 6 GiB of pages that are 98% full, and other
+work running beside it. Bytes and CPU time hardly depend on that other work. Latencies do.
+
+## The problem
+
+Payments change random pages: up to 800,000 records of about 60 bytes a second, over 400,000 pages or more. Three
+stores share a disk that does 43,000 random writes a second, or 2.3 GB in sequence, and every commit's sync queues
+at that same disk. A store may use 1 GiB of memory, 1.3 times its pages on disk, and 8 reads to build a page.
+
+## Options
+
+Only the last was built. The others were ruled out by arithmetic on earlier measurements.
+
+| Option | Why not |
+|---|---|
+| Write pages in place | 576 MiB of buffer gathers about 20 records for each page. That is 40,000 page writes a second on each node, three times what the disk has |
+| RocksDB, with redo as merges | One untuned try before this work gave 150,000 records a second on 1.6 cores |
+| Index the log itself, and fold when it fills | A page would take one read for each record. The log could be freed only by rewriting every image |
+| One LSM tree of files for all pages | A merge of the last level needs twice the space, and nothing could be moved or copied in parts |
+| **A small stack of sorted runs for each extent** | Chosen. The checkpoint advances at the cost of the redo's own size. Images are rewritten 32 MiB at a time, and only when space or reads demand it |
+
+## Decisions inside it
+
+**An image is only a fragment that needs nothing before it.** The first sketch had an image file with fixed slots
+beside the runs. Treating images as fragments removed that file, its torn writes and its own code path. It also made
+a bulk load cost one write, and lets pages that are not full leave their free space to redo. Flushing, merging,
+folding and copying to a peer became one scan.
+
+**Replay is by version, page by page.** A record that a page already has is skipped. So a restart, a page from a peer
+that is ahead, and an extent copied while it changes all need no agreed position, and a peer pins nothing for a copy.
+
+**Hot pages become images.** The busiest merchant's page gets tens of thousands of records a second, and replaying ten
+seconds of them would take about 100 ms a read. At 24 KiB a chain is replaced by an image that is changed in place.
+Those records then take no memory and no disk: with a third of 800,000 records a second on 100 pages, a node wrote 87
+MiB/s in all, of which 46 were the log.
+
+**Pressure instead of schedules.** Under a uniform load all extents fill at the same rate, so a threshold for each
+would make them all flush, and later all fold, in the same second. Instead there is one total for each of memory, lag
+and disk, and one victim at a time. That staggers the extents by itself. The same pressure sets the pace, so the
+flusher runs as slowly as it can.
+
+**Reads pay for merges.** Eight runs times 15,000 reads a second would be twice the disk's random reads. An extent
+counts the reads that touched several runs, and merges when those have cost more disk time than the merge would. With
+15,000 reads a second a page took 1.67 disk reads on average.
+
+**One file of blocks.** On ext4 with `discard`, creating and deleting files goes through the journal that the log's
+syncs may have to wait for. We did not measure a file for each run. The price is that the file never shrinks.
+
+**A merge that meets damage writes nothing.** The first plan was to write a "lost" marker and go on. But a read error
+that passes, on a disk that three nodes share, would then have destroyed all three copies. Now the merge fails, the
+page is fetched from a peer, and the merge is tried again.
+
+**The store tells the log how much it can still take.** If the flushers stall, the buffers fill long before a 4 GiB log
+does. Pages changed after that could not be read, although P4 says that reads go on. So the writer is stopped at what a
+majority can apply.
+
+## Measured
+
+Runs of 60 to 120 s:
+
+| Offered | Cores a node | Written by a node, log included | Checkpoint lag | Memory | Disk, with the log |
+|---|---|---|---|---|---|
+| 400,000 records and 15,000 reads a second | 0.93 | 73 MiB/s | under 1.0 GiB | 776 MiB | 9.7 GiB |
+| 800,000 records a second, a third to 100 pages | 0.68 | 96 MiB/s | 0.8 to 1.1 GiB | 745 MiB | 9.8 GiB |
+| Loading, at 134 to 273 MiB/s of redo | 0.5 to 0.8 | 2.2 times the redo | 2.1 GiB | | |
+
+Loading is bound by the disk: three logs and three sets of images came to 1.8 GB/s at best. The flusher was then at
+full speed, and the lag went past the 45% at which it gets there.
+
+A profile at 800,000 records a second had 14.5% of a node's time in following the chains during a flush, one cache
+miss a record. Prefetching the whole buffer first brought that to 3.2%. The same idea for the two misses of adding a
+record, as a first pass over each batch, only moved the time (14.8% before, 14.0% after) and was taken out again.
+
+## Bugs
+
+| Bug | Found by |
+|---|---|
+| Background reads were weighed when they joined the queue, so a long refill kept 10% of slow storage after demands had arrived | Its own test, in the simulation |
+| A fragment without records made a blank page, which a merge would have written as an unreadable image | Fuzzing the files (10 minutes and 5 million inputs after the fix: nothing more) |
+| The benchmark sorted its latencies on the thread that offered the load, and so measured a 16 ms stall of its own every 10 s | The same maximum in every interval |
