@@ -21,6 +21,10 @@ other work (load average 3 to 11), so trust the bytes and the ratios.
 
 With the shorter memory of evicted pages that came later (see [replacement.md](replacement.md)), 1,891 bytes became 1,425.
 
+We have no clean comparison of the main job itself on one machine: those runs were too short, and caught the
+variants at different points of the splitting that follows a load. Their bytes are sound. Under `regulars`, out / in
+was 6,100 / 6,300 with whole pages and 320 / 6,300 with redo.
+
 The main job on separate VMs: a primary and a client of 8 cores, 3 storage nodes, and 16 memory nodes on 8
 machines; scale 512, 512 clients, flat out, single runs of 6 s. Traffic went through tunnels that use the
 machines' own cores. The middle row is `1a070ec` with `SPILLWAY_SLICES=0`.
