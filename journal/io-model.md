@@ -67,9 +67,9 @@ those every delay cost far more than it should: sending to memory nodes every 80
 rates are what the busiest merchant allows if each holder of its lock waits for one fetch. `hot-rows.md` has the cure. The other
 settings' figures from those four runs are left out above, since they measured the queue and not the loop.
 
-**TLS.** The same experiment with TLS between all nodes and to the clients ran at 168,000 on 12 workers, which were saturated.
-The primary spent 67 us on a transaction, the memory nodes 19 and storage 11, against 67, 15 and 9 in the run above. The
-worker counts differ, so this bounds the cost rather than measures it.
+**What TLS costs.** `up --tls` encrypts between all nodes, to etcd and to the clients. The main job flat out at scale 1024, with
+512 clients and 13 workers on 26 cores, two alternating runs each, second by second over four seconds: 171,000 to 182,000 a
+second without, and 148,000 to 166,000 and 127,000 to 146,000 with. So 10 to 25%, which includes pgbench's own share.
 
 ## Details that were decided by reasoning
 
