@@ -94,7 +94,7 @@ TEST(Membership, ANewNodeGetsItsShareFromTheOthersAndNotFromStorage) {
     rig.add_node();
     rig.announce_members();
     ASSERT_OK(rig.wait_until_balanced());
-    EXPECT_NEAR(rig.pages_on(4), 400 / 5, 35);
+    EXPECT_NEAR(rig.pages_on(4), 400.0 / 5, 35);
     EXPECT_LE(rig.statistics().refilled_pages, rig.pages_on(4));  // The rest went there on eviction.
     ASSERT_OK(rig.pages().check_all());
     EXPECT_EQ(rig.storage().pages_read(), 0);
