@@ -65,3 +65,7 @@ storage or etcd was rejected on paper: it would make a write of every eviction.
   slices. It is now `APageThatIsCreatedWhileItsSliceIsOnTheWayCanStillBeRead`.
 - A deposed primary said hello to every node ten times a second, and each logged its refusal. Seen in another
   test's output. It now waits 2 s.
+- On a crowded machine, the test of a node that returns with old copies once saw none rejected, with every answer
+  right. A stale copy was counted only if a fetch met it, and a new primary's probes can meet them all first. That
+  order reproduces the zero in simulation, and probes now count too. The failed run left nothing to prove that
+  this was its cause.

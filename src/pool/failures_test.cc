@@ -128,6 +128,19 @@ TEST(Takeover, ANewPrimaryUsesTheWarmCopiesAndRefusesTheStaleOnes) {
   });
 }
 
+TEST(Takeover, StaleCopiesAreCountedAlsoWhenTheRefillMeetsThemBeforeAnyRead) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    rig.simulation().network().isolate("memory-0");
+    ASSERT_OK(rig.work_for(300ms));
+    rig.simulation().network().reset_connections("memory-0");
+    rig.simulation().network().heal();
+    rig.take_over();
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+    EXPECT_GT(rig.statistics().remote_copies_rejected, 20);
+  });
+}
+
 TEST(Takeover, ANewPrimaryFindsOutWhichCopiesAreMissingAndRefillsThose) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
     const uint64_t lost = rig.pages_on(0);

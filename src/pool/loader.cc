@@ -195,7 +195,8 @@ void Loader::on_answer(const memory::Operation& operation, Holder holder, Outcom
   const PageId id = operation.page;
   if (operation.action == Action::drop) return;
   if (outcome != Outcome::done) {
-    if (operation.action == Action::fetch && outcome != Outcome::absent) counters_.rejected_copies.add();
+    const bool is_read = operation.action == Action::fetch || operation.action == Action::probe;
+    if (is_read && outcome != Outcome::absent) counters_.rejected_copies.add();
     disown(id, holder);
     if (operation.action == Action::fetch) ask_storage(id);
     return;
