@@ -44,8 +44,8 @@ The **model** (spec/) found no error in the rules as built, and a lost commit fo
 including the second round of votes. Its first version needed 55 million states for one restart. Erasing what a writer can
 no longer use, and letting keepers fail in order, brought that to 804,303.
 
-The **simulation** passed 8,000 seeds at once, which proved less than it seemed. With all 23 faults in every run, most of a run
-was spent without a majority. Planting bugs showed it: "acknowledge before the majority" survived to seed 291. Now each seed
+The **simulation** passed 8,000 seeds at once, which proved less than it seemed. Planting bugs showed it: "acknowledge before the
+majority" survived to seed 291. Our guess is that with all 23 faults in every run, most of a run was spent without a majority. Now each seed
 draws a subset of the faults, and the cluster is often split between two rivals.
 
 | Planted bug | First failing seed found, before | After | Seen as |
@@ -64,7 +64,7 @@ draws a subset of the faults, and the cluster is often split between two rivals.
 
 "Never heals" is mostly the protocol's last line of defence at work: an election or a keeper that finds durable log missing
 refuses to go on. The seeds change with any change to the code's timing; `test/simulation/planted_bugs/run` prints the current
-ones. The last bug needs four epochs and a crash in the instant between a catch-up and its marker. SPIN finds it, and a named
+ones. Run again after pages had been spread over more nodes, it found all ten, the hardest at seed 1264. The last bug needs four epochs and a crash in the instant between a catch-up and its marker. SPIN finds it, and a named
 test pins the rule, but it is not among the patches.
 
 **Bugs in the real code**, and what found them:
@@ -75,6 +75,6 @@ test pins the rule, but it is not among the patches.
   fuzzer in a minute. It takes a writer that contradicts itself, but "nothing is lost" was not true.
 - A ballot with a history from the future gave the winner an invalid history. The fuzzer again.
 - Recycling renamed a segment twice with no sync in between. A power cut that kept only the second renaming left one file under
-  two names, so that freeing the old would have overwritten the new. Found once in 22,000 seeds, and only because the count of files
+  two names, so that freeing the old would have overwritten the new. Found once in about 20,000 seeds, and only because the count of files
   was one over the limit. ext4 keeps renamings in order, but nothing promises that.
 - The throttle took hours to reach its error: see [back-pressure.md](back-pressure.md).
