@@ -22,5 +22,10 @@ threshold in the protocol. It is less even under a slow flusher, since it follow
 The horizon is a trade-off that we only reasoned about. A page store normally has 100 to 200 MiB of buffer free, so 0.25 s allows
 400 to 800 MB/s. With 1 s, bulk loads would have been held back.
 
+It had a bug of its own, which the chaos suite found at full size. With the flushers stalled, a page store's limit did not stand
+still but crept on. Each movement reset the patience, so no error came. And every few bytes of new room cost whoever took them a
+whole horizon, so hundreds of clients were given turns ever further ahead, and still trickled after the flushers had resumed. Now
+each request has its own patience, and no turn is given further ahead than that.
+
 Without a majority, the writer stops granting space as soon as its lease lapses. A commit that is refused has certainly not
 happened, which is kinder than one whose fate is unknown.

@@ -27,14 +27,15 @@ bool Admission::try_acquire(size_t bytes, Lsn limit) {
 Status Admission::acquire(size_t bytes, io::Deadline deadline) {
   if (try_acquire(bytes, free_until_.load(std::memory_order_acquire))) [[likely]]
     return {};
-  ASSIGN_OR_RETURN(std::optional<io::Instant> turn, acquire_or_refuse(bytes));
+  const io::Instant arrival = io::now();
+  ASSIGN_OR_RETURN(std::optional<io::Instant> turn, acquire_or_refuse(bytes, arrival));
   if (turn && *turn <= io::now()) return {};
   delayed_.add();
   while (!turn) {
     // Space comes back in large steps and seldom runs out, so polling serves as well as a queue.
     if (io::now() >= deadline) return error(Code::timed_out, "timed out waiting for log space");
     RETURN_IF_ERROR(io::sleep_until(std::min(io::after(poll_interval), deadline)));
-    ASSIGN_OR_RETURN(turn, acquire_or_refuse(bytes));
+    ASSIGN_OR_RETURN(turn, acquire_or_refuse(bytes, arrival));
   }
   Status slept = io::sleep_until(std::min(*turn, deadline));
   if (!slept.ok()) release(bytes);
@@ -62,11 +63,12 @@ void Admission::pay_until(Lsn position) {
   paid_until_ = position;
 }
 
-Result<std::optional<io::Instant>> Admission::acquire_or_refuse(size_t bytes) {
+Result<std::optional<io::Instant>> Admission::acquire_or_refuse(size_t bytes, io::Instant arrival) {
   const std::lock_guard guard(latch_);
   RETURN_IF_ERROR(final_refusal_);
   const Lsn limit = std::min(space_.refuse_from, buffer_limit_);
-  if (try_acquire(bytes, limit)) return std::optional(pay_for_granted_bytes());
+  const bool queue_is_short = paid_at_ < io::after(patience);
+  if (queue_is_short && try_acquire(bytes, limit)) return std::optional(pay_for_granted_bytes());
   // A small log never has room for a large group, however well the checkpoint keeps up.
   if (bytes > most_awaited_bytes && limit == space_.refuse_from && space_.code == Code::overloaded) {
     return error(Code::too_large, "the log has no room for {} bytes in one piece", bytes);
@@ -75,7 +77,9 @@ Result<std::optional<io::Instant>> Admission::acquire_or_refuse(size_t bytes) {
     stuck_at_ = limit;
     stuck_since_ = io::now();
   }
-  if (io::now() - stuck_since_ < patience) return std::optional<io::Instant>();
+  // The buffer's limit moves with every sync, and a slow disk is no reason to refuse.
+  const io::Instant since = limit == space_.refuse_from ? std::min(stuck_since_, arrival) : stuck_since_;
+  if (io::now() - since < patience) return std::optional<io::Instant>();
   refused_.add();
   if (limit == space_.refuse_from) return Status(space_.code, space_.cause);
   return error(Code::unavailable, "a majority of the storage nodes is not taking the log");

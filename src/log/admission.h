@@ -3,8 +3,9 @@
 //   M2. It grants bytes no faster than would use up the remaining room in `horizon`, in order of
 //       arrival. So it delays nobody while there is plenty, matches the flusher's pace while that is
 //       too slow, and reaches the limit within a few horizons once the flusher has stopped.
-//   M3. Nobody waits for ever. Once the log has been stuck for `patience`, requests are refused at
-//       once, so that commits which queue behind one another's locks do not each wait their turn.
+//   M3. Nobody waits longer than `patience` for room, nor much longer than that for their turn. Once
+//       the log has been stuck for as long, requests are refused at once, so that commits which queue
+//       behind one another's locks do not each wait afresh.
 //   M4. A large request does not wait for the log's limit to move. It fails as too_large, so that its
 //       caller comes back with smaller ones.
 #pragma once
@@ -52,7 +53,7 @@ class Admission {
  private:
   bool try_acquire(size_t bytes, Lsn limit);
   // When the caller may use the bytes that it has now got. Nothing if there is no room yet.
-  Result<std::optional<io::Instant>> acquire_or_refuse(size_t bytes);
+  Result<std::optional<io::Instant>> acquire_or_refuse(size_t bytes, io::Instant arrival);
   io::Instant pay_for_granted_bytes();
   void pay_until(Lsn position);
   void update_free_until();

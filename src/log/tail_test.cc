@@ -67,6 +67,34 @@ TEST_F(TailTest, WritesAreSlowedThenRefusedWithTheCauseThenAcceptedAgain) {
   });
 }
 
+TEST_F(TailTest, ALimitThatCreepsAlongMakesNobodyWaitLongAndLeavesNoDebt) {
+  simulation.run([&] {
+    Lsn limit = tail.end();
+    tail.set_space_limit({.refuse_from = limit});
+    io::Duration longest{};
+    size_t refusals = 0;
+    io::TaskGroup clients(simulation.environment());
+    for (int client = 0; client < 100; ++client) {
+      clients.spawn([&] {
+        while (io::sleep_for(10ms).ok()) {
+          const io::Instant start = io::now();
+          refusals += append("12345678").status().is(Code::overloaded);
+          longest = std::max(longest, io::now() - start);
+        }
+      });
+    }
+    for (int step = 0; step < 200 && io::sleep_for(100ms).ok(); ++step)
+      tail.set_space_limit({.refuse_from = limit += 8});
+    clients.cancel_and_join();
+    EXPECT_GT(refusals, 0);
+    EXPECT_LT(longest, 5s);
+
+    tail.set_space_limit({});
+    io::sleep_for(2s).ignore();
+    EXPECT_EQ(time_to_append(), 0ms);
+  });
+}
+
 TEST_F(TailTest, AnAnswerIsConfirmedOnlyWhenDurableAndUnderALease) {
   simulation.run([&] {
     ASSERT_OK(append("12345678"));
