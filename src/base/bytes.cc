@@ -13,4 +13,6 @@ bool advance_past_prefix(std::string& prefix) {
 
 std::string to_hex(Bytes bytes) { return absl::BytesToHexString({bytes.data(), bytes.size()}); }
 
+std::string to_base64(Bytes bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
+
 }  // namespace spillway

@@ -47,5 +47,6 @@ bool advance_past_prefix(std::string& prefix);
 
 // For messages about keys and damaged data.
 std::string to_hex(Bytes bytes);
+std::string to_base64(Bytes bytes);
 
 }  // namespace spillway

@@ -70,10 +70,8 @@ Status ChannelServer::serve_connection(std::unique_ptr<Socket> socket) {
   });
 }
 
-// Not each one, or any stranger could fill the disk.
 void ChannelServer::log_refusal(const Address& peer, const Status& reason) {
-  Instant quiet_until = quiet_until_.load();
-  if (now() < quiet_until || !quiet_until_.compare_exchange_strong(quiet_until, after(1s))) return;
+  if (!refusals_.allows()) return;
   spdlog::warn("refused a connection from {}: {}", peer, reason.message());
 }
 

@@ -5,7 +5,6 @@
 //       whatever they use.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -14,6 +13,7 @@
 #include "base/ids.h"
 #include "io/channel.h"
 #include "io/environment.h"
+#include "io/log_throttle.h"
 
 namespace spillway::io {
 
@@ -51,7 +51,7 @@ class ChannelServer {
   Environment& environment_;
   const std::unique_ptr<Listener> listener_;
   const ClusterId cluster_;
-  std::atomic<Instant> quiet_until_{};
+  LogThrottle refusals_;
   Latch latch_;
   std::map<Service, Offer> offers_;
   TaskGroup tasks_;

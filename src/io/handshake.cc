@@ -1,9 +1,10 @@
 #include "io/handshake.h"
 
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
 
 #include <array>
+
+#include "io/crypto.h"
 
 namespace spillway::io {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 constexpr std::array<char, 8> magic = {'S', 'P', 'I', 'L', 'L', 'W', 'A', 'Y'};
 constexpr uint16_t format_version = 1;
 
-using Proof = std::array<unsigned char, 32>;
+using Proof = Digest;
 
 struct Greeting {
   std::array<char, 8> magic;
@@ -75,12 +76,7 @@ Result<Greeting> exchange_greetings(Socket& socket, const Greeting& ours, Deadli
 }
 
 Proof sign(Environment& environment, const Transcript& transcript) {
-  const std::string& secret = environment.credentials().secret;
-  Proof proof{};
-  CHECK(HMAC(EVP_sha256(), secret.c_str(), static_cast<int>(secret.size()),
-             reinterpret_cast<const unsigned char*>(&transcript), sizeof transcript, proof.data(),
-             nullptr) != nullptr);
-  return proof;
+  return hmac_sha256(environment.credentials().secret, bytes_of(transcript));
 }
 
 bool is_signed(Environment& environment, const Transcript& transcript, const Proof& proof) {

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "log/signal.h"
+#include "io/signal.h"
 #include "log/wire.h"
 
 namespace spillway::log {
@@ -75,7 +75,7 @@ class Poll {
   const io::Deadline deadline_;
   Membership membership_;
   std::map<io::Address, Answer> answers_;
-  Signal answered_;
+  io::Signal answered_;
   io::TaskGroup tasks_;
 };
 

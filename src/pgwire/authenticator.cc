@@ -28,7 +28,7 @@ bool is_random_key(std::string_view password) {
 }  // namespace
 
 Authenticator::Authenticator(const ServerOptions& options, const io::TlsContext* tls)
-    : tls_(tls), decoy_secret_(sql::secret_random_bytes(sizeof(sql::Digest))) {
+    : tls_(tls), decoy_secret_(io::secret_random_bytes(sizeof(io::Digest))) {
   if (options.password.empty()) return;
   administrator_ = {{std::string(sql::administrator_name), sql::Access::administrator},
                     sql::PasswordVerifier::of(options.password)};
@@ -66,14 +66,14 @@ sql::Failure Authenticator::authenticate(Link& link, Database& database, const s
 
 // Its salt is the same at each attempt, and no key hashes to its stored key of zeros.
 sql::PasswordVerifier Authenticator::decoy_for(std::string_view name) const {
-  const sql::Digest salt = sql::hmac_sha256(decoy_secret_, name);
+  const io::Digest salt = io::hmac_sha256(decoy_secret_, name);
   return {.salt = std::string(salt.data(), sql::PasswordVerifier::salt_bytes)};
 }
 
 Status Authenticator::demand_proof(Link& link, std::string_view name, const sql::PasswordVerifier& verifier,
                                    io::Deadline deadline) const {
   ScramExchange exchange(verifier, link.is_encrypted() ? tls_->certificate_hash() : "",
-                         to_hex(sql::secret_random_bytes(nonce_bytes)));
+                         to_hex(io::secret_random_bytes(nonce_bytes)));
   if (name == sql::administrator_name && quick_administrator_password_) {
     exchange.offer_to_libpq(*quick_administrator_password_);
   }

@@ -56,7 +56,7 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   std::shared_ptr<sql::Statement> statement;
   if (sql::Failure failed = session_.prepare(request.text, types, statement)) return failed;
   prepared_.add_statement(request.statement, std::move(statement));
-  replies_.signal(Signal::parse_complete);
+  replies_.empty_reply(EmptyReply::parse_complete);
   return nullptr;
 }
 
@@ -76,7 +76,7 @@ sql::Failure ExtendedQuery::bind(Bytes body) {
   }
   std::swap(portal.result_formats, bind_.result_formats);
   portal.bound = true;
-  replies_.signal(Signal::bind_complete);
+  replies_.empty_reply(EmptyReply::bind_complete);
   return nullptr;
 }
 
@@ -119,7 +119,7 @@ sql::Failure ExtendedQuery::describe_portal(std::string_view name) {
 }
 
 void ExtendedQuery::describe_rows(const sql::ResultColumns& columns, const Formats& formats) {
-  if (!columns) return replies_.signal(Signal::no_data);
+  if (!columns) return replies_.empty_reply(EmptyReply::no_data);
   replies_.row_description(*columns, formats);
 }
 
@@ -136,7 +136,7 @@ sql::Failure ExtendedQuery::execute(Bytes body) {
   if (completion) {
     replies_.command_complete(*completion);
   } else {
-    replies_.signal(Signal::portal_suspended);
+    replies_.empty_reply(EmptyReply::portal_suspended);
   }
   return nullptr;
 }
@@ -149,7 +149,7 @@ sql::Failure ExtendedQuery::close(Bytes body) {
   } else {
     prepared_.close_statement(request.name);
   }
-  replies_.signal(Signal::close_complete);
+  replies_.empty_reply(EmptyReply::close_complete);
   return nullptr;
 }
 

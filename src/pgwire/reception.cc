@@ -90,8 +90,7 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
 void Reception::log_refusal(const io::Address& peer, const sql::SqlError& refusal) {
   const bool wrong_password = refusal.state == sqlstate::invalid_password;
   if (!wrong_password && refusal.state != sqlstate::too_many_connections) return;
-  if (io::now() < quiet_until_.load()) return;
-  quiet_until_ = io::after(std::chrono::seconds(1));
+  if (!warnings_.allows()) return;
   spdlog::warn(
       "refused the client at {}: {}", peer,
       wrong_password ? "wrong user or password" : "too many connections; raise max_connections or pool them");

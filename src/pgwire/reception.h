@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/metrics.h"
+#include "io/log_throttle.h"
 #include "pgwire/authenticator.h"
 #include "pgwire/sessions.h"
 #include "pgwire/startup.h"
@@ -37,7 +38,7 @@ class Reception {
   Counter logins_;
   Counter wrong_passwords_;
   Counter other_refusals_;
-  std::atomic<io::Instant> quiet_until_{};
+  io::LogThrottle warnings_;
 };
 
 }  // namespace spillway::pgwire

@@ -81,7 +81,7 @@ void Replies::cancel_key(CancelKey key) {
   Frame(buffer_, 'K').number<int32_t>(key.backend_id).number<int32_t>(key.secret).end();
 }
 
-void Replies::signal(Signal signal) { Frame(buffer_, static_cast<char>(signal)).end(); }
+void Replies::empty_reply(EmptyReply reply) { Frame(buffer_, static_cast<char>(reply)).end(); }
 
 void Replies::parameter_description(std::span<const sql::Type> types) {
   Frame frame(buffer_, 't');
@@ -121,7 +121,7 @@ void Replies::data_row(std::span<const sql::Value> values, std::span<const sql::
 }
 
 void Replies::command_complete(const sql::Completion& completion) {
-  if (completion.verb.empty()) return signal(Signal::empty_query);
+  if (completion.verb.empty()) return empty_reply(EmptyReply::empty_query);
   Frame frame(buffer_, 'C');
   frame.raw(completion.verb);
   if (completion.rows) {

@@ -13,7 +13,7 @@
 namespace spillway::pgwire {
 
 // The messages that have no body.
-enum class Signal : char {
+enum class EmptyReply : char {
   parse_complete = '1',
   bind_complete = '2',
   close_complete = '3',
@@ -46,7 +46,7 @@ class Replies {
   void parameter_status(std::string_view name, std::string_view value);
   void cancel_key(CancelKey key);
 
-  void signal(Signal signal);
+  void empty_reply(EmptyReply reply);
   void parameter_description(std::span<const sql::Type> types);
   void row_description(std::span<const sql::ResultColumn> columns, const Formats& formats);
   void data_row(std::span<const sql::Value> values, std::span<const sql::Type> types, const Formats& formats,

@@ -196,6 +196,6 @@ void Responder::write_copy_data(Bytes line) {
   if (is_full()) flush_rows(start);
 }
 
-void Responder::end_copy_out() { replies_.signal(Signal::copy_done); }
+void Responder::end_copy_out() { replies_.empty_reply(EmptyReply::copy_done); }
 
 }  // namespace spillway::pgwire

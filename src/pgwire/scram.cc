@@ -18,8 +18,6 @@ Status malformed(std::string_view why) {
   return error(Code::invalid_argument, "malformed SCRAM message: {}", why);
 }
 
-std::string to_base64(Bytes bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
-
 std::string_view take_field(std::string_view& rest) {
   const std::string_view field = rest.substr(0, rest.find(','));
   rest.remove_prefix(std::min(field.size() + 1, rest.size()));
@@ -84,7 +82,7 @@ Result<std::string> ScramExchange::answer_final(std::string_view message) {
   CHECK(!transcript_.empty());
   const size_t proof_at = message.rfind(",p=");
   if (proof_at == std::string_view::npos) return malformed("expected a proof");
-  sql::Digest client_key;
+  io::Digest client_key;
   std::string proof;
   if (!absl::Base64Unescape(std::string(message.substr(proof_at + 3)), &proof) ||
       proof.size() != client_key.size()) {
@@ -97,13 +95,13 @@ Result<std::string> ScramExchange::answer_final(std::string_view message) {
     return malformed("the channel binding does not match");
   if (take_attribute(message, "r=") != nonce_) return malformed("the nonce does not match");
 
-  const sql::Digest signature = sql::hmac_sha256(bytes_of(verifier_.stored_key), transcript_);
+  const io::Digest signature = io::hmac_sha256(bytes_of(verifier_.stored_key), transcript_);
   std::ranges::transform(proof, signature, client_key.begin(), std::bit_xor<char>());
-  const sql::Digest stored_key = sql::sha256(bytes_of(client_key));
+  const io::Digest stored_key = io::sha256(bytes_of(client_key));
   if (CRYPTO_memcmp(stored_key.data(), verifier_.stored_key.data(), stored_key.size()) != 0) {
     return error(Code::not_permitted, "wrong password");
   }
-  return "v=" + to_base64(bytes_of(sql::hmac_sha256(bytes_of(verifier_.server_key), transcript_)));
+  return "v=" + to_base64(bytes_of(io::hmac_sha256(bytes_of(verifier_.server_key), transcript_)));
 }
 
 }  // namespace spillway::pgwire

@@ -5,7 +5,7 @@
 namespace spillway::pgwire {
 
 std::optional<CancelKey> Sessions::enter() {
-  const auto secret = load<int32_t>(sql::secret_random_bytes(sizeof(int32_t)).data());
+  const auto secret = load<int32_t>(io::secret_random_bytes(sizeof(int32_t)).data());
   const std::scoped_lock lock(mutex_);
   if (entries_.size() >= limit_) return std::nullopt;
   do {

@@ -8,23 +8,9 @@
 #include <string>
 
 #include "io/network.h"
-#include "io/wait_queue.h"
+#include "io/signal.h"
 
 namespace spillway::io {
-
-// A condition variable that needs no lock, since a simulation has one thread.
-class Signal {
- public:
-  Status wait(Deadline deadline) { return waiters_.wait(no_lock_, deadline); }
-  void notify() { waiters_.wake_all(); }
-
- private:
-  struct NoLock {
-    void lock() {}
-    void unlock() {}
-  } no_lock_;
-  WaitQueue waiters_;
-};
 
 struct Segment {
   Instant arrival;

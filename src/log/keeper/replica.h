@@ -8,10 +8,10 @@
 #include <functional>
 #include <optional>
 
+#include "io/signal.h"
 #include "log/keeper/control_file.h"
 #include "log/keeper/log_file.h"
 #include "log/keeper/options.h"
-#include "log/signal.h"
 
 namespace spillway::log {
 
@@ -71,9 +71,9 @@ class Replica {
   Status save_progress();
   Lsn saved_end() const { return saved_.base; }
 
-  Signal& progress() { return progress_; }        // synced(), durable(), start() or the segments changed.
-  Signal& needs_space() { return needs_space_; }  // wanted_end() has reached another segment.
-  Signal& needs_peers() { return needs_peers_; }  // There is damage, or something to fetch.
+  io::Signal& progress() { return progress_; }        // synced(), durable(), start() or the segments changed.
+  io::Signal& needs_space() { return needs_space_; }  // wanted_end() has reached another segment.
+  io::Signal& needs_peers() { return needs_peers_; }  // There is damage, or something to fetch.
 
  private:
   Status check_follows(Epoch epoch) const;
@@ -94,10 +94,10 @@ class Replica {
 
   io::Mutex stepping_;
   std::function<void()> on_step_ = [] {};
-  Signal progress_;
-  Signal needs_sync_;
-  Signal needs_space_;
-  Signal needs_peers_;
+  io::Signal progress_;
+  io::Signal needs_sync_;
+  io::Signal needs_space_;
+  io::Signal needs_peers_;
 };
 
 }  // namespace spillway::log

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "io/random.h"
-#include "log/signal.h"
+#include "io/signal.h"
 #include "log/wire.h"
 
 namespace spillway::log {
@@ -79,7 +79,7 @@ class Campaign {
   const WriterOptions& options_;
   Election election_;
   std::map<io::Address, Status> failures_;
-  Signal changed_;
+  io::Signal changed_;
   io::TaskGroup tasks_;
 };
 

@@ -7,8 +7,8 @@
 #include <memory>
 
 #include "base/latch.h"
+#include "io/signal.h"
 #include "io/sync.h"
-#include "log/signal.h"
 #include "log/writer/link.h"
 
 namespace spillway::log {
@@ -70,9 +70,9 @@ class Replicator {
   bool is_settled_ = false;
   std::deque<Batch> batches_;                  // Released, and not yet durable.
   std::optional<CommitTracker::Space> space_;  // Nothing while there is no majority.
-  Signal reported_;
-  Signal batch_finished_;
-  Signal fell_idle_;
+  io::Signal reported_;
+  io::Signal batch_finished_;
+  io::Signal fell_idle_;
   io::Event fenced_;
 
   mutable Latch summary_latch_;

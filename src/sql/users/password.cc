@@ -4,23 +4,13 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
 
 #include <vector>
-
-#include "base/check.h"
 
 namespace spillway::sql {
 namespace {
 
-const unsigned char* as_input(Bytes bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
-unsigned char* as_output(char* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
-
-std::string to_base64(Bytes bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
-
-bool parse_digest(const std::string& base64, Digest& digest) {
+bool parse_digest(const std::string& base64, io::Digest& digest) {
   std::string bytes;
   if (!absl::Base64Unescape(base64, &bytes) || bytes.size() != digest.size()) return false;
   copy_bytes(digest.data(), bytes);
@@ -30,18 +20,15 @@ bool parse_digest(const std::string& base64, Digest& digest) {
 }  // namespace
 
 PasswordVerifier PasswordVerifier::of(std::string_view password) {
-  return of(password, secret_random_bytes(salt_bytes), default_iterations);
+  return of(password, io::secret_random_bytes(salt_bytes), default_iterations);
 }
 
 PasswordVerifier PasswordVerifier::of(std::string_view password, Bytes salt, uint32_t iterations) {
-  Digest salted;
-  CHECK(PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()), as_input(salt),
-                          static_cast<int>(salt.size()), static_cast<int>(iterations), EVP_sha256(),
-                          salted.size(), as_output(salted.data())) == 1);
+  const io::Digest salted = io::pbkdf2_sha256(password, salt, iterations);
   return {.iterations = iterations,
           .salt = std::string(salt),
-          .stored_key = sha256(bytes_of(hmac_sha256(bytes_of(salted), "Client Key"))),
-          .server_key = hmac_sha256(bytes_of(salted), "Server Key")};
+          .stored_key = io::sha256(bytes_of(io::hmac_sha256(bytes_of(salted), "Client Key"))),
+          .server_key = io::hmac_sha256(bytes_of(salted), "Server Key")};
 }
 
 std::optional<PasswordVerifier> PasswordVerifier::parse(std::string_view text) {
@@ -57,26 +44,6 @@ std::optional<PasswordVerifier> PasswordVerifier::parse(std::string_view text) {
 std::string PasswordVerifier::to_string() const {
   return fmt::format("SCRAM-SHA-256${}:{}${}:{}", iterations, to_base64(salt),
                      to_base64(bytes_of(stored_key)), to_base64(bytes_of(server_key)));
-}
-
-Digest sha256(Bytes input) {
-  Digest digest;
-  CHECK(EVP_Digest(input.data(), input.size(), as_output(digest.data()), nullptr, EVP_sha256(), nullptr) ==
-        1);
-  return digest;
-}
-
-Digest hmac_sha256(Bytes key, Bytes input) {
-  Digest digest;
-  CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), as_input(input), input.size(),
-             as_output(digest.data()), nullptr) != nullptr);
-  return digest;
-}
-
-std::string secret_random_bytes(size_t count) {
-  std::string bytes(count, '\0');
-  CHECK(RAND_bytes(as_output(bytes.data()), static_cast<int>(count)) == 1);
-  return bytes;
 }
 
 }  // namespace spillway::sql

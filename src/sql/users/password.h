@@ -2,16 +2,14 @@
 // check a client's proof, but does not let whoever steals it log in.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
 
 #include "base/bytes.h"
+#include "io/crypto.h"
 
 namespace spillway::sql {
-
-using Digest = std::array<char, 32>;
 
 struct PasswordVerifier {
   // The RFC's minimum and PostgreSQL's choice. Clients pay for them at each login; the server never does.
@@ -28,12 +26,8 @@ struct PasswordVerifier {
 
   uint32_t iterations = default_iterations;
   std::string salt;
-  Digest stored_key{};
-  Digest server_key{};
+  io::Digest stored_key{};
+  io::Digest server_key{};
 };
-
-Digest sha256(Bytes input);
-Digest hmac_sha256(Bytes key, Bytes input);
-std::string secret_random_bytes(size_t count);
 
 }  // namespace spillway::sql

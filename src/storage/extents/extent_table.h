@@ -10,7 +10,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "log/signal.h"
+#include "io/signal.h"
 #include "storage/extents/extent.h"
 #include "storage/feed/redo_source.h"
 #include "storage/files/manifest.h"
@@ -66,11 +66,11 @@ class ExtentTable {
   // A page whose buffered redo is too long to be replayed at each read.
   std::optional<PageId> take_hot_page();
 
-  log::Signal log_applied;
-  log::Signal reader_waiting;
-  log::Signal page_got_hot;
-  log::Signal repair_needed;
-  log::Signal changed;
+  io::Signal log_applied;
+  io::Signal reader_waiting;
+  io::Signal page_got_hot;
+  io::Signal repair_needed;
+  io::Signal changed;
 
  private:
   Status apply(const page::Record& record);

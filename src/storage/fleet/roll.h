@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "log/signal.h"
+#include "io/signal.h"
 #include "storage/fleet/fleet_protocol.h"
 
 namespace spillway::storage {
@@ -40,7 +40,7 @@ class Roll {
   std::map<io::Address, Entry> stores_;
   std::map<io::Address, FleetView> views_;
   io::Instant answered_at_ = io::now();
-  log::Signal answered_;
+  io::Signal answered_;
   std::map<io::Address, io::TaskGroup> tasks_;
 };
 

@@ -46,7 +46,7 @@ class Flusher {
   Pacer pacer_{FlushPlan().bytes_per_second()};
   std::atomic<bool> paused_ = false;
   size_t under_way_ = 0;
-  log::Signal flush_ended_;
+  io::Signal flush_ended_;
   io::Instant resting_until_;
   bool is_failing_ = false;
   bool is_draining_ = false;

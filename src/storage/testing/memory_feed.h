@@ -5,8 +5,8 @@
 #include <set>
 #include <string>
 
+#include "io/signal.h"
 #include "log/redo_feed.h"
-#include "log/signal.h"
 #include "page/redo.h"
 
 namespace spillway::storage {
@@ -54,7 +54,7 @@ class MemoryFeed final : public log::RedoFeed {
   bool held_ = false;
   bool admitted_ = true;
   log::StoreProgress progress_;
-  log::Signal changed_;
+  io::Signal changed_;
 };
 
 }  // namespace spillway::storage

@@ -3,19 +3,19 @@
 
 #include "io/wait_queue.h"
 
-namespace spillway::log {
+namespace spillway::io {
 
 class Signal {
  public:
   void notify() { waiters_.wake_all(); }
 
-  Status wait(io::Deadline deadline) {
+  Status wait(Deadline deadline) {
     NoLock no_lock;
     return waiters_.wait(no_lock, deadline);
   }
 
   template <typename Predicate>
-  Status wait_until(io::Deadline deadline, Predicate satisfied) {
+  Status wait_until(Deadline deadline, Predicate satisfied) {
     while (!satisfied()) {
       if (Status status = wait(deadline); !status.ok() && !satisfied()) return status;
     }
@@ -28,7 +28,7 @@ class Signal {
     void unlock() {}
   };
 
-  io::WaitQueue waiters_;
+  WaitQueue waiters_;
 };
 
-}  // namespace spillway::log
+}  // namespace spillway::io
