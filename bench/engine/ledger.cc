@@ -17,7 +17,7 @@ constexpr uint64_t fee_row = Ledger::merchant_count;
 constexpr TransactionOptions read_committed{.isolation = Isolation::read_committed};
 
 // Big-endian, so that it sorts like the number.
-uint64_t ordered(uint64_t number) { return __builtin_bswap64(number); }
+uint64_t ordered(uint64_t number) { return big_endian(number); }
 
 Status load_rows(Transaction& loader, TreeId tree, uint64_t first, uint64_t end) {
   std::string value(Ledger::row_bytes, 'x');

@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t rows_per_page = 100;
 constexpr size_t value_bytes = 144;
 
-uint64_t key_of(uint64_t row) { return __builtin_bswap64(row); }
+uint64_t key_of(uint64_t row) { return big_endian(row); }
 
 // The rows of a page change in turn.
 uint64_t balance_of(PageId page, uint64_t row, uint64_t changes) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <bit>
+#include <boost/endian/conversion.hpp>
+#include <concepts>
 #include <cstring>
 #include <string>
 #include <string_view>
@@ -34,6 +36,12 @@ T load(const char* from) {
 template <Plain T>
 void store(char* to, const T& value) {
   std::memcpy(to, &value, sizeof value);
+}
+
+// Most significant byte first, so that unsigned numbers sort as their bytes do. Its own inverse.
+template <std::integral T>
+T big_endian(T number) {
+  return boost::endian::native_to_big(number);
 }
 
 // Returns the end of the copy. Unlike memcpy, it accepts an empty source without an address.

@@ -10,9 +10,7 @@ void Backoff::pause() {
     std::this_thread::yield();
     return;
   }
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#endif
+  relax_processor();
 }
 
 void Latch::lock_slowly() {

@@ -12,6 +12,15 @@ namespace spillway {
 
 inline constexpr size_t cache_line_bytes = 64;
 
+// Leaves the core to its other hardware thread for a moment.
+inline void relax_processor() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#else
+  asm volatile("yield");
+#endif
+}
+
 // One step of a spinning wait. After a while it lets the kernel run the thread that we wait for.
 class Backoff {
  public:

@@ -10,14 +10,15 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/units.h"
 
 namespace spillway::io {
 
 // Direct I/O needs addresses, offsets and lengths that are multiples of this.
 inline constexpr size_t block_size = 4096;
 
-constexpr size_t align_down(size_t bytes) { return bytes / block_size * block_size; }
-constexpr size_t align_up(size_t bytes) { return align_down(bytes + block_size - 1); }
+constexpr size_t align_down(size_t bytes) { return round_down(bytes, block_size); }
+constexpr size_t align_up(size_t bytes) { return round_up(bytes, block_size); }
 
 class AlignedBuffer {
  public:

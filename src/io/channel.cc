@@ -133,11 +133,6 @@ Result<Message> Channel::receive(Deadline deadline) {
   return message;
 }
 
-bool Channel::has_message() const {
-  return incoming_.size() >= sizeof(FrameHeader) &&
-         incoming_.size() >= load<FrameHeader>(incoming_.bytes().data()).frame_size();
-}
-
 Status Channel::read_until_buffered(size_t bytes, Deadline deadline) {
   if (!is_open()) return failure();
   while (incoming_.size() < bytes) {

@@ -21,6 +21,7 @@
 #include "base/ids.h"
 #include "base/latch.h"
 #include "base/status.h"
+#include "base/units.h"
 #include "io/byte_queue.h"
 #include "io/environment.h"
 #include "io/wait_queue.h"
@@ -39,8 +40,8 @@ enum class Service : uint16_t {
 };
 
 struct ChannelLimits {
-  size_t message_bytes = size_t{32} << 20;
-  size_t send_queue_bytes = size_t{4} << 20;
+  size_t message_bytes = 32 * MiB;
+  size_t send_queue_bytes = 4 * MiB;
 };
 
 // Each protocol numbers its own messages, with an enum: Message{.type = type_of(Kind::append)}.
@@ -82,10 +83,8 @@ class Channel {
   size_t queued_bytes() const { return queued_bytes_.load(std::memory_order_relaxed); }
 
   // The message points into the receive buffer, and is not aligned. It stays valid until a later
-  // receive() has to read from the socket, which it does only if has_message() is false.
+  // receive() has to read from the socket, which it does only if no whole message is buffered.
   Result<Message> receive(Deadline deadline);
-  // Whether receive() would return without suspending.
-  bool has_message() const;
 
   // Fails the channel, and wakes everyone who waits on it.
   void close();

@@ -36,9 +36,4 @@ Status Socket::read_exactly(std::span<char> buffer, Deadline deadline) {
   return {};
 }
 
-Status Socket::writev(std::span<const Bytes> parts, Deadline deadline) {
-  for (const Bytes part : parts) RETURN_IF_ERROR(write(part, deadline));
-  return {};
-}
-
 }  // namespace spillway::io

@@ -40,9 +40,8 @@ class Socket {
   virtual Result<size_t> read_some(std::span<char> buffer, Deadline deadline) = 0;
   Status read_exactly(std::span<char> buffer, Deadline deadline);
 
-  // Both send everything, without delay (TCP_NODELAY).
+  // Sends everything, without delay (TCP_NODELAY).
   virtual Status write(Bytes bytes, Deadline deadline) = 0;
-  virtual Status writev(std::span<const Bytes> parts, Deadline deadline);
 
   // Fails the current and all later reads and writes. What was already written is still delivered.
   virtual void shutdown() = 0;

@@ -25,11 +25,6 @@ void Mutex::unlock() {
   locked_ = waiters_.wake_one(Urgency::urgent);
 }
 
-void Condition::notify_one() {
-  const std::lock_guard held(latch_);
-  waiters_.wake_one();
-}
-
 void Condition::notify_all() {
   const std::lock_guard held(latch_);
   waiters_.wake_all();

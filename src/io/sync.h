@@ -49,7 +49,6 @@ class Condition {
     return {};
   }
 
-  void notify_one();
   void notify_all();
 
  private:

@@ -14,6 +14,7 @@
 
 #include "base/latch.h"
 #include "base/status.h"
+#include "base/units.h"
 #include "io/clock.h"
 #include "io/intrusive_list.h"
 #include "io/wait_queue.h"
@@ -26,8 +27,8 @@ struct GroupMembership;
 
 // Stacks are address space; only the pages that a task touches take memory.
 enum class StackSize : size_t {
-  small = size_t{128} << 10,
-  large = size_t{1} << 20,  // For recursive code, such as a parser.
+  small = 128 * KiB,
+  large = 1 * MiB,  // For recursive code, such as a parser.
 };
 
 using TaskFunction = absl::AnyInvocable<void()>;

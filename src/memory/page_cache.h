@@ -9,8 +9,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/lazy_memory.h"
 #include "memory/checked_page.h"
-#include "memory/lazy_memory.h"
 
 namespace spillway::memory {
 

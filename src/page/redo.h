@@ -83,10 +83,6 @@ class RecordReader {
     return read_record(records_, Lsn{raw(end_of_group_) - records_.rest().size()});
   }
 
-  // The position after the group of the record that next() last returned.
-  Lsn end_of_group() const { return end_of_group_; }
-  bool is_at_end_of_group() const { return records_.at_end(); }
-
   // Once next() has returned nothing: whether that was the end, or malformed input.
   Status status() const;
 

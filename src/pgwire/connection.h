@@ -1,6 +1,7 @@
 // Connection serves a client that has logged in, until it leaves or its task is cancelled.
 #pragma once
 
+#include "base/units.h"
 #include "pgwire/extended_query.h"
 #include "pgwire/link.h"
 #include "pgwire/prepared.h"
@@ -19,7 +20,7 @@ class Connection {
   void cancel_statement() { session_.cancel(); }  // From any thread.
 
  private:
-  static constexpr size_t idle_query_capacity = 4 << 10;
+  static constexpr size_t idle_query_capacity = 4 * KiB;
 
   void receive();
   void handle(const Message& message);

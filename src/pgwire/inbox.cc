@@ -2,18 +2,18 @@
 
 #include <algorithm>
 
-#include "sql/types/big_endian.h"
+#include "base/units.h"
 
 namespace spillway::pgwire {
 namespace {
 
 constexpr size_t header_bytes = 1 + sizeof(uint32_t);  // The type, and a length that counts itself.
 
-constexpr size_t initial_capacity = 2 << 10;
-constexpr size_t idle_capacity = 8 << 10;
-constexpr size_t streaming_capacity = 64 << 10;
+constexpr size_t initial_capacity = 2 * KiB;
+constexpr size_t idle_capacity = 8 * KiB;
+constexpr size_t streaming_capacity = 64 * KiB;
 
-size_t announced_bytes(Bytes input) { return size_t{1} + sql::big_endian(load<uint32_t>(input.data() + 1)); }
+size_t announced_bytes(Bytes input) { return size_t{1} + big_endian(load<uint32_t>(input.data() + 1)); }
 
 }  // namespace
 

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <string>
 
+#include "base/units.h"
 #include "io/clock.h"
 #include "io/network.h"
 
@@ -21,9 +22,9 @@ struct ServerOptions {
   std::string key_file;
 
   size_t max_connections = 10'000;
-  size_t max_message_bytes = size_t{64} << 20;
+  size_t max_message_bytes = 64 * MiB;
   // Shared by all messages that outgrow a connection's own small buffer.
-  size_t large_message_budget_bytes = size_t{192} << 20;
+  size_t large_message_budget_bytes = 192 * MiB;
   io::Duration login_timeout = std::chrono::seconds(10);
   // A client that takes none of its results, or stops in mid-message, is dropped after this long.
   io::Duration stall_timeout = std::chrono::seconds(60);

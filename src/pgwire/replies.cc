@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/units.h"
 #include "sql/types/big_endian.h"
 #include "sql/types/codec.h"
 
@@ -10,12 +11,12 @@ namespace {
 
 using sql::append_big_endian;
 
-constexpr size_t idle_capacity = 8 << 10;
+constexpr size_t idle_capacity = 8 * KiB;
 // Errors quote what the client sent, which may be huge.
-constexpr size_t max_error_field_bytes = 8 << 10;
+constexpr size_t max_error_field_bytes = 8 * KiB;
 
 void store_length(std::string& buffer, size_t at, size_t length) {
-  store(buffer.data() + at, sql::big_endian(static_cast<uint32_t>(length)));
+  store(buffer.data() + at, big_endian(static_cast<uint32_t>(length)));
 }
 
 }  // namespace

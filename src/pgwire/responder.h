@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "base/units.h"
 #include "pgwire/link.h"
 #include "pgwire/prepared.h"
 #include "sql/session/session.h"
@@ -50,7 +51,7 @@ class Responder final : public sql::Client {
   bool is_full() const { return replies_.bytes().size() >= flush_bytes; }
 
  private:
-  static constexpr size_t flush_bytes = 32 << 10;
+  static constexpr size_t flush_bytes = 32 * KiB;
 
   sql::Failure confirm();
   void flush_or_throw();

@@ -17,7 +17,7 @@ constexpr uint32_t gss_code = 80877104;
 Result<std::string> read_packet(io::Socket& socket, io::Deadline deadline) {
   std::string packet(sizeof(uint32_t), '\0');
   RETURN_IF_ERROR(socket.read_exactly(packet, deadline));
-  const size_t size = sql::big_endian(load<uint32_t>(packet.data()));
+  const size_t size = big_endian(load<uint32_t>(packet.data()));
   if (size < 2 * sizeof(uint32_t) || size > max_packet_bytes) {
     return error(Code::invalid_argument, "invalid length of startup packet");
   }

@@ -5,7 +5,7 @@ namespace spillway::pool {
 Entry* Directory::add_chunk(size_t index) {
   const std::lock_guard lock(growth_mutex_);
   if (chunks_[index] == nullptr) {
-    mappings_.push_back(std::make_unique<memory::LazyMemory>(chunk_bytes));
+    mappings_.push_back(std::make_unique<LazyMemory>(chunk_bytes));
     chunks_[index] = reinterpret_cast<Entry*>(mappings_.back()->data());
   }
   return chunks_[index];

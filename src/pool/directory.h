@@ -14,8 +14,9 @@
 
 #include "base/check.h"
 #include "base/ids.h"
+#include "base/lazy_memory.h"
+#include "base/units.h"
 #include "memory/holder.h"
-#include "memory/lazy_memory.h"
 #include "page/page.h"
 #include "pool/page_latch.h"
 
@@ -95,14 +96,14 @@ class Directory {
   size_t memory_bytes() const;
 
  private:
-  static constexpr size_t chunk_bytes = size_t{2} << 20;  // One huge page.
+  static constexpr size_t chunk_bytes = 2 * MiB;  // One huge page.
   static constexpr size_t entries_per_chunk = chunk_bytes / sizeof(Entry);
 
   Entry* add_chunk(size_t index);
 
   std::vector<std::atomic<Entry*>> chunks_{max_pages / entries_per_chunk};
   mutable std::mutex growth_mutex_;
-  std::vector<std::unique_ptr<memory::LazyMemory>> mappings_;
+  std::vector<std::unique_ptr<LazyMemory>> mappings_;
 };
 
 }  // namespace spillway::pool

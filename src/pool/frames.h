@@ -14,8 +14,8 @@
 #include <atomic>
 #include <vector>
 
+#include "base/lazy_memory.h"
 #include "base/metrics.h"
-#include "memory/lazy_memory.h"
 #include "pool/directory.h"
 
 namespace spillway::pool {
@@ -88,7 +88,7 @@ class Frames {
   const size_t count_;
   const size_t protected_share_;
   const size_t stretch_length_;
-  memory::LazyMemory memory_;
+  LazyMemory memory_;
   // Pages that left probation lately, by the low bits of their ids. Newer ones overwrite older.
   std::vector<std::atomic<uint32_t>> ghosts_;
 

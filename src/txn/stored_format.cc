@@ -16,7 +16,7 @@ ChunkKeys::ChunkKeys(Bytes row_key) {
 }
 
 Bytes ChunkKeys::key(size_t index) {
-  store(key_.data() + key_.size() - sizeof(uint32_t), __builtin_bswap32(static_cast<uint32_t>(index)));
+  store(key_.data() + key_.size() - sizeof(uint32_t), big_endian(static_cast<uint32_t>(index)));
   return key_;
 }
 

@@ -45,8 +45,6 @@ class CommitTracker {
   Lsn slowest() const;
   io::Instant lease_end() const;
   Space space() const;
-  // Not zero once a later writer may exist.
-  Epoch fenced_by() const { return fenced_by_; }
 
   // The incarnation of `node` that has earned its vote, and does not know so yet.
   std::optional<Incarnation> admission_due(const io::Address& node) const;
@@ -91,7 +89,7 @@ class CommitTracker {
   Lsn released_;
   Lsn durable_;
   Lsn checkpoint_{};
-  Epoch fenced_by_{};
+  Epoch fenced_by_{};  // Not zero once a later writer may exist.
   std::map<io::Address, Keeper> keepers_;
 
   RollCall roll_;

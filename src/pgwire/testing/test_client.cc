@@ -81,7 +81,7 @@ std::string TestClient::replies(io::Duration patience) {
   std::string header(5, '\0');
   while (header.front() != 'Z') {
     Status read = socket_->read_exactly(header, io::after(patience));
-    std::string body(read.ok() ? sql::big_endian(load<uint32_t>(&header[1])) - sizeof(uint32_t) : 0, '\0');
+    std::string body(read.ok() ? big_endian(load<uint32_t>(&header[1])) - sizeof(uint32_t) : 0, '\0');
     if (read.ok()) read = socket_->read_exactly(body, io::after(patience));
     if (!read.ok()) {
       summaries.emplace_back(read.is(Code::timed_out) ? "silence" : "closed");

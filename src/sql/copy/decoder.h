@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/memory_budget.h"
+#include "base/units.h"
 #include "sql/copy/format.h"
 
 namespace spillway::sql {
@@ -17,7 +18,7 @@ namespace spillway::sql {
 class CopyDecoder {
  public:
   // Room for the largest row that a table can hold, spelt in hexadecimal.
-  static constexpr size_t max_row_bytes = size_t{40} << 20;
+  static constexpr size_t max_row_bytes = 40 * MiB;
 
   // `format` must outlive it.
   static std::unique_ptr<CopyDecoder> create(const CopyFormat& format);

@@ -1,5 +1,6 @@
 #include "sql/executor/execution.h"
 
+#include "base/units.h"
 #include "io/task.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
@@ -8,7 +9,7 @@
 namespace spillway::sql {
 
 void RowBuffers::shrink() {
-  constexpr size_t kept_bytes = 16 << 10;
+  constexpr size_t kept_bytes = 16 * KiB;
   for (std::string* buffer : {&key, &value, &index_key, &old_index_key, &locked_key, &locked_value}) {
     if (buffer->capacity() > kept_bytes) std::string().swap(*buffer);
   }

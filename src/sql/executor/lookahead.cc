@@ -1,9 +1,11 @@
 #include "sql/executor/lookahead.h"
 
+#include "base/units.h"
+
 namespace spillway::sql {
 namespace {
 
-constexpr size_t max_batch_bytes = size_t{64} << 10;
+constexpr size_t max_batch_bytes = 64 * KiB;
 
 class LookaheadRows final : public Rows {
  public:

@@ -13,7 +13,7 @@ constexpr size_t least_dropped = 256;
 uint64_t start_of(Bytes key) {
   char start[sizeof(uint64_t)] = {};
   copy_bytes(start, key.substr(0, sizeof start));
-  return __builtin_bswap64(load<uint64_t>(start));
+  return big_endian(load<uint64_t>(start));
 }
 
 bool comes_later(const SpillFile::Reader* left, const SpillFile::Reader* right) {

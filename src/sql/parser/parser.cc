@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "base/units.h"
 #include "sql/parser/lexer.h"
 #include "sql/parser/messages.h"
 #include "sql/parser/nesting.h"
@@ -21,11 +22,11 @@ namespace {
 constexpr size_t nesting_for_task = 48;
 constexpr size_t nesting_for_thread = 1000;
 
-constexpr size_t most_statement_bytes = size_t{16} << 20;
+constexpr size_t most_statement_bytes = 16 * MiB;
 
 // libpg_query builds two trees of its own, from memory that we cannot watch.
 MemoryShare charge_for_library(std::string_view text) {
-  constexpr size_t uncharged_text_bytes = size_t{4} << 10;
+  constexpr size_t uncharged_text_bytes = 4 * KiB;
   constexpr size_t bytes_per_token = 128;
   constexpr size_t copies_of_text = 4;
   if (text.size() <= uncharged_text_bytes) return {};

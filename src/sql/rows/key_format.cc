@@ -53,7 +53,7 @@ void append_integer(int64_t number, std::string& key) {
   const auto bits = static_cast<uint64_t>(number);
   const size_t count = (std::bit_width(number < 0 ? ~bits : bits) + 7) / 8;
   char bytes[1 + sizeof bits];
-  store(bytes + 1, __builtin_bswap64(bits));
+  store(bytes + 1, big_endian(bits));
   char* start = bytes + sizeof bits - count;
   *start = static_cast<char>(number < 0 ? key_zero_tag - 1 - count : key_zero_tag + count);
   key.append(start, count + 1);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "base/units.h"
 
 namespace spillway {
 class Database;
@@ -21,9 +22,9 @@ class PlanCache;
 class Workspace;
 
 struct EngineOptions {
-  std::string temporary_directory = "/tmp";         // For sorts that spill.
-  size_t operator_memory_bytes = size_t{16} << 20;  // For each sort, grouping or hash table.
-  size_t total_memory_bytes = size_t{192} << 20;    // For all of them together.
+  std::string temporary_directory = "/tmp";  // For sorts that spill.
+  size_t operator_memory_bytes = 16 * MiB;   // For each sort, grouping or hash table.
+  size_t total_memory_bytes = 192 * MiB;     // For all of them together.
 };
 
 class Engine {

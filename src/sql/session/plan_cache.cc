@@ -1,9 +1,11 @@
 #include "sql/session/plan_cache.h"
 
+#include "base/units.h"
+
 namespace spillway::sql {
 namespace {
 
-constexpr size_t max_bytes = size_t{16} << 20;
+constexpr size_t max_bytes = 16 * MiB;
 
 }  // namespace
 

@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/units.h"
 #include "sql/executor/plan.h"
 
 namespace spillway::sql {
@@ -18,7 +19,7 @@ namespace spillway::sql {
 class PlanCache {
  public:
   // A longer statement is seldom repeated.
-  static constexpr size_t max_text_bytes = 8 << 10;
+  static constexpr size_t max_text_bytes = 8 * KiB;
 
   std::shared_ptr<const Plan> find(std::string_view key) const;
   void add(std::string_view key, std::shared_ptr<const Plan> plan);

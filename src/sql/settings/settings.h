@@ -13,8 +13,8 @@
 
 #include "spillway/transaction.h"
 #include "sql/settings/parameters.h"
+#include "sql/settings/user.h"
 #include "sql/types/time_zone.h"
-#include "sql/users/user.h"
 
 namespace spillway::sql {
 

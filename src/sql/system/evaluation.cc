@@ -1,9 +1,11 @@
 #include "sql/system/evaluation.h"
 
+#include "base/units.h"
+
 namespace spillway::sql::system {
 namespace {
 
-constexpr size_t max_bytes = size_t{64} << 20;
+constexpr size_t max_bytes = 64 * MiB;
 
 void check_size(size_t bytes) {
   if (bytes > max_bytes) fail(sqlstate::out_of_memory, "a query on the catalog needs too much memory");

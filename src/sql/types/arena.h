@@ -11,12 +11,13 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/units.h"
 #include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
 
 // No single value may be larger.
-inline constexpr size_t max_value_bytes = size_t{64} << 20;
+inline constexpr size_t max_value_bytes = 64 * MiB;
 
 // Fails with 54000 above the limit.
 void check_value_size(size_t bytes);

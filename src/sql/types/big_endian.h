@@ -1,7 +1,6 @@
 // Integers as PostgreSQL's protocol and binary formats write them: most significant byte first.
 #pragma once
 
-#include <boost/endian/conversion.hpp>
 #include <concepts>
 #include <string>
 
@@ -10,12 +9,6 @@
 #include "sql/types/error.h"
 
 namespace spillway::sql {
-
-// Its own inverse.
-template <std::integral T>
-T big_endian(T number) {
-  return boost::endian::native_to_big(number);
-}
 
 template <std::integral T>
 T get_big_endian(Decoder& decoder) {

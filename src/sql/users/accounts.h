@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "spillway/transaction.h"
+#include "sql/settings/user.h"
 #include "sql/users/password.h"
-#include "sql/users/user.h"
 
 namespace spillway::sql {
 

@@ -17,14 +17,6 @@ constexpr uint32_t spin_steps = 600;
 // Giving notice walks the front of the queue, which is too dear to do at every grant.
 constexpr uint32_t grants_between_notices = 16;
 
-void relax_processor() {
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#else
-  asm volatile("yield");
-#endif
-}
-
 void rouse(Locker* locker) {
   if (locker != nullptr) locker->wakeup.wake(io::Urgency::urgent);
 }

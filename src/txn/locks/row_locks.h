@@ -15,8 +15,8 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/latch.h"
+#include "base/lazy_memory.h"
 #include "io/intrusive_list.h"
-#include "memory/lazy_memory.h"
 #include "spillway/transaction.h"
 #include "txn/interrupt.h"
 #include "txn/locks/lock_waits.h"
@@ -76,7 +76,7 @@ class RowLocks {
 
   LockWaits& waits_;
   const uint64_t seed_;
-  const memory::LazyMemory memory_;  // For its huge pages: every lock lands on a random bucket.
+  const LazyMemory memory_;  // For its huge pages: every lock lands on a random bucket.
   const std::span<Bucket> buckets_;
 };
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "btree/range_reader.h"
+#include "txn/arena.h"
 #include "txn/reads/stack.h"
-#include "txn/writes/arena.h"
 
 namespace spillway::txn {
 

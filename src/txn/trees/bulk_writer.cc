@@ -1,7 +1,7 @@
 #include "txn/trees/bulk_writer.h"
 
+#include "txn/arena.h"
 #include "txn/stored_format.h"
-#include "txn/writes/arena.h"
 
 namespace spillway::txn {
 

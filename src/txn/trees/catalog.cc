@@ -24,7 +24,7 @@ Result<std::vector<CatalogEntry>> read_entries(btree::Forest& forest, page::KeyS
     ASSIGN_OR_RETURN(const std::span<const page::Entry> entries, reader.next(batch_entries, deadline));
     for (const page::Entry& entry : entries) {
       Decoder key(entry.key);
-      const TreeId tree{__builtin_bswap64(key.get<uint64_t>())};
+      const TreeId tree{big_endian(key.get<uint64_t>())};
       const bool is_overlay = !key.at_end();
       Decoder root(is_overlay ? key.rest() : entry.value);
       decoded.push_back({tree, root.get<RootId>(), is_overlay});
@@ -36,7 +36,7 @@ Result<std::vector<CatalogEntry>> read_entries(btree::Forest& forest, page::KeyS
 
 }  // namespace
 
-std::string base_key(TreeId tree) { return std::string(bytes_of(__builtin_bswap64(raw(tree)))); }
+std::string base_key(TreeId tree) { return std::string(bytes_of(big_endian(raw(tree)))); }
 std::string overlay_key(TreeId tree, RootId overlay) { return base_key(tree).append(bytes_of(overlay)); }
 std::string end_of_entries(TreeId tree) { return base_key(TreeId{raw(tree) + 1}); }
 

@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "base/memory_budget.h"
+#include "txn/arena.h"
 #include "txn/interrupt.h"
 #include "txn/stored_format.h"
 #include "txn/trees/tree_store.h"
-#include "txn/writes/arena.h"
 #include "txn/writes/draft.h"
 
 namespace spillway::txn {

@@ -1,4 +1,4 @@
-#include "txn/writes/arena.h"
+#include "txn/arena.h"
 
 #include <sys/mman.h>
 

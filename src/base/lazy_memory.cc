@@ -1,4 +1,4 @@
-#include "memory/lazy_memory.h"
+#include "base/lazy_memory.h"
 
 #include <sys/mman.h>
 
@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 
-namespace spillway::memory {
+namespace spillway {
 
 LazyMemory::LazyMemory(size_t bytes) : bytes_(std::max<size_t>(bytes, 1)) {
   void* mapping =
@@ -18,4 +18,4 @@ LazyMemory::LazyMemory(size_t bytes) : bytes_(std::max<size_t>(bytes, 1)) {
 
 LazyMemory::~LazyMemory() { munmap(data_, bytes_); }
 
-}  // namespace spillway::memory
+}  // namespace spillway

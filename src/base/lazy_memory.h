@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-namespace spillway::memory {
+namespace spillway {
 
 // Zeroed address space that takes memory only as it is touched, in huge pages where the kernel has
 // them. Random access to gigabytes of pages would otherwise miss the TLB every time.
@@ -20,4 +20,4 @@ class LazyMemory {
   char* data_;
 };
 
-}  // namespace spillway::memory
+}  // namespace spillway
