@@ -1,12 +1,15 @@
+add_library(bench_processes STATIC processes.cc)
+target_include_directories(bench_processes PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(bench_processes PUBLIC spillway_memory spillway_storage)
+
 add_executable(pool_bench pool/main.cc)
-target_link_libraries(pool_bench PRIVATE spillway_pool)
+target_link_libraries(pool_bench PRIVATE bench_processes spillway_pool)
 
 add_executable(storage_bench storage/main.cc storage/node_process.cc storage/redo_load.cc)
-target_include_directories(storage_bench PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(storage_bench PRIVATE spillway_storage)
+target_link_libraries(storage_bench PRIVATE bench_processes)
 
 add_executable(engine_bench engine/ledger.cc engine/main.cc engine/node_processes.cc)
-target_link_libraries(engine_bench PRIVATE spillway_txn)
+target_link_libraries(engine_bench PRIVATE bench_processes spillway_txn)
 
 find_package(benchmark REQUIRED)
 add_executable(io_bench io/main.cc)

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "processes.h"
 #include "spillway/database.h"
 
 namespace spillway::bench {
@@ -27,18 +28,14 @@ class NodeProcesses {
   ~NodeProcesses();
 
   const DatabaseOptions& options() const { return options_; }
-  const std::vector<pid_t>& storage() const { return storage_; }
-  const std::vector<pid_t>& memory() const { return memory_; }
+  const std::vector<pid_t>& storage() const { return storage_.ids(); }
+  const std::vector<pid_t>& memory() const { return memory_.ids(); }
 
  private:
   const std::string directory_;
   DatabaseOptions options_;
-  std::vector<pid_t> storage_;
-  std::vector<pid_t> memory_;
+  ChildNodes storage_;
+  ChildNodes memory_;
 };
-
-double cpu_seconds(const std::vector<pid_t>& processes);
-// The most that any of them has had resident.
-uint64_t peak_resident_bytes(const std::vector<pid_t>& processes);
 
 }  // namespace spillway::bench

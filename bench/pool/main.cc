@@ -1,23 +1,19 @@
 // The tiered pool alone, with real memory-node processes and no B+tree, SQL or disk. Each transfer
 // changes one row in each of two random pages, and waits for a log that stores nothing.
 #include <spdlog/spdlog.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
-#include <ctime>
-#include <map>
 
+#include "base/readings.h"
 #include "io/random.h"
 #include "io/real/environment.h"
 #include "log/tail.h"
-#include "memory/node.h"
 #include "page/apply.h"
 #include "page/group_builder.h"
 #include "page/page_source.h"
 #include "pool/buffer_pool.h"
+#include "processes.h"
 
 namespace spillway {
 namespace {
@@ -124,33 +120,22 @@ class Client {
   std::string after_;
 };
 
-double cpu_seconds(pid_t process) {
-  clockid_t clock{};
-  timespec used{};
-  CHECK(clock_getcpuclockid(process, &clock) == 0 && clock_gettime(clock, &used) == 0);
-  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
-}
+struct Sample {
+  Sample(const pool::BufferPool& pool, const std::vector<pid_t>& nodes)
+      : metrics(pool),
+        primary_cpu_s(bench::cpu_seconds({getpid()})),
+        nodes_cpu_s(bench::cpu_seconds(nodes)) {}
 
-struct Reading : MetricsVisitor {
-  Reading(const pool::BufferPool& pool, const std::vector<pid_t>& nodes) {
-    pool.report(*this);
-    totals["primary_cpu"] = cpu_seconds(getpid());
-    for (const pid_t node : nodes) totals["node_cpu"] += cpu_seconds(node);
-  }
-  void counter(std::string_view name, std::string_view, uint64_t value, Labels) override {
-    totals[name] += static_cast<double>(value);
-  }
-  void gauge(std::string_view, std::string_view, double, Labels) override {}
-  void histogram(std::string_view, std::string_view, const Histogram&, Labels) override {}
-
-  std::map<std::string_view, double> totals;
+  Readings metrics;
+  double primary_cpu_s;
+  double nodes_cpu_s;
 };
 
-void print_result(const Settings& settings, Reading before, Reading after,
+void print_result(const Settings& settings, const Sample& before, const Sample& after,
                   const Histogram::Totals& latencies) {
   const auto transfers = static_cast<double>(latencies.count());
-  const auto each = [&](std::string_view name) {
-    return (after.totals[name] - before.totals[name]) / transfers;
+  const auto each = [&](const std::string& name) {
+    return (after.metrics.value(name) - before.metrics.value(name)) / transfers;
   };
   const auto percentile_ms = [&](double share) { return 1e3 * io::to_seconds(latencies.percentile(share)); };
   fmt::print(
@@ -159,7 +144,8 @@ void print_result(const Settings& settings, Reading before, Reading after,
       "{:.0f} B in, CPU {:.1f} us on the primary and {:.1f} us on memory nodes. {:.0f} fetches were raced.\n",
       transfers / settings.seconds, percentile_ms(0.5), percentile_ms(0.99), each("remote_reads_total"),
       each("remote_requests_total"), each("remote_sent_bytes_total"), each("remote_received_bytes_total"),
-      1e6 * each("primary_cpu"), 1e6 * each("node_cpu"), transfers * each("raced_reads_total"));
+      1e6 * (after.primary_cpu_s - before.primary_cpu_s) / transfers,
+      1e6 * (after.nodes_cpu_s - before.nodes_cpu_s) / transfers, transfers * each("raced_reads_total"));
 }
 
 void run_primary(io::Environment& environment, const Settings& settings, const std::vector<pid_t>& nodes) {
@@ -191,23 +177,10 @@ void run_primary(io::Environment& environment, const Settings& settings, const s
     });
   }
   CHECK_OK(io::sleep_for(2s));
-  const Reading before(pool, nodes);
+  const Sample before(pool, nodes);
   const Histogram::Totals warm_up = latencies.totals();
   CHECK_OK(io::sleep_for(settings.seconds * 1s));
-  print_result(settings, before, Reading(pool, nodes), latencies.totals().since(warm_up));
-}
-
-pid_t fork_memory_node(const Settings& settings, size_t index) {
-  if (const pid_t child = fork(); child != 0) return child;
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  io::RealEnvironment environment({.thread_name = "memory"});
-  environment.run([&] {
-    const auto node =
-        memory::Node::start(environment, {settings.address_of(index), cluster, settings.node_bytes()});
-    CHECK_OK(node.status());
-    io::sleep_until(io::no_deadline).ignore();
-  });
-  _exit(0);
+  print_result(settings, before, Sample(pool, nodes), latencies.totals().since(warm_up));
 }
 
 }  // namespace
@@ -230,11 +203,9 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_level(spdlog::level::err);
-  std::vector<pid_t> nodes;
+  bench::ChildNodes nodes;
   for (size_t index = 0; index < settings.memory_nodes; ++index)
-    nodes.push_back(fork_memory_node(settings, index));
+    nodes.add_memory_node({settings.address_of(index), cluster, settings.node_bytes()});
   io::RealEnvironment environment({.workers = settings.workers});
-  environment.run([&] { run_primary(environment, settings, nodes); });
-  for (const pid_t node : nodes) kill(node, SIGKILL);
-  for (const pid_t node : nodes) waitpid(node, nullptr, 0);
+  environment.run([&] { run_primary(environment, settings, nodes.ids()); });
 }

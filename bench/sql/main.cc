@@ -26,7 +26,7 @@ const std::string ledger = fmt::format(R"(
                                        wallets - 1, history - 1);
 
 // Takes rows and forgets them, and never waits for the log.
-class Driver final : private Client {
+class Driver final : private SilentClient {
  public:
   explicit Driver(Engine& engine)
       : settings_({"bench", Access::administrator}, "spillway"), session_(engine, *this, settings_, 1) {}
@@ -56,17 +56,6 @@ class Driver final : private Client {
   static void require(const Failure& failure) {
     if (failure) check_failed(__FILE__, __LINE__, failure->message);
   }
-
-  void row(std::span<const Value> /*values*/) override {}
-  void describe(std::span<const ResultColumn> /*columns*/) override {}
-  void complete(const Completion& /*completion*/) override {}
-  void notice(NoticeLevel /*level*/, const SqlError& /*notice*/) override {}
-  bool deallocate(std::string_view /*name*/) override { return false; }
-  void begin_copy_in(size_t /*columns*/, bool /*binary*/) override {}
-  std::optional<Bytes> read_copy_data() override { return std::nullopt; }
-  void begin_copy_out(size_t /*columns*/, bool /*binary*/) override {}
-  void write_copy_data(Bytes /*line*/) override {}
-  void end_copy_out() override {}
 
   io::Random random_{1};
   Settings settings_;

@@ -7,6 +7,13 @@ import psycopg
 from .waiting import eventually
 
 
+def load_cold_table(cluster, rows):
+    """The table `cold`, with rows of a kilobyte that nobody changes."""
+    cluster.sql("CREATE TABLE cold (id int PRIMARY KEY, filler text)")
+    with cluster.connect() as connection, connection.cursor().copy("COPY cold FROM STDIN") as copy:
+        copy.write("".join(f"{id}\t{'x' * 1000}\n" for id in range(rows)))
+
+
 class Writers:
     """`with Writers(cluster) as writers:` ends by checking that the table holds exactly the rows that
     were acknowledged, give or take those whose answer never came."""

@@ -1,18 +1,12 @@
 """Nodes come and go while clients write."""
 import shutil
 
-from harness import Writers, eventually
-
-
-def fill(cluster):
-    cluster.sql("CREATE TABLE cold (id int PRIMARY KEY, filler text)")
-    with cluster.connect() as connection, connection.cursor().copy("COPY cold FROM STDIN") as copy:
-        copy.write("".join(f"{id}\t{'x' * 1000}\n" for id in range(20_000)))
+from harness import Writers, eventually, load_cold_table
 
 
 def test_a_drained_memory_node_leaves_its_pages_with_a_new_one(start_cluster):
     cluster = start_cluster(memory_nodes=1, local_cache="4MiB")
-    fill(cluster)
+    load_cold_table(cluster, 20_000)
     with Writers(cluster) as writers:
         assert "memory-1 has joined" in cluster.run("add-memory").stdout
         cluster.run("drain-memory", "memory-0")
@@ -25,7 +19,7 @@ def test_a_drained_memory_node_leaves_its_pages_with_a_new_one(start_cluster):
 
 def test_every_storage_node_is_replaced_in_turn(start_cluster):
     cluster = start_cluster()
-    fill(cluster)
+    load_cold_table(cluster, 20_000)
     with Writers(cluster) as writers:
         for node in cluster.nodes("storage"):
             cluster.kill(node["name"])

@@ -1,13 +1,7 @@
 """Pages are spread over more storage nodes than keep the log, and move while clients write."""
-from harness import Writers, eventually
+from harness import Writers, eventually, load_cold_table
 
 ROWS = 150_000  # About five extents.
-
-
-def fill(cluster):
-    cluster.sql("CREATE TABLE cold (id int PRIMARY KEY, filler text)")
-    with cluster.connect() as connection, connection.cursor().copy("COPY cold FROM STDIN") as copy:
-        copy.write("".join(f"{id}\t{'x' * 1000}\n" for id in range(ROWS)))
 
 
 def shards(cluster):
@@ -16,7 +10,7 @@ def shards(cluster):
 
 def test_nodes_are_added_and_drained_while_a_node_and_the_primary_die(start_cluster):
     cluster = start_cluster(memory_nodes=0, local_cache="4MiB")
-    fill(cluster)
+    load_cold_table(cluster, ROWS)
     with Writers(cluster) as writers:
         assert "holds 192 of 256 shards" in cluster.run("add-storage", "--zone", "a").stdout
         cluster.run("add-storage", "--zone", "b")
@@ -44,7 +38,7 @@ def test_nodes_are_added_and_drained_while_a_node_and_the_primary_die(start_clus
 def test_a_keeper_is_replaced_in_a_cluster_of_six(start_cluster):
     cluster = start_cluster(storage_nodes=6, memory_nodes=0, local_cache="4MiB")
     eventually(lambda: max(shards(cluster).values()) <= 129)
-    fill(cluster)
+    load_cold_table(cluster, ROWS)
     with Writers(cluster) as writers:
         cluster.kill("storage-1")
         cluster.run("replace-storage", "storage-1")

@@ -1,6 +1,6 @@
 #include "cluster/node/primary.h"
 
-#include "cluster/monitor/readings.h"
+#include "base/readings.h"
 
 namespace spillway::cluster {
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/monitor/readings.h"
+#include "base/readings.h"
 #include "memory/node.h"
 
 namespace spillway::cluster {

@@ -1,29 +1,12 @@
 #include "log/testing/simulated_keepers.h"
 
 #include "base/checksum.h"
+#include "base/readings.h"
 #include "log/groups.h"
 #include "log/wire.h"
 
 namespace spillway::log {
 namespace {
-
-class MetricFinder final : public MetricsVisitor {
- public:
-  explicit MetricFinder(std::string_view name) : name_(name) {}
-  double value() const { return value_.value(); }
-
-  void counter(std::string_view name, std::string_view help, uint64_t value, Labels labels) override {
-    gauge(name, help, static_cast<double>(value), labels);
-  }
-  void gauge(std::string_view name, std::string_view, double value, Labels) override {
-    if (name == name_) value_ = value;
-  }
-  void histogram(std::string_view, std::string_view, const Histogram&, Labels) override {}
-
- private:
-  std::string_view name_;
-  std::optional<double> value_;
-};
 
 constexpr size_t text_per_record = 32 * KiB;
 
@@ -187,9 +170,7 @@ void SimulatedKeepers::cut(SimulatedPrimary& primary, std::initializer_list<size
 }
 
 double SimulatedKeepers::metric(size_t index, std::string_view name) {
-  MetricFinder finder(name);
-  node(index).keeper->report(finder);
-  return finder.value();
+  return metric_of(*node(index).keeper, name);
 }
 
 std::vector<std::string> SimulatedKeepers::durable_log(size_t index) {

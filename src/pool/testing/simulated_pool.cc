@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/readings.h"
 #include "base/testing/status_matchers.h"
 
 namespace spillway::pool {
@@ -47,20 +48,7 @@ void SimulatedPool::open_pool() {
   announce_members();
 }
 
-double SimulatedPool::metric(std::string_view wanted) const {
-  struct Finder : MetricsVisitor {
-    void counter(std::string_view name, std::string_view help, uint64_t count, Labels labels) override {
-      gauge(name, help, static_cast<double>(count), labels);
-    }
-    void gauge(std::string_view name, std::string_view, double level, Labels) override {
-      values[name] = level;
-    }
-    void histogram(std::string_view, std::string_view, const Histogram&, Labels) override {}
-    std::map<std::string_view, double> values;
-  } finder;
-  pool_->report(finder);
-  return finder.values.at(wanted);
-}
+double SimulatedPool::metric(std::string_view name) const { return metric_of(*pool_, name); }
 
 void SimulatedPool::add_node() {
   const std::string name = fmt::format("memory-{}", machines_.size());

@@ -13,6 +13,7 @@
 #include "io/task.h"
 #include "sql/session/session.h"
 #include "sql/settings/settings.h"
+#include "sql/testing/silent_client.h"
 #include "txn/testing/test_database.h"
 
 namespace spillway::sql {
@@ -41,7 +42,7 @@ void with_engine(const std::function<void(TestEngine&)>& story, const EngineOpti
                  const txn::TestOptions& database_options = {});
 
 // Answers are text: rows as "1|a;2|b" with NULL for null, otherwise the command tag, or the SQLSTATE.
-class TestSession final : private Client {
+class TestSession final : private SilentClient {
  public:
   explicit TestSession(TestEngine& engine);
 
@@ -71,13 +72,6 @@ class TestSession final : private Client {
   void describe(std::span<const ResultColumn> columns) override;
   void row(std::span<const Value> values) override;
   void complete(const Completion& completion) override;
-  void notice(NoticeLevel /*level*/, const SqlError& /*notice*/) override {}
-  bool deallocate(std::string_view /*name*/) override { return false; }
-  void begin_copy_in(size_t /*columns*/, bool /*binary*/) override {}
-  std::optional<Bytes> read_copy_data() override { return std::nullopt; }
-  void begin_copy_out(size_t /*columns*/, bool /*binary*/) override {}
-  void write_copy_data(Bytes /*line*/) override {}
-  void end_copy_out() override {}
 
   std::string answer(Failure failure);
 

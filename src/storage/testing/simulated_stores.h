@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/readings.h"
 #include "io/sim/simulation.h"
 #include "storage/client/page_client.h"
 #include "storage/feed/relay.h"
@@ -64,25 +65,5 @@ class SimulatedStores {
   PageModel model_;
   std::vector<Node> nodes_;
 };
-
-// The value of one counter or gauge of anything that has report().
-template <typename Part>
-double metric_of(const Part& part, std::string_view wanted) {
-  struct Finder final : MetricsVisitor {
-    void counter(std::string_view name, std::string_view help, uint64_t value, Labels labels) override {
-      gauge(name, help, static_cast<double>(value), labels);
-    }
-    void gauge(std::string_view name, std::string_view, double value, Labels) override {
-      if (name == wanted) found = value;
-    }
-    void histogram(std::string_view, std::string_view, const Histogram&, Labels) override {}
-
-    std::string_view wanted;
-    std::optional<double> found;
-  } finder;
-  finder.wanted = wanted;
-  part.report(finder);
-  return finder.found.value();
-}
 
 }  // namespace spillway::storage

@@ -1,5 +1,6 @@
 #include "txn/testing/test_database.h"
 
+#include "base/readings.h"
 #include "base/testing/status_matchers.h"
 #include "txn/api/database_parts.h"
 
@@ -36,19 +37,6 @@ class InProcessBackend final : public Backend {
   const Epoch epoch_;
 };
 
-struct MetricFinder final : MetricsVisitor {
-  void counter(std::string_view name, std::string_view help, uint64_t value, Labels labels) override {
-    gauge(name, help, static_cast<double>(value), labels);
-  }
-  void gauge(std::string_view name, std::string_view, double value, Labels) override {
-    if (name == wanted) found = value;
-  }
-  void histogram(std::string_view, std::string_view, const Histogram&, Labels) override {}
-
-  std::string_view wanted;
-  std::optional<double> found;
-};
-
 }  // namespace
 
 TestDatabase::TestDatabase(io::Environment& environment, TestOptions options)
@@ -83,12 +71,6 @@ void TestDatabase::restore() {
   recover();
 }
 
-double TestDatabase::metric(std::string_view name) const {
-  MetricFinder finder;
-  finder.wanted = name;
-  database_->report(finder);
-  CHECK(finder.found.has_value());
-  return *finder.found;
-}
+double TestDatabase::metric(std::string_view name) const { return metric_of(*database_, name); }
 
 }  // namespace spillway::txn
