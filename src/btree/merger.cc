@@ -10,7 +10,7 @@
 namespace spillway::btree {
 namespace {
 
-constexpr size_t most_suggested_bytes = 8 * MiB;
+constexpr size_t max_suggested_bytes = 8 * MiB;
 constexpr io::Duration time_for_one_suggestion = std::chrono::seconds(10);
 
 // A merged node keeps some room, or the next insert would split it again.
@@ -39,7 +39,7 @@ bool Merger::is_sparse(const page::Page& node) {
 
 void Merger::suggest(RootId root, Bytes key) {
   const std::lock_guard guard(latch_);
-  if (suggested_bytes_ > most_suggested_bytes) return;
+  if (suggested_bytes_ > max_suggested_bytes) return;
   suggested_bytes_ += sizeof(Suggestion) + key.size();
   suggestions_.push_back({root, std::string(key)});
   has_suggestions_.set();

@@ -11,10 +11,10 @@ namespace {
 // A range that ends within so many leaves is a lookup. A longer one is a scan, which reads ahead
 // and does not displace hot pages.
 constexpr size_t leaves_of_a_lookup = 2;
-constexpr size_t most_leaves_ahead = 128;
+constexpr size_t max_leaves_ahead = 128;
 
 // After a mass erasure one leaf stands for any number of old rows. They are rewound a part at a time.
-constexpr size_t most_rewound_bytes = 4 * MiB;
+constexpr size_t max_rewound_bytes = 4 * MiB;
 
 size_t memory_bytes(const std::pair<const std::string, std::optional<std::string>>& row) {
   constexpr size_t map_node_bytes = 32;
@@ -55,7 +55,7 @@ Status RangeReader::copy_next_leaf(size_t wanted, io::Deadline deadline) {
   const bool ascending = order_ == Order::ascending;
   Destination destination{.root = root_, .key = ascending ? lower_ : upper_, .just_before_key = !ascending};
   // Topping up only when half is used keeps the fetches in batches.
-  const size_t window = std::min(2 * leaves_read_, most_leaves_ahead);
+  const size_t window = std::min(2 * leaves_read_, max_leaves_ahead);
   ReadAhead ahead{.keys = remaining(), .skipped = leaves_ahead_ - std::min<size_t>(leaves_ahead_, 1)};
   if (leaves_read_ >= leaves_of_a_lookup) {
     destination.need = pool::Need::scan();
@@ -114,7 +114,7 @@ Status RangeReader::rewind(page::KeySpan covered) {
   std::optional<std::string> nearer_stop;
   const auto undo_within_bound = [&](const page::Edit& edit) {
     if (covered.contains(edit.key)) undo_edit(edit);
-    while (rewound_bytes_ > most_rewound_bytes) {
+    while (rewound_bytes_ > max_rewound_bytes) {
       (order_ == Order::ascending ? covered.upper : covered.lower) =
           nearer_stop.emplace(drop_farthest_rewound());
     }

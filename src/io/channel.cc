@@ -32,7 +32,7 @@ FrameHeader make_header(MessageType type, Bytes payload, size_t attachment_size)
   return header;
 }
 
-constexpr size_t least_read_bytes = 16 * KiB;
+constexpr size_t min_read_bytes = 16 * KiB;
 constexpr size_t largest_read_ahead_bytes = 256 * KiB;
 
 }  // namespace
@@ -137,7 +137,7 @@ Status Channel::read_until_buffered(size_t bytes, Deadline deadline) {
   if (!is_open()) return failure();
   while (incoming_.size() < bytes) {
     const std::span<char> space =
-        incoming_.reserve(std::max({bytes - incoming_.size(), read_ahead_bytes_, least_read_bytes}));
+        incoming_.reserve(std::max({bytes - incoming_.size(), read_ahead_bytes_, min_read_bytes}));
     const Result<size_t> count = socket_->read_some(space, deadline);
     if (count.status().is(Code::timed_out) || count.status().is(Code::cancelled)) return count.status();
     if (!count.ok()) return fail(count.status());

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 constexpr Duration handshake_time_limit = 5s;
 constexpr Duration farewell_time_limit = 1s;
 constexpr Duration pause_after_failed_accept = 100ms;
-constexpr size_t most_connections = 4096;
+constexpr size_t max_connections = 4096;
 
 }  // namespace
 
@@ -48,7 +48,7 @@ void ChannelServer::accept_connections() {
     Result<std::unique_ptr<Socket>> socket = listener_->accept(no_deadline);
     if (!socket.ok()) {
       sleep_for(pause_after_failed_accept).ignore();
-    } else if (tasks_.size() <= most_connections) {
+    } else if (tasks_.size() <= max_connections) {
       tasks_.spawn_on(worker, [this, socket = *std::move(socket)]() mutable {
         const Address peer = socket->peer();
         const Status status = serve_connection(std::move(socket));

@@ -7,7 +7,7 @@ namespace {
 
 // Longer turns make larger batches; shorter ones get the first reply of a batch out sooner.
 constexpr Duration longest_turn = std::chrono::microseconds(200);
-constexpr size_t most_tasks_per_turn = 256;
+constexpr size_t max_tasks_per_turn = 256;
 
 constinit thread_local Worker* current_worker = nullptr;
 
@@ -22,7 +22,7 @@ void Worker::run_turn() {
   while (Task* expired = timers_.pop_expired(start)) interrupt(*expired);
   while (!next_turn_.empty()) ready_.push_back(next_turn_.pop_front());
 
-  for (size_t count = 1; count <= most_tasks_per_turn; ++count) {
+  for (size_t count = 1; count <= max_tasks_per_turn; ++count) {
     if (inbox_.load(std::memory_order_relaxed) != nullptr) read_inbox();
     if (ready_.empty()) break;
     run(ready_.pop_front());

@@ -13,8 +13,8 @@ constexpr io::Duration poll_interval = std::chrono::milliseconds(2);
 // Time that was not used may be saved up for this long.
 constexpr io::Duration burst = std::chrono::milliseconds(20);
 constexpr int advance_divisor = 256;
-constexpr uint64_t most_in_advance = 1 * MiB;
-constexpr size_t most_awaited_bytes = 256 * KiB;
+constexpr uint64_t max_in_advance = 1 * MiB;
+constexpr size_t max_awaited_bytes = 256 * KiB;
 
 }  // namespace
 
@@ -49,7 +49,7 @@ io::Instant Admission::pay_for_granted_bytes() {
   const io::Instant turn = paid_at_;
   // Paying a little in advance keeps the next requests on the fast path.
   if (turn + horizon / advance_divisor <= now && paid_until_ < space_.refuse_from) {
-    pay_until(paid_until_ + std::min((space_.refuse_from - paid_until_) / advance_divisor, most_in_advance));
+    pay_until(paid_until_ + std::min((space_.refuse_from - paid_until_) / advance_divisor, max_in_advance));
   }
   update_free_until();
   return turn;
@@ -70,7 +70,7 @@ Result<std::optional<io::Instant>> Admission::acquire_or_refuse(size_t bytes, io
   const bool queue_is_short = paid_at_ < io::after(patience);
   if (queue_is_short && try_acquire(bytes, limit)) return std::optional(pay_for_granted_bytes());
   // A small log never has room for a large group, however well the checkpoint keeps up.
-  if (bytes > most_awaited_bytes && limit == space_.refuse_from && space_.code == Code::overloaded) {
+  if (bytes > max_awaited_bytes && limit == space_.refuse_from && space_.code == Code::overloaded) {
     return error(Code::too_large, "the log has no room for {} bytes in one piece", bytes);
   }
   if (limit != stuck_at_ || stuck_since_ == io::no_deadline) {

@@ -9,9 +9,9 @@ namespace spillway::log {
 namespace {
 
 Status check(const KeeperOptions& options) {
-  if (options.limit_bytes >= KeeperOptions::least_limit_bytes) return {};
+  if (options.limit_bytes >= KeeperOptions::min_limit_bytes) return {};
   return error(Code::invalid_argument, "the log limit must be at least {}",
-               format_size(KeeperOptions::least_limit_bytes));
+               format_size(KeeperOptions::min_limit_bytes));
 }
 
 template <typename T>

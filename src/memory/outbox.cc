@@ -6,7 +6,7 @@ namespace spillway::memory {
 namespace {
 
 constexpr size_t bytes_kept_for_fetches = 256 * KiB;
-constexpr size_t most_spare_requests = 4;
+constexpr size_t max_spare_requests = 4;
 
 bool is_full(const Request& request) {
   return request.operations.size() >= max_request_bytes || request.fetches >= max_fetches_per_request;
@@ -56,7 +56,7 @@ void Outbox::take(std::vector<Request>& gathered, std::vector<Request>& spent) {
   const std::lock_guard lock(latch_);
   gathered.swap(gathered_);
   haste_.store(Haste::empty, std::memory_order_release);
-  while (!spent.empty() && spare_.size() < most_spare_requests) {
+  while (!spent.empty() && spare_.size() < max_spare_requests) {
     spare_.push_back(std::move(spent.back()));
     spent.pop_back();
   }

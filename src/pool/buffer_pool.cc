@@ -11,7 +11,7 @@ namespace {
 Purpose purpose_of(const Need& need) { return need.once ? Purpose::scan : Purpose::demand; }
 
 size_t frames_in(uint64_t cache_bytes) {
-  CHECK(cache_bytes >= PoolOptions::least_cache_bytes);
+  CHECK(cache_bytes >= PoolOptions::min_cache_bytes);
   // The frames' bookkeeping comes out of the cache too, but costs a small one no frame.
   return cache_bytes / page::page_bytes - cache_bytes / page::page_bytes * cache_line_bytes / sizeof(Frame);
 }

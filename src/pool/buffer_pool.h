@@ -28,7 +28,7 @@ class PageSource;
 namespace spillway::pool {
 
 struct PoolOptions {
-  static constexpr uint64_t least_cache_bytes = 16 * page::page_bytes;
+  static constexpr uint64_t min_cache_bytes = 16 * page::page_bytes;
 
   ClusterId cluster{};
   Epoch epoch{};  // This primary's, with which it fences its predecessor on the memory nodes (R3).

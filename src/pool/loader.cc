@@ -11,8 +11,8 @@ using memory::Holder;
 using memory::Outcome;
 
 // Twice what keeps storage busy at 30,000 reads a second and 3 ms each.
-constexpr size_t most_storage_readers = 192;
-constexpr size_t most_queued_prefetches = 1024;
+constexpr size_t max_storage_readers = 192;
+constexpr size_t max_queued_prefetches = 1024;
 // Short enough for a client to hear within 5 s that storage cannot be reached.
 constexpr io::Duration storage_patience = std::chrono::seconds(4);
 
@@ -35,8 +35,8 @@ Loader::Loader(io::Environment& environment, const Parts& parts)
       tail_(parts.tail),
       storage_(parts.storage),
       counters_(parts.counters),
-      demands_(environment, most_storage_readers, [this](PageId id) { read_from_storage(id); }),
-      background_reads_(environment, most_storage_readers, [this](PageId id) { read_from_storage(id); }) {}
+      demands_(environment, max_storage_readers, [this](PageId id) { read_from_storage(id); }),
+      background_reads_(environment, max_storage_readers, [this](PageId id) { read_from_storage(id); }) {}
 
 void Loader::stop() {
   demands_.stop();
@@ -96,7 +96,7 @@ void Loader::prefetch(PageId id, const Need& need, Purpose purpose) {
     return;
   }
   const bool is_for_storage = remote_.health_of(remote_.resolve(id, entry.holder)) != memory::Health::up;
-  if (is_for_storage && demands_.size() + background_reads_.size() > most_queued_prefetches) return;
+  if (is_for_storage && demands_.size() + background_reads_.size() > max_queued_prefetches) return;
   begin_fetch(id, entry, need, purpose);
 }
 

@@ -17,7 +17,7 @@ constexpr io::Duration patience = 10s;
 // Some 20 us of work, then a rest that keeps a pass over a large directory off the profile.
 constexpr uint64_t entries_per_step = 2048;
 constexpr io::Duration rest = 250us;
-constexpr size_t most_pages_at_once = 64;
+constexpr size_t max_pages_at_once = 64;
 // A probe moves no bytes, but it does cost its node a few cache misses.
 constexpr uint64_t probes_for_the_price_of_a_page = 25;
 constexpr uint64_t probes_per_step = 256;
@@ -97,7 +97,7 @@ Refill::Chore Refill::chore_for(PageId id) const {
 }
 
 Status Refill::do_chores() {
-  const size_t window = std::clamp<size_t>(parts_.frames.count() / 16, 1, most_pages_at_once);
+  const size_t window = std::clamp<size_t>(parts_.frames.count() / 16, 1, max_pages_at_once);
   std::vector<PageId> ids;
   uint64_t probes = 0;
   RETURN_IF_ERROR(for_each_chore([&](PageId id, Chore chore) {

@@ -13,15 +13,15 @@ constexpr io::Duration polling_interval = std::chrono::milliseconds(20);
 constexpr io::Duration longest_standstill = std::chrono::seconds(60);
 
 // A buffer counts its bytes in 32 bits, and in the worst case one extent gets them all.
-constexpr uint64_t most_buffer_bytes = 3 * GiB;
+constexpr uint64_t max_buffer_bytes = 3 * GiB;
 
 }  // namespace
 
 Result<std::unique_ptr<PageStore>> PageStore::open(io::Environment& environment, const StoreOptions& options,
                                                    RedoSource& source) {
-  if (options.buffer_bytes == 0 || options.buffer_bytes > most_buffer_bytes) {
+  if (options.buffer_bytes == 0 || options.buffer_bytes > max_buffer_bytes) {
     return error(Code::invalid_argument, "a page store's buffer must be between 1 byte and {}",
-                 format_size(most_buffer_bytes));
+                 format_size(max_buffer_bytes));
   }
   RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
   ASSIGN_OR_RETURN(ManifestFiles manifests, ManifestFiles::open(environment, options));

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 constexpr ClusterId cluster{42};
 constexpr log::Timing timing{.lease = 200ms, .heartbeat = 25ms, .silence = 500ms};
 constexpr size_t faults_per_run = 30;
-constexpr size_t most_page_stores = 4;
+constexpr size_t max_page_stores = 4;
 constexpr io::Duration time_to_heal = 60s;
 
 }  // namespace
@@ -67,7 +67,7 @@ StorageMachine& World::add_node() {
 }
 
 void World::add_page_store() {
-  if (nodes_.size() >= member_count_ + most_page_stores) return;
+  if (nodes_.size() >= member_count_ + max_page_stores) return;
   for (size_t member = 0; member < member_count_; ++member)
     node_options_.keepers.push_back(nodes_[member].address());
   add_node().start_if_down();

@@ -24,7 +24,7 @@ constexpr const char* loopback = "127.0.0.1";
 // Of the reference ledger, which --scale divides.
 constexpr uint64_t full_local_cache_bytes = 64 * GiB;
 constexpr uint64_t full_remote_memory_bytes = 2 * TiB;
-constexpr uint64_t least_cache_bytes = 256 * KiB;
+constexpr uint64_t min_cache_bytes = 256 * KiB;
 
 }  // namespace
 
@@ -37,15 +37,15 @@ Result<Manifest> Manifest::plan(const std::string& directory, const LocalSetting
   // The first ports are the clients', so that --port is the one to connect to.
   const size_t databases = settings.standbys + 1;
   Manifest manifest(directory, {.cluster = cluster, .settings = settings, .ports_given = databases});
-  if (manifest.local_cache_bytes() < least_cache_bytes) {
+  if (manifest.local_cache_bytes() < min_cache_bytes) {
     return error(Code::invalid_argument,
                  "the local cache would be {}; expected a --local-cache of at least {}",
-                 format_size(manifest.local_cache_bytes()), format_size(least_cache_bytes));
+                 format_size(manifest.local_cache_bytes()), format_size(min_cache_bytes));
   }
-  if (manifest.memory_node_bytes() < least_cache_bytes) {
+  if (manifest.memory_node_bytes() < min_cache_bytes) {
     return error(Code::invalid_argument,
                  "each memory node would get {}; expected --remote-memory to give it at least {}",
-                 format_size(manifest.memory_node_bytes()), format_size(least_cache_bytes));
+                 format_size(manifest.memory_node_bytes()), format_size(min_cache_bytes));
   }
   for (size_t i = 0; i < databases; ++i) {
     RETURN_IF_ERROR(manifest.add_node({.kind = NodeKind::database}).status());
@@ -139,9 +139,9 @@ void Manifest::remove_node(const std::string& name) {
 
 Result<io::Address> Manifest::next_address() {
   const size_t port = settings().port + contents_.ports_given;
-  if (contents_.ports_given >= most_ports || port > UINT16_MAX) {
+  if (contents_.ports_given >= max_ports || port > UINT16_MAX) {
     return error(Code::invalid_argument, "too many nodes: each takes two of the {} ports from --port {} up",
-                 most_ports, settings().port);
+                 max_ports, settings().port);
   }
   ++contents_.ports_given;
   return io::Address{loopback, static_cast<uint16_t>(port)};

@@ -35,7 +35,7 @@ struct LocalSettings {
 
 class Manifest {
  public:
-  static constexpr size_t most_ports = 500;
+  static constexpr size_t max_ports = 500;
 
   // Gives the nodes their names and ports. It touches no disk.
   static Result<Manifest> plan(const std::string& directory, const LocalSettings& settings,

@@ -21,8 +21,8 @@ class Candidate {
   static constexpr io::Duration grace = std::chrono::milliseconds(500);
   // For another standby to act on its claim.
   static constexpr io::Duration turn = std::chrono::milliseconds(1500);
-  static constexpr io::Duration least_delay_without_etcd = std::chrono::milliseconds(300);
-  static constexpr io::Duration most_delay_without_etcd = std::chrono::milliseconds(1200);
+  static constexpr io::Duration min_delay_without_etcd = std::chrono::milliseconds(300);
+  static constexpr io::Duration max_delay_without_etcd = std::chrono::milliseconds(1200);
 
   struct Observation {
     io::Instant time;
@@ -34,7 +34,7 @@ class Candidate {
 
   Candidate(std::string name, io::Random& random)
       : name_(std::move(name)),
-        delay_without_etcd_(random.between(least_delay_without_etcd, most_delay_without_etcd)) {}
+        delay_without_etcd_(random.between(min_delay_without_etcd, max_delay_without_etcd)) {}
 
   Decision decide(const Observation& observation);
 

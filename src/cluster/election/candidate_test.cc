@@ -59,9 +59,9 @@ TEST(Candidate, WithoutEtcdStandbysGoAheadAtDifferentTimes) {
   std::set<io::Instant> times;
   for (uint64_t seed = 0; seed < 20; ++seed) {
     Standby standby(seed);
-    EXPECT_EQ(standby.watch(Candidate::grace + Candidate::least_delay_without_etcd, true, std::nullopt),
+    EXPECT_EQ(standby.watch(Candidate::grace + Candidate::min_delay_without_etcd, true, std::nullopt),
               Decision::wait);
-    EXPECT_EQ(standby.watch(Candidate::most_delay_without_etcd, true, std::nullopt),
+    EXPECT_EQ(standby.watch(Candidate::max_delay_without_etcd, true, std::nullopt),
               Decision::take_over_without_claim);
     times.insert(standby.time());
   }

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr unsigned http_1_1 = 11;
 constexpr size_t largest_response_bytes = 8 * MiB;
-constexpr size_t most_connections = 128;
+constexpr size_t max_connections = 128;
 constexpr io::Duration connection_time_limit = 10s;
 
 template <typename Message>
@@ -77,7 +77,7 @@ void HttpServer::accept_connections() {
     Result<std::unique_ptr<io::Socket>> socket = listener_->accept(io::no_deadline);
     if (!socket.ok()) {
       io::sleep_for(100ms).ignore();
-    } else if (tasks_.size() <= most_connections) {
+    } else if (tasks_.size() <= max_connections) {
       tasks_.spawn([this, socket = *std::move(socket)] { answer(*socket); });
     }
   }

@@ -17,8 +17,8 @@ constexpr std::string_view status_page =
 #include "status_page.inc"
     ;
 
-constexpr io::Duration least_registration_interval = 50ms;
-constexpr io::Duration most_registration_interval = 3s;
+constexpr io::Duration min_registration_interval = 50ms;
+constexpr io::Duration max_registration_interval = 3s;
 constexpr io::Duration survey_time_limit = 600ms;
 
 uint64_t resident_bytes() {
@@ -48,12 +48,12 @@ Presence::Presence(io::Environment& environment, const NodeSettings& settings, c
 // Eagerly at first, since etcd is often starting at the same moment.
 void Presence::stay_registered() {
   bool warned = false;
-  io::Duration interval = least_registration_interval;
+  io::Duration interval = min_registration_interval;
   do {
     const Status status = registry_.announce(self_);
     registered_ = status.ok();
     interval =
-        registered_ ? most_registration_interval : std::min(interval * 5 / 4, most_registration_interval);
+        registered_ ? max_registration_interval : std::min(interval * 5 / 4, max_registration_interval);
     if (registered_ && std::exchange(warned, false)) spdlog::info("etcd answers again");
     if (!registered_ && interval > 1s && !io::is_cancelled() && !std::exchange(warned, true)) {
       spdlog::warn("{}. Transactions go on, but no node can join until etcd is back", status.message());

@@ -9,7 +9,7 @@
 namespace spillway::log {
 
 struct KeeperOptions {
-  static constexpr uint64_t least_limit_bytes = 64 * KiB;
+  static constexpr uint64_t min_limit_bytes = 64 * KiB;
 
   ClusterId cluster{};
   std::string directory;

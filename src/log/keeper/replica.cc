@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint64_t largest_segment_bytes = 16 * MiB;
 constexpr uint64_t fewest_segments = 16;
-constexpr uint64_t most_unsynced_bytes = 16 * MiB;
+constexpr uint64_t max_unsynced_bytes = 16 * MiB;
 
 }  // namespace
 
@@ -134,7 +134,7 @@ Status Replica::admit(const Admit& admit) {
 Status Replica::append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadline) {
   const Lsn end = start + groups.size();
   const auto has_room = [&] {
-    return end <= segments_.end_of_run(received()) && received() - synced() < most_unsynced_bytes;
+    return end <= segments_.end_of_run(received()) && received() - synced() < max_unsynced_bytes;
   };
   if (start <= received() && !has_room()) {
     wanted_end_ = std::max(wanted_end_, end);

@@ -8,7 +8,7 @@
 namespace spillway::log {
 namespace {
 
-constexpr uint64_t most_unacknowledged_bytes = 8 * MiB;
+constexpr uint64_t max_unacknowledged_bytes = 8 * MiB;
 
 }  // namespace
 
@@ -96,7 +96,7 @@ Bytes Link::next_groups() {
   const Report& report = context_.tracker.report_of(keeper_);
   if (from == context_.mandate.inherited_end())
     return from + epoch_marker().size() <= report.room ? epoch_marker() : Bytes();
-  if (from + room_kept_for_markers >= report.room || from - report.synced >= most_unacknowledged_bytes)
+  if (from + room_kept_for_markers >= report.room || from - report.synced >= max_unacknowledged_bytes)
     return {};
   if (connection_.channel->queued_bytes() >= channel_limits.send_queue_bytes) return {};
 

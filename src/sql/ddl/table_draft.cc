@@ -8,12 +8,12 @@
 #include "sql/executor/session_state.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/table_rules.h"
+#include "sql/types/name.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
 namespace {
 
-constexpr size_t max_name_bytes = 63;
 constexpr size_t max_index_columns = 32;
 
 std::string_view without_partial_character(std::string_view text, size_t bytes) {

@@ -8,7 +8,7 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t merge_width = 64;
-constexpr size_t least_dropped = 256;
+constexpr size_t min_dropped = 256;
 
 uint64_t start_of(Bytes key) {
   char start[sizeof(uint64_t)] = {};
@@ -28,7 +28,7 @@ Sorter::Sorter(Execution& execution, uint64_t wanted)
 void Sorter::add(Bytes key, Bytes payload) {
   if (!keep({key, payload})) {
     spill();
-  } else if (entries_.size() / 2 > wanted_ && entries_.size() > least_dropped) {
+  } else if (entries_.size() / 2 > wanted_ && entries_.size() > min_dropped) {
     drop_unwanted();
   }
 }

@@ -68,8 +68,8 @@ const Expression* NodeBinder::bind_aggregate(std::string_view name, const PgQuer
 
 const Expression* NodeBinder::bind_value_function(const PgQuery__SQLValueFunction& function) {
   const auto now_as = [&](TypeId id) {
-    constexpr int32_t most_decimals = 6;
-    return cast_explicitly(call_function("now", {}), {id, std::min(function.typmod, most_decimals)});
+    constexpr int32_t max_decimals = 6;
+    return cast_explicitly(call_function("now", {}), {id, std::min(function.typmod, max_decimals)});
   };
   switch (function.op) {
     case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_DATE:

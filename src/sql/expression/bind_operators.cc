@@ -16,7 +16,7 @@ using enum ExpressionKind;
 using enum TypeId;
 
 // Ordering two rows takes an expression that is two levels deeper for each field.
-constexpr size_t most_row_fields = 32;
+constexpr size_t max_row_fields = 32;
 
 bool is_row(const Node& node) { return node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR; }
 bool is_null_literal(const Node& node) {
@@ -118,7 +118,7 @@ const Expression* NodeBinder::compare_rows(std::string_view symbol, const Node& 
   const Operands rights = bind_all(nodes(right.row_expr->args, right.row_expr->n_args));
   if (lefts.size() != rights.size())
     fail(sqlstate::syntax_error, "unequal number of entries in row expressions");
-  if (lefts.empty() || lefts.size() > most_row_fields) unsupported("comparing rows of this many fields");
+  if (lefts.empty() || lefts.size() > max_row_fields) unsupported("comparing rows of this many fields");
   Operands fields;
   for (size_t index = 0; index < lefts.size(); ++index) {
     fields.push_back(binder_.apply_operator(symbol, lefts[index], rights[index]));

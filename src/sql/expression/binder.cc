@@ -9,7 +9,7 @@ namespace spillway::sql {
 namespace {
 
 // The protocol counts parameters in 16 bits.
-constexpr int32_t most_parameters = 65535;
+constexpr int32_t max_parameters = 65535;
 
 std::string name_of(Type type) { return to_string(type.unmodified()); }
 
@@ -24,7 +24,7 @@ void ParameterTypes::check_all_known() const {
 
 const Expression* Binder::parameter(int32_t number) {
   std::vector<Type>& types = parameters_.types;
-  if (number < 1 || number > (parameters_.may_grow ? most_parameters : std::ssize(types))) {
+  if (number < 1 || number > (parameters_.may_grow ? max_parameters : std::ssize(types))) {
     fail(sqlstate::undefined_parameter, "there is no parameter ${}", number);
   }
   const auto index = static_cast<uint32_t>(number - 1);

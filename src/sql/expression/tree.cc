@@ -12,7 +12,7 @@ namespace {
 using enum ExpressionKind;
 
 // BETWEEN and its kin use an operand twice, so nesting them doubles the work at each level.
-constexpr uint32_t most_weight = 10'000'000;
+constexpr uint32_t max_weight = 10'000'000;
 
 // Stricter than equality: 1.0 and 1.00 print differently.
 bool identical(Type type, Value left, Value right) {
@@ -37,7 +37,7 @@ const Expression* make_node(Expression node, Expressions arguments, Arena& arena
     node.depends_on.statement |= argument->depends_on.statement;
     node.depends_on.is_volatile |= argument->depends_on.is_volatile;
     node.weight += argument->weight;
-    if (node.weight > most_weight) fail(sqlstate::statement_too_complex, "expression is too complex");
+    if (node.weight > max_weight) fail(sqlstate::statement_too_complex, "expression is too complex");
   }
   return arena.make(node);
 }

@@ -13,7 +13,7 @@ namespace {
 using enum TokenKind;
 
 // A statement with more is a bulk load, which would only push useful plans out of the cache.
-constexpr size_t most_literals = 1000;
+constexpr size_t max_literals = 1000;
 
 // After any other token, a literal may belong to the syntax: DATE '...', ESCAPE '!'.
 bool expects_expression(const Token& previous) {
@@ -56,7 +56,7 @@ bool Normalizer::normalize(std::string_view sql) {
   const char* copied_to = sql.data();
   bool may_replace = true;
   for (Token token = lexer.next(); token.kind != end; previous = token, token = lexer.next()) {
-    if (token.kind == parameter || previous.is(';') || literals_.size() > most_literals) return false;
+    if (token.kind == parameter || previous.is(';') || literals_.size() > max_literals) return false;
     if (repeats_left_side(previous, token) && std::ranges::count(types_, Type(TypeId::unknown)) > 0)
       return false;
     // In ORDER BY, GROUP BY and DISTINCT ON, a number may be the position of a column.

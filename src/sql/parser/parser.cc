@@ -22,7 +22,7 @@ namespace {
 constexpr size_t nesting_for_task = 48;
 constexpr size_t nesting_for_thread = 1000;
 
-constexpr size_t most_statement_bytes = 16 * MiB;
+constexpr size_t max_statement_bytes = 16 * MiB;
 
 // libpg_query builds two trees of its own, from memory that we cannot watch.
 MemoryShare charge_for_library(std::string_view text) {
@@ -80,8 +80,8 @@ const PgQuery__ParseResult& parse(const char* text, Arena& arena) {
 }  // namespace
 
 ParseTree::ParseTree(std::string_view text) {
-  if (text.size() > most_statement_bytes) {
-    fail(sqlstate::program_limit_exceeded, "statement is longer than {} bytes", most_statement_bytes);
+  if (text.size() > max_statement_bytes) {
+    fail(sqlstate::program_limit_exceeded, "statement is longer than {} bytes", max_statement_bytes);
   }
   check_utf8(text);
   const size_t nesting = nesting_bound(text, nesting_for_thread);

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "sql/types/error.h"
+#include "sql/types/name.h"
 #include "sql/types/time_zone.h"
 
 namespace spillway::sql {
@@ -46,7 +47,7 @@ std::string one_of(const Parameter& parameter, std::string_view value, Words hon
 std::string any_text(const Parameter&, std::string_view value) { return std::string(value); }
 
 std::string label(const Parameter&, std::string_view value) {
-  std::string text(value.substr(0, 63));
+  std::string text(value.substr(0, max_name_bytes));
   std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
   return text;
 }

@@ -11,7 +11,7 @@ namespace spillway::sql {
 namespace {
 
 // Beyond this the packed array could not be allocated anyway.
-constexpr size_t most_elements = max_value_bytes / sizeof(Value);
+constexpr size_t max_elements = max_value_bytes / sizeof(Value);
 
 [[noreturn]] void reject_shape() { unsupported("an array with several dimensions or its own bounds"); }
 
@@ -20,7 +20,7 @@ constexpr size_t most_elements = max_value_bytes / sizeof(Value);
 }
 
 void push(Value element, std::vector<Value>& elements) {
-  if (elements.size() == most_elements) fail(sqlstate::program_limit_exceeded, "array has too many elements");
+  if (elements.size() == max_elements) fail(sqlstate::program_limit_exceeded, "array has too many elements");
   elements.push_back(element);
 }
 

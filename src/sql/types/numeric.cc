@@ -78,11 +78,11 @@ LeadingGroup leading_group(const Numeric& number) {
 }
 
 int quotient_scale(const Numeric& left, const Numeric& right) {
-  constexpr int least_significant_digits = 16;
+  constexpr int min_significant_digits = 16;
   const LeadingGroup dividend = leading_group(left);
   const LeadingGroup divisor = leading_group(right);
   const int weight = dividend.weight - divisor.weight - (dividend.digits <= divisor.digits ? 1 : 0);
-  return std::min(std::max({least_significant_digits - 4 * weight, left.scale, right.scale}),
+  return std::min(std::max({min_significant_digits - 4 * weight, left.scale, right.scale}),
                   Numeric::max_scale);
 }
 

@@ -137,7 +137,7 @@ int32_t numeric_modifier(std::span<const int32_t> modifiers) {
 }
 
 int32_t encode_modifier(TypeId id, std::span<const int32_t> modifiers) {
-  constexpr int32_t most_decimals = 6;
+  constexpr int32_t max_decimals = 6;
   switch (id) {
     case bpchar:
       return length_modifier("char", only_modifier(modifiers));
@@ -149,7 +149,7 @@ int32_t encode_modifier(TypeId id, std::span<const int32_t> modifiers) {
     case timestamp_tz:
       if (only_modifier(modifiers) < 0)
         fail(sqlstate::invalid_parameter_value, "precision must not be negative");
-      return std::min(modifiers[0], most_decimals);
+      return std::min(modifiers[0], max_decimals);
     case interval:
       unsupported("an interval with fields or a precision");
     default:

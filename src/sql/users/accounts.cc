@@ -1,13 +1,13 @@
 #include "sql/users/accounts.h"
 
 #include "base/codec.h"
+#include "sql/types/name.h"
 
 namespace spillway::sql {
 namespace {
 
 constexpr Bytes first_key = "u";
 constexpr Bytes end_key = "v";
-constexpr size_t max_name_bytes = 63;
 
 // A longer name can come only from a startup message. Cut here, it still matches no account.
 std::string key_of(std::string_view name) {

@@ -19,7 +19,7 @@ constexpr size_t crowded_background_weight = 8;
 constexpr io::Duration first_guess_of_latency = 3ms;
 constexpr io::Duration longest_counted_latency = 250ms;
 constexpr int latency_smoothing = 16;
-constexpr io::Duration least_patience = 3ms;
+constexpr io::Duration min_patience = 3ms;
 
 // Whatever the caller's deadline: if no store says anything, and if they only say that they are behind.
 constexpr io::Duration longest_outage = 4s;
@@ -205,7 +205,7 @@ PageClient::Call::Attempt* PageClient::Call::attempt_on(const Replica& replica) 
   return found == attempts.end() ? nullptr : &*found;
 }
 
-io::Duration PageClient::patience() const { return least_patience + 2 * usual_latency_; }
+io::Duration PageClient::patience() const { return min_patience + 2 * usual_latency_; }
 
 void PageClient::keep_connected(const io::Address& address, Replica& replica) {
   do {

@@ -9,8 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr io::Duration turn_length = 1s;
 // It doubles after each failure, in case the keeper is only slow, or the group huge.
-constexpr io::Duration least_patience = 200ms;
-constexpr io::Duration most_patience = 5s;
+constexpr io::Duration min_patience = 200ms;
+constexpr io::Duration max_patience = 5s;
 
 }  // namespace
 
@@ -19,7 +19,7 @@ RemoteSource::RemoteSource(io::Environment& environment, StoreOptions options,
     : environment_(environment),
       options_(std::move(options)),
       seeds_(std::move(keepers)),
-      patience_(least_patience),
+      patience_(min_patience),
       turn_(environment.random() % max_stores),
       reporter_(environment, options_) {}
 
@@ -52,8 +52,8 @@ Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io
 Result<RedoReply> RemoteSource::fetch(const io::Address& keeper, const RedoRequest& request) {
   KeeperLink& link = links_.try_emplace(keeper, environment_, options_.cluster, keeper).first->second;
   Result<RedoReply> reply = link.fetch_redo(request, io::after(patience_));
-  if (reply.status().is(Code::timed_out)) patience_ = std::min(2 * patience_, most_patience);
-  if (reply.ok() && reply->end > request.from) patience_ = least_patience;
+  if (reply.status().is(Code::timed_out)) patience_ = std::min(2 * patience_, max_patience);
+  if (reply.ok() && reply->end > request.from) patience_ = min_patience;
   return reply;
 }
 

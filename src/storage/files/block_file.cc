@@ -10,8 +10,8 @@ namespace {
 
 // Growing changes the file system's metadata, so it is done in steps of a fraction of the file.
 constexpr uint32_t growth_divisor = 64;
-constexpr uint32_t least_growth_blocks = 2;
-constexpr uint32_t most_growth_blocks = 256;
+constexpr uint32_t min_growth_blocks = 2;
+constexpr uint32_t max_growth_blocks = 256;
 constexpr uint64_t blocks_left_to_the_log = 16;
 
 }  // namespace
@@ -89,7 +89,7 @@ Status BlockFile::grow() {
   if (free_blocks <= blocks_left_to_the_log) {
     return error(Code::disk_full, "only {} is free in {}", format_size(free_bytes), directory_);
   }
-  const uint64_t step = std::clamp(block_count_ / growth_divisor, least_growth_blocks, most_growth_blocks);
+  const uint64_t step = std::clamp(block_count_ / growth_divisor, min_growth_blocks, max_growth_blocks);
   const uint64_t count = block_count_ + std::min(step, free_blocks - blocks_left_to_the_log);
   RETURN_IF_ERROR(file_->allocate(count * block_bytes_));
   add_blocks_up_to(static_cast<uint32_t>(count));

@@ -13,13 +13,9 @@ using namespace std::chrono_literals;
 constexpr io::Duration complaint_interval = 30s;
 constexpr io::Duration longest_wait_for_space = 1s;
 
-bool contains(const std::vector<io::Address>& addresses, const io::Address& address) {
-  return std::ranges::count(addresses, address) > 0;
-}
-
 bool fits(const StoreIdentity& store) {
   return !store.address.host.empty() &&
-         store.address.host.size() + store.zone.size() <= Placement::most_name_bytes;
+         store.address.host.size() + store.zone.size() <= Placement::max_name_bytes;
 }
 
 }  // namespace
@@ -105,7 +101,7 @@ void Balancer::admit_stores(Placement& placement, const std::vector<io::Address>
     if (health_of(address) != Health::up || !fits(identity)) continue;
     if (const std::optional<size_t> index = placement.index_of(address)) {
       placement.stores[*index].identity = identity;
-    } else if (identity.role == StoreRole::pages_only || contains(keepers, address)) {
+    } else if (identity.role == StoreRole::pages_only || log::includes(keepers, address)) {
       const auto vacant = std::ranges::find_if(placement.stores, &Placement::Store::is_vacant);
       if (vacant != placement.stores.end()) {
         *vacant = {identity};
@@ -121,7 +117,7 @@ void Balancer::retire_stores(Placement& placement, const std::vector<io::Address
   for (Placement::Store& store : placement.stores) {
     if (store.is_vacant()) continue;
     const io::Address address = store.identity.address;
-    const bool is_keeper = contains(keepers, address);
+    const bool is_keeper = log::includes(keepers, address);
     // A keeper that has been replaced gets no more redo.
     store.is_draining |=
         to_drain_.contains(address) || (store.identity.role == StoreRole::beside_keeper && !is_keeper);

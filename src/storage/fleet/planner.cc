@@ -10,7 +10,7 @@ namespace spillway::storage {
 namespace {
 
 // A store copies one extent at a time anyway. This only keeps a change of plan from wasting much.
-constexpr size_t most_shards_joining_a_store = 64;
+constexpr size_t max_shards_joining_a_store = 64;
 
 // Small databases fill only the first shards. Any regular order of moves spreads those badly for some
 // number of stores.
@@ -95,7 +95,7 @@ class Planner {
       ((up_ & staying_) - current).for_each([&](size_t joining) {
         StoreSet next = remainder;
         next.insert(joining);
-        if (joining_[joining] < static_cast<int>(most_shards_joining_a_store)) consider(next);
+        if (joining_[joining] < static_cast<int>(max_shards_joining_a_store)) consider(next);
       });
     }
     return best;

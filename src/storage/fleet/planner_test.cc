@@ -150,7 +150,7 @@ TEST_F(Planning, ALostStoreIsNotDroppedWithoutAReplacement) {
 }
 
 TEST_F(Planning, TheLargestPlacementFitsItsPage) {
-  add_stores(std::vector(max_stores, std::string(Placement::most_name_bytes - 8, 'z')));
+  add_stores(std::vector(max_stores, std::string(Placement::max_name_bytes - 8, 'z')));
   EXPECT_TRUE(plan());
 }
 

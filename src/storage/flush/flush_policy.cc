@@ -24,7 +24,7 @@ constexpr Span lag_span{0.25, 0.45};
 constexpr Span disk_span{1.18, 1.26};
 
 // A store with few pages would otherwise be over its share of disk from rounding to blocks alone.
-constexpr uint64_t least_counted_blocks = 16;
+constexpr uint64_t min_counted_blocks = 16;
 
 constexpr io::Duration longest_age = 60s;
 constexpr io::Duration quiet_time = 2s;
@@ -74,7 +74,7 @@ FlushPlan relieve_disk(std::span<const ExtentSurvey> extents, const StoreOptions
   const auto bloat = [](const ExtentSurvey& extent) {
     return extent.runs < 2 ? 0 : static_cast<double>(extent.disk_bytes) / static_cast<double>(extent.pages);
   };
-  page_bytes = std::max(page_bytes, least_counted_blocks * options.layout.block_bytes);
+  page_bytes = std::max(page_bytes, min_counted_blocks * options.layout.block_bytes);
   return {
       .extent = best(extents, bloat), .fold = true, .pressure = disk_span.pressure(disk_bytes, page_bytes)};
 }

@@ -44,7 +44,7 @@ struct Placement {
   // Far beyond any page that is allocated.
   static constexpr PageId page_id{uint64_t{1} << 48};
   // So that the largest placement fits its page.
-  static constexpr size_t most_name_bytes = 128;
+  static constexpr size_t max_name_bytes = 128;
 
   struct Store {
     StoreIdentity identity;

@@ -7,8 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t most_requests_at_once = 1024;
-constexpr size_t most_request_bytes = 64;
+constexpr size_t max_requests_at_once = 1024;
+constexpr size_t max_request_bytes = 64;
 constexpr size_t paced_piece_bytes = 128 * KiB;
 constexpr io::Duration primary_patience = 20ms;
 constexpr io::Duration peer_patience = 500ms;
@@ -30,12 +30,12 @@ Bytes bytes_of_all(const std::vector<Item>& items) {
 }  // namespace
 
 void PageService::serve(io::Channel& channel, Answer answer) {
-  io::Semaphore room(most_requests_at_once);
+  io::Semaphore room(max_requests_at_once);
   io::TaskGroup requests(environment_);
   while (room.acquire(io::no_deadline).ok()) {
     const Result<io::Message> message = channel.receive(io::no_deadline);
     if (!message.ok()) return;
-    Decoder in(message->payload.substr(0, most_request_bytes));
+    Decoder in(message->payload.substr(0, max_request_bytes));
     Request request{channel, static_cast<MessageKind>(message->type), in.get<RequestId>(),
                     std::string(in.rest())};
     requests.spawn([this, &room, answer, request = std::move(request)] {

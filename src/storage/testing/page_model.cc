@@ -9,7 +9,7 @@ namespace spillway::storage {
 namespace {
 
 // With these, a page cannot overflow.
-constexpr size_t most_rows = 100;
+constexpr size_t max_rows = 100;
 constexpr size_t longest_value = 140;
 
 std::string key_of(size_t row) { return fmt::format("{:04}", row); }
@@ -31,7 +31,7 @@ std::string PageModel::change_at_random(uint64_t page_count) {
   if (random_.chance(0.3)) ids.insert(PageId{0});
   for (const PageId id : ids) {
     if (random_.chance(0.01)) {
-      add_format(id, random_.below(most_rows));
+      add_format(id, random_.below(max_rows));
     } else {
       add_change(id);
     }
@@ -67,14 +67,13 @@ Status PageModel::check_all_pages(page::PageSource& source) const {
 
 void PageModel::add_format(PageId id, size_t rows) {
   group_.begin_format(id, {});
-  for (size_t row = 0; row < std::min(rows, most_rows); ++row)
-    group_.add_entry({key_of(row), random_value()});
+  for (size_t row = 0; row < std::min(rows, max_rows); ++row) group_.add_entry({key_of(row), random_value()});
 }
 
 void PageModel::add_change(PageId id) {
-  if (!pages_.contains(id)) return add_format(id, random_.below(most_rows));
+  if (!pages_.contains(id)) return add_format(id, random_.below(max_rows));
   const page::Page& page = pages_.at(id);
-  const std::string key = key_of(random_.below(most_rows));
+  const std::string key = key_of(random_.below(max_rows));
   group_.begin_change(page);
   if (const std::optional<Bytes> value = page.find(key); !value) {
     group_.insert(key, random_value());

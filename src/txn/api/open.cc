@@ -8,7 +8,7 @@
 namespace spillway {
 namespace {
 
-constexpr uint64_t least_tail_bytes = 1 * MiB;
+constexpr uint64_t min_tail_bytes = 1 * MiB;
 
 class StorageNodes final : public txn::Backend {
  public:
@@ -51,13 +51,13 @@ class StorageNodes final : public txn::Backend {
 
 Status check(const DatabaseOptions& options) {
   if (options.storage_nodes.empty()) return error(Code::invalid_argument, "a database needs storage nodes");
-  if (options.local_cache_bytes < pool::PoolOptions::least_cache_bytes) {
+  if (options.local_cache_bytes < pool::PoolOptions::min_cache_bytes) {
     return error(Code::invalid_argument, "the local cache must be at least {}",
-                 format_size(pool::PoolOptions::least_cache_bytes));
+                 format_size(pool::PoolOptions::min_cache_bytes));
   }
-  if (options.log_tail_bytes < least_tail_bytes || !std::has_single_bit(options.log_tail_bytes)) {
+  if (options.log_tail_bytes < min_tail_bytes || !std::has_single_bit(options.log_tail_bytes)) {
     return error(Code::invalid_argument, "the log tail must be a power of two, and at least {}",
-                 format_size(least_tail_bytes));
+                 format_size(min_tail_bytes));
   }
   return {};
 }

@@ -7,12 +7,12 @@ namespace {
 
 // An attempt looks at every locker, so it is not made for every row.
 constexpr size_t rows_between_attempts = 1024;
-constexpr size_t most_escalation_rows = size_t{1} << 18;
+constexpr size_t max_escalation_rows = size_t{1} << 18;
 
 }  // namespace
 
 LockManager::LockManager(size_t max_row_locks, uint64_t seed)
-    : escalation_rows_(std::min(max_row_locks / 8, most_escalation_rows)),
+    : escalation_rows_(std::min(max_row_locks / 8, max_escalation_rows)),
       memory_(max_row_locks * sizeof(RowHold)),
       rows_(waits_, escalation_rows_, seed),
       trees_(waits_, lockers_) {}

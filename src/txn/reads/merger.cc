@@ -5,7 +5,7 @@
 namespace spillway::txn {
 namespace {
 
-constexpr size_t most_bytes_copied = 32 * KiB;
+constexpr size_t max_bytes_copied = 32 * KiB;
 
 }  // namespace
 
@@ -56,7 +56,7 @@ void Merger::copy_from_memory(const Stack& stack, size_t wanted) {
   auto end = rows.lower_bound(upper_);
   copies_.clear();
   copied_.clear();
-  while (first != end && copied_.size() < wanted && copies_.used_bytes() < most_bytes_copied) {
+  while (first != end && copied_.size() < wanted && copies_.used_bytes() < max_bytes_copied) {
     const auto& [key, row] = ascends ? *first++ : *--end;
     if (const Version* version = row.as_of(stack.step())) {
       copied_.push_back({copies_.copy(key), copies_.copy(version->stored_value())});

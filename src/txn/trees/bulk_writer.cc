@@ -35,7 +35,7 @@ Status BulkWriter::copy_from(RootId source) {
   Arena copies;
   while (!reader.is_finished()) {
     ASSIGN_OR_RETURN(const std::span<const page::Entry> entries,
-                     reader.next(most_keys_per_group, interrupt_.deadline()));
+                     reader.next(max_keys_per_group, interrupt_.deadline()));
     for (const page::Entry& entry : entries) add(copies.copy(entry.key), copies.copy(entry.value));
     if (is_full()) {
       RETURN_IF_ERROR(flush());

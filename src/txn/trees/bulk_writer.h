@@ -31,7 +31,7 @@ class BulkWriter {
  private:
   // Small enough that other commits hardly notice such a group, or the latches that it holds.
   static constexpr size_t group_bytes = 128 * KiB;
-  static constexpr size_t most_keys_per_group = 1024;
+  static constexpr size_t max_keys_per_group = 1024;
 
   TreeStore& store_;
   const RootId target_;
@@ -39,7 +39,7 @@ class BulkWriter {
   const Interrupt& interrupt_;
   std::vector<btree::Mutation> mutations_;
   size_t bytes_ = 0;
-  size_t keys_per_group_ = most_keys_per_group;  // Falls if the keys need more frames than there are.
+  size_t keys_per_group_ = max_keys_per_group;  // Falls if the keys need more frames than there are.
 };
 
 }  // namespace spillway::txn

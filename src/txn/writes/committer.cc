@@ -8,7 +8,7 @@ namespace {
 constexpr size_t mutations_kept_allocated = 128;
 // The log stands still while this much of it, at most, is checked against a read set.
 constexpr uint64_t bytes_validated_under_latch = 4 * KiB;
-constexpr int most_validation_rounds = 4;
+constexpr int max_validation_rounds = 4;
 
 // A commit takes no heed of the statement's limits. Its waits are bounded by the layers below.
 const Interrupt never;
@@ -129,7 +129,7 @@ Result<Lsn> Committer::apply(std::optional<Lsn> validate_since) {
     return status.is(Code::conflict) ? context_.conflict(status.message()) : status;
   };
   reads.prepare();
-  for (int round = 0; round < most_validation_rounds; ++round) {
+  for (int round = 0; round < max_validation_rounds; ++round) {
     if (engine.tail().end() - validated <= bytes_validated_under_latch) break;
     RETURN_IF_ERROR(validate_until(engine.history(), engine.tail().end()));
   }

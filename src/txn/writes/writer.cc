@@ -96,7 +96,7 @@ Writer::KeptLeaves Writer::keep_leaves() {
   for (const Draft& draft : context_.writes().drafts()) {
     if (draft.kind != Draft::Kind::changes) continue;
     for (const auto& [key, row] : draft.rows) {
-      if (++rows == most_kept_leaves) return kept;
+      if (++rows == max_kept_leaves) return kept;
       keep(*draft.tree, key, row.leaf_hint);
     }
   }

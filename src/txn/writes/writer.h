@@ -48,8 +48,8 @@ class Writer {
     bool is_locked = false;
   };
   enum class IfAbsent : uint8_t { lock, leave };
-  static constexpr size_t most_kept_leaves = 8;
-  using KeptLeaves = absl::InlinedVector<pool::KeptPage, most_kept_leaves>;
+  static constexpr size_t max_kept_leaves = 8;
+  using KeptLeaves = absl::InlinedVector<pool::KeptPage, max_kept_leaves>;
 
   Status enter(Bytes key, Bytes value);
   Status enter_tree_change();
