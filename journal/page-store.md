@@ -59,6 +59,23 @@ majority can apply.
 
 ## Measured
 
+`storage_bench --dir DIR` offers 400,000 records and 15,000 page reads a second for 5 minutes, and checks every page that it
+reads. This run had 26 of the cores, while builds and tests on the others kept the load average near 50 and used the same disk.
+
+| | Wanted | Measured |
+|---|---|---|
+| Rates | held | held in every half minute |
+| Checkpoint lag | flat | 0.95 to 0.98 GiB from the 90th second on |
+| Each node | under 1.5 cores and 1 GiB | 0.96 cores, 776 MiB |
+| Disk of a node | under 11.8 GiB | 10.5 GiB, with the log |
+| From due to durable | p99 under 5 ms | **Missed:** p50 1.5 ms, p99 18 ms, at most 85 ms |
+| A page read | | p50 0.7 ms, p99 11 ms |
+
+The miss is not explained by a profile. It was as bad in the first minute, before any fold, as later, and the p99 of reads that need no
+sync rose and fell with it, which points at the other work. In a 2-minute run at a load average of 4 to 10, the p99 of each 10 s lay between
+1.5 and 10.5 ms, apart from one stall of 270 ms just after loading, and was under 5 ms in 7 of the 11. So the target is not shown to be met
+on a quiet machine either.
+
 Runs of 60 to 120 s:
 
 | Offered | Cores a node | Written by a node, log included | Checkpoint lag | Memory | Disk, with the log |
@@ -80,4 +97,5 @@ record, as a first pass over each batch, only moved the time (14.8% before, 14.0
 |---|---|
 | Background reads were weighed when they joined the queue, so a long refill kept 10% of slow storage after demands had arrived | Its own test, in the simulation |
 | A fragment without records made a blank page, which a merge would have written as an unreadable image | Fuzzing the files (10 minutes and 5 million inputs after the fix: nothing more) |
+| With all flushers stalled, writes fell to a trickle and were never refused. The limit given to the writer was the position plus the free buffer, and redo takes less room there than in the log, so the limit receded for ever. It now stands still once the buffer is full | The chaos suite's table of limits |
 | The benchmark sorted its latencies on the thread that offered the load, and so measured a 16 ms stall of its own every 10 s | The same maximum in every interval |

@@ -146,6 +146,24 @@ TEST(PageStore, WithItsFlusherStalledItServesAllThatItPromisedToApply) {
   });
 }
 
+// Redo takes less room in a buffer than in the log, and none for a hot page. A limit that followed the
+// free room would recede for ever, and the writer would be slowed to a trickle but never refused.
+TEST(PageStore, WithItsBufferFullWhatItPromisesToApplyStandsStill) {
+  with_stores([](SimulatedStores& stores) {
+    stores.store(0).set_flusher_paused(true);
+    for (PageId id{}; raw(id) < 100; id = id + 1) stores.append(stores.model().format(id, 100));
+    pass(1s);
+    ASSERT_GT(stores.metric(0, "store_buffered_bytes"), stores.options().buffer_bytes);
+    const Lsn limit = stores.feed(0).progress().can_apply_until;
+    stores.write(2000, 100);
+    EXPECT_EQ(stores.feed(0).progress().can_apply_until, limit);
+
+    stores.store(0).set_flusher_paused(false);
+    pass(1s);
+    EXPECT_GT(stores.feed(0).progress().can_apply_until, stores.model().end() + page::max_group_bytes);
+  });
+}
+
 TEST(PageStore, AFullDiskHoldsTheCheckpointUntilThereIsRoom) {
   with_stores([](SimulatedStores& stores) {
     stores.write(200, 20);

@@ -96,20 +96,17 @@ Manifest Checkpointer::describe(RunSet& named) const {
   return manifest;
 }
 
-// A record takes less room in a buffer than in the log. A whole group more is promised, so that the
-// largest commit goes through even where the buffer is tiny.
-uint64_t Checkpointer::promised_memory_bytes() const { return options_.buffer_bytes + page::max_group_bytes; }
-
 void Checkpointer::send_report() {
-  const uint64_t room = promised_memory_bytes() - std::min(promised_memory_bytes(), table_.buffered_bytes());
   report_.applied = table_.applied();
-  report_.can_apply_until = table_.applied() + room;
+  // Redo takes about as much room in a buffer as in the log, or less. A whole group more is promised, so
+  // that the largest commit goes through even where the buffer is tiny. Once the buffer is full, the
+  // promise stands still. If it followed what is really left, it would recede as the writer came near,
+  // who would then be slowed for ever and never told why (P4).
+  if (table_.buffered_bytes() <= options_.buffer_bytes) {
+    report_.can_apply_until =
+        table_.applied() + (options_.buffer_bytes - table_.buffered_bytes() + page::max_group_bytes);
+  }
   source_.report(report_, table_.placement());
-}
-
-bool Checkpointer::has_room_for_redo() const {
-  const uint64_t for_new_buffers = options_.buffer_bytes / 8;
-  return table_.buffered_bytes() < promised_memory_bytes() + for_new_buffers;
 }
 
 }  // namespace spillway::storage

@@ -24,8 +24,8 @@ class Checkpointer {
   void run();
 
   void send_report();
-  // Whether more redo may be applied. It stays true up to what has been reported.
-  bool has_room_for_redo() const;
+  // Exactly as far as has been promised.
+  bool has_room_for_redo() const { return table_.applied() < report_.can_apply_until; }
 
   const StoreReport& last_report() const { return report_; }
   bool is_up_to_date() const;
@@ -36,7 +36,6 @@ class Checkpointer {
   bool is_due() const;
   Status take_checkpoint();
   Manifest describe(RunSet& named) const;
-  uint64_t promised_memory_bytes() const;
 
   const StoreOptions& options_;
   ExtentTable& table_;
