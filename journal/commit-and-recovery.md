@@ -107,7 +107,7 @@ build/engine_bench --data 512MiB --log-tail 8MiB --local-cache 32MiB --memory-no
 
 ## The engine without SQL
 
-`build/engine_bench` with its defaults is issue 3's benchmark: 6.1 GiB of data, 256 MiB of cache, 16 memory nodes and
+`build/engine_bench` with its defaults is the engine's standard benchmark: 6.1 GiB of data, 256 MiB of cache, 16 memory nodes and
 3 storage nodes as processes, slow storage, 12 workers, 512 clients, 10 s each. One run, at d0785a0, when memory nodes
 still exchanged whole pages, on 32 cores of which other work used about ten:
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-One merchant takes 2% of all payments, and issue 6 wants 40,000 payments a second that all update one fee
+One merchant takes 2% of all payments, and we want 40,000 payments a second that all update one fee
 row: 25 us each. Releasing locks before the log is flushed (`commit-and-recovery.md`) leaves a hold of about
 10 us. But a lock that is handed to a sleeping task stays idle until that task's worker gets to it.
 

@@ -1,4 +1,4 @@
-# Who talks to the memory nodes, and when (trade-off 5)
+# Who talks to the memory nodes, and when
 
 ## Problem
 

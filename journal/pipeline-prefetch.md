@@ -4,7 +4,7 @@
 
 A payment misses two pages: its payment leaf and its wallet. Statement by statement, those are two round trips to
 memory nodes, one after the other, and two suspensions. But a pipelined payment arrives in one read, and its keys are in
-its parameters. This is the third trade-off of issue 6.
+its parameters.
 
 ## Options
 
