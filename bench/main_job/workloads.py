@@ -52,7 +52,8 @@ class CostMeter:
 
 def client_flags(system, args, mix):
     threads = [f"--threads={args.threads}"] if args.threads else []
-    return [f"--mix={mix}", f"--clients={args.clients or system.clients}", f"--seconds={args.seconds}", *threads]
+    return [f"--mix={mix}", f"--clients={args.clients or system.clients}", f"--seconds={args.seconds}",
+            f"--warmup={args.warmup}", *threads]
 
 
 def metered(system, args, command, *flags):
