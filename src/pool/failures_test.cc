@@ -91,11 +91,15 @@ TEST(MemoryNodeFailure, NodesTooSmallForTheDataAreNotRefilledInCircles) {
 
 TEST(Membership, ANewNodeGetsItsShareFromTheOthersAndNotFromStorage) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
+    const double parked_before = rig.metric("parked_pages_total");
     rig.add_node();
     rig.announce_members();
     ASSERT_OK(rig.wait_until_balanced());
     EXPECT_NEAR(rig.pages_on(4), 400.0 / 5, 35);
-    EXPECT_LE(rig.statistics().refilled_pages, rig.pages_on(4));  // The rest went there on eviction.
+    // Each page moved once, and only to the new node: by refill, or on eviction if it was resident.
+    EXPECT_EQ(rig.metric("parked_pages_total") - parked_before, static_cast<double>(rig.pages_on(4)));
+    EXPECT_LE(rig.statistics().refilled_pages, rig.pages_on(4));
+    EXPECT_GE(rig.statistics().refilled_pages + SimulatedPool::Options{}.frames, rig.pages_on(4));
     ASSERT_OK(rig.pages().check_all());
     EXPECT_EQ(rig.storage().pages_read(), 0);
   });

@@ -5,6 +5,7 @@ import collections
 import contextlib
 import dataclasses
 import random
+import re
 import time
 
 from .disks import Directory, Volume
@@ -36,17 +37,21 @@ class RandomFaults:
             self._recover()
 
     def verify(self):
-        """Only a disk that we have damaged may be found unsound, and that one must be mended as its damage is found."""
-        damaged = self._faults.damaged
-        for _ in range(60):
-            if (done := self._rig.operate("verify")).returncode == 0:
-                return
+        """Only a disk that we have damaged may fail checksums. One run must find it all, and the node must mend it."""
+        damaged, done = self._faults.damaged, self._rig.operate("verify")
+        *problems, trees = done.stdout.splitlines() or [""]
+        if done.returncode == 1 and damaged and problems and trees.endswith("are sound.") and all(
+                re.fullmatch(rf"extent \d+ on {re.escape(damaged.address)}:\d+: .*fails its checksum", line)
+                for line in problems):
             self._trial.note(done.stdout)
-            *problems, trees = done.stdout.splitlines() or [""]
-            if not (damaged and problems and trees.endswith("are sound.") and all(f" on {damaged.address}:" in line for line in problems)):
-                break
-            time.sleep(1)
-        self._trial.fail("verify", done.stdout + done.stderr)
+            for _ in range(60):
+                time.sleep(1)
+                metrics = damaged.metrics()
+                if metrics.get("store_damaged_pages") == metrics.get("store_missing_extents") == 0:
+                    break
+            done = self._rig.operate("verify")
+        if done.returncode:
+            self._trial.fail("verify", done.stdout + done.stderr)
 
     def _draw(self):
         """From a shuffled deck, so that every fault has its turn. A disk is lost first, while the cluster is whole."""
