@@ -30,7 +30,7 @@ def _plot(throughput, result):
     throughput.axvspan(0, max(0.3, result["held_s"]), color="0.9")
     throughput.set_title(result["name"], fontsize=10)
     curves = throughput.plot(times, [second.tps / 1000 for second in seconds], color="tab:blue", label="throughput")
-    throughput.set(ylabel="thousands a second", ylim=(0, None))
+    throughput.set(ylabel="thousands a second", ylim=(0, 1.1 * max(second.tps for second in seconds) / 1000))
     curves += latency.plot(times, [second.p99_ms or None for second in seconds], color="tab:red", label="p99")
     curves += latency.plot(times, [second.max_ms or None for second in seconds], ":", color="tab:red", label="longest wait")
     latency.set(ylabel="ms", yscale="log", ylim=(1, 100_000))
