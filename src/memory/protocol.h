@@ -36,9 +36,6 @@ enum class MessageKind : io::MessageType {
 // Random, and new at each start of a node (R3).
 enum class Incarnation : uint64_t {};
 
-// Stands for a storage node, which may only fetch, and fences nobody.
-inline constexpr Epoch reader_epoch{UINT64_MAX};
-
 struct Hello {
   uint64_t version = protocol_version;
   Epoch epoch{};

@@ -1,7 +1,5 @@
 #include "memory/service.h"
 
-#include <algorithm>
-
 namespace spillway::memory {
 namespace {
 
@@ -20,7 +18,7 @@ Result<Welcome> Service::greet(const Hello& hello) {
                  hello.version, protocol_version);
   }
   RETURN_IF_ERROR(check_epoch(hello.epoch));
-  if (hello.epoch != reader_epoch) newest_epoch_ = hello.epoch;
+  newest_epoch_ = hello.epoch;
   return Welcome{incarnation_, occupancy()};
 }
 
@@ -34,10 +32,6 @@ Status Service::check_epoch(Epoch epoch) {
 Status Service::serve(Epoch epoch, Bytes request, Reply& reply) {
   RETURN_IF_ERROR(check_epoch(epoch));
   RETURN_IF_ERROR(decode(request));
-  const auto is_fetch = [](const Operation& operation) { return operation.action == Action::fetch; };
-  if (epoch == reader_epoch && !std::ranges::all_of(operations_, is_fetch)) {
-    return error(Code::not_permitted, "a storage node may only fetch");
-  }
   ++requests_;
   reply.payload.assign(sizeof(Occupancy), '\0');
   reply.copies.clear();

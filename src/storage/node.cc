@@ -30,7 +30,6 @@ StoreOptions store_options(const NodeOptions& options) {
           .log_limit_bytes = options.log_limit_bytes,
           .buffer_bytes = options.store_buffer_bytes,
           .slow_pages_per_second = options.slow_pages_per_second,
-          .images = options.images,
           .first_worker = keeper_worker + 1,
           .report_interval = 2 * options.timing.heartbeat,
           .layout = options.layout};

@@ -36,9 +36,6 @@ struct NodeOptions {
   // than this, and each of them 3 ms late.
   uint64_t slow_pages_per_second = 0;
 
-  // If there is one, the flusher asks it for pages before it builds them.
-  ImageSource* images = nullptr;
-
   // The operator's word that this directory is the very one with which the node last ran, not an
   // older copy. The node then votes at once. For when a node that the others wait for is gone for good.
   bool trust_disk = false;

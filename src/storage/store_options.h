@@ -8,7 +8,6 @@
 #include "base/units.h"
 #include "io/clock.h"
 #include "storage/files/layout.h"
-#include "storage/flush/image_source.h"
 #include "storage/placement/placement.h"
 
 namespace spillway::storage {
@@ -27,9 +26,6 @@ struct StoreOptions {
 
   // If not zero, all stores together send no more pages a second than this, and each of them 3 ms late.
   uint64_t slow_pages_per_second = 0;
-
-  // If there is one, the flusher asks it for pages before it builds them.
-  ImageSource* images = nullptr;
 
   // The store's state lives on this worker. Runs are written on the next one.
   size_t first_worker = 1;

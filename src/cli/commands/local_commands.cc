@@ -65,8 +65,6 @@ void add_cluster_settings(CLI::App& command, LocalSettings& settings) {
       ->default_str("4GiB");
   command.add_flag("--slow-storage", settings.slow_storage,
                    "Make pages from storage 3 ms late, and 30,000 a second at most");
-  command.add_flag("--images-from-memory", settings.images_from_memory,
-                   "The flusher takes pages from the memory nodes, where it can, instead of building them");
   command.add_flag("--tls", settings.tls, "Use TLS between nodes, to etcd and to clients");
   add_count(command, "--database-workers", settings.database_workers, 1, 256,
             "Threads of a database node; by default 3/8 of the cores");

@@ -63,7 +63,6 @@ struct StorageFlags {
   storage::NodeOptions options;
   std::vector<io::Address> founders;
   storage::RestoreSource restore;
-  bool images_from_memory = false;
 };
 
 Status run_storage(const StorageFlags& flags) {
@@ -75,8 +74,8 @@ Status run_storage(const StorageFlags& flags) {
     NodeProcess process = flags.process;
     process.self.keeps_log = options.keepers.empty();
     process.self.zone = options.zone;
-    return run_node(process, [&](io::Environment& environment, const NodeSettings& node) {
-      return cluster::start_storage_role(environment, node, options, flags.images_from_memory);
+    return run_node(process, [&](io::Environment& environment, const NodeSettings&) {
+      return cluster::start_storage_role(environment, options);
     });
   }
   if (!flags.restore.backup.empty()) return restore_node(flags.restore, options, flags.founders);
@@ -125,10 +124,6 @@ void add_storage(Commands& commands) {
       ->default_str("4GiB");
   add_count(command, "--slow-pages-per-second", flags->options.slow_pages_per_second, 1, 1 << 30,
             "For benchmarks: all storage nodes together send no more pages than this, each 3 ms late");
-  command
-      .add_flag("--images-from-memory", flags->images_from_memory,
-                "The flusher takes pages from the memory nodes, where it can, instead of building them")
-      ->needs("--etcd");
   command.add_flag("--trust-disk", flags->options.trust_disk,
                    "Vote at once: you vouch that the directory is not an old copy");
 }

@@ -74,7 +74,6 @@ CommandLine storage_command(const Manifest& manifest, const NodeRecord& node) {
   if (!node.keeps_log) command.add("keepers", fmt::to_string(fmt::join(manifest.keeper_addresses(), ",")));
   if (!node.zone.empty()) command.add("zone", node.zone);
   if (!settings.archive.empty()) command.add("archive", settings.archive);
-  if (settings.images_from_memory) command.add("images-from-memory", true);
   if (settings.slow_storage) command.add("slow-pages-per-second", slow_pages_per_second);
   return command;
 }

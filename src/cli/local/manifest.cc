@@ -11,8 +11,8 @@ using cluster::NodeRecord;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, scale, port, memory_nodes, storage_nodes,
                                                 standbys, local_cache_bytes, remote_memory_bytes,
-                                                log_limit_bytes, slow_storage, images_from_memory, tls,
-                                                database_workers, etcd, archive)
+                                                log_limit_bytes, slow_storage, tls, database_workers, etcd,
+                                                archive)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest::Contents, format, cluster, settings, nodes, names_given,
                                    ports_given)
 

@@ -26,7 +26,6 @@ struct LocalSettings {
   uint64_t log_limit_bytes = 4 * GiB;
   std::string archive;  // None: the log is not archived.
   bool slow_storage = false;
-  bool images_from_memory = false;
   bool tls = false;
   size_t database_workers = 0;    // Zero: as suits the machine.
   std::vector<io::Address> etcd;  // None: it starts its own.

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/readings.h"
-#include "cluster/node/memory_images.h"
 #include "memory/node.h"
 
 namespace spillway::cluster {
@@ -24,24 +23,19 @@ class MemoryRole final : public Role {
 
 class StorageRole final : public Role {
  public:
-  StorageRole(std::unique_ptr<MemoryImages> images, std::unique_ptr<storage::Node> node)
-      : images_(std::move(images)), node_(std::move(node)) {}
+  explicit StorageRole(std::unique_ptr<storage::Node> node) : node_(std::move(node)) {}
 
   NodeStatus status() const override {
     return {.state = node_->is_admitted() ? NodeState::up : NodeState::catching_up,
             .held_bytes = Readings(*node_).level("store_file_bytes")};
   }
-  void report(MetricsVisitor& visitor) const override {
-    node_->report(visitor);
-    if (images_) images_->report(visitor);
-  }
+  void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
   void set_flusher_paused(bool paused) override {
     spdlog::warn("drill: the flusher {}", paused ? "is paused" : "goes on");
     node_->set_flusher_paused(paused);
   }
 
  private:
-  const std::unique_ptr<MemoryImages> images_;
   const std::unique_ptr<storage::Node> node_;
 };
 
@@ -55,12 +49,10 @@ Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, co
   return std::make_unique<MemoryRole>(std::move(node));
 }
 
-Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,
-                                                 storage::NodeOptions options, bool images_from_memory) {
-  auto images = images_from_memory ? std::make_unique<MemoryImages>(environment, settings) : nullptr;
-  options.images = images.get();
+Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment,
+                                                 const storage::NodeOptions& options) {
   ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, options));
-  return std::make_unique<StorageRole>(std::move(images), std::move(node));
+  return std::make_unique<StorageRole>(std::move(node));
 }
 
 }  // namespace spillway::cluster

@@ -9,7 +9,7 @@
 namespace spillway::cluster {
 
 Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, const NodeSettings& settings);
-Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,
-                                                 storage::NodeOptions options, bool images_from_memory);
+Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment,
+                                                 const storage::NodeOptions& options);
 
 }  // namespace spillway::cluster

@@ -57,8 +57,7 @@ Status ExtentScanner::collect_from_run(size_t index, Slot slot) {
   std::optional<Sectors>& block = blocks_[index];
   if (!block || !block->contains(offset, place->size)) {
     const size_t rest_of_block = layout_.block_bytes - place->offset % layout_.block_bytes;
-    const size_t ahead = std::min<size_t>(rest_of_block, run.content_bytes() - place->offset);
-    Sectors next(offset, reads_images_singly_ && place->is_image ? place->size : ahead);
+    Sectors next(offset, std::min<size_t>(rest_of_block, run.content_bytes() - place->offset));
     RETURN_IF_ERROR(file_.read(std::array{next.request()}));
     block = std::move(next);
   }

@@ -34,9 +34,6 @@ class ExtentScanner {
   // runs, and valid until the next call. Slots should rise. An error concerns only this page.
   Result<std::optional<Fragment>> merge(Slot slot);
 
-  // For a scan that skips most pages: it no longer reads on beyond an image.
-  void read_images_singly() { reads_images_singly_ = true; }
-
  private:
   Status collect_from_run(size_t run, Slot slot);
 
@@ -45,7 +42,6 @@ class ExtentScanner {
   const ExtentView& view_;
   const size_t first_run_;
   std::vector<std::optional<Sectors>> blocks_;  // What was last read from each run.
-  bool reads_images_singly_ = false;
   PageHistory history_;
   const std::unique_ptr<page::Page> scratch_ = std::make_unique<page::Page>();
   std::string merged_;

@@ -31,7 +31,6 @@ class RedoBuffer {
   // Before collecting every page: reading the stream in order is far cheaper than missing on each link.
   void prefetch_all() const;
   size_t chain_bytes(Slot slot) const { return chains_[slot].bytes; }
-  bool is_complete(Slot slot) const { return chains_[slot].kind != FragmentKind::redo; }
   bool has_image(Slot slot) const { return chains_[slot].kind == FragmentKind::image; }
 
   Lsn since() const { return since_; }

@@ -20,16 +20,6 @@ size_t runs_to_keep(const Extent& extent, const Layout& layout) {
   return storage::runs_to_keep(run_bytes, extent.memory_bytes(), extent.scattered_reads(), layout);
 }
 
-// Whether the merge would read an image of the page from the disk, to write it again.
-bool rewrites_image(const ExtentView& view, size_t kept_runs, Slot slot) {
-  const auto has_image = [slot](const auto& run) {
-    const Run::Place* place = run->find(slot);
-    return place != nullptr && place->is_image;
-  };
-  if (std::ranges::none_of(std::span(view.runs).subspan(kept_runs), has_image)) return false;
-  return std::ranges::none_of(view.buffers, [slot](const auto& buffer) { return buffer->is_complete(slot); });
-}
-
 }  // namespace
 
 Flusher::Flusher(io::Environment& environment, const StoreOptions& options, ExtentTable& table,
@@ -108,34 +98,12 @@ Status Flusher::flush(Extent& extent, const Extent::Frozen& frozen, size_t kept_
   return {};
 }
 
-// All at once and first of all, since a copy is of no use once its page has changed again. Returns
-// those that it found, in order.
-std::vector<WantedImage> Flusher::fetch_images(const Extent::Frozen& frozen, size_t kept_runs) {
-  std::vector<WantedImage> images;
-  for (Slot slot = 0; slot < options_.layout.extent_pages; ++slot) {
-    if (!rewrites_image(frozen.view, kept_runs, slot)) continue;
-    images.push_back({.page = frozen.view.first_page + slot, .version = frozen.versions[slot]});
-  }
-  images_rewritten_.add(images.size());
-  if (options_.images != nullptr) options_.images->fetch(images);
-  std::erase_if(images, [](const WantedImage& wanted) { return wanted.image.empty(); });
-  images_fetched_.add(images.size());
-  return images;
-}
-
 Result<std::shared_ptr<const Run>> Flusher::write_run(const Extent::Frozen& frozen, size_t kept_runs,
                                                       std::vector<Damage>& damage) {
   for (const auto& buffer : frozen.view.buffers) buffer->prefetch_all();
   ExtentScanner scanner(file_, options_.layout, frozen.view, kept_runs);
   RunWriter writer(file_, pacer_, environment_.random());
-  const std::vector<WantedImage> fetched = fetch_images(frozen, kept_runs);
-  if (!fetched.empty()) scanner.read_images_singly();
-  auto next_fetched = fetched.begin();
   for (Slot slot = 0; slot < options_.layout.extent_pages; ++slot) {
-    if (next_fetched != fetched.end() && next_fetched->page == frozen.view.first_page + slot) {
-      RETURN_IF_ERROR(writer.add(slot, {FragmentKind::image, (next_fetched++)->image}));
-      continue;
-    }
     const Result<std::optional<Fragment>> fragment = scanner.merge(slot);
     if (!fragment.ok()) {
       damage.push_back({slot, fragment.status()});  // Go on, to have it all repaired in one round.
@@ -151,10 +119,6 @@ void Flusher::report(MetricsVisitor& visitor) const {
   visitor.counter("store_flushes_total", "Runs written by the flusher.", flushes_.value());
   visitor.counter("store_folds_total", "Flushes that rewrote a whole extent as images.", folds_.value());
   visitor.counter("store_flush_failures_total", "Flushes that met a full disk or damage.", failures_.value());
-  visitor.counter("store_images_rewritten_total", "Stored images that a merge replaced.",
-                  images_rewritten_.value());
-  visitor.counter("store_images_fetched_total", "Of those, the ones that came from memory nodes.",
-                  images_fetched_.value());
   visitor.gauge("store_flush_pace_bytes_per_second", "The most that the flusher may write now.",
                 pacer_.rate());
 }

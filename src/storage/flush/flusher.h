@@ -35,7 +35,6 @@ class Flusher {
   std::vector<ExtentSurvey> survey() const;
   void start_flush(const std::shared_ptr<Extent>& extent, bool fold, io::TaskGroup& flushes);
   Status flush(Extent& extent, const Extent::Frozen& frozen, size_t kept_runs);
-  std::vector<WantedImage> fetch_images(const Extent::Frozen& frozen, size_t kept_runs);
   Result<std::shared_ptr<const Run>> write_run(const Extent::Frozen& frozen, size_t kept_runs,
                                                std::vector<Damage>& damage);
 
@@ -55,8 +54,6 @@ class Flusher {
   Counter flushes_;
   Counter folds_;
   Counter failures_;
-  Counter images_rewritten_;
-  Counter images_fetched_;
 };
 
 }  // namespace spillway::storage
