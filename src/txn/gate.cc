@@ -5,8 +5,8 @@
 namespace spillway::txn {
 namespace {
 
-// Either way a client hears within five seconds that storage is away.
-constexpr io::Duration patience = std::chrono::milliseconds(4500);
+// Either way a client hears within five seconds that storage is away, though a lease may hide that for one.
+constexpr io::Duration patience = std::chrono::milliseconds(3900);
 constexpr io::Duration patience_after_refusal = patience - log::Admission::patience;
 
 }  // namespace
