@@ -23,6 +23,7 @@ Frames::Frames(size_t count)
       ghosts_(std::max<size_t>(count / 8, 16)) {}
 
 Frame* Frames::take(Evict evict, size_t most_refusals) {
+  if (Frame* const spare = take_spare()) return spare;
   size_t refusals = 0;
   // It takes four laps for a protected page to cool from the highest heat and leave.
   for (size_t step = 0; step < 5 * count_ && refusals < most_refusals; ++step) {
@@ -37,6 +38,19 @@ Frame* Frames::take(Evict evict, size_t most_refusals) {
     ++refusals;
   }
   return nullptr;
+}
+
+void Frames::set_aside(Frame& frame) {
+  give_back(frame);
+  spare_.store(&frame);
+}
+
+Frame* Frames::take_spare() {
+  if (spare_.load(std::memory_order_relaxed) == nullptr) [[likely]]
+    return nullptr;
+  Frame* const frame = spare_.exchange(nullptr);
+  Standing free = Standing::free;
+  return frame != nullptr && frame->standing.compare_exchange_strong(free, Standing::taken) ? frame : nullptr;
 }
 
 Frame& Frames::advance_hand() {

@@ -60,6 +60,9 @@ class Frames {
   // Null once so many pages have refused to leave. Follow it with admit() or give_back().
   Frame* take(Evict evict, size_t most_refusals);
   void give_back(Frame& frame) { frame.standing.store(Standing::free, std::memory_order_release); }
+  // The same, and the next take() looks there first. The hand has just passed it, and a short search
+  // would not come round to it again.
+  void set_aside(Frame& frame);
 
   // Both under the latch of the frame's page.
   void admit(Frame& frame, Purpose purpose, bool is_second_miss);
@@ -80,6 +83,7 @@ class Frames {
     std::atomic<size_t> left = 0;
   };
 
+  Frame* take_spare();
   Frame& advance_hand();
   bool deserves_to_stay(Frame& frame, Standing standing, bool is_short_of_room);
   size_t ghost_index(PageId id) const { return (raw(id) * 0x9e3779b97f4a7c15 >> 32) * ghosts_.size() >> 32; }
@@ -95,6 +99,7 @@ class Frames {
   alignas(cache_line_bytes) std::atomic<size_t> hand_ = 0;
   alignas(cache_line_bytes) std::atomic<size_t> protected_count_ = 0;
   std::array<Stretch, 64> stretches_;
+  alignas(cache_line_bytes) std::atomic<Frame*> spare_ = nullptr;
 };
 
 }  // namespace spillway::pool

@@ -67,7 +67,7 @@ Status Loader::load(PageId id, const Need& need, Purpose purpose, io::Deadline d
     }
     // The copy found no frame. There is no point in asking again until there is one.
     ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(deadline));
-    frames_.give_back(*frame);
+    frames_.set_aside(*frame);
   }
 }
 
