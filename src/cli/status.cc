@@ -96,9 +96,9 @@ std::string format_table(const Survey& survey, bool in_colour) {
   add_row("NODE", "ROLE", "STATE      ", "ADDRESS", "PID", "UPTIME", "HOLDS");
   for (const Finding& node : survey.nodes) {
     const bool tells = node.status.state != NodeState::down && node.record.kind != NodeKind::etcd;
-    const io::Address& address = node.record.kind == NodeKind::database ? node.record.clients
-                                 : node.record.kind == NodeKind::etcd   ? node.record.monitor
-                                                                        : node.record.address;
+    const io::Address address = node.record.kind == NodeKind::database ? node.record.address_for_clients()
+                                : node.record.kind == NodeKind::etcd   ? node.record.monitor
+                                                                       : node.record.address;
     add_row(node.record.name, node.role(),
             paint(fmt::format("{:11}", to_string(node.status.state)), node.status.state, in_colour), address,
             node.status.pid != 0 ? std::to_string(node.status.pid) : "",

@@ -74,7 +74,8 @@ def test_a_cluster_is_built_by_hand(packages, tmp_path):
             return process
 
         # In the worst order: etcd comes last.
-        databases = [start(command("database", n, "--clients", host(n, 2))) for n in (5, 6)]
+        databases = [start(command("database", 5, "--clients", host(5, 2))),
+                     start(command("database", 6, "--clients", f"0.0.0.0:{ports.first + 3}"))]
         others = [start(command("memory", 4))]
         for number in 1, 2, 3:
             subprocess.run(command("storage", number, "--create", ",".join(map(host, (1, 2, 3)))), check=True)
@@ -83,6 +84,8 @@ def test_a_cluster_is_built_by_hand(packages, tmp_path):
                "--listen-client-urls", f"http://{host(99)}", "--advertise-client-urls", f"http://{host(99)}"])
 
         eventually(lambda: [node["state"] for node in status().get("nodes", [])] == 6 * ["up"] and status()["serving"])
+        assert host(6, 3) in [node.get("client_address") for node in status()["nodes"]]
+        assert host(6, 3) in run_spillway("status", "--config", config).stdout
         with psycopg.connect(status()["dsn"], password="sesame") as connection:
             connection.execute("CREATE TABLE t (id int); INSERT INTO t VALUES (7)")
         run_spillway("switchover", "--config", config)

@@ -8,8 +8,7 @@ std::string connection_string(const std::vector<NodeRecord>& databases) {
   std::vector<std::string> hosts;
   std::vector<uint16_t> ports;
   for (const NodeRecord& node : databases) {
-    // A node that takes clients on every interface is reachable where the other nodes reach it.
-    hosts.push_back(node.clients.is_wildcard() ? node.address.host : node.clients.host);
+    hosts.push_back(node.address_for_clients().host);
     ports.push_back(node.clients.port);
   }
   // Without the timeout, a frozen node would keep a client from ever trying the next.

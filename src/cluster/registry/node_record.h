@@ -30,6 +30,10 @@ struct NodeRecord {
   std::string zone;             // as is this.
 
   bool is_keeper() const { return kind == NodeKind::storage && keeps_log; }
+  // A node that takes clients on every interface is reachable where the other nodes reach it.
+  io::Address address_for_clients() const {
+    return clients.is_wildcard() ? io::Address{address.host, clients.port} : clients;
+  }
   bool operator==(const NodeRecord&) const = default;
 };
 
