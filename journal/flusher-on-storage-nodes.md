@@ -41,7 +41,7 @@ the idea than LegoBase's form: redo is still indexed on the storage nodes, so no
 **The rig was small and crowded.** One machine at a load of 30 to 60, with the cluster and pgbench on 5 cores that builds and tests also
 used. `--scale 16384 --slow-storage` (124 to 218 MiB of data at the end, a 4 MiB cache), 3 storage nodes, 4 memory nodes, no standby, 64 clients
 in a closed loop, fresh data and no warm-up for each run, in the order redo, memory, then memory, redo. The binary was that commit before a
-rebase. **It was not run on separate machines, nor on the standard rig.** Throughput differs by up to twice between like runs, and whole-node
+rebase. **It was not run on the standard rig.** Throughput differs by up to twice between like runs, and whole-node
 CPU by a fifth, so trust the bytes and the flusher's own thread. Each cell has both runs. CPU is in us and traffic in kB, for each
 transaction, summed over the nodes, and including the audit; disk is the file of pages, without the log.
 
@@ -79,3 +79,20 @@ The books balanced in all 16 runs. In two more with fetched images they also bal
 **Redo stays.** Throughput does not separate the two here: on `uniform` it favours one side in each table. The other side moves load from a local sequential read to the network and to the
 nodes that the primary waits for, and lets a memory node's copy become the stored truth. It could pay where storage disks are short
 of read bandwidth and the network is idle; we did not try that.
+
+### On separate machines
+
+[Set B](../docs/separate-machines.md), with 6 storage nodes and 14 memory nodes; every flush a fold, a log limit of 256 MiB, a fresh load for
+each side, 1,024 clients in a closed loop. Single runs of 18 s, after the leaves had split. Cores are those of the whole machines, whose
+tunnels use them too. The real policy was not run here.
+
+| Mix | Images from | Txn/s | p99, ms | Storage cores | Memory cores | Disk read, GB | Disk written | Flusher's network |
+|---|---|---|---|---|---|---|---|---|
+| `uniform` | redo | 89,200 | 19.2 | 2.8 | 2.0 | 25.5 | 25.5 | 0 |
+| `uniform` | memory | 76,700 | 46.4 | 6.3 | 5.8 | 0.8 | 15.8 | 22.8 |
+| `regulars` | redo | 96,800 | 21.6 | 3.1 | 2.1 | 35.9 | 35.8 | 0 |
+| `regulars` | memory | 92,900 | 32.1 | 9.1 | 7.7 | 0.6 | 28.8 | 42.1 |
+
+Here the two do separate. The flusher's fetches compete with the primary's: memory nodes changed between late and healthy over 200 times a run,
+against 2 to 4. Just after the load, while the leaves split, the fetching side's checkpoint fell behind, commits were refused and all clients gave up;
+a second run got through at 57,400 a second. Redo got through at 66,300, with a stall of 2.5 s. The books balanced on both sides.

@@ -34,8 +34,24 @@ Prefetching stays. It wins on `regulars` too, where most hints are for pages tha
 - The gain on `uniform` is larger than one round trip explains. The runs came just after the load, when every leaf is
   full and splitting was slow (it has been mended since), and the slower variant spends more of its run in that phase.
   Expect less in a steady state.
-- It was not run on separate machines. There a round trip is ten times longer and the bytes are the same, so the case for it
-  should only be stronger; that is reasoning, not measurement.
+
+## On separate machines
+
+[Set B](../docs/separate-machines.md), after the leaves had split. `62aca50`, and the same with the change of `d0f6f25`, ran as two database
+nodes on one machine and took turns by switchover, three times each, on the same data. Closed loop, 8 s (3 s with one client). The rates
+are as the yardstick prints them, so both sides are about a tenth too low.
+
+| | 1: as needed | 2: prefetch |
+|---|---|---|
+| `uniform`, 512 clients, a second | 49,500; 49,900; 45,600 | 60,200; 53,400; 60,100 |
+| its p50, ms | 9.9; 9.9; 10.5 | 7.9; 8.6; 7.9 |
+| its p99, ms | 14.1; 13.8; 15.7 | 11.2; 13.1; 11.1 |
+| `regulars`, 512 clients, a second | 67,700; 68,500; 58,300 | 75,200; 64,900; 72,300 |
+| its p99, ms | 14.8; 14.7; 15.7 | 11.0; 12.9; 12.4 |
+| One client, p50, ms | 4.7; 4.9; 4.8 | 3.9; 3.7; 3.7 |
+
+Prefetching saves one round trip, 1 ms idle and 2 ms under load, which is a fifth more on `uniform`. On `regulars` it shortens the tail,
+and the rates overlap. We had expected a larger gain than on one machine, and it is smaller: the client's and the log's round trips grew too.
 
 ## Wrong turns
 
