@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <cstring>
+#include <mutex>
 
 #include "base/check.h"
 #include "io/task.h"
@@ -23,6 +24,10 @@ constexpr Duration longest_sleep = std::chrono::hours(1);
 
 constinit thread_local Ring* current_ring = nullptr;
 
+// liburing maps and unmaps with system calls of its own, which ThreadSanitizer does not see. This shows
+// it that a ring which gets the address of an earlier one comes after it.
+constinit std::mutex mapping_rings;
+
 void check_entered(int result) {
   CHECK(result >= 0 || result == -ETIME || result == -EINTR || result == -EBUSY || result == -EAGAIN);
 }
@@ -30,6 +35,7 @@ void check_entered(int result) {
 }  // namespace
 
 Ring::Ring(int doorbell) : doorbell_(doorbell) {
+  const std::lock_guard guard(mapping_rings);
   // The kernel then finishes our requests when we ask for them, instead of interrupting the thread.
   io_uring_params parameters{};
   parameters.flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_COOP_TASKRUN |
@@ -48,6 +54,7 @@ Ring::Ring(int doorbell) : doorbell_(doorbell) {
 
 Ring::~Ring() {
   io_uring_submit(&ring_);
+  const std::lock_guard guard(mapping_rings);
   io_uring_queue_exit(&ring_);
   current_ring = nullptr;
 }
