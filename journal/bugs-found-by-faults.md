@@ -31,11 +31,18 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
    The random faults judge no waits and have few clients, so only the timed scenario showed it. The wait for a frame now ends
    with the lease, which took the longest wait for an error from 11.2 s to 5.4 s: the lease's 0.9 s plus the 4.5 s that a
    confirmation waits. That is now 3.9 s. There is no unit test; `storage-majority-killed` is the test.
+6. **Concurrent loads into an 8 MiB cache could hang for ever, with no fault at all.** One run never got past its load. A
+   loop of loads with a watchdog hung again: 1,600 fetches a second, and no page installed or evicted. A copy that finds no
+   frame makes its loader wait for one, give it back and fetch again; but the clock's hand has then just passed that frame,
+   and the copy's search gives up after 64 pinned pages. The loader now sets the frame aside where the next search looks
+   first. The cause is inferred from those counters: 2 of about 27 loads hung before, and none of 110 after. Why so many
+   frames were pinned is not known, and there is no unit test.
 
 ## Mistakes of the suite's own
 
 - It demanded that `spillway verify` pass at once, which rightly reported damage that the suite had done and that no read
-  had met (seeds 106, 205). Now verify may name only that disk, and must come clean when repeated.
+  had met (seeds 106, 205). Now verify may name only that disk, and the next must be clean. (The first replacement allowed 60 repeats;
+  a second reader found that too loose.)
 - The signal that ends a flusher's stall went to a process that another fault had started in the same millisecond, and
   killed it (seed 107).
 - In its first three runs no client ever saw a full log: the stalls were too short for the load. A count of the errors by
