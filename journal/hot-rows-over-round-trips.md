@@ -44,3 +44,6 @@ kept at a load of 22 to 31. The spread is wide, and the last figure shows no gai
 
 The second evaluation is 1.7% of the primary's CPU. What remains is in the nature of the workload: the lock is held
 for one round trip to the client, and with 512 clients most of a payment's time is spent queueing for it.
+
+Later, at `26fbcbe`, on the standard rig with seven of the 32 cores otherwise busy, one run of 10 s each: 154,000 a second
+prepared and 140,000 as text. PostgreSQL was not run beside it.

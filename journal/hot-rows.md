@@ -56,3 +56,9 @@ does while it holds.
   and p99 reaches hundreds of milliseconds. Serving first those who block others would help; it was not tried.
 - A commit wakes the log writer before it releases its locks, which can put a system call under the hot lock.
 - Increments that take no lock would remove the problem, but a `CHECK` or a `RETURNING` needs the value.
+
+## On the standard rig
+
+At `26fbcbe`, with seven of the 32 cores otherwise busy, one run each. `bench/main_job/run --workloads uniform fee-row`: 90,000
+payments a second that all update one fee row. `build/engine_bench --seconds 20`: 70,000 commits a second on one row (p99 under
+49 ms), 275,000 two-row transfers with 528,000 evictions a second, and 1,280,000 point reads.
