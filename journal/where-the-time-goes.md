@@ -61,3 +61,10 @@ still writing out the load. Why the disk gives less then than the 1,300 MB/s tha
 
 Not tried: leaving room in loaded leaves. An even amount would only move the wave into the measured time; an uneven one
 would spread it, at about 8% more pages.
+
+## Where it stands
+
+The README has the table. `uniform` peaks at 129,000 to 150,000 against a target of 120,000; `regulars` at 131,000 against
+200,000, a miss. `regulars` has less than a third of the misses and is hardly faster, so misses are no longer what limits
+the rate. At 80 to 90% of the flat-out rate the p99 is 6 ms in some runs and 17 to 54 ms in others, at the same median. We
+suspect the flushers, on the disk that all three logs share, but have not shown it.
