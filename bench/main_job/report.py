@@ -32,7 +32,7 @@ def plot(results, path):
                            color=f"C{list(LABELS).index(result['system'])}")
         panel.axhline(10, color="grey", linestyle=":")
         panel.set(title=mix, xlabel="thousand transactions a second", yscale="log", xlim=0)
-        panel.yaxis.set_major_formatter(matplotlib.ticker.FormatStrFormatter("%g"))
+        panel.set_yticks([1, 3, 10, 30, 100], labels=["1", "3", "10", "30", "100"])
     panels[0].set_ylabel("p99 of payments, ms")
     panels[0].legend()
     figure.savefig(path, dpi=100)
