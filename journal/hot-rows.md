@@ -62,3 +62,5 @@ does while it holds.
 At `26fbcbe`, with seven of the 32 cores otherwise busy, one run each. `bench/main_job/run --workloads uniform fee-row`: 90,000
 payments a second that all update one fee row. `build/engine_bench --seconds 20`: 70,000 commits a second on one row (p99 under
 49 ms), 275,000 two-row transfers with 528,000 evictions a second, and 1,280,000 point reads.
+A longer run of the transfers at `9d46140`, 80 s on the idle machine: 242,000 a second with 475,000 evictions a second, and a
+checkpoint lag that stayed between 457 and 533 MiB.
