@@ -76,6 +76,11 @@ sync rose and fell with it, which points at the other work. In a 2-minute run at
 1.5 and 10.5 ms, apart from one stall of 270 ms just after loading, and was under 5 ms in 7 of the 11. So the target is not shown to be met
 on a quiet machine either.
 
+Once more at `9d46140`, on an idle 32-core EPYC: both rates held, the lag stayed under 1.0 GiB after the load, a node took 1.26 cores
+and 722 MiB, and the p99 was **7.7 ms, still a miss**. In the first 100 s it was 2.5 to 4.1 ms in seven of ten intervals, with three
+unexplained spikes of 13 to 30 ms. In the last 70 s, with each node reading about 195 and writing about 95 MiB/s on the disk that all
+three share, it was 5 to 12 ms, and that of page reads was the same to within 1.2 ms. So the syncs seem to queue at the disk.
+
 Runs of 60 to 120 s:
 
 | Offered | Cores a node | Written by a node, log included | Checkpoint lag | Memory | Disk, with the log |
