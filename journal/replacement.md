@@ -74,7 +74,7 @@ The main job does not have that shape, and it was not built.
 
 With the policy out of the way, a hit still wrote one shared line: the latch, and for a root that is the same
 line for everyone. Inner pages now favour readers, who announce themselves in a line of their own thread
-(`src/pool/page_latch.h`). Optimistic reads with a version check would write nothing at all, but every reader
+(`src/pool/local/page_latch.h`). Optimistic reads with a version check would write nothing at all, but every reader
 of a page would then have to survive half-written bytes, and ThreadSanitizer could no longer check any of them.
 
 `engine_bench read --data 128mb --memory-nodes 0`, 12 workers, three alternating runs on a busy machine:

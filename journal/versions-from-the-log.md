@@ -23,7 +23,7 @@ Only the last was built; the others were rejected on paper.
 Redo already names the previous record of its page, and the primary already keeps the recent log in
 memory in order to send it. So edits also carry the bytes that they overwrote, and a snapshot is nothing
 but a log position. If a leaf's LSN is older than the snapshot, which is the usual case, the reader is
-done. Otherwise it follows the leaf's chain backwards and undoes edits by key (`src/btree/history.h`).
+done. Otherwise it follows the leaf's chain backwards and undoes edits by key (`src/btree/access/history.h`).
 A split's new page names its ancestor's last record, and a merged page names both.
 
 A commit does no work for versions, and there is no garbage to collect: the ring overwrites itself.

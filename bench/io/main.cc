@@ -2,7 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include "base/check.h"
-#include "io/channel_server.h"
+#include "io/channel/channel_server.h"
 #include "io/real/environment.h"
 
 namespace spillway::io {

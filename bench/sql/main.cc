@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "io/random.h"
 #include "io/real/environment.h"
-#include "io/run_task.h"
+#include "io/tasks/run_task.h"
 #include "sql/testing/test_engine.h"
 
 namespace spillway::sql {

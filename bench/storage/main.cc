@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "io/real/environment.h"
-#include "log/writer.h"
+#include "log/writer/writer.h"
 #include "storage/client/page_client.h"
 #include "storage/node_process.h"
 #include "storage/redo_load.h"

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "btree/node.h"
-#include "btree/separator.h"
+#include "btree/access/node.h"
+#include "btree/structure/separator.h"
 
 namespace spillway::btree {
 namespace {

@@ -6,8 +6,8 @@
 #include <span>
 
 #include "btree/forest.h"
-#include "btree/merger.h"
-#include "btree/splitter.h"
+#include "btree/structure/merger.h"
+#include "btree/structure/splitter.h"
 
 namespace spillway::btree {
 

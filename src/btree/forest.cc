@@ -1,7 +1,7 @@
 #include "btree/forest.h"
 
 #include "btree/batch_writer.h"
-#include "btree/lifecycle.h"
+#include "btree/structure/lifecycle.h"
 #include "btree/verifier.h"
 
 namespace spillway::btree {

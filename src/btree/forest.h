@@ -12,9 +12,9 @@
 #include <string>
 #include <vector>
 
-#include "btree/history.h"
-#include "btree/mutation.h"
-#include "btree/range_reader.h"
+#include "btree/access/history.h"
+#include "btree/access/mutation.h"
+#include "btree/access/range_reader.h"
 #include "io/environment.h"
 #include "log/tail.h"
 

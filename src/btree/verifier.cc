@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "btree/node.h"
+#include "btree/access/node.h"
 
 namespace spillway::btree {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "btree/forest.h"
-#include "btree/workshop.h"
+#include "btree/structure/workshop.h"
 
 namespace spillway::btree {
 

@@ -7,29 +7,23 @@
 #include <cstdint>
 
 #include "base/status.h"
-#include "io/clock.h"
 #include "io/credentials.h"
 #include "io/disk.h"
 #include "io/network.h"
-#include "io/task.h"
+#include "io/tasks/clock.h"
+#include "io/tasks/task.h"
+#include "io/tasks/worker_set.h"
 
 namespace spillway::io {
 
-class Worker;
-
-class Environment {
+class Environment : public WorkerSet {
  public:
-  virtual ~Environment() = default;
-
   virtual Network& network() = 0;
   virtual Disk& disk() = 0;
   virtual const Credentials& credentials() const = 0;
 
   // Unpredictable on a real machine, at the price of a system call. Hot paths seed an io::Random.
   virtual uint64_t random() = 0;
-
-  virtual size_t worker_count() const = 0;
-  virtual Worker& worker(size_t index) = 0;
 
   // Stops the node at once, as after a failed sync. A real process exits. A simulated machine
   // crashes, and the call returns so that the caller can unwind.

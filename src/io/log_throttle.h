@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "io/clock.h"
+#include "io/tasks/clock.h"
 
 namespace spillway::io {
 

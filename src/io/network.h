@@ -16,7 +16,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
-#include "io/clock.h"
+#include "io/tasks/clock.h"
 
 namespace spillway::io {
 

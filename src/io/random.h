@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <limits>
 
-#include "io/clock.h"
+#include "io/tasks/clock.h"
 
 namespace spillway::io {
 

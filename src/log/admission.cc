@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "base/units.h"
-#include "io/task.h"
+#include "io/tasks/task.h"
 
 namespace spillway::log {
 namespace {

@@ -18,7 +18,7 @@
 #include "base/latch.h"
 #include "base/metrics.h"
 #include "base/status.h"
-#include "io/clock.h"
+#include "io/tasks/clock.h"
 
 namespace spillway::log {
 

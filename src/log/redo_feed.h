@@ -14,8 +14,8 @@
 
 #include "base/ids.h"
 #include "base/status.h"
-#include "io/clock.h"
 #include "io/network.h"
+#include "io/tasks/clock.h"
 
 namespace spillway::log {
 

@@ -15,7 +15,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/units.h"
-#include "io/clock.h"
+#include "io/tasks/clock.h"
 #include "log/admission.h"
 #include "log/ring.h"
 #include "log/watermark.h"

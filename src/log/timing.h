@@ -4,7 +4,7 @@
 
 #include <chrono>
 
-#include "io/clock.h"
+#include "io/tasks/clock.h"
 
 namespace spillway::log {
 

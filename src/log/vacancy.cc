@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "io/signal.h"
+#include "io/tasks/signal.h"
 #include "log/wire.h"
 
 namespace spillway::log {

@@ -3,7 +3,7 @@
 #include <bit>
 #include <mutex>
 
-#include "io/task.h"
+#include "io/tasks/task.h"
 
 namespace spillway::log {
 

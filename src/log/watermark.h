@@ -10,8 +10,8 @@
 #include "base/latch.h"
 #include "base/metrics.h"
 #include "base/status.h"
-#include "io/clock.h"
-#include "io/wakeup.h"
+#include "io/tasks/clock.h"
+#include "io/tasks/wakeup.h"
 
 namespace spillway::log {
 

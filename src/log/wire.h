@@ -1,7 +1,7 @@
 // Carries the protocol's messages over channels.
 #pragma once
 
-#include "io/channel.h"
+#include "io/channel/channel.h"
 #include "log/protocol/encoding.h"
 #include "page/redo.h"
 

@@ -9,7 +9,7 @@
 
 #include <optional>
 
-#include "io/clock.h"
+#include "io/tasks/clock.h"
 
 namespace spillway::memory {
 

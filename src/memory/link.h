@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "base/metrics.h"
-#include "io/channel.h"
-#include "io/sync.h"
+#include "io/channel/channel.h"
+#include "io/tasks/sync.h"
 #include "memory/health_monitor.h"
 #include "memory/listener.h"
 #include "memory/member.h"

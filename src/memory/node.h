@@ -6,7 +6,7 @@
 
 #include "base/latch.h"
 #include "base/metrics.h"
-#include "io/channel_server.h"
+#include "io/channel/channel_server.h"
 #include "memory/service.h"
 
 namespace spillway::memory {

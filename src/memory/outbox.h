@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/latch.h"
-#include "io/clock.h"
-#include "io/wakeup.h"
+#include "io/tasks/clock.h"
+#include "io/tasks/wakeup.h"
 #include "memory/protocol.h"
 
 namespace spillway::memory {

@@ -13,7 +13,7 @@
 #include "base/codec.h"
 #include "base/ids.h"
 #include "base/units.h"
-#include "io/channel.h"
+#include "io/channel/channel.h"
 #include "page/page.h"
 
 namespace spillway::memory {

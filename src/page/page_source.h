@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 #include "base/status.h"
-#include "io/clock.h"
+#include "io/tasks/clock.h"
 #include "page/page.h"
 
 namespace spillway::page {

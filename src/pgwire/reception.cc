@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "pgwire/failures.h"
+#include "pgwire/wire/failures.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::pgwire {

@@ -7,9 +7,9 @@
 
 #include "base/metrics.h"
 #include "io/log_throttle.h"
-#include "pgwire/authenticator.h"
+#include "pgwire/login/authenticator.h"
+#include "pgwire/login/startup.h"
 #include "pgwire/sessions.h"
-#include "pgwire/startup.h"
 
 namespace spillway::pgwire {
 

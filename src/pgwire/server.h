@@ -11,7 +11,7 @@
 #include "base/metrics.h"
 #include "base/status.h"
 #include "io/environment.h"
-#include "pgwire/options.h"
+#include "pgwire/wire/options.h"
 
 namespace spillway::sql {
 class Engine;

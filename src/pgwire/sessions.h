@@ -7,7 +7,7 @@
 #include <mutex>
 #include <optional>
 
-#include "pgwire/connection.h"
+#include "pgwire/queries/connection.h"
 
 namespace spillway::pgwire {
 

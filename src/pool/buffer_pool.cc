@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "pool/loader.h"
-#include "pool/refill.h"
+#include "pool/misses/loader.h"
+#include "pool/misses/refill.h"
 
 namespace spillway::pool {
 namespace {

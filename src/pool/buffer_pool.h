@@ -14,9 +14,9 @@
 #include "base/units.h"
 #include "io/environment.h"
 #include "memory/member.h"
-#include "pool/frame_budget.h"
-#include "pool/guards.h"
-#include "pool/need.h"
+#include "pool/local/frame_budget.h"
+#include "pool/local/guards.h"
+#include "pool/misses/need.h"
 
 namespace spillway::log {
 class Tail;

@@ -1,12 +1,12 @@
 #include "storage/node.h"
 
-#include "io/channel_server.h"
-#include "io/run_task.h"
-#include "log/keeper.h"
+#include "io/channel/channel_server.h"
+#include "io/tasks/run_task.h"
+#include "log/keeper/keeper.h"
 #include "storage/backup/archiver.h"
 #include "storage/feed/relay.h"
 #include "storage/feed/remote_source.h"
-#include "storage/page_store.h"
+#include "storage/store/page_store.h"
 
 namespace spillway::storage {
 namespace {

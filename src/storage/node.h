@@ -14,8 +14,8 @@
 #include "base/units.h"
 #include "io/environment.h"
 #include "log/keeper/options.h"
-#include "storage/store_figures.h"
-#include "storage/store_options.h"
+#include "storage/common/store_options.h"
+#include "storage/store/store_figures.h"
 
 namespace spillway::storage {
 

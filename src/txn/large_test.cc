@@ -1,6 +1,6 @@
 #include "base/memory_budget.h"
+#include "txn/context/staging.h"
 #include "txn/testing/story.h"
-#include "txn/writes/staging.h"
 
 namespace spillway::txn {
 namespace {

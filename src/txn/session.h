@@ -6,7 +6,7 @@
 #include <functional>
 #include <vector>
 
-#include "txn/context.h"
+#include "txn/context/context.h"
 #include "txn/reads/reader.h"
 #include "txn/writes/committer.h"
 #include "txn/writes/writer.h"

@@ -8,7 +8,7 @@
 #include "cluster/monitor/survey.h"
 #include "cluster/registry/registry.h"
 #include "fuzz.h"
-#include "io/channel_server.h"
+#include "io/channel/channel_server.h"
 #include "io/sim/simulation.h"
 
 namespace spillway {

@@ -2,7 +2,7 @@
 #include <optional>
 
 #include "fuzz.h"
-#include "sql/types/codec.h"
+#include "sql/types/codecs/codec.h"
 #include "sql/types/compare.h"
 #include "sql/types/error.h"
 

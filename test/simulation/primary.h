@@ -7,7 +7,7 @@
 #include "history.h"
 #include "io/random.h"
 #include "io/sim/machine.h"
-#include "log/writer.h"
+#include "log/writer/writer.h"
 #include "storage/fleet/balancer.h"
 
 namespace spillway::simulation {

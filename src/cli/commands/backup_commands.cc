@@ -1,4 +1,4 @@
-#include "cli/backup.h"
+#include "cli/admin/backup.h"
 #include "cli/commands/commands.h"
 
 namespace spillway::cli {

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/target.h"
+#include "cli/admin/target.h"
 #include "storage/backup/backup.h"
 
 namespace spillway::cli {

@@ -2,10 +2,10 @@
 
 #include <array>
 
-#include "cli/allocator.h"
-#include "cli/backup.h"
+#include "cli/admin/backup.h"
 #include "cli/commands/commands.h"
-#include "cli/run_node.h"
+#include "cli/node/allocator.h"
+#include "cli/node/run_node.h"
 #include "cluster/node/database_role.h"
 #include "cluster/node/simple_roles.h"
 #include "io/real/environment.h"

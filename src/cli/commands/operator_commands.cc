@@ -1,7 +1,7 @@
+#include "cli/admin/operations.h"
+#include "cli/admin/status.h"
+#include "cli/admin/storage_operations.h"
 #include "cli/commands/commands.h"
-#include "cli/operations.h"
-#include "cli/status.h"
-#include "cli/storage_operations.h"
 
 namespace spillway::cli {
 namespace {

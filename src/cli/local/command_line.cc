@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "cli/run_node.h"
+#include "cli/node/run_node.h"
 
 namespace spillway::cli {
 namespace {

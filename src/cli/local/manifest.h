@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "cli/access.h"
+#include "cli/node/access.h"
 #include "cluster/registry/node_record.h"
 #include "io/disk.h"
 

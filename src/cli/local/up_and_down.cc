@@ -1,8 +1,8 @@
 #include "cli/local/up_and_down.h"
 
-#include "cli/directory_lock.h"
 #include "cli/local/create.h"
 #include "cli/local/launcher.h"
+#include "cli/node/directory_lock.h"
 #include "cluster/node/control.h"
 #include "io/real/environment.h"
 

@@ -10,8 +10,8 @@
 #include <string>
 
 #include "cluster/registry/registry.h"
-#include "io/clock.h"
 #include "io/random.h"
+#include "io/tasks/clock.h"
 
 namespace spillway::cluster {
 

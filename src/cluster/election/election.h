@@ -7,7 +7,7 @@
 
 #include "cluster/election/candidate.h"
 #include "cluster/registry/watcher.h"
-#include "io/wakeup.h"
+#include "io/tasks/wakeup.h"
 
 namespace spillway::cluster {
 

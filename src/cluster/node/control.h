@@ -7,7 +7,7 @@
 #include <string>
 
 #include "cluster/json.h"
-#include "io/channel.h"
+#include "io/channel/channel.h"
 
 namespace spillway::cluster {
 

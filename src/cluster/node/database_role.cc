@@ -7,8 +7,8 @@
 #include "cluster/election/election.h"
 #include "cluster/node/control.h"
 #include "cluster/node/primary.h"
-#include "io/channel_server.h"
-#include "io/sync.h"
+#include "io/channel/channel_server.h"
+#include "io/tasks/sync.h"
 #include "pgwire/server.h"
 
 namespace spillway::cluster {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "cluster/node/role.h"
-#include "pgwire/options.h"
+#include "pgwire/wire/options.h"
 
 namespace spillway::cluster {
 

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "io/environment.h"
-#include "io/run_task.h"
+#include "io/tasks/run_task.h"
 
 namespace spillway::io {
 

@@ -10,7 +10,7 @@
 #include "io/real/descriptor.h"
 #include "io/real/ring.h"
 #include "io/real/socket_address.h"
-#include "io/task.h"
+#include "io/tasks/task.h"
 
 namespace spillway::io {
 namespace {

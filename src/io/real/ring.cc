@@ -9,7 +9,7 @@
 #include <mutex>
 
 #include "base/check.h"
-#include "io/task.h"
+#include "io/tasks/task.h"
 
 namespace spillway::io {
 namespace {

@@ -8,8 +8,8 @@
 
 #include <cstdint>
 
-#include "io/clock.h"
-#include "io/wakeup.h"
+#include "io/tasks/clock.h"
+#include "io/tasks/wakeup.h"
 
 namespace spillway::io {
 

@@ -6,7 +6,7 @@
 #include <cstring>
 #include <thread>
 
-#include "io/wakeup.h"
+#include "io/tasks/wakeup.h"
 
 namespace spillway::io {
 namespace {

@@ -9,9 +9,9 @@
 
 namespace spillway::io {
 
-WorkerThread::WorkerThread(const Environment& environment, size_t index, const std::string& name)
+WorkerThread::WorkerThread(const WorkerSet& set, size_t index, const std::string& name)
     : doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      worker_(environment, index, [this] { ring_doorbell(); }),
+      worker_(set, index, [this] { ring_doorbell(); }),
       thread_([this] { run(); }) {
   CHECK(doorbell_.is_valid());
   pthread_setname_np(thread_.native_handle(), fmt::format("{:.11}-{}", name, index).c_str());

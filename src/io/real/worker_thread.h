@@ -6,13 +6,13 @@
 #include <thread>
 
 #include "io/real/descriptor.h"
-#include "io/worker.h"
+#include "io/tasks/worker.h"
 
 namespace spillway::io {
 
 class WorkerThread {
  public:
-  WorkerThread(const Environment& environment, size_t index, const std::string& name);
+  WorkerThread(const WorkerSet& set, size_t index, const std::string& name);
   ~WorkerThread() { stop(); }
 
   void stop();

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "io/network.h"
-#include "io/signal.h"
+#include "io/tasks/signal.h"
 
 namespace spillway::io {
 

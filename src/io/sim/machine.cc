@@ -1,6 +1,6 @@
 #include "io/sim/machine.h"
 
-#include "io/worker.h"
+#include "io/tasks/worker.h"
 
 namespace spillway::io {
 

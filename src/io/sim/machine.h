@@ -12,9 +12,9 @@
 #include <vector>
 
 #include "io/environment.h"
-#include "io/run_task.h"
 #include "io/sim/disk.h"
 #include "io/sim/network_card.h"
+#include "io/tasks/run_task.h"
 
 namespace spillway::io {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "io/task.h"
+#include "io/tasks/task.h"
 
 namespace spillway::io {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "io/worker.h"
+#include "io/tasks/worker.h"
 
 namespace spillway::io {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "io/virtual_clock.h"
+#include "io/tasks/virtual_clock.h"
 
 namespace spillway::io {
 

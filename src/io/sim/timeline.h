@@ -3,9 +3,9 @@
 
 #include <map>
 
-#include "io/clock.h"
 #include "io/random.h"
-#include "io/wakeup.h"
+#include "io/tasks/clock.h"
+#include "io/tasks/wakeup.h"
 
 namespace spillway::io {
 

@@ -10,7 +10,7 @@
 #include <optional>
 #include <string>
 
-#include "io/sync.h"
+#include "io/tasks/sync.h"
 #include "log/keeper/recent_log.h"
 #include "log/keeper/segments.h"
 

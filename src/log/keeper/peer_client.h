@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "io/channel.h"
+#include "io/channel/channel.h"
 #include "log/keeper/options.h"
 #include "log/protocol/messages.h"
 

@@ -8,7 +8,7 @@
 #include <functional>
 #include <optional>
 
-#include "io/signal.h"
+#include "io/tasks/signal.h"
 #include "log/keeper/control_file.h"
 #include "log/keeper/log_file.h"
 #include "log/keeper/options.h"

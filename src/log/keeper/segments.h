@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "io/environment.h"
-#include "io/sync.h"
+#include "io/tasks/sync.h"
 #include "log/keeper/sector.h"
 
 namespace spillway::log {

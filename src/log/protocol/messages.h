@@ -7,7 +7,7 @@
 #include <tuple>
 
 #include "base/ids.h"
-#include "io/clock.h"
+#include "io/tasks/clock.h"
 #include "log/protocol/epoch_history.h"
 #include "log/protocol/membership.h"
 

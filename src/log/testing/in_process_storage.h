@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "io/environment.h"
-#include "io/sync.h"
+#include "io/tasks/sync.h"
 #include "log/tail.h"
 #include "page/page_source.h"
 

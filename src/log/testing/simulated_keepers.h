@@ -13,8 +13,8 @@
 
 #include "base/testing/status_matchers.h"
 #include "io/sim/simulation.h"
-#include "log/keeper.h"
-#include "log/writer.h"
+#include "log/keeper/keeper.h"
+#include "log/writer/writer.h"
 
 namespace spillway::log {
 

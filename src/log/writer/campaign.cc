@@ -5,7 +5,7 @@
 #include <map>
 
 #include "io/random.h"
-#include "io/signal.h"
+#include "io/tasks/signal.h"
 #include "log/wire.h"
 
 namespace spillway::log {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "log/protocol/election.h"
-#include "log/writer.h"
+#include "log/writer/writer.h"
 
 namespace spillway::log {
 

@@ -7,9 +7,9 @@
 #include <memory>
 #include <string>
 
-#include "io/channel.h"
+#include "io/channel/channel.h"
 #include "log/protocol/commit_tracker.h"
-#include "log/writer.h"
+#include "log/writer/writer.h"
 
 namespace spillway::log {
 

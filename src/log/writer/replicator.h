@@ -7,8 +7,8 @@
 #include <memory>
 
 #include "base/latch.h"
-#include "io/signal.h"
-#include "io/sync.h"
+#include "io/tasks/signal.h"
+#include "io/tasks/sync.h"
 #include "log/writer/link.h"
 
 namespace spillway::log {

@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "io/channel_server.h"
+#include "io/channel/channel_server.h"
 #include "io/random.h"
 #include "memory/service.h"
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/testing/status_matchers.h"
-#include "sql/types/big_endian.h"
+#include "sql/types/codecs/big_endian.h"
 
 namespace spillway::pgwire {
 namespace {

@@ -7,7 +7,7 @@
 #include <cstdint>
 
 #include "base/latch.h"
-#include "io/sync.h"
+#include "io/tasks/sync.h"
 #include "sql/catalog/table.h"
 #include "sql/types/numeric.h"
 

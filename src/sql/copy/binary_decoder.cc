@@ -1,6 +1,6 @@
 #include "sql/copy/binary_decoder.h"
 
-#include "sql/types/big_endian.h"
+#include "sql/types/codecs/big_endian.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {

@@ -8,7 +8,7 @@
 #include "sql/copy/encoder.h"
 #include "sql/planner/row_inserter.h"
 #include "sql/planner/select.h"
-#include "sql/types/codec.h"
+#include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
 namespace {

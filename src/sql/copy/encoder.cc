@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/types/big_endian.h"
+#include "sql/types/codecs/big_endian.h"
 
 namespace spillway::sql {
 namespace {

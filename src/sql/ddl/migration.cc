@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/operators/sorter.h"
 #include "sql/executor/session_state.h"
-#include "sql/executor/sorter.h"
 #include "sql/planner/table_rules.h"
 #include "sql/rows/index_format.h"
 

@@ -1,7 +1,7 @@
 #include "sql/executor/execution.h"
 
 #include "base/units.h"
-#include "io/task.h"
+#include "io/tasks/task.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"

@@ -2,7 +2,7 @@
 
 #include <openssl/rand.h>
 
-#include "io/clock.h"
+#include "io/tasks/clock.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
 

@@ -2,7 +2,7 @@
 
 #include <chrono>
 
-#include "io/task.h"
+#include "io/tasks/task.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/execution.h"
 #include "sql/expression/expression.h"

@@ -5,7 +5,7 @@
 #include "sql/expression/arrays.h"
 #include "sql/expression/strict.h"
 #include "sql/expression/tree.h"
-#include "sql/types/codec.h"
+#include "sql/types/codecs/codec.h"
 #include "sql/types/datetime.h"
 #include "sql/types/error.h"
 #include "sql/types/modifier.h"

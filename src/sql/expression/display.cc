@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "sql/expression/tree.h"
-#include "sql/types/codec.h"
+#include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
 namespace {

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "sql/executor/scan.h"
+#include "sql/executor/operators/scan.h"
 #include "sql/planner/planner.h"
 
 namespace spillway::sql {

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/executor/aggregation.h"
+#include "sql/executor/operators/aggregation.h"
 #include "sql/planner/names.h"
 #include "sql/planner/planner.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/streaming.h"
+#include "sql/executor/operators/streaming.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/joins.h"
 

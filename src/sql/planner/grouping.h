@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "sql/executor/aggregation.h"
+#include "sql/executor/operators/aggregation.h"
 #include "sql/planner/from_clause.h"
 
 namespace spillway::sql {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "sql/executor/insert.h"
+#include "sql/executor/writes/insert.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/modify.h"
 #include "sql/planner/select.h"

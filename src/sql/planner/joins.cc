@@ -4,10 +4,10 @@
 #include <tuple>
 #include <utility>
 
-#include "sql/executor/join.h"
-#include "sql/executor/lookahead.h"
-#include "sql/executor/sources.h"
-#include "sql/executor/streaming.h"
+#include "sql/executor/operators/join.h"
+#include "sql/executor/operators/lookahead.h"
+#include "sql/executor/operators/sources.h"
+#include "sql/executor/operators/streaming.h"
 
 namespace spillway::sql {
 namespace {

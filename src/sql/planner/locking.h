@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "sql/executor/row_lock.h"
+#include "sql/executor/operators/row_lock.h"
 #include "sql/planner/from_clause.h"
 
 namespace spillway::sql {

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "sql/executor/modify.h"
+#include "sql/executor/writes/modify.h"
 #include "sql/planner/clause.h"
 
 namespace spillway::sql {

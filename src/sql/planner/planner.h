@@ -9,7 +9,7 @@
 
 #include "sql/executor/execution.h"
 #include "sql/executor/plan.h"
-#include "sql/expression/binder.h"
+#include "sql/expression/binding/binder.h"
 
 namespace spillway::sql {
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "sql/executor/table_writer.h"
+#include "sql/executor/writes/table_writer.h"
 #include "sql/planner/planner.h"
 
 namespace spillway::sql {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/sources.h"
+#include "sql/executor/operators/sources.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
 

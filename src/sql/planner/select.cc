@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/executor/operators/sort.h"
 #include "sql/executor/query.h"
-#include "sql/executor/sort.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
 #include "sql/planner/grouping.h"

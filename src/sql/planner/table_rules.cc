@@ -3,7 +3,7 @@
 #include "sql/executor/sequences.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
-#include "sql/types/codec.h"
+#include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
 namespace {

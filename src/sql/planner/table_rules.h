@@ -1,7 +1,7 @@
 // A table's defaults and checks, bound for one statement. The catalog holds them as SQL text.
 #pragma once
 
-#include "sql/executor/table_writer.h"
+#include "sql/executor/writes/table_writer.h"
 #include "sql/planner/planner.h"
 
 namespace spillway::sql {

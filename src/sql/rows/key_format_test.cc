@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sql/types/codec.h"
+#include "sql/types/codecs/codec.h"
 #include "sql/types/compare.h"
 
 namespace spillway::sql {

@@ -11,7 +11,7 @@
 #include <string>
 #include <string_view>
 
-#include "sql/expression/binder.h"
+#include "sql/expression/binding/binder.h"
 #include "sql/parser/normalizer.h"
 #include "sql/session/statement.h"
 

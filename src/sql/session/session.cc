@@ -5,7 +5,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/run.h"
 #include "sql/executor/session_state.h"
-#include "sql/types/codec.h"
+#include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
 namespace {

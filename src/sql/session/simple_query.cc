@@ -3,7 +3,7 @@
 #include "sql/executor/session_state.h"
 #include "sql/parser/lexer.h"
 #include "sql/session/plan_cache.h"
-#include "sql/types/codec.h"
+#include "sql/types/codecs/codec.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {

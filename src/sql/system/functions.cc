@@ -7,7 +7,7 @@
 #include "sql/system/object_names.h"
 #include "sql/system/relations.h"
 #include "sql/types/array.h"
-#include "sql/types/codec.h"
+#include "sql/types/codecs/codec.h"
 
 namespace spillway::sql::system {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "io/sim/simulation.h"
-#include "sql/types/codec.h"
+#include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
 

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "io/task.h"
+#include "io/tasks/task.h"
 #include "sql/session/session.h"
 #include "sql/settings/settings.h"
 #include "sql/testing/silent_client.h"

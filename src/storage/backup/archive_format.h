@@ -8,8 +8,8 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
-#include "io/clock.h"
 #include "io/disk.h"
+#include "io/tasks/clock.h"
 
 namespace spillway::storage {
 

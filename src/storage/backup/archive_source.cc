@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "io/task.h"
+#include "io/tasks/task.h"
 
 namespace spillway::storage {
 

@@ -5,9 +5,9 @@
 //       it is in the last file of every node.
 #pragma once
 
-#include "io/sync.h"
+#include "io/tasks/sync.h"
 #include "storage/backup/archive_format.h"
-#include "storage/feed/redo_source.h"
+#include "storage/common/redo_source.h"
 
 namespace spillway::storage {
 

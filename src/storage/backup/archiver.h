@@ -10,7 +10,7 @@
 #include "io/environment.h"
 #include "log/redo_feed.h"
 #include "storage/backup/archive_format.h"
-#include "storage/store_options.h"
+#include "storage/common/store_options.h"
 
 namespace spillway::storage {
 

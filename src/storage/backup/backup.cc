@@ -5,7 +5,7 @@
 #include "storage/backup/archive_source.h"
 #include "storage/backup/log_end.h"
 #include "storage/feed/remote_source.h"
-#include "storage/page_store.h"
+#include "storage/store/page_store.h"
 
 namespace spillway::storage {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "io/environment.h"
-#include "storage/files/layout.h"
+#include "storage/placement/layout.h"
 
 namespace spillway::storage {
 

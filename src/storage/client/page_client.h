@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "base/metrics.h"
-#include "io/sync.h"
+#include "io/tasks/sync.h"
 #include "page/page_source.h"
 #include "storage/client/replica.h"
 #include "storage/placement/placement.h"

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <tuple>
 
-#include "io/channel.h"
+#include "io/channel/channel.h"
 
 namespace spillway::storage {
 

@@ -10,9 +10,9 @@
 #include <unordered_map>
 #include <vector>
 
-#include "io/signal.h"
+#include "io/tasks/signal.h"
+#include "storage/common/redo_source.h"
 #include "storage/extents/extent.h"
-#include "storage/feed/redo_source.h"
 #include "storage/files/manifest.h"
 
 namespace spillway::storage {

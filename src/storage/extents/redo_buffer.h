@@ -8,9 +8,9 @@
 #include <memory>
 #include <vector>
 
-#include "io/clock.h"
+#include "io/tasks/clock.h"
 #include "storage/extents/page_history.h"
-#include "storage/files/layout.h"
+#include "storage/placement/layout.h"
 
 namespace spillway::storage {
 

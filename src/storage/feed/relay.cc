@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "io/run_task.h"
+#include "io/tasks/run_task.h"
 
 namespace spillway::storage {
 namespace {

@@ -4,9 +4,9 @@
 // It belongs to the store's worker. Stop the server and the store before destroying it.
 #pragma once
 
-#include "io/channel_server.h"
+#include "io/channel/channel_server.h"
 #include "log/redo_feed.h"
-#include "storage/feed/redo_source.h"
+#include "storage/common/redo_source.h"
 #include "storage/feed/reporter.h"
 #include "storage/fleet/fleet_tracker.h"
 

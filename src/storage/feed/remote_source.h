@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "storage/feed/redo_source.h"
+#include "storage/common/redo_source.h"
 #include "storage/feed/reporter.h"
 
 namespace spillway::storage {

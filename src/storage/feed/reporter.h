@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
+#include "storage/common/store_options.h"
 #include "storage/fleet/fleet_protocol.h"
-#include "storage/store_options.h"
 
 namespace spillway::storage {
 

@@ -15,7 +15,7 @@
 #include "base/latch.h"
 #include "base/metrics.h"
 #include "io/environment.h"
-#include "io/sync.h"
+#include "io/tasks/sync.h"
 
 namespace spillway::storage {
 

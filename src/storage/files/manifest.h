@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "io/environment.h"
-#include "storage/files/layout.h"
+#include "storage/common/store_options.h"
 #include "storage/files/run.h"
-#include "storage/store_options.h"
+#include "storage/placement/layout.h"
 
 namespace spillway::storage {
 

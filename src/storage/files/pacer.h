@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "base/latch.h"
-#include "io/task.h"
+#include "io/tasks/task.h"
 
 namespace spillway::storage {
 

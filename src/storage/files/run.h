@@ -11,7 +11,7 @@
 
 #include "storage/files/block_file.h"
 #include "storage/files/fragment.h"
-#include "storage/files/layout.h"
+#include "storage/placement/layout.h"
 
 namespace spillway::storage {
 

@@ -9,7 +9,7 @@
 #include <map>
 #include <set>
 
-#include "log/writer.h"
+#include "log/writer/writer.h"
 #include "storage/client/page_client.h"
 #include "storage/fleet/planner.h"
 #include "storage/fleet/roll.h"

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/channel.h"
+#include "io/channel/channel.h"
 #include "log/protocol/encoding.h"
 #include "storage/placement/store_report.h"
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "io/signal.h"
+#include "io/tasks/signal.h"
 #include "storage/fleet/fleet_protocol.h"
 
 namespace spillway::storage {

@@ -8,9 +8,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "storage/common/redo_source.h"
+#include "storage/common/store_options.h"
 #include "storage/extents/extent_table.h"
-#include "storage/feed/redo_source.h"
-#include "storage/store_options.h"
 
 namespace spillway::storage {
 

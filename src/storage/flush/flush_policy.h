@@ -10,8 +10,8 @@
 #include <span>
 #include <vector>
 
-#include "io/clock.h"
-#include "storage/store_options.h"
+#include "io/tasks/clock.h"
+#include "storage/common/store_options.h"
 
 namespace spillway::storage {
 

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "storage/files/layout.h"
+#include "storage/placement/layout.h"
 
 namespace spillway::storage {
 

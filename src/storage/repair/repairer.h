@@ -5,11 +5,11 @@
 //       recent. So copy and redo overlap, and never leave a gap.
 #pragma once
 
+#include "storage/common/redo_source.h"
+#include "storage/common/store_options.h"
 #include "storage/extents/page_reader.h"
-#include "storage/feed/redo_source.h"
 #include "storage/files/pacer.h"
 #include "storage/repair/peers.h"
-#include "storage/store_options.h"
 
 namespace spillway::storage {
 

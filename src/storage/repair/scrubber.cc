@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "io/random.h"
-#include "io/task.h"
+#include "io/tasks/task.h"
 
 namespace spillway::storage {
 namespace {

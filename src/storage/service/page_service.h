@@ -5,12 +5,12 @@
 //   V3. A malformed request ends its connection, and nothing else.
 #pragma once
 
+#include "storage/common/redo_source.h"
+#include "storage/common/store_options.h"
 #include "storage/extents/page_reader.h"
-#include "storage/feed/redo_source.h"
 #include "storage/files/pacer.h"
 #include "storage/service/protocol.h"
 #include "storage/service/slow_storage.h"
-#include "storage/store_options.h"
 
 namespace spillway::storage {
 

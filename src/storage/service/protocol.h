@@ -6,8 +6,8 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
-#include "io/channel.h"
-#include "storage/files/layout.h"
+#include "io/channel/channel.h"
+#include "storage/placement/layout.h"
 
 namespace spillway::storage {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "io/task.h"
+#include "io/tasks/task.h"
 
 namespace spillway::storage {
 

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "log/writer.h"
+#include "log/writer/writer.h"
 #include "storage/node.h"
 
 namespace spillway::storage {

@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "io/signal.h"
+#include "io/tasks/signal.h"
 #include "log/redo_feed.h"
 #include "page/redo.h"
 

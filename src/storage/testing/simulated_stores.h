@@ -9,7 +9,7 @@
 #include "io/sim/simulation.h"
 #include "storage/client/page_client.h"
 #include "storage/feed/relay.h"
-#include "storage/page_store.h"
+#include "storage/store/page_store.h"
 #include "storage/testing/memory_feed.h"
 #include "storage/testing/page_model.h"
 

@@ -6,7 +6,7 @@
 #include "pool/buffer_pool.h"
 #include "spillway/database.h"
 #include "txn/api/backend.h"
-#include "txn/engine.h"
+#include "txn/engine/engine.h"
 
 namespace spillway::txn {
 

@@ -1,7 +1,7 @@
 // Opens a Database on real storage nodes.
 #include <bit>
 
-#include "log/writer.h"
+#include "log/writer/writer.h"
 #include "storage/fleet/balancer.h"
 #include "txn/api/database_parts.h"
 

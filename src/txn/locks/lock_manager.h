@@ -7,10 +7,10 @@
 
 #include "base/memory_budget.h"
 #include "base/metrics.h"
+#include "txn/common/slot_pool.h"
 #include "txn/locks/lock_waits.h"
 #include "txn/locks/row_locks.h"
 #include "txn/locks/tree_locks.h"
-#include "txn/slot_pool.h"
 
 namespace spillway::txn {
 

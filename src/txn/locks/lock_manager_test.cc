@@ -10,7 +10,7 @@
 #include "io/random.h"
 #include "io/real/environment.h"
 #include "io/sim/simulation.h"
-#include "txn/limits.h"
+#include "txn/common/limits.h"
 
 namespace spillway::txn {
 namespace {

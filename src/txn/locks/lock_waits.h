@@ -10,7 +10,7 @@
 #include "base/latch.h"
 #include "base/metrics.h"
 #include "base/status.h"
-#include "txn/interrupt.h"
+#include "txn/common/interrupt.h"
 #include "txn/locks/locker.h"
 
 namespace spillway::txn {

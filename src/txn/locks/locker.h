@@ -11,8 +11,8 @@
 
 #include "base/latch.h"
 #include "base/memory_budget.h"
-#include "io/task.h"
-#include "io/wakeup.h"
+#include "io/tasks/task.h"
+#include "io/tasks/wakeup.h"
 
 namespace spillway::txn {
 

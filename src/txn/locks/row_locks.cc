@@ -7,7 +7,7 @@
 #include <memory>
 #include <mutex>
 
-#include "io/task.h"
+#include "io/tasks/task.h"
 
 namespace spillway::txn {
 namespace {

@@ -16,9 +16,9 @@
 #include "base/ids.h"
 #include "base/latch.h"
 #include "base/lazy_memory.h"
-#include "io/intrusive_list.h"
+#include "io/tasks/intrusive_list.h"
 #include "spillway/transaction.h"
-#include "txn/interrupt.h"
+#include "txn/common/interrupt.h"
 #include "txn/locks/lock_waits.h"
 #include "txn/locks/locker.h"
 

@@ -13,10 +13,10 @@
 
 #include "base/latch.h"
 #include "spillway/transaction.h"
-#include "txn/interrupt.h"
+#include "txn/common/interrupt.h"
+#include "txn/common/slot_pool.h"
 #include "txn/locks/lock_waits.h"
 #include "txn/locks/locker.h"
-#include "txn/slot_pool.h"
 
 namespace spillway::txn {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "btree/range_reader.h"
-#include "txn/arena.h"
+#include "btree/access/range_reader.h"
+#include "txn/common/arena.h"
 #include "txn/reads/stack.h"
 
 namespace spillway::txn {

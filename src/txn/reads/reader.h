@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "txn/context.h"
+#include "txn/context/context.h"
 #include "txn/reads/stack.h"
 
 namespace spillway::txn {

@@ -7,9 +7,9 @@
 #include <string>
 
 #include "btree/forest.h"
-#include "txn/stored_format.h"
+#include "txn/common/stored_format.h"
+#include "txn/context/draft.h"
 #include "txn/trees/catalog.h"
-#include "txn/writes/draft.h"
 
 namespace spillway::txn {
 

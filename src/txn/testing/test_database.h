@@ -6,7 +6,7 @@
 #include "base/units.h"
 #include "log/testing/in_process_storage.h"
 #include "spillway/database.h"
-#include "txn/limits.h"
+#include "txn/common/limits.h"
 
 namespace spillway::txn {
 

@@ -1,7 +1,7 @@
 #include "txn/trees/bulk_writer.h"
 
-#include "txn/arena.h"
-#include "txn/stored_format.h"
+#include "txn/common/arena.h"
+#include "txn/common/stored_format.h"
 
 namespace spillway::txn {
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "txn/interrupt.h"
+#include "txn/common/interrupt.h"
 #include "txn/trees/tree_store.h"
 
 namespace spillway::txn {

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "btree/forest.h"
-#include "io/sync.h"
-#include "txn/reads/snapshots.h"
-#include "txn/reads/spilled_history.h"
+#include "io/tasks/sync.h"
+#include "txn/history/snapshots.h"
+#include "txn/history/spilled_history.h"
 
 namespace spillway::txn {
 

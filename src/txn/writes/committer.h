@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "txn/context.h"
+#include "txn/context/context.h"
 
 namespace spillway::txn {
 

@@ -13,7 +13,7 @@
 
 #include <string>
 
-#include "txn/context.h"
+#include "txn/context/context.h"
 #include "txn/reads/reader.h"
 
 namespace spillway::txn {

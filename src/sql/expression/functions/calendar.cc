@@ -1,5 +1,5 @@
 // Taking moments apart: date_trunc, EXTRACT and date_part.
-#include "sql/expression/routine.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
 #include "sql/types/datetime.h"
 #include "sql/types/error.h"

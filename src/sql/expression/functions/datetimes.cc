@@ -1,7 +1,7 @@
 // Arithmetic on dates, timestamps and intervals.
 #include <cmath>
 
-#include "sql/expression/routine.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
 #include "sql/types/datetime.h"
 #include "sql/types/error.h"

@@ -1,7 +1,7 @@
 #include <cmath>
 #include <functional>
 
-#include "sql/expression/routine.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
 #include "sql/types/error.h"
 #include "sql/types/modifier.h"

@@ -1,6 +1,6 @@
 #include <absl/strings/ascii.h>
 
-#include "sql/expression/routine.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
 #include "sql/types/error.h"
 #include "sql/types/utf8.h"

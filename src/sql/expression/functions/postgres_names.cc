@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "sql/expression/routine.h"
+#include "sql/expression/binding/routine.h"
 
 namespace spillway::sql {
 namespace {

@@ -1,7 +1,7 @@
 // Functions that ask the session: the time, randomness, settings, and what drivers want to know.
-#include "sql/expression/routine.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
-#include "sql/types/byte_string.h"
+#include "sql/types/codecs/byte_string.h"
 
 namespace spillway::sql {
 namespace {

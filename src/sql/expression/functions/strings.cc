@@ -1,9 +1,9 @@
 #include <absl/strings/ascii.h>
 #include <openssl/evp.h>
 
-#include "sql/expression/routine.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
-#include "sql/types/byte_string.h"
+#include "sql/types/codecs/byte_string.h"
 #include "sql/types/error.h"
 #include "sql/types/utf8.h"
 

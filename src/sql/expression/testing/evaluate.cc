@@ -1,7 +1,7 @@
 #include "sql/expression/testing/evaluate.h"
 
 #include "sql/expression/tree.h"
-#include "sql/types/codec.h"
+#include "sql/types/codecs/codec.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {

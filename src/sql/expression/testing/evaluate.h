@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "sql/expression/binder.h"
+#include "sql/expression/binding/binder.h"
 #include "sql/types/time_zone.h"
 
 namespace spillway::sql {

@@ -1,0 +1,110 @@
+#include "btree/access/navigator.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "btree/access/node.h"
+#include "io/tasks/task.h"
+
+namespace spillway::btree {
+namespace {
+
+bool leads_to(const page::Page& page, uint8_t level, const Destination& destination) {
+  if (!is_node(page, destination.root, level)) return false;
+  const page::KeySpan fences = page.fences();
+  return destination.just_before_key ? fences.contains_keys_before(destination.key)
+                                     : fences.contains(destination.key);
+}
+
+using PageList = absl::InlinedVector<PageId, 8>;
+
+PageList siblings_to_read_ahead(const page::Page& parent, size_t index, bool backward,
+                                const ReadAhead& ahead) {
+  PageList siblings;
+  for (size_t distance = ahead.skipped + 1; siblings.size() < ahead.wanted; ++distance) {
+    if (backward) {
+      if (distance > index || parent.key(index - distance + 1) <= ahead.keys.lower) break;
+      siblings.push_back(child_at(parent, index - distance));
+    } else {
+      if (index + distance >= parent.size() || !ahead.keys.is_below_upper(parent.key(index + distance)))
+        break;
+      siblings.push_back(child_at(parent, index + distance));
+    }
+  }
+  return siblings;
+}
+
+}  // namespace
+
+Status before_retry(io::Deadline deadline) {
+  io::yield();
+  if (io::is_cancelled()) return error(Code::cancelled, "cancelled while working on a tree");
+  return io::now() < deadline ? Status() : error(Code::timed_out, "timed out while working on a tree");
+}
+
+Result<pool::SharedPage> Navigator::latch(PageId id, const pool::Need& need, io::Deadline deadline) {
+  if (pool::SharedPage page = pool_.try_shared(id, need)) return page;
+  ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.pin(id, need, deadline));
+  return pinned.shared();
+}
+
+PageId Navigator::leave_for_child(pool::SharedPage inner, const Destination& destination) {
+  const bool backward = destination.just_before_key;
+  const size_t index =
+      backward ? child_index_before(*inner, destination.key) : child_index(*inner, destination.key);
+  const PageId child = child_at(*inner, index);
+  if (destination.read_ahead != nullptr && inner->level() == 1) {
+    const PageList siblings = siblings_to_read_ahead(*inner, index, backward, *destination.read_ahead);
+    inner.release();
+    pool_.prefetch(siblings);
+    destination.read_ahead->started = siblings.size();
+  }
+  return child;
+}
+
+// Returns an empty guard if it met a stale pointer.
+Result<pool::SharedPage> Navigator::descend(const Destination& destination, io::Deadline deadline) {
+  const pool::Need whole = pool::Need::whole();
+  ASSIGN_OR_RETURN(pool::SharedPage page, latch(page_of(destination.root), whole, deadline));
+  uint8_t level = page->level();
+  if (!leads_to(*page, level, destination) || (level > 0 && page->size() == 0)) {
+    return error(Code::corrupt, "page {} is not the root of a tree", destination.root);
+  }
+  if (level < destination.level) return error(Code::not_found, "tree {} is not that tall", destination.root);
+  while (level > destination.level) {
+    const PageId child = leave_for_child(std::move(page), destination);
+    --level;
+    ASSIGN_OR_RETURN(page, latch(child, level == 0 ? destination.need : whole, deadline));
+    if (!leads_to(*page, level, destination)) return pool::SharedPage();
+  }
+  return page;
+}
+
+Result<pool::SharedPage> Navigator::find(const Destination& destination, io::Deadline deadline) {
+  if (destination.hint != no_hint) {
+    pool::SharedPage page = pool_.try_shared(destination.hint, destination.need);
+    if (page && leads_to(*page, destination.level, destination)) return page;
+  }
+  while (true) {
+    ASSIGN_OR_RETURN(pool::SharedPage page, descend(destination, deadline));
+    if (page) return page;
+    RETURN_IF_ERROR(before_retry(deadline));
+  }
+}
+
+Result<PageId> Navigator::find_id(const Destination& destination, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const pool::SharedPage page, find(destination, deadline));
+  return page->id();
+}
+
+void Navigator::prefetch(const Destination& destination) {
+  PageId id = page_of(destination.root);
+  while (pool::SharedPage page = pool_.try_shared(id)) {
+    const uint8_t level = page->level();
+    if (level == 0 || page->size() == 0 || !leads_to(*page, level, destination)) return;
+    id = leave_for_child(std::move(page), destination);
+    if (level == 1) return pool_.prefetch(id, destination.need);
+  }
+  pool_.prefetch(id, pool::Need::whole());
+}
+
+}  // namespace spillway::btree

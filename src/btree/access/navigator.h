@@ -1,0 +1,51 @@
+// Navigator finds the node in charge of a key. It holds one latch at a time, and begins again at
+// the root when a split or a merge has got in between (N2). Any task may call it.
+#pragma once
+
+#include "btree/access/mutation.h"
+#include "pool/buffer_pool.h"
+
+namespace spillway::btree {
+
+// The leaves that a scan will want after the one that it is looking for.
+struct ReadAhead {
+  page::KeySpan keys;
+  size_t skipped = 0;  // So many were asked for earlier.
+  size_t wanted = 0;
+  size_t started = 0;  // Set by find(). Fewer than wanted at the edge of a parent.
+};
+
+struct Destination {
+  RootId root{};
+  Bytes key;
+  bool just_before_key = false;
+  uint8_t level = 0;
+  pool::Need need = pool::Need::whole();
+  PageId hint = no_hint;
+  ReadAhead* read_ahead = nullptr;
+};
+
+class Navigator {
+ public:
+  explicit Navigator(pool::BufferPool& pool) : pool_(pool) {}
+
+  // Fails as not_found if the tree is not that tall.
+  Result<pool::SharedPage> find(const Destination& destination, io::Deadline deadline);
+  Result<PageId> find_id(const Destination& destination, io::Deadline deadline);
+
+  // Starts to fetch the first page on the way that is not resident. Never suspends.
+  void prefetch(const Destination& destination);
+
+  Result<pool::SharedPage> latch(PageId id, const pool::Need& need, io::Deadline deadline);
+
+ private:
+  Result<pool::SharedPage> descend(const Destination& destination, io::Deadline deadline);
+  PageId leave_for_child(pool::SharedPage inner, const Destination& destination);
+
+  pool::BufferPool& pool_;
+};
+
+// What a loop does when it has lost a race: lets the winner go on, and minds the deadline.
+Status before_retry(io::Deadline deadline);
+
+}  // namespace spillway::btree

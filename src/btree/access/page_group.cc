@@ -1,0 +1,103 @@
+#include "btree/access/page_group.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "page/apply.h"
+
+namespace spillway::btree {
+namespace {
+
+constexpr auto id_of = [](const auto& member) { return member.pin.id(); };
+
+}  // namespace
+
+Status PageGroup::reserve_frames(size_t frames) {
+  ASSIGN_OR_RETURN(frames_, pool_.reserve_frames(frames, deadline_));
+  return {};
+}
+
+Status PageGroup::pin(PageId id, const pool::Need& need) {
+  ASSIGN_OR_RETURN(pool::PinnedPage pinned, pool_.pin(id, need, deadline_));
+  members_.push_back({.pin = std::move(pinned)});
+  return {};
+}
+
+Status PageGroup::create(PageId id) {
+  ASSIGN_OR_RETURN(pool::PinnedPage pinned, pool_.create(id, deadline_));
+  members_.push_back({.pin = std::move(pinned)});
+  return {};
+}
+
+Status PageGroup::pin_busy(PageId id) {
+  ASSIGN_OR_RETURN(pool::PinnedPage pinned, pool_.pin(id, pool::Need::whole(), deadline_));
+  busy_members_.push_back({.pin = std::move(pinned)});
+  return {};
+}
+
+Status PageGroup::reserve_log(size_t bytes) {
+  ASSIGN_OR_RETURN(log::Tail::Reservation reservation, tail_.reserve(bytes, deadline_));
+  log_space_.emplace(std::move(reservation));
+  redo_.reserve(bytes);
+  return {};
+}
+
+void PageGroup::latch(Members& members) {
+  std::ranges::sort(members, {}, id_of);
+  members.erase(std::ranges::unique(members, {}, id_of).begin(), members.end());
+  for (Member& member : members) {
+    if (!member.page) member.page = member.pin.exclusive();
+  }
+}
+
+void PageGroup::latch() { latch(members_); }
+void PageGroup::latch_busy_pages() { latch(busy_members_); }
+
+page::Page* PageGroup::find(Members& members, PageId id) {
+  const auto member = std::ranges::lower_bound(members, id, {}, id_of);
+  return member != members.end() && member->pin.id() == id && member->page ? &*member->page : nullptr;
+}
+
+const page::Page& PageGroup::operator[](PageId id) {
+  const page::Page* page = find(members_, id);
+  if (page == nullptr) page = find(busy_members_, id);
+  CHECK(page != nullptr);
+  return *page;
+}
+
+Lsn PageGroup::commit() {
+  const Bytes group = redo_.finish();
+  return apply(group, tail_.append(*log_space_, group));
+}
+
+Result<Lsn> PageGroup::commit_if(absl::FunctionRef<Status(Lsn end)> allow) {
+  const Bytes group = redo_.finish();
+  ASSIGN_OR_RETURN(const Lsn start, tail_.append_if(*log_space_, group, allow));
+  return apply(group, start);
+}
+
+size_t PageGroup::apply(Bytes group, Lsn start, Members& members) {
+  size_t others = 0;
+  page::RecordReader reader(group, start);
+  while (const std::optional<page::Record> record = reader.next()) {
+    if (page::Page* const page = find(members, record->page)) {
+      CHECK_OK(page::apply(*record, *page));
+    } else {
+      ++others;
+    }
+  }
+  return others;
+}
+
+Lsn PageGroup::apply(Bytes group, Lsn start) {
+  const size_t busy_pages = busy_members_.size();
+  if (busy_pages > 0) {
+    apply(group, start, busy_members_);
+    busy_members_.clear();
+  }
+  const size_t other_records = apply(group, start, members_);
+  CHECK(other_records <= busy_pages);
+  return start + group.size();
+}
+
+}  // namespace spillway::btree

@@ -1,0 +1,169 @@
+#include "btree/access/range_reader.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "btree/access/navigator.h"
+
+namespace spillway::btree {
+namespace {
+
+// A range that ends within so many leaves is a lookup. A longer one is a scan, which reads ahead
+// and does not displace hot pages.
+constexpr size_t leaves_of_a_lookup = 2;
+constexpr size_t max_leaves_ahead = 128;
+
+// After a mass erasure one leaf stands for any number of old rows. They are rewound a part at a time.
+constexpr size_t max_rewound_bytes = 4 * MiB;
+
+size_t memory_bytes(const std::pair<const std::string, std::optional<std::string>>& row) {
+  constexpr size_t map_node_bytes = 32;
+  return map_node_bytes + sizeof row + row.first.size() + (row.second ? row.second->size() : 0);
+}
+
+}  // namespace
+
+void RangeReader::start(RootId root, page::KeySpan keys, Order order, Lsn position) {
+  root_ = root;
+  order_ = order;
+  position_ = position;
+  lower_ = keys.lower;
+  upper_ = keys.upper;
+  finished_ = keys.is_empty();
+  leaf_ = no_hint;
+  leaf_version_ = no_lsn;
+  leaves_read_ = 0;
+  leaves_ahead_ = 0;
+}
+
+Result<std::span<const page::Entry>> RangeReader::next(size_t wanted, io::Deadline deadline) {
+  entries_.clear();
+  if (finished_) return std::span<const page::Entry>();
+  RETURN_IF_ERROR(copy_next_leaf(std::max<size_t>(wanted, 1), deadline));
+
+  const bool ascending = order_ == Order::ascending;
+  if (leaf_version_ > position_) {
+    RETURN_IF_ERROR(rewind(ascending ? page::KeySpan{lower_, stop_key_} : page::KeySpan{stop_key_, upper_}));
+  }
+  if (!ascending) std::ranges::reverse(entries_);
+  finished_ = stop_key_ == (ascending ? upper_ : lower_);
+  (ascending ? lower_ : upper_).swap(stop_key_);
+  return std::span<const page::Entry>(entries_);
+}
+
+Status RangeReader::copy_next_leaf(size_t wanted, io::Deadline deadline) {
+  const bool ascending = order_ == Order::ascending;
+  Destination destination{.root = root_, .key = ascending ? lower_ : upper_, .just_before_key = !ascending};
+  // Topping up only when half is used keeps the fetches in batches.
+  const size_t window = std::min(2 * leaves_read_, max_leaves_ahead);
+  ReadAhead ahead{.keys = remaining(), .skipped = leaves_ahead_ - std::min<size_t>(leaves_ahead_, 1)};
+  if (leaves_read_ >= leaves_of_a_lookup) {
+    destination.need = pool::Need::scan();
+    ahead.wanted = window - ahead.skipped;
+    if (ahead.skipped <= window / 2) destination.read_ahead = &ahead;
+  } else if (ascending) {
+    destination.need = pool::Need::span(remaining());
+  }
+
+  ASSIGN_OR_RETURN(const pool::SharedPage leaf, navigator_.find(destination, deadline));
+  if (leaf->id() != leaf_) {
+    ++leaves_read_;
+    leaves_ahead_ = ahead.skipped;
+  }
+  leaves_ahead_ += ahead.started;
+  leaf_ = leaf->id();
+  leaf_version_ = leaf->lsn();
+  copy_entries(*leaf, wanted);
+  return {};
+}
+
+void RangeReader::copy_entries(const page::Page& leaf, size_t wanted) {
+  const page::KeySpan fences = leaf.fences();
+  const page::KeySpan keys = fences.intersection(remaining());
+  size_t first = keys.lower == fences.lower ? 0 : leaf.search(keys.lower).index;
+  size_t end = keys.upper == fences.upper ? leaf.size() : leaf.search(keys.upper).index;
+  const bool has_more = end - first > wanted;
+  if (order_ == Order::ascending) {
+    if (has_more) end = first + wanted;
+    stop_key_ = has_more ? leaf.key(end) : keys.upper;
+  } else {
+    if (has_more) first = end - wanted;
+    stop_key_ = has_more ? leaf.key(first) : keys.lower;
+  }
+
+  entries_.resize(end - first);
+  size_t total_bytes = 0;
+  for (size_t i = first; i < end; ++i) total_bytes += page::Page::footprint(leaf.entry(i));
+  if (copied_.size() < total_bytes) copied_.resize(total_bytes);
+  char* cell = copied_.data();
+  for (size_t i = first; i < end; ++i) {
+    const auto [key, value] = leaf.entry(i);
+    entries_[i - first] = {{cell, key.size()}, {cell + key.size(), value.size()}};
+    cell = copy_bytes(cell, {key.data(), key.size() + value.size()});
+  }
+}
+
+std::vector<page::Entry>::iterator RangeReader::place_of(Bytes key) {
+  return std::ranges::lower_bound(entries_, key, {}, &page::Entry::key);
+}
+
+// Takes the copied entries, which are still in ascending order, back to the reader's position.
+Status RangeReader::rewind(page::KeySpan covered) {
+  rewound_.clear();
+  rewound_bytes_ = 0;
+  std::optional<std::string> nearer_stop;
+  const auto undo_within_bound = [&](const page::Edit& edit) {
+    if (covered.contains(edit.key)) undo_edit(edit);
+    while (rewound_bytes_ > max_rewound_bytes) {
+      (order_ == Order::ascending ? covered.upper : covered.lower) =
+          nearer_stop.emplace(drop_farthest_rewound());
+    }
+  };
+  RETURN_IF_ERROR(
+      for_each_edit_since(history_, position_, leaf_version_, covered, undo_within_bound, order_));
+  if (nearer_stop) {
+    std::erase_if(entries_, [&](const page::Entry& entry) { return !covered.contains(entry.key); });
+    stop_key_ = *nearer_stop;
+  }
+
+  for (const auto& [key, value] : rewound_) {
+    auto entry = place_of(key);
+    if (entry != entries_.end() && entry->key == key) entry = entries_.erase(entry);
+    if (value) entries_.insert(entry, {key, *value});
+  }
+  return {};
+}
+
+void RangeReader::undo_edit(const page::Edit& edit) {
+  const auto entry = place_of(edit.key);
+  const bool is_in_leaf = entry != entries_.end() && entry->key == edit.key;
+  auto row = rewound_.find(edit.key);
+  if (row != rewound_.end()) {
+    rewound_bytes_ -= memory_bytes(*row);
+  } else {
+    row = rewound_.emplace(edit.key, std::nullopt).first;
+    if (is_in_leaf) row->second = entry->value;
+  }
+
+  std::optional<std::string>& value = row->second;
+  bool exists = value.has_value();
+  undo(edit, exists, exists ? *value : value.emplace());
+  if (!exists) value.reset();
+  if (exists || is_in_leaf) {
+    rewound_bytes_ += memory_bytes(*row);
+  } else {
+    rewound_.erase(row);  // It has come and gone since the position.
+  }
+}
+
+// Returns a stop key that leaves the dropped row out, and all the others in.
+std::string RangeReader::drop_farthest_rewound() {
+  const bool ascending = order_ == Order::ascending;
+  const auto farthest = ascending ? std::prev(rewound_.end()) : rewound_.begin();
+  std::string stop_key = (ascending ? farthest : std::next(farthest))->first;
+  rewound_bytes_ -= memory_bytes(*farthest);
+  rewound_.erase(farthest);
+  return stop_key;
+}
+
+}  // namespace spillway::btree

@@ -1,0 +1,68 @@
+// RangeReader copies a range of one tree, a leaf at a time, as of one position of the log. It holds
+// no page between calls, keeps its memory across start(), and reads ahead when a range proves long.
+// One task uses it.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "btree/access/history.h"
+#include "btree/access/mutation.h"
+#include "io/tasks/clock.h"
+#include "page/page.h"
+
+namespace spillway::btree {
+
+class Navigator;
+
+class RangeReader {
+ public:
+  RangeReader(Navigator& navigator, History& history) : navigator_(navigator), history_(history) {}
+
+  // `position` is max_lsn for the latest state of each leaf. The keys are copied.
+  void start(RootId root, page::KeySpan keys, Order order, Lsn position);
+
+  // The next entries, in the order asked for: about `wanted` at most, and perhaps none even though
+  // more follow. Rows that have been erased since the position come on top, 4 MiB of them at most.
+  // They are valid until the next call.
+  Result<std::span<const page::Entry>> next(size_t wanted, io::Deadline deadline);
+  bool is_finished() const { return finished_; }
+
+  // Of the leaf that next() last read. What it returned depends on no later record.
+  PageId leaf() const { return leaf_; }
+  Lsn leaf_version() const { return leaf_version_; }
+
+ private:
+  page::KeySpan remaining() const { return {lower_, upper_}; }
+  Status copy_next_leaf(size_t wanted, io::Deadline deadline);
+  void copy_entries(const page::Page& leaf, size_t wanted);
+  Status rewind(page::KeySpan covered);
+  void undo_edit(const page::Edit& edit);
+  std::string drop_farthest_rewound();
+  std::vector<page::Entry>::iterator place_of(Bytes key);
+
+  Navigator& navigator_;
+  History& history_;
+
+  RootId root_{};
+  Order order_ = Order::ascending;
+  Lsn position_ = max_lsn;
+  std::string lower_;
+  std::string upper_;
+  bool finished_ = true;
+
+  PageId leaf_ = no_hint;
+  Lsn leaf_version_ = no_lsn;
+  size_t leaves_read_ = 0;
+  size_t leaves_ahead_ = 0;  // Asked for, and not yet read.
+
+  std::string stop_key_;  // The far edge of what was last copied.
+  std::string copied_;
+  std::map<std::string, std::optional<std::string>, std::less<>> rewound_;
+  size_t rewound_bytes_ = 0;
+  std::vector<page::Entry> entries_;
+};
+
+}  // namespace spillway::btree

@@ -1,0 +1,170 @@
+#include "btree/structure/allocator.h"
+
+#include <mutex>
+
+#include "base/check.h"
+#include "btree/access/history.h"
+#include "btree/access/node.h"
+#include "btree/structure/region_map.h"
+
+namespace spillway::btree {
+namespace {
+
+struct Totals {
+  uint64_t regions;
+  uint64_t used_pages;
+};
+
+constexpr Bytes totals_key = "totals";
+
+Totals totals_in(const page::Page& page) { return load<Totals>(page.value(0).data()); }
+
+void write_totals(const page::Page& page, const Totals& totals, page::GroupBuilder& redo) {
+  redo.begin_change(page);
+  redo.update(totals_key, page.value(0), bytes_of(totals));
+}
+
+}  // namespace
+
+Allocator::Claim::~Claim() {
+  if (allocator_ != nullptr) allocator_->make_available(id_);
+}
+
+Status Allocator::open(RootId first_root, io::Deadline deadline) {
+  if (pool_.pin(totals_page, pool::Need::whole(), deadline).status().is(Code::not_found)) {
+    RETURN_IF_ERROR(write_first_pages(first_root, deadline));
+  }
+  ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.pin(totals_page, pool::Need::whole(), deadline));
+  const Totals totals = totals_in(*pinned.shared());
+  regions_ = unread_regions_ = totals.regions;
+  used_pages_ = totals.used_pages;
+  return {};
+}
+
+Status Allocator::write_first_pages(RootId first_root, io::Deadline deadline) {
+  const std::array first_pages{totals_page, map_of(0), page_of(first_root)};
+  PageGroup group(pool_, tail_, deadline);
+  RETURN_IF_ERROR(group.reserve_frames(first_pages.size()));
+  for (const PageId id : first_pages) RETURN_IF_ERROR(group.create(id));
+  RETURN_IF_ERROR(group.reserve_log(page::page_bytes));
+  group.latch();
+  group.redo().begin_format(totals_page, {.kind = page::Kind::allocator, .root = no_root});
+  group.redo().add_entry({totals_key, bytes_of(Totals{.regions = 1, .used_pages = first_pages.size()})});
+  format_region_map(map_of(0),
+                    {{totals_page, Use::part}, {map_of(0), Use::part}, {page_of(first_root), Use::root}},
+                    group.redo());
+  group.redo().begin_format(page_of(first_root), {.root = first_root});
+  group.commit();
+  return {};
+}
+
+std::optional<Allocator::Claim> Allocator::take_available() {
+  const std::lock_guard guard(latch_);
+  for (auto region = available_.begin(); region != available_.end(); region = available_.erase(region)) {
+    if (const size_t index = region->second._Find_first(); index < pages_per_region) {
+      region->second.reset(index);
+      return Claim(*this, PageId{region->first * pages_per_region + index});
+    }
+  }
+  return std::nullopt;
+}
+
+void Allocator::make_available(PageId id) {
+  const std::lock_guard guard(latch_);
+  // A region whose map has not been read will show this page when it is.
+  if (region_of(id) >= unread_regions_) available_[region_of(id)].set(raw(id) % pages_per_region);
+}
+
+Result<Allocator::Claim> Allocator::claim(io::Deadline deadline) {
+  if (std::optional<Claim> claim = take_available()) return *std::move(claim);
+  RETURN_IF_ERROR(search_mutex_.lock_until(deadline));
+  const std::lock_guard guard(search_mutex_, std::adopt_lock);
+  // A commit waits for this search, so it grows the database rather than read thousands of maps.
+  for (size_t maps_to_read = 16;;) {
+    if (std::optional<Claim> claim = take_available()) return *std::move(claim);
+    if (unread_regions_ > 0 && maps_to_read > 0) {
+      --maps_to_read;
+      RETURN_IF_ERROR(read_map(unread_regions_ - 1, deadline));
+    } else {
+      RETURN_IF_ERROR(add_region(deadline));
+    }
+  }
+}
+
+Status Allocator::read_map(uint64_t region, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.pin(map_of(region), pool::Need::whole(), deadline));
+  const pool::SharedPage page = pinned.shared();  // Keeps record() out until the region counts as read.
+  std::bitset<pages_per_region> free;
+  for (uint64_t i = 0; i < pages_per_region; ++i) free[i] = use_in(*page, PageId{i}) == Use::free;
+  const std::lock_guard guard(latch_);
+  available_[region] = free;
+  unread_regions_ = region;
+  return {};
+}
+
+Status Allocator::add_region(io::Deadline deadline) {
+  const uint64_t region = regions_;
+  if ((region + 1) * pages_per_region > pool::Directory::max_pages) {
+    return error(Code::disk_full, "the database has reached its largest size");
+  }
+  PageGroup group(pool_, tail_, deadline);
+  RETURN_IF_ERROR(group.reserve_frames(frames_needed));
+  RETURN_IF_ERROR(group.pin(totals_page));
+  RETURN_IF_ERROR(group.create(map_of(region)));
+  RETURN_IF_ERROR(group.reserve_log(page::page_bytes));
+  group.latch();
+  format_region_map(map_of(region), {{map_of(region), Use::part}}, group.redo());
+  write_totals(group[totals_page], {++regions_, ++used_pages_}, group.redo());
+  group.commit();
+  const std::lock_guard guard(latch_);
+  available_[region].set().reset(raw(map_of(region)) % pages_per_region);
+  return {};
+}
+
+Status Allocator::pin_for(PageId id, PageGroup& group) {
+  RETURN_IF_ERROR(group.pin_busy(totals_page));
+  return group.pin_busy(map_of(region_of(id)));
+}
+
+Use Allocator::use_of(PageId id, PageGroup& group) {
+  group.latch_busy_pages();
+  return use_in(group[map_of(region_of(id))], id);
+}
+
+void Allocator::record(std::span<const PageId> ids, Use use, PageGroup& group) {
+  const uint64_t region = region_of(ids.front());
+  group.latch_busy_pages();
+  const page::Page& map = group[map_of(region)];
+  Totals totals = totals_in(group[totals_page]);
+  for (const PageId id : ids) {
+    CHECK(region_of(id) == region && use_in(map, id) != use);
+    if (use_in(map, id) == Use::free) ++totals.used_pages;
+    if (use == Use::free) {
+      --totals.used_pages;
+      // Whoever claims it now must latch the map too, and so comes after this group in the log.
+      make_available(id);
+    }
+  }
+  change_region_map(map, ids, use, group.redo());
+  write_totals(group[totals_page], totals, group.redo());
+  used_pages_.store(totals.used_pages, std::memory_order_relaxed);
+}
+
+void Allocator::record(Claim claim, Use use, PageGroup& group) {
+  record({&claim.id_, 1}, use, group);
+  claim.allocator_ = nullptr;
+}
+
+Status Allocator::for_each_used_page(io::Deadline deadline, absl::FunctionRef<void(PageId, Use)> visit) {
+  for (uint64_t region = 0; region < regions_; ++region) {
+    ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.pin(map_of(region), pool::Need::scan(), deadline));
+    const auto map = std::make_unique<const page::Page>(*pinned.shared());
+    for (uint64_t i = 0; i < pages_per_region; ++i) {
+      const PageId id{region * pages_per_region + i};
+      if (const Use use = use_in(*map, id); use != Use::free) visit(id, use);
+    }
+  }
+  return {};
+}
+
+}  // namespace spillway::btree

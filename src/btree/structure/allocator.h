@@ -1,0 +1,86 @@
+// Allocator knows what each page id is used for. Page 0 holds the totals. Ids come in regions, and
+// the second page of each region maps it, with two bits a page. Any task may call it.
+//   L1. A page's use changes in the same redo group that links it into a tree or unlinks it, so no
+//       crash can leak a page or give it out twice.
+//   L2. A Claim lives only in memory. It keeps an id from others until such a group takes it.
+//   L3. Maps are read as free pages are needed, so opening costs the same at any size.
+#pragma once
+
+#include <atomic>
+#include <bitset>
+#include <map>
+#include <memory>
+#include <span>
+
+#include "btree/access/page_group.h"
+#include "btree/structure/region_map.h"
+#include "io/tasks/sync.h"
+
+namespace spillway::btree {
+
+class Allocator {
+ public:
+  // What record() adds to a group, at the most.
+  static constexpr size_t frames_needed = 2;
+  static constexpr size_t redo_bytes_for_one_page = 256;
+  static constexpr size_t redo_bytes_for_many_pages = 20 * KiB;
+
+  class Claim {
+   public:
+    Claim(Allocator& allocator, PageId id) : allocator_(&allocator), id_(id) {}
+    Claim(Claim&& other) noexcept : allocator_(std::exchange(other.allocator_, nullptr)), id_(other.id_) {}
+    Claim& operator=(Claim&&) = delete;
+    ~Claim();
+
+    PageId id() const { return id_; }
+
+   private:
+    friend class Allocator;
+    Allocator* allocator_;
+    PageId id_;
+  };
+
+  static uint64_t region_of(PageId id) { return raw(id) / pages_per_region; }
+  static bool is_own_page(PageId id) { return id == totals_page || id == map_of(region_of(id)); }
+
+  Allocator(pool::BufferPool& pool, log::Tail& tail) : pool_(pool), tail_(tail) {}
+
+  // In a new database it writes its first pages, and `first_root` as an empty tree.
+  Status open(RootId first_root, io::Deadline deadline);
+
+  // The lowest free id that it knows of.
+  Result<Claim> claim(io::Deadline deadline);
+
+  // Pins what record() and use_of() need for the region of `id`.
+  static Status pin_for(PageId id, PageGroup& group);
+  static Use use_of(PageId id, PageGroup& group);
+
+  // Adds the new use of some pages, all of one region, to a latched group that is sure to commit.
+  void record(std::span<const PageId> ids, Use use, PageGroup& group);
+  void record(Claim claim, Use use, PageGroup& group);
+
+  Status for_each_used_page(io::Deadline deadline, absl::FunctionRef<void(PageId, Use)> visit);
+  uint64_t used_pages() const { return used_pages_.load(std::memory_order_relaxed); }
+
+ private:
+  static constexpr PageId totals_page{0};
+  static PageId map_of(uint64_t region) { return PageId{region * pages_per_region + 1}; }
+
+  std::optional<Claim> take_available();
+  void make_available(PageId id);
+  Status write_first_pages(RootId first_root, io::Deadline deadline);
+  Status read_map(uint64_t region, io::Deadline deadline);
+  Status add_region(io::Deadline deadline);
+
+  pool::BufferPool& pool_;
+  log::Tail& tail_;
+  std::atomic<uint64_t> used_pages_ = 0;
+  std::atomic<uint64_t> regions_ = 0;
+
+  io::Mutex search_mutex_;  // Held while looking for more free pages.
+  Latch latch_;
+  uint64_t unread_regions_ = 0;  // The regions below this one. Changed under both.
+  std::map<uint64_t, std::bitset<pages_per_region>> available_;
+};
+
+}  // namespace spillway::btree

@@ -1,0 +1,88 @@
+#include "btree/structure/lifecycle.h"
+
+#include <vector>
+
+#include "btree/access/history.h"
+#include "btree/access/node.h"
+
+namespace spillway::btree {
+namespace {
+
+Status set_use_of_root(Workshop& workshop, RootId root, Use use, io::Deadline deadline) {
+  const PageId id = page_of(root);
+  ASSIGN_OR_RETURN(const ShapeGate::Pass pass, workshop.gate.enter(deadline));
+  PageGroup group = workshop.new_group(deadline);
+  RETURN_IF_ERROR(workshop.prepare(group, {id}, id, false));
+  const Use present = Allocator::use_of(id, group);
+  if (present != Use::root && present != Use::doomed_root)
+    return error(Code::not_found, "there is no tree {}", root);
+  if (present == use) return {};
+  if (use == Use::free) group.redo().begin_format(id, {.kind = page::Kind::free, .root = no_root});
+  workshop.allocator.record({&id, 1}, use, group);
+  group.commit();
+  return {};
+}
+
+// Frees those children of `parent_id` that lie in the region of `sample`. They are childless.
+Status free_children(Workshop& workshop, PageId parent_id, PageId sample, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const ShapeGate::Pass pass, workshop.gate.enter(deadline));
+  PageGroup group = workshop.new_group(deadline);
+  RETURN_IF_ERROR(group.reserve_frames(1 + Allocator::frames_needed));
+  RETURN_IF_ERROR(group.pin(parent_id));
+  RETURN_IF_ERROR(Allocator::pin_for(sample, group));
+  RETURN_IF_ERROR(group.reserve_log(page::page_bytes + Allocator::redo_bytes_for_many_pages));
+  group.latch();
+  const page::Page& parent = group[parent_id];
+  std::vector<PageId> freed;
+  group.redo().begin_change(parent_id, parent.lsn(), no_root);
+  for (size_t i = 0; i < parent.size(); ++i) {
+    if (Allocator::region_of(child_at(parent, i)) != Allocator::region_of(sample)) continue;
+    freed.push_back(child_at(parent, i));
+    group.redo().erase(parent.key(i), parent.value(i));
+  }
+  workshop.allocator.record(freed, Use::free, group);
+  group.commit();
+  return {};
+}
+
+Status free_descendants(Workshop& workshop, PageId id, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(pool::SharedPage node, workshop.navigator.latch(id, pool::Need::scan(), deadline));
+  const uint8_t level = node->level();
+  std::vector<PageId> children;
+  for (size_t i = 0; level > 0 && i < node->size(); ++i) children.push_back(child_at(*node, i));
+  node.release();
+
+  std::map<uint64_t, PageId> sample_by_region;
+  for (const PageId child : children) {
+    if (level > 1) RETURN_IF_ERROR(free_descendants(workshop, child, deadline));
+    sample_by_region.emplace(Allocator::region_of(child), child);
+  }
+  for (const auto& [region, sample] : sample_by_region) {
+    RETURN_IF_ERROR(free_children(workshop, id, sample, deadline));
+    io::yield();
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<RootId> plant_tree(Workshop& workshop, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const ShapeGate::Pass pass, workshop.gate.enter(deadline));
+  ASSIGN_OR_RETURN(Allocator::Claim claim, workshop.allocator.claim(deadline));
+  const PageId id = claim.id();
+  const RootId root{static_cast<uint32_t>(raw(id))};
+  PageGroup group = workshop.new_group(deadline);
+  RETURN_IF_ERROR(workshop.prepare(group, {id}, id, true));
+  group.redo().begin_format(id, {.root = root});
+  workshop.allocator.record(std::move(claim), Use::root, group);
+  group.commit();
+  return root;
+}
+
+Status fell_tree(Workshop& workshop, RootId root, io::Deadline deadline) {
+  RETURN_IF_ERROR(set_use_of_root(workshop, root, Use::doomed_root, deadline));
+  RETURN_IF_ERROR(free_descendants(workshop, page_of(root), deadline));
+  return set_use_of_root(workshop, root, Use::free, deadline);
+}
+
+}  // namespace spillway::btree

@@ -1,0 +1,14 @@
+// The birth and death of trees. The allocator's maps say which pages are roots, so there is no
+// separate list of trees to keep in step with them.
+#pragma once
+
+#include "btree/structure/workshop.h"
+
+namespace spillway::btree {
+
+Result<RootId> plant_tree(Workshop& workshop, io::Deadline deadline);
+
+// Frees the tree from the leaves up, in many small groups. It reads no leaf.
+Status fell_tree(Workshop& workshop, RootId root, io::Deadline deadline);
+
+}  // namespace spillway::btree

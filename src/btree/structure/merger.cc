@@ -1,0 +1,164 @@
+#include "btree/structure/merger.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
+#include "btree/access/history.h"
+#include "btree/access/node.h"
+
+namespace spillway::btree {
+namespace {
+
+constexpr size_t max_suggested_bytes = 8 * MiB;
+constexpr io::Duration time_for_one_suggestion = std::chrono::seconds(10);
+
+// A merged node keeps some room, or the next insert would split it again.
+bool should_merge(const page::Page& left, const page::Page& right) {
+  const size_t merged_bytes = used_bytes(left) + used_bytes(right) - 2 * right.fences().lower.size();
+  const bool one_is_empty = left.size() == 0 || right.size() == 0;
+  return merged_bytes <= (one_is_empty ? page::Page::capacity_bytes : page::Page::capacity_bytes * 3 / 4);
+}
+
+// A stale pointer may still lead to the page, so it must stop saying that it is a node (N2).
+void free_node(PageId id, Allocator& allocator, PageGroup& group) {
+  group.redo().begin_format(id, {.kind = page::Kind::free, .root = no_root});
+  allocator.record({&id, 1}, Use::free, group);
+}
+
+}  // namespace
+
+Merger::Merger(io::Environment& environment, Workshop& workshop) : workshop_(workshop), tasks_(environment) {
+  tasks_.spawn([this] { run(); });
+}
+
+bool Merger::is_sparse(const page::Page& node) {
+  const size_t fence_bytes = node.fences().lower.size() + node.fences().upper.size();
+  return used_bytes(node) < fence_bytes + page::Page::capacity_bytes / 4;
+}
+
+void Merger::suggest(RootId root, Bytes key) {
+  const std::lock_guard guard(latch_);
+  if (suggested_bytes_ > max_suggested_bytes) return;
+  suggested_bytes_ += sizeof(Suggestion) + key.size();
+  suggestions_.push_back({root, std::string(key)});
+  has_suggestions_.set();
+}
+
+Status Merger::forget(RootId root, io::Deadline deadline) {
+  RETURN_IF_ERROR(working_.lock_until(deadline));
+  const std::lock_guard idle(working_, std::adopt_lock);
+  const std::lock_guard guard(latch_);
+  std::erase_if(suggestions_, [&](const Suggestion& suggestion) {
+    if (suggestion.root == root) suggested_bytes_ -= sizeof suggestion + suggestion.key.size();
+    return suggestion.root == root;
+  });
+  return {};
+}
+
+std::optional<Merger::Suggestion> Merger::next_suggestion() {
+  const std::lock_guard guard(latch_);
+  if (suggestions_.empty()) {
+    has_suggestions_.reset();
+    return std::nullopt;
+  }
+  Suggestion suggestion = std::move(suggestions_.front());
+  suggestions_.pop_front();
+  suggested_bytes_ -= sizeof suggestion + suggestion.key.size();
+  return suggestion;
+}
+
+void Merger::run() {
+  while (has_suggestions_.wait(io::no_deadline).ok() && !io::is_cancelled()) {
+    io::yield();
+    const std::lock_guard guard(working_);
+    if (const std::optional<Suggestion> suggestion = next_suggestion()) {
+      const Status status = merge_upward(*suggestion, io::after(time_for_one_suggestion));
+      if (status.is(Code::corrupt)) spdlog::error("cannot merge in tree {}: {}", suggestion->root, status);
+    }
+  }
+}
+
+Status Merger::merge_upward(const Suggestion& suggestion, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const ShapeGate::Pass pass, workshop_.gate.enter(deadline));
+  Destination node{.root = suggestion.root, .key = suggestion.key};
+  while (true) {
+    ASSIGN_OR_RETURN(pool::SharedPage page, workshop_.navigator.find(node, deadline));
+    const bool is_root = page->id() == page_of(node.root);
+    if (!is_sparse(*page)) return {};
+    page.release();
+    ASSIGN_OR_RETURN(const bool merged, is_root ? pull_only_child_up(node.root, deadline)
+                                                : merge_with_a_sibling(node, deadline));
+    if (is_root && !merged) return {};
+    // Merging two parents makes siblings of their children, so the climb then begins again.
+    node.level = merged ? 0 : node.level + 1;
+  }
+}
+
+Result<bool> Merger::merge_with_a_sibling(const Destination& node, io::Deadline deadline) {
+  Destination above = node;
+  ++above.level;
+  ASSIGN_OR_RETURN(pool::SharedPage parent, workshop_.navigator.find(above, deadline));
+  const size_t index = child_index(*parent, node.key);
+  absl::InlinedVector<Siblings, 2> candidates;
+  for (size_t right = std::max<size_t>(index, 1); right <= index + 1 && right < parent->size(); ++right) {
+    candidates.push_back({parent->id(), child_at(*parent, right - 1), child_at(*parent, right)});
+  }
+  parent.release();
+  for (const Siblings& siblings : candidates) {
+    ASSIGN_OR_RETURN(const bool merged, merge(node, siblings, deadline));
+    if (merged) return true;
+  }
+  return false;
+}
+
+Result<bool> Merger::merge(const Destination& node, const Siblings& siblings, io::Deadline deadline) {
+  PageGroup group = workshop_.new_group(deadline);
+  RETURN_IF_ERROR(
+      workshop_.prepare(group, {siblings.parent, siblings.left, siblings.right}, siblings.right, false));
+  const page::Page& parent = group[siblings.parent];
+  const page::Page& left = group[siblings.left];
+  const page::Page& right = group[siblings.right];
+  // Only this task frees nodes of a living tree, so splits alone can have got in between.
+  const Bytes boundary = right.fences().lower;
+  if (!is_node(parent, node.root, node.level + 1) || !parent.fences().contains(left.fences().lower) ||
+      !parent.fences().contains(boundary) || left.fences().upper != boundary || !should_merge(left, right)) {
+    return false;
+  }
+
+  page::GroupBuilder& redo = group.redo();
+  page::Shape merged = left.shape();
+  merged.fences.upper = right.fences().upper;
+  redo.begin_format(left.id(), merged, {.below = left.lsn(), .above = right.lsn(), .boundary = boundary});
+  copy_entries(left, 0, redo);
+  copy_entries(right, 0, redo);
+  redo.begin_change(parent.id(), parent.lsn(), no_root);
+  redo.erase(boundary, bytes_of(siblings.right));
+  free_node(siblings.right, workshop_.allocator, group);
+  group.commit();
+  merges_.add();
+  return true;
+}
+
+Result<bool> Merger::pull_only_child_up(RootId root_id, io::Deadline deadline) {
+  const auto only_child = [](const page::Page& root) {
+    return root.level() > 0 && root.size() == 1 ? child_at(root, 0) : no_hint;
+  };
+  ASSIGN_OR_RETURN(pool::SharedPage root,
+                   workshop_.navigator.latch(page_of(root_id), pool::Need::whole(), deadline));
+  const PageId child_id = only_child(*root);
+  root.release();
+  if (child_id == no_hint) return false;
+
+  PageGroup group = workshop_.new_group(deadline);
+  RETURN_IF_ERROR(workshop_.prepare(group, {page_of(root_id), child_id}, child_id, false));
+  if (only_child(group[page_of(root_id)]) != child_id) return false;
+  const page::Page& child = group[child_id];
+  group.redo().begin_format(page_of(root_id), child.shape(), page::Ancestry::of(child.lsn()));
+  copy_entries(child, 0, group.redo());
+  free_node(child_id, workshop_.allocator, group);
+  group.commit();
+  return true;
+}
+
+}  // namespace spillway::btree

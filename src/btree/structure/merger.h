@@ -1,0 +1,54 @@
+// Merger joins sparse nodes with their neighbours, in the background, so that no commit waits for
+// it. It is only housekeeping: a suggestion may be dropped, and a crash forgets them all.
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "btree/structure/workshop.h"
+
+namespace spillway::btree {
+
+class Merger {
+ public:
+  Merger(io::Environment& environment, Workshop& workshop);
+
+  static bool is_sparse(const page::Page& node);
+
+  // The leaf of `key` has become sparse. Never suspends.
+  void suggest(RootId root, Bytes key);
+
+  // When this returns, it has left the tree and will not come back.
+  Status forget(RootId root, io::Deadline deadline);
+
+  uint64_t merges() const { return merges_.value(); }
+
+ private:
+  struct Suggestion {
+    RootId root;
+    std::string key;
+  };
+  struct Siblings {
+    PageId parent;
+    PageId left;
+    PageId right;
+  };
+
+  void run();
+  std::optional<Suggestion> next_suggestion();
+  Status merge_upward(const Suggestion& suggestion, io::Deadline deadline);
+  Result<bool> merge_with_a_sibling(const Destination& node, io::Deadline deadline);
+  Result<bool> merge(const Destination& node, const Siblings& siblings, io::Deadline deadline);
+  Result<bool> pull_only_child_up(RootId root, io::Deadline deadline);
+
+  Workshop& workshop_;
+  io::Mutex working_;
+  Latch latch_;
+  std::deque<Suggestion> suggestions_;
+  size_t suggested_bytes_ = 0;
+  io::Event has_suggestions_;
+  Counter merges_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::btree

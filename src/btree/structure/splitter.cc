@@ -1,0 +1,88 @@
+#include "btree/structure/splitter.h"
+
+#include "btree/access/history.h"
+#include "btree/access/node.h"
+#include "btree/structure/separator.h"
+
+namespace spillway::btree {
+
+Status Splitter::make_room(std::span<const Mutation> pending, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const ShapeGate::Pass pass, workshop_.gate.enter(deadline));
+  const RootId root = pending.front().root;
+  const auto choose_in_leaf = [pending](const page::Page& leaf) {
+    return choose_leaf_separator(leaf, pending);
+  };
+  ASSIGN_OR_RETURN(Overflow overflow,
+                   split({.root = root, .key = pending.front().key}, choose_in_leaf, deadline));
+  for (uint8_t level = 1; overflow; ++level) {
+    const std::string key = *std::move(overflow);
+    const auto choose = [&key](const page::Page& inner) { return choose_inner_separator(inner, key); };
+    ASSIGN_OR_RETURN(overflow, split({.root = root, .key = key, .level = level}, choose, deadline));
+  }
+  return {};
+}
+
+Result<Splitter::Overflow> Splitter::split(const Destination& node, Chooser choose, io::Deadline deadline) {
+  const Result<PageId> id = workshop_.navigator.find_id(node, deadline);
+  if (id.status().is(Code::not_found)) return Overflow();  // The tree has shrunk meanwhile.
+  RETURN_IF_ERROR(id.status());
+  if (*id != page_of(node.root)) return split_below_parent(node, *id, choose, deadline);
+  RETURN_IF_ERROR(push_root_down(node, choose, deadline));
+  return Overflow();
+}
+
+Result<Splitter::Overflow> Splitter::split_below_parent(const Destination& node, PageId id, Chooser choose,
+                                                        io::Deadline deadline) {
+  const auto parent_level = static_cast<uint8_t>(node.level + 1);
+  const Result<PageId> parent_id =
+      workshop_.navigator.find_id({.root = node.root, .key = node.key, .level = parent_level}, deadline);
+  if (parent_id.status().is(Code::not_found)) return Overflow();
+  RETURN_IF_ERROR(parent_id.status());
+
+  ASSIGN_OR_RETURN(Allocator::Claim claim, workshop_.allocator.claim(deadline));
+  const PageId right_id = claim.id();
+  PageGroup group = workshop_.new_group(deadline);
+  RETURN_IF_ERROR(workshop_.prepare(group, {*parent_id, id, right_id}, right_id, true));
+  const page::Page& parent = group[*parent_id];
+  const page::Page& left = group[id];
+  if (!is_in_charge(parent, node.root, parent_level, node.key) ||
+      !is_in_charge(left, node.root, node.level, node.key)) {
+    return Overflow();
+  }
+  const std::optional<std::string> separator = choose(left);
+  if (!separator || !has_room_for_child(parent, *separator)) return separator;
+
+  page::GroupBuilder& redo = group.redo();
+  page::Shape right = left.shape();
+  right.fences.lower = *separator;
+  redo.begin_format(right_id, right, page::Ancestry::of(left.lsn()));
+  copy_entries(left, left.search(*separator).index, redo);
+  redo.truncate(left, *separator);
+  redo.begin_change(parent.id(), parent.lsn(), no_root);
+  redo.insert(*separator, bytes_of(right_id));
+  workshop_.allocator.record(std::move(claim), Use::part, group);
+  group.commit();
+  splits_.add();
+  return Overflow();
+}
+
+// The root never moves. Its content goes to a new only child, which can then be split like any other.
+Status Splitter::push_root_down(const Destination& node, Chooser choose, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(Allocator::Claim claim, workshop_.allocator.claim(deadline));
+  const PageId child_id = claim.id();
+  PageGroup group = workshop_.new_group(deadline);
+  RETURN_IF_ERROR(workshop_.prepare(group, {page_of(node.root), child_id}, child_id, true));
+  const page::Page& root = group[page_of(node.root)];
+  if (!is_node(root, node.root, node.level) || !choose(root)) return {};
+
+  page::GroupBuilder& redo = group.redo();
+  redo.begin_format(child_id, root.shape(), page::Ancestry::of(root.lsn()));
+  copy_entries(root, 0, redo);
+  redo.begin_format(root.id(), {.level = static_cast<uint8_t>(node.level + 1), .root = node.root});
+  redo.add_entry({"", bytes_of(child_id)});
+  workshop_.allocator.record(std::move(claim), Use::part, group);
+  group.commit();
+  return {};
+}
+
+}  // namespace spillway::btree

@@ -1,0 +1,137 @@
+#include "cli/admin/status.h"
+
+#include <fmt/color.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "cli/local/process.h"
+
+namespace spillway::cli {
+namespace {
+
+using cluster::Finding;
+using cluster::Json;
+using cluster::NodeKind;
+using cluster::NodeState;
+using cluster::Survey;
+
+std::string paint(std::string_view text, NodeState state, bool in_colour) {
+  using fmt::terminal_color;
+  if (!in_colour) return std::string(text);
+  if (state == NodeState::up) return fmt::format(fg(terminal_color::green), "{}", text);
+  return fmt::format(fg(state == NodeState::down ? terminal_color::red : terminal_color::yellow), "{}", text);
+}
+
+std::string format_uptime(uint64_t seconds) {
+  if (seconds < 120) return fmt::format("{} s", seconds);
+  if (seconds < 2 * 3600) return fmt::format("{} min", seconds / 60);
+  return seconds < 48 * 3600 ? fmt::format("{} h", seconds / 3600) : fmt::format("{} days", seconds / 86400);
+}
+
+std::string format_holding(const Finding& node) {
+  if (node.is_primary) return format_size(node.status.counters.local_cache_bytes) + " cached";
+  if (node.record.kind == NodeKind::storage) {
+    return format_size(node.status.held_bytes) + (node.record.keeps_log ? " on disk" : " on disk, no log");
+  }
+  if (node.record.kind != NodeKind::memory || node.record.capacity_bytes == 0) return "";
+  constexpr size_t width = 10;
+  const size_t filled = std::min(
+      width, (node.status.held_bytes * width + node.record.capacity_bytes / 2) / node.record.capacity_bytes);
+  return fmt::format("[{:#<{}}{:.<{}}] {} of {}", "", filled, "", width - filled,
+                     format_size(node.status.held_bytes), format_size(node.record.capacity_bytes));
+}
+
+std::string format_verdict(const Survey& survey, bool in_colour) {
+  const auto troubled = std::ranges::count_if(
+      survey.nodes, [](const Finding& node) { return node.status.state != NodeState::up; });
+  if (!survey.is_serving())
+    return paint("Not serving", NodeState::down, in_colour) +
+           ": that takes a primary and most storage nodes.\n";
+  const std::string leader =
+      fmt::format("{} leads in epoch {}", survey.primary()->record.name, survey.primary()->status.epoch);
+  if (troubled == 0) return fmt::format("{}: {}.\n", paint("Healthy", NodeState::up, in_colour), leader);
+  return fmt::format("{}: {}, and {} of {} nodes are not up.\n",
+                     paint("Degraded", NodeState::catching_up, in_colour), leader, troubled,
+                     survey.nodes.size());
+}
+
+std::string format_counters(const cluster::NodeStatus& primary) {
+  const Statistics& counters = primary.counters;
+  const uint64_t reads =
+      std::max<uint64_t>(1, counters.local_hits + counters.remote_reads + counters.storage_reads);
+  const auto percent = [&](uint64_t part) {
+    return 100.0 * static_cast<double>(part) / static_cast<double>(reads);
+  };
+  return fmt::format("\nData     {}\n", format_size(counters.data_bytes)) +
+         fmt::format(
+             "Reads    {:.1f}% local cache, {:.1f}% memory nodes, {:.1f}% storage; {} stale copies refused\n",
+             percent(counters.local_hits), percent(counters.remote_reads), percent(counters.storage_reads),
+             counters.remote_copies_rejected) +
+         fmt::format("Commits  {}, p99 {:.2f} ms in the last second\n", counters.commits,
+                     primary.commit_p99_ms) +
+         fmt::format("Log      {} kept, {} past the checkpoint\n", format_size(counters.log_bytes),
+                     format_size(counters.checkpoint_lag_bytes));
+}
+
+// A frozen node cannot tell its pid, and etcd never does.
+Result<Survey> survey_with_pids(Target& target) {
+  ASSIGN_OR_RETURN(Survey survey, target.survey());
+  if (target.local() == nullptr) return survey;
+  for (Finding& node : survey.nodes)
+    node.status.pid = Process(target.local()->directory(), node.record.name).pid().value_or(0);
+  return survey;
+}
+
+}  // namespace
+
+std::string format_table(const Survey& survey, bool in_colour) {
+  size_t name_width = 4;
+  for (const Finding& node : survey.nodes) name_width = std::max(name_width, node.record.name.size());
+  std::string table = format_verdict(survey, in_colour) + "\n";
+  const auto add_row = [&](const auto&... cells) {
+    table += fmt::format("{1:{0}}  {2:7}  {3}  {4:21}  {5:>7}  {6:>7}  {7}", name_width, cells...);
+    table.erase(table.find_last_not_of(' ') + 1) += '\n';
+  };
+  add_row("NODE", "ROLE", "STATE      ", "ADDRESS", "PID", "UPTIME", "HOLDS");
+  for (const Finding& node : survey.nodes) {
+    const bool tells = node.status.state != NodeState::down && node.record.kind != NodeKind::etcd;
+    const io::Address address = node.record.kind == NodeKind::database ? node.record.address_for_clients()
+                                : node.record.kind == NodeKind::etcd   ? node.record.monitor
+                                                                       : node.record.address;
+    add_row(node.record.name, node.role(),
+            paint(fmt::format("{:11}", to_string(node.status.state)), node.status.state, in_colour), address,
+            node.status.pid != 0 ? std::to_string(node.status.pid) : "",
+            tells ? format_uptime(node.status.uptime_s) : "", tells ? format_holding(node) : "");
+  }
+  return survey.primary() != nullptr ? table + format_counters(survey.primary()->status) : table;
+}
+
+Status print_status(Target& target) {
+  ASSIGN_OR_RETURN(const Survey survey, survey_with_pids(target));
+  fmt::print("{}", format_table(survey, isatty(STDOUT_FILENO) != 0));
+  if (survey.primary() != nullptr) fmt::print("Watch    http://{}/\n", survey.primary()->record.monitor);
+  return {};
+}
+
+Status print_status_as_json(Target& target) {
+  ASSIGN_OR_RETURN(const Survey survey, survey_with_pids(target));
+  Json json = describe(survey);
+  if (const Manifest* manifest = target.local()) {
+    ASSIGN_OR_RETURN(json["dsn"], manifest->connection_string());
+    for (Json& node : json["nodes"]) {
+      if (node["role"] == "storage" || node["role"] == "etcd")
+        node["data_dir"] = manifest->path(node["name"].get<std::string>());
+    }
+  } else {
+    std::vector<cluster::NodeRecord> databases;
+    for (const Finding& node : survey.nodes) {
+      if (node.record.kind == NodeKind::database) databases.push_back(node.record);
+    }
+    json["dsn"] = cluster::connection_string(databases);
+  }
+  fmt::print("{}\n", cluster::to_text(json, 2));
+  return {};
+}
+
+}  // namespace spillway::cli

@@ -1,0 +1,105 @@
+#include "cli/admin/target.h"
+
+#include <algorithm>
+
+#include "cli/local/launcher.h"
+#include "cli/node/directory_lock.h"
+#include "io/real/environment.h"
+
+namespace spillway::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::NodeRecord;
+
+constexpr size_t workers = 3;  // A backup runs a page store.
+constexpr io::Duration survey_time_limit = 1s;
+constexpr io::Duration lock_time_limit = 180s;
+
+}  // namespace
+
+Status Target::run(const TargetOptions& options, const std::function<Status(Target&)>& command) {
+  std::optional<Manifest> manifest;
+  if (!options.directory.empty()) {
+    ASSIGN_OR_RETURN(manifest, Manifest::load(options.directory));
+  } else if (options.access.etcd.empty() || options.access.cluster == ClusterId{}) {
+    return error(Code::invalid_argument,
+                 "which cluster? Expected --dir, or --config, or --cluster and --etcd");
+  }
+  const Access access = manifest ? manifest->access() : options.access;
+  ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(access));
+  io::RealEnvironment environment({.workers = workers, .credentials = credentials});
+  Target target(environment, access, std::move(manifest));
+  return environment.run([&] { return command(target); });
+}
+
+Result<cluster::Survey> Target::survey() {
+  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes());
+  return cluster::take_survey(environment_, all, io::after(survey_time_limit));
+}
+
+Result<NodeRecord> Target::find(const std::string& name, cluster::NodeKind kind) {
+  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes());
+  const auto found = std::ranges::find(all, name, &NodeRecord::name);
+  if (found != all.end() && found->kind == kind) return *found;
+  return error(Code::not_found, "there is no {} node named {}; see `spillway status`",
+               cluster::to_string(kind), name);
+}
+
+Result<std::vector<io::Address>> Target::keepers() {
+  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes());
+  std::vector<io::Address> addresses;
+  for (const NodeRecord& node : all) {
+    if (node.is_keeper()) addresses.push_back(node.address);
+  }
+  return addresses;
+}
+
+Result<std::string> Target::order_primary(const cluster::Order& order) {
+  ASSIGN_OR_RETURN(const cluster::Survey found, survey());
+  if (found.primary() == nullptr)
+    return error(Code::unavailable, "there is no primary; see `spillway status`");
+  ASSIGN_OR_RETURN(const auto channel,
+                   cluster::open_control(environment_, cluster_, found.primary()->record.address));
+  return cluster::give_order(*channel, order, io::no_deadline);
+}
+
+Result<NodeRecord> Target::add_local_node(const NodeRecord& wanted) {
+  NodeRecord node;
+  RETURN_IF_ERROR(change_manifest([&](Manifest& manifest) -> Status {
+    ASSIGN_OR_RETURN(node, manifest.add_node(wanted));
+    return {};
+  }));
+  RETURN_IF_ERROR(Launcher(environment_, *local()).start({node}));
+  return node;
+}
+
+Status Target::remove_node(const NodeRecord& node) {
+  RETURN_IF_ERROR(registry_.set_intent(node.name, cluster::Intent::remove));
+  if (local() == nullptr) return {};
+  return change_manifest([&](Manifest& manifest) {
+    manifest.remove_node(node.name);
+    return stop_nodes(manifest, {node});
+  });
+}
+
+Result<std::vector<NodeRecord>> Target::nodes() {
+  if (manifest_) return manifest_->nodes();
+  Result<cluster::Roster> roster = registry_.read_roster();
+  for (size_t tried = 1; !roster.ok() && tried < etcd_endpoints_; ++tried) roster = registry_.read_roster();
+  RETURN_IF_ERROR(roster.status());
+  return roster->nodes();
+}
+
+// It is read again under the lock, since another command may have changed it.
+Status Target::change_manifest(const std::function<Status(Manifest&)>& change) {
+  const std::string directory = local()->directory();
+  ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(directory, io::after(lock_time_limit)));
+  ASSIGN_OR_RETURN(Manifest manifest, Manifest::load(directory));
+  RETURN_IF_ERROR(change(manifest));
+  RETURN_IF_ERROR(manifest.save(environment_.disk()));
+  manifest_ = std::move(manifest);
+  return {};
+}
+
+}  // namespace spillway::cli

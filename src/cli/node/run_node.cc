@@ -1,0 +1,148 @@
+#include "cli/node/run_node.h"
+
+#include <sched.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/node/directory_lock.h"
+#include "cluster/node/presence.h"
+#include "io/real/environment.h"
+
+namespace spillway::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A process that was just killed keeps its ports and its directory for a moment.
+constexpr io::Duration predecessor_time_limit = 3s;
+// Dying is always safe, so a clean stop that drags on is cut short.
+constexpr unsigned stop_time_limit_s = 15;
+
+Status check_settings(const NodeProcess& process) {
+  const io::Address& address = process.self.address;
+  if (address.is_wildcard()) {
+    return error(Code::invalid_argument, "--listen {}: expected an address that other nodes can call",
+                 address);
+  }
+  if (!address.is_loopback() && process.access.secret_file.empty()) {
+    return error(Code::invalid_argument, "--listen {} is beyond loopback, which needs --secret-file",
+                 address);
+  }
+  return {};
+}
+
+Status wait_until_free(io::Network& network, const io::Address& address) {
+  const io::Deadline deadline = io::after(predecessor_time_limit);
+  while (true) {
+    Status status = network.listen(address).status();
+    if (status.ok() || io::now() > deadline) return status;
+    RETURN_IF_ERROR(io::sleep_for(10ms));
+  }
+}
+
+// The role is started and destroyed by tasks of the last worker. Worker 0 carries the log, so it is
+// spared the housekeeping.
+class RunningNode {
+ public:
+  explicit RunningNode(io::Environment& environment) : environment_(environment) {}
+  ~RunningNode() {
+    on_its_worker([this] {
+      presence_.reset();
+      role_.reset();
+    });
+  }
+
+  Status start(const NodeProcess& process, const StartRole& start_role) {
+    return on_its_worker([&]() -> Status {
+      const cluster::NodeSettings settings{process.access.cluster, process.access.etcd, process.self};
+      for (const io::Address& address :
+           {settings.self.address, settings.self.monitor, settings.self.clients}) {
+        if (address.port != 0) RETURN_IF_ERROR(wait_until_free(environment_.network(), address));
+      }
+      if (!process.directory.empty()) RETURN_IF_ERROR(lock_directory(process.directory));
+      ASSIGN_OR_RETURN(role_, start_role(environment_, settings));
+      ASSIGN_OR_RETURN(auto listener, environment_.network().listen(settings.self.monitor));
+      presence_.emplace(environment_, settings, *role_, std::move(listener));
+      return {};
+    });
+  }
+
+  void retire() {
+    on_its_worker([this] { role_->retire(); });
+  }
+  void set_flusher_paused(bool paused) {
+    on_its_worker([&] { role_->set_flusher_paused(paused); });
+  }
+
+ private:
+  template <typename Function>
+  std::invoke_result_t<Function> on_its_worker(Function function) {
+    return io::run_task(environment_, environment_.worker_count() - 1, function);
+  }
+
+  Status lock_directory(const std::string& directory) {
+    RETURN_IF_ERROR(environment_.disk().create_directories(directory));
+    ASSIGN_OR_RETURN(DirectoryLock lock, DirectoryLock::take(directory, io::after(predecessor_time_limit)));
+    lock_.emplace(std::move(lock));
+    return {};
+  }
+
+  io::Environment& environment_;
+  std::optional<DirectoryLock> lock_;
+  std::unique_ptr<cluster::Role> role_;
+  std::optional<cluster::Presence> presence_;
+};
+
+void log_to_standard_error(const std::string& name) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
+}
+
+// Before any thread starts, so that all inherit it and only sigwait() hears them.
+sigset_t block_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGTERM, SIGINT, SIGUSR1, SIGUSR2}) sigaddset(&signals, signal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+void obey_signals(const sigset_t& signals, RunningNode& node) {
+  int signal = 0;
+  while (sigwait(&signals, &signal) == 0 && (signal == SIGUSR1 || signal == SIGUSR2)) {
+    node.set_flusher_paused(signal == SIGUSR1);
+  }
+  spdlog::info("stopping");
+  alarm(stop_time_limit_s);
+  if (signal == SIGTERM) node.retire();
+}
+
+}  // namespace
+
+Status run_node(const NodeProcess& process, const StartRole& start_role) {
+  RETURN_IF_ERROR(check_settings(process));
+  ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(process.access));
+  log_to_standard_error(process.self.name);
+  const sigset_t signals = block_signals();
+  io::RealEnvironment environment(
+      {.workers = process.workers, .thread_name = to_string(process.self.kind), .credentials = credentials});
+  {
+    RunningNode node(environment);
+    RETURN_IF_ERROR(node.start(process, start_role));
+    spdlog::info("listening on {} with {} workers; metrics are at http://{}/metrics", process.self.address,
+                 process.workers, process.self.monitor);
+    obey_signals(signals, node);
+  }
+  spdlog::info("stopped");
+  return {};
+}
+
+size_t available_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+}  // namespace spillway::cli

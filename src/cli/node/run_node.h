@@ -1,0 +1,29 @@
+// The life of a node's process, from its settings to its signal.
+//   SIGTERM stops it cleanly; a primary first hands over to a standby. SIGINT skips the handover.
+//   For drills, SIGUSR1 pauses a storage node's flusher and SIGUSR2 lets it go on.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cli/node/access.h"
+#include "cluster/node/role.h"
+
+namespace spillway::cli {
+
+struct NodeProcess {
+  Access access;
+  cluster::NodeRecord self;
+  size_t workers = 1;
+  std::string directory;  // If there is one, no other process may use it meanwhile.
+};
+
+using StartRole =
+    std::function<Result<std::unique_ptr<cluster::Role>>(io::Environment&, const cluster::NodeSettings&)>;
+
+Status run_node(const NodeProcess& process, const StartRole& start_role);
+
+// Those that this process may run on.
+size_t available_cores();
+
+}  // namespace spillway::cli

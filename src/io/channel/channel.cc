@@ -1,0 +1,167 @@
+#include "io/channel/channel.h"
+
+#include <mutex>
+
+#include "base/checksum.h"
+#include "base/units.h"
+#include "io/channel/handshake.h"
+
+namespace spillway::io {
+namespace {
+
+struct FrameHeader {
+  uint32_t checksum;  // Of the rest of the header and the payload.
+  uint32_t payload_size;
+  uint32_t attachment_size;
+  MessageType type;
+  uint16_t header_check;  // Lets the receiver distrust damaged sizes before it waits for that much.
+
+  size_t frame_size() const { return sizeof(FrameHeader) + size_t{payload_size} + attachment_size; }
+  uint32_t checksum_of_fields() const { return crc32c(bytes_of(*this).substr(4, 10)); }
+  bool is_intact() const { return header_check == static_cast<uint16_t>(checksum_of_fields()); }
+};
+static_assert(sizeof(FrameHeader) == 16 && Plain<FrameHeader>);
+
+FrameHeader make_header(MessageType type, Bytes payload, size_t attachment_size) {
+  FrameHeader header{.payload_size = static_cast<uint32_t>(payload.size()),
+                     .attachment_size = static_cast<uint32_t>(attachment_size),
+                     .type = type};
+  const uint32_t of_fields = header.checksum_of_fields();
+  header.header_check = static_cast<uint16_t>(of_fields);
+  header.checksum = crc32c(payload, of_fields);
+  return header;
+}
+
+constexpr size_t min_read_bytes = 16 * KiB;
+constexpr size_t largest_read_ahead_bytes = 256 * KiB;
+
+}  // namespace
+
+Result<std::unique_ptr<Channel>> Channel::connect(Environment& environment, const Address& address,
+                                                  ClusterId cluster, Service service, Deadline deadline,
+                                                  ChannelLimits limits) {
+  ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, environment.network().connect(address, deadline));
+  RETURN_IF_ERROR(
+      request_service(environment, socket, cluster, service, deadline).with_context(address.to_string()));
+  return std::make_unique<Channel>(environment, std::move(socket), limits);
+}
+
+Channel::Channel(Environment& environment, std::unique_ptr<Socket> socket, ChannelLimits limits)
+    : socket_(std::move(socket)), peer_(socket_->peer()), limits_(limits), writer_(environment) {
+  writer_.spawn([this] { write_queued_messages(); });
+}
+
+Channel::~Channel() { close(); }
+
+Status Channel::send(const Message& message, Deadline deadline) {
+  if (const size_t size = message.payload.size() + message.attachment.size(); size > limits_.message_bytes) {
+    return error(Code::too_large, "a message of {} bytes is too large for {}", size, peer_);
+  }
+  while (!try_send(message)) RETURN_IF_ERROR(wait_for_room(deadline));
+  return {};
+}
+
+bool Channel::try_send(const Message& message) {
+  return try_send(message.type, message.payload, message.attachment.size(),
+                  [&](std::span<char> space) { copy_bytes(space.data(), message.attachment); });
+}
+
+bool Channel::try_send(MessageType type, Bytes payload, size_t attachment_size,
+                       absl::FunctionRef<void(std::span<char>)> fill) {
+  const FrameHeader header = make_header(type, payload, attachment_size);
+  std::unique_lock lock(latch_);
+  if (!is_open() || queued_bytes() >= limits_.send_queue_bytes) return false;
+  const bool starts_batch = outgoing_.empty();
+  char* frame = outgoing_.reserve(header.frame_size()).data();
+  fill({copy_bytes(copy_bytes(frame, bytes_of(header)), payload), attachment_size});
+  outgoing_.commit(header.frame_size());
+  queued_bytes_.store(queued_bytes() + header.frame_size(), std::memory_order_relaxed);
+  lock.unlock();
+  if (starts_batch) has_outgoing_.wake();
+  return true;
+}
+
+Status Channel::wait_for_room(Deadline deadline) {
+  return wait_until_queue_is_below(limits_.send_queue_bytes, deadline);
+}
+
+Status Channel::flush(Deadline deadline) { return wait_until_queue_is_below(1, deadline); }
+
+Status Channel::wait_until_queue_is_below(size_t bytes, Deadline deadline) {
+  std::unique_lock lock(latch_);
+  while (is_open() && queued_bytes() >= bytes) RETURN_IF_ERROR(waiting_for_progress_.wait(lock, deadline));
+  return failure_;
+}
+
+void Channel::write_queued_messages() {
+  ByteQueue batch;
+  while (has_outgoing_.wait(no_deadline).ok()) {
+    yield_until_end_of_turn();
+    has_outgoing_.reset();
+    std::unique_lock lock(latch_);
+    std::swap(batch, outgoing_);
+    lock.unlock();
+
+    if (const Status status = socket_->write(batch.bytes(), no_deadline); !status.ok()) {
+      return fail(status).ignore();
+    }
+
+    lock.lock();
+    queued_bytes_.store(queued_bytes() - batch.size(), std::memory_order_relaxed);
+    waiting_for_progress_.wake_all();
+    batch.consume(batch.size());
+  }
+}
+
+Result<Message> Channel::receive(Deadline deadline) {
+  RETURN_IF_ERROR(read_until_buffered(sizeof(FrameHeader), deadline));
+  const auto header = load<FrameHeader>(incoming_.bytes().data());
+  if (!header.is_intact()) return fail(error(Code::corrupt, "damaged message header from {}", peer_));
+  if (header.frame_size() - sizeof header > limits_.message_bytes) {
+    return fail(error(Code::too_large, "{} sent a message of {} bytes", peer_, header.frame_size()));
+  }
+  RETURN_IF_ERROR(read_until_buffered(header.frame_size(), deadline));
+
+  const Bytes content = incoming_.bytes().substr(sizeof header);
+  const Message message{.type = header.type,
+                        .payload = content.substr(0, header.payload_size),
+                        .attachment = content.substr(header.payload_size, header.attachment_size)};
+  if (crc32c(message.payload, header.checksum_of_fields()) != header.checksum) {
+    return fail(error(Code::corrupt, "damaged message from {}", peer_));
+  }
+  incoming_.consume(header.frame_size());
+  return message;
+}
+
+Status Channel::read_until_buffered(size_t bytes, Deadline deadline) {
+  if (!is_open()) return failure();
+  while (incoming_.size() < bytes) {
+    const std::span<char> space =
+        incoming_.reserve(std::max({bytes - incoming_.size(), read_ahead_bytes_, min_read_bytes}));
+    const Result<size_t> count = socket_->read_some(space, deadline);
+    if (count.status().is(Code::timed_out) || count.status().is(Code::cancelled)) return count.status();
+    if (!count.ok()) return fail(count.status());
+    incoming_.commit(*count);
+    // Most channels are quiet, so only one that fills its buffer gets a larger one.
+    if (*count == space.size()) read_ahead_bytes_ = std::min(2 * space.size(), largest_read_ahead_bytes);
+  }
+  return {};
+}
+
+void Channel::close() { fail(Status(Code::unavailable, "the channel was closed")).ignore(); }
+
+Status Channel::fail(Status reason) {
+  socket_->shutdown();
+  const std::lock_guard lock(latch_);
+  if (is_open()) failure_ = std::move(reason);
+  open_.store(false, std::memory_order_release);
+  waiting_for_progress_.wake_all();
+  return failure_;
+}
+
+Status Channel::failure() const {
+  const std::lock_guard lock(latch_);
+  return failure_;
+}
+
+}  // namespace spillway::io

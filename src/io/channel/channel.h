@@ -1,0 +1,118 @@
+// Channel carries messages between two nodes of one cluster, in order. docs/channel.md has the
+// format.
+//   H1. Both ends have shown that they belong to the same cluster before any message passes.
+//   H2. A payload arrives intact or the channel fails. An attachment is not checked: it is for
+//       pages and redo, which carry checksums of their own.
+//   H3. Everything sent during one turn of a worker leaves in one write.
+//   H4. The first failure is final: all later calls return it. A receive that timed out, and a send
+//       that found no room, are not failures.
+//   H5. The send queue holds at most send_queue_bytes plus one message.
+// Tasks on any worker may send, most cheaply on the worker that opened it. One task receives.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/latch.h"
+#include "base/status.h"
+#include "base/units.h"
+#include "io/byte_queue.h"
+#include "io/environment.h"
+#include "io/tasks/wait_queue.h"
+
+namespace spillway::io {
+
+// What the caller wants from the node, so that one port can serve them all.
+enum class Service : uint16_t {
+  log = 1,
+  pages = 2,
+  memory = 3,
+  control = 4,
+  log_peer = 5,
+  page_peer = 6,
+  fleet = 7,
+};
+
+struct ChannelLimits {
+  size_t message_bytes = 32 * MiB;
+  size_t send_queue_bytes = 4 * MiB;
+};
+
+// Each protocol numbers its own messages, with an enum: Message{.type = type_of(Kind::append)}.
+using MessageType = uint16_t;
+
+template <typename Enum>
+constexpr MessageType type_of(Enum kind) {
+  return static_cast<MessageType>(kind);
+}
+
+struct Message {
+  MessageType type = 0;
+  Bytes payload{};
+  Bytes attachment{};
+};
+
+class Channel {
+ public:
+  static Result<std::unique_ptr<Channel>> connect(Environment& environment, const Address& address,
+                                                  ClusterId cluster, Service service, Deadline deadline,
+                                                  ChannelLimits limits = {});
+
+  // Takes over a socket whose handshake is done. Servers get their channels from a ChannelServer.
+  Channel(Environment& environment, std::unique_ptr<Socket> socket, ChannelLimits limits);
+  // Drops what is still queued; flush() first if that matters.
+  ~Channel();
+
+  // Copies the message into the queue. It suspends only while the queue is full.
+  Status send(const Message& message, Deadline deadline);
+  // Never suspends, so it may be called under a latch. False if the channel is full or has failed.
+  bool try_send(const Message& message);
+  // The same, but `fill` writes the attachment straight into the queue, under the channel's latch.
+  bool try_send(MessageType type, Bytes payload, size_t attachment_size,
+                absl::FunctionRef<void(std::span<char>)> fill);
+
+  Status wait_for_room(Deadline deadline);
+  // Waits until the queue has been handed to the socket.
+  Status flush(Deadline deadline);
+  size_t queued_bytes() const { return queued_bytes_.load(std::memory_order_relaxed); }
+
+  // The message points into the receive buffer, and is not aligned. It stays valid until a later
+  // receive() has to read from the socket, which it does only if no whole message is buffered.
+  Result<Message> receive(Deadline deadline);
+
+  // Fails the channel, and wakes everyone who waits on it.
+  void close();
+  bool is_open() const { return open_.load(std::memory_order_acquire); }
+  const Address& peer() const { return peer_; }
+
+ private:
+  void write_queued_messages();
+  Status read_until_buffered(size_t bytes, Deadline deadline);
+  Status wait_until_queue_is_below(size_t bytes, Deadline deadline);
+  Status fail(Status reason);
+  Status failure() const;
+
+  const std::unique_ptr<Socket> socket_;
+  const Address peer_;
+  const ChannelLimits limits_;
+  ByteQueue incoming_;
+  size_t read_ahead_bytes_ = 0;
+
+  mutable Latch latch_;
+  ByteQueue outgoing_;
+  std::atomic<size_t> queued_bytes_ = 0;  // Includes those that are being written.
+  std::atomic<bool> open_ = true;
+  Status failure_;
+  WaitQueue waiting_for_progress_;
+  Wakeup has_outgoing_;
+
+  TaskGroup writer_;
+};
+
+}  // namespace spillway::io

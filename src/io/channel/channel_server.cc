@@ -1,0 +1,84 @@
+#include "io/channel/channel_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
+#include "io/channel/handshake.h"
+#include "io/tasks/run_task.h"
+
+namespace spillway::io {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration handshake_time_limit = 5s;
+constexpr Duration farewell_time_limit = 1s;
+constexpr Duration pause_after_failed_accept = 100ms;
+constexpr size_t max_connections = 4096;
+
+}  // namespace
+
+Result<std::unique_ptr<ChannelServer>> ChannelServer::listen(Environment& environment, const Address& address,
+                                                             ClusterId cluster) {
+  ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, environment.network().listen(address));
+  return std::make_unique<ChannelServer>(environment, std::move(listener), cluster);
+}
+
+ChannelServer::ChannelServer(Environment& environment, std::unique_ptr<Listener> listener, ClusterId cluster)
+    : environment_(environment), listener_(std::move(listener)), cluster_(cluster), tasks_(environment) {
+  tasks_.spawn([this] { accept_connections(); });
+}
+
+void ChannelServer::serve(Service service, Handler handler, ChannelLimits limits) {
+  add_offer(service, {std::move(handler), limits});
+}
+
+void ChannelServer::serve_on(size_t worker, Service service, Handler handler, ChannelLimits limits) {
+  add_offer(service, {std::move(handler), limits, worker});
+}
+
+void ChannelServer::add_offer(Service service, Offer offer) {
+  const std::lock_guard lock(latch_);
+  CHECK(offers_.emplace(service, std::move(offer)).second);
+}
+
+void ChannelServer::accept_connections() {
+  for (size_t worker = 0; !is_cancelled(); ++worker) {
+    Result<std::unique_ptr<Socket>> socket = listener_->accept(no_deadline);
+    if (!socket.ok()) {
+      sleep_for(pause_after_failed_accept).ignore();
+    } else if (tasks_.size() <= max_connections) {
+      tasks_.spawn_on(worker, [this, socket = *std::move(socket)]() mutable {
+        const Address peer = socket->peer();
+        const Status status = serve_connection(std::move(socket));
+        if (status.is(Code::not_permitted) || status.is(Code::invalid_argument)) log_refusal(peer, status);
+      });
+    }
+  }
+}
+
+Status ChannelServer::serve_connection(std::unique_ptr<Socket> socket) {
+  const auto is_offered = [this](Service service) { return find_offer(service) != nullptr; };
+  ASSIGN_OR_RETURN(const Service service,
+                   grant_service(environment_, socket, cluster_, is_offered, after(handshake_time_limit)));
+  const Offer& offer = *find_offer(service);
+  return run_task(environment_, offer.worker.value_or(worker_index()), [&] {
+    Channel channel(environment_, std::move(socket), offer.limits);
+    offer.handler(channel);
+    return channel.flush(after(farewell_time_limit));
+  });
+}
+
+void ChannelServer::log_refusal(const Address& peer, const Status& reason) {
+  if (!refusals_.allows()) return;
+  spdlog::warn("refused a connection from {}: {}", peer, reason.message());
+}
+
+const ChannelServer::Offer* ChannelServer::find_offer(Service service) {
+  const std::lock_guard lock(latch_);
+  const auto found = offers_.find(service);
+  return found == offers_.end() ? nullptr : &found->second;
+}
+
+}  // namespace spillway::io

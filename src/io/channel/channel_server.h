@@ -1,0 +1,60 @@
+// ChannelServer accepts channels on one port, and gives each to the handler of the service that it
+// asked for, in a task of its own. Connections are spread over the workers in turn.
+//   S1. A handler sees only peers that have passed the handshake.
+//   S2. Stopping or destroying the server cancels the handlers and waits for them. Declare it after
+//       whatever they use.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/ids.h"
+#include "io/channel/channel.h"
+#include "io/environment.h"
+#include "io/log_throttle.h"
+
+namespace spillway::io {
+
+class ChannelServer {
+ public:
+  // When it returns, what it has sent is flushed and the channel is closed.
+  using Handler = std::function<void(Channel&)>;
+
+  static Result<std::unique_ptr<ChannelServer>> listen(Environment& environment, const Address& address,
+                                                       ClusterId cluster);
+
+  ChannelServer(Environment& environment, std::unique_ptr<Listener> listener, ClusterId cluster);
+
+  // At any time. Until then, callers of that service are refused as unavailable.
+  void serve(Service service, Handler handler, ChannelLimits limits = {});
+  // The same, but every channel of the service lives on the given worker.
+  void serve_on(size_t worker, Service service, Handler handler, ChannelLimits limits = {});
+  void stop() { tasks_.cancel_and_join(); }
+
+  Address address() const { return listener_->address(); }
+
+ private:
+  struct Offer {
+    Handler handler;
+    ChannelLimits limits;
+    std::optional<size_t> worker;
+  };
+
+  void add_offer(Service service, Offer offer);
+  void accept_connections();
+  Status serve_connection(std::unique_ptr<Socket> socket);
+  void log_refusal(const Address& peer, const Status& reason);
+  const Offer* find_offer(Service service);
+
+  Environment& environment_;
+  const std::unique_ptr<Listener> listener_;
+  const ClusterId cluster_;
+  LogThrottle refusals_;
+  Latch latch_;
+  std::map<Service, Offer> offers_;
+  TaskGroup tasks_;
+};
+
+}  // namespace spillway::io

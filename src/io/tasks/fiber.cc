@@ -1,0 +1,85 @@
+#include "io/tasks/fiber.h"
+
+#include <cxxabi.h>
+#include <sanitizer/common_interface_defs.h>
+#include <sanitizer/tsan_interface.h>
+
+#include <utility>
+
+#include "base/latch.h"
+
+namespace spillway::io {
+namespace {
+
+using boost::context::detail::fcontext_t;
+using boost::context::detail::jump_fcontext;
+using boost::context::detail::make_fcontext;
+using boost::context::detail::transfer_t;
+
+constexpr bool address_sanitizer = __has_feature(address_sanitizer);
+constexpr bool thread_sanitizer = __has_feature(thread_sanitizer);
+
+// If all stacks began at a page boundary, their hottest frames would share a few cache sets.
+size_t stagger(const char* bottom) {
+  return reinterpret_cast<uintptr_t>(bottom) / 4096 % 61 * cache_line_bytes;
+}
+
+}  // namespace
+
+Fiber::Fiber(TaskFunction function, StackSize stack_size)
+    : stack_(stack_size), function_(std::move(function)) {
+  const size_t bytes = stack_.bytes() - stagger(stack_.bottom());
+  other_side_ = make_fcontext(stack_.bottom() + bytes, bytes, enter);
+}
+
+Fiber::~Fiber() {
+  if constexpr (thread_sanitizer) __tsan_destroy_fiber(sanitizer_.fiber);
+}
+
+void Fiber::resume() {
+  [[maybe_unused]] void* fake_stack = nullptr;
+  swap_exception_state();
+  if constexpr (address_sanitizer)
+    __sanitizer_start_switch_fiber(&fake_stack, stack_.bottom(), stack_.bytes());
+  if constexpr (thread_sanitizer) {
+    if (sanitizer_.fiber == nullptr) sanitizer_.fiber = __tsan_create_fiber(0);
+    sanitizer_.resumer = __tsan_get_current_fiber();
+    __tsan_switch_to_fiber(sanitizer_.fiber, 0);
+  }
+  other_side_ = jump_fcontext(other_side_, this).fctx;
+  if constexpr (address_sanitizer) __sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);
+  swap_exception_state();
+}
+
+void Fiber::suspend() {
+  const fcontext_t resumer = other_side_;
+  if constexpr (address_sanitizer) {
+    __sanitizer_start_switch_fiber(finished_ ? nullptr : &sanitizer_.fake_stack, sanitizer_.resumer_stack,
+                                   sanitizer_.resumer_stack_bytes);
+  }
+  if constexpr (thread_sanitizer) __tsan_switch_to_fiber(sanitizer_.resumer, 0);
+  arrive_from(jump_fcontext(resumer, nullptr).fctx);
+}
+
+void Fiber::enter(transfer_t transfer) noexcept {
+  Fiber& fiber = *static_cast<Fiber*>(transfer.data);
+  fiber.arrive_from(transfer.fctx);
+  fiber.function_();
+  fiber.function_ = nullptr;  // Here, because the destructors of its captures may suspend.
+  fiber.finished_ = true;
+  fiber.suspend();
+}
+
+void Fiber::arrive_from(fcontext_t resumer) {
+  other_side_ = resumer;
+  if constexpr (address_sanitizer) {
+    __sanitizer_finish_switch_fiber(sanitizer_.fake_stack, &sanitizer_.resumer_stack,
+                                    &sanitizer_.resumer_stack_bytes);
+  }
+}
+
+void Fiber::swap_exception_state() {
+  std::swap(exceptions_, *reinterpret_cast<ExceptionState*>(abi::__cxa_get_globals()));
+}
+
+}  // namespace spillway::io

@@ -1,0 +1,54 @@
+// Fiber runs a function on a stack of its own, and lets it stop in the middle.
+//   F1. Each fiber has its own exceptions in flight, so it may suspend in a catch block or while
+//       unwinding.
+//   F2. The sanitizers are told of every switch.
+#pragma once
+
+#include <boost/context/detail/fcontext.hpp>
+
+#include "io/tasks/stack.h"
+#include "io/tasks/task.h"
+
+namespace spillway::io {
+
+class Fiber {
+ public:
+  Fiber(TaskFunction function, StackSize stack_size);
+  ~Fiber();
+
+  // From outside: runs the fiber until it suspends or finishes.
+  void resume();
+  // From inside.
+  void suspend();
+
+  bool finished() const { return finished_; }
+
+ private:
+  // The Itanium C++ ABI's __cxa_eh_globals.
+  struct ExceptionState {
+    void* caught = nullptr;
+    unsigned uncaught = 0;
+  };
+
+  // Unused in ordinary builds.
+  struct SanitizerState {
+    void* fiber = nullptr;
+    void* resumer = nullptr;
+    void* fake_stack = nullptr;
+    const void* resumer_stack = nullptr;
+    size_t resumer_stack_bytes = 0;
+  };
+
+  static void enter(boost::context::detail::transfer_t transfer) noexcept;
+  void arrive_from(boost::context::detail::fcontext_t resumer);
+  void swap_exception_state();
+
+  boost::context::detail::fcontext_t other_side_;  // The fiber's while it is stopped, else its resumer's.
+  bool finished_ = false;
+  ExceptionState exceptions_;
+  Stack stack_;
+  TaskFunction function_;
+  [[maybe_unused]] SanitizerState sanitizer_;
+};
+
+}  // namespace spillway::io

@@ -1,0 +1,70 @@
+#include "io/tasks/stack.h"
+
+#include <sanitizer/asan_interface.h>
+#include <sys/mman.h>
+
+#include <array>
+#include <mutex>
+
+#include "base/check.h"
+#include "base/latch.h"
+#include "base/units.h"
+
+namespace spillway::io {
+namespace {
+
+// Wider than a frame that holds a few pages, which could otherwise step over it.
+constexpr size_t guard_bytes = 64 * KiB;
+// AddressSanitizer pads every local variable.
+constexpr size_t size_factor = __has_feature(address_sanitizer) ? 4 : 1;
+
+class SpareStacks {
+ public:
+  char* take() {
+    const std::lock_guard lock(latch_);
+    return count_ == 0 ? nullptr : bottoms_[--count_];
+  }
+
+  bool keep(char* bottom) {
+    const std::lock_guard lock(latch_);
+    if (count_ == bottoms_.size()) return false;
+    bottoms_[count_++] = bottom;
+    return true;
+  }
+
+ private:
+  Latch latch_;
+  size_t count_ = 0;
+  std::array<char*, 256> bottoms_{};
+};
+
+SpareStacks& spare_stacks(StackSize size) {
+  static constinit SpareStacks small;
+  static constinit SpareStacks large;
+  return size == StackSize::small ? small : large;
+}
+
+char* map_stack(size_t bytes) {
+  void* mapping = mmap(nullptr, guard_bytes + bytes, PROT_NONE,
+                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+  CHECK(mapping != MAP_FAILED);
+  char* bottom = static_cast<char*>(mapping) + guard_bytes;
+  CHECK(mprotect(bottom, bytes, PROT_READ | PROT_WRITE) == 0);
+  return bottom;
+}
+
+}  // namespace
+
+Stack::Stack(StackSize size) : size_(size), bottom_(spare_stacks(size).take()) {
+  if (bottom_ == nullptr) bottom_ = map_stack(bytes());
+}
+
+Stack::~Stack() {
+  // A task's outermost frames never return, so their padding is still marked.
+  ASAN_UNPOISON_MEMORY_REGION(bottom_, bytes());
+  if (!spare_stacks(size_).keep(bottom_)) munmap(bottom_ - guard_bytes, guard_bytes + bytes());
+}
+
+size_t Stack::bytes() const { return static_cast<size_t>(size_) * size_factor; }
+
+}  // namespace spillway::io

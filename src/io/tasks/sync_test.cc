@@ -1,0 +1,73 @@
+#include "io/tasks/sync.h"
+
+#include <mutex>
+
+#include "base/testing/status_matchers.h"
+#include "io/testing/any_environment.h"
+
+namespace spillway::io {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST_IN_BOTH_WORLDS(Sync);
+
+TEST_P(Sync, AMutexExcludesAcrossSuspensionsWorkersAndTimeouts) {
+  run([](Environment& environment) {
+    Mutex mutex;
+    int total = 0;
+    TaskGroup group(environment);
+    for (size_t task = 0; task < 16; ++task) {
+      group.spawn_on(task, [&] {
+        for (int round = 0; round < 100; ++round) {
+          while (!mutex.lock_until(after(200us)).ok()) {
+          }
+          const int seen = total;
+          yield();
+          total = seen + 1;
+          mutex.unlock();
+        }
+      });
+    }
+    group.join();
+    EXPECT_EQ(total, 1600);
+  });
+}
+
+TEST_P(Sync, AConditionPassesTurnsAroundTheWorkers) {
+  run([](Environment& environment) {
+    Latch latch;
+    Condition changed;
+    size_t turn = 0;
+    TaskGroup group(environment);
+    for (size_t worker = 0; worker < workers; ++worker) {
+      group.spawn_on(worker, [&, worker] {
+        for (int round = 0; round < 200; ++round) {
+          std::unique_lock lock(latch);
+          EXPECT_OK(changed.wait(lock, no_deadline, [&] { return turn % workers == worker; }));
+          ++turn;
+          changed.notify_all();
+        }
+      });
+    }
+    group.join();
+    EXPECT_EQ(turn, 200 * workers);
+  });
+}
+
+TEST_P(Sync, SmallRequestsWaitBehindALargeOneUntilItGivesUp) {
+  run([](Environment& environment) {
+    Semaphore semaphore(1);
+    TaskGroup large(environment);
+    large.spawn([&] { EXPECT_CODE(semaphore.acquire(5, no_deadline), Code::cancelled); });
+    yield();
+    EXPECT_FALSE(semaphore.try_acquire());
+    EXPECT_CODE(semaphore.acquire(after(1ms)), Code::timed_out);
+    large.cancel();
+    EXPECT_OK(semaphore.acquire(no_deadline));
+    EXPECT_EQ(semaphore.available(), 0);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::io

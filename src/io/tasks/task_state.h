@@ -1,0 +1,64 @@
+// What a worker knows about one task. Private to this layer.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <limits>
+#include <utility>
+
+#include "io/tasks/clock.h"
+#include "io/tasks/fiber.h"
+#include "io/tasks/intrusive_list.h"
+#include "io/tasks/wakeup.h"
+
+namespace spillway::io {
+
+class Worker;
+
+struct GroupMembership : ListLinks<GroupMembership> {};
+
+struct Task : GroupMembership {
+  static constexpr size_t no_timer = std::numeric_limits<size_t>::max();
+
+  Task(TaskGroup& group, Worker& worker, TaskFunction function, StackSize stack)
+      : group(group), worker(worker), fiber(std::move(function), stack) {}
+
+  TaskGroup& group;
+  Worker& worker;
+  std::atomic<bool> cancelled = false;
+
+  // Belong to whoever is making the task ready.
+  Task* next_ready = nullptr;
+  Urgency urgency = Urgency::normal;
+
+  // Belong to the worker.
+  Wakeup* interruptible_wait = nullptr;
+  Deadline deadline = no_deadline;
+  size_t timer_slot = no_timer;
+  Fiber fiber;
+};
+
+// Tasks that are ready to run. A task is in one queue at most.
+class TaskQueue {
+ public:
+  bool empty() const { return first_ == nullptr; }
+
+  void push_back(Task& task) {
+    task.next_ready = nullptr;
+    (empty() ? first_ : last_->next_ready) = &task;
+    last_ = &task;
+  }
+
+  void push_front(Task& task) {
+    if (empty()) last_ = &task;
+    task.next_ready = std::exchange(first_, &task);
+  }
+
+  Task& pop_front() { return *std::exchange(first_, first_->next_ready); }
+
+ private:
+  Task* first_ = nullptr;
+  Task* last_ = nullptr;
+};
+
+}  // namespace spillway::io

@@ -1,0 +1,137 @@
+#include "io/tasks/worker.h"
+
+#include <mutex>
+
+namespace spillway::io {
+namespace {
+
+// Longer turns make larger batches; shorter ones get the first reply of a batch out sooner.
+constexpr Duration longest_turn = std::chrono::microseconds(200);
+constexpr size_t max_tasks_per_turn = 256;
+
+constinit thread_local Worker* current_worker = nullptr;
+
+}  // namespace
+
+Worker* Worker::current() { return current_worker; }
+void Worker::set_current(Worker* worker) { current_worker = worker; }
+
+void Worker::run_turn() {
+  const Instant start = now();
+  if (has_cancelled_tasks_.load(std::memory_order_relaxed)) interrupt_cancelled_tasks();
+  while (Task* expired = timers_.pop_expired(start)) interrupt(*expired);
+  while (!next_turn_.empty()) ready_.push_back(next_turn_.pop_front());
+
+  for (size_t count = 1; count <= max_tasks_per_turn; ++count) {
+    if (inbox_.load(std::memory_order_relaxed) != nullptr) read_inbox();
+    if (ready_.empty()) break;
+    run(ready_.pop_front());
+    if (count % 4 == 0 && now() - start > longest_turn) break;
+  }
+
+  TaskQueue closing = std::exchange(end_of_turn_, {});
+  while (!closing.empty()) run(closing.pop_front());
+}
+
+bool Worker::has_work() const {
+  return !ready_.empty() || !next_turn_.empty() || !end_of_turn_.empty() || inbox_.load() != nullptr ||
+         has_cancelled_tasks_.load();
+}
+
+// We announce and then look; a waker posts and then looks. One of the two sees the other.
+bool Worker::start_sleeping() {
+  if (has_work()) return false;
+  sleeping_.store(true);
+  return !has_work();
+}
+
+void Worker::ring_if_sleeping() {
+  if (sleeping_.load() && sleeping_.exchange(false)) ring_doorbell_();
+}
+
+void Worker::wait_for(Wakeup& wakeup, Deadline deadline, bool cancellable) {
+  Task& task = *running_;
+  if (!wakeup.enlist(reinterpret_cast<uintptr_t>(&task))) return;
+  if (cancellable) {
+    task.interruptible_wait = &wakeup;
+    task.deadline = deadline;
+    timers_.cover(task);
+  }
+  task.fiber.suspend();
+  task.interruptible_wait = nullptr;
+  task.deadline = no_deadline;
+}
+
+void Worker::yield() {
+  next_turn_.push_back(*running_);
+  running_->fiber.suspend();
+}
+
+void Worker::yield_until_end_of_turn() {
+  end_of_turn_.push_back(*running_);
+  running_->fiber.suspend();
+}
+
+void Worker::make_ready(Task& task, Urgency urgency) {
+  task.urgency = urgency;
+  if (current_worker == this) return enqueue(task);
+  task.next_ready = inbox_.load(std::memory_order_relaxed);
+  while (!inbox_.compare_exchange_weak(task.next_ready, &task)) {
+  }
+  ring_if_sleeping();
+}
+
+void Worker::cancel(Task& task) {
+  task.cancelled.store(true, std::memory_order_release);
+  {
+    const std::lock_guard lock(cancelled_latch_);
+    cancelled_.push_back(&task);
+    has_cancelled_tasks_.store(true);
+  }
+  ring_if_sleeping();
+}
+
+void Worker::enqueue(Task& task) {
+  if (task.urgency == Urgency::urgent) {
+    ready_.push_front(task);
+  } else {
+    ready_.push_back(task);
+  }
+}
+
+void Worker::run(Task& task) {
+  running_ = &task;
+  task.fiber.resume();
+  running_ = nullptr;
+  if (task.fiber.finished()) retire(task);
+}
+
+void Worker::retire(Task& task) {
+  task.group.remove(task);  // From here on, nobody can cancel it.
+  if (task.cancelled.load(std::memory_order_acquire)) interrupt_cancelled_tasks();
+  timers_.remove(task);
+  delete &task;
+}
+
+// If the withdrawal fails, a wake has won, and the task is on its way to the ready queue (K5).
+void Worker::interrupt(Task& task) {
+  Wakeup* wait = task.interruptible_wait;
+  if (wait != nullptr && wait->withdraw(reinterpret_cast<uintptr_t>(&task))) ready_.push_back(task);
+}
+
+void Worker::read_inbox() {
+  TaskQueue oldest_first;
+  for (Task* task = inbox_.exchange(nullptr, std::memory_order_acquire); task != nullptr;) {
+    oldest_first.push_front(*std::exchange(task, task->next_ready));
+  }
+  while (!oldest_first.empty()) enqueue(oldest_first.pop_front());
+}
+
+void Worker::interrupt_cancelled_tasks() {
+  const std::lock_guard lock(cancelled_latch_);
+  for (Task* task : cancelled_) interrupt(*task);
+  cancelled_.clear();
+  has_cancelled_tasks_.store(false, std::memory_order_relaxed);
+}
+
+}  // namespace spillway::io

@@ -1,0 +1,74 @@
+// Worker schedules the tasks of one thread. It does no I/O and never sleeps itself: a WorkerThread
+// or a Simulation drives it, turn by turn. Private to this layer.
+//   K5. A suspended task is made ready exactly once: by whoever takes its address out of the Wakeup.
+//   K6. Other threads touch only the inbox and the list of cancelled tasks. They ring the doorbell
+//       if the worker has said that it is going to sleep, and then only the first of them does.
+//   K7. A turn is bounded, so tasks that keep waking each other cannot starve I/O or timers.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "base/latch.h"
+#include "io/tasks/task_state.h"
+#include "io/tasks/timers.h"
+
+namespace spillway::io {
+
+class Worker {
+ public:
+  Worker(const WorkerSet& set, size_t index, std::function<void()> ring_doorbell)
+      : set_(set), index_(index), ring_doorbell_(std::move(ring_doorbell)) {}
+
+  // Null on an ordinary thread.
+  static Worker* current();
+  static void set_current(Worker* worker);
+
+  size_t index() const { return index_; }
+  bool belongs_to(const WorkerSet& set) const { return &set == &set_; }
+
+  // For the driver, with this as the current worker.
+  void run_turn();
+  bool has_work() const;
+  Instant next_timer() const { return timers_.earliest(); }
+  // If true, the doorbell will ring when there is work. Either way, call stop_sleeping() next.
+  bool start_sleeping();
+  void stop_sleeping() { sleeping_.store(false, std::memory_order_relaxed); }
+
+  // For the running task.
+  Task* running() const { return running_; }
+  void wait_for(Wakeup& wakeup, Deadline deadline, bool cancellable);
+  void yield();
+  void yield_until_end_of_turn();
+
+  // For any thread.
+  void make_ready(Task& task, Urgency urgency);
+  void cancel(Task& task);
+
+ private:
+  void enqueue(Task& task);
+  void run(Task& task);
+  void retire(Task& task);
+  void interrupt(Task& task);
+  void read_inbox();
+  void interrupt_cancelled_tasks();
+  void ring_if_sleeping();
+
+  const WorkerSet& set_;
+  const size_t index_;
+  Task* running_ = nullptr;
+  TaskQueue ready_;
+  TaskQueue end_of_turn_;
+  TaskQueue next_turn_;
+  Timers timers_;
+
+  alignas(cache_line_bytes) std::atomic<Task*> inbox_ = nullptr;  // Newest first.
+  std::atomic<bool> sleeping_ = false;
+  std::atomic<bool> has_cancelled_tasks_ = false;
+  const std::function<void()> ring_doorbell_;
+  Latch cancelled_latch_;
+  std::vector<Task*> cancelled_;
+};
+
+}  // namespace spillway::io

@@ -1,0 +1,234 @@
+#include "log/keeper/keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/groups.h"
+#include "log/wire.h"
+
+namespace spillway::log {
+namespace {
+
+Status check(const KeeperOptions& options) {
+  if (options.limit_bytes >= KeeperOptions::min_limit_bytes) return {};
+  return error(Code::invalid_argument, "the log limit must be at least {}",
+               format_size(KeeperOptions::min_limit_bytes));
+}
+
+template <typename T>
+Result<T> decode_message(const io::Message& message) {
+  return decode<T>(message.payload, "log message");
+}
+
+}  // namespace
+
+Status Keeper::create(io::Environment& environment, const KeeperOptions& options, const Members& members,
+                      Lsn start) {
+  RETURN_IF_ERROR(check(options));
+  if (members.empty() || !Membership{.voters = members}.is_valid()) {
+    return error(Code::invalid_argument, "a cluster needs 1 to {} storage nodes, each at its own address",
+                 max_voters);
+  }
+  RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, environment.disk().list(options.directory));
+  if (!names.empty()) return error(Code::already_exists, "{} is not empty", options.directory);
+  ControlState state = Replica::empty_state(options, members);
+  state.start = state.durable = state.base = start;
+  return ControlFile(environment, options.cluster, options.directory).save(state);
+}
+
+Result<std::unique_ptr<Keeper>> Keeper::open(io::Environment& environment, const KeeperOptions& options) {
+  RETURN_IF_ERROR(check(options));
+  RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
+  ControlFile control(environment, options.cluster, options.directory);
+  ASSIGN_OR_RETURN(std::optional<ControlState> state, control.load());
+  if (!state) {
+    spdlog::warn("{} holds no readable log, so this node will copy everything from its peers",
+                 options.directory);
+    state = Replica::empty_state(options, {});
+  }
+  auto replica = std::make_unique<Replica>(environment, options, std::move(control), *std::move(state));
+  RETURN_IF_ERROR(replica->recover());
+  spdlog::info("the log reaches from {} to {}, in epoch {}", replica->start(), replica->synced(),
+               replica->acceptor().adopted());
+  return std::unique_ptr<Keeper>(new Keeper(environment, options, std::move(replica)));
+}
+
+Keeper::Keeper(io::Environment& environment, const KeeperOptions& options, std::unique_ptr<Replica> replica)
+    : timing_(options.timing),
+      worker_(io::worker_index()),
+      replica_(std::move(replica)),
+      feed_(environment, *replica_),
+      housekeeper_(options, *replica_, feed_),
+      mender_(environment, options, *replica_, housekeeper_),
+      epoch_(replica_->acceptor().adopted()),
+      synced_(replica_->synced()),
+      tasks_(environment) {
+  replica_->on_step([this] {
+    feed_.publish();
+    send_reports();
+  });
+  tasks_.spawn([this] { sync_continually(); });
+  tasks_.spawn([this] { housekeeper_.run(); });
+  tasks_.spawn([this] { mender_.run(); });
+}
+
+void Keeper::serve(io::ChannelServer& server) {
+  server.serve_on(
+      worker_, io::Service::log, [this](io::Channel& channel) { serve_writer(channel); }, channel_limits);
+  server.serve_on(
+      worker_, io::Service::log_peer, [this](io::Channel& channel) { serve_peer(channel); }, channel_limits);
+}
+
+void Keeper::serve_writer(io::Channel& channel) {
+  Session session{channel};
+  sessions_.push_back(&session);
+  Status status;
+  while (status.ok()) {
+    const Result<io::Message> message = channel.receive(io::after(2 * timing_.silence));
+    if (!message.ok()) break;
+    status = dispatch(session, *message);
+  }
+  std::erase(sessions_, &session);
+  if (status.is(Code::fenced)) {
+    try_send(channel, make_report(session.round));
+  } else {
+    refuse(channel, status);
+  }
+}
+
+Status Keeper::dispatch(Session& session, const io::Message& message) {
+  switch (static_cast<MessageKind>(message.type)) {
+    case MessageKind::vote: {
+      ASSIGN_OR_RETURN(const Vote vote, decode_message<Vote>(message));
+      return on_vote(session, vote);
+    }
+    case MessageKind::elected: {
+      ASSIGN_OR_RETURN(const Elected elected, decode_message<Elected>(message));
+      return on_elected(session, elected);
+    }
+    case MessageKind::append: {
+      ASSIGN_OR_RETURN(const Append append, decode_message<Append>(message));
+      return on_append(session, append, message.attachment);
+    }
+    case MessageKind::admit: {
+      ASSIGN_OR_RETURN(const Admit admit, decode_message<Admit>(message));
+      return replica_->admit(admit);
+    }
+    case MessageKind::resign: {
+      ASSIGN_OR_RETURN(const Resign resign, decode_message<Resign>(message));
+      replica_->on_resign(resign);
+      return {};
+    }
+    default:
+      return error(Code::invalid_argument, "unexpected log message of type {}", message.type);
+  }
+}
+
+Status Keeper::on_vote(Session& session, const Vote& vote) {
+  RETURN_IF_ERROR(replica_->promise(vote));
+  const Acceptor& acceptor = replica_->acceptor();
+  const AcceptorState& state = acceptor.state();
+  const Ballot ballot{make_report(vote.round),        state.promised_to, acceptor.lease_remaining(io::now()),
+                      acceptor.has_writer(io::now()), state.history,     state.membership};
+  return send(session.channel, ballot, io::after(timing_.silence));
+}
+
+Status Keeper::on_elected(Session& session, const Elected& elected) {
+  RETURN_IF_ERROR(replica_->adopt(elected));
+  if (session.incarnation == Incarnation{}) session.incarnation = replica_->acceptor().incarnation();
+  try_send(session.channel, make_report(session.round));
+  return {};
+}
+
+Status Keeper::on_append(Session& session, const Append& append, Bytes groups) {
+  ASSIGN_OR_RETURN(const size_t whole, checked_groups_size(groups));
+  if (whole != groups.size()) return error(Code::invalid_argument, "an append ends inside a group");
+  if (session.incarnation == Incarnation{})
+    return error(Code::invalid_argument, "an append from an unknown writer");
+  RETURN_IF_ERROR(replica_->heed(append));
+  if (!groups.empty())
+    RETURN_IF_ERROR(replica_->append(append.epoch, append.start, groups, io::after(timing_.silence / 2)));
+  if (std::exchange(session.round, append.round) != append.round)
+    try_send(session.channel, make_report(session.round));
+  return {};
+}
+
+void Keeper::serve_peer(io::Channel& channel) {
+  Status status;
+  while (status.ok()) status = answer_next_fetch(channel);
+  if (status.is(Code::invalid_argument)) refuse(channel, status);
+}
+
+Status Keeper::answer_next_fetch(io::Channel& channel) {
+  ASSIGN_OR_RETURN(const Fetch request, receive<Fetch>(channel, io::after(8 * timing_.silence)));
+  if (request.from >= request.until) return error(Code::invalid_argument, "a fetch of no log");
+  return send(channel, answer_fetch(*replica_, request), io::after(timing_.silence));
+}
+
+void Keeper::refuse(io::Channel& channel, const Status& reason) {
+  if (reason.ok() || reason.is(Code::cancelled)) return;
+  spdlog::warn("refused a request from {}: {}", channel.peer(), reason);
+  refusals_.add();
+  try_send(channel, Refusal{std::string(reason.message())});
+}
+
+void Keeper::sync_continually() {
+  while (replica_->wait_for_unsynced().ok()) {
+    const io::Instant began = io::now();
+    if (!replica_->sync().ok()) return;
+    send_reports();
+    sync_time_.record(io::now() - began);
+  }
+}
+
+Report Keeper::make_report(Round round) const {
+  const Acceptor& acceptor = replica_->acceptor();
+  Report report{
+      .incarnation = acceptor.incarnation(),
+      .standing = acceptor.standing(),
+      .promised = acceptor.state().promised,
+      .adopted = acceptor.adopted(),
+      .membership_version = acceptor.state().membership.version,
+      .round = round,
+      .lease = timing_.lease,
+      .start = replica_->start(),
+      .checkpoint = feed_.progress().checkpoint,
+      .durable = replica_->durable(),
+      .synced = replica_->synced(),
+      .received = replica_->received(),
+  };
+  housekeeper_.describe_room(report);
+  return report;
+}
+
+void Keeper::send_reports() {
+  epoch_.store(replica_->acceptor().adopted(), std::memory_order_relaxed);
+  synced_.store(replica_->synced(), std::memory_order_relaxed);
+  for (Session* session : sessions_) {
+    if (session->incarnation == replica_->acceptor().incarnation()) {
+      try_send(session->channel, make_report(session->round));
+    } else if (session->incarnation != Incarnation{}) {
+      session->channel.close();  // Its writer must find out afresh where the log ends.
+    }
+  }
+}
+
+void Keeper::report(MetricsVisitor& visitor) const {
+  const Lsn start = feed_.oldest();
+  const Lsn checkpoint = feed_.progress().checkpoint;
+  const Lsn synced = std::max({synced_.load(), start, checkpoint});
+  const auto gauge = [&](std::string_view name, std::string_view help, uint64_t value) {
+    visitor.gauge(name, help, static_cast<double>(value));
+  };
+  gauge("log_admitted", "One if this node has caught up and may vote", feed_.admitted());
+  gauge("log_epoch", "The epoch of the writer that this node follows", raw(epoch_.load()));
+  gauge("log_end_bytes", "The position up to which this node has synced the log", raw(synced));
+  gauge("log_bytes", "Log that this node keeps", synced - start);
+  gauge("checkpoint_lag_bytes", "Log after this node's checkpoint", synced - checkpoint);
+  visitor.counter("log_refusals_total", "Log requests that were malformed or found no room",
+                  refusals_.value());
+  visitor.histogram("log_sync_seconds", "Time to write and sync a batch of log", sync_time_);
+  mender_.report(visitor);
+}
+
+}  // namespace spillway::log

@@ -1,0 +1,56 @@
+#include "log/writer/writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/tasks/run_task.h"
+#include "log/writer/campaign.h"
+#include "log/writer/replicator.h"
+
+namespace spillway::log {
+namespace {
+
+Result<std::unique_ptr<Replicator>> win_and_settle(io::Environment& environment, const WriterOptions& options,
+                                                   io::Deadline deadline) {
+  for (;;) {
+    ASSIGN_OR_RETURN(Mandate mandate, campaign(environment, options, deadline));
+    auto replicator = std::make_unique<Replicator>(environment, options, std::move(mandate));
+    const Status settled = replicator->settle(deadline);
+    if (settled.ok()) return replicator;
+    if (!settled.is(Code::conflict)) return settled;
+    spdlog::warn("giving up epoch {}: {}", replicator->epoch(), settled.message());
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Writer>> Writer::take_over(io::Environment& environment, const WriterOptions& options,
+                                                  io::Deadline deadline) {
+  if (options.nodes.empty()) return error(Code::invalid_argument, "no storage nodes were given");
+  ASSIGN_OR_RETURN(std::unique_ptr<Replicator> replicator, io::run_task(environment, options.worker, [&] {
+                     return win_and_settle(environment, options, deadline);
+                   }));
+  spdlog::info("took over the log in epoch {}, at position {}", replicator->epoch(),
+               replicator->tail().start());
+  return std::unique_ptr<Writer>(new Writer(environment, options.worker, std::move(replicator)));
+}
+
+Writer::Writer(io::Environment& environment, size_t worker, std::unique_ptr<Replicator> replicator)
+    : environment_(environment), worker_(worker), replicator_(std::move(replicator)) {}
+
+Writer::~Writer() {
+  io::run_task(environment_, worker_, [&] { replicator_.reset(); });
+}
+
+Epoch Writer::epoch() const { return replicator_->epoch(); }
+Tail& Writer::tail() { return replicator_->tail(); }
+Status Writer::wait_until_fenced(io::Deadline deadline) { return replicator_->wait_until_fenced(deadline); }
+std::vector<io::Address> Writer::nodes() const { return replicator_->nodes(); }
+Lsn Writer::checkpoint() const { return replicator_->checkpoint(); }
+void Writer::report(MetricsVisitor& visitor) const { replicator_->report(visitor); }
+
+Status Writer::replace_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline) {
+  return io::run_task(environment_, worker_,
+                      [&] { return replicator_->replace_node(leaving, joining, deadline); });
+}
+
+}  // namespace spillway::log

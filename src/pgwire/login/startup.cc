@@ -1,0 +1,113 @@
+#include "pgwire/login/startup.h"
+
+#include <algorithm>
+
+#include "sql/types/codecs/big_endian.h"
+
+namespace spillway::pgwire {
+namespace {
+
+constexpr size_t max_packet_bytes = 10'000;
+constexpr uint32_t version_3 = 3 << 16;
+constexpr uint32_t cancel_code = 80877102;
+constexpr uint32_t tls_code = 80877103;
+constexpr uint32_t gss_code = 80877104;
+
+// These packets have a length but no type.
+Result<std::string> read_packet(io::Socket& socket, io::Deadline deadline) {
+  std::string packet(sizeof(uint32_t), '\0');
+  RETURN_IF_ERROR(socket.read_exactly(packet, deadline));
+  const size_t size = big_endian(load<uint32_t>(packet.data()));
+  if (size < 2 * sizeof(uint32_t) || size > max_packet_bytes) {
+    return error(Code::invalid_argument, "invalid length of startup packet");
+  }
+  packet.resize(size - sizeof(uint32_t));
+  RETURN_IF_ERROR(socket.read_exactly(packet, deadline));
+  return packet;
+}
+
+// Words are separated by spaces, and a backslash protects the next character.
+std::vector<std::string> words_of(std::string_view line) {
+  std::vector<std::string> words(1);
+  for (size_t at = 0; at < line.size(); ++at) {
+    if (line[at] == ' ') {
+      words.emplace_back();
+    } else {
+      words.back() += line[at] == '\\' && at + 1 < line.size() ? line[++at] : line[at];
+    }
+  }
+  std::erase(words, "");
+  return words;
+}
+
+// libpq's PGOPTIONS: "-c name=value", "-cname=value" and "--name=value".
+Status add_command_line(std::string_view line, Startup& startup) {
+  const std::vector<std::string> words = words_of(line);
+  for (size_t i = 0; i < words.size(); ++i) {
+    const std::string word = words[i] == "-c" && i + 1 < words.size() ? "-c" + words[++i] : words[i];
+    const size_t equals = word.find('=');
+    if (!(word.starts_with("-c") || word.starts_with("--")) || equals == std::string::npos) {
+      return error(Code::invalid_argument, "invalid startup option \"{}\": expected -c name=value", word);
+    }
+    std::string name = word.substr(2, equals - 2);
+    std::ranges::replace(name, '-', '_');
+    startup.settings.emplace_back(std::move(name), word.substr(equals + 1));
+  }
+  return {};
+}
+
+Result<Startup> decode_startup(uint32_t version, Bytes body, Replies& replies) {
+  if (version >> 16 != version_3 >> 16) {
+    return error(Code::invalid_argument, "unsupported frontend protocol {}.{}: server supports 3.0",
+                 version >> 16, version & 0xffff);
+  }
+  StartupRequest request;
+  if (!request.decode(body)) return error(Code::invalid_argument, "invalid startup packet layout");
+
+  Startup startup;
+  std::vector<std::string_view> extensions;
+  for (const auto& [name, value] : request.parameters) {
+    if (name == "user") {
+      startup.user = value;
+    } else if (name == "database") {
+      startup.database = value;
+    } else if (name == "options") {
+      RETURN_IF_ERROR(add_command_line(value, startup));
+    } else if (name.starts_with("_pq_.")) {
+      extensions.push_back(name);
+    } else {
+      startup.settings.emplace_back(name, value);
+    }
+  }
+  if (startup.user.empty()) return error(Code::invalid_argument, "no user name specified in startup packet");
+  if (startup.database.empty()) startup.database = startup.user;
+  if (version != version_3 || !extensions.empty()) replies.negotiate_version(extensions);
+  return startup;
+}
+
+}  // namespace
+
+Result<std::variant<Startup, CancelKey>> read_startup(Link& link, const io::TlsContext* tls,
+                                                      io::Deadline deadline) {
+  // libpq may ask for GSSAPI, then for TLS, before it introduces itself.
+  for (int packets = 0; packets < 3; ++packets) {
+    ASSIGN_OR_RETURN(const std::string packet, read_packet(link.socket(), deadline));
+    Decoder decoder(packet);
+    const auto code = sql::get_big_endian<uint32_t>(decoder);
+    if (code == cancel_code) {
+      const CancelKey key{sql::get_big_endian<int32_t>(decoder), sql::get_big_endian<int32_t>(decoder)};
+      RETURN_IF_ERROR(decoder.finish("cancel request"));
+      return key;
+    }
+    if (code != tls_code && code != gss_code) {
+      ASSIGN_OR_RETURN(Startup startup, decode_startup(code, decoder.rest(), link.replies()));
+      return startup;
+    }
+    const bool agreed = code == tls_code && tls != nullptr && !link.is_encrypted();
+    RETURN_IF_ERROR(link.socket().write(agreed ? "S" : "N", deadline));
+    if (agreed) RETURN_IF_ERROR(link.encrypt(*tls, deadline));
+  }
+  return error(Code::invalid_argument, "too many requests for encryption");
+}
+
+}  // namespace spillway::pgwire

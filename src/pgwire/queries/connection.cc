@@ -1,0 +1,120 @@
+#include "pgwire/queries/connection.h"
+
+#include "pgwire/wire/failures.h"
+
+namespace spillway::pgwire {
+
+namespace sqlstate = sql::sqlstate;
+
+Connection::Connection(Link& link, sql::Engine& engine, sql::Settings settings, CancelKey key)
+    : link_(link),
+      key_(key),
+      settings_(std::move(settings)),
+      responder_(link, settings_, prepared_),
+      session_(engine, responder_, settings_, key.backend_id),
+      extended_(session_, prepared_, responder_, link.replies()) {
+  responder_.attach(session_);
+}
+
+Connection::~Connection() { prepared_.clear(); }  // They belong to the session, and must go first.
+
+void Connection::serve() {
+  link_.replies().cancel_key(key_);
+  responder_.send_ready();
+  while (!responder_.has_ended()) {
+    const std::optional<Message> message = link_.inbox().take();
+    if (!message) {
+      receive();
+    } else if (message->type == 'X') {
+      return;
+    } else {
+      handle(*message);
+    }
+  }
+  session_.fail();  // Lets go of its locks before a write that may block.
+  responder_.send_farewell();
+}
+
+void Connection::receive() {
+  const bool in_transaction = session_.status() != sql::TransactionStatus::idle;
+  const auto patience =
+      in_transaction ? settings_.idle_in_transaction_timeout() : settings_.idle_session_timeout();
+  const Status received = link_.receive(patience.count() == 0 ? io::no_deadline : io::after(patience));
+  if (received.ok()) [[likely]] {
+    if (!skipping_to_sync_) extended_.prefetch(link_.inbox().unread());
+  } else if (!received.is(Code::timed_out)) {
+    responder_.end(link_failure(received));
+  } else if (in_transaction) {
+    responder_.end(failure(sqlstate::idle_in_transaction_session_timeout,
+                           "terminating connection due to idle-in-transaction timeout"));
+  } else {
+    responder_.end(
+        failure(sqlstate::idle_session_timeout, "terminating connection due to idle-session timeout"));
+  }
+}
+
+void Connection::handle(const Message& message) {
+  if (message.type == 'S') {
+    skipping_to_sync_ = false;
+    return finish_round_trip(session_.sync());
+  }
+  if (skipping_to_sync_) return;
+  if (message.type == 'Q') return simple_query(message.body);
+  if (message.type == 'F') {
+    return finish_round_trip(
+        failure(sqlstate::feature_not_supported, "the function call protocol is not supported"));
+  }
+
+  sql::Failure failed = step_of_extended_query(message);
+  if (!failed && responder_.is_full()) failed = responder_.flush();
+  if (failed) [[unlikely]] {
+    skipping_to_sync_ = true;
+    responder_.send_error(std::move(failed));
+  }
+}
+
+sql::Failure Connection::step_of_extended_query(const Message& message) {
+  switch (message.type) {
+    case 'B':
+      return extended_.bind(message.body);
+    case 'D':
+      return extended_.describe(message.body);
+    case 'E':
+      return extended_.execute(message.body);
+    case 'P':
+      return extended_.parse(message.body);
+    case 'C':
+      return extended_.close(message.body);
+    case 'H':
+      return responder_.flush();
+    case 'd':
+    case 'c':
+    case 'f':  // What was already on its way when a COPY failed.
+      return nullptr;
+    default:
+      responder_.end(failure(sqlstate::protocol_violation, "invalid frontend message type {}",
+                             static_cast<uint8_t>(message.type)));
+      return nullptr;
+  }
+}
+
+void Connection::simple_query(Bytes body) {
+  TextRequest request;
+  if (!request.decode(body)) return finish_round_trip(malformed("Query"));
+  prepared_.close_statement("");
+  prepared_.close_portal("");
+  // A COPY among its statements reads on, over the bytes of this message.
+  query_text_.assign(request.text);
+  finish_round_trip(session_.query(query_text_));
+  if (query_text_.capacity() > idle_query_capacity) std::string().swap(query_text_);
+}
+
+void Connection::finish_round_trip(sql::Failure failed) {
+  if (failed) responder_.send_error(std::move(failed));
+  if (responder_.has_ended()) return;
+  responder_.send_ready();
+  prepared_.close_ended_portals(session_);
+  link_.inbox().shrink();
+}
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,42 @@
+// Connection serves a client that has logged in, until it leaves or its task is cancelled.
+#pragma once
+
+#include "base/units.h"
+#include "pgwire/queries/extended_query.h"
+#include "pgwire/queries/prepared.h"
+#include "pgwire/queries/responder.h"
+#include "pgwire/wire/link.h"
+#include "sql/session/session.h"
+#include "sql/settings/settings.h"
+
+namespace spillway::pgwire {
+
+class Connection {
+ public:
+  Connection(Link& link, sql::Engine& engine, sql::Settings settings, CancelKey key);
+  ~Connection();  // Rolls back what is open.
+
+  void serve();
+  void cancel_statement() { session_.cancel(); }  // From any thread.
+
+ private:
+  static constexpr size_t idle_query_capacity = 4 * KiB;
+
+  void receive();
+  void handle(const Message& message);
+  sql::Failure step_of_extended_query(const Message& message);
+  void simple_query(Bytes body);
+  void finish_round_trip(sql::Failure failed);
+
+  Link& link_;
+  const CancelKey key_;
+  sql::Settings settings_;
+  Prepared prepared_;
+  Responder responder_;
+  sql::Session session_;
+  ExtendedQuery extended_;
+  bool skipping_to_sync_ = false;
+  std::string query_text_;
+};
+
+}  // namespace spillway::pgwire

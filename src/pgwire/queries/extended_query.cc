@@ -1,0 +1,174 @@
+#include "pgwire/queries/extended_query.h"
+
+#include "pgwire/wire/failures.h"
+
+namespace spillway::pgwire {
+namespace {
+
+namespace sqlstate = sql::sqlstate;
+
+// A long pipeline would otherwise push its first pages out of the cache with its last.
+constexpr int max_prefetched_statements = 32;
+
+sql::Failure no_such_statement(std::string_view name) {
+  if (name.empty())
+    return failure(sqlstate::invalid_sql_statement_name, "unnamed prepared statement does not exist");
+  return failure(sqlstate::invalid_sql_statement_name, R"(prepared statement "{}" does not exist)", name);
+}
+
+sql::Failure no_such_portal(std::string_view name) {
+  return failure(sqlstate::invalid_cursor_name, R"(portal "{}" does not exist)", name);
+}
+
+sql::Failure check_room_for_a_name(const Prepared& prepared) {
+  if (prepared.is_full()) {
+    return failure(sqlstate::program_limit_exceeded,
+                   "a connection may have at most {} prepared statements and portals", Prepared::max_names);
+  }
+  if (MemoryBudget::of_process().is_exhausted(MemoryNeed::refusable)) {
+    return failure(sqlstate::out_of_memory,
+                   "there is no memory left for another prepared statement or portal");
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+sql::Failure ExtendedQuery::parse(Bytes body) {
+  ParseRequest request;
+  if (!request.decode(body)) return malformed("Parse");
+  if (request.statement.empty()) {
+    prepared_.close_statement("");
+  } else if (prepared_.statement(request.statement) != nullptr) {
+    return failure(sqlstate::duplicate_prepared_statement, R"(prepared statement "{}" already exists)",
+                   request.statement);
+  } else if (sql::Failure refusal = check_room_for_a_name(prepared_)) {
+    return refusal;
+  }
+
+  std::vector<sql::Type> types;
+  for (const uint32_t oid : request.parameter_oids) {
+    const std::optional<sql::Type> type = oid == 0 ? sql::Type() : sql::type_with_oid(oid);
+    if (!type)
+      return failure(sqlstate::feature_not_supported, "the parameter type with OID {} is not supported", oid);
+    types.push_back(*type);
+  }
+  std::shared_ptr<sql::Statement> statement;
+  if (sql::Failure failed = session_.prepare(request.text, types, statement)) return failed;
+  prepared_.add_statement(request.statement, std::move(statement));
+  replies_.empty_reply(EmptyReply::parse_complete);
+  return nullptr;
+}
+
+sql::Failure ExtendedQuery::bind(Bytes body) {
+  if (!bind_.decode(body)) return malformed("Bind");
+  const auto* statement = prepared_.statement(bind_.statement);
+  if (statement == nullptr) return no_such_statement(bind_.statement);
+  if (sql::Failure failed = check_bindable(**statement)) return failed;
+
+  BoundPortal& portal = prepared_.portal_to_bind(bind_.portal);
+  if (sql::Failure failed = session_.bind(*statement, bind_.parameters, portal.portal)) return failed;
+  const sql::ResultColumns& columns = portal.portal.columns();
+  if (columns && !bind_.result_formats.suit(columns->size())) {
+    return failure(sqlstate::protocol_violation,
+                   "bind message has {} result formats but query has {} columns",
+                   bind_.result_formats.codes.size(), columns->size());
+  }
+  std::swap(portal.result_formats, bind_.result_formats);
+  portal.bound = true;
+  replies_.empty_reply(EmptyReply::bind_complete);
+  return nullptr;
+}
+
+sql::Failure ExtendedQuery::check_bindable(const sql::Statement& statement) {
+  if (bind_.parameters.size() != statement.parameter_types().size()) {
+    return failure(sqlstate::protocol_violation,
+                   R"(bind message supplies {} parameters, but prepared statement "{}" requires {})",
+                   bind_.parameters.size(), bind_.statement, statement.parameter_types().size());
+  }
+  if (bind_.portal.empty()) return nullptr;
+  if (live_portal(bind_.portal) != nullptr) {
+    return failure(sqlstate::duplicate_cursor, R"(portal "{}" already exists)", bind_.portal);
+  }
+  return check_room_for_a_name(prepared_);
+}
+
+sql::Failure ExtendedQuery::describe(Bytes body) {
+  TargetRequest request;
+  if (!request.decode(body)) return malformed("Describe");
+  return request.is_portal ? describe_portal(request.name) : describe_statement(request.name);
+}
+
+sql::Failure ExtendedQuery::describe_statement(std::string_view name) {
+  const auto* statement = prepared_.statement(name);
+  if (statement == nullptr) return no_such_statement(name);
+  replies_.parameter_description((*statement)->parameter_types());
+  describe_rows((*statement)->columns(), {});
+  return nullptr;
+}
+
+sql::Failure ExtendedQuery::describe_portal(std::string_view name) {
+  if (const BoundPortal* portal = live_portal(name)) {
+    describe_rows(portal->portal.columns(), portal->result_formats);
+  } else if (const sql::ResultColumns* columns = session_.cursor_columns(name)) {
+    describe_rows(*columns, {});
+  } else {
+    return no_such_portal(name);
+  }
+  return nullptr;
+}
+
+void ExtendedQuery::describe_rows(const sql::ResultColumns& columns, const Formats& formats) {
+  if (!columns) return replies_.empty_reply(EmptyReply::no_data);
+  replies_.row_description(*columns, formats);
+}
+
+sql::Failure ExtendedQuery::execute(Bytes body) {
+  ExecuteRequest request;
+  if (!request.decode(body)) return malformed("Execute");
+  BoundPortal* portal = prepared_.portal(request.portal);
+  if (portal == nullptr) return no_such_portal(request.portal);
+
+  if (const auto& columns = portal->portal.columns())
+    responder_.expect_rows(*columns, portal->result_formats);
+  std::optional<sql::Completion> completion;
+  if (sql::Failure failed = session_.execute(portal->portal, request.max_rows, completion)) return failed;
+  if (completion) {
+    replies_.command_complete(*completion);
+  } else {
+    replies_.empty_reply(EmptyReply::portal_suspended);
+  }
+  return nullptr;
+}
+
+sql::Failure ExtendedQuery::close(Bytes body) {
+  TargetRequest request;
+  if (!request.decode(body)) return malformed("Close");
+  if (request.is_portal) {
+    prepared_.close_portal(request.name);
+  } else {
+    prepared_.close_statement(request.name);
+  }
+  replies_.empty_reply(EmptyReply::close_complete);
+  return nullptr;
+}
+
+BoundPortal* ExtendedQuery::live_portal(std::string_view name) {
+  BoundPortal* portal = prepared_.portal(name);
+  return portal != nullptr && session_.is_live(portal->portal) ? portal : nullptr;
+}
+
+void ExtendedQuery::prefetch(Bytes messages) {
+  int binds = 0;
+  while (const std::optional<Message> message = take_message(messages)) {
+    // The first statement is about to fetch its pages itself.
+    if (message->type != 'B' || ++binds == 1) continue;
+    if (binds > max_prefetched_statements || !bind_.decode(message->body)) return;
+    const auto* statement = prepared_.statement(bind_.statement);
+    if (statement != nullptr && (*statement)->parameter_types().size() == bind_.parameters.size()) {
+      session_.prefetch(**statement, bind_.parameters);
+    }
+  }
+}
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,70 @@
+#include "pgwire/queries/prepared.h"
+
+namespace spillway::pgwire {
+namespace {
+
+constexpr size_t estimated_portal_bytes = 4 * KiB;
+
+}  // namespace
+
+const std::shared_ptr<sql::Statement>* Prepared::statement(std::string_view name) const {
+  const auto found = statements_.find(name);
+  return found == statements_.end() ? nullptr : &found->second;
+}
+
+void Prepared::add_statement(std::string_view name, std::shared_ptr<sql::Statement> statement) {
+  statements_.insert_or_assign(std::string(name), std::move(statement));
+  if (!name.empty()) new_statements_.emplace_back(name);
+}
+
+bool Prepared::close_statement(std::string_view name) { return statements_.erase(name) > 0; }
+
+void Prepared::close_named_statements() {
+  absl::erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
+}
+
+void Prepared::close_new_statements() {
+  for (const std::string& name : new_statements_) statements_.erase(name);
+  new_statements_.clear();
+}
+
+BoundPortal* Prepared::portal(std::string_view name) {
+  BoundPortal* portal = unnamed_portal_.get();
+  if (!name.empty()) {
+    const auto found = portals_.find(name);
+    portal = found == portals_.end() ? nullptr : found->second.get();
+  }
+  return portal != nullptr && portal->bound ? portal : nullptr;
+}
+
+BoundPortal& Prepared::portal_to_bind(std::string_view name) {
+  std::unique_ptr<BoundPortal>& portal = name.empty() ? unnamed_portal_ : portals_[std::string(name)];
+  if (!portal) portal = std::make_unique<BoundPortal>();
+  if (!name.empty()) portal->memory.resize(estimated_portal_bytes + name.size());
+  portal->bound = false;
+  return *portal;
+}
+
+void Prepared::close_portal(std::string_view name) {
+  if (!name.empty()) {
+    portals_.erase(name);
+  } else if (unnamed_portal_) {
+    unnamed_portal_->bound = false;
+  }
+}
+
+void Prepared::close_ended_portals(const sql::Session& session) {
+  if (unnamed_portal_ && !session.is_live(unnamed_portal_->portal)) unnamed_portal_->portal.close();
+  if (portals_.empty()) return;
+  absl::erase_if(portals_, [&](const auto& entry) {
+    return !entry.second->bound || !session.is_live(entry.second->portal);
+  });
+}
+
+void Prepared::clear() {
+  unnamed_portal_.reset();
+  portals_.clear();
+  statements_.clear();
+}
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,62 @@
+// Prepared holds one connection's statements and portals by name. The empty name is the unnamed one.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "pgwire/wire/requests.h"
+#include "sql/session/session.h"
+
+namespace spillway::pgwire {
+
+struct BoundPortal {
+  sql::Portal portal;
+  Formats result_formats;
+  bool bound = false;
+  MemoryShare memory;
+};
+
+class Prepared {
+ public:
+  static constexpr size_t max_names = 10'000;
+
+  bool is_full() const { return statements_.size() + portals_.size() >= max_names; }
+
+  // Null if there is none.
+  const std::shared_ptr<sql::Statement>* statement(std::string_view name) const;
+  void add_statement(std::string_view name, std::shared_ptr<sql::Statement> statement);
+  bool close_statement(std::string_view name);
+  void close_named_statements();
+
+  // The client learns of a statement only from the reply to its Parse. If that reply is withheld,
+  // the statement must go, or the client could not prepare it again.
+  void keep_new_statements() { new_statements_.clear(); }
+  void close_new_statements();
+
+  // Null unless it was bound.
+  BoundPortal* portal(std::string_view name);
+  BoundPortal& portal_to_bind(std::string_view name);
+  void close_portal(std::string_view name);
+  void close_ended_portals(const sql::Session& session);
+
+  void clear();
+
+ private:
+  // Debian's Abseil has a string_view of its own, and looks up only by that.
+  struct NameHash {
+    using is_transparent = void;
+    size_t operator()(std::string_view name) const { return std::hash<std::string_view>()(name); }
+  };
+  template <typename T>
+  using ByName = absl::flat_hash_map<std::string, T, NameHash, std::equal_to<>>;
+
+  ByName<std::shared_ptr<sql::Statement>> statements_;
+  std::vector<std::string> new_statements_;
+  ByName<std::unique_ptr<BoundPortal>> portals_;
+  std::unique_ptr<BoundPortal> unnamed_portal_;  // Never closed, so that its buffers are used again.
+};
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,201 @@
+#include "pgwire/queries/responder.h"
+
+#include "io/tasks/task.h"
+#include "pgwire/wire/failures.h"
+#include "sql/types/memory_charge.h"
+
+namespace spillway::pgwire {
+namespace {
+
+namespace sqlstate = sql::sqlstate;
+
+// How long a COPY waits for data before it looks whether it was cancelled or has timed out.
+constexpr auto copy_poll_interval = std::chrono::milliseconds(100);
+
+bool leaves_commit_in_doubt(const sql::SqlError& error) {
+  return error.state == sqlstate::transaction_resolution_unknown;
+}
+
+}  // namespace
+
+sql::Failure Responder::flush() {
+  if (has_ended()) return std::make_unique<sql::SqlError>(*farewell_);
+  if (replies_.bytes().empty()) return nullptr;
+  if (sql::Failure refusal = confirm()) return refusal;
+  prepared_.keep_new_statements();
+  if (const Status sent = link_.send_replies(); !sent.ok()) {
+    end(link_failure(sent));
+    return link_failure(sent);
+  }
+  return nullptr;
+}
+
+sql::Failure Responder::confirm() {
+  if (refused_) return nullptr;
+  sql::Failure refusal = session_->confirm();
+  if (!refusal) [[likely]]
+    return nullptr;
+  replies_.clear();
+  prepared_.close_new_statements();
+  refused_ = true;
+  if (leaves_commit_in_doubt(*refusal)) farewell_ = std::make_unique<sql::SqlError>(*refusal);
+  return refusal;
+}
+
+void Responder::send_error(sql::Failure error) {
+  if (leaves_commit_in_doubt(*error)) {
+    replies_.clear();
+    farewell_ = std::move(error);
+    return;
+  }
+  // What failed because the server is standing down has a misleading error of its own.
+  if (io::is_cancelled()) end(link_failure(Status(Code::cancelled, "")));
+  if (has_ended() || error->state == sqlstate::admin_shutdown) return end(std::move(error));
+  session_->fail();
+  replies_.report(Severity::error, *error);
+  // The second attempt confirms nothing, so it cannot be refused.
+  if (sql::Failure refusal = flush()) send_error(std::move(refusal));
+}
+
+void Responder::send_ready() {
+  const bool settings_changed = settings_.version() != reported_version_;
+  if (settings_changed) report_settings();
+  replies_.ready_for_query(session_->status());
+  if (sql::Failure refusal = flush()) {
+    if (settings_changed) {  // Their report was dropped with the rest.
+      reported_values_.clear();
+      reported_version_ = 0;
+    }
+    send_error(std::move(refusal));
+    if (!has_ended()) send_ready();
+  }
+  refused_ = false;
+  replies_.shrink();
+}
+
+void Responder::report_settings() {
+  size_t index = 0;
+  for (const sql::Parameter& parameter : sql::all_parameters()) {
+    if (!parameter.reported) continue;
+    const std::string_view value = settings_.value_of(parameter);
+    if (index == reported_values_.size()) reported_values_.emplace_back();
+    if (std::exchange(reported_values_[index++], value) != value)
+      replies_.parameter_status(parameter.name, value);
+  }
+  reported_version_ = settings_.version();
+}
+
+void Responder::end(sql::Failure reason) {
+  if (!farewell_) farewell_ = std::move(reason);
+}
+
+// Replies that are still here may acknowledge commits. Were they simply dropped, the client would
+// take the farewell for the answer to those.
+void Responder::send_farewell() {
+  if (!replies_.bytes().empty()) confirm();
+  replies_.report(Severity::fatal, *farewell_);
+  link_.send_replies().ignore();
+}
+
+void Responder::flush_or_throw() {
+  if (const sql::Failure failed = flush()) throw sql::SqlError(*failed);
+}
+
+// A client that does not read can keep the buffer for a minute, and one row may be very long.
+void Responder::flush_rows(size_t start_of_last) {
+  MemoryShare memory;
+  try {
+    sql::charge_memory(memory, replies_.bytes().size());
+  } catch (const sql::SqlError&) {
+    replies_.cut_back_to(start_of_last);
+    throw;
+  }
+  flush_or_throw();
+}
+
+void Responder::end_and_throw(sql::Failure reason) {
+  end(std::move(reason));
+  throw sql::SqlError(*farewell_);
+}
+
+void Responder::expect_rows(std::span<const sql::ResultColumn> columns, const Formats& formats) {
+  row_types_.clear();
+  for (const sql::ResultColumn& column : columns) row_types_.push_back(column.type);
+  row_formats_ = &formats;
+}
+
+void Responder::describe(std::span<const sql::ResultColumn> columns) {
+  static const Formats all_text;
+  replies_.row_description(columns, all_text);
+  expect_rows(columns, all_text);
+}
+
+void Responder::row(std::span<const sql::Value> values) {
+  CHECK(values.size() == row_types_.size());
+  const size_t start = replies_.bytes().size();
+  replies_.data_row(values, row_types_, *row_formats_, settings_.time_zone());
+  if (is_full()) flush_rows(start);
+}
+
+void Responder::complete(const sql::Completion& completion) { replies_.command_complete(completion); }
+
+bool Responder::awaits_answer() const {
+  const Bytes unread = link_.inbox().unread();
+  return unread.empty() || unread.front() == 'S' || unread.front() == 'H';
+}
+
+void Responder::notice(sql::NoticeLevel level, const sql::SqlError& notice) {
+  const bool is_warning = level == sql::NoticeLevel::warning;
+  const std::string least = settings_.show("client_min_messages");
+  if (least == "error" || (least == "warning" && !is_warning)) return;
+  replies_.report(is_warning ? Severity::warning : Severity::notice, notice);
+}
+
+bool Responder::deallocate(std::string_view statement_name) {
+  if (!statement_name.empty()) return prepared_.close_statement(statement_name);
+  prepared_.close_named_statements();
+  return true;
+}
+
+void Responder::begin_copy_in(size_t columns, bool binary) {
+  replies_.begin_copy(CopyDirection::in, columns, binary);
+  flush_or_throw();
+}
+
+std::optional<Bytes> Responder::read_copy_data() {
+  const std::optional<Message> message = link_.inbox().take();
+  if (!message) {
+    const Status received = link_.receive(io::after(copy_poll_interval));
+    if (!received.ok() && !received.is(Code::timed_out)) end_and_throw(link_failure(received));
+    return Bytes();
+  }
+  switch (message->type) {
+    case 'd':
+      return message->body;
+    case 'c':
+      return std::nullopt;
+    case 'f':
+      sql::fail(sqlstate::query_canceled, "COPY from stdin failed: {}", message->body);
+    case 'H':
+    case 'S':  // Drivers send these before they know that the statement is a COPY.
+      return Bytes();
+    default:
+      end_and_throw(failure(sqlstate::protocol_violation,
+                            "unexpected message type 0x{:02X} during COPY from stdin",
+                            static_cast<uint8_t>(message->type)));
+  }
+}
+
+void Responder::begin_copy_out(size_t columns, bool binary) {
+  replies_.begin_copy(CopyDirection::out, columns, binary);
+}
+
+void Responder::write_copy_data(Bytes line) {
+  const size_t start = replies_.bytes().size();
+  replies_.copy_data(line);
+  if (is_full()) flush_rows(start);
+}
+
+void Responder::end_copy_out() { replies_.empty_reply(EmptyReply::copy_done); }
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,79 @@
+// Responder is the client as a session sees it, and the only way from a session to the socket.
+// It gathers replies, and sends them when asked to or when they grow large.
+//   O1. Replies leave only after a confirm() that began when they were all written (W1).
+//   O2. If that fails they are dropped, and only the failure is reported. If they may have
+//       included a commit, the connection ends too (W2).
+#pragma once
+
+#include <vector>
+
+#include "base/units.h"
+#include "pgwire/queries/prepared.h"
+#include "pgwire/wire/link.h"
+#include "sql/session/session.h"
+#include "sql/settings/settings.h"
+
+namespace spillway::pgwire {
+
+class Responder final : public sql::Client {
+ public:
+  Responder(Link& link, const sql::Settings& settings, Prepared& prepared)
+      : link_(link), replies_(link.replies()), settings_(settings), prepared_(prepared) {}
+  // Before any other call. A session cannot be made without its client.
+  void attach(sql::Session& session) { session_ = &session; }
+
+  // Says how to spell the rows that follow. `formats` must last as long as they do.
+  void expect_rows(std::span<const sql::ResultColumn> columns, const Formats& formats);
+
+  // Sends the replies so far. The caller passes a failure on to send_error().
+  [[nodiscard]] sql::Failure flush();
+  void send_error(sql::Failure error);
+  // Ends a round trip: reports the settings that changed, and the transaction's status.
+  void send_ready();
+
+  // The first reason counts. The connection should then call send_farewell(), and nothing else.
+  void end(sql::Failure reason);
+  bool has_ended() const { return farewell_ != nullptr; }
+  void send_farewell();
+
+  void describe(std::span<const sql::ResultColumn> columns) override;
+  void row(std::span<const sql::Value> values) override;
+  void complete(const sql::Completion& completion) override;
+  bool awaits_answer() const override;
+  void notice(sql::NoticeLevel level, const sql::SqlError& notice) override;
+  bool deallocate(std::string_view statement_name) override;
+  void begin_copy_in(size_t columns, bool binary) override;
+  std::optional<Bytes> read_copy_data() override;
+  void begin_copy_out(size_t columns, bool binary) override;
+  void write_copy_data(Bytes line) override;
+  void end_copy_out() override;
+
+  bool is_full() const { return replies_.bytes().size() >= flush_bytes; }
+
+ private:
+  static constexpr size_t flush_bytes = 32 * KiB;
+
+  sql::Failure confirm();
+  void flush_or_throw();
+  void flush_rows(size_t start_of_last);
+  void report_settings();
+  [[noreturn]] void end_and_throw(sql::Failure reason);
+
+  Link& link_;
+  Replies& replies_;
+  sql::Session* session_ = nullptr;
+  const sql::Settings& settings_;
+  Prepared& prepared_;
+
+  std::vector<sql::Type> row_types_;
+  const Formats* row_formats_ = nullptr;
+
+  // From a failed confirm() to the end of the round trip. The session runs nothing meanwhile.
+  bool refused_ = false;
+  sql::Failure farewell_;
+
+  uint64_t reported_version_ = 0;
+  std::vector<std::optional<std::string>> reported_values_;
+};
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,52 @@
+// Link is one client's socket with its two buffers, in plain text or over TLS. One task uses it.
+#pragma once
+
+#include <memory>
+
+#include "base/check.h"
+#include "io/tls.h"
+#include "pgwire/wire/inbox.h"
+#include "pgwire/wire/options.h"
+#include "pgwire/wire/replies.h"
+
+namespace spillway::pgwire {
+
+class Link {
+ public:
+  Link(std::unique_ptr<io::Socket> socket, MemoryBudget& budget, const ServerOptions& options)
+      : socket_(std::move(socket)), options_(options), inbox_(budget, options.stall_timeout) {}
+
+  io::Socket& socket() { return *socket_; }
+  Inbox& inbox() { return inbox_; }
+  Replies& replies() { return replies_; }
+
+  bool is_encrypted() const { return is_encrypted_; }
+  Status encrypt(const io::TlsContext& tls, io::Deadline deadline) {
+    // Bytes that came in plain text must never pass for encrypted ones.
+    CHECK(inbox_.unread().empty());
+    is_encrypted_ = true;
+    return tls.accept(socket_, deadline);
+  }
+
+  Status receive(io::Deadline deadline) {
+    return inbox_.receive(socket(), options_.max_message_bytes, deadline);
+  }
+
+  // Once a session exists, only its Responder may call this (W1).
+  Status send_replies() {
+    if (write_failure_.ok())
+      write_failure_ = socket().write(replies_.bytes(), io::after(options_.stall_timeout));
+    replies_.clear();
+    return write_failure_;
+  }
+
+ private:
+  std::unique_ptr<io::Socket> socket_;
+  bool is_encrypted_ = false;
+  const ServerOptions& options_;
+  Inbox inbox_;
+  Replies replies_;
+  Status write_failure_;  // Part of a message may be gone, so nothing can follow it.
+};
+
+}  // namespace spillway::pgwire

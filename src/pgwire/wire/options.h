@@ -1,0 +1,33 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <string>
+
+#include "base/units.h"
+#include "io/network.h"
+#include "io/tasks/clock.h"
+
+namespace spillway::pgwire {
+
+struct ServerOptions {
+  io::Address listen;
+
+  // Of the administrator, "spillway". Without one, everyone is let in as an administrator, and the
+  // server refuses to listen beyond loopback.
+  std::string password;
+
+  // PEM files. With them the server offers TLS, and demands it of clients beyond loopback.
+  std::string certificate_file;
+  std::string key_file;
+
+  size_t max_connections = 10'000;
+  size_t max_message_bytes = 64 * MiB;
+  // Shared by all messages that outgrow a connection's own small buffer.
+  size_t large_message_budget_bytes = 192 * MiB;
+  io::Duration login_timeout = std::chrono::seconds(10);
+  // A client that takes none of its results, or stops in mid-message, is dropped after this long.
+  io::Duration stall_timeout = std::chrono::seconds(60);
+};
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,66 @@
+// Replies spells the messages that the server sends, one after another, into a buffer.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "pgwire/wire/requests.h"
+#include "sql/executor/client.h"
+#include "sql/types/time_zone.h"
+
+namespace spillway::pgwire {
+
+// The messages that have no body.
+enum class EmptyReply : char {
+  parse_complete = '1',
+  bind_complete = '2',
+  close_complete = '3',
+  no_data = 'n',
+  portal_suspended = 's',
+  empty_query = 'I',
+  copy_done = 'c',
+};
+
+enum class Authentication : int32_t { ok = 0, sasl = 10, sasl_continue = 11, sasl_final = 12 };
+enum class CopyDirection : char { in = 'G', out = 'H' };
+enum class Severity : uint8_t { notice, warning, error, fatal };
+
+// What a client must know to cancel a session's statement from another connection.
+struct CancelKey {
+  int32_t backend_id = 0;
+  int32_t secret = 0;
+};
+
+class Replies {
+ public:
+  Bytes bytes() const { return buffer_; }
+  void clear() { buffer_.clear(); }
+  void cut_back_to(size_t bytes) { buffer_.resize(bytes); }
+  // For a client that may now be idle for long.
+  void shrink();
+
+  void authentication(Authentication step, Bytes data = {});
+  void negotiate_version(std::span<const std::string_view> unknown_options);
+  void parameter_status(std::string_view name, std::string_view value);
+  void cancel_key(CancelKey key);
+
+  void empty_reply(EmptyReply reply);
+  void parameter_description(std::span<const sql::Type> types);
+  void row_description(std::span<const sql::ResultColumn> columns, const Formats& formats);
+  void data_row(std::span<const sql::Value> values, std::span<const sql::Type> types, const Formats& formats,
+                const sql::TimeZone& zone);
+  void command_complete(const sql::Completion& completion);
+  void begin_copy(CopyDirection direction, size_t columns, bool binary);
+  void copy_data(Bytes data);
+  void report(Severity severity, const sql::SqlError& error);
+  void ready_for_query(sql::TransactionStatus status);
+
+ private:
+  class Frame;
+
+  std::string buffer_;
+};
+
+}  // namespace spillway::pgwire

@@ -1,0 +1,73 @@
+#include "pool/eviction/evictor.h"
+
+#include <algorithm>
+#include <mutex>
+
+namespace spillway::pool {
+
+using memory::Holder;
+
+Frame* Evictor::try_take_frame(size_t most_refusals) {
+  return frames_.take([this](Frame& frame) { return try_evict(frame); }, most_refusals);
+}
+
+Result<Frame*> Evictor::take_frame(io::Deadline deadline) {
+  if (Frame* frame = try_take_frame()) return frame;
+  ++waiting_;
+  Result<Frame*> frame = poll_for_frame(deadline);
+  --waiting_;
+  return frame;
+}
+
+// A full pool is rare, and room comes from any unpin or any step of the log. Telling a waiter of
+// each would cost all of them more than polling costs it. The waiters share a fixed effort, or their
+// searching would starve the very tasks that make room.
+Result<Frame*> Evictor::poll_for_frame(io::Deadline deadline) {
+  constexpr io::Duration pause = std::chrono::microseconds(200);
+  while (io::now() < deadline) {
+    const size_t waiting = waiting_;
+    RETURN_IF_ERROR(io::sleep_for(pause * (1 + waiting / 32)));
+    if (Frame* frame = try_take_frame(std::max<size_t>(1024 / waiting, 32))) return frame;
+    RETURN_IF_ERROR(tail_.failure());
+    // Without a majority the pages that wait for the log stay for as long as the outage lasts.
+    if (!tail_.has_lease()) return tail_.explain_silence();
+  }
+  return error(Code::timed_out, "every page in the cache is in use or waits for the log");
+}
+
+bool Evictor::try_evict(Frame& frame) {
+  const PageId id = frame.owner.load(std::memory_order_relaxed);
+  Entry& entry = directory_[id];
+  const std::unique_lock lock(entry.latch, std::try_to_lock);
+  Residence& residence = entry.residence;
+  if (!lock || !residence.is_resident() || residence.page() != &frame.page || residence.is_being_fetched() ||
+      entry.pins.load(std::memory_order_relaxed) > 0 || !may_leave(frame.page)) {
+    return false;
+  }
+  park(id, entry);
+  const bool was_never_formatted = frame.page.kind() == page::Kind::blank;
+  residence.set_absent(was_never_formatted ? frame.base_version : frame.page.lsn());
+  frames_.vacate(frame);
+  counters_.evictions.add();
+  return true;
+}
+
+void Evictor::park(PageId id, Entry& entry) {
+  page::Page& page = *entry.residence.page();
+  const Holder holder = entry.holder;
+  const Holder home = remote_.home_of(id);
+  if (holder == home || home == Holder::nobody() || !may_leave(page)) return;
+  if (!is_whole(page)) return counters_.lost_copies.add();  // That calls the refill.
+  page.seal();
+  // The answer may come, and disown the copy, as soon as it is submitted.
+  entry.holder = home;
+  if (remote_.submit(home, {memory::Action::park, id, page.lsn(), page.bytes()})) {
+    counters_.parked_pages.add();
+    remote_.submit(holder, {memory::Action::drop, id, page.lsn()});
+  } else {
+    entry.holder = holder;
+    counters_.lost_copies.add();
+  }
+}
+
+}  // namespace spillway::pool

@@ -1,0 +1,50 @@
+// Evictor makes room, on the thread that needs it. That takes no waiting: a page that leaves is at
+// most copied into a memory node's outbox. Any thread may call it.
+//   E1. A page leaves only when its redo is durable (R1) and forwarded. Its entry then has its version.
+//   E2. A page whose home has a copy is not sent: the forwarded redo has kept that copy current.
+//   E3. A page that no node will take leaves all the same. Storage can rebuild it (R4).
+#pragma once
+
+#include "log/tail.h"
+#include "memory/remote_tier.h"
+#include "pool/eviction/forwarder.h"
+#include "pool/local/counters.h"
+#include "pool/local/directory.h"
+#include "pool/local/frames.h"
+
+namespace spillway::pool {
+
+class Evictor {
+ public:
+  Evictor(Directory& directory, Frames& frames, const log::Tail& tail, const Forwarder& forwarder,
+          memory::RemoteTier& remote, Counters& counters)
+      : directory_(directory),
+        frames_(frames),
+        tail_(tail),
+        forwarder_(forwarder),
+        remote_(remote),
+        counters_(counters) {}
+
+  // Null if the pages that it tried are pinned, or wait for their redo.
+  Frame* try_take_frame(size_t most_refusals = 64);
+  Result<Frame*> take_frame(io::Deadline deadline);
+
+  // Gives the page's home a current copy, if it lacks one and the page may leave. The caller holds
+  // the entry's exclusive latch.
+  void park(PageId id, Entry& entry);
+
+ private:
+  Result<Frame*> poll_for_frame(io::Deadline deadline);
+  bool try_evict(Frame& frame);
+  bool may_leave(const page::Page& page) const { return page.lsn() < forwarder_.position(); }
+
+  Directory& directory_;
+  Frames& frames_;
+  const log::Tail& tail_;
+  const Forwarder& forwarder_;
+  memory::RemoteTier& remote_;
+  Counters& counters_;
+  std::atomic<size_t> waiting_ = 0;
+};
+
+}  // namespace spillway::pool

@@ -1,0 +1,105 @@
+#include "pool/eviction/forwarder.h"
+
+#include <algorithm>
+
+namespace spillway::pool {
+namespace {
+
+using namespace std::chrono_literals;
+using memory::Holder;
+
+// About 100 us of work, whether it is small records or whole pages.
+constexpr size_t bytes_per_step = 256 * KiB;
+constexpr size_t records_per_step = 512;
+// Nobody waits for this task, so it lets work gather.
+constexpr io::Duration pause = 500us;
+
+}  // namespace
+
+Forwarder::Forwarder(io::Environment& environment, Directory& directory, log::Tail& tail,
+                     memory::RemoteTier& remote, Counters& counters)
+    : directory_(directory),
+      tail_(tail),
+      remote_(remote),
+      counters_(counters),
+      position_(tail.durable()),
+      tasks_(environment) {}
+
+// Worker 0 has the log's writer, and should not be kept from it.
+void Forwarder::start() {
+  tasks_.spawn_on(1, [this] { follow_log(); });
+}
+
+void Forwarder::follow_log() {
+  while (tail_.wait_durable(position() + 1, io::no_deadline).ok() && !io::is_cancelled()) {
+    const Lsn durable = tail_.durable();
+    for (Lsn from = position(); from < durable; from = position()) {
+      if (!read_groups(from, durable)) {
+        // The log has overtaken us. The copies that this leaves stale will fail their checks.
+        counters_.unforwarded_bytes.add(durable - from);
+        position_.store(durable, std::memory_order_release);
+        break;
+      }
+      forward_groups(from);
+      position_.store(from + groups_.size(), std::memory_order_release);
+      io::yield();
+    }
+    if (tail_.durable() - position() < bytes_per_step) io::sleep_for(pause).ignore();
+  }
+}
+
+// Leaves a step's worth of whole groups in groups_, and one at the least.
+bool Forwarder::read_groups(Lsn from, Lsn durable) {
+  groups_.resize(std::min(durable - from, bytes_per_step));
+  if (!tail_.read(from, groups_)) return false;
+  const size_t first_size = load<page::GroupHeader>(groups_.data()).size;
+  if (first_size > groups_.size()) {
+    groups_.resize(first_size);
+    return tail_.read(from, groups_);
+  }
+  size_t end = 0;
+  while (end + sizeof(page::GroupHeader) <= groups_.size()) {
+    const size_t size = load<page::GroupHeader>(groups_.data() + end).size;
+    if (end + size > groups_.size()) break;
+    end += size;
+  }
+  groups_.resize(end);
+  return true;
+}
+
+void Forwarder::forward_groups(Lsn from) {
+  page::RecordReader reader(groups_, from);
+  for (size_t count = 1; const std::optional<page::Record> record = reader.next(); ++count) {
+    forward(*record);
+    if (count % records_per_step == 0) io::yield();
+  }
+  CHECK_OK(reader.status());
+}
+
+// The page cannot be parked meanwhile, for it is not older than position().
+void Forwarder::forward(const page::Record& record) {
+  if (raw(record.page) >= Directory::max_pages) return;  // A note for storage, not a page of ours.
+  std::atomic<Holder>& believed = directory_[record.page].holder;
+  Holder holder = believed.load(std::memory_order_relaxed);
+  if (record.kind == page::RecordKind::format) {
+    const Holder home = remote_.home_of(record.page);
+    if (holder != home) remote_.submit(holder, {memory::Action::drop, record.page, record.lsn});
+    believed = holder = home;
+  }
+  if (holder == Holder::nobody()) return;
+  const Bytes encoded(record.payload.data() - sizeof(page::RecordHeader), record.encoded_size());
+  if (submit(remote_.resolve(record.page, holder), {memory::Action::apply, record.page, record.lsn, encoded}))
+    return;
+  believed = Holder::nobody();
+  counters_.lost_copies.add();
+}
+
+// A load can outrun a healthy node for a moment, and its pages should not be lost to that.
+bool Forwarder::submit(Holder holder, const memory::Operation& operation) {
+  while (!remote_.submit(holder, operation)) {
+    if (remote_.health_of(holder) != memory::Health::up || !io::sleep_for(pause).ok()) return false;
+  }
+  return true;
+}
+
+}  // namespace spillway::pool

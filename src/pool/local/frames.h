@@ -1,0 +1,105 @@
+// Frames is the local cache's memory, and the policy that chooses what leaves it. Any thread may
+// call it. journal/replacement.md says why it is as it is.
+//   F1. A new page is on probation, and leaves when the clock hand next reaches it. It is protected
+//       instead if it is an inner page, was used often meanwhile, or is soon missed again.
+//   F2. The hand passes over protected pages while they fill no more than their share. So a scan,
+//       or any other stream of pages that are used once, displaces none of them.
+//       But they give way when the pages on probation cannot leave yet, for pins or for their redo.
+//   F3. A use writes nothing to a page that is already hot, and there is no list and no lock.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <atomic>
+#include <vector>
+
+#include "base/lazy_memory.h"
+#include "base/metrics.h"
+#include "pool/local/directory.h"
+
+namespace spillway::pool {
+
+enum class Standing : uint8_t {
+  free,
+  taken,    // Being filled.
+  passing,  // Not even its return would be news.
+  on_probation,
+  protected_,
+};
+
+// The bookkeeping takes one cache line before the page. That also keeps the headers of all pages
+// from competing for the same few sets of the processor's caches.
+struct Frame {
+  static Frame& of(const page::Page& page) {
+    return *reinterpret_cast<Frame*>(reinterpret_cast<uintptr_t>(&page) - offsetof(Frame, page));
+  }
+
+  void touch() {
+    const uint8_t now = heat.load(std::memory_order_relaxed);
+    if (now < max_heat) heat.store(now + 1, std::memory_order_relaxed);
+  }
+
+  static constexpr uint8_t max_heat = 7;
+
+  std::atomic<PageId> owner;
+  std::atomic<Standing> standing;
+  std::atomic<uint8_t> heat;
+  // Guarded by the owner's latch: the version that its entry had when it came in.
+  Lsn base_version;
+  alignas(cache_line_bytes) page::Page page;
+};
+
+class Frames {
+ public:
+  // Empties the frame and calls vacate(), or returns false if it cannot now.
+  using Evict = absl::FunctionRef<bool(Frame&)>;
+
+  explicit Frames(size_t count);
+
+  // Null once so many pages have refused to leave. Follow it with admit() or give_back().
+  Frame* take(Evict evict, size_t most_refusals);
+  void give_back(Frame& frame) { frame.standing.store(Standing::free, std::memory_order_release); }
+  // The same, and the next take() looks there first. The hand has just passed it, and a short search
+  // would not come round to it again.
+  void set_aside(Frame& frame);
+
+  // Both under the latch of the frame's page.
+  void admit(Frame& frame, Purpose purpose, bool is_second_miss);
+  void vacate(Frame& frame);
+
+  // Whether the page was on probation a short while ago. May err either way.
+  bool left_lately(PageId id) const {
+    return ghosts_[ghost_index(id)].load(std::memory_order_relaxed) == ghost_mark(id);
+  }
+
+  size_t count() const { return count_; }
+  size_t protected_count() const { return protected_count_; }
+
+ private:
+  // Each worker moves the hand a stretch at a time, and then works through the stretch alone.
+  struct alignas(cache_line_bytes) Stretch {
+    std::atomic<size_t> next = 0;
+    std::atomic<size_t> left = 0;
+  };
+
+  Frame* take_spare();
+  Frame& advance_hand();
+  bool deserves_to_stay(Frame& frame, Standing standing, bool is_short_of_room);
+  size_t ghost_index(PageId id) const { return (raw(id) * 0x9e3779b97f4a7c15 >> 32) * ghosts_.size() >> 32; }
+  static uint32_t ghost_mark(PageId id) { return static_cast<uint32_t>(raw(id)) + 1; }
+
+  const size_t count_;
+  const size_t protected_share_;
+  const size_t stretch_length_;
+  LazyMemory memory_;
+  // Pages that left probation lately, by the low bits of their ids. Newer ones overwrite older.
+  std::vector<std::atomic<uint32_t>> ghosts_;
+
+  alignas(cache_line_bytes) std::atomic<size_t> hand_ = 0;
+  alignas(cache_line_bytes) std::atomic<size_t> protected_count_ = 0;
+  std::array<Stretch, 64> stretches_;
+  alignas(cache_line_bytes) std::atomic<Frame*> spare_ = nullptr;
+};
+
+}  // namespace spillway::pool

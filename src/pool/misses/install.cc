@@ -1,0 +1,48 @@
+#include "pool/misses/install.h"
+
+namespace spillway::pool {
+namespace {
+
+Verdict judge(PageId id, const Entry& entry, page::Page& copy, Lsn durable) {
+  const Residence& residence = entry.residence;
+  if (!residence.is_being_fetched() || satisfies(entry, Need::whole())) return Verdict::not_wanted;
+  const bool widens = residence.is_resident() && residence.page()->is_slice();
+  if (widens && copy.is_slice()) return Verdict::not_wanted;  // Meant for an earlier fetch.
+
+  // Beyond what we know to be durable, a successor may have used the same LSNs for other changes.
+  const auto [oldest, newest] = acceptable_versions(entry);
+  if (copy.id() != id || copy.lsn() < oldest || copy.lsn() > newest || copy.lsn() >= durable)
+    return Verdict::wrong;
+
+  return !widens || copy.graft(*residence.page()).ok() ? Verdict::installed : Verdict::wrong;
+}
+
+}  // namespace
+
+VersionRange acceptable_versions(const Entry& entry) {
+  const Residence& residence = entry.residence;
+  if (!residence.is_resident()) return {residence.version(), residence.version()};
+  const page::Page& page = *residence.page();
+  const Lsn base = Frame::of(page).base_version;
+  return {base, page.is_slice() ? page.lsn() : base};
+}
+
+Verdict install(PageId id, Entry& entry, Frame& copy, Frames& frames, Lsn durable) {
+  if (const Verdict verdict = judge(id, entry, copy.page, durable); verdict != Verdict::installed) {
+    frames.give_back(copy);
+    return verdict;
+  }
+  Residence& residence = entry.residence;
+  const bool is_second_miss = residence.is_resident() || frames.left_lately(id);
+  if (residence.is_resident()) {
+    Frame& part = Frame::of(*residence.page());
+    frames.vacate(part);
+    frames.give_back(part);
+  }
+  copy.base_version = copy.page.lsn();
+  frames.admit(copy, residence.purpose(), is_second_miss);
+  residence.set_resident(copy.page);
+  return Verdict::installed;
+}
+
+}  // namespace spillway::pool

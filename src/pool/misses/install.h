@@ -1,0 +1,37 @@
+// Installing a fetched copy. This is the one place that decides whether a copy is the right one (R2),
+// and it does so under the latch of the page, against what the directory says at that moment.
+//   I1. For a page that is absent, a copy or a slice of one must have exactly the entry's version.
+//   I2. A resident slice is widened with a whole copy of any durable version from the one that it
+//       was cut from up to its own. Only the keys outside the slice are taken from that copy, and
+//       for those all these versions are exactly the latest: a slice takes no change to them.
+//   I3. What is resident never shrinks, so a pin that was satisfied stays satisfied.
+#pragma once
+
+#include "pool/local/directory.h"
+#include "pool/local/frames.h"
+#include "pool/misses/need.h"
+
+namespace spillway::pool {
+
+// For all of these the caller holds the entry's latch.
+
+inline bool satisfies(const Entry& entry, const Need& need) {
+  if (!entry.residence.is_resident()) return false;
+  const page::Page& page = *entry.residence.page();
+  return is_whole(page) || (page.is_slice() && need.keys && page.fences().contains(need.keys->lower));
+}
+
+struct VersionRange {
+  Lsn oldest;
+  Lsn newest;
+};
+
+// Of a copy that would complete the page.
+VersionRange acceptable_versions(const Entry& entry);
+
+enum class Verdict : uint8_t { installed, not_wanted, wrong };
+
+// `copy` has passed its checksum. Its frame is the pool's again afterwards, whatever the verdict.
+Verdict install(PageId id, Entry& entry, Frame& copy, Frames& frames, Lsn durable);
+
+}  // namespace spillway::pool

@@ -1,0 +1,249 @@
+#include "pool/misses/loader.h"
+
+#include <memory>
+#include <shared_mutex>
+
+namespace spillway::pool {
+namespace {
+
+using memory::Action;
+using memory::Holder;
+using memory::Outcome;
+
+// Twice what keeps storage busy at 30,000 reads a second and 3 ms each.
+constexpr size_t max_storage_readers = 192;
+constexpr size_t max_queued_prefetches = 1024;
+// Short enough for a client to hear within 5 s that storage cannot be reached.
+constexpr io::Duration storage_patience = std::chrono::seconds(4);
+
+// Keeps the codes that mean something else to a transaction from reaching it.
+Status explain(PageId id, const Status& failed_read) {
+  Code code = failed_read.code();
+  if (code == Code::conflict) code = Code::fenced;  // We have not changed the page, so a successor has.
+  if (code == Code::timed_out || code == Code::overloaded) code = Code::unavailable;
+  return error(code, "reading page {} from storage: {}", id, failed_read.message());
+}
+
+}  // namespace
+
+Loader::Loader(io::Environment& environment, const Parts& parts)
+    : directory_(parts.directory),
+      frames_(parts.frames),
+      evictor_(parts.evictor),
+      versions_(parts.versions),
+      remote_(parts.remote),
+      tail_(parts.tail),
+      storage_(parts.storage),
+      counters_(parts.counters),
+      demands_(environment, max_storage_readers, [this](PageId id) { read_from_storage(id); }),
+      background_reads_(environment, max_storage_readers, [this](PageId id) { read_from_storage(id); }) {}
+
+void Loader::stop() {
+  demands_.stop();
+  background_reads_.stop();
+}
+
+Status Loader::load(PageId id, const Need& need, Purpose purpose, io::Deadline deadline) {
+  Entry& entry = directory_[id];
+  while (true) {
+    std::unique_lock lock(entry.latch);
+    if (satisfies(entry, need)) return {};
+    if (entry.residence.is_unknown()) {
+      lock.unlock();
+      RETURN_IF_ERROR(versions_.learn(id, deadline));
+      continue;
+    }
+    if (acceptable_versions(entry).oldest == no_lsn)
+      return error(Code::not_found, "page {} was never written", id);
+    if (entry.residence.is_being_fetched()) {
+      hasten_fetch(id, entry, purpose);
+    } else {
+      begin_fetch(id, entry, need, purpose);
+    }
+    const Status fetched = waiters_.wait(id, std::move(lock), deadline);
+    if (!fetched.is(Code::overloaded)) {
+      RETURN_IF_ERROR(fetched);
+      continue;
+    }
+    // The copy found no frame. There is no point in asking again until there is one.
+    ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(deadline));
+    frames_.set_aside(*frame);
+  }
+}
+
+Status Loader::create(PageId id, io::Deadline deadline) {
+  RETURN_IF_ERROR(versions_.learn(id, deadline));
+  Entry& entry = directory_[id];
+  if (const std::shared_lock lock(entry.latch); entry.residence.is_resident()) return {};
+  ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(deadline));
+  const std::lock_guard lock(entry.latch);
+  if (entry.residence.is_resident()) {
+    frames_.give_back(*frame);
+    return {};
+  }
+  frame->page.make_blank(id);
+  frame->base_version = entry.residence.version();
+  frames_.admit(*frame, Purpose::demand, /*is_second_miss=*/false);
+  entry.residence.set_resident(frame->page);
+  return {};
+}
+
+void Loader::prefetch(PageId id, const Need& need, Purpose purpose) {
+  Entry& entry = directory_[id];
+  const std::lock_guard lock(entry.latch);
+  if (entry.residence.is_unknown() || entry.residence.is_being_fetched() || satisfies(entry, need) ||
+      acceptable_versions(entry).oldest == no_lsn) {
+    return;
+  }
+  const bool is_for_storage = remote_.health_of(remote_.resolve(id, entry.holder)) != memory::Health::up;
+  if (is_for_storage && demands_.size() + background_reads_.size() > max_queued_prefetches) return;
+  begin_fetch(id, entry, need, purpose);
+}
+
+void Loader::begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose) {
+  entry.residence.begin_fetch(purpose);
+  memory::KeysBody keys;
+  if (need.keys && entry.residence.is_absent() && !frames_.left_lately(id)) {
+    keys = memory::write_keys(*need.keys, need.includes_upper);
+  }
+  const Holder holder = remote_.resolve(id, entry.holder);
+  const Lsn version = acceptable_versions(entry).oldest;
+  const bool is_sent = remote_.submit(holder, {Action::fetch, id, version, {keys.data(), keys.size()}});
+  // If the node turns late after this, the link reports the fetch as overdue.
+  if (is_sent && remote_.health_of(holder) == memory::Health::up) return;
+  if (is_sent) counters_.raced_reads.add();
+  ask_storage(id, entry);
+}
+
+// A transaction must not wait behind background work just because that wanted the page first.
+void Loader::hasten_fetch(PageId id, Entry& entry, Purpose purpose) {
+  if (purpose >= entry.residence.purpose()) return;
+  const bool was_storage_asked = entry.residence.is_storage_asked();
+  entry.residence.begin_fetch(purpose);
+  if (was_storage_asked) ask_storage(id, entry);
+}
+
+void Loader::ask_storage(PageId id, Entry& entry) {
+  entry.residence.set_storage_asked();
+  (entry.residence.purpose() == Purpose::demand ? demands_ : background_reads_).push(id);
+}
+
+void Loader::end_fetch(PageId id, Entry& entry, const Status& outcome) {
+  entry.residence.end_fetch();
+  waiters_.wake_all(id, outcome);
+}
+
+bool Loader::ask_storage(PageId id) {
+  Entry& entry = directory_[id];
+  const std::lock_guard lock(entry.latch);
+  if (!entry.residence.is_being_fetched() || entry.residence.is_storage_asked()) return false;
+  ask_storage(id, entry);
+  return true;
+}
+
+void Loader::read_from_storage(PageId id) {
+  Entry& entry = directory_[id];
+  std::unique_lock lock(entry.latch);
+  while (entry.residence.is_storage_asked()) {
+    if (satisfies(entry, Need::whole())) return end_fetch(id, entry, {});  // It has been formatted.
+    const VersionRange versions = acceptable_versions(entry);
+    const Purpose purpose = entry.residence.purpose();
+    lock.unlock();
+    const Status status = read_and_install(id, versions, purpose);
+    if (status.ok()) return;
+    lock.lock();
+    const bool has_changed =
+        satisfies(entry, Need::whole()) || acceptable_versions(entry).newest != versions.newest;
+    if (entry.residence.is_storage_asked() && !has_changed) return end_fetch(id, entry, explain(id, status));
+  }
+}
+
+Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpose) {
+  const io::Instant start = io::now();
+  const io::Deadline deadline = start + storage_patience;
+  const auto priority =
+      purpose == Purpose::demand ? page::ReadPriority::demand : page::ReadPriority::background;
+  // Not into a frame, for a small pool has fewer of those than there are readers.
+  const auto copy = std::make_unique_for_overwrite<page::Page>();
+  // Storage may have forgotten a slice's oldest version, and may not have its newest yet.
+  const Lsn first_choice = versions.newest < tail_.durable() ? versions.newest : versions.oldest;
+  Status read = storage_.read(id, first_choice, *copy, priority, deadline);
+  if (read.is(Code::conflict) && first_choice != versions.newest) {
+    RETURN_IF_ERROR(tail_.wait_durable(versions.newest, deadline));
+    read = storage_.read(id, versions.newest, *copy, priority, deadline);
+  }
+  RETURN_IF_ERROR(read);
+  counters_.storage_read_times.record(io::now() - start);
+  if (purpose != Purpose::refill) counters_.storage_reads.add();
+
+  ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(io::after(storage_patience)));
+  frame->page = *copy;
+  if (install_and_wake(id, *frame) != Verdict::wrong) return {};
+  return error(Code::corrupt, "its copy at {} is not the one that the pool knows", copy->lsn());
+}
+
+Verdict Loader::install_and_wake(PageId id, Frame& copy) {
+  Entry& entry = directory_[id];
+  const std::lock_guard lock(entry.latch);
+  const Verdict verdict = install(id, entry, copy, frames_, tail_.durable());
+  const bool is_over = verdict == Verdict::installed || satisfies(entry, Need::whole());
+  if (is_over && entry.residence.is_being_fetched()) end_fetch(id, entry, {});
+  return verdict;
+}
+
+void Loader::on_answer(const memory::Operation& operation, Holder holder, Outcome outcome, Bytes copy) {
+  const PageId id = operation.page;
+  if (operation.action == Action::drop) return;
+  if (outcome != Outcome::done) {
+    const bool is_read = operation.action == Action::fetch || operation.action == Action::probe;
+    if (is_read && outcome != Outcome::absent) counters_.rejected_copies.add();
+    disown(id, holder);
+    if (operation.action == Action::fetch) ask_storage(id);
+    return;
+  }
+  if (operation.action == Action::park || operation.action == Action::apply) return;
+  Holder presumed = Holder::presumed();
+  directory_[id].holder.compare_exchange_strong(presumed, holder);
+  if (operation.action == Action::fetch) take_copy(operation, holder, copy);
+}
+
+void Loader::take_copy(const memory::Operation& fetch, Holder holder, Bytes copy) {
+  const PageId id = fetch.page;
+  Frame* const frame = evictor_.try_take_frame();
+  if (frame == nullptr) {
+    Entry& entry = directory_[id];
+    const std::lock_guard lock(entry.latch);
+    if (!entry.residence.is_being_fetched()) return;
+    end_fetch(id, entry, error(Code::overloaded, "the cache has no room for page {}", id));
+    return;
+  }
+  Verdict verdict = Verdict::wrong;
+  if (memory::read_copy(fetch, copy, frame->page)) {
+    verdict = install_and_wake(id, *frame);
+  } else {
+    frames_.give_back(*frame);
+  }
+  if (verdict == Verdict::installed) counters_.remote_reads.add();
+  if (verdict != Verdict::wrong) return;
+  counters_.rejected_copies.add();
+  disown(id, holder);
+  ask_storage(id);
+}
+
+void Loader::disown(PageId id, Holder holder) {
+  std::atomic<Holder>& believed = directory_[id].holder;
+  Holder current = believed;
+  if (current != holder && current != Holder::presumed()) return;
+  if (believed.compare_exchange_strong(current, Holder::nobody())) counters_.lost_copies.add();
+}
+
+void Loader::on_overdue(const memory::Operation& fetch) {
+  if (ask_storage(fetch.page)) counters_.raced_reads.add();
+}
+
+void Loader::on_unanswered(const memory::Operation& operation, Holder holder) {
+  if (operation.action == Action::fetch) ask_storage(operation.page);
+  if (operation.action == Action::park || operation.action == Action::apply) disown(operation.page, holder);
+}
+
+}  // namespace spillway::pool

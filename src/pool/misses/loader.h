@@ -1,0 +1,80 @@
+// Loader brings pages in: from their holders, and from storage when that fails or is late. Any
+// task may call it.
+//   L1. A page has one fetch at a time, which all who miss it share.
+//   L2. A fetch is a mark in the page's entry and nothing more. Whichever copy arrives first, from
+//       whichever request, is checked against the entry under its latch (R2). So an answer that is
+//       late, repeated or meant for an earlier fetch needs no special care.
+//   L3. A first miss on a few keys fetches a slice. A second one soon after fetches the whole page.
+//   L4. Every fetch ends, with a page or with storage's error.
+#pragma once
+
+#include <mutex>
+
+#include "memory/listener.h"
+#include "page/page_source.h"
+#include "pool/eviction/evictor.h"
+#include "pool/misses/install.h"
+#include "pool/misses/read_queue.h"
+#include "pool/misses/versions.h"
+#include "pool/misses/waiters.h"
+
+namespace spillway::pool {
+
+class Loader : public memory::Listener {
+ public:
+  struct Parts {
+    Directory& directory;
+    Frames& frames;
+    Evictor& evictor;
+    Versions& versions;
+    memory::RemoteTier& remote;
+    log::Tail& tail;
+    page::PageSource& storage;
+    Counters& counters;
+  };
+
+  Loader(io::Environment& environment, const Parts& parts);
+  void stop();
+
+  // The caller has pinned the page.
+  Status load(PageId id, const Need& need, Purpose purpose, io::Deadline deadline);
+  Status create(PageId id, io::Deadline deadline);
+
+  void prefetch(PageId id, const Need& need, Purpose purpose);
+
+  size_t queued_demands() const { return demands_.size(); }
+
+  void on_answer(const memory::Operation& operation, memory::Holder holder, memory::Outcome outcome,
+                 Bytes copy) override;
+  void on_overdue(const memory::Operation& fetch) override;
+  void on_unanswered(const memory::Operation& operation, memory::Holder holder) override;
+
+ private:
+  // Under the entry's exclusive latch.
+  void begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose);
+  void hasten_fetch(PageId id, Entry& entry, Purpose purpose);
+  void ask_storage(PageId id, Entry& entry);
+  void end_fetch(PageId id, Entry& entry, const Status& outcome);
+
+  bool ask_storage(PageId id);
+  void read_from_storage(PageId id);
+  Status read_and_install(PageId id, VersionRange versions, Purpose purpose);
+  void take_copy(const memory::Operation& fetch, memory::Holder holder, Bytes copy);
+  void disown(PageId id, memory::Holder holder);
+
+  Verdict install_and_wake(PageId id, Frame& copy);
+
+  Directory& directory_;
+  Frames& frames_;
+  Evictor& evictor_;
+  Versions& versions_;
+  memory::RemoteTier& remote_;
+  log::Tail& tail_;
+  page::PageSource& storage_;
+  Counters& counters_;
+  Waiters waiters_;
+  ReadQueue demands_;
+  ReadQueue background_reads_;
+};
+
+}  // namespace spillway::pool

@@ -1,0 +1,40 @@
+#include "pool/misses/versions.h"
+
+#include <mutex>
+#include <shared_mutex>
+#include <vector>
+
+#include "base/units.h"
+
+namespace spillway::pool {
+
+bool Versions::is_known(PageId id) {
+  Entry& entry = directory_[id];
+  const std::shared_lock lock(entry.latch);
+  return !entry.residence.is_unknown();
+}
+
+Status Versions::learn(PageId id, io::Deadline deadline) {
+  if (is_known(id)) return {};
+  io::Mutex& mutex = learning_[raw(id) / pages_per_range % learning_.size()];
+  RETURN_IF_ERROR(mutex.lock_until(deadline));
+  const std::lock_guard only_learner(mutex, std::adopt_lock);
+  if (is_known(id)) return {};
+
+  const PageId first{round_down(raw(id), pages_per_range)};
+  std::vector<Lsn> versions(pages_per_range);
+  RETURN_IF_ERROR(storage_.read_versions(first, settled_end_, versions, deadline));
+  for (size_t i = 0; i < versions.size(); ++i) {
+    Entry& entry = directory_[first + i];
+    const std::lock_guard lock(entry.latch);
+    if (!entry.residence.is_unknown()) continue;
+    entry.residence.set_absent(versions[i]);
+    entry.holder = versions[i] == no_lsn ? memory::Holder::nobody() : memory::Holder::presumed();
+  }
+  PageId end = end_;
+  while (end < first + pages_per_range && !end_.compare_exchange_weak(end, first + pages_per_range)) {
+  }
+  return {};
+}
+
+}  // namespace spillway::pool

@@ -1,0 +1,40 @@
+// Versions fills the directory after a takeover, from storage, a range of pages at a time (R8). Any
+// task may call it.
+//   V1. It changes only entries that are unknown. This primary has never changed such a page, so
+//       its version at the settled end of the log is still its version.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "io/tasks/sync.h"
+#include "page/page_source.h"
+#include "pool/local/directory.h"
+
+namespace spillway::pool {
+
+class Versions {
+ public:
+  static constexpr uint64_t pages_per_range = 4096;
+
+  Versions(Directory& directory, page::PageSource& storage, Lsn settled_end)
+      : directory_(directory), storage_(storage), settled_end_(settled_end) {}
+
+  // Learns the range around `id`, unless it is known.
+  Status learn(PageId id, io::Deadline deadline);
+
+  // Just past the last range that has been learned.
+  PageId end() const { return end_; }
+
+ private:
+  bool is_known(PageId id);
+
+  Directory& directory_;
+  page::PageSource& storage_;
+  const Lsn settled_end_;
+  std::atomic<PageId> end_{};
+  // So that the many misses in one range ask for it once.
+  std::array<io::Mutex, 64> learning_;
+};
+
+}  // namespace spillway::pool

@@ -1,0 +1,27 @@
+// Aggregation serves aggregates, GROUP BY and DISTINCT. Groups live in a hash table. Once that has
+// reached its memory bound, the rows of new groups go to a Sorter, and are grouped afterwards.
+#pragma once
+
+#include <vector>
+
+#include "sql/executor/operator.h"
+#include "sql/expression/binding/aggregate.h"
+
+namespace spillway::sql {
+
+struct Aggregate {
+  AggregateCall call;
+  Slot slot;
+};
+
+struct Aggregation final : Operator {
+  std::unique_ptr<Rows> open(Execution& execution) const override;
+  void explain(Explanation& explanation) const override;
+
+  OperatorPointer input;
+  std::vector<Assignment> keys;
+  std::vector<Aggregate> aggregates;
+  bool is_grouped = false;  // Otherwise there is one result, even for no rows.
+};
+
+}  // namespace spillway::sql

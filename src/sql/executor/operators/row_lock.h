@@ -1,0 +1,56 @@
+// Locking the rows that a scan has found. Under READ COMMITTED a row may have changed since the
+// statement's snapshot. It is then judged again in its latest version, as PostgreSQL does.
+//
+// A row whose primary key has changed cannot be followed to its new place: it looks deleted. So that
+// no update is lost silently, a vanished row is a 40001 in a table whose keys have ever changed.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sql/executor/operators/scan.h"
+
+namespace spillway::sql {
+
+enum class WhenLocked : uint8_t { wait, fail, skip };
+
+class RowLock {
+ public:
+  enum class Outcome : uint8_t { unchanged, changed, gone };
+
+  explicit RowLock(TableSlots slots, WhenLocked policy = WhenLocked::wait)
+      : slots_(slots), policy_(policy), reader_(*slots.table) {}
+
+  const TableSlots& slots() const { return slots_; }
+  const RowReader& reader() const { return reader_; }
+
+  // Locks the row at `key`, and reads all its latest columns into the frame, by way of `buffer`.
+  // False if there is no such row, or it is skipped.
+  bool acquire(Execution& execution, Bytes key, std::string& buffer) const {
+    return lock(execution, key, buffer) == Found::yes;
+  }
+  // The same for the row that a scan left in the frame.
+  Outcome acquire_scanned(Execution& execution, std::string& buffer) const;
+
+ private:
+  enum class Found : uint8_t { yes, no, skipped };
+
+  Found lock(Execution& execution, Bytes key, std::string& buffer) const;
+
+  TableSlots slots_;
+  WhenLocked policy_;
+  RowReader reader_;
+};
+
+// FOR UPDATE.
+struct LockRows final : Operator {
+  std::unique_ptr<Rows> open(Execution& execution) const override;
+  void explain(Explanation& explanation) const override;
+
+  OperatorPointer input;
+  std::vector<RowLock> locks;
+  const Expression* condition = nullptr;  // These two are evaluated again for a changed row.
+  std::vector<Assignment> outputs;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,188 @@
+#include "sql/executor/operators/scan.h"
+
+#include <algorithm>
+
+#include "sql/catalog/engine_errors.h"
+#include "sql/executor/explanation.h"
+#include "sql/executor/operators/lookahead.h"
+#include "sql/executor/session_state.h"
+#include "sql/rows/index_format.h"
+
+namespace spillway::sql {
+namespace {
+
+// The entries of the scanned tree that the search selects.
+class Entries {
+ public:
+  Entries(const Scan& scan, Execution& execution)
+      : scan_(scan), execution_(execution), tree_(scan.tree()), by_key_(scan.has_whole_unique_key()) {}
+
+  void start(EvaluationContext& context) {
+    cursor_.reset();
+    ranges_.compute(scan_.search, context);
+    opened_ = 0;
+    prefetched_ = 1;
+  }
+
+  bool next() {
+    while (!cursor_ || !or_fail(cursor_->next())) {
+      if (opened_ == ranges_.size()) return false;
+      if (open_next_range()) return true;
+    }
+    key_ = cursor_->key();
+    value_ = cursor_->value();
+    return true;
+  }
+
+  Bytes key() const { return key_; }
+  Bytes value() const { return value_; }
+
+ private:
+  size_t in_scan_order(size_t count) const {
+    return scan_.direction == Direction::forward ? count : ranges_.size() - 1 - count;
+  }
+
+  void prefetch(Bytes prefix) {
+    if (by_key_) return execution_.transaction().prefetch(tree_, prefix);
+    execution_.transaction().prefetch_prefix(tree_, prefix);
+  }
+
+  // True if the range is a single key, and that was found.
+  bool open_next_range() {
+    execution_.poll();
+    for (; prefetched_ < std::min(ranges_.size(), opened_ + lookahead); ++prefetched_) {
+      prefetch(ranges_.prefix(in_scan_order(prefetched_)));
+    }
+    const size_t position = in_scan_order(opened_++);
+    if (by_key_) {
+      key_ = ranges_.prefix(position);
+      const bool found = key_.size() <= max_key_bytes && or_fail(execution_.view().get(tree_, key_, found_));
+      value_ = found_;
+      return found;
+    }
+    cursor_.reset();
+    if (const auto range = ranges_.range(position)) {
+      cursor_.emplace(or_fail(execution_.view().scan(tree_, *range, scan_.direction)));
+    }
+    return false;
+  }
+
+  const Scan& scan_;
+  Execution& execution_;
+  const TreeId tree_;
+  const bool by_key_;
+  KeyRanges ranges_;
+  size_t opened_ = 0;
+  size_t prefetched_ = 0;
+  std::optional<Cursor> cursor_;
+  std::string found_;
+  Bytes key_;
+  Bytes value_;
+};
+
+// The rows that a secondary index's entries point to. They are fetched in batches, which begin
+// small for the sake of a LIMIT.
+class IndexedRows {
+ public:
+  IndexedRows(const Scan& scan, Execution& execution)
+      : scan_(scan), execution_(execution), entries_(scan, execution) {
+    execution.session().block.require_readable(scan.tree());
+  }
+
+  void start(EvaluationContext& context) {
+    entries_.start(context);
+    keys_.clear();
+    taken_ = 0;
+    has_more_entries_ = true;
+  }
+
+  bool next() {
+    if (taken_ == keys_.size()) read_batch();
+    if (keys_.empty()) return false;
+    if (or_fail(execution_.view().get(scan_.slots.table->tree, keys_[taken_++], value_))) return true;
+    fail(sqlstate::data_corrupted, R"(index "{}" points to a row that does not exist)", scan_.index->name);
+  }
+
+  Bytes key() const { return keys_[taken_ - 1]; }
+  Bytes value() const { return value_; }
+
+ private:
+  void read_batch() {
+    const Table& table = *scan_.slots.table;
+    const size_t size = next_batch_size(keys_.size());
+    keys_.clear();
+    taken_ = 0;
+    while (has_more_entries_ && keys_.size() < size) {
+      has_more_entries_ = entries_.next();
+      if (has_more_entries_)
+        keys_.emplace_back(row_key_in(table, *scan_.index, entries_.key(), entries_.value()));
+    }
+    for (size_t i = 1; i < keys_.size(); ++i) execution_.transaction().prefetch(table.tree, keys_[i]);
+  }
+
+  const Scan& scan_;
+  Execution& execution_;
+  Entries entries_;
+  bool has_more_entries_ = false;
+  std::vector<std::string> keys_;
+  size_t taken_ = 0;
+  std::string value_;
+};
+
+template <typename Source>
+class ScanRows final : public Rows {
+ public:
+  ScanRows(const Scan& scan, Execution& execution)
+      : scan_(scan),
+        execution_(execution),
+        row_(execution.frame() + scan.slots.first),
+        stored_(execution.frame() + scan.slots.key()),
+        evaluation_(execution),
+        source_(scan, execution) {}
+
+  void start() override {
+    evaluation_.reset();
+    source_.start(evaluation_.context());
+  }
+
+  bool next() override {
+    while (source_.next()) {
+      execution_.poll();
+      stored_[0] = Value::of_bytes(source_.key());
+      stored_[1] = Value::of_bytes(source_.value());
+      scan_.reader.read(source_.key(), source_.value(), row_);
+      if (scan_.filter == nullptr) return true;
+      evaluation_.reset();
+      if (evaluation_.holds(scan_.filter)) return true;
+    }
+    return false;
+  }
+
+ private:
+  const Scan& scan_;
+  Execution& execution_;
+  Value* const row_;
+  Value* const stored_;
+  Evaluation evaluation_;
+  Source source_;
+};
+
+}  // namespace
+
+std::unique_ptr<Rows> Scan::open(Execution& execution) const {
+  if (is_secondary()) return std::make_unique<ScanRows<IndexedRows>>(*this, execution);
+  return std::make_unique<ScanRows<Entries>>(*this, execution);
+}
+
+void Scan::explain(Explanation& explanation) const {
+  const std::string& name = slots.table->name;
+  const std::string target = alias == name ? name : fmt::format("{} {}", name, alias);
+  const std::string_view backward = direction == Direction::backward ? " Backward" : "";
+  explanation.step(index == nullptr
+                       ? fmt::format("Seq Scan on {}", target)
+                       : fmt::format("Index Scan{} using {} on {}", backward, index->name, target));
+  explanation.detail("Index Cond", searched);
+  explanation.detail("Filter", filter);
+}
+
+}  // namespace spillway::sql

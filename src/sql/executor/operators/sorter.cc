@@ -1,0 +1,118 @@
+#include "sql/executor/operators/sorter.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t merge_width = 64;
+constexpr size_t min_dropped = 256;
+
+uint64_t start_of(Bytes key) {
+  char start[sizeof(uint64_t)] = {};
+  copy_bytes(start, key.substr(0, sizeof start));
+  return big_endian(load<uint64_t>(start));
+}
+
+bool comes_later(const SpillFile::Reader* left, const SpillFile::Reader* right) {
+  return left->record().key > right->record().key;
+}
+
+}  // namespace
+
+Sorter::Sorter(Execution& execution, uint64_t wanted)
+    : execution_(execution), wanted_(std::max<uint64_t>(wanted, 1)), memory_(execution.workspace()) {}
+
+void Sorter::add(Bytes key, Bytes payload) {
+  if (!keep({key, payload})) {
+    spill();
+  } else if (entries_.size() / 2 > wanted_ && entries_.size() > min_dropped) {
+    drop_unwanted();
+  }
+}
+
+bool Sorter::keep(const Record& record) {
+  const size_t size = record.key.size() + record.payload.size();
+  char* bytes = arena_.allocate(size);
+  copy_bytes(copy_bytes(bytes, record.key), record.payload);
+  entries_.push_back({start_of(record.key), bytes, static_cast<uint32_t>(record.key.size()),
+                      static_cast<uint32_t>(record.payload.size())});
+  return memory_.try_use(size + 2 * sizeof(Entry));
+}
+
+void Sorter::sort_entries() {
+  // A large sort takes milliseconds, for which the other clients of this worker must not wait.
+  constexpr uint32_t comparisons_per_poll = 8;
+  uint32_t comparisons = 0;
+  std::sort(entries_.begin(), entries_.end(), [&](const Entry& left, const Entry& right) {
+    if (++comparisons % comparisons_per_poll == 0) execution_.poll();
+    if (left.key_start != right.key_start) return left.key_start < right.key_start;
+    return left.record().key < right.record().key;
+  });
+}
+
+void Sorter::drop_unwanted() {
+  sort_entries();
+  entries_.resize(wanted_);
+  cutoff_ = entries_.back().record().key;
+  const Arena old_arena = std::exchange(arena_, Arena::prepaid());
+  memory_.release();
+  for (const Entry& entry : std::exchange(entries_, {})) keep(entry.record());
+}
+
+void Sorter::spill() {
+  sort_entries();
+  if (!file_) file_.emplace(execution_.workspace().temporary_file());
+  for (const Entry& entry : entries_) file_->append(entry.record());
+  runs_.push_back(file_->finish_run());
+  entries_ = std::vector<Entry>();
+  arena_.reset();
+  memory_.release();
+}
+
+void Sorter::finish() {
+  if (!file_) return sort_entries();
+  spill();
+  while (runs_.size() > merge_width) {
+    begin_merge(std::min(merge_width, runs_.size() - merge_width + 1));
+    while (next_merged()) file_->append(record_);
+    runs_.push_back(file_->finish_run());
+  }
+  begin_merge(runs_.size());
+}
+
+bool Sorter::next() {
+  if (file_) return next_merged();
+  if (position_ == entries_.size()) return false;
+  execution_.poll();
+  record_ = entries_[position_++].record();
+  return true;
+}
+
+void Sorter::begin_merge(size_t runs) {
+  readers_.clear();
+  charge_memory(reader_memory_, runs * SpillFile::buffer_bytes);
+  for (; runs > 0; --runs, runs_.pop_front()) {
+    SpillFile::Reader& reader = readers_.emplace_back(*file_, runs_.front());
+    if (reader.next()) heap_.push_back(&reader);
+  }
+  std::ranges::make_heap(heap_, comes_later);
+}
+
+bool Sorter::next_merged() {
+  execution_.poll();
+  if (SpillFile::Reader* last = std::exchange(current_, nullptr); last != nullptr && last->next()) {
+    heap_.push_back(last);
+    std::ranges::push_heap(heap_, comes_later);
+  }
+  if (heap_.empty()) return false;
+  std::ranges::pop_heap(heap_, comes_later);
+  current_ = heap_.back();
+  heap_.pop_back();
+  record_ = current_->record();
+  return true;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,65 @@
+// Sorter orders any number of records by their key bytes in bounded memory: what does not fit goes
+// to a temporary file in sorted runs, which are merged. Add everything, finish, then read.
+#pragma once
+
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "sql/executor/execution.h"
+#include "sql/executor/operators/spill_file.h"
+#include "sql/executor/workspace.h"
+
+namespace spillway::sql {
+
+class Sorter {
+ public:
+  // Only the first `wanted` records will be read, so the others may be dropped early.
+  explicit Sorter(Execution& execution, uint64_t wanted = UINT64_MAX);
+
+  // False if a record with this key would be dropped, so that its payload need not be made.
+  bool wants(Bytes key) const { return !cutoff_ || key < *cutoff_; }
+  void add(Bytes key, Bytes payload);
+  void finish();
+
+  bool next();
+  // Holds until the next call.
+  const Record& record() const { return record_; }
+
+ private:
+  struct Entry {
+    Record record() const { return {{bytes, key_bytes}, {bytes + key_bytes, payload_bytes}}; }
+
+    uint64_t key_start;  // Settles most comparisons without a cache miss.
+    const char* bytes;
+    uint32_t key_bytes;
+    uint32_t payload_bytes;
+  };
+
+  bool keep(const Record& record);
+  void sort_entries();
+  void drop_unwanted();
+  void spill();
+  void begin_merge(size_t runs);
+  bool next_merged();
+
+  Execution& execution_;
+  const uint64_t wanted_;
+  std::optional<std::string> cutoff_;
+
+  MemoryGrant memory_;
+  Arena arena_ = Arena::prepaid();
+  std::vector<Entry> entries_;
+  size_t position_ = 0;
+
+  std::optional<SpillFile> file_;
+  std::list<SpillFile::Extent> runs_;
+  MemoryShare reader_memory_;
+  std::list<SpillFile::Reader> readers_;
+  std::vector<SpillFile::Reader*> heap_;
+  SpillFile::Reader* current_ = nullptr;
+
+  Record record_;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,59 @@
+#include "sql/executor/operators/spill_file.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "sql/catalog/engine_errors.h"
+
+namespace spillway::sql {
+namespace {
+
+struct Header {
+  uint32_t key_bytes;
+  uint32_t payload_bytes;
+};
+
+}  // namespace
+
+void SpillFile::append(const Record& record) {
+  const Header header{static_cast<uint32_t>(record.key.size()), static_cast<uint32_t>(record.payload.size())};
+  Encoder(buffer_).put(header).put_raw(record.key).put_raw(record.payload);
+  if (buffer_.size() >= buffer_bytes) flush();
+}
+
+SpillFile::Extent SpillFile::finish_run() {
+  flush();
+  return std::exchange(run_, {run_.end, run_.end});
+}
+
+void SpillFile::flush() {
+  if (buffer_.empty()) return;
+  or_fail(file_->write(run_.end, buffer_));
+  run_.end += buffer_.size();
+  buffer_.clear();
+}
+
+bool SpillFile::Reader::next() {
+  if (consumed_ == buffer_.size() && unread_.begin == unread_.end) return false;
+  require(sizeof(Header));
+  const auto header = load<Header>(buffer_.data() + consumed_);
+  const size_t bytes = sizeof header + header.key_bytes + header.payload_bytes;
+  require(bytes);
+  const Bytes body = Bytes(buffer_).substr(consumed_ + sizeof header);
+  record_ = {body.substr(0, header.key_bytes), body.substr(header.key_bytes, header.payload_bytes)};
+  consumed_ += bytes;
+  return true;
+}
+
+void SpillFile::Reader::require(size_t bytes) {
+  if (buffer_.size() - consumed_ >= bytes) return;
+  buffer_.erase(0, std::exchange(consumed_, 0));
+  const size_t kept = buffer_.size();
+  const size_t wanted = std::min<uint64_t>(std::max(bytes, buffer_bytes) - kept, unread_.end - unread_.begin);
+  if (kept + wanted < bytes) fail(sqlstate::data_corrupted, "a temporary file is damaged");
+  buffer_.resize(kept + wanted);
+  or_fail(file_->read(unread_.begin, {buffer_.data() + kept, wanted}));
+  unread_.begin += wanted;
+}
+
+}  // namespace spillway::sql

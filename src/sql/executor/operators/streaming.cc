@@ -1,0 +1,178 @@
+#include "sql/executor/operators/streaming.h"
+
+#include "sql/executor/explanation.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+namespace {
+
+struct Filter final : Operator {
+  struct Running final : Rows {
+    Running(const Filter& plan, Execution& execution)
+        : filter(plan), input(plan.input->open(execution)), evaluation(execution) {}
+
+    void start() override { input->start(); }
+    bool next() override {
+      while (input->next()) {
+        evaluation.reset();
+        if (evaluation.holds(filter.condition)) return true;
+      }
+      return false;
+    }
+
+    const Filter& filter;
+    std::unique_ptr<Rows> input;
+    Evaluation evaluation;
+  };
+
+  std::unique_ptr<Rows> open(Execution& execution) const override {
+    return std::make_unique<Running>(*this, execution);
+  }
+  void explain(Explanation& explanation) const override {
+    explanation.step("Result");
+    explanation.detail("Filter", condition);
+    explanation.input(*input);
+  }
+
+  OperatorPointer input;
+  const Expression* condition = nullptr;
+};
+
+struct Projection final : Operator {
+  struct Running final : Rows {
+    Running(const Projection& plan, Execution& execution)
+        : projection(plan), input(plan.input->open(execution)), evaluation(execution) {}
+
+    void start() override { input->start(); }
+    bool next() override {
+      if (!input->next()) return false;
+      evaluation.reset();
+      evaluation.assign(projection.assignments);
+      return true;
+    }
+
+    const Projection& projection;
+    std::unique_ptr<Rows> input;
+    Evaluation evaluation;
+  };
+
+  std::unique_ptr<Rows> open(Execution& execution) const override {
+    return std::make_unique<Running>(*this, execution);
+  }
+  void explain(Explanation& explanation) const override { input->explain(explanation); }
+
+  OperatorPointer input;
+  std::vector<Assignment> assignments;
+};
+
+struct Concatenation final : Operator {
+  struct Running final : Rows {
+    void start() override {
+      for (const auto& input : inputs) input->start();
+      position = 0;
+    }
+    bool next() override {
+      while (position < inputs.size() && !inputs[position]->next()) ++position;
+      return position < inputs.size();
+    }
+
+    std::vector<std::unique_ptr<Rows>> inputs;
+    size_t position = 0;
+  };
+
+  std::unique_ptr<Rows> open(Execution& execution) const override {
+    auto running = std::make_unique<Running>();
+    for (const OperatorPointer& input : inputs) running->inputs.push_back(input->open(execution));
+    return running;
+  }
+  void explain(Explanation& explanation) const override {
+    explanation.step("Append");
+    for (const OperatorPointer& input : inputs) explanation.input(*input);
+  }
+
+  std::vector<OperatorPointer> inputs;
+};
+
+struct Limit final : Operator {
+  struct Running final : Rows {
+    Running(const Limit& plan, Execution& running)
+        : limit(plan), execution(running), input(plan.input->open(running)) {}
+
+    void start() override {
+      bounds = limit.window.evaluate(execution);
+      taken = 0;
+      input->start();
+    }
+    bool next() override {
+      if (bounds.skipped == bounds.end) return false;
+      while (taken < bounds.end && input->next()) {
+        if (++taken > bounds.skipped) return true;
+      }
+      return false;
+    }
+
+    const Limit& limit;
+    Execution& execution;
+    std::unique_ptr<Rows> input;
+    RowWindow::Bounds bounds;
+    uint64_t taken = 0;
+  };
+
+  std::unique_ptr<Rows> open(Execution& execution) const override {
+    return std::make_unique<Running>(*this, execution);
+  }
+  void explain(Explanation& explanation) const override {
+    explanation.step("Limit");
+    explanation.input(*input);
+  }
+
+  OperatorPointer input;
+  RowWindow window;
+};
+
+}  // namespace
+
+OperatorPointer with_filter(OperatorPointer input, const Expression* condition) {
+  if (condition == nullptr) return input;
+  auto filter = std::make_unique<Filter>();
+  filter->input = std::move(input);
+  filter->condition = condition;
+  return filter;
+}
+
+OperatorPointer with_projection(OperatorPointer input, std::vector<Assignment> assignments) {
+  if (assignments.empty()) return input;
+  auto projection = std::make_unique<Projection>();
+  projection->input = std::move(input);
+  projection->assignments = std::move(assignments);
+  return projection;
+}
+
+OperatorPointer concatenate(std::vector<OperatorPointer> inputs) {
+  if (inputs.size() == 1) return std::move(inputs.front());
+  auto concatenation = std::make_unique<Concatenation>();
+  concatenation->inputs = std::move(inputs);
+  return concatenation;
+}
+
+RowWindow::Bounds RowWindow::evaluate(Execution& execution) const {
+  Evaluation evaluate(execution);
+  const Value skipped = offset == nullptr ? Value::null() : evaluate(*offset);
+  if (skipped.integer() < 0) fail(sqlstate::invalid_row_count_in_offset, "OFFSET must not be negative");
+  const Value wanted = count == nullptr ? Value::null() : evaluate(*count);
+  if (wanted.integer() < 0) fail(sqlstate::invalid_row_count_in_limit, "LIMIT must not be negative");
+
+  Bounds bounds{.skipped = static_cast<uint64_t>(skipped.integer())};
+  if (!wanted.is_null()) bounds.end = bounds.skipped + static_cast<uint64_t>(wanted.integer());
+  return bounds;
+}
+
+OperatorPointer with_limit(OperatorPointer input, RowWindow window) {
+  if (window.count == nullptr && window.offset == nullptr) return input;
+  auto limit = std::make_unique<Limit>();
+  limit->input = std::move(input);
+  limit->window = window;
+  return limit;
+}
+
+}  // namespace spillway::sql

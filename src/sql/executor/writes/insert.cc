@@ -1,0 +1,123 @@
+#include "sql/executor/writes/insert.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "sql/catalog/engine_errors.h"
+#include "sql/executor/explanation.h"
+#include "sql/executor/session_state.h"
+#include "sql/executor/workspace.h"
+#include "sql/rows/index_format.h"
+
+namespace spillway::sql {
+namespace {
+
+// One statement's ON CONFLICT DO UPDATE.
+class Upserter {
+ public:
+  Upserter(const Insertion::Parts& parts, Execution& execution, Evaluation& evaluation)
+      : parts_(parts),
+        update_(*parts.on_conflict->update),
+        table_(parts.writer.table()),
+        execution_(execution),
+        evaluation_(evaluation),
+        buffers_(execution.buffers()),
+        proposed_(execution.frame() + parts.row),
+        memory_(execution.workspace()) {}
+
+  // False if it changed nothing.
+  bool upsert() {
+    while (const Index* taken =
+               parts_.writer.try_insert(execution_, proposed_, parts_.on_conflict->arbiters)) {
+      // The row in the way may be deleted or changed before we have locked it.
+      if (lock_conflicting_row(*taken)) return update_locked_row();
+      execution_.poll();
+    }
+    remember_written_row();
+    return true;
+  }
+
+ private:
+  bool lock_conflicting_row(const Index& index) {
+    std::string& key = buffers_.locked_key;
+    if (index.is_primary()) {
+      key = buffers_.key;
+      return update_.lock.acquire(execution_, key, buffers_.locked_value);
+    }
+    execution_.session().block.require_readable(index.tree);
+    if (!or_fail(execution_.transaction().get(index.tree, buffers_.index_key, key))) return false;
+    if (!update_.lock.acquire(execution_, key, buffers_.locked_value)) return false;
+    encode_index_key(table_, index, execution_.frame() + update_.change.old_row, key, buffers_.old_index_key);
+    return buffers_.old_index_key == buffers_.index_key;
+  }
+
+  bool update_locked_row() {
+    if (written_.contains(buffers_.locked_key)) {
+      fail(sqlstate::cardinality_violation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
+    }
+    if (!evaluation_.holds(update_.condition)) return false;
+    update_.change.apply(execution_, evaluation_, parts_.writer, buffers_.locked_key);
+    remember_written_row();
+    std::copy_n(execution_.frame() + update_.change.new_row, table_.columns.size(), proposed_);
+    return true;
+  }
+
+  void remember_written_row() {
+    if (!parts_.query && parts_.rows.size() == 1) return;
+    memory_.use(buffers_.key.size() + sizeof(std::string), "ON CONFLICT DO UPDATE on this many rows");
+    written_.insert(buffers_.key);
+  }
+
+  const Insertion::Parts& parts_;
+  const ConflictUpdate& update_;
+  const Table& table_;
+  Execution& execution_;
+  Evaluation& evaluation_;
+  RowBuffers& buffers_;
+  Value* proposed_;
+  MemoryGrant memory_;
+  absl::flat_hash_set<std::string> written_;
+};
+
+}  // namespace
+
+Completion Insertion::run(Execution& execution, RowSink& sink) const {
+  Evaluation evaluation(execution);
+  std::optional<Upserter> upserter;
+  if (parts_.on_conflict && parts_.on_conflict->update) upserter.emplace(parts_, execution, evaluation);
+
+  const auto store = [&](const Value* row) {
+    if (upserter) return upserter->upsert();
+    if (parts_.on_conflict)
+      return parts_.writer.try_insert(execution, row, parts_.on_conflict->arbiters) == nullptr;
+    parts_.writer.insert(execution, row);
+    return true;
+  };
+  uint64_t count = 0;
+  const auto insert = [&](std::span<const Assignment> row) {
+    execution.poll();
+    evaluation.reset();
+    evaluation.assign(row);
+    if (!store(execution.frame() + parts_.row)) return;
+    parts_.returning.emit(execution, evaluation, sink);
+    ++count;
+  };
+
+  if (parts_.query) {
+    const std::unique_ptr<Rows> results = parts_.query->open(execution);
+    for (results->start(); results->next();) insert(parts_.rows.front());
+  } else {
+    for (const std::vector<Assignment>& row : parts_.rows) insert(row);
+  }
+  return {"INSERT 0", count};
+}
+
+void Insertion::explain(Explanation& explanation) const {
+  explanation.step(fmt::format("Insert on {}", parts_.writer.table().name));
+  if (parts_.on_conflict)
+    explanation.detail("Conflict Resolution", parts_.on_conflict->update ? "UPDATE" : "NOTHING");
+  if (parts_.query) explanation.input(*parts_.query);
+}
+
+}  // namespace spillway::sql

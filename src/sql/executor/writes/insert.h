@@ -1,0 +1,43 @@
+// INSERT, with ON CONFLICT.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sql/executor/writes/modify.h"
+
+namespace spillway::sql {
+
+struct ConflictUpdate {
+  RowLock lock;
+  const Expression* condition = nullptr;
+  RowChange change;
+};
+
+struct OnConflict {
+  std::vector<const Index*> arbiters;
+  std::optional<ConflictUpdate> update;  // Absent for DO NOTHING.
+};
+
+class Insertion final : public Command {
+ public:
+  struct Parts {
+    TableWriter writer;
+    Slot row = 0;  // Where each new row is made, and where RETURNING finds it.
+    // Each makes a whole row. With a query there is one, which is used for each of its results.
+    std::vector<std::vector<Assignment>> rows;
+    OperatorPointer query;
+    std::optional<OnConflict> on_conflict;
+    Returning returning;
+  };
+
+  explicit Insertion(Parts parts) : Command(parts.returning.columns), parts_(std::move(parts)) {}
+
+  Completion run(Execution& execution, RowSink& sink) const override;
+  void explain(Explanation& explanation) const override;
+
+ private:
+  Parts parts_;
+};
+
+}  // namespace spillway::sql

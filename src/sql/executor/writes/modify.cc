@@ -1,0 +1,90 @@
+#include "sql/executor/writes/modify.h"
+
+#include <algorithm>
+
+#include "sql/executor/explanation.h"
+#include "sql/executor/session_state.h"
+
+namespace spillway::sql {
+
+void RowChange::make_new_row(Execution& execution, Evaluation& evaluation, const Table& table) const {
+  std::copy_n(execution.frame() + old_row, table.columns.size(), execution.frame() + new_row);
+  evaluation.assign(assignments);
+}
+
+void RowChange::apply(Execution& execution, Evaluation& evaluation, const TableWriter& writer,
+                      Bytes key) const {
+  make_new_row(execution, evaluation, writer.table());
+  writer.update(execution, key, execution.frame() + old_row, execution.frame() + new_row);
+}
+
+Completion Modification::run(Execution& execution, RowSink& sink) const {
+  // With a view, the statement must not touch a row that the view does not show.
+  const bool by_key = !parts_.primary_key.empty() && !execution.has_view();
+  const uint64_t count = by_key ? modify_by_key(execution, sink) : modify_by_scan(execution, sink);
+  return {parts_.change ? "UPDATE" : "DELETE", count};
+}
+
+uint64_t Modification::modify_by_key(Execution& execution, RowSink& sink) const {
+  Evaluation evaluation(execution);
+  std::string& key = execution.buffers().locked_key;
+  key.clear();
+  if (!append_key_parts(parts_.primary_key, evaluation.context(), key) || key.size() > max_key_bytes)
+    return 0;
+  if (!parts_.lock.acquire(execution, key, execution.buffers().locked_value)) return 0;
+  modify_locked(execution, evaluation, key, sink);
+  // A client that heard of this only when the row's last change was durable would hold its lock that
+  // long, and a hot row would take one transaction for each write to the log
+  // (journal/hot-rows-over-round-trips.md).
+  if (parts_.is_decided_by_row && execution.client().awaits_answer() &&
+      execution.session().block.is_explicit()) {
+    execution.transaction().excuse_statement(
+        parts_.writer.table().tree, key,
+        [this, &execution](Bytes value) { return would_succeed(execution, value); });
+  }
+  return 1;
+}
+
+bool Modification::would_succeed(Execution& execution, Bytes value) const {
+  Evaluation evaluation(execution);
+  parts_.lock.reader().read(execution.buffers().locked_key, value,
+                            execution.frame() + parts_.change->old_row);
+  try {
+    parts_.change->make_new_row(execution, evaluation, parts_.writer.table());
+    parts_.writer.check_constraints(execution, execution.frame() + parts_.change->new_row);
+    return true;
+  } catch (const SqlError&) {
+    return false;
+  }
+}
+
+uint64_t Modification::modify_by_scan(Execution& execution, RowSink& sink) const {
+  Evaluation evaluation(execution);
+  uint64_t count = 0;
+  const std::unique_ptr<Rows> rows = parts_.scan->open(execution);
+  for (rows->start(); rows->next(); evaluation.reset()) {
+    const RowLock::Outcome outcome = parts_.lock.acquire_scanned(execution, execution.buffers().locked_value);
+    if (outcome == RowLock::Outcome::gone) continue;
+    if (outcome == RowLock::Outcome::changed && !evaluation.holds(parts_.condition)) continue;
+    modify_locked(execution, evaluation, execution.frame()[parts_.lock.slots().key()].bytes(), sink);
+    ++count;
+  }
+  return count;
+}
+
+void Modification::modify_locked(Execution& execution, Evaluation& evaluation, Bytes key,
+                                 RowSink& sink) const {
+  if (parts_.change) {
+    parts_.change->apply(execution, evaluation, parts_.writer, key);
+  } else {
+    parts_.writer.erase(execution, key, execution.frame() + parts_.lock.slots().first);
+  }
+  parts_.returning.emit(execution, evaluation, sink);
+}
+
+void Modification::explain(Explanation& explanation) const {
+  explanation.step(fmt::format("{} on {}", parts_.change ? "Update" : "Delete", parts_.writer.table().name));
+  explanation.input(*parts_.scan);
+}
+
+}  // namespace spillway::sql

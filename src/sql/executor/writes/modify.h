@@ -1,0 +1,63 @@
+// UPDATE and DELETE, and the parts that INSERT shares with them.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sql/executor/command.h"
+#include "sql/executor/operators/row_lock.h"
+#include "sql/executor/writes/table_writer.h"
+
+namespace spillway::sql {
+
+struct Returning {
+  void emit(Execution& execution, Evaluation& evaluation, RowSink& sink) const {
+    if (outputs.empty()) return;
+    evaluation.assign(outputs);
+    sink.row({execution.frame() + outputs.front().slot, outputs.size()});
+  }
+
+  ResultColumns columns;
+  std::vector<Assignment> outputs;  // To consecutive slots.
+};
+
+// A SET clause. It makes the new row from the old one, which is locked, and stores it.
+struct RowChange {
+  void make_new_row(Execution& execution, Evaluation& evaluation, const Table& table) const;
+  void apply(Execution& execution, Evaluation& evaluation, const TableWriter& writer, Bytes key) const;
+
+  Slot old_row = 0;
+  Slot new_row = 0;
+  std::vector<Assignment> assignments;
+};
+
+class Modification final : public Command {
+ public:
+  struct Parts {
+    TableWriter writer;
+    RowLock lock;
+    OperatorPointer scan;
+    const Expression* condition = nullptr;
+    // If the condition is exactly a primary key, that row is locked without being read first.
+    std::vector<KeyPart> primary_key;
+    std::optional<RowChange> change;  // Absent for DELETE.
+    Returning returning;
+    // The UPDATE returns nothing, changes no key and is not volatile: its row alone decides its answer.
+    bool is_decided_by_row = false;
+  };
+
+  explicit Modification(Parts parts) : Command(parts.returning.columns), parts_(std::move(parts)) {}
+
+  Completion run(Execution& execution, RowSink& sink) const override;
+  void explain(Explanation& explanation) const override;
+
+ private:
+  uint64_t modify_by_key(Execution& execution, RowSink& sink) const;
+  bool would_succeed(Execution& execution, Bytes value) const;
+  uint64_t modify_by_scan(Execution& execution, RowSink& sink) const;
+  void modify_locked(Execution& execution, Evaluation& evaluation, Bytes key, RowSink& sink) const;
+
+  Parts parts_;
+};
+
+}  // namespace spillway::sql

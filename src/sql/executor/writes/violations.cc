@@ -1,0 +1,68 @@
+#include "sql/executor/writes/violations.h"
+
+#include <fmt/format.h>
+
+#include "sql/types/codecs/codec.h"
+#include "sql/types/utf8.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t shown_characters = 64;
+
+std::string text_of(Execution& execution, const Column& column, Value value) {
+  if (value.is_null()) return "null";
+  std::string text;
+  append_text(column.type, value, execution.time().zone, text);
+  return text;
+}
+
+std::string failing_row(Execution& execution, const Table& table, const Value* row) {
+  std::vector<std::string> values;
+  for (const Column& column : table.columns) {
+    const std::string text = text_of(execution, column, *row++);
+    const std::string_view shown = first_characters(text, shown_characters);
+    values.push_back(fmt::format("{}{}", shown, shown.size() < text.size() ? "..." : ""));
+  }
+  return fmt::format("Failing row contains ({}).", fmt::join(values, ", "));
+}
+
+}  // namespace
+
+void fail_not_null(Execution& execution, const Table& table, const Column& column, const Value* row) {
+  SqlError error(sqlstate::not_null_violation,
+                 fmt::format(R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                             column.name, table.name));
+  error.detail = failing_row(execution, table, row);
+  error.table = table.name;
+  error.column = column.name;
+  throw error;
+}
+
+void fail_check(Execution& execution, const Table& table, const Check& check, const Value* row) {
+  SqlError error(
+      sqlstate::check_violation,
+      fmt::format(R"(new row for relation "{}" violates check constraint "{}")", table.name, check.name));
+  error.detail = failing_row(execution, table, row);
+  error.table = table.name;
+  error.constraint = check.name;
+  throw error;
+}
+
+void fail_unique(Execution& execution, const Table& table, const Index& index, const Value* row) {
+  std::vector<std::string_view> names;
+  std::vector<std::string> values;
+  for (const IndexColumn& part : index.columns) {
+    names.emplace_back(table.columns[part.column].name);
+    values.push_back(text_of(execution, table.columns[part.column], row[part.column]));
+  }
+  SqlError error(sqlstate::unique_violation,
+                 fmt::format(R"(duplicate key value violates unique constraint "{}")", index.name));
+  error.detail =
+      fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "), fmt::join(values, ", "));
+  error.table = table.name;
+  error.constraint = index.name;
+  throw error;
+}
+
+}  // namespace spillway::sql

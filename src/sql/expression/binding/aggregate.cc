@@ -1,0 +1,151 @@
+#include "sql/expression/binding/aggregate.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "sql/expression/binding/binder.h"
+#include "sql/expression/binding/routine.h"
+#include "sql/expression/tree.h"
+#include "sql/types/compare.h"
+#include "sql/types/error.h"
+#include "sql/types/modifier.h"
+
+namespace spillway::sql {
+namespace {
+
+using enum TypeId;
+
+Value kept(const Accumulator& accumulator) {
+  return accumulator.value.has_bytes() ? accumulator.value.relocated(accumulator.value_bytes.data())
+                                       : accumulator.value;
+}
+
+void keep(Accumulator& accumulator, Value value) {
+  accumulator.value = value;
+  if (value.has_bytes()) accumulator.value_bytes = value.bytes();
+}
+
+void add_nothing(const AggregateCall&, Accumulator&, Value) {}
+
+// Fewer than 2^63 numbers of 64 bits cannot overflow 128.
+void add_integer(const AggregateCall&, Accumulator& accumulator, Value input) {
+  accumulator.sum += input.integer();
+}
+
+void add_numeric(const AggregateCall&, Accumulator& accumulator, Value input) {
+  const Numeric sum = add({accumulator.sum, accumulator.scale}, input.numeric());
+  accumulator.sum = sum.coefficient;
+  accumulator.scale = sum.scale;
+}
+
+void add_floating(const AggregateCall&, Accumulator& accumulator, Value input) {
+  const double before = accumulator.value.floating();
+  const double sum = accumulator.count == 0 ? input.floating() : before + input.floating();
+  if (std::isinf(sum) && !std::isinf(before) && !std::isinf(input.floating())) {
+    fail(sqlstate::numeric_value_out_of_range, "value out of range: overflow");
+  }
+  accumulator.value = Value::of_floating(sum);
+}
+
+void add_interval(const AggregateCall&, Accumulator& accumulator, Value input) {
+  const Interval sum =
+      add(accumulator.count == 0 ? Interval() : kept(accumulator).interval(), input.interval());
+  keep(accumulator, Value::of_bytes({reinterpret_cast<const char*>(&sum), sizeof(sum)}));
+}
+
+template <int direction>
+void add_extreme(const AggregateCall& call, Accumulator& accumulator, Value input) {
+  if (accumulator.count == 0 || compare(call.type, input, kept(accumulator)) * direction > 0)
+    keep(accumulator, input);
+}
+
+Value finish_count(const AggregateCall&, const Accumulator& accumulator, Arena&) {
+  return Value::of_integer(accumulator.count);
+}
+
+Value finish_kept(const AggregateCall&, const Accumulator& accumulator, Arena& arena) {
+  return kept(accumulator).copy_to(arena);
+}
+
+Value finish_sum(const AggregateCall& call, const Accumulator& accumulator, Arena& arena) {
+  if (accumulator.count == 0) return Value::null();
+  if (call.type.is(numeric)) return Value::of_numeric({accumulator.sum, accumulator.scale}, arena);
+  if (!call.type.is(int8)) return finish_kept(call, accumulator, arena);
+  if (accumulator.sum != static_cast<int64_t>(accumulator.sum)) integer_out_of_range(int8);
+  return Value::of_integer(static_cast<int64_t>(accumulator.sum));
+}
+
+Value finish_average(const AggregateCall& call, const Accumulator& accumulator, Arena& arena) {
+  if (accumulator.count == 0) return Value::null();
+  const auto count = static_cast<double>(accumulator.count);
+  if (call.type.is(float8)) return Value::of_floating(accumulator.value.floating() / count);
+  if (call.type.is(interval)) return Value::of_interval(divide(kept(accumulator).interval(), count), arena);
+  return Value::of_numeric(divide(Numeric{accumulator.sum, accumulator.scale}, Numeric{accumulator.count}),
+                           arena);
+}
+
+auto summing_step(Type input) {
+  if (is_integer(input)) return add_integer;
+  return input.is(numeric) ? add_numeric : input.is(float8) ? add_floating : add_interval;
+}
+
+Routines overloads_of(std::string_view name) {
+  Routines overloads;
+  const auto add_overloads = [&](std::initializer_list<TypeId> inputs,
+                                 std::optional<TypeId> result = std::nullopt) {
+    for (const TypeId input : inputs) overloads.push_back({name, {input}, result.value_or(input), nullptr});
+  };
+  if (name == "sum" || name == "avg") {
+    add_overloads({int2, int4}, name == "sum" ? int8 : numeric);
+    add_overloads({int8, numeric}, numeric);
+    add_overloads({float8, interval});
+  } else if (name == "min" || name == "max") {
+    add_overloads(
+        {int2, int4, int8, oid, numeric, float8, text, bpchar, date, timestamp, timestamp_tz, interval});
+  } else if (name != "count") {
+    add_overloads({boolean});
+  }
+  return overloads;
+}
+
+}  // namespace
+
+bool is_aggregate_name(std::string_view name) {
+  constexpr std::array<std::string_view, 8> names = {"count", "sum",      "avg",     "min",
+                                                     "max",   "bool_and", "bool_or", "every"};
+  return std::ranges::count(names, name) > 0;
+}
+
+AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Binder& binder) {
+  AggregateCall call{
+      .name = binder.arena().copy(name), .type = int8, .step = add_nothing, .finish = finish_count};
+  if (name == "count" && arguments.size() <= 1) {
+    call.argument =
+        arguments.empty() ? make_constant(int4, Value::of_integer(1), binder.arena()) : arguments[0];
+    return call;
+  }
+  const Routines overloads = overloads_of(name);
+  const Routine* chosen = choose_routine(ExpressionKind::function, name, overloads, arguments);
+  if (chosen == nullptr) no_such_routine(ExpressionKind::function, name, arguments);
+  call.type = chosen->result;
+  call.argument = pass_as(arguments[0], chosen->parameters[0], binder);
+  if (name == "sum" || name == "avg") {
+    call.step = summing_step(chosen->parameters[0]);
+    call.finish = name == "sum" ? finish_sum : finish_average;
+  } else {
+    // False sorts before true, so bool_or is a maximum and bool_and a minimum.
+    call.step = name == "max" || name == "bool_or" ? add_extreme<1> : add_extreme<-1>;
+    call.finish = finish_kept;
+  }
+  return call;
+}
+
+bool equivalent(const AggregateCall& left, const AggregateCall& right) {
+  const bool same_filter = left.filter == nullptr || right.filter == nullptr
+                               ? left.filter == right.filter
+                               : equivalent(*left.filter, *right.filter);
+  return left.name == right.name && left.distinct == right.distinct && same_filter &&
+         equivalent(*left.argument, *right.argument) && !left.argument->depends_on.is_volatile;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,85 @@
+#include "sql/expression/binding/binder.h"
+
+#include <algorithm>
+
+#include "sql/expression/tree.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+namespace {
+
+// The protocol counts parameters in 16 bits.
+constexpr int32_t max_parameters = 65535;
+
+std::string name_of(Type type) { return to_string(type.unmodified()); }
+
+}  // namespace
+
+void ParameterTypes::check_all_known() const {
+  const auto unknown = std::ranges::find(types, TypeId::unknown, &Type::id);
+  if (unknown == types.end()) return;
+  fail(sqlstate::indeterminate_datatype, "could not determine data type of parameter ${}",
+       unknown - types.begin() + 1);
+}
+
+const Expression* Binder::parameter(int32_t number) {
+  std::vector<Type>& types = parameters_.types;
+  if (number < 1 || number > (parameters_.may_grow ? max_parameters : std::ssize(types))) {
+    fail(sqlstate::undefined_parameter, "there is no parameter ${}", number);
+  }
+  const auto index = static_cast<uint32_t>(number - 1);
+  if (index >= types.size()) types.resize(index + 1);
+  return make_node({.kind = ExpressionKind::parameter, .index = index, .type = types[index]}, {}, arena_);
+}
+
+const Expression* Binder::coerce_unknown(const Expression& expression, Type type) {
+  if (expression.kind == ExpressionKind::constant) return make_literal(expression, type, arena_);
+  if (expression.kind != ExpressionKind::parameter) unsupported("a value of type unknown in this place");
+  Type& inferred = parameters_.types[expression.index];
+  if (!inferred.is(TypeId::unknown) && inferred != type) {
+    fail(sqlstate::ambiguous_parameter, "inconsistent types deduced for parameter ${}", expression.index + 1);
+  }
+  inferred = type;
+  return parameter(static_cast<int32_t>(expression.index + 1));
+}
+
+const Expression* Binder::coerce(const Expression* expression, Type type, Coercion coercion) {
+  if (!can_cast(expression->type, type, coercion)) return nullptr;
+  if (expression->type.is(TypeId::unknown)) expression = coerce_unknown(*expression, type.unmodified());
+  return make_cast(expression, type, coercion, arena_);
+}
+
+const Expression* Binder::resolve(const Expression* expression) {
+  return expression->type.is(TypeId::unknown) ? coerce_unknown(*expression, TypeId::text) : expression;
+}
+
+const Expression* Binder::require(const Expression* expression, Type type, std::string_view clause) {
+  if (const Expression* converted = coerce(expression, type, Coercion::assignment)) return converted;
+  fail(sqlstate::datatype_mismatch, "argument of {} must be type {}, not type {}", clause, name_of(type),
+       name_of(expression->type));
+}
+
+const Expression* Binder::assign(const Expression* expression, Type type, std::string_view column) {
+  if (const Expression* converted = coerce(expression, type, Coercion::assignment)) return converted;
+  fail(sqlstate::datatype_mismatch, "column \"{}\" is of type {} but expression is of type {}", column,
+       name_of(type), name_of(expression->type));
+}
+
+Type Binder::unify(std::span<const Expression*> expressions, std::string_view construct) {
+  const std::optional<Type> type = common_type(expressions);
+  if (!type) fail(sqlstate::datatype_mismatch, "{} types cannot be matched", construct);
+  for (const Expression*& expression : expressions) {
+    if (!can_cast(expression->type, *type, Coercion::implicit)) {
+      fail(sqlstate::cannot_coerce, "{} could not convert type {} to {}", construct,
+           name_of(expression->type), name_of(*type));
+    }
+    expression = coerce(expression, *type, Coercion::implicit);
+  }
+  const auto has_first_type = [&](const Expression* expression) {
+    return expression->type == expressions[0]->type;
+  };
+  return !expressions.empty() && std::ranges::all_of(expressions, has_first_type) ? expressions[0]->type
+                                                                                  : *type;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,80 @@
+// Binder turns parse-tree expressions into Expressions, choosing types, operators and casts by
+// PostgreSQL's rules (chapter 10 of its manual). One binder serves one statement.
+//   B1. What it returns lives in its arena and refers to nothing in the parse tree.
+//   B2. It folds no constants, so that GROUP BY can match what was written, and a DEFAULT that
+//       would fail can be declared. The planner calls fold_constants on what it is about to run.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "sql/expression/binding/aggregate.h"
+#include "sql/expression/casts.h"
+#include "sql/expression/expression.h"
+#include "sql/parser/nodes.h"
+
+namespace spillway::sql {
+
+struct PlannedSubquery {
+  const Subquery* subquery;
+  std::vector<Type> column_types;
+};
+
+// What the names in an expression mean. Each method throws if its construct is not allowed here.
+class Scope {
+ public:
+  virtual ~Scope() = default;
+
+  // `table` is empty if the name was not qualified.
+  virtual const Expression* column(std::string_view table, std::string_view name) = 0;
+  // The arguments were bound in this same scope, and hold no aggregate.
+  virtual const Expression* aggregate(const AggregateCall& call) = 0;
+  virtual PlannedSubquery subquery(const PgQuery__SelectStmt& select) = 0;
+  // Asked first for every node, so that a scope can add constructs; null leaves it to the binder.
+  virtual const Expression* intercept(const Node& /*node*/) { return nullptr; }
+  // Asked before the built-in functions; null leaves the call to them.
+  virtual const Expression* function(std::string_view /*name*/, Expressions /*arguments*/) { return nullptr; }
+};
+
+// The types of $1, $2 and so on. Those that are unknown are inferred from their first use.
+struct ParameterTypes {
+  std::vector<Type> types;
+  bool may_grow = true;  // Otherwise a parameter beyond `types` fails with 42P02.
+
+  // For when the whole statement is bound: fails with 42P18 if a type is still unknown.
+  void check_all_known() const;
+};
+
+class Binder {
+ public:
+  Binder(Arena& arena, ParameterTypes& parameters) : arena_(arena), parameters_(parameters) {}
+
+  // The result has type unknown if it is a bare string, NULL or parameter, so pass it on to one of
+  // the methods below.
+  const Expression* bind(const Node& node, Scope& scope);
+
+  // For an output column or a sort key: unknown becomes text.
+  const Expression* resolve(const Expression* expression);
+  // For WHERE (boolean) or LIMIT (bigint), which `clause` names in the error.
+  const Expression* require(const Expression* expression, Type type, std::string_view clause);
+  // For storing in a column, whose modifier is enforced.
+  const Expression* assign(const Expression* expression, Type type, std::string_view column);
+  // Null if there is no such cast.
+  const Expression* coerce(const Expression* expression, Type type, Coercion coercion);
+  // Brings them to a common type, which it returns, as for a column of VALUES or for JOIN USING.
+  Type unify(std::span<const Expression*> expressions, std::string_view construct);
+
+  const Expression* apply_operator(std::string_view symbol, const Expression* left, const Expression* right);
+
+  const Expression* parameter(int32_t number);
+
+  Arena& arena() { return arena_; }
+
+ private:
+  const Expression* coerce_unknown(const Expression& expression, Type type);
+
+  Arena& arena_;
+  ParameterTypes& parameters_;
+};
+
+}  // namespace spillway::sql

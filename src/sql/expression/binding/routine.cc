@@ -1,0 +1,155 @@
+#include "sql/expression/binding/routine.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "sql/expression/binding/binder.h"
+#include "sql/expression/tree.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+namespace {
+
+using Candidates = std::vector<const Routine*>;
+
+bool is_unknown(const Expression* argument) { return argument->type.is(TypeId::unknown); }
+
+// "operator integer + text" or "function abs(text)".
+std::string describe(ExpressionKind kind, std::string_view name, Expressions arguments) {
+  std::vector<std::string> types;
+  for (const Expression* argument : arguments) types.push_back(to_string(argument->type.unmodified()));
+  if (kind == ExpressionKind::function) return fmt::format("function {}({})", name, fmt::join(types, ", "));
+  return fmt::format("operator {}{} {}", types.size() == 2 ? types[0] + " " : "", name, types.back());
+}
+
+// Keeps the candidates for which most of the arguments pass the test.
+template <typename Test>
+void keep_best(Candidates& candidates, Expressions arguments, Test test) {
+  const auto score = [&](const Routine* routine) {
+    size_t passed = 0;
+    for (size_t position = 0; position < arguments.size(); ++position) {
+      passed += test(arguments[position]->type, Type(routine->parameters[position])) ? 1 : 0;
+    }
+    return passed;
+  };
+  const size_t best = score(*std::ranges::max_element(candidates, {}, score));
+  std::erase_if(candidates, [&](const Routine* routine) { return score(routine) < best; });
+}
+
+// A literal is taken for a string if any candidate wants one, and otherwise for the one category
+// that they all want; and then for that category's preferred type, if possible.
+void guess_categories(Candidates& candidates, Expressions arguments) {
+  Candidates kept = candidates;
+  for (size_t position = 0; position < arguments.size(); ++position) {
+    if (!is_unknown(arguments[position])) continue;
+    const auto category_at = [&](const Routine* routine) {
+      return category_of(routine->parameters[position]);
+    };
+    TypeCategory category = TypeCategory::string;
+    if (std::ranges::count(candidates, category, category_at) == 0) {
+      category = category_at(candidates[0]);
+      if (std::ranges::count(candidates, category, category_at) < std::ssize(candidates)) return;
+    }
+    const auto is_best = [&](const Routine* routine) {
+      return category_at(routine) == category && is_preferred(routine->parameters[position]);
+    };
+    const bool has_best = std::ranges::any_of(candidates, is_best);
+    std::erase_if(kept, [&](const Routine* routine) {
+      return has_best ? !is_best(routine) : category_at(routine) != category;
+    });
+  }
+  if (!kept.empty()) candidates = kept;
+}
+
+// The type of all the arguments that have one, if that is a single type.
+std::optional<Type> only_known_type(Expressions arguments) {
+  std::optional<Type> known;
+  for (const Expression* argument : arguments) {
+    if (is_unknown(argument)) continue;
+    if (known && known != argument->type.unmodified()) return std::nullopt;
+    known = argument->type.unmodified();
+  }
+  return known;
+}
+
+bool accepts(const Routine& routine, Expressions arguments) {
+  return std::ranges::equal(arguments, routine.parameters, [](const Expression* argument, TypeId parameter) {
+    return can_cast(argument->type, parameter, Coercion::implicit);
+  });
+}
+
+}  // namespace
+
+std::span<const Routine> routines_named(std::string_view name) {
+  static const auto by_name = [] {
+    absl::flat_hash_map<std::string_view, Routines> all;
+    for (const Routines& group : {number_routines(), string_routines(), pattern_routines(),
+                                  datetime_routines(), calendar_routines(), session_routines()}) {
+      for (const Routine& routine : group) all[routine.name].push_back(routine);
+    }
+    return all;
+  }();
+  const auto found = by_name.find(name);
+  return found == by_name.end() ? std::span<const Routine>() : found->second;
+}
+
+const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::span<const Routine> candidates,
+                              Expressions arguments) {
+  const std::optional<Type> known = only_known_type(arguments);
+  Candidates remaining;
+  for (const Routine& routine : candidates) {
+    if (!accepts(routine, arguments)) continue;
+    // Beside an operator, a literal is first taken to have the type of the other side.
+    const auto is_known = [&](TypeId parameter) { return known == parameter; };
+    if (kind == ExpressionKind::operation && std::ranges::all_of(routine.parameters, is_known))
+      return &routine;
+    remaining.push_back(&routine);
+  }
+  if (remaining.empty()) return nullptr;
+
+  keep_best(remaining, arguments, [](Type argument, Type parameter) { return argument.is(parameter.id); });
+  keep_best(remaining, arguments, [](Type argument, Type parameter) {
+    return argument.is(parameter.id) ||
+           (is_preferred(parameter) && category_of(parameter) == category_of(argument));
+  });
+  guess_categories(remaining, arguments);
+  if (remaining.size() > 1 && known && std::ranges::any_of(arguments, is_unknown)) {
+    std::erase_if(remaining, [&](const Routine* routine) {
+      return !std::ranges::all_of(routine->parameters, [&](TypeId parameter) {
+        return can_cast(*known, parameter, Coercion::implicit);
+      });
+    });
+  }
+  if (remaining.size() != 1)
+    fail(sqlstate::ambiguous_function, "{} is not unique", describe(kind, name, arguments));
+  return remaining[0];
+}
+
+void no_such_routine(ExpressionKind kind, std::string_view name, Expressions arguments) {
+  SqlError error(sqlstate::undefined_function, describe(kind, name, arguments) + " does not exist");
+  error.hint = "An explicit cast of an argument may help.";
+  throw error;
+}
+
+const Expression* pass_as(const Expression* argument, Type parameter, Binder& binder) {
+  return is_subtype(argument->type, parameter) ? argument
+                                               : binder.coerce(argument, parameter, Coercion::implicit);
+}
+
+const Expression* make_call(ExpressionKind kind, const Routine& routine, Expressions arguments,
+                            Binder& binder) {
+  if (routine.evaluator == nullptr) unsupported(describe(kind, routine.name, arguments));
+  std::vector<const Expression*> passed;
+  for (const Expression* argument : arguments)
+    passed.push_back(pass_as(argument, routine.parameters[passed.size()], binder));
+  return make_node({.kind = kind,
+                    .stability = routine.stability,
+                    .is_strict = true,
+                    .type = routine.result,
+                    .evaluator = routine.evaluator,
+                    .name = routine.name},
+                   passed, binder.arena());
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,59 @@
+// RedoSource is where a page store gets its redo, and where it says what it no longer needs: the
+// keeper on its own node, the keepers on others, or an archive. Only the store's worker calls it.
+//   Q1. It yields only redo that is durable on a majority, in order, and whole groups at a time (R1).
+//   Q2. Redo is gone only when a majority of each shard's holders have checkpointed beyond it (R9).
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "io/tasks/clock.h"
+#include "storage/placement/store_report.h"
+
+namespace spillway::storage {
+
+// The records of a stretch of the log: all of them, or an excerpt of those that a store wants.
+struct RedoBatch {
+  Lsn start{};
+  Lsn end{};
+  bool is_excerpt = false;
+  std::string bytes;  // Groups; in an excerpt, each record after its LSN.
+
+  template <typename Visit>
+  Status for_each_record(Visit visit) const {
+    if (!is_excerpt) {
+      page::RecordReader records(bytes, start);
+      while (const std::optional<page::Record> record = records.next()) RETURN_IF_ERROR(visit(*record));
+      return records.status();
+    }
+    Decoder in(bytes);
+    while (!in.at_end()) {
+      const auto lsn = in.get<Lsn>();
+      if (lsn <= start || lsn >= end) in.fail();
+      if (const std::optional<page::Record> record = page::read_record(in, lsn))
+        RETURN_IF_ERROR(visit(*record));
+    }
+    return in.finish("excerpt of the log");
+  }
+};
+
+class RedoSource {
+ public:
+  virtual ~RedoSource() = default;
+
+  // Waits for redo after `from`. The batch has at least the records of the `wanted` shards and of the
+  // placement. Fails as not_found if that redo is gone; any other failure passes.
+  virtual Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) = 0;
+  // Where to go on from, after not_found.
+  virtual Lsn oldest() const = 0;
+
+  // `placement` is as of `report.applied` or later; null while the store does not know it.
+  virtual void report(const StoreReport& report, const SharedPlacement& placement) = 0;
+
+  // Whether the store may answer a primary.
+  virtual bool admitted() const = 0;
+  // The nodes that keep the log, other than this one.
+  virtual std::vector<io::Address> keepers() const = 0;
+};
+
+}  // namespace spillway::storage

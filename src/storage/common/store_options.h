@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "io/tasks/clock.h"
+#include "storage/placement/layout.h"
+#include "storage/placement/placement.h"
+
+namespace spillway::storage {
+
+struct StoreOptions {
+  ClusterId cluster{};
+  std::string directory;
+  StoreIdentity self;
+
+  // The flusher keeps the checkpoint within half of this of the end of the log.
+  uint64_t log_limit_bytes = 4 * GiB;
+
+  // For redo that has not been flushed yet. The more there is, the less is written to disk twice.
+  // Memory is taken only as it is needed.
+  uint64_t buffer_bytes = 576 * MiB;
+
+  // If not zero, all stores together send no more pages a second than this, and each of them 3 ms late.
+  uint64_t slow_pages_per_second = 0;
+
+  // The store's state lives on this worker. Runs are written on the next one.
+  size_t first_worker = 1;
+
+  // How often it tells the keepers on other nodes how far it has come.
+  io::Duration report_interval = std::chrono::milliseconds(100);
+
+  // The same on all nodes of a cluster, for life. Only tests change it.
+  Layout layout;
+};
+
+}  // namespace spillway::storage

@@ -1,0 +1,74 @@
+#include "storage/store/follower.h"
+
+#include <spdlog/spdlog.h>
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A wake-up costs as much as dozens of records, so after a small batch we let the next one grow.
+constexpr size_t worthwhile_batch_bytes = 128 * KiB;
+constexpr io::Duration gathering_time = 2ms;
+
+constexpr io::Duration longest_wait = 10s;
+constexpr io::Duration rest_after_failure = 20ms;
+
+}  // namespace
+
+void Follower::follow_log() {
+  while (!io::is_cancelled() && !is_stopped_) {
+    if (!checkpointer_.has_room_for_redo()) {
+      table_.changed.wait(io::after(rest_after_failure)).ignore();
+    } else if (!apply_next().ok()) {
+      io::sleep_for(rest_after_failure).ignore();
+    } else if (batch_.end - batch_.start < worthwhile_batch_bytes) {
+      table_.reader_waiting.wait(io::after(gathering_time)).ignore();
+    } else {
+      io::yield();
+    }
+  }
+}
+
+Status Follower::apply_next() {
+  const uint64_t tenure = table_.tenure();
+  const Status read =
+      source_.read(table_.applied(), ShardSet(table_.held()), batch_, io::after(longest_wait));
+  if (is_stopped_ || table_.tenure() != tenure) return {};  // The batch may lack the shards gained meanwhile.
+  if (const Lsn oldest = source_.oldest(); read.is(Code::not_found) && oldest > table_.applied()) {
+    spdlog::warn(
+        "the pages here end at {}, and the log now starts at {}: copying them from other storage nodes",
+        table_.applied(), oldest);
+    table_.restart_at(oldest);
+  }
+  RETURN_IF_ERROR(read);
+  if (Status applied = table_.apply(batch_); !applied.ok()) {
+    spdlog::critical("the durable log after {} cannot be understood: {}", table_.applied(), applied);
+    io::sleep_for(longest_wait).ignore();
+    return applied;
+  }
+  checkpointer_.send_report();
+  return {};
+}
+
+void Follower::condense_hot_pages() {
+  while (!io::is_cancelled()) {
+    if (const std::optional<PageId> page = table_.take_hot_page()) {
+      condense(*page).ignore();  // If it fails, the page's next record brings it up again.
+      io::yield();
+    } else {
+      table_.page_got_hot.wait(io::no_deadline).ignore();
+    }
+  }
+}
+
+Status Follower::condense(PageId id) {
+  const Slot slot = table_.layout().slot_of(id);
+  ASSIGN_OR_RETURN(const std::shared_ptr<Extent> extent, table_.find(table_.layout().extent_of(id)));
+  if (!extent || !extent->has_long_chain(slot) || table_.buffered_bytes() > buffer_bytes_) return {};
+  auto page = std::make_unique<page::Page>();
+  RETURN_IF_ERROR(reader_.read_latest(id, no_lsn, *page, io::now()));
+  return extent->adopt(slot, std::move(page), table_.applied());
+}
+
+}  // namespace spillway::storage

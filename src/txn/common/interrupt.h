@@ -1,0 +1,47 @@
+// The reasons for which a statement must stop early. Only cancel() may be called from other threads.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/status.h"
+#include "io/tasks/clock.h"
+#include "io/tasks/task.h"
+#include "spillway/transaction.h"
+
+namespace spillway::txn {
+
+class Interrupt {
+ public:
+  void begin_statement(const StatementLimits& limits) {
+    deadline_ = limits.timeout.count() > 0 ? io::after(limits.timeout) : io::no_deadline;
+    lock_timeout_ = limits.lock_timeout;
+    cancelled_.store(false, std::memory_order_relaxed);
+  }
+
+  void cancel() { cancelled_.store(true); }
+
+  Status check() const {
+    if (cancelled_.load(std::memory_order_acquire) || io::is_cancelled()) [[unlikely]] {
+      return error(Code::cancelled, "the statement was cancelled");
+    }
+    if (deadline_ != io::no_deadline && io::now() >= deadline_) [[unlikely]] {
+      return error(Code::timed_out, "the statement ran out of time");
+    }
+    return {};
+  }
+
+  io::Deadline deadline() const { return deadline_; }
+
+  // For a wait that starts now.
+  io::Deadline lock_deadline() const {
+    return lock_timeout_.count() > 0 ? io::after(lock_timeout_) : io::no_deadline;
+  }
+
+ private:
+  io::Deadline deadline_ = io::no_deadline;
+  io::Duration lock_timeout_{0};
+  std::atomic<bool> cancelled_ = false;
+};
+
+}  // namespace spillway::txn

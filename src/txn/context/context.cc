@@ -1,0 +1,91 @@
+#include "txn/context/context.h"
+
+namespace spillway::txn {
+namespace {
+
+constexpr uint32_t calls_between_yields = 128;
+constexpr size_t trees_kept_between_transactions = 64;
+
+Status no_such_tree(TreeId id) { return error(Code::not_found, "tree {} does not exist", raw(id)); }
+
+}  // namespace
+
+Context::Context(Engine& engine, Confirmation confirmation)
+    : engine_(engine),
+      gate_(engine, confirmation),
+      locker_(engine.locks().new_locker()),
+      locker_to_wake_(locker_.get()),
+      writes_(engine.store(), engine.memory(), engine.limits().write_set_bytes),
+      reads_(engine.memory()) {}
+
+void Context::open(const TransactionOptions& options) {
+  options_ = options;
+  is_open_ = true;
+  has_locked_ = false;
+  calls_ = 0;
+}
+
+void Context::close() {
+  engine_.locks().release_since(*locker_, {});
+  writes_.clear();
+  reads_.clear();
+  if (trees_.size() > trees_kept_between_transactions) trees_.clear();
+  is_open_ = false;
+}
+
+Status Context::enter() {
+  RETURN_IF_ERROR(check_open());
+  if (++calls_ % calls_between_yields == 0) [[unlikely]]
+    io::yield();
+  return interrupt_.check();
+}
+
+void Context::cancel() {
+  interrupt_.cancel();
+  locker_to_wake_.load()->wakeup.wake();
+}
+
+Tree* Context::find_tree(TreeId id) {
+  if (const auto known = trees_.find(id); known != trees_.end()) [[likely]]
+    return known->second.get();
+  TreeHandle tree = engine_.catalog().find(id);
+  return tree == nullptr ? nullptr : trees_.emplace(id, std::move(tree)).first->second.get();
+}
+
+Result<Tree*> Context::use_tree(TreeId id, TreeMode mode, LockWait wait) {
+  Tree* tree = find_tree(id);
+  if (tree == nullptr) return no_such_tree(id);
+  const LockMark before = LockManager::mark(*locker_);
+  RETURN_IF_ERROR(engine_.locks().lock_tree(*locker_, tree->lock(), mode, wait, interrupt_));
+  const Draft* draft = writes_.draft_of(*tree);
+  if (draft != nullptr ? draft->kind == Draft::Kind::drop : !tree->exists()) [[unlikely]] {
+    engine_.locks().release_since(*locker_, before);
+    return no_such_tree(id);
+  }
+  return tree;
+}
+
+Result<Tree*> Context::use_new_tree() {
+  const TreeHandle tree = engine_.catalog().new_tree();
+  trees_.emplace(tree->id(), tree);
+  RETURN_IF_ERROR(
+      engine_.locks().lock_tree(*locker_, tree->lock(), TreeMode::exclusive, LockWait::wait, interrupt_));
+  return tree.get();
+}
+
+void Context::hand_over(std::vector<Overlay> overlays) {
+  std::vector<TreeHandle> locked;
+  for (const auto& [id, tree] : trees_) locked.push_back(tree);
+  engine_.folder().fold_later(std::move(overlays), std::exchange(locker_, engine_.locks().new_locker()),
+                              std::move(locked));
+  locker_to_wake_ = locker_.get();
+}
+
+Status Context::conflict(std::string_view reason) {
+  // The rival may not be durable yet. Depending on it also lets the next attempt see it.
+  gate_.depend_on(engine_.tail().end());
+  engine_.counters().conflicts.add();
+  return {Code::conflict, std::string(reason)};
+}
+
+}  // namespace spillway::txn

@@ -1,0 +1,80 @@
+// Context is the state that the reading, writing and committing parts of a Session share.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <vector>
+
+#include "spillway/transaction.h"
+#include "txn/common/interrupt.h"
+#include "txn/context/read_set.h"
+#include "txn/context/write_set.h"
+#include "txn/engine/engine.h"
+#include "txn/engine/gate.h"
+
+namespace spillway::txn {
+
+class Context {
+ public:
+  Context(Engine& engine, Confirmation confirmation);
+
+  Engine& engine() { return engine_; }
+  Gate& gate() { return gate_; }
+  Interrupt& interrupt() { return interrupt_; }
+  io::Deadline deadline() const { return interrupt_.deadline(); }
+  Locker& locker() { return *locker_; }
+  WriteSet& writes() { return writes_; }
+  ReadSet& reads() { return reads_; }
+  const TransactionOptions& options() const { return options_; }
+  void set_options(const TransactionOptions& options) { options_ = options; }
+
+  // ---- The transaction
+
+  bool is_open() const { return is_open_; }
+  Status check_open() const {
+    return is_open_ ? Status() : error(Code::invalid_argument, "no transaction is open");
+  }
+  void open(const TransactionOptions& options);
+  // Drops the writes and releases the locks.
+  void close();
+  // Begins every call that reads or writes. Now and then it lets other tasks run.
+  Status enter();
+  void cancel();
+
+  // ---- Trees
+
+  // Locks the tree and checks that it exists. The pointer lasts until the transaction ends.
+  Result<Tree*> use_tree(TreeId id, TreeMode mode, LockWait wait = LockWait::wait);
+  Result<Tree*> use_new_tree();
+  // Without a lock. Null if it is unknown.
+  Tree* find_tree(TreeId id);
+  const TreeHandle& handle_of(const Tree& tree) const { return trees_.at(tree.id()); }
+  // Leaves the locks to a background task, which folds the overlays first.
+  void hand_over(std::vector<Overlay> overlays);
+
+  // ---- Other transactions
+
+  // A lock may have come from a transaction that is not durable yet, and whoever holds it expects to
+  // see all that the last holder did.
+  void note_lock() { has_locked_ = true; }
+  bool has_locked() const { return has_locked_; }
+
+  Status conflict(std::string_view reason);
+
+ private:
+  Engine& engine_;
+  TransactionOptions options_;
+  bool is_open_ = false;
+  bool has_locked_ = false;
+  uint32_t calls_ = 0;
+  Gate gate_;
+  Interrupt interrupt_;
+  absl::flat_hash_map<TreeId, TreeHandle> trees_;  // Spares the hot path the catalog's latch.
+  LockerLoan locker_;
+  std::atomic<Locker*> locker_to_wake_;
+  WriteSet writes_;
+  ReadSet reads_;
+};
+
+}  // namespace spillway::txn

@@ -1,0 +1,64 @@
+// A Draft is what one transaction has done to one tree, and has not committed yet. Its newest
+// writes are in memory. Older ones may have been spilled into layers: private physical trees.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory_resource>
+#include <vector>
+
+#include "base/bytes.h"
+#include "btree/access/mutation.h"
+#include "txn/trees/tree.h"
+
+namespace spillway::txn {
+
+// Counts the steps of a transaction. A view or a savepoint is the number of the last step before it.
+enum class Step : uint64_t {};
+
+inline constexpr Step latest_step{UINT64_MAX};
+
+// The stored value follows it in memory.
+struct Version {
+  const Version* older;
+  Step step;
+  size_t size;
+
+  Bytes stored_value() const { return {reinterpret_cast<const char*>(this + 1), size}; }
+};
+
+struct DraftRow {
+  const Version* newest = nullptr;  // Null if all were rolled back.
+  PageId leaf_hint = btree::no_hint;
+
+  const Version* as_of(Step step) const {
+    const Version* version = newest;
+    while (version != nullptr && version->step > step) version = version->older;
+    return version;
+  }
+};
+
+// No live view or savepoint lies between the steps that a layer holds, so each sees all or none.
+struct Layer {
+  RootId root;
+  Step first_step;
+  bool has_erasures = false;
+};
+
+struct Draft {
+  enum class Kind : uint8_t {
+    changes,      // To the committed rows.
+    replacement,  // Of the committed rows, if any: the tree was created or truncated.
+    drop,
+  };
+  using Rows = std::pmr::map<Bytes, DraftRow>;
+
+  Tree* tree;
+  Kind kind;
+  Step first_step;
+  Rows rows;
+  std::vector<Layer> layers;  // Oldest first.
+  bool superseded = false;    // By a later draft of the same tree.
+};
+
+}  // namespace spillway::txn

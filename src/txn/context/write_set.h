@@ -1,0 +1,69 @@
+// WriteSet is all that one transaction has written. It knows stored keys and values, not rows.
+//   W1. It can be read as of any earlier step, and rolled back to one, provided that the step was
+//       among the `marks` of every spill since.
+//   W2. A spill changes nothing that can be read, whether it succeeds or not.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/memory_budget.h"
+#include "txn/common/arena.h"
+#include "txn/common/interrupt.h"
+#include "txn/common/stored_format.h"
+#include "txn/context/draft.h"
+#include "txn/trees/tree_store.h"
+
+namespace spillway::txn {
+
+class WriteSet {
+ public:
+  WriteSet(TreeStore& store, MemoryBudget& budget, size_t limit_bytes)
+      : store_(store), limit_bytes_(limit_bytes), share_(budget) {}
+  ~WriteSet() { clear(); }
+
+  Step step() const { return step_; }
+  bool empty() const { return drafts_.empty(); }
+  size_t memory_bytes() const { return arena_.used_bytes() + undo_.size() * sizeof(undo_[0]); }
+  // Changes whenever writes move, which outdates a list of layers.
+  uint64_t spill_count() const { return spill_count_; }
+
+  // Pointers to drafts last until the next one is begun.
+  std::span<Draft> drafts() { return drafts_; }
+  const Draft* draft_of(const Tree& tree, Step step = latest_step) const;
+  Draft& begin_draft(Tree& tree, Draft::Kind kind);
+
+  void write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint = btree::no_hint);
+
+  // Rolling back is possible only to steps from the first call of this on.
+  Step prepare_for_rollback();
+  bool may_roll_back() const { return keeps_undo_; }
+  void roll_back_to(Step step);
+  // Discards the layers too, except those that a commit has taken out of their drafts.
+  void clear();
+
+  bool should_spill() const {
+    return !share_.is_free() &&
+           (memory_bytes() > limit_bytes_ || share_.budget().is_exhausted(MemoryNeed::spillable));
+  }
+  // Empties the memory into layers. `marks` are the live views and savepoints, in ascending order.
+  Status spill(std::span<const Step> marks, const Interrupt& interrupt);
+
+ private:
+  Step next_step() { return step_ = Step{raw(step_) + 1}; }
+  Draft* current_draft(const Tree& tree) { return const_cast<Draft*>(draft_of(tree)); }
+  void pop_draft();
+  void free_memory();
+
+  TreeStore& store_;
+  const size_t limit_bytes_;
+  MemoryShare share_;
+  Arena arena_;
+  std::vector<Draft> drafts_;  // In the order in which they were begun.
+  std::vector<DraftRow*> undo_;
+  bool keeps_undo_ = false;
+  Step step_{0};
+  uint64_t spill_count_ = 0;
+};
+
+}  // namespace spillway::txn

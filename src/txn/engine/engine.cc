@@ -1,0 +1,59 @@
+#include "txn/engine/engine.h"
+
+namespace spillway::txn {
+
+Engine::Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& pool,
+               const EngineOptions& options)
+    : limits_(options.limits),
+      tail_(tail),
+      pool_(pool),
+      memory_(limits_.all_write_sets_bytes),
+      locks_(limits_.row_locks, environment.random()),
+      snapshots_(tail),
+      history_(environment, tail, snapshots_, options.temporary_directory, limits_.history_bytes) {}
+
+Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, log::Tail& tail,
+                                             pool::BufferPool& pool, const EngineOptions& options,
+                                             io::Deadline deadline) {
+  std::unique_ptr<Engine> engine(new Engine(environment, tail, pool, options));
+  ASSIGN_OR_RETURN(engine->forest_, btree::Forest::open(environment, pool, tail, engine->history_, deadline));
+  engine->catalog_ = std::make_unique<Catalog>(*engine->forest_, options.epoch);
+  ASSIGN_OR_RETURN(Catalog::Recovered recovered, engine->catalog_->recover(deadline));
+  // A new database's first pages must precede every snapshot.
+  RETURN_IF_ERROR(tail.wait_durable(tail.end(), deadline));
+
+  engine->store_ =
+      std::make_unique<TreeStore>(environment, *engine->forest_, engine->history_, engine->snapshots_);
+  engine->folder_ = std::make_unique<OverlayFolder>(environment, *engine->store_, engine->locks_);
+  engine->store_->start_reclaiming(std::move(recovered.roots_in_use));
+  engine->folder_->recover(std::move(recovered.overlays));
+  return engine;
+}
+
+void Engine::publish(Lsn position) {
+  Lsn known = published();
+  while (known < position && !published_.compare_exchange_weak(known, position)) {
+  }
+}
+
+void Engine::report(MetricsVisitor& visitor) const {
+  visitor.counter("commits_total", "Transactions that wrote and committed", counters_.commits.value());
+  visitor.histogram("commit_seconds", "From the call to commit until it was confirmed",
+                    counters_.commit_time);
+  visitor.counter("conflicts_total", "Calls refused because of a concurrent change",
+                  counters_.conflicts.value());
+  visitor.counter("write_set_spills_total", "Times that private writes left memory",
+                  counters_.spills.value());
+  visitor.gauge("transaction_memory_bytes", "Memory that large transactions use for reads and writes",
+                static_cast<double>(memory_.used_bytes()));
+  visitor.gauge("memory_budget_used_bytes", "Memory that clients, statements and transactions have drawn",
+                static_cast<double>(MemoryBudget::of_process().used_bytes()));
+  visitor.gauge("trees_to_free", "Discarded trees whose pages are not free yet",
+                static_cast<double>(store_->discarded_count()));
+  locks_.report(visitor);
+  history_.report(visitor);
+  folder_->report(visitor);
+  forest_->report(visitor);
+}
+
+}  // namespace spillway::txn

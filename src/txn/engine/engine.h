@@ -1,0 +1,81 @@
+// Engine is what the transactions of one database share. It is made and destroyed in a task.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "base/memory_budget.h"
+#include "btree/forest.h"
+#include "log/tail.h"
+#include "pool/buffer_pool.h"
+#include "txn/common/limits.h"
+#include "txn/history/snapshots.h"
+#include "txn/history/spilled_history.h"
+#include "txn/locks/lock_manager.h"
+#include "txn/trees/catalog.h"
+#include "txn/trees/overlay_folder.h"
+#include "txn/trees/tree_store.h"
+
+namespace spillway::txn {
+
+struct EngineOptions {
+  Epoch epoch{};
+  std::string temporary_directory;
+  Limits limits;
+};
+
+class Engine {
+ public:
+  struct Counters {
+    Counter commits;
+    Counter conflicts;
+    Counter spills;
+    Histogram commit_time;
+  };
+
+  // This is all of recovery. Uncommitted writes are only ever in private trees, so nothing is
+  // undone; the catalog is read, and what the last primary left is tidied in the background.
+  static Result<std::unique_ptr<Engine>> open(io::Environment& environment, log::Tail& tail,
+                                              pool::BufferPool& pool, const EngineOptions& options,
+                                              io::Deadline deadline);
+
+  const Limits& limits() const { return limits_; }
+  log::Tail& tail() { return tail_; }
+  pool::BufferPool& pool() { return pool_; }
+  MemoryBudget& memory() { return memory_; }
+  LockManager& locks() { return locks_; }
+  Snapshots& snapshots() { return snapshots_; }
+  btree::History& history() { return history_; }
+  btree::Forest& forest() { return *forest_; }
+  Catalog& catalog() { return *catalog_; }
+  TreeStore& store() { return *store_; }
+  OverlayFolder& folder() { return *folder_; }
+  Counters& counters() { return counters_; }
+
+  // The end of the last commit whose effect can be seen without reading a page, such as a dropped
+  // tree. Every transaction depends on it.
+  Lsn published() const { return published_.load(std::memory_order_acquire); }
+  void publish(Lsn position);
+
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& pool, const EngineOptions& options);
+
+  const Limits limits_;
+  log::Tail& tail_;
+  pool::BufferPool& pool_;
+  std::atomic<Lsn> published_ = no_lsn;
+  Counters counters_;
+  MemoryBudget memory_;
+  LockManager locks_;
+  Snapshots snapshots_;
+  SpilledHistory history_;
+  std::unique_ptr<btree::Forest> forest_;
+  std::unique_ptr<Catalog> catalog_;
+  std::unique_ptr<TreeStore> store_;
+  std::unique_ptr<OverlayFolder> folder_;
+};
+
+}  // namespace spillway::txn

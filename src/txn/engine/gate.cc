@@ -1,0 +1,28 @@
+#include "txn/engine/gate.h"
+
+#include <utility>
+
+namespace spillway::txn {
+namespace {
+
+// Either way a client hears within five seconds that storage is away, though a lease may hide that for one.
+constexpr io::Duration patience = std::chrono::milliseconds(3900);
+constexpr io::Duration patience_after_refusal = patience - log::Admission::patience;
+
+}  // namespace
+
+Status Gate::confirm() {
+  const io::Deadline deadline =
+      io::after(std::exchange(is_impatient_, false) ? patience_after_refusal : patience);
+  Status status = engine_.tail().confirm(dependency(), deadline);
+  const std::optional<io::Instant> had_commit = std::exchange(unconfirmed_commit_begun_at_, std::nullopt);
+  if (status.ok()) [[likely]] {
+    if (had_commit) engine_.counters().commit_time.record(io::now() - *had_commit);
+    return {};
+  }
+  if (status.is(Code::timed_out)) status = engine_.tail().explain_silence();
+  return had_commit ? error(Code::outcome_unknown, "the commit may or may not survive: {}", status.message())
+                    : status;
+}
+
+}  // namespace spillway::txn

@@ -1,0 +1,64 @@
+// Gate stands between a session and its client. It knows how much of the log the session has
+// seen, in all its transactions, and lets nothing out before that is safe.
+//   G1. After confirm(), all that was seen is durable (R5), and the lease was valid at some moment
+//       after it was read (R6).
+//   G2. A commit that has its place in the log is never reported as refused.
+//   G3. What an excused statement saw does not count as seen until the session does anything else.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "spillway/transaction.h"
+#include "txn/engine/engine.h"
+
+namespace spillway::txn {
+
+class Gate {
+ public:
+  Gate(Engine& engine, Confirmation confirmation)
+      : engine_(engine), is_automatic_(confirmation == Confirmation::automatic) {}
+
+  // Takes a position or a record's LSN.
+  void depend_on(Lsn lsn) { dependency_ = std::max({dependency_, excused_, lsn}); }
+  Lsn dependency() const { return std::max(dependency_, engine_.published()); }
+
+  void begin_statement() {
+    depend_on(no_lsn);
+    before_statement_ = dependency_;
+  }
+  // Whether confirm() would wait longer because of the current statement.
+  bool is_held_by_statement() const {
+    return dependency_ > before_statement_ && dependency_ > engine_.tail().durable();
+  }
+  void excuse_statement() { excused_ = std::exchange(dependency_, before_statement_); }
+
+  void note_commit(Lsn position, io::Instant begun_at) {
+    depend_on(position);
+    before_statement_ = dependency_;  // A commit is never excused.
+    if (!unconfirmed_commit_begun_at_) unconfirmed_commit_begun_at_ = begun_at;
+  }
+  // The client has waited for the log once already, and should not have to wait as long again.
+  void note_refused_commit() { is_impatient_ = true; }
+
+  Status confirm();
+
+  // What a call may return, given what it would like to.
+  template <typename Outcome>
+  Outcome pass(Outcome outcome) {
+    if (is_automatic_) RETURN_IF_ERROR(confirm());
+    return outcome;
+  }
+
+ private:
+  Engine& engine_;
+  const bool is_automatic_;
+  Lsn dependency_ = no_lsn;
+  Lsn before_statement_ = no_lsn;
+  Lsn excused_ = no_lsn;
+  std::optional<io::Instant> unconfirmed_commit_begun_at_;
+  bool is_impatient_ = false;
+};
+
+}  // namespace spillway::txn

@@ -1,0 +1,102 @@
+#include "txn/history/spilled_history.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
+namespace spillway::txn {
+namespace {
+
+constexpr auto check_interval = std::chrono::milliseconds(20);
+constexpr uint64_t write_bytes = 1 * MiB;
+
+}  // namespace
+
+SpilledHistory::SpilledHistory(io::Environment& environment, const log::Tail& tail, Snapshots& snapshots,
+                               std::string directory, uint64_t limit_bytes)
+    : environment_(environment),
+      tail_(tail),
+      snapshots_(snapshots),
+      directory_(std::move(directory)),
+      limit_bytes_(limit_bytes),
+      origin_(tail.start()),
+      begin_(tail.start()),
+      end_(tail.start()),
+      safe_until_(tail.start()),
+      tasks_(environment) {
+  tasks_.spawn_on(environment.worker_count() - 1, [this] {
+    while (io::sleep_for(check_interval).ok()) save_what_is_needed();
+  });
+}
+
+void SpilledHistory::save_what_is_needed() {
+  const std::lock_guard guard(saving_);
+  const Lsn hopeless_before{raw(tail_.end()) - std::min(raw(tail_.end()), limit_bytes_)};
+  const Lsn needed = snapshots_.horizon(hopeless_before);
+  if (needed >= end_.load()) restart_at(needed);
+
+  const Lsn log_end = tail_.end();
+  if (log_end - end_.load() > tail_.capacity_bytes() / 4) {
+    const Status saved = save_until(log_end);
+    if (!saved.ok()) {
+      if (!failing_) spdlog::warn("old snapshots will fail, since their history cannot be saved: {}", saved);
+      restart_at(log_end);
+    }
+    failing_ = !saved.ok();
+  }
+  safe_until_ = end_.load();
+}
+
+void SpilledHistory::restart_at(Lsn position) {
+  const bool was_empty = origin_.load() == end_.load();
+  begin_ = position;
+  origin_ = position;
+  end_ = position;
+  if (!was_empty) file_->truncate(0).ignore();  // It only gives the space back.
+}
+
+Status SpilledHistory::save_until(Lsn position) {
+  if (file_ == nullptr) {
+    ASSIGN_OR_RETURN(file_, environment_.disk().open_temporary(directory_));
+  }
+  std::string buffer;
+  for (Lsn from = end_; from < position; from = end_) {
+    buffer.resize(std::min({position - from, write_bytes, limit_bytes_ - offset_of(from)}));
+    if (!tail_.read(from, buffer)) return error(Code::overloaded, "the log moved on too fast");
+    const Lsn to = from + buffer.size();
+    if (to - begin_.load() > limit_bytes_) begin_ = Lsn{raw(to) - limit_bytes_};
+    RETURN_IF_ERROR(file_->write(offset_of(from), buffer));
+    end_ = to;
+  }
+  return {};
+}
+
+Status SpilledHistory::read(Lsn from, std::span<char> out) {
+  while (!out.empty() && (from < tail_.oldest() || !tail_.read(from, out))) {
+    const Lsn saved_end = end_;
+    Status status;
+    size_t size = 0;
+    if (from >= begin_.load() && from < saved_end) {
+      size = std::min({uint64_t{out.size()}, saved_end - from, limit_bytes_ - offset_of(from)});
+      status = file_->read(offset_of(from), out.first(size));
+    }
+    if (size == 0 || from < begin_.load()) {
+      too_old_.add();
+      return error(Code::snapshot_too_old, "the snapshot is too old: its history is no longer kept");
+    }
+    RETURN_IF_ERROR(status);
+    from += size;
+    out = out.subspan(size);
+  }
+  return {};
+}
+
+void SpilledHistory::report(MetricsVisitor& visitor) const {
+  const Lsn begin = begin_;
+  visitor.gauge("history_file_bytes", "Log kept on disk for old snapshots",
+                static_cast<double>(std::max(end_.load(), begin) - begin));
+  visitor.counter("snapshots_too_old_total", "Reads that failed because their history was gone",
+                  too_old_.value());
+}
+
+}  // namespace spillway::txn

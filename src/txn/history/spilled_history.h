@@ -1,0 +1,63 @@
+// SpilledHistory is the log for as far back as live snapshots reach: the Tail and, before that, a
+// temporary file. Any task may call it.
+//   H1. Nothing is written while all snapshots are young, which they nearly always are.
+//   H2. The file is a ring of at most `limit_bytes`. A snapshot that falls further behind, or that
+//       the disk has no room for, fails as snapshot_too_old. Commits go on either way.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "base/metrics.h"
+#include "btree/access/history.h"
+#include "io/environment.h"
+#include "io/tasks/sync.h"
+#include "log/tail.h"
+#include "txn/history/snapshots.h"
+
+namespace spillway::txn {
+
+class SpilledHistory final : public btree::History {
+ public:
+  SpilledHistory(io::Environment& environment, const log::Tail& tail, Snapshots& snapshots,
+                 std::string directory, uint64_t limit_bytes);
+
+  Status read(Lsn from, std::span<char> out) override;
+
+  // Call it before appending. If the background task has fallen behind, it does that task's work,
+  // so that a fast writer cannot overrun a reader.
+  void keep_up() {
+    if (tail_.end() > safe_until_.load(std::memory_order_relaxed) + tail_.capacity_bytes() * 3 / 8)
+        [[unlikely]]
+      save_what_is_needed();
+  }
+
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  void save_what_is_needed();
+  void restart_at(Lsn position);
+  Status save_until(Lsn position);
+  uint64_t offset_of(Lsn lsn) const { return (lsn - origin_.load()) % limit_bytes_; }
+
+  io::Environment& environment_;
+  const log::Tail& tail_;
+  Snapshots& snapshots_;
+  const std::string directory_;
+  const uint64_t limit_bytes_;
+
+  io::Mutex saving_;
+  std::unique_ptr<io::File> file_;
+  bool failing_ = false;
+  // The file holds [begin_, end_). begin_ rises before bytes are lost, and readers check it last.
+  std::atomic<Lsn> origin_;
+  std::atomic<Lsn> begin_;
+  std::atomic<Lsn> end_;
+  std::atomic<Lsn> safe_until_;  // The Tail may drop all that lies before.
+
+  Counter too_old_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::txn
