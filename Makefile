@@ -52,10 +52,10 @@ fuzz: build-fuzzer/build.ninja
 	ninja -C build-fuzzer -j$(JOBS) fuzzers
 	tools/fuzz $(TARGETS)
 
-lint: build/build.ninja
+lint: | packages
 	tools/format --check
 	tools/check-layers
-	tools/tidy
+	JOBS=$(JOBS) tools/tidy
 
 clean:
-	rm -rf build build-address build-thread build-fuzzer
+	rm -rf build build-address build-thread build-fuzzer build-lint

@@ -1,5 +1,6 @@
 # One set of flags for every target. CHECKs stay live in all builds, so there is no debug build.
 set(SPILLWAY_SANITIZER "" CACHE STRING "Empty, address (with undefined), thread, or fuzzer (with address)")
+option(SPILLWAY_COMPILE_BY_FOLDER "Compile each folder of a layer as one unit" ON)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -13,7 +14,7 @@ if(CCACHE)
 endif()
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -Wimplicit-fallthrough
-                    -gline-tables-only -fno-omit-frame-pointer)
+                    -gline-tables-only -fno-omit-frame-pointer -fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 add_link_options(-fuse-ld=lld-19 -Wl,--as-needed)
 
 if(SPILLWAY_SANITIZER STREQUAL "fuzzer")

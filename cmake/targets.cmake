@@ -19,6 +19,7 @@ function(spillway_library name)
   list(FILTER sources EXCLUDE REGEX "(^|/)testing/")
 
   spillway_add_sources(spillway_${name} "${sources}" "${ARG_LINKS}")
+  spillway_compile_by_folder(spillway_${name} "${sources}")
   spillway_add_sources(spillway_${name}_testing "${fixtures}"
                        "spillway_${name};${ARG_TEST_LINKS};GTest::gmock")
   if(tests)
@@ -38,6 +39,17 @@ function(spillway_add_sources target sources links)
   endif()
   target_include_directories(${target} ${scope} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(${target} ${scope} ${links})
+endfunction()
+
+# Compiles the files of each folder as one unit, since most of the time goes into the headers that they share
+# (journal/build-time.md). So two files of a folder cannot use the same name for something private.
+function(spillway_compile_by_folder target sources)
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ${SPILLWAY_COMPILE_BY_FOLDER} UNITY_BUILD_MODE GROUP)
+  foreach(source IN LISTS sources)
+    cmake_path(GET source PARENT_PATH folder)
+    string(MAKE_C_IDENTIFIER "${target}/${folder}" group)
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
+  endforeach()
 endfunction()
 
 # Registers a GoogleTest binary with CTest in several shards, so that its cases run side by side.

@@ -1,6 +1,9 @@
 # spillway_fuzzer(<name> <library>...) builds <name>_fuzz from <name>_fuzz.cc (see README.md).
 # In every build but libFuzzer's own, it is a test that replays corpus/<name>.tar.xz.
 add_custom_target(fuzzers)
+add_library(fuzz_replay OBJECT replay.cc)
+target_link_libraries(fuzz_replay PRIVATE spillway_base)
+
 function(spillway_fuzzer name)
   add_executable(${name}_fuzz ${name}_fuzz.cc)
   target_link_libraries(${name}_fuzz PRIVATE ${ARGN})
@@ -9,7 +12,7 @@ function(spillway_fuzzer name)
     target_link_options(${name}_fuzz PRIVATE -fsanitize=fuzzer)
     return()
   endif()
-  target_sources(${name}_fuzz PRIVATE replay.cc)
+  target_link_libraries(${name}_fuzz PRIVATE fuzz_replay)
   set(archive ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name}.tar.xz)
   set(inputs ${CMAKE_CURRENT_BINARY_DIR}/${name})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${archive})

@@ -4,12 +4,12 @@
 namespace spillway::cli {
 namespace {
 
-constexpr const char* group = "Backups";
+constexpr const char* backup_group = "Backups";
 
 void add_backup(Commands& commands) {
   const auto directory = std::make_shared<std::string>();
   CLI::App& command =
-      commands.add_for_target({group,
+      commands.add_for_target({backup_group,
                                "backup",
                                "Take a consistent, checksummed backup while the cluster runs",
                                {"spillway backup --dir /var/tmp/ledger --to /backups/monday"}},
@@ -20,7 +20,7 @@ void add_backup(Commands& commands) {
 void add_restore(Commands& commands) {
   const auto request = std::make_shared<RestoreRequest>();
   CLI::App& command =
-      commands.add({group,
+      commands.add({backup_group,
                     "restore",
                     "Make a new cluster from a backup, for `spillway up` to start",
                     {"spillway restore --from /backups/monday --dir /var/tmp/copy --port 6433",
@@ -57,7 +57,7 @@ void add_backup_commands(Commands& commands) {
   add_backup(commands);
   add_restore(commands);
   commands.add_for_target(
-      {group, "verify", "Check every page, tree and copy", {"spillway verify --dir /var/tmp/ledger"}},
+      {backup_group, "verify", "Check every page, tree and copy", {"spillway verify --dir /var/tmp/ledger"}},
       verify);
 }
 

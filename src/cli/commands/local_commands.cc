@@ -6,7 +6,7 @@
 namespace spillway::cli {
 namespace {
 
-constexpr const char* group = "A cluster on this machine";
+constexpr const char* local_group = "A cluster on this machine";
 
 void add_up(Commands& commands) {
   struct Flags {
@@ -16,7 +16,7 @@ void add_up(Commands& commands) {
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& command = commands.add(
-      {group,
+      {local_group,
        "up",
        "Create a cluster, or start whatever of it is not running; print how to connect",
        {"spillway up --dir /var/tmp/ledger",
@@ -35,7 +35,7 @@ void add_up(Commands& commands) {
 
 void add_down(Commands& commands) {
   const auto directory = std::make_shared<std::string>();
-  CLI::App& command = commands.add({group,
+  CLI::App& command = commands.add({local_group,
                                     "down",
                                     "Stop all nodes of a cluster, and keep its data",
                                     {"spillway down --dir /var/tmp/ledger"}},

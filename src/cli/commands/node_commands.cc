@@ -16,7 +16,7 @@ namespace {
 using cluster::NodeKind;
 using cluster::NodeSettings;
 
-constexpr const char* group = "One node, as on separate machines";
+constexpr const char* node_group = "One node, as on separate machines";
 constexpr size_t longest_zone = 32;
 
 std::string host_name() {
@@ -47,7 +47,7 @@ void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, s
 void add_memory(Commands& commands) {
   const auto process = std::make_shared<NodeProcess>();
   CLI::App& command = commands.add(
-      {group,
+      {node_group,
        "memory",
        "Run a memory node, which holds the pages that the primary has evicted",
        {"spillway memory --config /etc/spillway/spillway.toml --listen 10.0.1.7:7200 --capacity 128GiB"}},
@@ -88,7 +88,7 @@ Status run_storage(const StorageFlags& flags) {
 
 void add_storage(Commands& commands) {
   const auto flags = std::make_shared<StorageFlags>();
-  CLI::App& command = commands.add({group,
+  CLI::App& command = commands.add({node_group,
                                     "storage",
                                     "Run a storage node, which keeps the log and builds pages from it",
                                     {"spillway storage --config /etc/spillway/spillway.toml --create "
@@ -148,7 +148,7 @@ Status run_database(DatabaseFlags& flags) {
 
 void add_database(Commands& commands) {
   const auto flags = std::make_shared<DatabaseFlags>();
-  CLI::App& command = commands.add({group,
+  CLI::App& command = commands.add({node_group,
                                     "database",
                                     "Run a database node: the primary if it is elected, else a standby",
                                     {"spillway database --config /etc/spillway/spillway.toml --listen "

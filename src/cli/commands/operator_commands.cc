@@ -6,12 +6,12 @@
 namespace spillway::cli {
 namespace {
 
-constexpr const char* group = "A running cluster";
+constexpr const char* operator_group = "A running cluster";
 
 void add_status(Commands& commands) {
   const auto as_json = std::make_shared<bool>();
   CLI::App& command = commands.add_for_target(
-      {group,
+      {operator_group,
        "status",
        "Show the nodes, their health, and where reads are served from",
        {"spillway status --dir /var/tmp/ledger",
@@ -23,7 +23,7 @@ void add_status(Commands& commands) {
 void add_switchover(Commands& commands) {
   const auto successor = std::make_shared<std::string>();
   CLI::App& command =
-      commands.add_for_target({group,
+      commands.add_for_target({operator_group,
                                "switchover",
                                "Make a standby the primary; clients reconnect",
                                {"spillway switchover --dir /var/tmp/ledger --to database-1"}},
@@ -34,7 +34,7 @@ void add_switchover(Commands& commands) {
 void add_memory_commands(Commands& commands) {
   const auto capacity = std::make_shared<uint64_t>();
   CLI::App& add =
-      commands.add_for_target({group,
+      commands.add_for_target({operator_group,
                                "add-memory",
                                "Start one more memory node on this machine, and move its share to it",
                                {"spillway add-memory --dir /var/tmp/ledger --capacity 1GiB"}},
@@ -43,7 +43,7 @@ void add_memory_commands(Commands& commands) {
 
   const auto name = std::make_shared<std::string>();
   CLI::App& drain =
-      commands.add_for_target({group,
+      commands.add_for_target({operator_group,
                                "drain-memory",
                                "Move a memory node's pages to the others, and remove it",
                                {"spillway drain-memory --dir /var/tmp/ledger memory-3"}},
@@ -54,7 +54,7 @@ void add_memory_commands(Commands& commands) {
 void add_storage_commands(Commands& commands) {
   const auto zone = std::make_shared<std::string>();
   CLI::App& add = commands.add_for_target(
-      {group,
+      {operator_group,
        "add-storage",
        "Start one more storage node on this machine, and move its share of the pages to it",
        {"spillway add-storage --dir /var/tmp/ledger --zone rack-2"}},
@@ -63,7 +63,7 @@ void add_storage_commands(Commands& commands) {
 
   const auto name = std::make_shared<std::string>();
   CLI::App& drain = commands.add_for_target(
-      {group,
+      {operator_group,
        "drain-storage",
        "Move a storage node's pages to the others, and remove it unless it keeps the log",
        {"spillway drain-storage --dir /var/tmp/ledger storage-4"}},
@@ -78,7 +78,7 @@ void add_replace_storage(Commands& commands) {
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& command = commands.add_for_target(
-      {group,
+      {operator_group,
        "replace-storage",
        "Put a new storage node in the place of one that is gone or going",
        {"spillway replace-storage --dir /var/tmp/ledger storage-1",

@@ -14,7 +14,7 @@ namespace {
 constexpr std::string_view plain_mechanism = "SCRAM-SHA-256";
 constexpr std::string_view bound_mechanism = "SCRAM-SHA-256-PLUS";
 
-Status malformed(std::string_view why) {
+Status malformed_exchange(std::string_view why) {
   return error(Code::invalid_argument, "malformed SCRAM message: {}", why);
 }
 
@@ -48,15 +48,15 @@ std::vector<std::string_view> ScramExchange::mechanisms() const {
 
 Result<std::string> ScramExchange::answer_first(std::string_view mechanism, std::string_view message) {
   RETURN_IF_ERROR(choose_binding(mechanism, take_field(message)));
-  if (!take_field(message).empty()) return malformed("an authorization identity is not supported");
+  if (!take_field(message).empty()) return malformed_exchange("an authorization identity is not supported");
 
   const std::string_view bare_message = message;
   // The name that counts is the one in the startup message.
   const auto name = take_attribute(message, "n=");
-  if (!name) return malformed("expected a user name");
+  if (!name) return malformed_exchange("expected a user name");
   if (name->empty() && for_libpq_) verifier_ = *for_libpq_;
   const auto client_nonce = take_attribute(message, "r=");
-  if (!client_nonce || !is_nonce(*client_nonce)) return malformed("expected a nonce");
+  if (!client_nonce || !is_nonce(*client_nonce)) return malformed_exchange("expected a nonce");
 
   nonce_.insert(0, *client_nonce);
   std::string answer = fmt::format("r={},s={},i={}", nonce_, to_base64(verifier_.salt), verifier_.iterations);
@@ -68,32 +68,32 @@ Status ScramExchange::choose_binding(std::string_view mechanism, std::string_vie
   const bool offered = !certificate_hash_.empty();
   binding_ = fmt::format("{},,", flag);
   if (mechanism == bound_mechanism && offered) {
-    if (flag != "p=tls-server-end-point") return malformed("unsupported channel binding");
+    if (flag != "p=tls-server-end-point") return malformed_exchange("unsupported channel binding");
     binding_ += certificate_hash_;
     return {};
   }
-  if (mechanism != plain_mechanism) return malformed("this mechanism was not offered");
+  if (mechanism != plain_mechanism) return malformed_exchange("this mechanism was not offered");
   // "y" says that the client saw no offer to bind. If we made one, somebody removed it (S2).
   if (flag == "n" || (flag == "y" && !offered)) return {};
-  return malformed("channel binding was not negotiated correctly");
+  return malformed_exchange("channel binding was not negotiated correctly");
 }
 
 Result<std::string> ScramExchange::answer_final(std::string_view message) {
   CHECK(!transcript_.empty());
   const size_t proof_at = message.rfind(",p=");
-  if (proof_at == std::string_view::npos) return malformed("expected a proof");
+  if (proof_at == std::string_view::npos) return malformed_exchange("expected a proof");
   io::Digest client_key;
   std::string proof;
   if (!absl::Base64Unescape(std::string(message.substr(proof_at + 3)), &proof) ||
       proof.size() != client_key.size()) {
-    return malformed("expected a proof of 32 bytes");
+    return malformed_exchange("expected a proof of 32 bytes");
   }
 
   message = message.substr(0, proof_at);
   transcript_ += message;
   if (take_attribute(message, "c=") != to_base64(binding_))
-    return malformed("the channel binding does not match");
-  if (take_attribute(message, "r=") != nonce_) return malformed("the nonce does not match");
+    return malformed_exchange("the channel binding does not match");
+  if (take_attribute(message, "r=") != nonce_) return malformed_exchange("the nonce does not match");
 
   const io::Digest signature = io::hmac_sha256(bytes_of(verifier_.stored_key), transcript_);
   std::ranges::transform(proof, signature, client_key.begin(), std::bit_xor<char>());

@@ -11,7 +11,7 @@ namespace {
 
 using sql::append_big_endian;
 
-constexpr size_t idle_capacity = 8 * KiB;
+constexpr size_t idle_reply_capacity = 8 * KiB;
 // Errors quote what the client sent, which may be huge.
 constexpr size_t max_error_field_bytes = 8 * KiB;
 
@@ -60,7 +60,7 @@ class Replies::Frame {
 };
 
 void Replies::shrink() {
-  if (buffer_.capacity() > idle_capacity) buffer_.shrink_to_fit();
+  if (buffer_.capacity() > idle_reply_capacity) buffer_.shrink_to_fit();
 }
 
 void Replies::authentication(Authentication step, Bytes data) {

@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr io::Duration time_to_catch_up = 5s;
-constexpr io::Duration progress_interval = 1s;
+constexpr io::Duration time_between_lines = 1s;
 
 struct PageSum {
   Lsn version = no_lsn;
@@ -40,7 +40,7 @@ class Verifier {
     for (size_t done = 0; const ExtentId extent : extents_) {
       if (io::now() >= next_line) {
         show(fmt::format("comparing copies: {} of {} extents", done, extents_.size()));
-        next_line = io::after(progress_interval);
+        next_line = io::after(time_between_lines);
       }
       compare(extent, read_copies(extent, holders_of(extent, keepers)));
       ++done;

@@ -3,15 +3,15 @@
 namespace spillway::storage {
 namespace {
 
-constexpr io::Duration longest_connect = std::chrono::seconds(1);
-constexpr io::Duration longest_silence = std::chrono::seconds(3);
+constexpr io::Duration time_to_connect = std::chrono::seconds(1);
+constexpr io::Duration time_to_answer = std::chrono::seconds(3);
 
 }  // namespace
 
 Result<PeerLink> PeerLink::connect(io::Environment& environment, const io::Address& address,
                                    ClusterId cluster) {
   ASSIGN_OR_RETURN(auto channel, io::Channel::connect(environment, address, cluster, io::Service::page_peer,
-                                                      io::after(longest_connect), page_channel_limits));
+                                                      io::after(time_to_connect), page_channel_limits));
   return PeerLink(std::move(channel));
 }
 
@@ -54,11 +54,11 @@ Status PeerLink::read_latest_page(PageId id, Lsn at_least, page::Page& out) {
 
 Status PeerLink::send(MessageKind kind, Bytes request) {
   request_ = RequestId{raw(request_) + 1};
-  return channel_->send({io::type_of(kind), encode_request(request_, request)}, io::after(longest_silence));
+  return channel_->send({io::type_of(kind), encode_request(request_, request)}, io::after(time_to_answer));
 }
 
 Result<Reply> PeerLink::receive() {
-  ASSIGN_OR_RETURN(const io::Message message, channel_->receive(io::after(longest_silence)));
+  ASSIGN_OR_RETURN(const io::Message message, channel_->receive(io::after(time_to_answer)));
   ASSIGN_OR_RETURN(Reply reply, Reply::parse(message));
   if (reply.id != request_) return error(Code::invalid_argument, "a page store answered another request");
   RETURN_IF_ERROR(reply.refusal);
