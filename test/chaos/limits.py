@@ -5,6 +5,7 @@ import os
 import threading
 import time
 
+from . import vitals
 from .connection import Connection, Lost, Refused
 from .disks import Directory
 from .rig import Rig, Shape
@@ -55,6 +56,7 @@ class Experiment:
         time.sleep(_SETTLE_S)
         self._wait_for_the_worst_lag()
         self._began, wall_clock = time.monotonic(), time.time()
+        self._trial.note("the fault")
         watchers = [threading.Thread(target=watch) for watch in [self._sample] + self._scenario.deposes * [self._follow_the_failover]]
         for watcher in watchers:
             watcher.start()
@@ -139,8 +141,9 @@ def find_peak(spillway, directory, scale):
 def run(spillway, directory, scale, rate, names):
     with Rig(spillway, directory, standard_rig(scale), Directory) as rig:
         trial = _loaded(rig, directory)
-        trial.ledger.start(_WARM_UP_S, None, _CLIENTS, _THREADS).wait()
-        with trial.recording(seed=1, large_commits=False):
-            results = [_measure(rig, trial, name, rate) for name in names]
+        with vitals.recording(rig.databases + rig.storage, directory / "vitals.jsonl"):
+            trial.ledger.start(_WARM_UP_S, None, _CLIENTS, _THREADS).wait()
+            with trial.recording(seed=1, large_commits=False):
+                results = [_measure(rig, trial, name, rate) for name in names]
         trial.judge()
     return trial, results

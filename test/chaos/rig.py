@@ -50,18 +50,18 @@ class Node:
         """None unless it has ended by itself."""
         return self.process and self.process.poll()
 
-    def fetch(self, path):
+    def fetch(self, path, timeout_s=2):
         try:
             with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-                    f"http://{self.address}:{_MONITOR_PORT}{path}", timeout=2) as page:
+                    f"http://{self.address}:{_MONITOR_PORT}{path}", timeout=timeout_s) as page:
                 return page.read().decode()
         except OSError:
             return None
 
-    def metrics(self):
+    def metrics(self, timeout_s=2):
         """Summed over labels. Empty if the node does not answer."""
         sums = {}
-        for name, value in re.findall(r"^(?:spillway_)?(\w+)(?:\{.*\})? (\S+)$", self.fetch("/metrics") or "", re.MULTILINE):
+        for name, value in re.findall(r"^(?:spillway_)?(\w+)(?:\{.*\})? (\S+)$", self.fetch("/metrics", timeout_s) or "", re.MULTILINE):
             sums[name] = sums.get(name, 0) + float(value)
         return sums
 
