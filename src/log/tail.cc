@@ -75,7 +75,10 @@ Status Tail::confirm(Lsn lsn, io::Deadline deadline) {
   return failure();
 }
 
-bool Tail::has_lease() const { return lease_expiry_ns_.value() > nanoseconds_of(io::now()); }
+bool Tail::is_cut_off() const {
+  constexpr io::Duration longest_stall = std::chrono::milliseconds(500);
+  return lease_expiry_ns_.value() + longest_stall.count() < nanoseconds_of(io::now());
+}
 
 Status Tail::wait_for_appends_after(Lsn position, io::Deadline deadline) {
   return explain(end_.wait_for(raw(position) + 1, deadline));

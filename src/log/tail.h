@@ -51,7 +51,8 @@ class Tail {
   Lsn start() const { return start_; }
   Lsn oldest() const { return ring_.oldest(); }
   Lsn durable() const { return Lsn{durable_.value()}; }
-  bool has_lease() const;
+  // Whether the lease ran out longer ago than a stall would explain.
+  bool is_cut_off() const;
   Lsn end() const { return Lsn{end_.value()}; }
   size_t capacity_bytes() const { return capacity_bytes_; }
   size_t max_reservation_bytes() const;

@@ -11,7 +11,9 @@ namespace spillway::log {
 struct Timing {
   // How long a keeper lets a writer answer reads alone after each message. A successor waits it
   // out. Where a writer and a keeper are set differently, the keeper's value counts.
-  io::Duration lease = std::chrono::seconds(1);
+  io::Duration lease = std::chrono::milliseconds(400);
+  // How long a writer may be silent before a keeper tells standbys that it is gone.
+  io::Duration absence = std::chrono::milliseconds(800);
   // The longest pause between a writer's messages, and between attempts to connect.
   io::Duration heartbeat = std::chrono::milliseconds(50);
   // A connection that stays silent for this long is dropped and made again.

@@ -17,13 +17,14 @@ class Poll {
     for (const io::Address& node : seeds) ask(node);
   }
 
-  Result<bool> outcome() {
+  Result<Tenancy> outcome() {
     RETURN_IF_ERROR(answered_.wait_until(io::no_deadline, [&] {
       return majority_says(Answer::vacant) || majority_says(Answer::led) ||
-             nodes_that(Answer::awaited).empty() || (!could_be_vacant() && !nodes_that(Answer::led).empty());
+             nodes_that(Answer::awaited).empty();
     }));
-    if (majority_says(Answer::vacant)) return true;
-    if (!nodes_that(Answer::led).empty()) return false;
+    if (majority_says(Answer::vacant)) return Tenancy::vacant;
+    if (majority_says(Answer::led)) return Tenancy::led;
+    if (!nodes_that(Answer::led).empty()) return Tenancy::doubtful;
     return error(Code::unavailable, "no majority of the storage nodes answers: waiting for {}",
                  fmt::join(nodes_that(Answer::none), " and "));
   }
@@ -56,12 +57,6 @@ class Poll {
            membership_.majority([&](const io::Address& node) { return answers_.at(node) == answer; });
   }
 
-  bool could_be_vacant() const {
-    return membership_.voters.empty() || membership_.majority([&](const io::Address& node) {
-      return answers_.at(node) == Answer::vacant || answers_.at(node) == Answer::awaited;
-    });
-  }
-
   Members nodes_that(Answer answer) const {
     Members nodes;
     for (const auto& [node, given] : answers_) {
@@ -81,8 +76,8 @@ class Poll {
 
 }  // namespace
 
-Result<bool> is_vacant(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes,
-                       io::Deadline deadline) {
+Result<Tenancy> ask_for_tenancy(io::Environment& environment, ClusterId cluster,
+                                const std::vector<io::Address>& nodes, io::Deadline deadline) {
   return Poll(environment, cluster, nodes, deadline).outcome();
 }
 

@@ -7,10 +7,15 @@
 
 namespace spillway::log {
 
-// Whether a majority of the storage nodes have heard from no writer or candidate for a lease's time.
+enum class Tenancy : uint8_t {
+  led,       // A majority of the storage nodes hear a writer or a candidate.
+  doubtful,  // Some do, but no majority is known to.
+  vacant,    // A majority do not.
+};
+
 // It changes nothing, and safety never depends on it: it only tells a standby when taking over would
 // depose nobody who is still at work. Fails as unavailable if too few nodes answer to tell.
-Result<bool> is_vacant(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes,
-                       io::Deadline deadline);
+Result<Tenancy> ask_for_tenancy(io::Environment& environment, ClusterId cluster,
+                                const std::vector<io::Address>& nodes, io::Deadline deadline);
 
 }  // namespace spillway::log

@@ -51,6 +51,29 @@ TEST(BufferPool, APageDoesNotLeaveBeforeItsRedoIsDurable) {
   });
 }
 
+TEST(BufferPool, TheWaitForAFrameOutlastsAStallOfTheLogButNotAnOutage) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    const io::Instant lease_end = io::after(1s);
+    rig.storage().end_leases_at(lease_end);
+    rig.take_over();
+    rig.storage().pause();
+    for (uint64_t id = 0; id < 32; ++id) ASSERT_OK(rig.pages().change(PageId{id}, 0));
+    EXPECT_CODE(rig.pool().pin(PageId{100}, Need::whole(), lease_end + 400ms), Code::timed_out);
+    EXPECT_CODE(rig.pool().pin(PageId{100}, Need::whole(), lease_end + 1s), Code::unavailable);
+  });
+}
+
+TEST(BufferPool, OneFrameAmongManyThatArePinnedIsEnoughForAMiss) {
+  SimulatedPool::run({.frames = 256, .refill_pages_per_second = 0}, [](SimulatedPool& rig) {
+    std::vector<PinnedPage> pins;
+    for (uint64_t id = 0; id < 255; ++id) {
+      pins.push_back(must(rig.pool().pin(PageId{id}, Need::whole(), io::after(1s))));
+    }
+    for (uint64_t id = 255; id < 400; ++id)
+      ASSERT_OK(rig.pool().pin(PageId{id}, Need::whole(), io::after(50ms)));
+  });
+}
+
 TEST(BufferPool, APageThatWasNeverFormattedIsNotFound) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
     EXPECT_CODE(rig.pool().pin(PageId{5000}, Need::whole(), io::no_deadline), Code::not_found);

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr ClusterId cluster{42};
-constexpr log::Timing timing{.lease = 200ms, .heartbeat = 25ms, .silence = 500ms};
+constexpr log::Timing timing{.lease = 200ms, .absence = 200ms, .heartbeat = 25ms, .silence = 500ms};
 constexpr size_t faults_per_run = 30;
 constexpr size_t max_page_stores = 4;
 constexpr io::Duration time_to_heal = 60s;

@@ -4,16 +4,19 @@ namespace spillway::cluster {
 
 Candidate::Decision Candidate::decide(const Observation& observation) {
   if (observation.claim) note(*observation.claim, observation.time);
-  if (!observation.log_is_vacant) {
+  if (observation.tenancy == log::Tenancy::led) led_at_ = observation.time;
+  if (observation.tenancy != log::Tenancy::vacant) {
     vacant_since_.reset();
     return Decision::wait;
   }
   if (!vacant_since_) vacant_since_ = observation.time;
 
+  const bool writer_has_vanished = led_at_ && *vacant_since_ - *led_at_ < grace;
+  const io::Duration patience = writer_has_vanished ? second_look : grace;
   const io::Duration vacancy = observation.time - *vacant_since_;
-  if (vacancy < grace || observation.time < rival_has_turn_until_) return Decision::wait;
+  if (vacancy < patience || observation.time < rival_has_turn_until_) return Decision::wait;
   if (observation.claim) return Decision::claim;
-  return vacancy < grace + delay_without_etcd_ ? Decision::wait : Decision::take_over_without_claim;
+  return vacancy < patience + delay_without_etcd_ ? Decision::wait : Decision::take_over_without_claim;
 }
 
 // A turn is timed from when we first saw the claim, so no two machines' clocks are ever compared.

@@ -4,6 +4,8 @@
 //       standby that is cut off never deposes a primary that works.
 //   E2. With etcd, one standby at a time gets a turn: the one whose claim is accepted.
 //   E3. Without etcd it goes ahead anyway, but later, and each standby at a different time.
+//   E4. It acts quickly when a writer has vanished from storage nodes that were there all along, and
+//       gives the writer time when it is they that have been away.
 #pragma once
 
 #include <optional>
@@ -12,11 +14,14 @@
 #include "cluster/registry/registry.h"
 #include "io/random.h"
 #include "io/tasks/clock.h"
+#include "log/vacancy.h"
 
 namespace spillway::cluster {
 
 class Candidate {
  public:
+  // One answer is not enough: the storage nodes may have been held up along with the writer.
+  static constexpr io::Duration second_look = std::chrono::milliseconds(80);
   // Lets a primary that merely lost its storage nodes for a while find them again first.
   static constexpr io::Duration grace = std::chrono::milliseconds(500);
   // For another standby to act on its claim.
@@ -26,7 +31,7 @@ class Candidate {
 
   struct Observation {
     io::Instant time;
-    bool log_is_vacant = false;  // A majority of the storage nodes say so.
+    log::Tenancy tenancy = log::Tenancy::doubtful;
     std::optional<Claim> claim;  // None if etcd does not answer.
   };
 
@@ -43,6 +48,7 @@ class Candidate {
 
   const std::string name_;
   const io::Duration delay_without_etcd_;
+  std::optional<io::Instant> led_at_;
   std::optional<io::Instant> vacant_since_;
   Revision seen_revision_{};
   io::Instant rival_has_turn_until_;

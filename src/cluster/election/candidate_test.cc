@@ -9,6 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using Decision = Candidate::Decision;
+using enum log::Tenancy;
 
 const Claim old_primary{.holder = "old", .epoch = Epoch{4}, .revision = Revision{10}};
 const Claim rival{.holder = "rival", .revision = Revision{11}};
@@ -18,9 +19,9 @@ class Standby {
   explicit Standby(uint64_t seed = 1) : random_(seed), candidate_("us", random_) {}
 
   // Sees the same every 10 ms, until it acts or the time is up.
-  Decision watch(io::Duration duration, bool log_is_vacant, const std::optional<Claim>& claim) {
+  Decision watch(io::Duration duration, log::Tenancy tenancy, const std::optional<Claim>& claim) {
     for (const io::Instant end = time_ + duration; time_ < end; time_ += 10ms) {
-      const Decision decision = candidate_.decide({time_, log_is_vacant, claim});
+      const Decision decision = candidate_.decide({time_, tenancy, claim});
       if (decision != Decision::wait) return decision;
     }
     return Decision::wait;
@@ -36,32 +37,46 @@ class Standby {
 
 TEST(Candidate, LeavesAWorkingPrimaryAloneWhateverEtcdSays) {
   Standby standby;
-  EXPECT_EQ(standby.watch(1min, false, std::nullopt), Decision::wait);
-  EXPECT_EQ(standby.watch(1min, false, Claim{}), Decision::wait);
+  EXPECT_EQ(standby.watch(1min, led, std::nullopt), Decision::wait);
+  EXPECT_EQ(standby.watch(1min, led, Claim{}), Decision::wait);
 }
 
 TEST(Candidate, ClaimsOnlyAfterAnUnbrokenVacancy) {
   Standby standby;
-  EXPECT_EQ(standby.watch(Candidate::grace, true, old_primary), Decision::wait);
-  EXPECT_EQ(standby.watch(10ms, false, old_primary), Decision::wait);
-  EXPECT_EQ(standby.watch(Candidate::grace, true, old_primary), Decision::wait);
-  EXPECT_EQ(standby.watch(10ms, true, old_primary), Decision::claim);
+  EXPECT_EQ(standby.watch(Candidate::grace, vacant, old_primary), Decision::wait);
+  EXPECT_EQ(standby.watch(10ms, doubtful, old_primary), Decision::wait);
+  EXPECT_EQ(standby.watch(Candidate::grace, vacant, old_primary), Decision::wait);
+  EXPECT_EQ(standby.watch(10ms, vacant, old_primary), Decision::claim);
+}
+
+TEST(Candidate, NeedsOnlyASecondLookWhenTheWriterVanishes) {
+  Standby standby;
+  EXPECT_EQ(standby.watch(1s, led, old_primary), Decision::wait);
+  EXPECT_EQ(standby.watch(Candidate::second_look, vacant, old_primary), Decision::wait);
+  EXPECT_EQ(standby.watch(10ms, vacant, old_primary), Decision::claim);
+}
+
+TEST(Candidate, GivesTheWriterTimeToFindStorageNodesThatWereAway) {
+  Standby standby;
+  EXPECT_EQ(standby.watch(1s, led, old_primary), Decision::wait);
+  EXPECT_EQ(standby.watch(10s, doubtful, old_primary), Decision::wait);
+  EXPECT_EQ(standby.watch(Candidate::grace, vacant, old_primary), Decision::wait);
 }
 
 TEST(Candidate, GivesARivalOneTurnAndNoMore) {
   Standby standby;
-  EXPECT_EQ(standby.watch(1min, true, old_primary), Decision::claim);
-  EXPECT_EQ(standby.watch(Candidate::turn, true, rival), Decision::wait);
-  EXPECT_EQ(standby.watch(10ms, true, rival), Decision::claim);
+  EXPECT_EQ(standby.watch(1min, vacant, old_primary), Decision::claim);
+  EXPECT_EQ(standby.watch(Candidate::turn, vacant, rival), Decision::wait);
+  EXPECT_EQ(standby.watch(10ms, vacant, rival), Decision::claim);
 }
 
 TEST(Candidate, WithoutEtcdStandbysGoAheadAtDifferentTimes) {
   std::set<io::Instant> times;
   for (uint64_t seed = 0; seed < 20; ++seed) {
     Standby standby(seed);
-    EXPECT_EQ(standby.watch(Candidate::grace + Candidate::min_delay_without_etcd, true, std::nullopt),
+    EXPECT_EQ(standby.watch(Candidate::grace + Candidate::min_delay_without_etcd, vacant, std::nullopt),
               Decision::wait);
-    EXPECT_EQ(standby.watch(Candidate::max_delay_without_etcd, true, std::nullopt),
+    EXPECT_EQ(standby.watch(Candidate::max_delay_without_etcd, vacant, std::nullopt),
               Decision::take_over_without_claim);
     times.insert(standby.time());
   }

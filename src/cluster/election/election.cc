@@ -4,14 +4,12 @@
 
 #include <algorithm>
 
-#include "log/vacancy.h"
-
 namespace spillway::cluster {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr io::Duration poll_interval = 150ms;
+constexpr io::Duration poll_interval = 100ms;
 constexpr io::Duration question_time_limit = 700ms;
 constexpr io::Duration longest_isolation = 1s;
 
@@ -23,23 +21,23 @@ Status Election::wait_for_turn() {
   appointed_.reset();
   isolated_since_.reset();
   for (bool had_majority = true;;) {
-    const Result<bool> vacant = ask_whether_vacant();
-    if (std::exchange(had_majority, vacant.ok()) && !vacant.ok() && !io::is_cancelled()) {
-      spdlog::warn("could not take over now; check the storage nodes: {}", vacant.status());
+    const Result<log::Tenancy> tenancy = ask_for_tenancy();
+    if (std::exchange(had_majority, tenancy.ok()) && !tenancy.ok() && !io::is_cancelled()) {
+      spdlog::warn("could not take over now; check the storage nodes: {}", tenancy.status());
     }
-    if (wins_turn(candidate, vacant.ok() && *vacant)) return {};
+    if (wins_turn(candidate, tenancy.ok() ? *tenancy : log::Tenancy::doubtful)) return {};
     if (Status status = appointed_.wait(io::after(poll_interval)); !status.is(Code::timed_out)) return status;
   }
 }
 
-bool Election::wins_turn(Candidate& candidate, bool log_is_vacant) {
+bool Election::wins_turn(Candidate& candidate, log::Tenancy tenancy) {
   const std::optional<Claim> claim = watcher_.claim();
-  Candidate::Decision decision = candidate.decide({io::now(), log_is_vacant, claim});
+  Candidate::Decision decision = candidate.decide({io::now(), tenancy, claim});
   if (claim && decision == Candidate::Decision::claim) {
     const Result<bool> won = registry_.replace_claim(*claim, options_.name, Epoch{});
     if (won.ok()) return *won;
     // An etcd whose disk is full still answers reads, and is as good as none.
-    decision = candidate.decide({io::now(), log_is_vacant, std::nullopt});
+    decision = candidate.decide({io::now(), tenancy, std::nullopt});
   }
   return decision == Candidate::Decision::take_over_without_claim;
 }
@@ -50,7 +48,7 @@ Status Election::check_still_leading(Epoch epoch) {
     return error(Code::fenced, "{} leads in epoch {}", claim->holder, claim->epoch);
 
   const io::Instant asked = io::now();
-  if (claim || ask_whether_vacant().ok()) {
+  if (claim || ask_for_tenancy().ok()) {
     isolated_since_.reset();
     return {};
   }
@@ -73,10 +71,10 @@ std::vector<io::Address> Election::storage_nodes() const {
   return addresses;
 }
 
-Result<bool> Election::ask_whether_vacant() {
+Result<log::Tenancy> Election::ask_for_tenancy() {
   const std::vector<io::Address> nodes = storage_nodes();
   if (nodes.empty()) return error(Code::unavailable, "no storage node has registered in etcd");
-  return log::is_vacant(environment_, options_.cluster, nodes, io::after(question_time_limit));
+  return log::ask_for_tenancy(environment_, options_.cluster, nodes, io::after(question_time_limit));
 }
 
 }  // namespace spillway::cluster

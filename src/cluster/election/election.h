@@ -34,8 +34,8 @@ class Election {
   std::vector<io::Address> storage_nodes() const;
 
  private:
-  Result<bool> ask_whether_vacant();
-  bool wins_turn(Candidate& candidate, bool log_is_vacant);
+  Result<log::Tenancy> ask_for_tenancy();
+  bool wins_turn(Candidate& candidate, log::Tenancy tenancy);
 
   io::Environment& environment_;
   const Options options_;

@@ -85,7 +85,10 @@ void Keeper::serve_writer(io::Channel& channel) {
   Status status;
   while (status.ok()) {
     const Result<io::Message> message = channel.receive(io::after(2 * timing_.silence));
-    if (!message.ok()) break;
+    if (!message.ok()) {
+      replica_->on_hang_up(session.epoch);
+      break;
+    }
     status = dispatch(session, *message);
   }
   std::erase(sessions_, &session);
@@ -135,6 +138,7 @@ Status Keeper::on_vote(Session& session, const Vote& vote) {
 
 Status Keeper::on_elected(Session& session, const Elected& elected) {
   RETURN_IF_ERROR(replica_->adopt(elected));
+  session.epoch = elected.epoch();
   if (session.incarnation == Incarnation{}) session.incarnation = replica_->acceptor().incarnation();
   try_send(session.channel, make_report(session.round));
   return {};

@@ -41,7 +41,8 @@ class Keeper {
   // A connection from a candidate or a writer.
   struct Session {
     io::Channel& channel;
-    Incarnation incarnation{};  // Set once the writer has announced itself.
+    Incarnation incarnation{};  // Set, like the epoch, once the writer has announced itself.
+    Epoch epoch{};
     Round round{};
   };
 

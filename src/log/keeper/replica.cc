@@ -27,7 +27,7 @@ Replica::Replica(io::Environment& environment, const KeeperOptions& options, Con
     : environment_(environment),
       control_(std::move(control)),
       saved_(std::move(state)),
-      acceptor_(saved_.acceptor, Incarnation{environment.random() | 1}, options.timing.lease, io::now()),
+      acceptor_(saved_.acceptor, Incarnation{environment.random() | 1}, options.timing, io::now()),
       segments_(environment, options.directory, saved_.segment_bytes),
       log_(environment, options.cluster, segments_, options.cache_bytes),
       guidance_{.durable = saved_.durable} {

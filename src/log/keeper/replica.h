@@ -48,6 +48,7 @@ class Replica {
   Status adopt(const Elected& elected);
   Status heed(const Append& append);
   Status admit(const Admit& admit);
+  void on_hang_up(Epoch epoch) { acceptor_.on_hang_up(epoch, io::now()); }
   void on_resign(const Resign& resign) { acceptor_.on_resign(resign); }
 
   // Adds whole, checked groups, less any that it has already. Waits for room on the disk.

@@ -2,10 +2,10 @@
 
 namespace spillway::log {
 
-Acceptor::Acceptor(AcceptorState state, Incarnation incarnation, io::Duration lease, io::Instant now)
-    : state_(std::move(state)), incarnation_(incarnation), lease_(lease) {
+Acceptor::Acceptor(AcceptorState state, Incarnation incarnation, const Timing& timing, io::Instant now)
+    : state_(std::move(state)), incarnation_(incarnation), timing_(timing) {
   // The last incarnation may have granted one with its last breath (A4).
-  lease_end_ = now + lease_;
+  lease_end_ = now + timing_.lease;
 }
 
 Standing Acceptor::standing() const {
@@ -24,7 +24,7 @@ void Acceptor::promise(Epoch epoch, WriterId writer, io::Instant now) {
   if (epoch <= state_.promised) return;
   state_.promised = epoch;
   state_.promised_to = writer;
-  writer_heard_until_ = now + lease_;
+  writer_heard_until_ = now + timing_.absence;
 }
 
 Result<Lsn> Acceptor::cut_for(const Elected& elected, Lsn end, Lsn durable) const {
@@ -55,6 +55,17 @@ void Acceptor::start_afresh(Incarnation incarnation) {
   incarnation_ = incarnation;
   admitted_ = false;
   state_.incomplete = true;
+}
+
+void Acceptor::grant_lease(io::Instant now) {
+  lease_end_ = now + timing_.lease;
+  writer_heard_until_ = now + timing_.absence;
+}
+
+// A writer that lives connects again within a heartbeat. Its lease stands either way (A4): whatever
+// has ended the connection, the writer may not know of it.
+void Acceptor::on_hang_up(Epoch epoch, io::Instant now) {
+  if (follows(epoch)) writer_heard_until_ = std::min(writer_heard_until_, now + 2 * timing_.heartbeat);
 }
 
 void Acceptor::on_resign(const Resign& resign) {

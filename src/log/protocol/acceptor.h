@@ -11,6 +11,7 @@
 
 #include "base/status.h"
 #include "log/protocol/messages.h"
+#include "log/timing.h"
 
 namespace spillway::log {
 
@@ -30,7 +31,7 @@ struct AcceptorState {
 
 class Acceptor {
  public:
-  Acceptor(AcceptorState state, Incarnation incarnation, io::Duration lease, io::Instant now);
+  Acceptor(AcceptorState state, Incarnation incarnation, const Timing& timing, io::Instant now);
 
   const AcceptorState& state() const { return state_; }
   Incarnation incarnation() const { return incarnation_; }
@@ -54,7 +55,8 @@ class Acceptor {
   // For a keeper that has to give up part of its log.
   void start_afresh(Incarnation incarnation);
 
-  void grant_lease(io::Instant now) { writer_heard_until_ = lease_end_ = now + lease_; }
+  void grant_lease(io::Instant now);
+  void on_hang_up(Epoch epoch, io::Instant now);
   void on_resign(const Resign& resign);
   io::Duration lease_remaining(io::Instant now) const { return std::max(lease_end_, now) - now; }
 
@@ -62,7 +64,7 @@ class Acceptor {
   AcceptorState state_;
   Incarnation incarnation_;
   bool admitted_ = false;
-  io::Duration lease_;
+  Timing timing_;
   io::Instant lease_end_;
   io::Instant writer_heard_until_;
 };

@@ -96,7 +96,7 @@ struct Ballot {
   Report report;
   WriterId promised_to{};
   io::Duration lease_remaining{};
-  bool has_writer = false;  // It has heard from a writer or a candidate within a lease's time.
+  bool has_writer = false;  // It has lately heard from a candidate, or a writer that has not hung up.
   EpochHistory history;
   Membership membership;
 

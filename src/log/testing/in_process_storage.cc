@@ -14,7 +14,7 @@ InProcessStorage::InProcessStorage(io::Environment& environment, size_t tail_cap
 
 void InProcessStorage::start(Lsn position, size_t tail_capacity_bytes) {
   tail_ = std::make_unique<Tail>(position, tail_capacity_bytes);
-  tail_->extend_lease(io::no_deadline);
+  tail_->extend_lease(lease_end_);
   resume();
   follower_ = std::make_unique<io::TaskGroup>(environment_);
   follower_->spawn([this] { follow_tail(); });

@@ -24,6 +24,8 @@ class InProcessStorage : public page::PageSource {
 
   // As a takeover does: drops what is not durable, and begins a new Tail. Nobody may use the old one.
   void restart();
+  // The Tails of later restarts get a lease until then, and not for ever.
+  void end_leases_at(io::Instant end) { lease_end_ = end; }
 
   uint64_t pages_read() const { return pages_read_.value(); }
 
@@ -36,6 +38,7 @@ class InProcessStorage : public page::PageSource {
   void follow_tail();
 
   io::Environment& environment_;
+  io::Deadline lease_end_ = io::no_deadline;
   std::unique_ptr<Tail> tail_;
   io::Event running_;
   Latch latch_;

@@ -179,22 +179,47 @@ TEST_F(Lease, IsHandedBackByAWriterThatStops) {
   });
 }
 
+TEST_F(Lease, OutlivesItsConnectionsThoughTheLogIsSoonCalledVacant) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    pass(1s);
+    network().reset_connections(first.machine().name());
+    pass(1ms);
+    keepers.cut(first, {0, 1, 2});
+    pass(3 * Timing().heartbeat);
+    EXPECT_FALSE(keepers.survey(0).has_writer);
+    EXPECT_OK(first.confirm_read(0ms));
+    ASSERT_OK(keepers.add_primary().take_over());
+    EXPECT_CODE(first.confirm_read(0ms), Code::timed_out);
+  });
+}
+
+TEST_F(Lease, AWriterThatConnectsAgainIsNeverCalledAbsent) {
+  run([&](SimulatedKeepers& keepers) {
+    network().reset_connections(keepers.elect().machine().name());
+    for (const io::Instant end = io::after(1s); io::now() < end; pass(5ms)) {
+      ASSERT_TRUE(keepers.survey(0).has_writer);
+    }
+  });
+}
+
 TEST_F(Lease, TellsAStandbyWhetherTheLogIsVacant) {
   run([&](SimulatedKeepers& keepers) {
     io::Machine& standby = keepers.add_primary().machine();
     const auto ask = [&] {
-      return standby.run(
-          [&] { return is_vacant(standby, keepers.cluster, {keepers.node(0).address}, io::after(1s)); });
+      return standby.run([&] {
+        return ask_for_tenancy(standby, keepers.cluster, {keepers.node(0).address}, io::after(1s));
+      });
     };
-    EXPECT_TRUE(must(ask()));
+    EXPECT_EQ(must(ask()), Tenancy::vacant);
     SimulatedPrimary& primary = keepers.elect();
     keepers.cut(primary, {0});
     pass(2s);
-    EXPECT_FALSE(must(ask()));
+    EXPECT_EQ(must(ask()), Tenancy::led);
     primary.crash();
     keepers.node(2).machine.pause();
     pass(1100ms);
-    EXPECT_TRUE(must(ask()));
+    EXPECT_EQ(must(ask()), Tenancy::vacant);
     keepers.crash(1);
     EXPECT_CODE(ask(), Code::unavailable);
   });

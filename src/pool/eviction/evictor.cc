@@ -30,7 +30,7 @@ Result<Frame*> Evictor::poll_for_frame(io::Deadline deadline) {
     if (Frame* frame = try_take_frame(std::max<size_t>(1024 / waiting, 32))) return frame;
     RETURN_IF_ERROR(tail_.failure());
     // Without a majority the pages that wait for the log stay for as long as the outage lasts.
-    if (!tail_.has_lease()) return tail_.explain_silence();
+    if (tail_.is_cut_off()) return tail_.explain_silence();
   }
   return error(Code::timed_out, "every page in the cache is in use or waits for the log");
 }
