@@ -112,7 +112,9 @@ Status Replica::heed(const Append& append) {
   RETURN_IF_ERROR(check_follows(append.epoch));
   if (append.checkpoint > append.durable)
     return error(Code::invalid_argument, "a checkpoint beyond the durable log");
-  acceptor_.grant_lease(io::now());
+  const io::Instant now = io::now();
+  acceptor_.grant_lease(now);
+  pace_.on_durable(append.durable, now);
   const Lsn durable_before = durable();
   guidance_ = {std::max(guidance_.durable, append.durable), std::max(guidance_.checkpoint, append.checkpoint),
                append.slowest, append.fetch_until};
@@ -132,6 +134,10 @@ Status Replica::admit(const Admit& admit) {
 }
 
 Status Replica::append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadline) {
+  const io::Instant now = io::now();
+  if (const io::Instant turn = pace_.turn_for(groups.size(), start, now); turn > now) {
+    RETURN_IF_ERROR(io::sleep_until(turn));
+  }
   const Lsn end = start + groups.size();
   const auto has_room = [&] {
     return end <= segments_.end_of_run(received()) && received() - synced() < max_unsynced_bytes;

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "io/tasks/signal.h"
+#include "log/keeper/catch_up_pace.h"
 #include "log/keeper/control_file.h"
 #include "log/keeper/log_file.h"
 #include "log/keeper/options.h"
@@ -51,7 +52,8 @@ class Replica {
   void on_hang_up(Epoch epoch) { acceptor_.on_hang_up(epoch, io::now()); }
   void on_resign(const Resign& resign) { acceptor_.on_resign(resign); }
 
-  // Adds whole, checked groups, less any that it has already. Waits for room on the disk.
+  // Adds whole, checked groups, less any that it has already. Waits for room on the disk, and
+  // for its turn if it is far behind.
   Status append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadline);
   Status wait_for_unsynced();
   Status sync();
@@ -90,6 +92,7 @@ class Replica {
   Segments segments_;
   LogFile log_;
   Guidance guidance_;
+  CatchUpPace pace_;
   Lsn wanted_end_{};
   std::optional<Lsn> damage_;
 

@@ -1,0 +1,41 @@
+#include "log/keeper/catch_up_pace.h"
+
+#include <gtest/gtest.h>
+
+namespace spillway::log {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t missed_bytes = 480 * MiB;
+
+// How long a keeper that could take a mebibyte a millisecond needs to make up for what it has missed.
+io::Duration time_to_catch_up(uint64_t log_bytes_per_ms, io::Duration log_stops_after = 1h) {
+  constexpr io::Instant start{1h};
+  CatchUpPace pace;
+  Lsn end{};
+  Lsn durable{missed_bytes};
+  io::Instant now = start;
+  for (io::Instant turn = now; end < durable; now += 1ms) {
+    if (now - start < log_stops_after) durable += log_bytes_per_ms;
+    pace.on_durable(durable, now);
+    if (turn > now) continue;
+    end += MiB;
+    turn = pace.turn_for(MiB, end, now + 1ms);
+  }
+  return now - start;
+}
+
+TEST(CatchUpPace, AKeeperTakesItsTimeWhileCommitsGoOnWithoutIt) {
+  EXPECT_GT(time_to_catch_up(20 * KiB), 8s);
+  EXPECT_LT(time_to_catch_up(20 * KiB), 10s);
+}
+
+TEST(CatchUpPace, AKeeperGainsOnALogThatGrowsFast) { EXPECT_LT(time_to_catch_up(400 * KiB), 10s); }
+
+TEST(CatchUpPace, AKeeperHurriesOnceTheLogStandsStill) {
+  EXPECT_LT(time_to_catch_up(20 * KiB, /*log_stops_after=*/1s), 1700ms);
+}
+
+}  // namespace
+}  // namespace spillway::log
