@@ -49,6 +49,23 @@ runs each. The books balanced after all 24.
 
 Of the 1.75 s, 1 s is the lease, 0.5 s the grace, up to 0.15 s the polling, and about 0.06 s the takeover itself.
 
+## From 1.8 s to 0.45 s
+
+One number, the lease, did two jobs: it bounded stale reads, and it was the silence after which a writer counted as gone.
+And the grace, meant for storage nodes that come back, was paid in every failover. They are now three things.
+
+| | Before | Now | What a wrong value costs |
+|---|---|---|---|
+| The lease, which a successor waits out | 1 s | 0.4 s | Too short: reads and commits pause in a stall. Never an answer |
+| Absence: silence, or a hang-up that is not followed by a new connection | 1 s | 0.8 s; 0.1 s | Too short: a needless failover |
+| The standby's patience | 0.5 s | a second look; 0.5 s if the storage nodes were away | The same |
+
+On the standard rig at 100,000 a second, one run each: kill -9 0.45 s, a freeze 1.04 s. The price is that a primary which
+stalls for a second is now replaced, where it had a second and a half.
+
+Rejected by reasoning: **ending the lease with the connection**, which would make a crash cost 0.15 s. A reset can come from
+a firewall, and the writer may not hear of it. And **a shorter absence**: virtual machines do pause for half a second.
+
 ## What went wrong
 
 - **The frozen-primary test hung on its first run**, though the standby had taken over in under 2 s. A frozen process's
