@@ -4,7 +4,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "log/timing.h"
+#include "log/protocol/timing.h"
 
 namespace spillway::log {
 

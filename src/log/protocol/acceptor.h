@@ -11,7 +11,7 @@
 
 #include "base/status.h"
 #include "log/protocol/messages.h"
-#include "log/timing.h"
+#include "log/protocol/timing.h"
 
 namespace spillway::log {
 

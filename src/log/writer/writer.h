@@ -14,8 +14,8 @@
 
 #include "base/metrics.h"
 #include "io/environment.h"
+#include "log/protocol/timing.h"
 #include "log/tail.h"
-#include "log/timing.h"
 
 namespace spillway::log {
 
