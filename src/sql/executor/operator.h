@@ -53,9 +53,7 @@ class Evaluation {
 
   EvaluationContext& context() { return context_; }
   Arena& arena() { return arena_; }
-  void reset() {
-    if (arena_.reserved_bytes() > 0) arena_.reset();
-  }
+  void reset() { arena_.reset(); }
 
   Value operator()(const Expression& expression) { return expression.evaluate(context_); }
   // A null condition always holds.

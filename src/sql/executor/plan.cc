@@ -26,7 +26,7 @@ bool Plan::folds_cleanly(std::span<const Value> parameters) const {
   try {
     for (const Expression* part : foldable) {
       part->evaluate(evaluation.context);
-      if (evaluation.results.reserved_bytes() > 0) evaluation.results.reset();
+      evaluation.results.reset();
     }
     return true;
   } catch (const SqlError&) {

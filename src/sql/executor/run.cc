@@ -43,7 +43,7 @@ void Run::reset() {
   if (plan_) close();
   state_ = State::ready;
   parameters_.clear();
-  if (arena_.reserved_bytes() > 0) arena_.reset();
+  arena_.reset();
 }
 
 Completion Run::run(const Plan& plan, RowSink& sink) {

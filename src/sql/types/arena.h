@@ -1,7 +1,7 @@
-// Arena hands out memory that is released all at once. One task uses it at a time.
+// Arena is the memory of values and plans: a BumpAllocator that heeds a statement's limits. One task
+// uses it at a time.
 //   A1. What it returned stays in place until reset() or destruction, also if the arena is moved.
-//   A2. reset() keeps one small block, so an arena that is reused for each row allocates nothing.
-//   A3. Its large blocks draw on the memory budget, and fail with 53200 beyond it.
+//   A2. Its large blocks draw on the memory budget, and fail with 53200 beyond it.
 #pragma once
 
 #include <cstddef>
@@ -9,8 +9,8 @@
 #include <span>
 #include <string_view>
 #include <type_traits>
-#include <vector>
 
+#include "base/bump_allocator.h"
 #include "base/units.h"
 #include "sql/types/memory_charge.h"
 
@@ -33,11 +33,9 @@ class Arena {
 
   // Aligned for any type up to 8 bytes. Checks the size.
   char* allocate(size_t bytes) {
-    if (bytes >= free_bytes_ || blocks_.empty()) return allocate_in_new_block(bytes);
-    char* start = next_;
-    next_ += rounded(bytes);
-    free_bytes_ -= rounded(bytes);
-    return start;
+    if (!memory_.has_room(bytes)) [[unlikely]]
+      pay_for_next_block(bytes);
+    return memory_.allocate(bytes);
   }
 
   std::string_view copy(std::string_view bytes);
@@ -49,31 +47,25 @@ class Arena {
 
   template <typename T>
   std::span<T> copy(std::span<const T> objects) {
-    static_assert(std::is_trivially_destructible_v<T> && alignof(T) <= alignment);
+    static_assert(std::is_trivially_destructible_v<T> && alignof(T) <= BumpAllocator::alignment);
     T* start = reinterpret_cast<T*>(allocate(objects.size_bytes()));
     std::uninitialized_copy(objects.begin(), objects.end(), start);
     return {start, objects.size()};
   }
 
-  void reset();
-  size_t reserved_bytes() const { return reserved_bytes_; }
+  void reset() {
+    if (memory_.used_bytes() == 0) return;
+    memory_.reset();
+    charge_.resize(0);
+  }
+
+  size_t reserved_bytes() const { return memory_.reserved_bytes(); }
 
  private:
-  static constexpr size_t alignment = 8;
-  static constexpr size_t rounded(size_t bytes) { return (bytes + alignment - 1) & -alignment; }
+  void pay_for_next_block(size_t bytes);
 
-  struct Block {
-    MemoryShare charge;
-    std::unique_ptr<char[]> memory;
-    size_t bytes;
-  };
-
-  char* allocate_in_new_block(size_t bytes);
-
-  std::vector<Block> blocks_;
-  char* next_ = nullptr;
-  size_t free_bytes_ = 0;
-  size_t reserved_bytes_ = 0;
+  BumpAllocator memory_;
+  MemoryShare charge_;  // For the blocks that reset() does not keep.
   bool is_prepaid_ = false;
 };
 

@@ -13,7 +13,8 @@ const Draft* WriteSet::draft_of(const Tree& tree, Step step) const {
 
 Draft& WriteSet::begin_draft(Tree& tree, Draft::Kind kind) {
   if (Draft* previous = current_draft(tree)) previous->superseded = true;
-  drafts_.push_back({.tree = &tree, .kind = kind, .first_step = next_step(), .rows = Draft::Rows(&arena_)});
+  drafts_.push_back(
+      {.tree = &tree, .kind = kind, .first_step = next_step(), .rows = Draft::Rows(&map_nodes_)});
   return drafts_.back();
 }
 
@@ -23,14 +24,14 @@ void WriteSet::write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageI
   const bool ascends = rows.empty() || rows.rbegin()->first < stored_key;
   auto place = ascends ? rows.end() : rows.lower_bound(stored_key);
   if (place == rows.end() || place->first != stored_key) {
-    place = rows.emplace_hint(place, arena_.copy(stored_key), DraftRow{.leaf_hint = leaf_hint});
+    place = rows.emplace_hint(place, memory_.copy(stored_key), DraftRow{.leaf_hint = leaf_hint});
   }
 
   DraftRow& row = place->second;
   const size_t size = payload.size() + sizeof tag;
-  char* memory = arena_.take(sizeof(Version) + size);
-  row.newest = new (memory) Version{.older = row.newest, .step = next_step(), .size = size};
-  *copy_bytes(memory + sizeof(Version), payload) = raw(tag);
+  char* const version = memory_.allocate(sizeof(Version) + size);
+  row.newest = new (version) Version{.older = row.newest, .step = next_step(), .size = size};
+  *copy_bytes(version + sizeof(Version), payload) = raw(tag);
   if (keeps_undo_) undo_.push_back(&row);
   share_.resize(memory_bytes());
 }
@@ -70,7 +71,7 @@ void WriteSet::clear() {
 void WriteSet::free_memory() {
   for (Draft& draft : drafts_) draft.rows.clear();
   undo_ = std::vector<DraftRow*>();
-  arena_.clear();
+  memory_.reset();
   share_.resize(0);
 }
 

@@ -4,11 +4,12 @@
 //   W2. A spill changes nothing that can be read, whether it succeeds or not.
 #pragma once
 
+#include <memory_resource>
 #include <span>
 #include <vector>
 
+#include "base/bump_allocator.h"
 #include "base/memory_budget.h"
-#include "txn/common/arena.h"
 #include "txn/common/interrupt.h"
 #include "txn/common/stored_format.h"
 #include "txn/context/draft.h"
@@ -24,7 +25,7 @@ class WriteSet {
 
   Step step() const { return step_; }
   bool empty() const { return drafts_.empty(); }
-  size_t memory_bytes() const { return arena_.used_bytes() + undo_.size() * sizeof(undo_[0]); }
+  size_t memory_bytes() const { return memory_.used_bytes() + undo_.size() * sizeof(undo_[0]); }
   // Changes whenever writes move, which outdates a list of layers.
   uint64_t spill_count() const { return spill_count_; }
 
@@ -50,6 +51,19 @@ class WriteSet {
   Status spill(std::span<const Step> marks, const Interrupt& interrupt);
 
  private:
+  // Lets the drafts' maps take their nodes from the same memory as the rows.
+  class MapNodes final : public std::pmr::memory_resource {
+   public:
+    explicit MapNodes(BumpAllocator& memory) : memory_(memory) {}
+
+   private:
+    void* do_allocate(size_t bytes, size_t /*alignment*/) override { return memory_.allocate(bytes); }
+    void do_deallocate(void* /*node*/, size_t /*bytes*/, size_t /*alignment*/) override {}
+    bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+
+    BumpAllocator& memory_;
+  };
+
   Step next_step() { return step_ = Step{raw(step_) + 1}; }
   Draft* current_draft(const Tree& tree) { return const_cast<Draft*>(draft_of(tree)); }
   void pop_draft();
@@ -58,7 +72,8 @@ class WriteSet {
   TreeStore& store_;
   const size_t limit_bytes_;
   MemoryShare share_;
-  Arena arena_;
+  BumpAllocator memory_{1 * MiB};
+  MapNodes map_nodes_{memory_};
   std::vector<Draft> drafts_;  // In the order in which they were begun.
   std::vector<DraftRow*> undo_;
   bool keeps_undo_ = false;

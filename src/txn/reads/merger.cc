@@ -54,7 +54,7 @@ void Merger::copy_from_memory(const Stack& stack, size_t wanted) {
   const bool ascends = order_ == btree::Order::ascending;
   auto first = rows.lower_bound(lower_);
   auto end = rows.lower_bound(upper_);
-  copies_.clear();
+  copies_.reset();
   copied_.clear();
   while (first != end && copied_.size() < wanted && copies_.used_bytes() < max_bytes_copied) {
     const auto& [key, row] = ascends ? *first++ : *--end;

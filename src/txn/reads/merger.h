@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/bump_allocator.h"
 #include "btree/access/range_reader.h"
-#include "txn/common/arena.h"
 #include "txn/reads/stack.h"
 
 namespace spillway::txn {
@@ -45,7 +45,7 @@ class Merger {
   // What is left of the range in memory. Rows are copied, since a write may spill them at any time.
   std::string lower_;
   std::string upper_;
-  Arena copies_;
+  BumpAllocator copies_;
   std::vector<page::Entry> copied_;
 };
 

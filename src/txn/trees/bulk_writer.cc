@@ -1,6 +1,6 @@
 #include "txn/trees/bulk_writer.h"
 
-#include "txn/common/arena.h"
+#include "base/bump_allocator.h"
 #include "txn/common/stored_format.h"
 
 namespace spillway::txn {
@@ -32,14 +32,14 @@ Status BulkWriter::flush() {
 Status BulkWriter::copy_from(RootId source) {
   btree::RangeReader reader = store_.forest().range_reader();
   reader.start(source, {}, btree::Order::ascending, max_lsn);
-  Arena copies;
+  BumpAllocator copies;
   while (!reader.is_finished()) {
     ASSIGN_OR_RETURN(const std::span<const page::Entry> entries,
                      reader.next(max_keys_per_group, interrupt_.deadline()));
     for (const page::Entry& entry : entries) add(copies.copy(entry.key), copies.copy(entry.value));
     if (is_full()) {
       RETURN_IF_ERROR(flush());
-      copies.clear();
+      copies.reset();
     }
   }
   return flush();

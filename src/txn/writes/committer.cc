@@ -46,7 +46,7 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
     }
   }
   changes_.clear();
-  catalog_bytes_.clear();
+  catalog_bytes_.reset();
   mutations_.clear();
   if (mutations_.capacity() > mutations_kept_allocated) mutations_.shrink_to_fit();
   return placed;

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bump_allocator.h"
 #include "txn/context/context.h"
 
 namespace spillway::txn {
@@ -44,7 +45,7 @@ class Committer {
   Context& context_;
   std::vector<btree::Mutation> mutations_;
   std::vector<TreeChange> changes_;
-  Arena catalog_bytes_;
+  BumpAllocator catalog_bytes_;
   std::vector<Overlay> overlays_;
 };
 
