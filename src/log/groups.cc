@@ -41,4 +41,19 @@ Result<size_t> checked_groups_size(Bytes bytes) {
   return whole;
 }
 
+Status read_whole_groups(ReadLog read, Lsn from, Lsn until, size_t most_bytes, std::string& groups) {
+  groups.resize(std::min(until - from, most_bytes));
+  RETURN_IF_ERROR(read(from, groups));
+  if (const size_t whole = whole_groups_size(groups); whole > 0) {
+    groups.resize(whole);
+    return {};
+  }
+  const size_t large_group = first_group_size(groups);
+  if (large_group == 0 || from + large_group > until) {
+    return error(Code::corrupt, "no group begins at position {} of the log", from);
+  }
+  groups.resize(large_group);
+  return read(from, groups);
+}
+
 }  // namespace spillway::log

@@ -1,7 +1,13 @@
 // The little that the log needs to know about groups: where they end, and whether they are intact.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <string>
+
 #include "base/bytes.h"
+#include "base/ids.h"
 #include "base/status.h"
 
 namespace spillway::log {
@@ -17,5 +23,10 @@ size_t whole_groups_size(Bytes bytes);
 
 // The same, but each of those groups must also pass its checksum and consist of whole records.
 Result<size_t> checked_groups_size(Bytes bytes);
+
+// Replaces `groups` with the first of those between two positions: as many whole ones as fit into
+// `most_bytes`, and one at the least.
+using ReadLog = absl::FunctionRef<Status(Lsn from, std::span<char> out)>;
+Status read_whole_groups(ReadLog read, Lsn from, Lsn until, size_t most_bytes, std::string& groups);
 
 }  // namespace spillway::log

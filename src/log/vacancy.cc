@@ -35,7 +35,7 @@ class Poll {
   void ask(const io::Address& node) {
     if (!answers_.try_emplace(node, Answer::awaited).second) return;
     tasks_.spawn([this, node] {
-      const Result<Ballot> ballot = survey(node);
+      const Result<Ballot> ballot = survey(environment_, cluster_, node, deadline_);
       answers_[node] = !ballot.ok() ? Answer::none : ballot->has_writer ? Answer::led : Answer::vacant;
       if (ballot.ok() && ballot->membership.is_newer_than(membership_)) {
         membership_ = ballot->membership;
@@ -43,13 +43,6 @@ class Poll {
       }
       answered_.notify();
     });
-  }
-
-  Result<Ballot> survey(const io::Address& node) {
-    ASSIGN_OR_RETURN(const std::unique_ptr<io::Channel> channel,
-                     io::Channel::connect(environment_, node, cluster_, io::Service::log, deadline_));
-    RETURN_IF_ERROR(send(*channel, Vote(), deadline_));
-    return receive<Ballot>(*channel, deadline_);
   }
 
   bool majority_says(Answer answer) const {
@@ -75,6 +68,14 @@ class Poll {
 };
 
 }  // namespace
+
+Result<Ballot> survey(io::Environment& environment, ClusterId cluster, const io::Address& keeper,
+                      io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<io::Channel> channel,
+                   io::Channel::connect(environment, keeper, cluster, io::Service::log, deadline));
+  RETURN_IF_ERROR(send(*channel, Vote(), deadline));
+  return receive<Ballot>(*channel, deadline);
+}
 
 Result<Tenancy> ask_for_tenancy(io::Environment& environment, ClusterId cluster,
                                 const std::vector<io::Address>& nodes, io::Deadline deadline) {

@@ -1,11 +1,17 @@
+// Looking at the keepers without taking part in the protocol.
 #pragma once
 
 #include <vector>
 
 #include "base/ids.h"
 #include "io/environment.h"
+#include "log/protocol/messages.h"
 
 namespace spillway::log {
+
+// What one keeper would tell a candidate. It promises nothing.
+Result<Ballot> survey(io::Environment& environment, ClusterId cluster, const io::Address& keeper,
+                      io::Deadline deadline);
 
 enum class Tenancy : uint8_t {
   led,       // A majority of the storage nodes hear a writer or a candidate.

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "io/tasks/task.h"
+#include "log/groups.h"
 
 namespace spillway::btree {
 namespace {
@@ -16,6 +17,7 @@ using Buffer = absl::InlinedVector<char, 512>;
 
 constexpr size_t usual_record_bytes = 160;
 constexpr size_t records_between_yields = 256;
+constexpr size_t scanned_bytes_per_read = 64 * KiB;
 
 // The log is known to reach `known_end`. If that is far enough, a small record takes one read.
 Result<page::Record> read_record(History& history, Lsn lsn, Lsn known_end, Buffer& buffer) {
@@ -72,25 +74,6 @@ Status follow_chain(History& history, Lsn position, Lsn lsn, page::KeySpan keys,
   return {};
 }
 
-// Reads at least one whole group, and as many more as make a modest batch.
-Status read_groups(History& history, Lsn from, Lsn to, std::string& groups) {
-  groups.resize(std::min(to - from, 64 * KiB));
-  RETURN_IF_ERROR(history.read(from, groups));
-  size_t whole_bytes = 0;
-  while (whole_bytes + sizeof(page::GroupHeader) <= groups.size()) {
-    const size_t size = load<page::GroupHeader>(&groups[whole_bytes]).size;
-    if (size < sizeof(page::GroupHeader) || from + whole_bytes + size > to) break;
-    if (whole_bytes == 0 && size > groups.size()) {
-      groups.resize(size);
-      return history.read(from, groups);
-    }
-    if (whole_bytes + size > groups.size()) break;
-    whole_bytes += size;
-  }
-  groups.resize(whole_bytes);
-  return whole_bytes > 0 ? Status() : error(Code::corrupt, "the history has no group at {}", from);
-}
-
 }  // namespace
 
 Status TailHistory::read(Lsn from, std::span<char> out) {
@@ -128,9 +111,10 @@ void undo(const page::Edit& edit, bool& exists, std::string& value) {
 
 Status for_each_changed_key(History& history, Lsn from, Lsn to,
                             absl::FunctionRef<Status(RootId, Bytes)> visit) {
+  const auto read = [&history](Lsn at, std::span<char> out) { return history.read(at, out); };
   std::string groups;
   for (; from < to; from += groups.size()) {
-    RETURN_IF_ERROR(read_groups(history, from, to, groups));
+    RETURN_IF_ERROR(log::read_whole_groups(read, from, to, scanned_bytes_per_read, groups));
     page::RecordReader reader(groups, from);
     while (const std::optional<page::Record> record = reader.next()) {
       if (record->kind != page::RecordKind::change || record->root == no_root) continue;

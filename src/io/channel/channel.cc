@@ -22,13 +22,13 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 16 && Plain<FrameHeader>);
 
-FrameHeader make_header(MessageType type, Bytes payload, size_t attachment_size) {
-  FrameHeader header{.payload_size = static_cast<uint32_t>(payload.size()),
-                     .attachment_size = static_cast<uint32_t>(attachment_size),
-                     .type = type};
+FrameHeader make_header(const Message& message) {
+  FrameHeader header{.payload_size = static_cast<uint32_t>(message.payload.size()),
+                     .attachment_size = static_cast<uint32_t>(message.attachment.size()),
+                     .type = message.type};
   const uint32_t of_fields = header.checksum_of_fields();
   header.header_check = static_cast<uint16_t>(of_fields);
-  header.checksum = crc32c(payload, of_fields);
+  header.checksum = crc32c(message.payload, of_fields);
   return header;
 }
 
@@ -57,32 +57,22 @@ Status Channel::send(const Message& message, Deadline deadline) {
   if (const size_t size = message.payload.size() + message.attachment.size(); size > limits_.message_bytes) {
     return error(Code::too_large, "a message of {} bytes is too large for {}", size, peer_);
   }
-  while (!try_send(message)) RETURN_IF_ERROR(wait_for_room(deadline));
+  while (!try_send(message)) RETURN_IF_ERROR(wait_until_queue_is_below(limits_.send_queue_bytes, deadline));
   return {};
 }
 
 bool Channel::try_send(const Message& message) {
-  return try_send(message.type, message.payload, message.attachment.size(),
-                  [&](std::span<char> space) { copy_bytes(space.data(), message.attachment); });
-}
-
-bool Channel::try_send(MessageType type, Bytes payload, size_t attachment_size,
-                       absl::FunctionRef<void(std::span<char>)> fill) {
-  const FrameHeader header = make_header(type, payload, attachment_size);
+  const FrameHeader header = make_header(message);
   std::unique_lock lock(latch_);
   if (!is_open() || queued_bytes() >= limits_.send_queue_bytes) return false;
   const bool starts_batch = outgoing_.empty();
   char* frame = outgoing_.reserve(header.frame_size()).data();
-  fill({copy_bytes(copy_bytes(frame, bytes_of(header)), payload), attachment_size});
+  copy_bytes(copy_bytes(copy_bytes(frame, bytes_of(header)), message.payload), message.attachment);
   outgoing_.commit(header.frame_size());
   queued_bytes_.store(queued_bytes() + header.frame_size(), std::memory_order_relaxed);
   lock.unlock();
   if (starts_batch) has_outgoing_.wake();
   return true;
-}
-
-Status Channel::wait_for_room(Deadline deadline) {
-  return wait_until_queue_is_below(limits_.send_queue_bytes, deadline);
 }
 
 Status Channel::flush(Deadline deadline) { return wait_until_queue_is_below(1, deadline); }

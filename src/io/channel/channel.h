@@ -10,8 +10,6 @@
 // Tasks on any worker may send, most cheaply on the worker that opened it. One task receives.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -73,11 +71,7 @@ class Channel {
   Status send(const Message& message, Deadline deadline);
   // Never suspends, so it may be called under a latch. False if the channel is full or has failed.
   bool try_send(const Message& message);
-  // The same, but `fill` writes the attachment straight into the queue, under the channel's latch.
-  bool try_send(MessageType type, Bytes payload, size_t attachment_size,
-                absl::FunctionRef<void(std::span<char>)> fill);
 
-  Status wait_for_room(Deadline deadline);
   // Waits until the queue has been handed to the socket.
   Status flush(Deadline deadline);
   size_t queued_bytes() const { return queued_bytes_.load(std::memory_order_relaxed); }

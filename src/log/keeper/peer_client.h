@@ -1,5 +1,5 @@
 // PeerClient asks other keepers for log. One task at a time may call it.
-//   P1. A peer that hangs costs one timeout, and is asked last from then on.
+//   E1. A peer that hangs costs one timeout, and is asked last from then on.
 #pragma once
 
 #include <map>

@@ -1,8 +1,8 @@
 // Replica is a keeper's durable state, and every step that changes it: the Acceptor decides, the
 // control file records, and the log follows. Only the tasks of one worker may call it.
-//   R1. start() <= durable() <= synced() <= received(), and all lie between groups.
-//   R2. Nothing is added to the log except for the writer that it follows at that very moment.
-//   R3. One step at a time changes the control file, and has it on disk before it returns.
+//   D1. start() <= durable() <= synced() <= received(), and all lie between groups.
+//   D2. Nothing is added to the log except for the writer that it follows at that very moment.
+//   D3. One step at a time changes the control file, and has it on disk before it returns.
 #pragma once
 
 #include <functional>

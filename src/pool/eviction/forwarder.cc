@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/groups.h"
+
 namespace spillway::pool {
 namespace {
 
@@ -48,23 +50,12 @@ void Forwarder::follow_log() {
   }
 }
 
-// Leaves a step's worth of whole groups in groups_, and one at the least.
+// False if they have left the Tail.
 bool Forwarder::read_groups(Lsn from, Lsn durable) {
-  groups_.resize(std::min(durable - from, bytes_per_step));
-  if (!tail_.read(from, groups_)) return false;
-  const size_t first_size = load<page::GroupHeader>(groups_.data()).size;
-  if (first_size > groups_.size()) {
-    groups_.resize(first_size);
-    return tail_.read(from, groups_);
-  }
-  size_t end = 0;
-  while (end + sizeof(page::GroupHeader) <= groups_.size()) {
-    const size_t size = load<page::GroupHeader>(groups_.data() + end).size;
-    if (end + size > groups_.size()) break;
-    end += size;
-  }
-  groups_.resize(end);
-  return true;
+  const auto read = [this](Lsn at, std::span<char> out) {
+    return tail_.read(at, out) ? Status() : Status(Code::not_found, "the log has moved on");
+  };
+  return log::read_whole_groups(read, from, durable, bytes_per_step, groups_).ok();
 }
 
 void Forwarder::forward_groups(Lsn from) {

@@ -1,8 +1,8 @@
 // Refill is the background task that brings every page's copy to its home: from storage after a
 // node has been lost, and from the old holder after one has joined or is draining. After a takeover
 // it also learns the rest of the directory, and asks the nodes which pages they still have.
-//   R1. It keeps to its pace, and pauses while transactions queue for storage.
-//   R2. It sends nothing to a full node, and leaves alone the pages of one that is merely late.
+//   N1. It keeps to its pace, and pauses while transactions queue for storage.
+//   N2. It sends nothing to a full node, and leaves alone the pages of one that is merely late.
 #pragma once
 
 #include <atomic>

@@ -1,7 +1,7 @@
 // ParseTree is SQL text as PostgreSQL's own grammar reads it (libpg_query, through protobuf-c).
-//   P1. A tree is at most max_tree_depth nodes deep, so code may recurse over it on a task's stack.
+//   T1. A tree is at most max_tree_depth nodes deep, so code may recurse over it on a task's stack.
 //       Deeper text fails with 54001, however deep it is.
-//   P2. It is immutable, so threads may share it, and its nodes stay in place when it is moved.
+//   T2. It is immutable, so threads may share it, and its nodes stay in place when it is moved.
 #pragma once
 
 #include <pg_query/pg_query.pb-c.h>

@@ -1,7 +1,7 @@
 // A row as the engine stores it (docs/sql-storage.md): its primary key, and a value that holds the
 // other columns in their declared order.
-//   R1. Changing a number or a time moves no other byte, so its redo is a small patch.
-//   R2. A value may end early. The columns that it lacks were added later, and have their backfill.
+//   W1. Changing a number or a time moves no other byte, so its redo is a small patch.
+//   W2. A value may end early. The columns that it lacks were added later, and have their backfill.
 #pragma once
 
 #include <cstdint>

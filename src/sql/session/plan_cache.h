@@ -1,7 +1,7 @@
 // PlanCache lets all sessions share one plan for each statement, which saves planning and keeps the
 // plan in the processors' caches. Any thread may call it.
-//   P1. It holds plans for one version of the schema, the newest that it has been given.
-//   P2. Its size is bounded. When full it starts afresh, and the statements in use soon return.
+//   C1. It holds plans for one version of the schema, the newest that it has been given.
+//   C2. Its size is bounded. When full it starts afresh, and the statements in use soon return.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -1,7 +1,7 @@
 // RecentStatements finds or makes the plans of one session.
-//   R1. What it returns is planned for the schema that the session has now.
-//   R2. A statement that the session repeats is found without a lock or a shared reference count.
-//   R3. A plan that sees the session's uncommitted DDL is never given to another session.
+//   N1. What it returns is planned for the schema that the session has now.
+//   N2. A statement that the session repeats is found without a lock or a shared reference count.
+//   N3. A plan that sees the session's uncommitted DDL is never given to another session.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

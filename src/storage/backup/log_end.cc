@@ -2,20 +2,12 @@
 
 #include <map>
 
-#include "log/wire.h"
+#include "log/vacancy.h"
 
 namespace spillway::storage {
 namespace {
 
 constexpr io::Duration longest_call = std::chrono::seconds(2);
-
-Result<log::Ballot> ask(io::Environment& environment, ClusterId cluster, const io::Address& keeper) {
-  const io::Deadline deadline = io::after(longest_call);
-  ASSIGN_OR_RETURN(const auto channel,
-                   io::Channel::connect(environment, keeper, cluster, io::Service::log, deadline));
-  RETURN_IF_ERROR(log::send(*channel, log::Vote(), deadline));
-  return log::receive<log::Ballot>(*channel, deadline);
-}
 
 }  // namespace
 
@@ -25,7 +17,7 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
   log::LogTip latest;  // As a new writer would choose: not by the epoch that a keeper has adopted.
   log::Membership membership;
   for (const io::Address& keeper : keepers) {
-    const Result<log::Ballot> ballot = ask(environment, cluster, keeper);
+    const Result<log::Ballot> ballot = log::survey(environment, cluster, keeper, io::after(longest_call));
     if (!ballot.ok() || ballot->report.standing != log::Standing::admitted) continue;
     reports[keeper] = ballot->report;
     latest = std::max(latest, ballot->history.tip_at(ballot->report.synced));

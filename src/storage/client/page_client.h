@@ -2,8 +2,7 @@
 // ask for in one turn shares a message.
 //   C1. A page is returned only if its checksum, id and version are right (R2).
 //   C2. A request goes to the least busy store that holds the page, and to another as well if the answer is
-//   late. So a
-//       dead, frozen or lagging store costs milliseconds.
+//       late. So a dead, frozen or lagging store costs milliseconds.
 //   C3. The requests under way are bounded, and background ones get few of the places.
 // It is made and destroyed in a task.
 #pragma once

@@ -1,7 +1,7 @@
 // PageReader builds pages for whoever asks: the primary, a peer, or the store itself. It runs on the
 // store's worker.
-//   P1. A page takes at most max_runs_per_extent disk reads, which are made at the same time.
-//   P2. It answers only from extents that are present, and reports the damage that it meets.
+//   B1. A page takes at most max_runs_per_extent disk reads, which are made at the same time.
+//   B2. It answers only from extents that are present, and reports the damage that it meets.
 // A request for what has not been applied yet waits until the deadline, and fails as unavailable.
 #pragma once
 

@@ -1,6 +1,6 @@
 // RemoteSource feeds a page store that has no keeper on its node. It asks the keepers in turn, a
 // second each, which spreads the work and bounds what a slow one can cost.
-//   R1. It gives redo up for gone only when one keeper has freed it and no other delivers it.
+//   G1. It gives redo up for gone only when one keeper has freed it and no other delivers it.
 #pragma once
 
 #include <map>

@@ -25,7 +25,7 @@ class Gate {
   Lsn dependency() const { return std::max(dependency_, engine_.published()); }
 
   void begin_statement() {
-    depend_on(no_lsn);
+    dependency_ = std::max(dependency_, excused_);  // G3.
     before_statement_ = dependency_;
   }
   // Whether confirm() would wait longer because of the current statement.

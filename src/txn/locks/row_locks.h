@@ -1,10 +1,10 @@
 // RowLocks holds the exclusive locks on keys. Any thread may call it.
-//   R1. Sleepers get a lock in the order in which they came.
-//   R2. A running transaction may take a free lock while the first sleeper is still waking up, but
+//   Q1. Sleepers get a lock in the order in which they came.
+//   Q2. A running transaction may take a free lock while the first sleeper is still waking up, but
 //       only max_overtakes times; then the lock is handed to the sleeper. A lock is held for
 //       microseconds and a wake-up takes a hundred, so strict order would leave a hot row idle
 //       most of the time (journal/hot-rows.md).
-//   R3. A sleeper is told to get ready when it is among the first ready_sleepers or so. However long
+//   Q3. A sleeper is told to get ready when it is among the first ready_sleepers or so. However long
 //       the queue, only those need their pages in the cache, and none fetches them under the lock.
 #pragma once
 

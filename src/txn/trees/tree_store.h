@@ -1,7 +1,7 @@
 // TreeStore is the way by which transactions change the Forest. It also owns the lifetime of the
 // physical trees. Any task may call it.
-//   P1. A discarded tree is destroyed in the background, once no snapshot can read it.
-//   P2. After a crash, the trees that the catalog does not name are destroyed too. So a transaction
+//   D1. A discarded tree is destroyed in the background, once no snapshot can read it.
+//   D2. After a crash, the trees that the catalog does not name are destroyed too. So a transaction
 //       may fill a tree of its own without recording it anywhere.
 #pragma once
 
