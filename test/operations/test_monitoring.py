@@ -29,6 +29,15 @@ def test_every_node_has_a_health_check_and_metrics_that_promtool_accepts(cluster
     assert password not in cluster.fetch("database-0", "/cluster") + cluster.logs()
 
 
+def test_status_counts_the_log_that_is_kept_although_it_is_checkpointed(cluster):
+    def kept_beyond_the_lag():
+        counters = cluster.counters()
+        kept = cluster.metrics(cluster.primary()["name"])["spillway_log_bytes"]
+        return counters["log_bytes"] == kept > counters["checkpoint_lag_bytes"]
+
+    eventually(kept_beyond_the_lag)
+
+
 def test_the_alert_rules_fire_as_meant():
     promtool("check", "rules", ALERTS)
     promtool("test", "rules", ALERTS.with_name("alerts_test.yml"))

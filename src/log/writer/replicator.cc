@@ -200,7 +200,9 @@ void Replicator::summarise() {
   Summary summary{.voters = tracker_.membership().voters, .checkpoint = tracker_.checkpoint()};
   for (const io::Address& node : tracker_.membership().everyone()) {
     const Report& report = tracker_.report_of(node);
-    summary.nodes.push_back({node, tracker_.is_voting(node), report.start, report.synced});
+    const bool votes = tracker_.is_voting(node);
+    summary.nodes.push_back({node, votes, report.synced});
+    if (votes) summary.kept_bytes = std::max(summary.kept_bytes, report.synced - report.start);
   }
   const std::lock_guard guard(summary_latch_);
   std::swap(summary_, summary);
@@ -216,15 +218,18 @@ Lsn Replicator::checkpoint() const {
   return summary_.checkpoint;
 }
 
+uint64_t Replicator::kept_bytes() const {
+  const std::lock_guard guard(summary_latch_);
+  return summary_.kept_bytes;
+}
+
 void Replicator::report(MetricsVisitor& visitor) const {
   const Summary summary = [&] {
     const std::lock_guard guard(summary_latch_);
     return summary_;
   }();
   const Lsn end = tail_.end();
-  uint64_t log_bytes = 0;
   for (const NodeSummary& node : summary.nodes) {
-    if (node.votes) log_bytes = std::max(log_bytes, node.synced - node.start);
     visitor.gauge("storage_node_voting", "One if the storage node is connected and admitted", node.votes,
                   {{"node", node.address.to_string()}});
   }
@@ -234,7 +239,8 @@ void Replicator::report(MetricsVisitor& visitor) const {
   }
   visitor.gauge("log_epoch", "The epoch of this writer", static_cast<double>(raw(epoch())));
   visitor.gauge("log_end_bytes", "The position of the end of the log", static_cast<double>(raw(end)));
-  visitor.gauge("log_bytes", "The most log that a storage node keeps now", static_cast<double>(log_bytes));
+  visitor.gauge("log_bytes", "The most log that a storage node keeps now",
+                static_cast<double>(summary.kept_bytes));
   visitor.gauge("checkpoint_lag_bytes", "Log after the checkpoint of a majority",
                 static_cast<double>(end - summary.checkpoint));
   visitor.histogram("log_batch_seconds", "Time from sending a batch of log to its being durable",

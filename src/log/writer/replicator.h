@@ -29,6 +29,7 @@ class Replicator {
   Status wait_until_fenced(io::Deadline deadline);
   Members nodes() const;
   Lsn checkpoint() const;
+  uint64_t kept_bytes() const;
   void report(MetricsVisitor& visitor) const;
 
  private:
@@ -40,7 +41,6 @@ class Replicator {
   struct NodeSummary {
     io::Address address;
     bool votes = false;
-    Lsn start{};
     Lsn synced{};
   };
 
@@ -49,6 +49,7 @@ class Replicator {
     Members voters;
     std::vector<NodeSummary> nodes;
     Lsn checkpoint{};
+    uint64_t kept_bytes = 0;
   };
 
   void release_batches();

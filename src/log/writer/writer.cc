@@ -46,6 +46,7 @@ Tail& Writer::tail() { return replicator_->tail(); }
 Status Writer::wait_until_fenced(io::Deadline deadline) { return replicator_->wait_until_fenced(deadline); }
 std::vector<io::Address> Writer::nodes() const { return replicator_->nodes(); }
 Lsn Writer::checkpoint() const { return replicator_->checkpoint(); }
+uint64_t Writer::kept_bytes() const { return replicator_->kept_bytes(); }
 void Writer::report(MetricsVisitor& visitor) const { replicator_->report(visitor); }
 
 Status Writer::replace_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline) {

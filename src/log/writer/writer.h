@@ -54,6 +54,8 @@ class Writer {
 
   // A majority of the page stores have checkpointed this far.
   Lsn checkpoint() const;
+  // The most log that a voting node keeps. It frees whole segments, after its own checkpoint.
+  uint64_t kept_bytes() const;
 
   // Among others "checkpoint_lag_bytes" and "log_bytes", and the Tail's own.
   void report(MetricsVisitor& visitor) const;

@@ -21,6 +21,7 @@ class Backend {
   virtual log::Tail& tail() = 0;
   virtual page::PageSource& pages() = 0;
   virtual Lsn checkpoint() const = 0;
+  virtual uint64_t kept_log_bytes() const = 0;
   virtual Status wait_until_deposed(io::Deadline deadline) = 0;
 
   virtual std::vector<io::Address> nodes() const = 0;

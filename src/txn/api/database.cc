@@ -67,7 +67,7 @@ Statistics Database::statistics() const {
           .evictions = pool.evictions,
           .remote_copies_rejected = pool.remote_copies_rejected,
           .checkpoint_lag_bytes = lag_bytes,
-          .log_bytes = lag_bytes,
+          .log_bytes = parts_->backend->kept_log_bytes(),
           .pages_to_refill = pool.pages_to_refill,
           .is_balanced = pool.is_balanced};
 }

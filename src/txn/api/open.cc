@@ -21,6 +21,7 @@ class StorageNodes final : public txn::Backend {
   log::Tail& tail() override { return writer_->tail(); }
   page::PageSource& pages() override { return pages_; }
   Lsn checkpoint() const override { return writer_->checkpoint(); }
+  uint64_t kept_log_bytes() const override { return writer_->kept_bytes(); }
 
   Status wait_until_deposed(io::Deadline deadline) override {
     Status reason = writer_->wait_until_fenced(deadline);

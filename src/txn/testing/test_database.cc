@@ -15,6 +15,7 @@ class InProcessBackend final : public Backend {
   log::Tail& tail() override { return storage_.tail(); }
   page::PageSource& pages() override { return storage_; }
   Lsn checkpoint() const override { return storage_.tail().durable(); }
+  uint64_t kept_log_bytes() const override { return 0; }
 
   Status wait_until_deposed(io::Deadline deadline) override {
     Status status = tail().wait_durable(max_lsn, deadline);
