@@ -139,9 +139,9 @@ void print_result(const Settings& settings, const Sample& before, const Sample& 
   };
   const auto percentile_ms = [&](double share) { return 1e3 * io::to_seconds(latencies.percentile(share)); };
   fmt::print(
-      "{:.0f} transfers/s, p50 <= {:.1f} ms, p99 <= {:.1f} ms. Each: {:.2f} misses, {:.2f} messages, {:.0f} "
-      "B out, "
-      "{:.0f} B in, CPU {:.1f} us on the primary and {:.1f} us on memory nodes. {:.0f} fetches were raced.\n",
+      "{:.0f} transfers/s, p50 <= {:.1f} ms, p99 <= {:.1f} ms. Each: {:.2f} misses, {:.2f} messages, "
+      "{:.0f} B out, {:.0f} B in, CPU {:.1f} us on the primary and {:.1f} us on memory nodes. "
+      "{:.0f} fetches were raced.\n",
       transfers / settings.seconds, percentile_ms(0.5), percentile_ms(0.99), each("remote_reads_total"),
       each("remote_requests_total"), each("remote_sent_bytes_total"), each("remote_received_bytes_total"),
       1e6 * (after.primary_cpu_s - before.primary_cpu_s) / transfers,

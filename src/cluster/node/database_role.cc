@@ -2,13 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <mutex>
-
 #include "cluster/election/election.h"
 #include "cluster/node/control.h"
 #include "cluster/node/primary.h"
 #include "io/channel/channel_server.h"
-#include "io/tasks/sync.h"
+#include "io/tasks/signal.h"
 #include "pgwire/server.h"
 
 namespace spillway::cluster {
@@ -88,7 +86,7 @@ class DatabaseRole final : public Role {
     ++takeovers_;
     spdlog::info("leading in epoch {}, after {:.3f} s", primary_->database().epoch(),
                  io::to_seconds(io::now() - start));
-    changed_.notify_all();
+    changed_.notify();
     return {};
   }
 
@@ -110,7 +108,7 @@ class DatabaseRole final : public Role {
     clients_->stand_by();
     closing.reset();
     term_ = nullptr;
-    changed_.notify_all();
+    changed_.notify();
   }
 
   Result<std::string> carry_out(const Order& order) {
@@ -142,9 +140,7 @@ class DatabaseRole final : public Role {
 
   template <typename Predicate>
   Status wait_until(Predicate satisfied) {
-    Latch unshared;  // Everything that it looks at belongs to this worker.
-    std::unique_lock lock(unshared);
-    return changed_.wait(lock, io::after(take_over_time_limit), satisfied);
+    return changed_.wait_until(io::after(take_over_time_limit), satisfied);
   }
 
   io::Environment& environment_;
@@ -159,7 +155,7 @@ class DatabaseRole final : public Role {
   std::unique_ptr<Primary> primary_;
   io::TaskGroup* term_ = nullptr;  // From when it leads until it has given the log back.
   uint64_t takeovers_ = 0;
-  io::Condition changed_;
+  io::Signal changed_;
   io::TaskGroup tasks_;
 };
 

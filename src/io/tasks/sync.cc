@@ -25,11 +25,6 @@ void Mutex::unlock() {
   locked_ = waiters_.wake_one(Urgency::urgent);
 }
 
-void Condition::notify_all() {
-  const std::lock_guard held(latch_);
-  waiters_.wake_all();
-}
-
 Status Semaphore::acquire(size_t permits, Deadline deadline) {
   Request request;
   request.permits = permits;
@@ -45,13 +40,6 @@ Status Semaphore::acquire(size_t permits, Deadline deadline) {
   requests_.erase(request);
   grant_requests();  // Smaller requests may have been waiting behind this one.
   return status;
-}
-
-bool Semaphore::try_acquire(size_t permits) {
-  const std::lock_guard held(latch_);
-  if (!requests_.empty() || available_ < permits) return false;
-  available_ -= permits;
-  return true;
 }
 
 void Semaphore::release(size_t permits) {

@@ -27,35 +27,6 @@ class Mutex {
   WaitQueue waiters_;
 };
 
-// A condition variable for any lock: a Mutex, a Latch, or a std::unique_lock of either.
-// The lock is held again when a wait returns, whatever its result.
-class Condition {
- public:
-  template <typename Lock>
-  Status wait(Lock& held, Deadline deadline) {
-    latch_.lock();
-    held.unlock();
-    Status status = waiters_.wait(latch_, deadline);
-    latch_.unlock();
-    held.lock();
-    return status;
-  }
-
-  template <typename Lock, typename Predicate>
-  Status wait(Lock& held, Deadline deadline, Predicate satisfied) {
-    while (!satisfied()) {
-      if (Status status = wait(held, deadline); !status.ok() && !satisfied()) return status;
-    }
-    return {};
-  }
-
-  void notify_all();
-
- private:
-  Latch latch_;
-  WaitQueue waiters_;
-};
-
 // Counts permits. A large request is not overtaken by small ones.
 class Semaphore {
  public:
@@ -63,7 +34,6 @@ class Semaphore {
 
   Status acquire(Deadline deadline) { return acquire(1, deadline); }
   Status acquire(size_t permits, Deadline deadline);
-  bool try_acquire(size_t permits = 1);
   void release(size_t permits = 1);
   size_t available() const;
 

@@ -34,34 +34,12 @@ TEST_P(Sync, AMutexExcludesAcrossSuspensionsWorkersAndTimeouts) {
   });
 }
 
-TEST_P(Sync, AConditionPassesTurnsAroundTheWorkers) {
-  run([](Environment& environment) {
-    Latch latch;
-    Condition changed;
-    size_t turn = 0;
-    TaskGroup group(environment);
-    for (size_t worker = 0; worker < workers; ++worker) {
-      group.spawn_on(worker, [&, worker] {
-        for (int round = 0; round < 200; ++round) {
-          std::unique_lock lock(latch);
-          EXPECT_OK(changed.wait(lock, no_deadline, [&] { return turn % workers == worker; }));
-          ++turn;
-          changed.notify_all();
-        }
-      });
-    }
-    group.join();
-    EXPECT_EQ(turn, 200 * workers);
-  });
-}
-
 TEST_P(Sync, SmallRequestsWaitBehindALargeOneUntilItGivesUp) {
   run([](Environment& environment) {
     Semaphore semaphore(1);
     TaskGroup large(environment);
     large.spawn([&] { EXPECT_CODE(semaphore.acquire(5, no_deadline), Code::cancelled); });
     yield();
-    EXPECT_FALSE(semaphore.try_acquire());
     EXPECT_CODE(semaphore.acquire(after(1ms)), Code::timed_out);
     large.cancel();
     EXPECT_OK(semaphore.acquire(no_deadline));

@@ -3,8 +3,6 @@
 namespace spillway::sql {
 namespace {
 
-constexpr SqlState snapshot_too_old{"72000"};
-
 SqlError with_detail(SqlState state, std::string message, const Status& status) {
   SqlError error(state, std::move(message));
   error.detail = status.message();
@@ -29,7 +27,7 @@ SqlState state_for(Code code) {
     case Code::read_only:
       return sqlstate::read_only_sql_transaction;
     case Code::snapshot_too_old:
-      return snapshot_too_old;
+      return sqlstate::snapshot_too_old;
     case Code::not_permitted:
       return sqlstate::insufficient_privilege;
     case Code::corrupt:

@@ -89,7 +89,7 @@ struct Table {
   std::vector<Index> indexes;        // The primary key, if there is one, comes first.
   std::vector<Check> checks;         // By name, the order in which they are tried.
   std::shared_ptr<Counter> row_ids;  // Gives the keys of a table without a primary key.
-  // Whether this process has changed the primary key of any row (executor/row_lock.h).
+  // Whether this process has changed the primary key of any row (operators/row_lock.h).
   std::shared_ptr<std::atomic<bool>> has_moved_rows = std::make_shared<std::atomic<bool>>(false);
 };
 

@@ -1,7 +1,6 @@
 #include "sql/executor/session_state.h"
 
-#include <openssl/rand.h>
-
+#include "io/crypto.h"
 #include "io/tasks/clock.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
@@ -53,13 +52,11 @@ int64_t SessionState::clock_timestamp() {
 
 // Clients use gen_random_uuid() for tokens, so these must be unpredictable.
 uint64_t SessionState::random_bits() {
-  constexpr int batch = 64;
+  constexpr size_t batch = 64;
   if (random_words_.empty()) {
     random_words_.resize(batch);
-    if (RAND_bytes(reinterpret_cast<unsigned char*>(random_words_.data()), batch * sizeof(uint64_t)) != 1) {
-      random_words_.clear();
-      fail(sqlstate::internal_error, "could not generate random values");
-    }
+    copy_bytes(reinterpret_cast<char*>(random_words_.data()),
+               io::secret_random_bytes(batch * sizeof(uint64_t)));
   }
   const uint64_t bits = random_words_.back();
   random_words_.pop_back();

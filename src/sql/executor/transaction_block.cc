@@ -5,11 +5,6 @@
 #include "sql/catalog/engine_errors.h"
 
 namespace spillway::sql {
-namespace {
-
-constexpr size_t max_savepoints = 100'000;
-
-}  // namespace
 
 void TransactionBlock::begin(int64_t now) {
   options_ = settings_.transaction_options();
@@ -48,7 +43,6 @@ void TransactionBlock::fail() {
 
 void TransactionBlock::savepoint(std::string_view name) {
   require_explicit("SAVEPOINT");
-  if (marks_.size() == max_savepoints) sql::fail(sqlstate::program_limit_exceeded, "too many savepoints");
   marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
                     settings_.mark(), cursors_.mark()});
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/expression/comparison.h"
-#include "sql/expression/logic.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
@@ -62,10 +61,6 @@ const Expression* make_external(const External& function, std::string_view name,
                     .name = arena.copy(name),
                     .external = &function},
                    arguments, arena);
-}
-
-const Expression* make_conjunction(Expressions conditions, Arena& arena) {
-  return make_connective(logical_and, conditions, arena);
 }
 
 std::vector<const Expression*> conjuncts_of(const Expression& condition) {

@@ -18,8 +18,6 @@ const Expression* make_column(uint32_t index, Type type, std::string_view name, 
 // The call counts as volatile.
 const Expression* make_external(const External& function, std::string_view name, Type type,
                                 Expressions arguments, Arena& arena);
-// TRUE if there are no conditions.
-const Expression* make_conjunction(Expressions conditions, Arena& arena);
 // Works out the node's dependencies and weight.
 const Expression* make_node(Expression node, Expressions arguments, Arena& arena);
 

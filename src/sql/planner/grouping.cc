@@ -3,21 +3,11 @@
 #include <algorithm>
 
 #include "sql/executor/operators/streaming.h"
+#include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/joins.h"
 
 namespace spillway::sql {
-namespace {
-
-const Expression* make_not_null(const Expression* value, Arena& arena) {
-  const Evaluator test = [](const Expression& node, EvaluationContext& context) {
-    return Value::of_bool(!node.argument(0).evaluate(context).is_null());
-  };
-  return make_node({.kind = ExpressionKind::is_not_null, .type = TypeId::boolean, .evaluator = test},
-                   {&value, 1}, arena);
-}
-
-}  // namespace
 
 void Grouping::add_key(const Expression* key) {
   if (find_key(*key) == nullptr) keys_.push_back({planner_.add_slots(1), key});
@@ -89,7 +79,7 @@ OperatorPointer Grouping::read_only_extremes() {
   for (const auto& [call, slot] : aggregates_) {
     if ((call.name != "min" && call.name != "max") || call.filter != nullptr) return nullptr;
     Conditions conditions = from_.group().conditions;
-    conditions.push_back(make_not_null(call.argument, planner_.arena()));
+    conditions.push_back(make_null_test(ExpressionKind::is_not_null, call.argument, planner_.arena()));
     const OrderKey order{call.argument, call.name == "max"};
     paths.push_back(choose_access_path(relation.table_slots(), conditions, {&order, 1}));
     if (!paths.back().gives_order) return nullptr;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
 
 namespace spillway::sql {
@@ -62,7 +63,7 @@ const Expression* Planner::fold(const Expression* expression) {
 }
 
 const Expression* Planner::all_of(Expressions conditions) {
-  return conditions.empty() ? nullptr : make_conjunction(conditions, arena());
+  return conditions.empty() ? nullptr : make_connective(ExpressionKind::logical_and, conditions, arena());
 }
 
 void Planner::hint(KeyHint key) {

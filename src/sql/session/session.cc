@@ -34,8 +34,6 @@ Session::Session(Engine& engine, Client& client, Settings& settings, int32_t bac
 
 Session::~Session() = default;
 
-// The rollback comes after the handlers: tasks share their thread's record of the exception that is
-// being handled, so none may suspend inside one.
 template <typename Action>
 Failure Session::guarded(Action action) {
   Failure failure;

@@ -8,6 +8,7 @@
 
 #include "sql/types/error.h"
 #include "sql/types/name.h"
+#include "sql/types/text_scanner.h"
 #include "sql/types/time_zone.h"
 
 namespace spillway::sql {
@@ -15,17 +16,7 @@ namespace {
 
 using Words = std::initializer_list<std::string_view>;
 
-std::string lower_case(std::string_view text) {
-  std::string lower(text);
-  std::ranges::transform(lower, lower.begin(),
-                         [](char c) { return c >= 'A' && c <= 'Z' ? c - 'A' + 'a' : c; });
-  return lower;
-}
-
-std::string_view trimmed(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
-  return text.substr(0, text.find_last_not_of(' ') + 1);
-}
+std::string lower_case(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
 
 bool is_among(std::string_view word, Words words) { return std::ranges::find(words, word) != words.end(); }
 
@@ -115,7 +106,7 @@ std::string float_digits(const Parameter& parameter, std::string_view value) {
 // SQL_ASCII asks for no conversion, which is all that there is.
 std::string encoding(const Parameter& parameter, std::string_view value) {
   std::string name = lower_case(value);
-  std::erase_if(name, [](char c) { return std::isalnum(static_cast<unsigned char>(c)) == 0; });
+  std::erase_if(name, [](char c) { return !absl::ascii_isalnum(c); });
   if (is_among(name, {"utf8", "unicode"})) return "UTF8";
   if (name == "sqlascii") return "SQL_ASCII";
   not_honoured(parameter, value);
@@ -186,11 +177,9 @@ constexpr Parameter parameters[] = {
 std::span<const Parameter> all_parameters() { return parameters; }
 
 const Parameter* find_parameter(std::string_view name) {
-  const auto same_letter = [](unsigned char a, unsigned char b) {
-    return std::tolower(a) == std::tolower(b);
-  };
+  const std::string wanted = lower_case(name);
   for (const Parameter& parameter : parameters) {
-    if (std::ranges::equal(parameter.name, name, same_letter)) return &parameter;
+    if (equals_ignoring_case(parameter.name, wanted)) return &parameter;
   }
   return nullptr;
 }

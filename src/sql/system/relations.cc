@@ -11,23 +11,19 @@ constexpr Relation relations[] = {
     {"pg_am", 2601, "oid oid, amname name, amtype char", fill_access_methods},
     {"pg_attrdef", 2604, "oid oid, adrelid oid, adnum int2, adbin text", fill_defaults},
     {"pg_attribute", 1249,
-     "attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, attnum int2, attndims int4, "
-     "atttypmod int4, attstorage char, attcompression char, attnotnull bool, atthasdef bool, attidentity "
-     "char, "
-     "attgenerated char, attisdropped bool, attislocal bool, attinhcount int4, attcollation oid, attacl "
-     "text[], "
-     "attoptions text[], attfdwoptions text[]",
+     "attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, attnum int2, "
+     "attndims int4, atttypmod int4, attstorage char, attcompression char, attnotnull bool, "
+     "atthasdef bool, attidentity char, attgenerated char, attisdropped bool, attislocal bool, "
+     "attinhcount int4, attcollation oid, attacl text[], attoptions text[], attfdwoptions text[]",
      fill_attributes},
     {"pg_auth_members", 1261, "roleid oid, member oid, grantor oid, admin_option bool"},
     {"pg_class", oids::pg_class,
      "oid oid, relname name, relnamespace oid, reltype oid, reloftype oid, relowner oid, relam oid, "
-     "reltablespace oid, relpages int4, reltuples float8, reltoastrelid oid, relhasindex bool, relisshared "
-     "bool, "
-     "relpersistence char, relkind char, relnatts int2, relchecks int2, relhasrules bool, relhastriggers "
-     "bool, "
-     "relhassubclass bool, relrowsecurity bool, relforcerowsecurity bool, relreplident char, relispartition "
-     "bool, "
-     "relacl text[], reloptions text[], relpartbound text?",
+     "reltablespace oid, relpages int4, reltuples float8, reltoastrelid oid, relhasindex bool, "
+     "relisshared bool, relpersistence char, relkind char, relnatts int2, relchecks int2, "
+     "relhasrules bool, relhastriggers bool, relhassubclass bool, relrowsecurity bool, "
+     "relforcerowsecurity bool, relreplident char, relispartition bool, relacl text[], reloptions text[], "
+     "relpartbound text?",
      fill_classes},
     {"pg_collation", 3456, "oid oid, collname name, collnamespace oid", fill_collations},
     {"pg_constraint", 2606,
@@ -37,8 +33,7 @@ constexpr Relation relations[] = {
      fill_constraints},
     {"pg_database", 1262,
      "oid oid, datname name, datdba oid, encoding int4, datlocprovider char, datistemplate bool, "
-     "datallowconn bool, "
-     "datcollate text, datctype text, daticulocale text?, datacl text[]",
+     "datallowconn bool, datcollate text, datctype text, daticulocale text?, datacl text[]",
      fill_databases},
     {"pg_depend", 2608,
      "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char",
@@ -47,11 +42,10 @@ constexpr Relation relations[] = {
     {"pg_enum", 3501, "oid oid, enumtypid oid, enumsortorder float8, enumlabel name"},
     {"pg_extension", 3079, "oid oid, extname name, extnamespace oid, extversion text"},
     {"pg_index", 2610,
-     "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct "
-     "bool, "
-     "indisprimary bool, indisexclusion bool, indimmediate bool, indisclustered bool, indisvalid bool, "
-     "indisready bool, indislive bool, indisreplident bool, indkey int2vector, indoption int2vector, "
-     "indexprs text?, indpred text?",
+     "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, "
+     "indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, indimmediate bool, "
+     "indisclustered bool, indisvalid bool, indisready bool, indislive bool, indisreplident bool, "
+     "indkey int2vector, indoption int2vector, indexprs text?, indpred text?",
      fill_indexes},
     {"pg_inherits", 2611, "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
     {"pg_namespace", 2615, "oid oid, nspname name, nspowner oid, nspacl text[]", fill_namespaces},
@@ -64,22 +58,21 @@ constexpr Relation relations[] = {
     {"pg_publication_rel", 6106, "oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector"},
     {"pg_range", 3541, "rngtypid oid, rngsubtype oid, rngmultitypid oid"},
     {"pg_roles", 12000,
-     "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool, "
-     "rolreplication bool, rolconnlimit int4, rolvaliduntil timestamptz?, rolbypassrls bool, rolconfig "
-     "text[], oid oid",
+     "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, "
+     "rolcanlogin bool, rolreplication bool, rolconnlimit int4, rolvaliduntil timestamptz?, "
+     "rolbypassrls bool, rolconfig text[], oid oid",
      fill_roles},
     {"pg_sequence", 2224,
-     "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, "
-     "seqcycle bool",
+     "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, "
+     "seqcache int8, seqcycle bool",
      fill_sequences},
     {"pg_settings", 12001, "name text, setting text", fill_settings},
     {"pg_statistic_ext", 3381,
      "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int4, stxkind text[]"},
     {"pg_type", 1247,
      "oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typtype char, typisdefined bool, "
-     "typdelim char, typrelid oid, typelem oid, typarray oid, typinput text, typnotnull bool, typbasetype "
-     "oid, "
-     "typtypmod int4, typndims int4, typcollation oid, typdefault text?",
+     "typdelim char, typrelid oid, typelem oid, typarray oid, typinput text, typnotnull bool, "
+     "typbasetype oid, typtypmod int4, typndims int4, typcollation oid, typdefault text?",
      fill_types},
 };
 

@@ -1,8 +1,5 @@
 #include "sql/types/compare.h"
 
-#include <absl/hash/hash.h>
-#include <absl/numeric/int128.h>
-
 #include <cmath>
 
 #include "sql/types/array.h"
@@ -48,30 +45,6 @@ int compare(Type type, Value left, Value right) {
       return order(without_padding(left.bytes()).compare(without_padding(right.bytes())), 0);
     default:
       return order(left.bytes().compare(right.bytes()), 0);
-  }
-}
-
-uint64_t hash(Type type, Value value, uint64_t seed) {
-  if (value.is_null()) return absl::HashOf(seed);
-  if (is_ordered_as_integer(type)) return absl::HashOf(seed, value.integer());
-  if (type.is_array) {
-    const Array array(value);
-    for (size_t index = 0; index < array.size(); ++index) seed = hash(type.element(), array[index], seed);
-    return seed;
-  }
-  switch (type.id) {
-    case TypeId::numeric: {
-      const Numeric number = trim_scale(value.numeric());
-      return absl::HashOf(seed, absl::int128(number.coefficient), number.scale);
-    }
-    case float8:
-      return std::isnan(value.floating()) ? seed : absl::HashOf(seed, value.floating());
-    case interval:
-      return absl::HashOf(seed, absl::int128(value.interval().span_micros()));
-    case bpchar:
-      return absl::HashOf(seed, without_padding(value.bytes()));
-    default:
-      return absl::HashOf(seed, value.bytes());
   }
 }
 

@@ -1,11 +1,9 @@
 // The order of values, under the C collation.
 //   O1. NULL equals NULL and follows everything else, as in ORDER BY and GROUP BY.
-//   O2. Equal values hash alike, although they may differ: 1.0 and 1.00, '1 day' and '24 hours',
+//   O2. Equal values may differ in their bytes: 1.0 and 1.00, '1 day' and '24 hours',
 //       or char values with different padding.
 //   O3. The three integer types may be mixed freely.
 #pragma once
-
-#include <cstdint>
 
 #include "sql/types/type.h"
 #include "sql/types/value.h"
@@ -14,7 +12,6 @@ namespace spillway::sql {
 
 // Negative, zero or positive.
 int compare(Type type, Value left, Value right);
-uint64_t hash(Type type, Value value, uint64_t seed = 0);
 
 // Whether the order of the type's values is that of Value::integer().
 constexpr bool is_ordered_as_integer(Type type) {

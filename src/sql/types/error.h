@@ -19,7 +19,6 @@ struct SqlState {
 
 namespace sqlstate {
 inline constexpr SqlState successful_completion{"00000"};
-inline constexpr SqlState warning{"01000"};
 inline constexpr SqlState connection_failure{"08006"};
 inline constexpr SqlState transaction_resolution_unknown{"08007"};
 inline constexpr SqlState protocol_violation{"08P01"};
@@ -101,6 +100,7 @@ inline constexpr SqlState admin_shutdown{"57P01"};
 inline constexpr SqlState cannot_connect_now{"57P03"};
 inline constexpr SqlState idle_session_timeout{"57P05"};
 inline constexpr SqlState io_error{"58030"};
+inline constexpr SqlState snapshot_too_old{"72000"};
 inline constexpr SqlState internal_error{"XX000"};
 inline constexpr SqlState data_corrupted{"XX001"};
 }  // namespace sqlstate
