@@ -1,4 +1,4 @@
-"""A stock PostgreSQL 15 of a test's own, to compare with or to exchange data with."""
+"""A stock PostgreSQL 15 of one's own, to compare with or to exchange data with."""
 import os
 import shutil
 import socket
@@ -9,26 +9,35 @@ from pathlib import Path
 PROGRAMS = Path("/usr/lib/postgresql/15/bin")
 
 
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return probe.getsockname()[1]
+
+
 class Postgres:
-    """`with Postgres() as postgres:` runs it on a free port. Its connection string is `postgres.dsn`."""
+    """`with Postgres() as postgres:` runs it, and leaves nothing behind. Its connection string is `postgres.dsn`."""
+    SETTINGS = dict(fsync="off", timezone="UTC")
+
+    def __init__(self, parent=None, port=None):
+        self._parent = parent
+        self._port = port or free_port()
+        self._user = "postgres" if os.geteuid() == 0 else None  # It refuses to run as root.
+        self.dsn = f"host=127.0.0.1 port={self._port} user=postgres dbname=postgres"
 
     def __enter__(self):
-        self._user = "postgres" if os.geteuid() == 0 else None  # It refuses to run as root.
-        self._directory = tempfile.mkdtemp(prefix="spillway-postgres-")
+        self.directory = tempfile.mkdtemp(prefix="spillway-postgres-", dir=self._parent)
         if self._user:
-            shutil.chown(self._directory, self._user)
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
-        self.dsn = f"host=127.0.0.1 port={port} user=postgres dbname=postgres"
+            shutil.chown(self.directory, self._user)
         self._run("initdb", "--no-sync", "--auth=trust", "--username=postgres", "--locale=C", "--encoding=UTF8")
-        self._run("pg_ctl", "start", "--wait", "--log=log",
-                  f"--options=-p {port} -c unix_socket_directories= -c fsync=off -c timezone=UTC")
+        settings = self.SETTINGS | dict(port=self._port, unix_socket_directories="")
+        options = " ".join(f"-c {name}={value}" for name, value in settings.items())
+        self._run("pg_ctl", "start", "--wait", "--log=log", f"--options={options}")
         return self
 
     def __exit__(self, *_):
         self._run("pg_ctl", "stop", "--wait", "--mode=immediate")
-        shutil.rmtree(self._directory)
+        shutil.rmtree(self.directory)
 
     def _run(self, program, *arguments):
-        subprocess.run([PROGRAMS / program, f"--pgdata={self._directory}/data", *arguments], check=True,
-                       user=self._user, cwd=self._directory, stdout=subprocess.DEVNULL)
+        subprocess.run([PROGRAMS / program, f"--pgdata={self.directory}/data", *arguments], check=True,
+                       user=self._user, cwd=self.directory, stdout=subprocess.DEVNULL)

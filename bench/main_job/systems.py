@@ -3,13 +3,16 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 import urllib.request
 from collections import Counter
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[2] / "test"))
+import postgres
+
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
-POSTGRES_PROGRAMS = Path("/usr/lib/postgresql/15/bin")
 
 
 def cpu_seconds(pid):
@@ -80,33 +83,11 @@ class Spillway:
                           "data_to_cache": round(counters["data_bytes"] / counters["local_cache_bytes"], 1)}
 
 
-class Postgres:
+class Postgres(postgres.Postgres):
     """PostgreSQL 15 at its best: all data in RAM, one disk, no replica."""
     clients = 64
     SETTINGS = dict(shared_buffers="16GB", full_page_writes="off", max_wal_size="16GB", checkpoint_timeout="30min",
-                    max_connections=600, unix_socket_directories="")
-
-    def __init__(self, parent, port):
-        self._port = port
-        self._user = "postgres" if os.geteuid() == 0 else None  # It refuses to run as root.
-        self.directory = tempfile.mkdtemp(prefix="postgres-bench-", dir=parent)
-        self.dsn = f"host=127.0.0.1 port={port} user=postgres dbname=postgres"
-
-    def __enter__(self):
-        if self._user:
-            shutil.chown(self.directory, self._user)
-        self._run("initdb", "--auth=trust", "--username=postgres", "--locale=C", "--encoding=UTF8")
-        settings = " ".join(f"-c {name}={value}" for name, value in self.SETTINGS.items())
-        self._run("pg_ctl", "start", "--wait", "--log=log", f"--options=-p {self._port} {settings}")
-        return self
-
-    def __exit__(self, *_):
-        self._run("pg_ctl", "stop", "--wait", "--mode=immediate")
-        shutil.rmtree(self.directory)
-
-    def _run(self, program, *arguments):
-        subprocess.run([POSTGRES_PROGRAMS / program, f"--pgdata={self.directory}/data", *arguments], check=True,
-                       user=self._user, cwd=self.directory, stdout=subprocess.DEVNULL)
+                    max_connections=600)
 
     def totals(self):
         return Counter()
