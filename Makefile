@@ -55,6 +55,7 @@ fuzz: build-fuzzer/build.ninja
 lint: | packages
 	tools/format --check
 	tools/check-layers
+	tools/check-docs
 	JOBS=$(JOBS) tools/tidy
 
 clean:

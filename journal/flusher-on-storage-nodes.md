@@ -21,7 +21,7 @@ a node, and 830 MiB/s for the three, over the network and onto the disk that com
 a node beside the log, with runs. On the reference ledger of 1.5 TB, almost every record would dirty a page of its own, and
 the factor would be 270 instead of 6.
 
-The second and third rows are the three failures in the design: the checkpoint must never wait for a memory node.
+The second and third rows matter as much: the checkpoint must never wait for a memory node, be it dead, frozen or slow.
 
 ## What it costs
 

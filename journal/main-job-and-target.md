@@ -7,7 +7,7 @@ whose hot set fits, and a log can look perfect if nobody waits for it.
 
 ## Options
 
-These were weighed in the design, before there was code. None was run.
+These were weighed before there was code. None was run.
 
 | Candidate | Why not |
 |---|---|

@@ -7,7 +7,7 @@ to every byte of it, and its cost counts against about 25 us of CPU for a whole 
 
 ## Which protocol
 
-This was settled in the design, by reasoning and two probes, and nothing found since argues against it.
+This was settled before there was code, by reasoning and two probes, and nothing found since argues against it.
 
 | Option | For | Against |
 |---|---|---|

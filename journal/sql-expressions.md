@@ -9,7 +9,7 @@ through memory. At 16 bytes it returns in two registers. So a numeric is inline 
 which covers money, and wider things point into an arena. Every value is then a word or a run of bytes, and can be
 copied without knowing its type.
 
-## Types that the issue did not ask for
+## Types that a ledger does not need
 `double precision` is there because PostgreSQL's choice of overload depends on it: `round(5)` and `interval * 2`
 both go through it. For the same reason the tables of functions list overloads that we lack. Without
 `substring(text, text)`, which takes a regular expression, `substring('abc', '2')` would quietly count characters.

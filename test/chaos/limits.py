@@ -19,7 +19,7 @@ _WARM_UP_S, _SETTLE_S, _BEFORE_S, _PATIENCE_S = 10, 2, 5, 4
 
 
 def standard_rig(scale):
-    """What INTERFACE's `spillway up --scale 256 --remote-memory 16GiB --slow-storage` starts, at any scale."""
+    """What `spillway up --scale 256 --remote-memory 16GiB --slow-storage` starts, at any scale."""
     return Shape(scale, memory_nodes=16, memory_capacity=f"{2**18 // scale}MiB", local_cache=f"{2**16 // scale}MiB",
                  log_limit=f"{_LOG_LIMIT >> 20}MiB", database_flags=("--workers", max(2, _CORES * 3 // 8)),
                  storage_flags=("--slow-pages-per-second", 30_000))
