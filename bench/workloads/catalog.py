@@ -1,0 +1,105 @@
+"""The workloads. Their scripts say what they do, and check the answers that they get."""
+import re
+from dataclasses import dataclass
+from typing import Callable
+
+from data_sets import BANK, DOCUMENTS, HERE, PAYMENTS, STOCK
+
+
+@dataclass
+class Workload:
+    name: str
+    data_set: object
+    scripts: list  # Of texts with their weights.
+    protocol: str = "prepared"
+    flags: tuple = ()
+    clients: Callable = lambda usual: usual
+    beside: "Workload" = None  # Runs at the same time, and is not timed.
+
+
+def script(path):
+    """[[text]]{N,} stands for N copies of the text, with that separator, and with # as their number."""
+    def copies(match):
+        return (match[3] and ", ").join(match[1].replace("#", str(number)) for number in range(int(match[2])))
+    return re.sub(r"\[\[(.*?)\]\]\{(\d+)(,?)\}", copies, (HERE / f"{path}.sql").read_text(), flags=re.DOTALL)
+
+
+def only(text):
+    return [(text, 1)]
+
+
+def interactive(text):
+    return re.sub(r"\\(start|end)pipeline\n", "", text)
+
+
+def in_one_message(text):
+    return interactive(text).replace(";\n", "\\;\n", text.count(";\n") - 1)
+
+
+def with_literals(text):
+    return text.replace(":memo", "':memo'")
+
+
+def with_wallets(choice):
+    """The yardstick's payments and statements, with another way to choose their wallets."""
+    def chosen(text):
+        return re.sub(r"\\set (wallet|owner) .*\n", lambda line: f"{choice}\\set {line[1]} :chosen\n", text)
+    return [(chosen(PAY), 80), (chosen(script("../yardstick/statement")), 20)]
+
+
+def at_level(level, text):
+    return text.replace("BEGIN;", f"BEGIN ISOLATION LEVEL {level};")
+
+
+def an_eighth(usual):
+    return max(1, usual // 8)
+
+
+def plain(data_set, name, **options):
+    return Workload(name, data_set, only(script(f"{data_set.name}/{name.replace('-', '_')}")), **options)
+
+
+PAY = script("../yardstick/pay")
+PAY_WITH_FEE = PAY.replace("COMMIT;", "UPDATE merchant SET profile = :memo WHERE id = 0;\nCOMMIT;")
+PAY_IF_COVERED = PAY.replace("WHERE id = :wallet", "WHERE id = :wallet AND balance >= :amount")
+CHECKED_TRANSFER = script("bank/checked_transfer")
+
+WORKLOADS = [
+    Workload("pay", PAYMENTS, only(PAY)),
+    Workload("pay-if-covered", PAYMENTS, only(PAY_IF_COVERED)),
+    Workload("interactive", PAYMENTS, only(interactive(PAY))),
+    Workload("extended", PAYMENTS, only(PAY), "extended"),
+    Workload("unprepared", PAYMENTS, only(with_literals(interactive(PAY))), "simple"),
+    Workload("one-message", PAYMENTS, only(with_literals(in_one_message(PAY))), "simple"),
+    Workload("reconnect", PAYMENTS, only(PAY), flags=("--connect",), clients=an_eighth),
+    Workload("fee-row", PAYMENTS, only(PAY_WITH_FEE)),
+    Workload("moving-hot-set", PAYMENTS, with_wallets(script("payments/moving_hot_set"))),
+    Workload("scattered-hot-set", PAYMENTS, with_wallets(script("payments/scattered_hot_set"))),
+    Workload("pay-beside-audits", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "audit", clients=lambda usual: 2)),
+    plain(PAYMENTS, "last-payments"),
+    plain(PAYMENTS, "payments-with-merchants"),
+    plain(PAYMENTS, "wallet-list"),
+    plain(PAYMENTS, "wallet-range"),
+    plain(PAYMENTS, "pipelined-batch", clients=an_eighth),
+    plain(PAYMENTS, "multi-row-batch", clients=an_eighth),
+
+    plain(BANK, "transfer"),
+    Workload("checked-transfer", BANK, only(CHECKED_TRANSFER.replace(" \\gset", " FOR UPDATE \\gset"))),
+    Workload("repeatable-read", BANK, only(at_level("REPEATABLE READ", CHECKED_TRANSFER))),
+    Workload("serializable", BANK, only(at_level("SERIALIZABLE", CHECKED_TRANSFER))),
+    plain(BANK, "by-number"),
+    plain(BANK, "last-transfers"),
+    plain(BANK, "reconcile"),
+    plain(BANK, "settle"),
+    plain(BANK, "upsert"),
+    plain(BANK, "queue"),
+    plain(BANK, "bulk-insert", clients=lambda usual: 4),
+    plain(BANK, "bulk-update", clients=lambda usual: 4),
+
+    plain(DOCUMENTS, "read"),
+    plain(DOCUMENTS, "read-version"),
+    plain(DOCUMENTS, "touch"),
+    plain(DOCUMENTS, "rewrite"),
+
+    *(Workload(name, STOCK, [], flags=(f"--builtin={name}",)) for name in ("tpcb-like", "simple-update", "select-only")),
+]
