@@ -129,11 +129,11 @@ class Transaction {
   // for work that must miss no committed row, such as building an index.
   Result<Cursor> scan_for_update(TreeId tree);
 
-  // Starts to fetch the leaf that holds `key`, and returns at once. Only a hint; it needs no open
-  // transaction.
-  void prefetch(TreeId tree, Bytes key);
-  // The same for a scan of the keys that begin with `prefix`. A leaf may be fetched only in part.
-  void prefetch_prefix(TreeId tree, Bytes prefix);
+  // Starts to fetch what a read or write of `key` will need, and returns at once: true if that call
+  // would have to wait now. Only a hint; it needs no open transaction.
+  bool prefetch(TreeId tree, Bytes key);
+  // The same for the first rows of a scan.
+  bool prefetch_scan(TreeId tree, const KeyRange& range, Direction direction = Direction::forward);
 
   // ---- Writing. Except under read_committed, a key changed since the snapshot is a conflict.
 

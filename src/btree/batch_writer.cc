@@ -12,10 +12,6 @@ namespace {
 constexpr size_t guessed_old_value_bytes = 512;
 constexpr size_t leaves_between_yields = 32;
 
-pool::Need need_of(std::span<const Mutation> run) {
-  return run.size() == 1 ? pool::Need::key(run.front().key) : pool::Need::whole();
-}
-
 Status too_much_redo() { return error(Code::too_large, "the batch makes more redo than one group may hold"); }
 
 }  // namespace
@@ -48,6 +44,7 @@ Status BatchWriter::estimate_redo(std::span<const Mutation> batch) {
 
 Status BatchWriter::plan(std::span<const Mutation> batch) {
   runs_.clear();
+  not_prefetched_ = batch;
   while (!batch.empty()) {
     const RootId root = batch.front().root;
     const auto end =
@@ -61,10 +58,7 @@ Status BatchWriter::plan(std::span<const Mutation> batch) {
 Status BatchWriter::plan_tree(std::span<const Mutation> pending) {
   for (size_t steps = 1; !pending.empty(); ++steps) {
     if (steps % leaves_between_yields == 0) RETURN_IF_ERROR(before_retry(deadline_));
-    const Mutation& first = pending.front();
-    const Destination destination{
-        .root = first.root, .key = first.key, .need = pool::Need::key(first.key), .hint = first.leaf_hint};
-    ASSIGN_OR_RETURN(pool::SharedPage leaf, workshop_.navigator.find(destination, deadline_));
+    ASSIGN_OR_RETURN(pool::SharedPage leaf, find_leaf(pending.front()));
 
     // A slice that has grown, or a merge, makes the last run's leaf this one's too.
     while (!runs_.empty() && runs_.back().leaf == leaf->id() &&
@@ -85,6 +79,35 @@ Status BatchWriter::plan_tree(std::span<const Mutation> pending) {
         pending.subspan(1), [&](const Mutation& mutation) { return fences.is_below_upper(mutation.key); });
     runs_.push_back({leaf->id(), {pending.begin(), end}});
     pending = {end, pending.end()};
+  }
+  return {};
+}
+
+// The leaves of a large or slow transaction have left the cache by the time that it commits.
+Result<pool::SharedPage> BatchWriter::find_leaf(const Mutation& mutation) {
+  Destination destination{.root = mutation.root,
+                          .key = mutation.key,
+                          .need = pool::Need::key(mutation.key),
+                          .hint = mutation.leaf_hint};
+  if (pool::SharedPage leaf = workshop_.navigator.follow_hint(destination)) [[likely]]
+    return leaf;
+  if (&mutation >= not_prefetched_.data()) {
+    const std::span<const Mutation> rest = not_prefetched_.subspan(&mutation - not_prefetched_.data());
+    not_prefetched_ = rest.subspan(workshop_.prefetcher.fetch_batch(rest));
+  }
+  destination.hint = no_hint;
+  return workshop_.navigator.find(destination, deadline_);
+}
+
+// A plan that took more than one window of fetches may have lost its first leaves again.
+Status BatchWriter::pin_leaves(PageGroup& group) {
+  const size_t window = workshop_.prefetcher.window();
+  size_t prefetched = runs_.size() > window ? 0 : runs_.size();
+  for (size_t pinned = 0; pinned < runs_.size(); ++pinned) {
+    for (; prefetched < std::min(pinned + window, runs_.size()); ++prefetched) {
+      workshop_.pool.prefetch(runs_[prefetched].leaf, need_of(runs_[prefetched].mutations));
+    }
+    RETURN_IF_ERROR(group.pin(runs_[pinned].leaf, need_of(runs_[pinned].mutations)));
   }
   return {};
 }
@@ -126,7 +149,7 @@ Result<std::optional<Lsn>> BatchWriter::try_to_commit(const Validator* validator
   const size_t most_redo_bytes = workshop_.tail.max_reservation_bytes();
   PageGroup group = workshop_.new_group(deadline_);
   RETURN_IF_ERROR(group.reserve_frames(runs_.size()));
-  for (const Run& run : runs_) RETURN_IF_ERROR(group.pin(run.leaf, need_of(run.mutations)));
+  RETURN_IF_ERROR(pin_leaves(group));
   const size_t header_bytes = sizeof(page::GroupHeader) + runs_.size() * sizeof(page::RecordHeader);
   RETURN_IF_ERROR(group.reserve_log(std::min(header_bytes + edit_bytes_, most_redo_bytes)));
 

@@ -70,14 +70,7 @@ Result<bool> Forest::has_changed_since(RootId root, Bytes key, Lsn position, io:
 
 RangeReader Forest::range_reader() { return {parts_->workshop.navigator, parts_->history}; }
 
-void Forest::prefetch(RootId root, page::KeySpan keys) {
-  if (keys.is_empty()) return;
-  parts_->workshop.navigator.prefetch({.root = root, .key = keys.lower, .need = pool::Need::span(keys)});
-}
-
-void Forest::prefetch(RootId root, Bytes key) {
-  parts_->workshop.navigator.prefetch(destination_of(root, key));
-}
+Prefetcher& Forest::prefetcher() { return parts_->workshop.prefetcher; }
 
 Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline deadline) {
   return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline).apply(mutations, nullptr);

@@ -24,6 +24,8 @@ class BufferPool;
 
 namespace spillway::btree {
 
+class Prefetcher;
+
 // The tree that every database has from its first moment.
 inline constexpr RootId first_root{2};
 
@@ -57,10 +59,7 @@ class Forest {
   Result<bool> has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
                                  PageId leaf_hint = no_hint);
   RangeReader range_reader();
-
-  // Begins to fetch the leaf of the first of `keys`, or the one of `key`. Never suspends.
-  void prefetch(RootId root, page::KeySpan keys);
-  void prefetch(RootId root, Bytes key);
+  Prefetcher& prefetcher();
 
   // A tree's mutations stand together, in strictly ascending order of keys, within the sizes of
   // page/page.h. Returns the position after the batch. Fails as too_large if the batch needs more

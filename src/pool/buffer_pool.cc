@@ -88,11 +88,12 @@ Result<PinnedPage> BufferPool::create(PageId id, io::Deadline deadline) {
   return pinned;
 }
 
-void BufferPool::prefetch(PageId id, const Need& need) {
+bool BufferPool::prefetch(PageId id, const Need& need) {
   // A hint about a hot page must not take its exclusive latch.
   Entry& entry = parts_->directory[id];
-  if (const SharedPage page(entry); satisfies(entry, need)) return;
+  if (const SharedPage page(entry); satisfies(entry, need)) return false;
   parts_->loader.prefetch(id, need, purpose_of(need));
+  return true;
 }
 
 void BufferPool::prefetch(std::span<const PageId> ids) {

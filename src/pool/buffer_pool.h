@@ -73,7 +73,8 @@ class BufferPool {
   Result<PinnedPage> create(PageId id, io::Deadline deadline);
 
   // Starts fetching. It never suspends, and gives up if too much is under way already.
-  void prefetch(PageId id, const Need& need);
+  // Returns whether pin() would have to wait.
+  bool prefetch(PageId id, const Need& need);
   void prefetch(std::span<const PageId> ids);  // For a scan.
 
   // Whoever waits for a page while holding other pins reserves them all first (R10), so that such

@@ -28,6 +28,16 @@ TEST(Slices, ChangingOneRowOfAColdPageMovesLessThanAKilobyte) {
   });
 }
 
+TEST(Slices, OneForReadingBackwardMustHoldTheEndOfTheRange) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    const std::string keys[] = {CounterPages::key_of(1), CounterPages::key_of(4), CounterPages::key_of(6)};
+    ASSERT_OK(rig.pool().pin(cold_page, Need::span_from_end({keys[0], keys[1]}), io::no_deadline));
+    EXPECT_TRUE(is_resident_slice(rig, 3));
+    EXPECT_TRUE(rig.pool().try_shared(cold_page, Need::span_from_end({"", keys[1]})));
+    EXPECT_FALSE(rig.pool().try_shared(cold_page, Need::span_from_end({keys[0], keys[2]})));
+  });
+}
+
 TEST(Slices, AnotherKeyWidensTheSliceAndKeepsItsChanges) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
     ASSERT_OK(rig.pages().change(cold_page, 3));

@@ -79,11 +79,14 @@ Result<pool::SharedPage> Navigator::descend(const Destination& destination, io::
   return page;
 }
 
+pool::SharedPage Navigator::follow_hint(const Destination& destination) {
+  if (destination.hint == no_hint) return {};
+  pool::SharedPage page = pool_.try_shared(destination.hint, destination.need);
+  return page && leads_to(*page, destination.level, destination) ? std::move(page) : pool::SharedPage();
+}
+
 Result<pool::SharedPage> Navigator::find(const Destination& destination, io::Deadline deadline) {
-  if (destination.hint != no_hint) {
-    pool::SharedPage page = pool_.try_shared(destination.hint, destination.need);
-    if (page && leads_to(*page, destination.level, destination)) return page;
-  }
+  if (pool::SharedPage page = follow_hint(destination)) return page;
   while (true) {
     ASSIGN_OR_RETURN(pool::SharedPage page, descend(destination, deadline));
     if (page) return page;
@@ -94,17 +97,6 @@ Result<pool::SharedPage> Navigator::find(const Destination& destination, io::Dea
 Result<PageId> Navigator::find_id(const Destination& destination, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const pool::SharedPage page, find(destination, deadline));
   return page->id();
-}
-
-void Navigator::prefetch(const Destination& destination) {
-  PageId id = page_of(destination.root);
-  while (pool::SharedPage page = pool_.try_shared(id)) {
-    const uint8_t level = page->level();
-    if (level == 0 || page->size() == 0 || !leads_to(*page, level, destination)) return;
-    id = leave_for_child(std::move(page), destination);
-    if (level == 1) return pool_.prefetch(id, destination.need);
-  }
-  pool_.prefetch(id, pool::Need::whole());
 }
 
 }  // namespace spillway::btree

@@ -32,9 +32,8 @@ class Navigator {
   // Fails as not_found if the tree is not that tall.
   Result<pool::SharedPage> find(const Destination& destination, io::Deadline deadline);
   Result<PageId> find_id(const Destination& destination, io::Deadline deadline);
-
-  // Starts to fetch the first page on the way that is not resident. Never suspends.
-  void prefetch(const Destination& destination);
+  // Empty unless the hint is right, and its page resident.
+  pool::SharedPage follow_hint(const Destination& destination);
 
   Result<pool::SharedPage> latch(PageId id, const pool::Need& need, io::Deadline deadline);
 

@@ -61,8 +61,8 @@ Status RangeReader::copy_next_leaf(size_t wanted, io::Deadline deadline) {
     destination.need = pool::Need::scan();
     ahead.wanted = window - ahead.skipped;
     if (ahead.skipped <= window / 2) destination.read_ahead = &ahead;
-  } else if (ascending) {
-    destination.need = pool::Need::span(remaining());
+  } else {
+    destination.need = ascending ? pool::Need::span(remaining()) : pool::Need::span_from_end(remaining());
   }
 
   ASSIGN_OR_RETURN(const pool::SharedPage leaf, navigator_.find(destination, deadline));

@@ -3,6 +3,7 @@
 
 #include "btree/access/navigator.h"
 #include "btree/access/page_group.h"
+#include "btree/access/prefetcher.h"
 #include "btree/structure/allocator.h"
 #include "io/tasks/sync.h"
 
@@ -33,7 +34,7 @@ class ShapeGate {
 
 struct Workshop {
   Workshop(pool::BufferPool& pool, log::Tail& tail)
-      : pool(pool), tail(tail), navigator(pool), allocator(pool, tail) {}
+      : pool(pool), tail(tail), navigator(pool), prefetcher(pool), allocator(pool, tail) {}
 
   PageGroup new_group(io::Deadline deadline) { return {pool, tail, deadline}; }
 
@@ -44,6 +45,7 @@ struct Workshop {
   pool::BufferPool& pool;
   log::Tail& tail;
   Navigator navigator;
+  Prefetcher prefetcher;
   Allocator allocator;
   ShapeGate gate;
 };

@@ -43,7 +43,17 @@ void InProcessStorage::follow_tail() {
   }
 }
 
+double InProcessStorage::overlap_of_reads(const std::function<void()>& work) {
+  const uint64_t reads_before = pages_read();
+  const io::Instant start = io::now();
+  read_time_ = std::chrono::milliseconds(10);
+  work();
+  const std::chrono::duration<double> one_read = std::exchange(read_time_, {});
+  return static_cast<double>(pages_read() - reads_before) * one_read / (io::now() - start);
+}
+
 Status InProcessStorage::read(PageId id, Lsn version, page::Page& out, page::ReadPriority, io::Deadline) {
+  if (read_time_ > io::Duration::zero()) RETURN_IF_ERROR(io::sleep_for(read_time_));
   CHECK(version < tail_->durable());
   io::yield();  // As a real read would, so that other tasks get in between.
   const std::lock_guard guard(latch_);

@@ -2,6 +2,7 @@
 // log. It makes what is appended to its Tail durable, and keeps the pages that result in a map.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -29,6 +30,10 @@ class InProcessStorage : public page::PageSource {
 
   uint64_t pages_read() const { return pages_read_.value(); }
 
+  // Runs `work` while reads are slow, and says how many were under way at a time, on average.
+  // Only for simulated time.
+  double overlap_of_reads(const std::function<void()>& work);
+
   Status read(PageId id, Lsn version, page::Page& out, page::ReadPriority priority,
               io::Deadline deadline) override;
   Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) override;
@@ -44,6 +49,7 @@ class InProcessStorage : public page::PageSource {
   Latch latch_;
   std::map<PageId, page::Page> pages_;
   Counter pages_read_;
+  io::Duration read_time_{0};
   std::unique_ptr<io::TaskGroup> follower_;
 };
 

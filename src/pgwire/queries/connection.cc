@@ -12,7 +12,8 @@ Connection::Connection(Link& link, sql::Engine& engine, sql::Settings settings, 
       settings_(std::move(settings)),
       responder_(link, settings_, prepared_),
       session_(engine, responder_, settings_, key.backend_id),
-      extended_(session_, prepared_, responder_, link.replies()) {
+      extended_(session_, prepared_, responder_, link.replies()),
+      scout_(session_, prepared_) {
   responder_.attach(session_);
 }
 
@@ -22,6 +23,7 @@ void Connection::serve() {
   link_.replies().cancel_key(key_);
   responder_.send_ready();
   while (!responder_.has_ended()) {
+    if (!skipping_to_sync_) scout_.keep_ahead(link_.inbox().unread());
     const std::optional<Message> message = link_.inbox().take();
     if (!message) {
       receive();
@@ -41,7 +43,7 @@ void Connection::receive() {
       in_transaction ? settings_.idle_in_transaction_timeout() : settings_.idle_session_timeout();
   const Status received = link_.receive(patience.count() == 0 ? io::no_deadline : io::after(patience));
   if (received.ok()) [[likely]] {
-    if (!skipping_to_sync_) extended_.prefetch(link_.inbox().unread());
+    scout_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));
   } else if (in_transaction) {

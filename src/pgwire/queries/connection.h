@@ -5,6 +5,7 @@
 #include "pgwire/queries/extended_query.h"
 #include "pgwire/queries/prepared.h"
 #include "pgwire/queries/responder.h"
+#include "pgwire/queries/scout.h"
 #include "pgwire/wire/link.h"
 #include "sql/session/session.h"
 #include "sql/settings/settings.h"
@@ -35,6 +36,7 @@ class Connection {
   Responder responder_;
   sql::Session session_;
   ExtendedQuery extended_;
+  Scout scout_;
   bool skipping_to_sync_ = false;
   std::string query_text_;
 };

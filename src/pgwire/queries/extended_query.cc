@@ -7,9 +7,6 @@ namespace {
 
 namespace sqlstate = sql::sqlstate;
 
-// A long pipeline would otherwise push its first pages out of the cache with its last.
-constexpr int max_prefetched_statements = 32;
-
 sql::Failure no_such_statement(std::string_view name) {
   if (name.empty())
     return failure(sqlstate::invalid_sql_statement_name, "unnamed prepared statement does not exist");
@@ -35,27 +32,21 @@ sql::Failure check_room_for_a_name(const Prepared& prepared) {
 }  // namespace
 
 sql::Failure ExtendedQuery::parse(Bytes body) {
-  ParseRequest request;
-  if (!request.decode(body)) return malformed("Parse");
-  if (request.statement.empty()) {
+  if (!parse_.decode(body)) return malformed("Parse");
+  if (parse_.statement.empty()) {
     prepared_.close_statement("");
-  } else if (prepared_.statement(request.statement) != nullptr) {
+  } else if (prepared_.statement(parse_.statement) != nullptr) {
     return failure(sqlstate::duplicate_prepared_statement, R"(prepared statement "{}" already exists)",
-                   request.statement);
+                   parse_.statement);
   } else if (sql::Failure refusal = check_room_for_a_name(prepared_)) {
     return refusal;
   }
 
-  std::vector<sql::Type> types;
-  for (const uint32_t oid : request.parameter_oids) {
-    const std::optional<sql::Type> type = oid == 0 ? sql::Type() : sql::type_with_oid(oid);
-    if (!type)
-      return failure(sqlstate::feature_not_supported, "the parameter type with OID {} is not supported", oid);
-    types.push_back(*type);
-  }
+  if (const std::optional<uint32_t> oid = parse_.resolve_types(types_))
+    return failure(sqlstate::feature_not_supported, "the parameter type with OID {} is not supported", *oid);
   std::shared_ptr<sql::Statement> statement;
-  if (sql::Failure failed = session_.prepare(request.text, types, statement)) return failed;
-  prepared_.add_statement(request.statement, std::move(statement));
+  if (sql::Failure failed = session_.prepare(parse_.text, types_, statement)) return failed;
+  prepared_.add_statement(parse_.statement, std::move(statement));
   replies_.empty_reply(EmptyReply::parse_complete);
   return nullptr;
 }
@@ -156,19 +147,6 @@ sql::Failure ExtendedQuery::close(Bytes body) {
 BoundPortal* ExtendedQuery::live_portal(std::string_view name) {
   BoundPortal* portal = prepared_.portal(name);
   return portal != nullptr && session_.is_live(portal->portal) ? portal : nullptr;
-}
-
-void ExtendedQuery::prefetch(Bytes messages) {
-  int binds = 0;
-  while (const std::optional<Message> message = take_message(messages)) {
-    // The first statement is about to fetch its pages itself.
-    if (message->type != 'B' || ++binds == 1) continue;
-    if (binds > max_prefetched_statements || !bind_.decode(message->body)) return;
-    const auto* statement = prepared_.statement(bind_.statement);
-    if (statement != nullptr && (*statement)->parameter_types().size() == bind_.parameters.size()) {
-      session_.prefetch(**statement, bind_.parameters);
-    }
-  }
 }
 
 }  // namespace spillway::pgwire

@@ -19,10 +19,6 @@ class ExtendedQuery {
   [[nodiscard]] sql::Failure execute(Bytes body);
   [[nodiscard]] sql::Failure close(Bytes body);
 
-  // Starts to fetch the pages for the statements that are bound in `messages`, so that a pipeline
-  // waits for its misses once, and before it holds any lock.
-  void prefetch(Bytes messages);
-
  private:
   sql::Failure check_bindable(const sql::Statement& statement);
   sql::Failure describe_statement(std::string_view name);
@@ -34,7 +30,9 @@ class ExtendedQuery {
   Prepared& prepared_;
   Responder& responder_;
   Replies& replies_;
+  ParseRequest parse_;
   BindRequest bind_;
+  std::vector<sql::Type> types_;
 };
 
 }  // namespace spillway::pgwire

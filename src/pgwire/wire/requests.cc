@@ -67,6 +67,16 @@ bool ParseRequest::decode(Bytes body) {
   return is_exhausted(decoder);
 }
 
+std::optional<uint32_t> ParseRequest::resolve_types(std::vector<sql::Type>& types) const {
+  types.clear();
+  for (const uint32_t oid : parameter_oids) {
+    const std::optional<sql::Type> type = oid == 0 ? sql::Type() : sql::type_with_oid(oid);
+    if (!type) return oid;
+    types.push_back(*type);
+  }
+  return std::nullopt;
+}
+
 bool BindRequest::decode(Bytes body) {
   Decoder decoder(body);
   portal = get_string(decoder);

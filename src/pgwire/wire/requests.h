@@ -42,6 +42,8 @@ struct TextRequest {
 
 struct ParseRequest {
   bool decode(Bytes body);
+  // Gives the first OID that is of no supported type, if there is one.
+  std::optional<uint32_t> resolve_types(std::vector<sql::Type>& types) const;
 
   std::string_view statement;
   std::string_view text;

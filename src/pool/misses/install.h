@@ -18,7 +18,7 @@ namespace spillway::pool {
 inline bool satisfies(const Entry& entry, const Need& need) {
   if (!entry.residence.is_resident()) return false;
   const page::Page& page = *entry.residence.page();
-  return is_whole(page) || (page.is_slice() && need.keys && page.fences().contains(need.keys->lower));
+  return is_whole(page) || (page.is_slice() && need.is_met_by_slice(page.fences()));
 }
 
 struct VersionRange {

@@ -24,38 +24,56 @@ class CopyFrom final : public Command {
 
   Completion run(Execution& execution, RowSink&) const override {
     execution.client().begin_copy_in(types_.size(), is_binary(format_));
-    Load load{.decoder = CopyDecoder::create(format_), .values = std::vector<Value>(types_.size())};
+    Load load{.decoder = CopyDecoder::create(format_),
+              .entries = {execution, table_, EntryQueue::Expected::several},
+              .values = std::vector<Value>(types_.size()),
+              .column = types_.size()};
     while (const std::optional<Bytes> piece = execution.client().read_copy_data()) {
       or_fail(execution.transaction().check_interrupt());
       load.decoder->append(*piece);
-      insert_whole_rows(execution, load);
+      saying_where(load, [&] { insert_whole_rows(load); });
     }
     load.decoder->finish();
-    insert_whole_rows(execution, load);
+    saying_where(load, [&] {
+      insert_whole_rows(load);
+      load.is_inserting = true;
+      load.entries.flush();
+    });
     return {"COPY", load.rows};
   }
 
  private:
   struct Load {
     std::unique_ptr<CopyDecoder> decoder;
+    EntryQueue entries;
     std::vector<Value> values;
+    size_t column;  // That is being parsed, or one past the last.
+    bool is_inserting = false;
     Arena arena;
     uint64_t rows = 0;
   };
 
-  void insert_whole_rows(Execution& execution, Load& load) const {
-    size_t column = types_.size();
-    try {
-      for (; load.decoder->next(); ++load.rows) {
-        load.arena.reset();
-        for (column = 0; column < types_.size(); ++column) {
-          load.values[column] = parse(types_[column], load.decoder->fields()[column], execution, load.arena);
-        }
-        inserter_.insert(execution, load.values);
+  void insert_whole_rows(Load& load) const {
+    for (; load.decoder->next(); ++load.rows) {
+      load.arena.reset();
+      for (size_t& column = load.column = 0; column < types_.size(); ++column) {
+        load.values[column] =
+            parse(types_[column], load.decoder->fields()[column], load.entries.execution(), load.arena);
       }
+      load.entries.set_position(load.decoder->line_number());
+      load.is_inserting = true;
+      inserter_.insert(load.entries, load.values);
+      load.is_inserting = false;
+    }
+  }
+
+  void saying_where(const Load& load, absl::FunctionRef<void()> step) const {
+    try {
+      step();
     } catch (SqlError& error) {
-      error.context = fmt::format("COPY {}, line {}", table_.name, load.decoder->line_number());
-      if (column < types_.size()) error.context += ", column " + format_.columns[column].name;
+      const uint64_t line = load.is_inserting ? load.entries.position() : load.decoder->line_number();
+      error.context = fmt::format("COPY {}, line {}", table_.name, line);
+      if (load.column < types_.size()) error.context += ", column " + format_.columns[load.column].name;
       throw;
     }
   }

@@ -17,15 +17,39 @@ bool append_key_parts(std::span<const KeyPart> parts, EvaluationContext& context
   return true;
 }
 
+KeyHint KeyHint::cut_down_to(absl::FunctionRef<bool(const Expression&)> is_known) const {
+  KeyHint known = *this;
+  std::vector<KeyPart>& equal = known.search.equal;
+  equal.erase(std::ranges::find_if_not(equal, [&](const KeyPart& part) { return is_known(*part.value); }),
+              equal.end());
+  if (equal.size() < search.equal.size()) return {tree, {std::move(equal)}, false, direction};
+  for (KeyBound* bound : {&known.search.lower, &known.search.upper}) {
+    if (bound->value != nullptr && !is_known(*bound->value)) *bound = {};
+  }
+  return known;
+}
+
+std::vector<const Expression*> KeyHint::expressions() const {
+  std::vector<const Expression*> all{search.lower.value, search.upper.value};
+  std::erase(all, nullptr);
+  for (const KeyPart& part : search.equal) all.push_back(part.value);
+  return all;
+}
+
 void KeyHint::prefetch(Transaction& transaction, EvaluationContext& context, std::string& buffer) const {
-  buffer.clear();
   try {
-    if (!append_key_parts(parts, context, buffer)) return;
+    if (is_whole_key) {
+      buffer.clear();
+      if (append_key_parts(search.equal, context, buffer)) transaction.prefetch(tree, buffer);
+      return;
+    }
+    KeyRanges ranges;
+    ranges.compute(search, context);
+    const std::optional<KeyRange> range = ranges.size() == 1 ? ranges.range(0) : std::nullopt;
+    if (range) transaction.prefetch_scan(tree, *range, direction);
   } catch (const SqlError&) {
     return;
   }
-  if (is_whole_key) return transaction.prefetch(tree, buffer);
-  transaction.prefetch_prefix(tree, buffer);
 }
 
 void KeyRanges::compute(const KeySearch& search, EvaluationContext& context) {

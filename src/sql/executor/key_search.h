@@ -2,6 +2,9 @@
 // into byte ranges when the scan starts.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -35,14 +38,23 @@ struct KeySearch {
 // Appends parts that are not lists. False if one is NULL, which equals nothing.
 bool append_key_parts(std::span<const KeyPart> parts, EvaluationContext& context, std::string& key);
 
+// How many lookups are started before the first is waited for.
+inline constexpr size_t lookahead = 64;
+
 // A place in a tree that a statement is about to visit.
 struct KeyHint {
+  bool is_empty() const { return search.equal.empty() && !search.lower.value && !search.upper.value; }
+  // As much of it as can be worked out from the expressions that are known.
+  KeyHint cut_down_to(absl::FunctionRef<bool(const Expression&)> is_known) const;
+  std::vector<const Expression*> expressions() const;
+
   // Starts to fetch it. An error in the key is ignored: the statement raises it, if it gets that far.
   void prefetch(Transaction& transaction, EvaluationContext& context, std::string& buffer) const;
 
   TreeId tree{};
-  std::vector<KeyPart> parts;
-  bool is_whole_key = true;  // Otherwise all the keys that begin with the parts are wanted.
+  KeySearch search;           // Without a list or a pattern.
+  bool is_whole_key = false;  // Otherwise it is where a scan in this direction begins.
+  Direction direction = Direction::forward;
 };
 
 class KeyRanges {
@@ -66,7 +78,7 @@ class KeyRanges {
   void compute_prefixes(std::span<const KeyPart> parts, EvaluationContext& context);
   bool compute_edges(const KeySearch& search, EvaluationContext& context);
 
-  std::vector<std::string> prefixes_;
+  absl::InlinedVector<std::string, 1> prefixes_;
   Edge first_;
   Edge last_;
   std::string begin_;

@@ -190,13 +190,10 @@ bool AccessPath::finds_one_row() const {
 }
 
 KeyHint AccessPath::hint() const {
-  const auto is_plain = [](const KeyPart& part) {
-    return !part.is_list && !part.value->depends_on.statement;
-  };
-  if (index == nullptr || search.ranged || direction == Direction::backward ||
-      !std::ranges::all_of(search.equal, is_plain))
+  if (index == nullptr || search.like_pattern != nullptr ||
+      std::ranges::any_of(search.equal, &KeyPart::is_list))
     return {};
-  return {index->tree, search.equal, finds_one_row()};
+  return {index->tree, search, finds_one_row(), direction};
 }
 
 int AccessPath::rank() const {

@@ -21,7 +21,7 @@ struct AccessPath {
   // A whole unique key first, then more equal columns, then tighter bounds, then the wanted order.
   int rank() const;
   bool finds_one_row() const;
-  // Where it will begin to read. It has no parts if that is not simply a key or the start of a prefix.
+  // Where it will begin to read. It is empty if that is not one place in an index.
   KeyHint hint() const;
 
   const Index* index = nullptr;

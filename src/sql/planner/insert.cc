@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/executor/operators/lookahead.h"
 #include "sql/executor/writes/insert.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/modify.h"
@@ -86,8 +87,10 @@ class InsertPlanner {
                                       target_.names_at(parts_.row, planner_), planner_);
     for (std::vector<Assignment>& row : parts_.rows) {
       for (Assignment& assignment : row) assignment.value = planner_.fold(assignment.value);
-      hint_unique_keys(row);
+      if (planner_.plan().hints.size() == lookahead) continue;
+      for (const Index& index : table_.indexes) planner_.hint(place_in(index, row));
     }
+    if (parts_.on_conflict) look_ahead_for_conflicts(*parts_.on_conflict);
     planner_.plan().writes_as = "INSERT";
     return std::make_unique<Insertion>(std::move(parts_));
   }
@@ -127,10 +130,11 @@ class InsertPlanner {
     std::vector<Type> destinations;
     for (const size_t column : columns_) destinations.push_back(table_.columns[column].type);
     PlannedQuery query = plan_query(select, planner_, destinations);
+    is_query_pure_ = planner_.plan().externals.empty() && planner_.plan().writes_as.empty();
     std::vector<const Expression*> values;
     for (const ResultColumn& column : query.columns) {
-      values.push_back(make_column(query.first + static_cast<Slot>(values.size()), column.type, column.name,
-                                   planner_.arena()));
+      query_slots_.push_back(query.first + static_cast<Slot>(values.size()));
+      values.push_back(make_column(query_slots_.back(), column.type, column.name, planner_.arena()));
     }
     add_row(values);
     parts_.query = std::move(query.root);
@@ -187,12 +191,31 @@ class InsertPlanner {
             ConflictUpdate{RowLock(target_.slots), condition, std::move(change)}};
   }
 
-  void hint_unique_keys(const std::vector<Assignment>& row) {
-    for (const Index& index : table_.indexes) {
-      std::vector<KeyPart> key;
-      for (const IndexColumn& column : index.columns)
-        key.push_back({key_field(table_, column), row[column.column].value});
-      if (index.is_unique()) planner_.hint({index.tree, std::move(key)});
+  // If only the first columns are known, the others are most likely a time or a serial number. So it is
+  // the end of their range that is fetched.
+  KeyHint place_in(const Index& index, const std::vector<Assignment>& row) const {
+    std::vector<IndexColumn> columns = index.columns;
+    const Index* primary = table_.primary_key();
+    if (!index.is_unique() && primary != nullptr)
+      columns.insert(columns.end(), primary->columns.begin(), primary->columns.end());
+    KeyHint place{index.tree, {}, index.is_unique() || primary != nullptr};
+    for (const IndexColumn& column : columns)
+      place.search.equal.push_back({key_field(table_, column), row[column.column].value});
+    place.direction = columns.back().descending ? Direction::forward : Direction::backward;
+    return place.cut_down_to(is_safe_to_look_ahead);
+  }
+
+  void look_ahead_for_conflicts(OnConflict& on_conflict) {
+    if (on_conflict.arbiters.empty()) return;
+    const Index& arbiter = *on_conflict.arbiters.front();
+    if (!parts_.query) {
+      for (size_t row = 0; parts_.rows.size() > 1 && row < parts_.rows.size(); ++row) {
+        KeyHint place = place_in(arbiter, parts_.rows[row]);
+        if (place.is_empty()) return;
+        on_conflict.hints.push_back(std::move(place));
+      }
+    } else if (KeyHint place = place_in(arbiter, parts_.rows.front()); !place.is_empty() && is_query_pure_) {
+      parts_.query = with_lookahead(std::move(parts_.query), query_slots_, std::move(place));
     }
   }
 
@@ -202,6 +225,8 @@ class InsertPlanner {
   const Table& table_;
   std::vector<size_t> columns_;
   std::vector<const Expression*> defaults_;
+  std::vector<Slot> query_slots_;
+  bool is_query_pure_ = false;  // It locks no row and uses no sequence, so it may run ahead.
   Insertion::Parts parts_;
 };
 

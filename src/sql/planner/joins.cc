@@ -87,12 +87,9 @@ class JoinPlanner {
     auto loop = std::make_unique<NestedLoop>();
     loop->outer = std::move(outer.root);
     loop->inner = std::move(inner.root);
-    if (outer.has_one_row || inner.entry.parts.empty()) return loop;
-    auto lookahead = std::make_unique<Lookahead>();
-    lookahead->input = std::move(loop->outer);
-    lookahead->slots = from_.used_slots(outer_members);
-    lookahead->hint = inner.entry;
-    loop->outer = std::move(lookahead);
+    KeyHint entry = inner.entry.cut_down_to(is_safe_to_look_ahead);
+    if (outer.has_one_row || entry.is_empty()) return loop;
+    loop->outer = with_lookahead(std::move(loop->outer), from_.used_slots(outer_members), std::move(entry));
     return loop;
   }
 

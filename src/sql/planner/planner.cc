@@ -8,7 +8,6 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t max_hints = 64;
 constexpr size_t max_slots = 1 << 16;
 
 }  // namespace
@@ -66,20 +65,20 @@ const Expression* Planner::all_of(Expressions conditions) {
   return conditions.empty() ? nullptr : make_connective(ExpressionKind::logical_and, conditions, arena());
 }
 
-void Planner::hint(KeyHint key) {
-  const auto is_known_early = [](const KeyPart& part) {
-    return part.value->depends_on.same_for_all_rows() && !part.value->depends_on.statement;
-  };
-  if (key.parts.empty() || plan_.hints.size() == max_hints || !std::ranges::all_of(key.parts, is_known_early))
-    return;
+void Planner::hint(const KeyHint& place) {
+  KeyHint known = place.cut_down_to(
+      [](const Expression& value) { return is_safe_to_look_ahead(value) && !value.depends_on.columns; });
+  if (known.is_empty() || plan_.hints.size() == lookahead) return;
 
-  for (const KeyPart& part : key.parts) {
-    sql::visit(*part.value, [&](const Expression& node) {
-      if (node.kind == ExpressionKind::parameter) plan_.hinted_parameters.push_back(node.index);
+  std::vector<uint32_t>& parameters = plan_.hinted_parameters;
+  for (const Expression* value : known.expressions()) {
+    sql::visit(*value, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::parameter && std::ranges::count(parameters, node.index) == 0)
+        parameters.push_back(node.index);
       return true;
     });
   }
-  plan_.hints.push_back(std::move(key));
+  plan_.hints.push_back(std::move(known));
 }
 
 bool is_in_public(std::string_view schema, bool searches_public) {

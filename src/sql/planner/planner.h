@@ -42,8 +42,8 @@ class Planner {
   // Null if there are none.
   const Expression* all_of(Expressions conditions);
 
-  // Has the leaf of this key prefetched, if it is known from the parameters alone.
-  void hint(KeyHint key);
+  // Has this place prefetched, as far as it is known from the parameters alone.
+  void hint(const KeyHint& place);
 
   // The names of the queries around the subquery that is being planned, outermost first.
   std::vector<const Names*>& enclosing_names() { return enclosing_names_; }
@@ -55,6 +55,11 @@ class Planner {
   std::vector<bool> used_;
   std::vector<const Names*> enclosing_names_;
 };
+
+// Whether computing it once more, and early, changes nothing: it runs no subquery and draws no number.
+inline bool is_safe_to_look_ahead(const Expression& value) {
+  return !value.depends_on.is_volatile && !value.depends_on.statement;
+}
 
 // Whether the name can mean something in the schema public, the only one that holds tables.
 bool is_in_public(std::string_view schema, bool searches_public);

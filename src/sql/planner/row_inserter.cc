@@ -16,13 +16,14 @@ RowInserter::RowInserter(Planner& planner, const Table& table, std::vector<size_
   }
 }
 
-void RowInserter::insert(Execution& execution, std::span<const Value> values) const {
+void RowInserter::insert(EntryQueue& entries, std::span<const Value> values) const {
+  Execution& execution = entries.execution();
   execution.poll();
   Value* row = execution.frame() + row_;
   for (size_t i = 0; i < columns_.size(); ++i) row[columns_[i]] = values[i];
   Evaluation evaluation(execution);
   evaluation.assign(defaults_);
-  writer_.insert(execution, row);
+  writer_.insert(entries, row);
 }
 
 }  // namespace spillway::sql

@@ -16,7 +16,7 @@ class RowInserter {
   RowInserter(Planner& planner, const Table& table, std::vector<size_t> columns);
 
   // The values have their columns' types, modifiers included. It polls the execution.
-  void insert(Execution& execution, std::span<const Value> values) const;
+  void insert(EntryQueue& entries, std::span<const Value> values) const;
 
  private:
   TableWriter writer_;

@@ -16,13 +16,24 @@ size_t estimated_plan_bytes(std::string_view text) {
 
 }  // namespace
 
-std::shared_ptr<Statement> RecentStatements::prepare(std::string_view text,
-                                                     std::span<const Type> parameter_types) {
+void RecentStatements::make_key(std::string_view text, std::span<const Type> parameter_types) {
   // A text that is cut here makes a key too long to be cached.
   // The zero byte keeps it apart from every simple query, and the next one from every normalized one.
   key_.assign(text.substr(0, PlanCache::max_text_bytes)).append({0, '\xff'});
   for (const Type type : parameter_types)
     Encoder(key_).put(type.id).put<uint8_t>(type.is_array).put(type.modifier);
+}
+
+const Statement* RecentStatements::find_prepared(std::string_view text,
+                                                 std::span<const Type> parameter_types) {
+  make_key(text, parameter_types);
+  const auto* statement = find_own(key_);
+  return statement == nullptr ? nullptr : statement->get();
+}
+
+std::shared_ptr<Statement> RecentStatements::prepare(std::string_view text,
+                                                     std::span<const Type> parameter_types) {
+  make_key(text, parameter_types);
   if (const auto* statement = find(key_, text)) return *statement;
   std::shared_ptr<Statement> made = add(key_, text, {{parameter_types.begin(), parameter_types.end()}});
   forget_newest();

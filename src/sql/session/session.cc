@@ -143,6 +143,12 @@ void Session::prefetch(const Statement& statement, std::span<const RawParameter>
   plan.prefetch(state_->transaction, prefetch_values_, prefetch_key_);
 }
 
+void Session::prefetch(std::string_view text, std::span<const Type> parameter_types,
+                       std::span<const RawParameter> parameters) {
+  if (const Statement* statement = statements_.find_prepared(text, parameter_types))
+    prefetch(*statement, parameters);
+}
+
 Failure Session::confirm() {
   const Status confirmed = state_->transaction.confirm();
   return confirmed.ok() ? nullptr : std::make_unique<SqlError>(to_sql_error(confirmed));

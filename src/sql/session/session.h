@@ -86,6 +86,9 @@ class Session {
   // Starts to fetch the pages that the statement will need when it runs with these parameters.
   // Only a hint: it ignores bad input, and changes no state.
   void prefetch(const Statement& statement, std::span<const RawParameter> parameters);
+  // The same for one that is about to be prepared, if its plan is in the cache.
+  void prefetch(std::string_view text, std::span<const Type> parameter_types,
+                std::span<const RawParameter> parameters);
 
   // See S2. It may be called from within the Client's methods, and does not fail the transaction.
   [[nodiscard]] Failure confirm();

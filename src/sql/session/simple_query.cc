@@ -12,14 +12,17 @@ void SimpleQuery::run(std::string_view text) {
   split(text);
   if (pieces_.size() <= 1) return run_statement(text, true);
 
-  if (!prefetch_if_all_cached()) {
+  if (!prefetch_if_cached(pieces_)) {
     const ParseTree checked(text);
     // Only CREATE RULE and CREATE FUNCTION hold semicolons of their own.
     if (checked.statements().size() != pieces_.size()) unsupported("a statement that contains statements");
   }
-  for (const std::string_view& piece : pieces_) {
+  for (size_t i = 0; i < pieces_.size(); ++i) {
+    const std::string_view piece = pieces_[i];
+    if (i > 0 && i % statements_ahead == 0)
+      prefetch_if_cached(std::span(pieces_).subspan(i, std::min(statements_ahead, pieces_.size() - i)));
     try {
-      run_statement(piece, &piece == &pieces_.back());
+      run_statement(piece, i + 1 == pieces_.size());
     } catch (SqlError& error) {
       if (error.position > 0)
         error.position += static_cast<int>(character_count({text.data(), piece.data()}));
@@ -46,13 +49,13 @@ void SimpleQuery::split(std::string_view text) {
   if (!pieces_.empty()) pieces_.back() = {pieces_.back().data(), text.data() + text.size()};
 }
 
-bool SimpleQuery::prefetch_if_all_cached() {
-  constexpr size_t max_prefetched = 32;
+// The first is about to fetch its pages itself.
+bool SimpleQuery::prefetch_if_cached(std::span<const std::string_view> pieces) {
   session_.catalog.refresh();
-  for (size_t i = 0; i < pieces_.size(); ++i) {
-    const Plan* plan = find_plan(pieces_[i], IfMissing::give_up);
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    const Plan* plan = find_plan(pieces[i], IfMissing::give_up);
     if (plan == nullptr) return false;
-    if (i == 0 || i > max_prefetched || plan->hints.empty()) continue;
+    if (i == 0 || i >= statements_ahead || plan->hints.empty()) continue;
     try {
       bind_literals(*plan);
       plan->prefetch(session_.transaction, run_.parameters(), key_buffer_);

@@ -26,7 +26,7 @@ class SimpleQuery {
   enum class IfMissing : uint8_t { plan, give_up };
 
   void split(std::string_view text);
-  bool prefetch_if_all_cached();
+  bool prefetch_if_cached(std::span<const std::string_view> pieces);
   void run_statement(std::string_view text, bool is_last);
   const Plan* find_plan(std::string_view text, IfMissing if_missing);
   void bind_literals(const Plan& plan);

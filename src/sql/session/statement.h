@@ -9,6 +9,10 @@
 
 namespace spillway::sql {
 
+// How many statements of one message or pipeline have their pages fetched together. Many more would
+// push the first pages out of the cache with the last.
+inline constexpr size_t statements_ahead = 48;
+
 // A prepared statement of one session. Its plan is replaced when the schema changes, but its
 // parameter and result types stay.
 class Statement {

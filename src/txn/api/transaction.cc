@@ -76,12 +76,10 @@ Result<bool> Transaction::get_for_update(TreeId tree, Bytes key, std::string& va
   return answer(*session_, session_->writer().get_for_update(tree, key, value, wait));
 }
 
-void Transaction::prefetch(TreeId tree, Bytes key) {
-  session_->reader().prefetch(tree, key, txn::Reader::Extent::key);
-}
+bool Transaction::prefetch(TreeId tree, Bytes key) { return session_->reader().prefetch(tree, key); }
 
-void Transaction::prefetch_prefix(TreeId tree, Bytes prefix) {
-  session_->reader().prefetch(tree, prefix, txn::Reader::Extent::prefix);
+bool Transaction::prefetch_scan(TreeId tree, const KeyRange& range, Direction direction) {
+  return session_->reader().prefetch_scan(tree, range, direction);
 }
 
 Result<InsertOutcome> Transaction::insert(TreeId tree, Bytes key, Bytes value) {

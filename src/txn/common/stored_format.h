@@ -32,6 +32,9 @@ inline Bytes key_of_row(Bytes stored_key) { return {stored_key.data() + 1, store
 
 inline Bytes make_row_key(Bytes key, std::string& buffer) { return buffer.assign(row_prefix).append(key); }
 
+// The stored keys of the rows in a range. The buffers hold its bounds.
+page::KeySpan make_row_span(const KeyRange& range, std::string& lower, std::string& upper);
+
 // All zero for a value that has no chunks.
 inline ChunkedValue chunks_of(Bytes stored_value) {
   return tag_of(stored_value) == Tag::chunked ? load<ChunkedValue>(stored_value.data()) : ChunkedValue{};
@@ -50,6 +53,7 @@ class ChunkKeys {
   size_t count_for(size_t value_bytes) const { return (value_bytes + chunk_bytes() - 1) / chunk_bytes(); }
   // Valid until the next call.
   Bytes key(size_t index);
+  Bytes end() { return key(UINT32_MAX); }
 
  private:
   std::string key_;

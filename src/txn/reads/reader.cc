@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "btree/access/prefetcher.h"
 #include "txn/reads/scan.h"
 
 namespace spillway::txn {
@@ -136,20 +137,36 @@ void Reader::release(Scan* scan) {
     idle_scans_.push_back(std::move(owned));
 }
 
-void Reader::prefetch(TreeId tree_id, Bytes key, Extent extent) {
+bool Reader::prefetch(TreeId tree, Bytes key) {
+  if (key.size() > max_key_bytes) return false;
+  make_row_key(key, stored_key_);
+  return prefetch_in_each_part(tree, [&](btree::Prefetcher& prefetcher, RootId root) {
+    return prefetcher.fetch_key(root, stored_key_);
+  });
+}
+
+bool Reader::prefetch_scan(TreeId tree, const KeyRange& range, Direction direction) {
+  const page::KeySpan keys = make_row_span(range, stored_key_, stored_end_);
+  return prefetch_in_each_part(tree, [&](btree::Prefetcher& prefetcher, RootId root) {
+    return prefetcher.fetch_start(root, keys, order_of(direction));
+  });
+}
+
+bool Reader::prefetch_in_each_part(TreeId tree_id,
+                                   absl::FunctionRef<bool(btree::Prefetcher&, RootId)> fetch) {
   const Tree* tree = context_.find_tree(tree_id);
-  if (tree == nullptr || key.size() > max_key_bytes) return;
-  // No lock is held, so it takes a snapshot to keep the base from being destroyed meanwhile.
+  if (tree == nullptr) return false;
   Engine& engine = context_.engine();
+  const Stack own(engine.forest(), context_.writes().draft_of(*tree), latest_step);
+  bool is_missing = false;
+  for (const Stack::Part& layer : own.parts()) is_missing |= fetch(engine.forest().prefetcher(), layer.root);
+  if (!own.needs_committed()) return is_missing;
+
+  // No lock is held, so it takes a snapshot to keep the base from being destroyed meanwhile.
   const RootId base = tree->sole_root_at(slot_->pin(engine.tail())).value_or(no_root);
-  const Bytes stored_key = make_row_key(key, stored_key_);
-  if (base != no_root && extent == Extent::key) engine.forest().prefetch(base, stored_key);
-  if (base != no_root && extent == Extent::prefix) {
-    std::string end(stored_key);
-    advance_past_prefix(end);
-    engine.forest().prefetch(base, page::KeySpan{stored_key, end});
-  }
+  if (base != no_root) is_missing |= fetch(engine.forest().prefetcher(), base);
   update_pin();
+  return is_missing;
 }
 
 void Reader::list_steps_of_views(std::vector<Step>& steps) const {

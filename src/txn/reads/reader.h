@@ -54,8 +54,8 @@ class Reader {
   Result<bool> get_durable(TreeId tree, Bytes key, std::string& value);
   Result<Scan*> open_scan(ReadView& view, TreeId tree, const KeyRange& range, Direction direction);
   void release(Scan* scan);
-  enum class Extent : uint8_t { key, prefix };
-  void prefetch(TreeId tree, Bytes key, Extent extent);
+  bool prefetch(TreeId tree, Bytes key);
+  bool prefetch_scan(TreeId tree, const KeyRange& range, Direction direction);
 
   // Checks that the view and the tree can still be read.
   Result<Tree*> enter(const ReadView& view, TreeId tree);
@@ -73,6 +73,7 @@ class Reader {
  private:
   Lsn new_snapshot(Lsn durable) const;
   void update_pin();
+  bool prefetch_in_each_part(TreeId tree, absl::FunctionRef<bool(btree::Prefetcher&, RootId)> fetch);
 
   Context& context_;
   Snapshots::Loan slot_;
@@ -83,6 +84,7 @@ class Reader {
   std::vector<std::unique_ptr<ReadView>> idle_views_;
   std::vector<std::unique_ptr<Scan>> idle_scans_;
   std::string stored_key_;
+  std::string stored_end_;
 };
 
 }  // namespace spillway::txn

@@ -8,23 +8,16 @@ constexpr size_t first_batch_rows = 16;
 constexpr size_t small_batch_rows = 64;
 constexpr size_t largest_batch_rows = 1024;
 constexpr size_t batches_between_yields = 32;
-
-// A bound that is longer than any key selects the same keys when it is cut to one byte more.
-Bytes clip(Bytes bound) { return bound.substr(0, max_key_bytes + 1); }
+constexpr size_t most_long_values_ahead = 32;
 
 }  // namespace
 
 void Scan::start(ReadView& view, TreeId tree, const KeyRange& range, Direction direction) {
   view_ = &view;
   tree_ = tree;
-  order_ = direction == Direction::forward ? btree::Order::ascending : btree::Order::descending;
-  make_row_key(clip(range.begin), lower_);
-  if (range.end) {
-    make_row_key(clip(*range.end), upper_);
-  } else {
-    upper_ = chunk_prefix;
-  }
-  is_finished_ = lower_ >= upper_;
+  order_ = order_of(direction);
+  is_finished_ = make_row_span(range, lower_, upper_).is_empty();
+  long_values_read_ = 0;
   wanted_ = first_batch_rows;
   batches_ = 0;
   row_count_ = 0;
@@ -52,6 +45,7 @@ Status Scan::advance() {
     merger_.start(context.engine().forest(), stack, {lower_, upper_}, order_);
     merger_spill_count_ = spill_count;
     entries_ = {};
+    entries_prefetched_ = 0;
   }
   if (entries_.empty()) {
     ASSIGN_OR_RETURN(entries_, merger_.next(stack, wanted_, context.deadline()));
@@ -67,6 +61,7 @@ Status Scan::advance() {
   }
   is_finished_ = is_finished_ || lower_ >= upper_;
   entries_ = entries_.subspan(taken);
+  entries_prefetched_ -= std::min(entries_prefetched_, taken);
   return {};
 }
 
@@ -81,6 +76,7 @@ Result<size_t> Scan::take_rows(const Stack& stack, io::Deadline deadline) {
     if (tag == Tag::whole) [[likely]] {
       *row++ = {key_of_row(entry.key), payload_of(entry.value)};
     } else if (tag == Tag::chunked) {
+      prefetch_long_values(stack, taken);
       long_value_ = entry.value;
       RETURN_IF_ERROR(stack.unpack(key_of_row(entry.key), long_value_, deadline));
       *row++ = {key_of_row(entry.key), long_value_};
@@ -89,6 +85,15 @@ Result<size_t> Scan::take_rows(const Stack& stack, io::Deadline deadline) {
   }
   row_count_ = row - rows_.data();
   return taken;
+}
+
+// Looks as far ahead as the scan has come, so that one which stops early has wasted little.
+void Scan::prefetch_long_values(const Stack& stack, size_t first) {
+  const size_t end = std::min(first + std::min(long_values_read_++, most_long_values_ahead), entries_.size());
+  for (entries_prefetched_ = std::max(entries_prefetched_, first); entries_prefetched_ < end;) {
+    const auto [key, value] = entries_[entries_prefetched_++];
+    if (tag_of(value) == Tag::chunked) stack.prefetch_chunks(key_of_row(key), Stack::Reading::by_scan);
+  }
 }
 
 // Takes the keys up to and including `last_key` off the range, and returns them.

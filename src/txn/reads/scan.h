@@ -13,6 +13,10 @@
 
 namespace spillway::txn {
 
+inline btree::Order order_of(Direction direction) {
+  return direction == Direction::forward ? btree::Order::ascending : btree::Order::descending;
+}
+
 class Scan {
  public:
   void start(ReadView& view, TreeId tree, const KeyRange& range, Direction direction);
@@ -25,6 +29,7 @@ class Scan {
  private:
   Status advance();
   Result<size_t> take_rows(const Stack& stack, io::Deadline deadline);
+  void prefetch_long_values(const Stack& stack, size_t first);
   page::KeySpan pass(Bytes last_key);
 
   ReadView* view_ = nullptr;
@@ -42,6 +47,8 @@ class Scan {
   std::vector<Cursor::Row> rows_;
   size_t row_count_ = 0;  // Of those that have not been handed out.
   std::string long_value_;
+  size_t long_values_read_ = 0;
+  size_t entries_prefetched_ = 0;
   std::string boundary_;
 };
 

@@ -1,5 +1,7 @@
 #include "txn/reads/stack.h"
 
+#include "btree/access/prefetcher.h"
+
 namespace spillway::txn {
 
 Stack::Stack(btree::Forest& forest, const Draft* draft, Step step)
@@ -43,7 +45,15 @@ Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadl
   return found;
 }
 
+void Stack::prefetch_chunks(Bytes key, Reading reading) const {
+  ChunkKeys chunks(key);
+  const std::string first(chunks.key(0));
+  for (const Part& part : parts_)
+    forest_->prefetcher().fetch_all(part.root, {first, chunks.end()}, reading == Reading::by_scan);
+}
+
 Status Stack::gather_chunks(Bytes key, std::string& value, io::Deadline deadline) const {
+  prefetch_chunks(key, Reading::by_key);
   const size_t size = chunks_of(value).size;
   ChunkKeys chunks(key);
   std::string chunk;

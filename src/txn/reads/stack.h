@@ -53,6 +53,9 @@ class Stack {
     return {};
   }
 
+  enum class Reading : uint8_t { by_key, by_scan };
+  void prefetch_chunks(Bytes key, Reading reading) const;
+
  private:
   Status gather_chunks(Bytes key, std::string& value, io::Deadline deadline) const;
 

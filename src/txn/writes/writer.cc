@@ -1,5 +1,7 @@
 #include "txn/writes/writer.h"
 
+#include "btree/access/prefetcher.h"
+
 namespace spillway::txn {
 namespace {
 
@@ -89,7 +91,7 @@ Writer::KeptLeaves Writer::keep_leaves() {
   const auto keep = [&](const Tree& tree, Bytes key, PageId leaf) {
     if (leaf == btree::no_hint) return;
     kept.push_back(context_.engine().pool().keep(leaf));
-    context_.engine().forest().prefetch(tree.base(), key);
+    context_.engine().forest().prefetcher().fetch_key(tree.base(), key);
   };
   keep(*row_.tree, row_.stored_key, row_.found.leaf);
   size_t rows = 0;
@@ -221,6 +223,8 @@ void Writer::write_value(Bytes value) {
     if (!row_.found.exists && bytes > row_.found.leaf_free_bytes) [[unlikely]] {
       crowded_tree_ = row_.tree;
       crowded_key_ = row_.stored_key;
+      // A statement may crowd many leaves. Their splits should not wait for them one after another.
+      context_.engine().pool().prefetch(row_.found.leaf, pool::Need::whole());
     }
   } else {
     const ChunkedValue chunked{.size = static_cast<uint32_t>(value.size()),

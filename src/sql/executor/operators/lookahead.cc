@@ -1,11 +1,21 @@
 #include "sql/executor/operators/lookahead.h"
 
 #include "base/units.h"
+#include "sql/types/error.h"
 
 namespace spillway::sql {
 namespace {
 
 constexpr size_t max_batch_bytes = 64 * KiB;
+
+struct Lookahead final : Operator {
+  std::unique_ptr<Rows> open(Execution& execution) const override;
+  void explain(Explanation& explanation) const override { input->explain(explanation); }
+
+  OperatorPointer input;
+  std::vector<Slot> slots;
+  KeyHint hint;
+};
 
 class LookaheadRows final : public Rows {
  public:
@@ -17,10 +27,12 @@ class LookaheadRows final : public Rows {
     batch_.clear();
     taken_ = 0;
     has_more_input_ = true;
+    input_error_.reset();
   }
 
   bool next() override {
     if (taken_ == batch_.size()) read_batch();
+    if (batch_.empty() && input_error_) throw SqlError(*input_error_);
     if (batch_.empty()) return false;
     unpack_slots(batch_[taken_++], plan_.slots, execution_.frame());
     return true;
@@ -35,7 +47,7 @@ class LookaheadRows final : public Rows {
     batch_.clear();
     taken_ = 0;
     while (has_more_input_ && batch_.size() < size && rows_.reserved_bytes() < max_batch_bytes) {
-      has_more_input_ = input_->next();
+      has_more_input_ = next_input();
       if (!has_more_input_) return;
       pack_slots(execution_.frame(), plan_.slots, buffer_);
       batch_.push_back(rows_.copy(buffer_));
@@ -44,21 +56,39 @@ class LookaheadRows final : public Rows {
     }
   }
 
+  bool next_input() {
+    try {
+      return input_->next();
+    } catch (SqlError& error) {
+      input_error_ = std::make_unique<SqlError>(std::move(error));
+      return false;
+    }
+  }
+
   const Lookahead& plan_;
   Execution& execution_;
   std::unique_ptr<Rows> input_;
   Evaluation evaluation_;
   bool has_more_input_ = false;
+  std::unique_ptr<SqlError> input_error_;
   Arena rows_;
   std::vector<Bytes> batch_;
   size_t taken_ = 0;
   std::string buffer_;
 };
 
-}  // namespace
-
 std::unique_ptr<Rows> Lookahead::open(Execution& execution) const {
   return std::make_unique<LookaheadRows>(*this, execution);
+}
+
+}  // namespace
+
+OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, KeyHint hint) {
+  auto reader = std::make_unique<Lookahead>();
+  reader->input = std::move(input);
+  reader->slots = std::move(slots);
+  reader->hint = std::move(hint);
+  return reader;
 }
 
 }  // namespace spillway::sql

@@ -42,16 +42,19 @@ class Entries {
     return scan_.direction == Direction::forward ? count : ranges_.size() - 1 - count;
   }
 
-  void prefetch(Bytes prefix) {
-    if (by_key_) return execution_.transaction().prefetch(tree_, prefix);
-    execution_.transaction().prefetch_prefix(tree_, prefix);
+  void prefetch(size_t position) {
+    if (by_key_) {
+      execution_.transaction().prefetch(tree_, ranges_.prefix(position));
+    } else if (const auto range = ranges_.range(position)) {
+      execution_.transaction().prefetch_scan(tree_, *range, scan_.direction);
+    }
   }
 
   // True if the range is a single key, and that was found.
   bool open_next_range() {
     execution_.poll();
     for (; prefetched_ < std::min(ranges_.size(), opened_ + lookahead); ++prefetched_) {
-      prefetch(ranges_.prefix(in_scan_order(prefetched_)));
+      prefetch(in_scan_order(prefetched_));
     }
     const size_t position = in_scan_order(opened_++);
     if (by_key_) {

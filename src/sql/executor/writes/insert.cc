@@ -16,20 +16,21 @@ namespace {
 // One statement's ON CONFLICT DO UPDATE.
 class Upserter {
  public:
-  Upserter(const Insertion::Parts& parts, Execution& execution, Evaluation& evaluation)
+  Upserter(const Insertion::Parts& parts, EntryQueue& entries, Evaluation& evaluation)
       : parts_(parts),
         update_(*parts.on_conflict->update),
         table_(parts.writer.table()),
-        execution_(execution),
+        entries_(entries),
+        execution_(entries.execution()),
         evaluation_(evaluation),
-        buffers_(execution.buffers()),
-        proposed_(execution.frame() + parts.row),
-        memory_(execution.workspace()) {}
+        buffers_(execution_.buffers()),
+        proposed_(execution_.frame() + parts.row),
+        memory_(execution_.workspace()) {}
 
   // False if it changed nothing.
   bool upsert() {
-    while (const Index* taken =
-               parts_.writer.try_insert(execution_, proposed_, parts_.on_conflict->arbiters)) {
+    while (const Index* taken = parts_.writer.try_insert(entries_, proposed_, parts_.on_conflict->arbiters)) {
+      entries_.flush();
       // The row in the way may be deleted or changed before we have locked it.
       if (lock_conflicting_row(*taken)) return update_locked_row();
       execution_.poll();
@@ -57,7 +58,8 @@ class Upserter {
       fail(sqlstate::cardinality_violation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
     if (!evaluation_.holds(update_.condition)) return false;
-    update_.change.apply(execution_, evaluation_, parts_.writer, buffers_.locked_key);
+    update_.change.apply(entries_, evaluation_, parts_.writer, buffers_.locked_key);
+    entries_.flush();
     remember_written_row();
     std::copy_n(execution_.frame() + update_.change.new_row, table_.columns.size(), proposed_);
     return true;
@@ -72,6 +74,7 @@ class Upserter {
   const Insertion::Parts& parts_;
   const ConflictUpdate& update_;
   const Table& table_;
+  EntryQueue& entries_;
   Execution& execution_;
   Evaluation& evaluation_;
   RowBuffers& buffers_;
@@ -84,14 +87,18 @@ class Upserter {
 
 Completion Insertion::run(Execution& execution, RowSink& sink) const {
   Evaluation evaluation(execution);
+  const Table& table = parts_.writer.table();
+  const bool has_one_entry = !parts_.query && parts_.rows.size() == 1 && table.indexes.size() == 1;
+  EntryQueue entries(execution, table,
+                     has_one_entry ? EntryQueue::Expected::one : EntryQueue::Expected::several);
   std::optional<Upserter> upserter;
-  if (parts_.on_conflict && parts_.on_conflict->update) upserter.emplace(parts_, execution, evaluation);
+  if (parts_.on_conflict && parts_.on_conflict->update) upserter.emplace(parts_, entries, evaluation);
 
   const auto store = [&](const Value* row) {
     if (upserter) return upserter->upsert();
     if (parts_.on_conflict)
-      return parts_.writer.try_insert(execution, row, parts_.on_conflict->arbiters) == nullptr;
-    parts_.writer.insert(execution, row);
+      return parts_.writer.try_insert(entries, row, parts_.on_conflict->arbiters) == nullptr;
+    parts_.writer.insert(entries, row);
     return true;
   };
   uint64_t count = 0;
@@ -108,9 +115,21 @@ Completion Insertion::run(Execution& execution, RowSink& sink) const {
     const std::unique_ptr<Rows> results = parts_.query->open(execution);
     for (results->start(); results->next();) insert(parts_.rows.front());
   } else {
-    for (const std::vector<Assignment>& row : parts_.rows) insert(row);
+    for (size_t row = 0; row < parts_.rows.size(); ++row) {
+      if (parts_.on_conflict) prefetch_arbiter(execution, evaluation, row);
+      insert(parts_.rows[row]);
+    }
   }
+  entries.flush();
   return {"INSERT 0", count};
+}
+
+// Keeps a whole lookahead of fetches under way.
+void Insertion::prefetch_arbiter(Execution& execution, Evaluation& evaluation, size_t row) const {
+  const std::vector<KeyHint>& hints = parts_.on_conflict->hints;
+  const size_t end = std::min(row + lookahead, hints.size());
+  for (size_t ahead = row == 0 ? 0 : row + lookahead - 1; ahead < end; ++ahead)
+    hints[ahead].prefetch(execution.transaction(), evaluation.context(), execution.buffers().key);
 }
 
 void Insertion::explain(Explanation& explanation) const {

@@ -17,6 +17,9 @@ struct ConflictUpdate {
 struct OnConflict {
   std::vector<const Index*> arbiters;
   std::optional<ConflictUpdate> update;  // Absent for DO NOTHING.
+  // A conflict must be known before the next row begins, so an EntryQueue cannot overlap these misses.
+  // If VALUES has several rows, this is the place of each in the first arbiter.
+  std::vector<KeyHint> hints = {};
 };
 
 class Insertion final : public Command {
@@ -37,6 +40,8 @@ class Insertion final : public Command {
   void explain(Explanation& explanation) const override;
 
  private:
+  void prefetch_arbiter(Execution& execution, Evaluation& evaluation, size_t row) const;
+
   Parts parts_;
 };
 

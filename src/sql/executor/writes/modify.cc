@@ -12,27 +12,31 @@ void RowChange::make_new_row(Execution& execution, Evaluation& evaluation, const
   evaluation.assign(assignments);
 }
 
-void RowChange::apply(Execution& execution, Evaluation& evaluation, const TableWriter& writer,
+void RowChange::apply(EntryQueue& entries, Evaluation& evaluation, const TableWriter& writer,
                       Bytes key) const {
+  Execution& execution = entries.execution();
   make_new_row(execution, evaluation, writer.table());
-  writer.update(execution, key, execution.frame() + old_row, execution.frame() + new_row);
+  writer.update(entries, key, execution.frame() + old_row, execution.frame() + new_row);
 }
 
 Completion Modification::run(Execution& execution, RowSink& sink) const {
   // With a view, the statement must not touch a row that the view does not show.
   const bool by_key = !parts_.primary_key.empty() && !execution.has_view();
-  const uint64_t count = by_key ? modify_by_key(execution, sink) : modify_by_scan(execution, sink);
+  EntryQueue entries(execution, parts_.writer.table(), EntryQueue::Expected::several);
+  const uint64_t count = by_key ? modify_by_key(entries, sink) : modify_by_scan(entries, sink);
+  entries.flush();
   return {parts_.change ? "UPDATE" : "DELETE", count};
 }
 
-uint64_t Modification::modify_by_key(Execution& execution, RowSink& sink) const {
+uint64_t Modification::modify_by_key(EntryQueue& entries, RowSink& sink) const {
+  Execution& execution = entries.execution();
   Evaluation evaluation(execution);
   std::string& key = execution.buffers().locked_key;
   key.clear();
   if (!append_key_parts(parts_.primary_key, evaluation.context(), key) || key.size() > max_key_bytes)
     return 0;
   if (!parts_.lock.acquire(execution, key, execution.buffers().locked_value)) return 0;
-  modify_locked(execution, evaluation, key, sink);
+  modify_locked(entries, evaluation, key, sink);
   // A client that heard of this only when the row's last change was durable would hold its lock that
   // long, and a hot row would take one transaction for each write to the log
   // (journal/hot-rows-over-round-trips.md).
@@ -58,7 +62,8 @@ bool Modification::would_succeed(Execution& execution, Bytes value) const {
   }
 }
 
-uint64_t Modification::modify_by_scan(Execution& execution, RowSink& sink) const {
+uint64_t Modification::modify_by_scan(EntryQueue& entries, RowSink& sink) const {
+  Execution& execution = entries.execution();
   Evaluation evaluation(execution);
   uint64_t count = 0;
   const std::unique_ptr<Rows> rows = parts_.scan->open(execution);
@@ -66,18 +71,19 @@ uint64_t Modification::modify_by_scan(Execution& execution, RowSink& sink) const
     const RowLock::Outcome outcome = parts_.lock.acquire_scanned(execution, execution.buffers().locked_value);
     if (outcome == RowLock::Outcome::gone) continue;
     if (outcome == RowLock::Outcome::changed && !evaluation.holds(parts_.condition)) continue;
-    modify_locked(execution, evaluation, execution.frame()[parts_.lock.slots().key()].bytes(), sink);
+    modify_locked(entries, evaluation, execution.frame()[parts_.lock.slots().key()].bytes(), sink);
     ++count;
   }
   return count;
 }
 
-void Modification::modify_locked(Execution& execution, Evaluation& evaluation, Bytes key,
+void Modification::modify_locked(EntryQueue& entries, Evaluation& evaluation, Bytes key,
                                  RowSink& sink) const {
+  Execution& execution = entries.execution();
   if (parts_.change) {
-    parts_.change->apply(execution, evaluation, parts_.writer, key);
+    parts_.change->apply(entries, evaluation, parts_.writer, key);
   } else {
-    parts_.writer.erase(execution, key, execution.frame() + parts_.lock.slots().first);
+    parts_.writer.erase(entries, key, execution.frame() + parts_.lock.slots().first);
   }
   parts_.returning.emit(execution, evaluation, sink);
 }

@@ -24,7 +24,7 @@ struct Returning {
 // A SET clause. It makes the new row from the old one, which is locked, and stores it.
 struct RowChange {
   void make_new_row(Execution& execution, Evaluation& evaluation, const Table& table) const;
-  void apply(Execution& execution, Evaluation& evaluation, const TableWriter& writer, Bytes key) const;
+  void apply(EntryQueue& entries, Evaluation& evaluation, const TableWriter& writer, Bytes key) const;
 
   Slot old_row = 0;
   Slot new_row = 0;
@@ -52,10 +52,10 @@ class Modification final : public Command {
   void explain(Explanation& explanation) const override;
 
  private:
-  uint64_t modify_by_key(Execution& execution, RowSink& sink) const;
+  uint64_t modify_by_key(EntryQueue& entries, RowSink& sink) const;
   bool would_succeed(Execution& execution, Bytes value) const;
-  uint64_t modify_by_scan(Execution& execution, RowSink& sink) const;
-  void modify_locked(Execution& execution, Evaluation& evaluation, Bytes key, RowSink& sink) const;
+  uint64_t modify_by_scan(EntryQueue& entries, RowSink& sink) const;
+  void modify_locked(EntryQueue& entries, Evaluation& evaluation, Bytes key, RowSink& sink) const;
 
   Parts parts_;
 };

@@ -43,14 +43,15 @@ void TableWriter::encode_new(Execution& execution, const Value* row) const {
   format_.encode_value(row, buffers.value);
 }
 
-void TableWriter::insert(Execution& execution, const Value* row) const {
-  encode_new(execution, row);
-  if (table_.row_ids) add_row_without_key(execution);
-  for (const Index& index : table_.indexes) add_entry(execution, index, row);
+void TableWriter::insert(EntryQueue& entries, const Value* row) const {
+  encode_new(entries.execution(), row);
+  if (table_.row_ids) add_row_without_key(entries.execution());
+  for (const Index& index : table_.indexes) add_entry(entries, index, row);
 }
 
-const Index* TableWriter::try_insert(Execution& execution, const Value* row,
+const Index* TableWriter::try_insert(EntryQueue& entries, const Value* row,
                                      std::span<const Index* const> arbiters) const {
+  Execution& execution = entries.execution();
   encode_new(execution, row);
   Transaction& transaction = execution.transaction();
   std::optional<Savepoint> before;
@@ -62,12 +63,7 @@ const Index* TableWriter::try_insert(Execution& execution, const Value* row,
                                 [&](const IndexColumn& part) { return row[part.column].is_null(); });
   };
   const auto taken = std::ranges::find_if(arbiters, [&](const Index* index) {
-    if (!arbitrates(index)) return false;
-    const InsertOutcome outcome = try_add_entry(execution, *index, row);
-    if (outcome == InsertOutcome::exists_after_snapshot) {
-      fail(Status(Code::conflict, "the conflicting row is newer than the transaction's snapshot"));
-    }
-    return outcome == InsertOutcome::exists;
+    return arbitrates(index) && !try_add_entry(execution, *index, row);
   });
   if (before && taken != arbiters.end()) or_fail(transaction.rollback_to(*before));
   if (before) or_fail(transaction.release(*before));
@@ -75,14 +71,14 @@ const Index* TableWriter::try_insert(Execution& execution, const Value* row,
 
   if (table_.row_ids) add_row_without_key(execution);
   for (const Index& index : table_.indexes) {
-    if (!arbitrates(&index)) add_entry(execution, index, row);
+    if (!arbitrates(&index)) add_entry(entries, index, row);
   }
   return nullptr;
 }
 
-void TableWriter::update(Execution& execution, Bytes key, const Value* old_row, const Value* new_row) const {
+void TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const {
+  Execution& execution = entries.execution();
   check_constraints(execution, new_row);
-  Transaction& transaction = execution.transaction();
   RowBuffers& buffers = execution.buffers();
   if (table_.row_ids) {
     buffers.key = key;
@@ -94,47 +90,52 @@ void TableWriter::update(Execution& execution, Bytes key, const Value* old_row, 
   const bool moves = buffers.key != key;
   if (moves) {
     if (!*table_.has_moved_rows) *table_.has_moved_rows = true;
-    or_fail(transaction.erase(table_.tree, key));
-    add_entry(execution, *table_.primary_key(), new_row);
+    or_fail(execution.transaction().erase(table_.tree, key));
+    add_entry(entries, *table_.primary_key(), new_row);
+    entries.flush();  // The row that is locked next may be the one in its way.
   } else {
-    or_fail(transaction.put(table_.tree, key, buffers.value));
+    or_fail(execution.transaction().put(table_.tree, key, buffers.value));
   }
   for (const Index& index : secondary_indexes_) {
     encode_index_key(table_, index, old_row, key, buffers.old_index_key);
-    encode_index_key(table_, index, new_row, buffers.key, buffers.index_key);
-    if (!moves && buffers.index_key == buffers.old_index_key) continue;
-    or_fail(transaction.erase(index.tree, buffers.old_index_key));
-    add_entry(execution, index, new_row);
+    const auto [new_key, value] = entry_in(index, new_row, buffers);
+    if (!moves && new_key == buffers.old_index_key) continue;
+    entries.remove(index, buffers.old_index_key);
+    entries.add(index, new_key, value, new_row);
   }
 }
 
-void TableWriter::erase(Execution& execution, Bytes key, const Value* old_row) const {
-  std::string& index_key = execution.buffers().old_index_key;
-  or_fail(execution.transaction().erase(table_.tree, key));
+void TableWriter::erase(EntryQueue& entries, Bytes key, const Value* old_row) const {
+  std::string& index_key = entries.execution().buffers().old_index_key;
+  or_fail(entries.execution().transaction().erase(table_.tree, key));
   for (const Index& index : secondary_indexes_) {
     encode_index_key(table_, index, old_row, key, index_key);
-    or_fail(execution.transaction().erase(index.tree, index_key));
+    entries.remove(index, index_key);
   }
 }
 
-// The entry of the primary key is the row itself.
-InsertOutcome TableWriter::try_add_entry(Execution& execution, const Index& index, const Value* row) const {
-  Transaction& transaction = execution.transaction();
-  RowBuffers& buffers = execution.buffers();
+// The key and the value, for a row whose own are in the buffers.
+std::pair<Bytes, Bytes> TableWriter::entry_in(const Index& index, const Value* row,
+                                              RowBuffers& buffers) const {
   if (index.is_primary()) {
     check_key_size(index, buffers.key);
-    return or_fail(transaction.insert(index.tree, buffers.key, buffers.value));
+    return {buffers.key, buffers.value};
   }
   encode_index_key(table_, index, row, buffers.key, buffers.index_key);
-  const Bytes value = index_value(index, buffers.key);
-  if (index.is_unique()) return or_fail(transaction.insert(index.tree, buffers.index_key, value));
-  or_fail(transaction.put(index.tree, buffers.index_key, value));
-  return InsertOutcome::inserted;
+  return {buffers.index_key, index_value(index, buffers.key)};
 }
 
-void TableWriter::add_entry(Execution& execution, const Index& index, const Value* row) const {
-  if (try_add_entry(execution, index, row) != InsertOutcome::inserted)
-    fail_unique(execution, table_, index, row);
+bool TableWriter::try_add_entry(Execution& execution, const Index& index, const Value* row) const {
+  const auto [key, value] = entry_in(index, row, execution.buffers());
+  const InsertOutcome outcome = or_fail(execution.transaction().insert(index.tree, key, value));
+  if (outcome == InsertOutcome::exists_after_snapshot)
+    fail(Status(Code::conflict, "the conflicting row is newer than the transaction's snapshot"));
+  return outcome == InsertOutcome::inserted;
+}
+
+void TableWriter::add_entry(EntryQueue& entries, const Index& index, const Value* row) const {
+  const auto [key, value] = entry_in(index, row, entries.execution().buffers());
+  entries.add(index, key, value, row);
 }
 
 void TableWriter::add_row_without_key(Execution& execution) const {

@@ -1,6 +1,6 @@
 // TableWriter changes the rows of one table. It is immutable. A row is one value for each column.
 //   W1. No row is stored that breaks a NOT NULL, CHECK or unique constraint.
-//   W2. Each index changes together with the row.
+//   W2. Each index changes together with the row, once the statement's EntryQueue is flushed.
 // After a call fails the transaction holds part of the change, and must be rolled back.
 #pragma once
 
@@ -10,6 +10,7 @@
 
 #include "sql/catalog/table.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/writes/entry_queue.h"
 #include "sql/rows/row_format.h"
 
 namespace spillway::sql {
@@ -26,19 +27,20 @@ class TableWriter {
   // Leaves the key and value of a new row in the execution's buffers.
   void encode_new(Execution& execution, const Value* row) const;
 
-  void insert(Execution& execution, const Value* row) const;
+  void insert(EntryQueue& entries, const Value* row) const;
   // For ON CONFLICT. If the row's key is taken in one of the arbiters, gives that index and has no
   // effect. Either way the row's own key is left in the execution's buffers.
-  const Index* try_insert(Execution& execution, const Value* row,
+  const Index* try_insert(EntryQueue& entries, const Value* row,
                           std::span<const Index* const> arbiters) const;
 
   // The caller has locked the row at `key`. The new key is left in the execution's buffers.
-  void update(Execution& execution, Bytes key, const Value* old_row, const Value* new_row) const;
-  void erase(Execution& execution, Bytes key, const Value* old_row) const;
+  void update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const;
+  void erase(EntryQueue& entries, Bytes key, const Value* old_row) const;
 
  private:
-  InsertOutcome try_add_entry(Execution& execution, const Index& index, const Value* row) const;
-  void add_entry(Execution& execution, const Index& index, const Value* row) const;
+  std::pair<Bytes, Bytes> entry_in(const Index& index, const Value* row, RowBuffers& buffers) const;
+  bool try_add_entry(Execution& execution, const Index& index, const Value* row) const;
+  void add_entry(EntryQueue& entries, const Index& index, const Value* row) const;
   void add_row_without_key(Execution& execution) const;
 
   const Table& table_;

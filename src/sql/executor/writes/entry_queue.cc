@@ -1,0 +1,54 @@
+#include "sql/executor/writes/entry_queue.h"
+
+#include "base/units.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/executor/key_search.h"
+#include "sql/executor/writes/violations.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t max_waiting_bytes = 128 * KiB;
+
+}  // namespace
+
+void EntryQueue::submit(const Entry& entry) {
+  const bool is_missing =
+      expected_ == Expected::several && execution_.transaction().prefetch(entry.index->tree, entry.key);
+  if (!is_missing && waiting_.empty()) return write(entry);
+  waiting_.push_back({copy(entry), position_});
+  if (waiting_.size() == lookahead || copies_.reserved_bytes() > max_waiting_bytes) flush();
+}
+
+void EntryQueue::flush() {
+  if (waiting_.empty()) return;
+  const uint64_t current = position_;
+  for (const auto& [entry, position] : waiting_) {
+    position_ = position;
+    write(entry);
+  }
+  position_ = current;
+  waiting_.clear();
+  copies_.reset();
+}
+
+// Of the row, only the index's columns stay readable. They are what an error shows.
+EntryQueue::Entry EntryQueue::copy(const Entry& entry) {
+  Entry kept{entry.index, copies_.copy(entry.key), copies_.copy(entry.value)};
+  if (entry.row == nullptr) return kept;
+  const std::span<Value> row = copies_.copy(std::span(entry.row, table_.columns.size()));
+  for (const IndexColumn& part : entry.index->columns) row[part.column] = row[part.column].copy_to(copies_);
+  kept.row = row.data();
+  return kept;
+}
+
+void EntryQueue::write(const Entry& entry) {
+  Transaction& transaction = execution_.transaction();
+  const auto& [index, key, value, row] = entry;
+  if (row == nullptr) return or_fail(transaction.erase(index->tree, key));
+  if (!index->is_unique()) return or_fail(transaction.put(index->tree, key, value));
+  if (or_fail(transaction.insert(index->tree, key, value)) != InsertOutcome::inserted)
+    fail_unique(execution_, table_, *index, row);
+}
+
+}  // namespace spillway::sql
