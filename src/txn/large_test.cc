@@ -34,6 +34,22 @@ class Large : public Story {
   Lsn commit_end_ = max_lsn;
 };
 
+TEST_F(Large, WritesDoNotRunFarAheadOfASlowLogWhereOtherCommitsWouldQueueBehindThem) {
+  tell({.limits = {.write_set_bytes = 4 * MiB}}, [&] {
+    Client loader = client();
+    const log::Tail& tail = database().storage().tail();
+    database().storage().pause();
+    io::TaskGroup load(machine());
+    load.spawn([&] { EXPECT_OK(loader.start().put_all(numbered_rows(0, 5000, 1000))); },
+               io::StackSize::large);
+    ASSERT_OK(io::sleep_for(100ms));
+    EXPECT_GT(tail.end() - tail.durable(), 256 * KiB);
+    EXPECT_LT(tail.end() - tail.durable(), 1 * MiB);
+    database().storage().resume();
+    load.join();
+  });
+}
+
 TEST_F(Large, TheLongestValueRoundTripsThroughATinyPoolAndItsPagesAreFreed) {
   tell(tiny_, [&] {
     const std::string key(max_key_bytes, 'k');

@@ -23,7 +23,7 @@ Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, log::
   RETURN_IF_ERROR(tail.wait_durable(tail.end(), deadline));
 
   engine->store_ =
-      std::make_unique<TreeStore>(environment, *engine->forest_, engine->history_, engine->snapshots_);
+      std::make_unique<TreeStore>(environment, *engine->forest_, tail, engine->history_, engine->snapshots_);
   engine->folder_ = std::make_unique<OverlayFolder>(environment, *engine->store_, engine->locks_);
   engine->store_->start_reclaiming(std::move(recovered.roots_in_use));
   engine->folder_->recover(std::move(recovered.overlays));

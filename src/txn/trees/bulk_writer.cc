@@ -22,11 +22,20 @@ Status BulkWriter::flush() {
     }
     RETURN_IF_ERROR(applied.status());
     rest = rest.subspan(count);
-    io::yield();
+    keep_pace_with_the_log(*applied);
   }
   mutations_.clear();
   bytes_ = 0;
   return {};
+}
+
+// Every other commit has to wait until what we have put ahead of it is durable. If the log has stopped
+// altogether, it is for the next group's reservation to say so.
+void BulkWriter::keep_pace_with_the_log(Lsn group_end) {
+  constexpr io::Duration patience = std::chrono::milliseconds(250);
+  const Lsn earlier_end = std::exchange(recent_ends_[groups_++ % groups_ahead], group_end);
+  store_.tail().wait_durable(earlier_end, std::min(io::after(patience), interrupt_.deadline())).ignore();
+  io::yield();
 }
 
 Status BulkWriter::copy_from(RootId source) {

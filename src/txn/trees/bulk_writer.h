@@ -2,6 +2,7 @@
 // atomic: it is for private trees, and for keys that an overlay hides meanwhile.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -29,9 +30,12 @@ class BulkWriter {
   Status copy_from(RootId source);
 
  private:
+  void keep_pace_with_the_log(Lsn group_end);
+
   // Small enough that other commits hardly notice such a group, or the latches that it holds.
   static constexpr size_t group_bytes = 128 * KiB;
   static constexpr size_t max_keys_per_group = 1024;
+  static constexpr size_t groups_ahead = 4;
 
   TreeStore& store_;
   const RootId target_;
@@ -40,6 +44,8 @@ class BulkWriter {
   std::vector<btree::Mutation> mutations_;
   size_t bytes_ = 0;
   size_t keys_per_group_ = max_keys_per_group;  // Falls if the keys need more frames than there are.
+  std::array<Lsn, groups_ahead> recent_ends_{};
+  size_t groups_ = 0;
 };
 
 }  // namespace spillway::txn

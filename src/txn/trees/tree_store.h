@@ -19,14 +19,15 @@ inline constexpr RootId no_root{0};
 
 class TreeStore {
  public:
-  TreeStore(io::Environment& environment, btree::Forest& forest, SpilledHistory& history,
+  TreeStore(io::Environment& environment, btree::Forest& forest, log::Tail& tail, SpilledHistory& history,
             Snapshots& snapshots)
-      : forest_(forest), history_(history), snapshots_(snapshots), tasks_(environment) {}
+      : forest_(forest), tail_(tail), history_(history), snapshots_(snapshots), tasks_(environment) {}
 
   // Until this has listed the trees that the last primary left, create() waits.
   void start_reclaiming(std::vector<RootId> in_use);
 
   btree::Forest& forest() { return forest_; }
+  log::Tail& tail() { return tail_; }
 
   template <typename... Validator>
   Result<Lsn> apply(std::span<const btree::Mutation> mutations, io::Deadline deadline,
@@ -51,6 +52,7 @@ class TreeStore {
   Status destroy_unused();
 
   btree::Forest& forest_;
+  log::Tail& tail_;
   SpilledHistory& history_;
   Snapshots& snapshots_;
   io::Event orphans_known_;
