@@ -69,7 +69,7 @@ class Ledger:
         self._posted = 4 * result["wallets"]
 
     def peak(self):
-        return self._yardstick("peak", "--seconds", "8", "--warmup", "4")
+        return self._yardstick("peak")
 
     def start(self, seconds, rate, clients, threads=1, dsn=None):
         prefix = self._directory / str(next(self._numbers))

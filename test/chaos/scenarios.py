@@ -48,6 +48,14 @@ def refills(seen):
     return [at_least("misses served by memory nodes at the end, %", _remote_percent(seen, last - 3, last), 90)]
 
 
+def catches_up(seen):
+    """Or the waits of the rest of its way would go unseen."""
+    def is_whole(sample):
+        return sample.get("storage_node_voting") == 3 and sample["storage_node_lag_bytes"] < 16 * 2**20
+    behind = [second for second, sample in enumerate(seen.samples) if not is_whole(sample)]
+    return [at_most("caught up and voting, at s", max(behind, default=0) + 1, seen.length_s)]
+
+
 def fails_over(seen):
     first = int(min(seen.first_commit_s, seen.length_s - 8))
     before, after = (statistics.mean(second.tps for second in seen.seconds(*span)) for span in ((-5, 0), (first + 4, first + 5)))
@@ -119,9 +127,9 @@ SCENARIOS = {
     "memory-slowed": Scenario(lambda rig, _: faults.slowed(rig.memory[3], megabits=8), 15, 22, [*_UNNOTICED, p99_recovers]),
     "memory-killed-at-saturation": Scenario(lambda rig, _: faults.killed(rig.memory[4]), 15, 22, [waits(60), no_errors], saturated=True),
     "all-memory-restarted": Scenario(lambda rig, _: _restarted(*rig.memory), 0, 90, [waits(60), no_errors, refills]),
-    "storage-killed": Scenario(lambda rig, _: faults.killed(rig.storage[0]), 10, 25, _UNNOTICED),
-    "storage-frozen": Scenario(lambda rig, _: faults.frozen(rig.storage[1]), 20, 32, _UNNOTICED),
-    "storage-wiped": Scenario(lambda rig, _: _wiped(rig.storage[2]), 0, 32, _UNNOTICED),
+    "storage-killed": Scenario(lambda rig, _: faults.killed(rig.storage[0]), 10, 25, [*_UNNOTICED, catches_up]),
+    "storage-frozen": Scenario(lambda rig, _: faults.frozen(rig.storage[1]), 20, 40, [*_UNNOTICED, catches_up]),
+    "storage-wiped": Scenario(lambda rig, _: _wiped(rig.storage[2]), 0, 75, [*_UNNOTICED, catches_up]),
     "storage-majority-killed": Scenario(lambda rig, _: faults.killed(*rig.storage[:2]), 12, 20, [refuses_without_a_majority]),
     "etcd-killed": Scenario(lambda rig, _: faults.killed(rig.etcd), 8, 12, _UNNOTICED),
     "primary-killed": Scenario(lambda _, primary: faults.killed(primary), 12, 15, [fails_over], deposes=True),
