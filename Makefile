@@ -15,12 +15,13 @@ bench: all
 	bench/main_job/run --report build/bench-report
 
 # An hour of random faults, the planted bugs, and the table of limits: see docs/promises.md.
+# Each part takes further arguments from a variable, to run less of it.
 chaos: all
 	status=0; \
-	test/chaos/run random --seeds $$(seq 14) --seconds 180 || status=1; \
-	test/chaos/run random --seeds $$(seq 15 20) --seconds 180 --page-stores 3 || status=1; \
-	test/chaos/planted_bugs/run || status=1; \
-	test/chaos/run limits || status=1; \
+	test/chaos/run random --seeds $$(seq 14) --seconds 180 $(RANDOM_FLAGS) || status=1; \
+	test/chaos/run random --seeds $$(seq 15 20) --seconds 180 --page-stores 3 $(RANDOM_FLAGS) || status=1; \
+	test/chaos/planted_bugs/run $(PLANTED_BUGS) || status=1; \
+	test/chaos/run limits $(LIMITS_FLAGS) || status=1; \
 	exit $$status
 
 package: all

@@ -15,7 +15,9 @@ from .trial import Trial
 
 _CORES = len(os.sched_getaffinity(0))
 _CLIENTS, _THREADS, _LOG_LIMIT = 512, max(1, _CORES // 4), 4 * 2**30
-_WARM_UP_S, _SETTLE_S, _BEFORE_S, _PATIENCE_S = 10, 2, 5, 4
+_SETTLE_S, _BEFORE_S, _PATIENCE_S = 2, 5, 4
+# Flat out, for as long as the yardstick before it offers a rate. The peak says nothing about a rig that is fresher.
+_WARM_UP_S = 40
 
 
 def standard_rig(scale):
