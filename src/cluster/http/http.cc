@@ -77,7 +77,7 @@ void HttpServer::accept_connections() {
     Result<std::unique_ptr<io::Socket>> socket = listener_->accept(io::no_deadline);
     if (!socket.ok()) {
       io::sleep_for(100ms).ignore();
-    } else if (tasks_.size() <= max_connections) {
+    } else if (tasks_.size() <= max_connections || lobby_.evict_oldest()) {
       tasks_.spawn([this, socket = *std::move(socket)] { answer(*socket); });
     }
   }
@@ -85,7 +85,10 @@ void HttpServer::accept_connections() {
 
 void HttpServer::answer(io::Socket& socket) {
   const io::Deadline deadline = io::after(connection_time_limit);
-  const auto request = receive<true>(socket, 0, deadline);
+  const auto request = [&] {
+    const io::Lobby::Stay stay(lobby_, socket);
+    return receive<true>(socket, 0, deadline);
+  }();
   HttpResponse response{.status = 400, .body = "only GET is understood here\n"};
   if (request.ok() && request->method() == http::verb::get) {
     const std::string_view target = request->target();

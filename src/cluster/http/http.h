@@ -7,6 +7,7 @@
 #include <string>
 
 #include "io/environment.h"
+#include "io/lobby.h"
 
 namespace spillway::cluster {
 
@@ -39,6 +40,7 @@ class HttpServer {
 
   const std::unique_ptr<io::Listener> listener_;
   const Handler handler_;
+  io::Lobby lobby_;
   io::TaskGroup tasks_;
 };
 

@@ -48,7 +48,7 @@ void ChannelServer::accept_connections() {
     Result<std::unique_ptr<Socket>> socket = listener_->accept(no_deadline);
     if (!socket.ok()) {
       sleep_for(pause_after_failed_accept).ignore();
-    } else if (tasks_.size() <= max_connections) {
+    } else if (tasks_.size() <= max_connections || lobby_.evict_oldest()) {
       tasks_.spawn_on(worker, [this, socket = *std::move(socket)]() mutable {
         const Address peer = socket->peer();
         const Status status = serve_connection(std::move(socket));
@@ -59,15 +59,19 @@ void ChannelServer::accept_connections() {
 }
 
 Status ChannelServer::serve_connection(std::unique_ptr<Socket> socket) {
-  const auto is_offered = [this](Service service) { return find_offer(service) != nullptr; };
-  ASSIGN_OR_RETURN(const Service service,
-                   grant_service(environment_, socket, cluster_, is_offered, after(handshake_time_limit)));
+  ASSIGN_OR_RETURN(const Service service, shake_hands(socket));
   const Offer& offer = *find_offer(service);
   return run_task(environment_, offer.worker.value_or(worker_index()), [&] {
     Channel channel(environment_, std::move(socket), offer.limits);
     offer.handler(channel);
     return channel.flush(after(farewell_time_limit));
   });
+}
+
+Result<Service> ChannelServer::shake_hands(std::unique_ptr<Socket>& socket) {
+  const Lobby::Stay stay(lobby_, *socket);
+  const auto is_offered = [this](Service service) { return find_offer(service) != nullptr; };
+  return grant_service(environment_, socket, cluster_, is_offered, after(handshake_time_limit));
 }
 
 void ChannelServer::log_refusal(const Address& peer, const Status& reason) {

@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "io/channel/channel.h"
 #include "io/environment.h"
+#include "io/lobby.h"
 #include "io/log_throttle.h"
 
 namespace spillway::io {
@@ -45,12 +46,14 @@ class ChannelServer {
   void add_offer(Service service, Offer offer);
   void accept_connections();
   Status serve_connection(std::unique_ptr<Socket> socket);
+  Result<Service> shake_hands(std::unique_ptr<Socket>& socket);
   void log_refusal(const Address& peer, const Status& reason);
   const Offer* find_offer(Service service);
 
   Environment& environment_;
   const std::unique_ptr<Listener> listener_;
   const ClusterId cluster_;
+  Lobby lobby_;
   LogThrottle refusals_;
   Latch latch_;
   std::map<Service, Offer> offers_;

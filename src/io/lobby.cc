@@ -1,0 +1,25 @@
+#include "io/lobby.h"
+
+namespace spillway::io {
+
+Lobby::Stay::Stay(Lobby& lobby, Socket& socket) : lobby_(lobby), socket_(socket) {
+  const std::lock_guard lock(lobby_.mutex_);
+  position_ = lobby_.stays_.insert(lobby_.stays_.end(), this);
+}
+
+Lobby::Stay::~Stay() {
+  const std::lock_guard lock(lobby_.mutex_);
+  if (!is_evicted_) lobby_.stays_.erase(position_);
+}
+
+bool Lobby::evict_oldest() {
+  const std::lock_guard lock(mutex_);
+  if (stays_.empty()) return false;
+  Stay& oldest = *stays_.front();
+  stays_.pop_front();
+  oldest.is_evicted_ = true;
+  oldest.socket_.shutdown();
+  return true;
+}
+
+}  // namespace spillway::io

@@ -1,0 +1,40 @@
+// Lobby lists the connections of a server that have not yet proved who they are. A server that is full
+// evicts the one that has been there longest. If it turned the newcomer away instead, a stranger could
+// lock everyone out with idle connections. Any thread may call it.
+#pragma once
+
+#include <list>
+#include <mutex>
+
+#include "io/network.h"
+
+namespace spillway::io {
+
+class Lobby {
+ public:
+  // A socket is in the lobby for as long as this lives, and must outlive it.
+  class Stay {
+   public:
+    Stay(Lobby& lobby, Socket& socket);
+    Stay(const Stay&) = delete;
+    Stay& operator=(const Stay&) = delete;
+    ~Stay();
+
+   private:
+    friend class Lobby;
+
+    Lobby& lobby_;
+    Socket& socket_;
+    std::list<Stay*>::iterator position_;
+    bool is_evicted_ = false;
+  };
+
+  // Shuts that socket down. False if the lobby is empty.
+  bool evict_oldest();
+
+ private:
+  std::mutex mutex_;
+  std::list<Stay*> stays_;
+};
+
+}  // namespace spillway::io
