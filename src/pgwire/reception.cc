@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "pgwire/wire/failures.h"
+#include "sql/catalog/revocations.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::pgwire {
@@ -48,6 +49,7 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
 
 sql::Failure Reception::admit(Link& link, sql::Engine* engine) {
   const io::Deadline deadline = io::after(options_.login_timeout);
+  std::optional<io::Lobby::Stay> stay(std::in_place, lobby_, link.socket());
   const auto greeting = read_startup(link, tls(), deadline);
   if (!greeting.ok()) return link_failure(greeting.status());
   if (const auto* key = std::get_if<CancelKey>(&*greeting)) {
@@ -57,11 +59,15 @@ sql::Failure Reception::admit(Link& link, sql::Engine* engine) {
   if (engine == nullptr) return failure(sqlstate::cannot_connect_now, "this node is a standby");
 
   const auto& startup = std::get<Startup>(*greeting);
+  // Before the account is read (U1).
+  const sql::Revocations::Watch hang_up(engine->revocations(), startup.user,
+                                        [&] { link.socket().shutdown(); });
   sql::User user;
   if (sql::Failure refusal =
           authenticator_.authenticate(link, engine->database(), startup.user, deadline, user)) {
     return refusal;
   }
+  stay.reset();
   link.replies().authentication(Authentication::ok);
   sql::Settings settings(std::move(user), startup.database);
   if (sql::Failure refusal = apply(startup, settings)) return refusal;
@@ -73,7 +79,8 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
   if (!memory.try_resize(connection_bytes, MemoryNeed::vital)) {
     return failure(sqlstate::too_many_connections, "there is no memory left for another client");
   }
-  const std::optional<CancelKey> key = sessions_.enter();
+  const sql::User user = settings.user();
+  const std::optional<CancelKey> key = sessions_.enter(user.access);
   if (!key) {
     return failure(sqlstate::too_many_connections, "too many clients: the limit is {}",
                    options_.max_connections);
@@ -81,6 +88,8 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
   logins_.add();
   Connection connection(link, engine, std::move(settings), *key);
   sessions_.route_cancels(*key, connection);
+  // Hanging up does not stop what has been received already.
+  const sql::Revocations::Watch terminate(engine.revocations(), user.name, [&] { connection.terminate(); });
   connection.serve();
   sessions_.leave(*key);
   return nullptr;
@@ -93,7 +102,7 @@ void Reception::log_refusal(const io::Address& peer, const sql::SqlError& refusa
   if (!warnings_.allows()) return;
   spdlog::warn(
       "refused the client at {}: {}", peer,
-      wrong_password ? "wrong user or password" : "too many connections; raise max_connections or pool them");
+      wrong_password ? "wrong user or password" : "too many connections; raise max-connections or pool them");
 }
 
 void Reception::report(MetricsVisitor& visitor) const {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/metrics.h"
+#include "io/lobby.h"
 #include "io/log_throttle.h"
 #include "pgwire/login/authenticator.h"
 #include "pgwire/login/startup.h"
@@ -20,6 +21,8 @@ class Reception {
   // Returns when the client is gone. With a null engine, as on a standby, it is turned away.
   void receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine);
 
+  // Makes room for a new socket, if any client has yet to log in.
+  bool evict_a_stranger() { return lobby_.evict_oldest(); }
   void cancel_all_statements() { sessions_.cancel_all(); }
   void report(MetricsVisitor& visitor) const;
 
@@ -33,6 +36,7 @@ class Reception {
   const std::optional<io::TlsContext> tls_;
   const Authenticator authenticator_;
   MemoryBudget large_message_budget_;
+  io::Lobby lobby_;
   Sessions sessions_;
 
   Counter logins_;

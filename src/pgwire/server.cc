@@ -46,7 +46,8 @@ struct Server::Parts {
 
   // To the worker with the fewest: taking turns would go wrong once some clients leave.
   void hand_over(std::unique_ptr<io::Socket> socket) {
-    if (std::accumulate(sockets_of_worker.begin(), sockets_of_worker.end(), size_t{0}) >= max_sockets) return;
+    const size_t sockets = std::accumulate(sockets_of_worker.begin(), sockets_of_worker.end(), size_t{0});
+    if (sockets >= max_sockets && !reception.evict_a_stranger()) return;
     const size_t worker =
         std::min_element(sockets_of_worker.begin(), sockets_of_worker.end()) - sockets_of_worker.begin();
     ++sockets_of_worker[worker];

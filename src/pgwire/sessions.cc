@@ -1,13 +1,18 @@
 #include "pgwire/sessions.h"
 
+#include <algorithm>
+
 #include "sql/users/password.h"
 
 namespace spillway::pgwire {
 
-std::optional<CancelKey> Sessions::enter() {
+constexpr size_t reserved_places = 3;
+
+std::optional<CancelKey> Sessions::enter(sql::Access access) {
+  const size_t reserved = access == sql::Access::administrator ? 0 : std::min(reserved_places, limit_ / 2);
   const auto secret = load<int32_t>(io::secret_random_bytes(sizeof(int32_t)).data());
   const std::scoped_lock lock(mutex_);
-  if (entries_.size() >= limit_) return std::nullopt;
+  if (entries_.size() + reserved >= limit_) return std::nullopt;
   do {
     last_id_ = last_id_ % INT32_MAX + 1;
   } while (!entries_.try_emplace(last_id_, Entry{.secret = secret}).second);

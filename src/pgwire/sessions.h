@@ -15,8 +15,9 @@ class Sessions {
  public:
   explicit Sessions(size_t limit) : limit_(limit) {}
 
-  // Takes a place, if one is free, until leave().
-  std::optional<CancelKey> enter();
+  // Takes a place, if one is free, until leave(). The last few are the administrator's, who must be
+  // able to get in and drop whoever has taken the others.
+  std::optional<CancelKey> enter(sql::Access access);
   void leave(CancelKey key);
   void route_cancels(CancelKey key, Connection& connection);
 

@@ -1,6 +1,7 @@
 """Nobody gets in who does not belong, and nobody does more than they may."""
 import socket
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -48,6 +49,36 @@ def test_the_life_of_a_user(dsn, connection):
         ada.execute("DROP TABLE hers")
     connection.execute("DROP USER ada")
     assert "failed" in refusal(dsn, "ada", "zwölf")
+
+
+@pytest.mark.parametrize("change", ["DROP USER mallory", "REVOKE pg_write_all_data FROM mallory"])
+def test_a_user_that_loses_its_rights_loses_its_sessions(dsn, connection, change):
+    connection.execute("CREATE TABLE t (n int PRIMARY KEY); DROP USER IF EXISTS mallory, bystander")
+    for name in "mallory", "bystander":
+        connection.execute(f"CREATE USER {name} PASSWORD 'x' IN ROLE pg_write_all_data")
+    idle, holding, busy = (log_in(dsn, "mallory", "x") for _ in range(3))
+    bystander = log_in(dsn, "bystander", "x")
+    holding.execute("BEGIN; INSERT INTO t VALUES (1)")
+    with ThreadPoolExecutor() as threads:
+        running = threads.submit(busy.execute, "INSERT INTO t VALUES (2); COMMIT; SELECT pg_sleep(3600); INSERT INTO t VALUES (3)")
+        eventually(lambda: connection.execute("SELECT * FROM t").fetchall())
+        connection.execute(change)
+        assert isinstance(running.exception(), psycopg.OperationalError)
+
+    connection.execute("INSERT INTO t VALUES (1); DELETE FROM t WHERE n = 1")  # The lock is free, though its holder has said nothing.
+    for session, text in (idle, "INSERT INTO t VALUES (4)"), (holding, "COMMIT"):
+        with pytest.raises(psycopg.OperationalError):
+            session.execute(text)
+    assert bystander.execute("SELECT * FROM t").fetchall() == [(2,)]
+
+
+def test_a_change_that_takes_no_right_away_ends_no_session(dsn, connection):
+    connection.execute("CREATE USER grace PASSWORD 'x' IN ROLE pg_write_all_data")
+    with log_in(dsn, "grace", "x") as grace:
+        for change in ["BEGIN; DROP USER grace; ROLLBACK", "BEGIN; SAVEPOINT s; DROP USER grace; ROLLBACK TO s; COMMIT",
+                       "GRANT pg_write_all_data TO grace", "ALTER USER grace PASSWORD 'y'"]:
+            connection.execute(change)
+            grace.execute("SELECT 1")
 
 
 WRITES = ["INSERT INTO t DEFAULT VALUES", "UPDATE t SET id = 2", "DELETE FROM t", "TRUNCATE t", "DROP TABLE t",

@@ -28,7 +28,9 @@ bool is_random_key(std::string_view password) {
 }  // namespace
 
 Authenticator::Authenticator(const ServerOptions& options, const io::TlsContext* tls)
-    : tls_(tls), decoy_secret_(io::secret_random_bytes(sizeof(io::Digest))) {
+    : tls_(tls),
+      decoy_secret_(options.decoy_secret.empty() ? io::secret_random_bytes(sizeof(io::Digest))
+                                                 : options.decoy_secret) {
   if (options.password.empty()) return;
   administrator_ = {{std::string(sql::administrator_name), sql::Access::administrator},
                     sql::PasswordVerifier::of(options.password)};

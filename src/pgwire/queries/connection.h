@@ -18,7 +18,10 @@ class Connection {
   ~Connection();  // Rolls back what is open.
 
   void serve();
-  void cancel_statement() { session_.cancel(); }  // From any thread.
+
+  // From any thread.
+  void cancel_statement() { session_.cancel(); }
+  void terminate() { session_.terminate(); }
 
  private:
   static constexpr size_t idle_query_capacity = 4 * KiB;

@@ -17,6 +17,10 @@ struct ServerOptions {
   // server refuses to listen beyond loopback.
   std::string password;
 
+  // Unknown users get salts made from it. Unless all nodes have the same, a failover changes those salts
+  // and not the real ones, which gives the real names away. Random if empty.
+  std::string decoy_secret;
+
   // PEM files. With them the server offers TLS, and demands it of clients beyond loopback.
   std::string certificate_file;
   std::string key_file;

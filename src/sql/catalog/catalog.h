@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "sql/catalog/counter.h"
+#include "sql/catalog/revocations.h"
 #include "sql/catalog/schema.h"
 
 namespace spillway::sql {
@@ -30,12 +31,15 @@ class Catalog {
   ObjectId new_id();
   std::shared_ptr<Counter> new_counter(int64_t first);
 
+  Revocations& revocations() { return revocations_; }
+
  private:
   std::shared_ptr<const Schema> make_schema(Tables tables);
 
   Database& database_;
   std::shared_ptr<Counter> ids_;
   std::atomic<uint64_t> schemas_made_ = 0;
+  Revocations revocations_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const Schema> current_;

@@ -1,6 +1,7 @@
 // SessionState is what a session keeps between statements, and lends to each of them.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <optional>
 
@@ -51,6 +52,7 @@ class SessionState final : public FunctionHost {
   // For currval, by counter, and for lastval.
   std::map<ObjectId, int64_t> sequence_values;
   std::optional<int64_t> last_sequence_value;
+  std::atomic<bool> is_terminated = false;  // Set from any thread.
 
  private:
   int32_t backend_id_;

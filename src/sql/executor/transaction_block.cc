@@ -23,6 +23,7 @@ void TransactionBlock::commit() {
   const Status committed = catalog_.commit();
   if (committed.ok()) {
     settings_.commit();
+    for (const std::string& user : revoked_users_) catalog_.catalog().revocations().announce(user);
   } else {
     settings_.rollback();
   }
@@ -44,7 +45,7 @@ void TransactionBlock::fail() {
 void TransactionBlock::savepoint(std::string_view name) {
   require_explicit("SAVEPOINT");
   marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
-                    settings_.mark(), cursors_.mark()});
+                    settings_.mark(), cursors_.mark(), revoked_users_.size()});
 }
 
 void TransactionBlock::release(std::string_view name) {
@@ -112,6 +113,7 @@ Status TransactionBlock::undo_to(const Mark& mark) {
   cursors_.close_after(mark.cursors);
   catalog_.roll_back_to(mark.tables);
   settings_.rollback_to(mark.settings);
+  revoked_users_.resize(mark.revoked_users);
   options_.read_only = settings_.transaction_options().read_only;
   return transaction_.rollback_to(mark.savepoint);
 }
@@ -129,6 +131,7 @@ void TransactionBlock::end() {
   has_queried_ = false;
   marks_.clear();
   indexes_ahead_of_snapshot_.clear();
+  revoked_users_.clear();
   ++number_;
 }
 

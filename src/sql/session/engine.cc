@@ -26,4 +26,6 @@ Engine::Engine(io::Environment& environment, Database& database, const EngineOpt
 
 Engine::~Engine() = default;
 
+Revocations& Engine::revocations() const { return catalog_->revocations(); }
+
 }  // namespace spillway::sql

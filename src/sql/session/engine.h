@@ -19,6 +19,7 @@ namespace spillway::sql {
 
 class Catalog;
 class PlanCache;
+class Revocations;
 class Workspace;
 
 struct EngineOptions {
@@ -35,6 +36,7 @@ class Engine {
   ~Engine();
 
   Database& database() const { return database_; }
+  Revocations& revocations() const;
 
  private:
   friend class Session;

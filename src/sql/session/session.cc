@@ -156,6 +156,11 @@ Failure Session::confirm() {
 
 void Session::cancel() { state_->transaction.cancel(); }
 
+void Session::terminate() {
+  state_->is_terminated = true;
+  cancel();
+}
+
 TransactionStatus Session::status() const {
   if (state_->block.has_failed()) return TransactionStatus::failed;
   return state_->block.is_explicit() ? TransactionStatus::in_block : TransactionStatus::idle;

@@ -1,4 +1,4 @@
-// Session is the SQL side of one connection. One task uses it; only cancel() may come from elsewhere.
+// Session is the SQL side of one connection. One task uses it, cancel() and terminate() excepted.
 //   S1. A call that returns an error has failed the transaction, as PostgreSQL does. No exception
 //       leaves it. After 08007 the fate of a commit is unknown, and the connection should close.
 //   S2. No call waits for the log. Nothing that it produced, errors included, may reach the client
@@ -94,6 +94,8 @@ class Session {
   [[nodiscard]] Failure confirm();
 
   void cancel();
+  // Cancels the running statement, and fails every later one.
+  void terminate();
 
   TransactionStatus status() const;
   // Null if no cursor has been declared with this name.

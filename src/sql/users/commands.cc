@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/session_state.h"
 #include "sql/settings/settings.h"
 #include "sql/users/accounts.h"
 
@@ -135,15 +137,16 @@ std::unique_ptr<Command> plan_grant(const PgQuery__GrantRoleStmt& statement) {
   }
   const std::vector<std::string> names = names_of(nodes(statement.grantee_roles, statement.n_grantee_roles));
   const Access access = statement.is_grant ? Access::read_write : Access::read_only;
-  return std::make_unique<UserCommand>(statement.is_grant ? "GRANT ROLE" : "REVOKE ROLE",
-                                       [=](Execution& execution) {
-                                         require_administrator(execution);
-                                         for (const std::string& name : names) {
-                                           Account account = existing(execution, name);
-                                           account.user.access = access;
-                                           or_fail(put_account(execution.transaction(), account));
-                                         }
-                                       });
+  const std::string_view verb = statement.is_grant ? "GRANT ROLE" : "REVOKE ROLE";
+  return std::make_unique<UserCommand>(verb, [=](Execution& execution) {
+    require_administrator(execution);
+    for (const std::string& name : names) {
+      Account account = existing(execution, name);
+      if (std::exchange(account.user.access, access) == access) continue;
+      or_fail(put_account(execution.transaction(), account));
+      execution.session().block.note_revocation(name);
+    }
+  });
 }
 
 std::unique_ptr<Command> plan_drop(const PgQuery__DropRoleStmt& statement) {
@@ -154,6 +157,7 @@ std::unique_ptr<Command> plan_drop(const PgQuery__DropRoleStmt& statement) {
     for (const std::string& name : names) {
       if (may_be_missing && !locked(execution, name)) continue;
       or_fail(erase_account(execution.transaction(), existing(execution, name).user.name));
+      execution.session().block.note_revocation(name);
     }
   });
 }

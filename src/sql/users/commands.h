@@ -1,5 +1,5 @@
 // The statements that manage users. They are the administrator's, except that a writer may change
-// their own password. A change applies from the user's next login.
+// their own password. Dropping a user, or changing its rights, ends its sessions.
 //   CREATE USER name PASSWORD '...' [IN ROLE pg_write_all_data]     Otherwise it may only read.
 //   ALTER USER name PASSWORD '...'
 //   GRANT pg_write_all_data TO name, and REVOKE ... FROM name

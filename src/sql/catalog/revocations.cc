@@ -1,0 +1,22 @@
+#include "sql/catalog/revocations.h"
+
+namespace spillway::sql {
+
+Revocations::Watch::Watch(Revocations& revocations, std::string user, std::function<void()> on_revoked)
+    : revocations_(revocations) {
+  const std::lock_guard held(revocations_.mutex_);
+  position_ = revocations_.watches_.emplace(std::move(user), std::move(on_revoked));
+}
+
+Revocations::Watch::~Watch() {
+  const std::lock_guard held(revocations_.mutex_);
+  revocations_.watches_.erase(position_);
+}
+
+void Revocations::announce(const std::string& user) {
+  const std::lock_guard held(mutex_);
+  const auto [begin, end] = watches_.equal_range(user);
+  for (auto watch = begin; watch != end; ++watch) watch->second();
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,38 @@
+// Revocations tells a user's open sessions that the user was dropped, or that its rights have changed.
+// Any thread may call it.
+//   U1. A change is announced after it is visible, and before it is acknowledged. So a watch that
+//       began before an account was read misses no change to that account.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string>
+
+namespace spillway::sql {
+
+class Revocations {
+  using Watches = std::multimap<std::string, std::function<void()>>;
+
+ public:
+  // While it lives, `on_revoked` may be called from any thread. That must not wait.
+  class Watch {
+   public:
+    Watch(Revocations& revocations, std::string user, std::function<void()> on_revoked);
+    Watch(const Watch&) = delete;
+    Watch& operator=(const Watch&) = delete;
+    ~Watch();
+
+   private:
+    Revocations& revocations_;
+    Watches::iterator position_;
+  };
+
+  void announce(const std::string& user);
+
+ private:
+  std::mutex mutex_;
+  Watches watches_;
+};
+
+}  // namespace spillway::sql
