@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 
 .NOTPARALLEL:
-.PHONY: all bench chaos demo package packages test lint unit-test address-test thread-test cluster-test fuzz clean
+.PHONY: all bench chaos demo package packages all-packages test lint unit-test address-test thread-test cluster-test fuzz clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) spillway
@@ -11,12 +11,12 @@ all: build/build.ninja
 demo: all
 	@tools/demo
 
-bench: all
+bench: all-packages all
 	bench/main_job/run --report build/bench-report
 
 # An hour of random faults, the planted bugs, and the table of limits: see docs/promises.md.
 # Each part takes further arguments from a variable, to run less of it.
-chaos: all
+chaos: all-packages all
 	status=0; \
 	test/chaos/run random --seeds $$(seq 14) --seconds 180 $(RANDOM_FLAGS) || status=1; \
 	test/chaos/run random --seeds $$(seq 15 20) --seconds 180 --page-stores 3 $(RANDOM_FLAGS) || status=1; \
@@ -30,13 +30,16 @@ package: all
 packages:
 	@tools/install-packages
 
+all-packages:
+	@tools/install-packages --all
+
 build/build.ninja: | packages
 	cmake -S . -B build -G Ninja
 
-build-%/build.ninja: | packages
+build-%/build.ninja: | all-packages
 	cmake -S . -B build-$* -G Ninja -DSPILLWAY_SANITIZER=$*
 
-test: unit-test cluster-test address-test thread-test lint
+test: all-packages unit-test cluster-test address-test thread-test lint
 
 unit-test: build/build.ninja
 	ninja -C build -j$(JOBS)
@@ -46,14 +49,14 @@ address-test thread-test: %-test: build-%/build.ninja
 	ninja -C build-$* -j$(JOBS)
 	ctest --test-dir build-$* -j$(JOBS) --output-on-failure
 
-cluster-test: all
+cluster-test: all-packages all
 	$(PYTHON) -m pytest test -q -n $$(( ($(JOBS) + 7) / 8 ))
 
 fuzz: build-fuzzer/build.ninja
 	ninja -C build-fuzzer -j$(JOBS) fuzzers
-	tools/fuzz $(TARGETS)
+	JOBS=$(JOBS) tools/fuzz $(TARGETS)
 
-lint: | packages
+lint: all-packages
 	tools/format --check
 	tools/check-layers
 	tools/check-docs
