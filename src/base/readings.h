@@ -22,16 +22,24 @@ class Readings final : public MetricsVisitor {
     return values_.at(name);
   }
 
-  // Both give zeros for a name that was not reported.
+  // These give zeros for a name that was not reported.
   uint64_t level(const std::string& name) { return static_cast<uint64_t>(values_[name]); }
+  uint64_t level(std::string_view name, std::string_view label_value) {
+    return level(series(name, label_value));
+  }
   Histogram::Totals durations(const std::string& name) { return durations_[name]; }
 
  private:
+  static std::string series(std::string_view name, std::string_view label_value) {
+    return std::string(name).append("/").append(label_value);
+  }
+
   void counter(std::string_view name, std::string_view, uint64_t value, Labels) override {
     values_[std::string(name)] += static_cast<double>(value);
   }
-  void gauge(std::string_view name, std::string_view, double value, Labels) override {
+  void gauge(std::string_view name, std::string_view, double value, Labels labels) override {
     values_[std::string(name)] += value;
+    for (const auto& label : labels) values_[series(name, label.second)] += value;
   }
   void histogram(std::string_view name, std::string_view, const Histogram& histogram, Labels) override {
     durations_[std::string(name)] = histogram.totals();

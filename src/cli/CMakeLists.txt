@@ -9,7 +9,6 @@ target_link_libraries(spillway PRIVATE spillway_cli)
 # The release archive brings its libraries along. Unlike RUNPATH, RPATH also finds what those need.
 set_target_properties(spillway PROPERTIES BUILD_RPATH "$ORIGIN/../lib/spillway")
 target_link_options(spillway PRIVATE LINKER:--disable-new-dtags)
-target_compile_definitions(spillway PRIVATE SPILLWAY_VERSION="${PROJECT_VERSION}")
 if(SPILLWAY_SANITIZER STREQUAL "")
   target_link_libraries(spillway PRIVATE mimalloc)
 endif()

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <optional>
 
 namespace spillway::cli {
@@ -61,6 +63,8 @@ Result<std::vector<std::string>> flags_for(std::string_view command, const toml:
 Result<std::vector<std::string>> expand_config_file(std::vector<std::string> arguments) {
   const std::optional<std::string> path = find_config_path(arguments);
   if (!path) return arguments;
+  if (access(path->c_str(), R_OK) != 0)
+    return error(Code::invalid_argument, "cannot read {}: {}", *path, std::strerror(errno));
   try {
     const Result<std::vector<std::string>> flags = flags_for(arguments.front(), toml::parse_file(*path));
     if (!flags.ok()) return flags.status().with_context(*path);

@@ -4,7 +4,9 @@
 #include <csignal>
 
 #include "cli/commands/commands.h"
+#include "cli/commands/mistakes.h"
 #include "cli/config_file.h"
+#include "cluster/node/version.h"
 
 namespace {
 
@@ -24,7 +26,7 @@ int main(int argc, char** argv) {
 
   CLI::App app("Spillway, a transactional database whose buffer pool spills into other machines' memory.",
                "spillway");
-  app.set_version_flag("--version", "spillway " SPILLWAY_VERSION);
+  app.set_version_flag("--version", fmt::format("spillway {}", cluster::version));
   app.require_subcommand(0, 1);
   app.option_defaults()->take_last();  // The command line comes after a configuration file.
   app.footer(
@@ -45,7 +47,10 @@ int main(int argc, char** argv) {
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& mistake) {
-    return complain(fmt::format("{}\nSee --help.", mistake.what()), exit_bad_usage);
+    // A misspelt flag comes first, since it is often why another seems to be missing.
+    const std::string unknown = cli::describe_unknown_word(app);
+    return complain(fmt::format("{}\nSee --help.", unknown.empty() ? mistake.what() : unknown),
+                    exit_bad_usage);
   }
   if (app.get_subcommands().empty()) return complain("which command?\n\n" + app.help(), exit_bad_usage);
   const Status status = commands.run_chosen();

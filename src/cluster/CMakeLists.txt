@@ -10,3 +10,4 @@ spillway_library(cluster LINKS spillway_pgwire spillway_storage spillway_memory 
                                prometheus-cpp::core
                          TEST_LINKS spillway_io_testing)
 target_include_directories(spillway_cluster PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_compile_definitions(spillway_cluster PRIVATE SPILLWAY_VERSION="${PROJECT_VERSION}")

@@ -57,6 +57,6 @@ def test_the_status_page_shows_a_memory_node_drop_out_and_return(start_cluster, 
     eventually(lambda: cluster.fetch("database-0", "/cluster").count('"name"') == 7)
     page = eventually(lambda: (text := render(cluster, tmp_path)).count("<path") == 4 and text)
     assert re.findall(r'node down" data-name="([\w-]+)"', page) == ["memory-1"]
-    assert "1 of 7 nodes not up" in page
+    assert "1 of 7 nodes not well" in page
     cluster.up()
     eventually(lambda: ">Healthy<" in render(cluster, tmp_path))

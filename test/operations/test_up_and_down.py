@@ -97,7 +97,9 @@ def test_a_taken_port_is_named_before_anything_is_made(tmp_path):
 
 @pytest.mark.parametrize("flags, complaint", [
     (["--local-cache", "12 bananas"], "--local-cache"), (["--scale", "0"], "--scale"), (["--colour"], "--colour"),
-    (["--port", "65530"], "--port"), (["--etcd", "nowhere"], "HOST:PORT"), (["--remote-memory", "1MiB"], "at least")])
+    (["--port", "65530"], "--port"), (["--etcd", "nowhere"], "HOST:PORT"), (["--remote-memory", "1MiB"], "at least"),
+    (["--memroy-nodes", "3"], "did you mean --memory-nodes?"), (["--local-cache", "900TiB"], "this machine's"),
+    (["--archive", "/proc/archive"], "--archive")])
 def test_a_wrong_flag_is_named_before_anything_is_made(tmp_path, flags, complaint):
     refusal = run_spillway("up", "--dir", tmp_path / "new", *flags, check=False)
     assert refusal.returncode != 0 and complaint in refusal.stderr

@@ -1,9 +1,12 @@
 #include "cli/admin/status.h"
 
 #include <fmt/color.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
+#include <map>
 
 #include "cli/local/process.h"
 
@@ -43,17 +46,42 @@ std::string format_holding(const Finding& node) {
 }
 
 std::string format_verdict(const Survey& survey, bool in_colour) {
-  const auto troubled = std::ranges::count_if(
-      survey.nodes, [](const Finding& node) { return node.status.state != NodeState::up; });
-  if (!survey.is_serving())
-    return paint("Not serving", NodeState::down, in_colour) +
-           ": that takes a primary and most storage nodes.\n";
+  if (!survey.is_serving()) {
+    return fmt::format("{}: {}.\n", paint("Not serving", NodeState::down, in_colour),
+                       survey.primary() == nullptr ? "no database node leads"
+                                                   : "the primary has no majority of the storage nodes");
+  }
   const std::string leader =
       fmt::format("{} leads in epoch {}", survey.primary()->record.name, survey.primary()->status.epoch);
+  const auto troubled = std::ranges::count_if(survey.nodes, std::not_fn(&Finding::is_well));
   if (troubled == 0) return fmt::format("{}: {}.\n", paint("Healthy", NodeState::up, in_colour), leader);
-  return fmt::format("{}: {}, and {} of {} nodes are not up.\n",
+  return fmt::format("{}: {}, and {} of {} nodes {} not well.\n",
                      paint("Degraded", NodeState::catching_up, in_colour), leader, troubled,
-                     survey.nodes.size());
+                     survey.nodes.size(), troubled == 1 ? "is" : "are");
+}
+
+std::string format_troubles(const Survey& survey, bool in_colour) {
+  std::string lines;
+  for (const Finding& node : survey.nodes) {
+    if (node.status.trouble.empty()) continue;
+    lines += fmt::format("  {} {}.\n", paint(node.record.name, NodeState::catching_up, in_colour),
+                         node.status.trouble);
+  }
+  return lines;
+}
+
+// During an upgrade, it names the nodes that are behind or ahead of the primary.
+std::string format_versions(const Survey& survey) {
+  const std::string& leading = survey.primary()->status.version;
+  std::map<std::string, std::vector<std::string>> others;
+  for (const Finding& node : survey.nodes) {
+    if (!node.status.version.empty() && node.status.version != leading)
+      others[node.status.version].push_back(node.record.name);
+  }
+  std::string line = "Version  " + leading;
+  for (const auto& [version, names] : others)
+    line += fmt::format("; {} on {}", version, fmt::join(names, ", "));
+  return line + "\n";
 }
 
 std::string format_counters(const cluster::NodeStatus& primary) {
@@ -63,13 +91,19 @@ std::string format_counters(const cluster::NodeStatus& primary) {
   const auto percent = [&](uint64_t part) {
     return 100.0 * static_cast<double>(part) / static_cast<double>(reads);
   };
-  return fmt::format("\nData     {}\n", format_size(counters.data_bytes)) +
+  const std::string recent = primary.commit_p99_ms == 0
+                                 ? "none in the last second"
+                                 : fmt::format("p99 {:.2f} ms in the last second", primary.commit_p99_ms);
+  const std::string refill =
+      counters.pages_to_refill == 0
+          ? ""
+          : fmt::format("; {} pages are on their way to memory nodes", counters.pages_to_refill);
+  return fmt::format("\nData     {}{}\n", format_size(counters.data_bytes), refill) +
          fmt::format(
              "Reads    {:.1f}% local cache, {:.1f}% memory nodes, {:.1f}% storage; {} stale copies refused\n",
              percent(counters.local_hits), percent(counters.remote_reads), percent(counters.storage_reads),
              counters.remote_copies_rejected) +
-         fmt::format("Commits  {}, p99 {:.2f} ms in the last second\n", counters.commits,
-                     primary.commit_p99_ms) +
+         fmt::format("Commits  {}; {}\n", counters.commits, recent) +
          fmt::format("Log      {} kept, {} past the checkpoint\n", format_size(counters.log_bytes),
                      format_size(counters.checkpoint_lag_bytes));
 }
@@ -88,7 +122,7 @@ Result<Survey> survey_with_pids(Target& target) {
 std::string format_table(const Survey& survey, bool in_colour) {
   size_t name_width = 4;
   for (const Finding& node : survey.nodes) name_width = std::max(name_width, node.record.name.size());
-  std::string table = format_verdict(survey, in_colour) + "\n";
+  std::string table = format_verdict(survey, in_colour) + format_troubles(survey, in_colour) + "\n";
   const auto add_row = [&](const auto&... cells) {
     table += fmt::format("{1:{0}}  {2:7}  {3}  {4:21}  {5:>7}  {6:>7}  {7}", name_width, cells...);
     table.erase(table.find_last_not_of(' ') + 1) += '\n';
@@ -104,7 +138,8 @@ std::string format_table(const Survey& survey, bool in_colour) {
             node.status.pid != 0 ? std::to_string(node.status.pid) : "",
             tells ? format_uptime(node.status.uptime_s) : "", tells ? format_holding(node) : "");
   }
-  return survey.primary() != nullptr ? table + format_counters(survey.primary()->status) : table;
+  if (survey.primary() == nullptr) return table;
+  return table + format_counters(survey.primary()->status) + format_versions(survey);
 }
 
 Status print_status(Target& target) {

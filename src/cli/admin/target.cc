@@ -87,7 +87,12 @@ Result<std::vector<NodeRecord>> Target::nodes() {
   if (manifest_) return manifest_->nodes();
   Result<cluster::Roster> roster = registry_.read_roster();
   for (size_t tried = 1; !roster.ok() && tried < etcd_endpoints_; ++tried) roster = registry_.read_roster();
-  RETURN_IF_ERROR(roster.status());
+  if (!roster.ok()) {
+    return error(roster.status().code(),
+                 "cannot list the nodes: {}. The cluster may well be serving: each database node shows it at "
+                 "its monitoring port",
+                 roster.status().message());
+  }
   return roster->nodes();
 }
 

@@ -44,6 +44,11 @@ void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, s
   });
 }
 
+Status run_memory(const NodeProcess& process) {
+  RETURN_IF_ERROR(check_fits_in_memory("--capacity", process.self.capacity_bytes));
+  return run_node(process, cluster::start_memory_role);
+}
+
 void add_memory(Commands& commands) {
   const auto process = std::make_shared<NodeProcess>();
   CLI::App& command = commands.add(
@@ -51,7 +56,7 @@ void add_memory(Commands& commands) {
        "memory",
        "Run a memory node, which holds the pages that the primary has evicted",
        {"spillway memory --config /etc/spillway/spillway.toml --listen 10.0.1.7:7200 --capacity 128GiB"}},
-      [process] { return run_node(*process, cluster::start_memory_role); });
+      [process] { return run_memory(*process); });
   add_process_flags(command, *process, NodeKind::memory, 1);
   add_size(command, "--capacity", process->self.capacity_bytes, "The memory that it gives to pages")
       ->required();
@@ -140,6 +145,7 @@ Status run_database(DatabaseFlags& flags) {
   if (!flags.password_file.empty()) {
     ASSIGN_OR_RETURN(flags.settings.clients.password, read_secret(flags.password_file));
   }
+  RETURN_IF_ERROR(check_fits_in_memory("--local-cache", flags.settings.local_cache_bytes));
   return_freed_memory_promptly();
   return run_node(flags.process, [&](io::Environment& environment, const NodeSettings& node) {
     return cluster::start_database_role(environment, node, flags.settings);

@@ -1,8 +1,12 @@
 #include "cli/local/manifest.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <filesystem>
 #include <fstream>
 #include <sstream>
+
+#include "cli/node/run_node.h"
 
 namespace spillway::cli {
 
@@ -26,6 +30,11 @@ constexpr uint64_t full_local_cache_bytes = 64 * GiB;
 constexpr uint64_t full_remote_memory_bytes = 2 * TiB;
 constexpr uint64_t min_cache_bytes = 256 * KiB;
 
+// As libpq reads it.
+std::string quote_value(const std::string& value) {
+  return "'" + absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"'", "\\'"}}) + "'";
+}
+
 }  // namespace
 
 Manifest::Manifest(const std::string& directory, Contents contents)
@@ -47,6 +56,10 @@ Result<Manifest> Manifest::plan(const std::string& directory, const LocalSetting
                  "each memory node would get {}; expected --remote-memory to give it at least {}",
                  format_size(manifest.memory_node_bytes()), format_size(min_cache_bytes));
   }
+  RETURN_IF_ERROR(check_fits_in_memory("--local-cache", manifest.local_cache_bytes()));
+  if (settings.memory_nodes != 0)
+    RETURN_IF_ERROR(
+        check_fits_in_memory("each node's share of --remote-memory", manifest.memory_node_bytes()));
   for (size_t i = 0; i < databases; ++i) {
     RETURN_IF_ERROR(manifest.add_node({.kind = NodeKind::database}).status());
     manifest.contents_.nodes.back().clients = {loopback, static_cast<uint16_t>(settings.port + i)};
@@ -67,6 +80,8 @@ Result<Manifest> Manifest::plan(const std::string& directory, const LocalSetting
 Result<Manifest> Manifest::load(const std::string& directory) {
   const std::string path = fmt::format("{}/{}", directory, file_name);
   const std::ifstream file(path);
+  if (!file && errno == EACCES)
+    return error(Code::not_permitted, "the cluster in {} belongs to another user", directory);
   if (!file) return error(Code::not_found, "there is no cluster in {}: cannot read {}", directory, path);
   std::ostringstream text;
   text << file.rdbuf();
@@ -121,7 +136,7 @@ Access Manifest::access() const {
 Result<std::string> Manifest::connection_string() const {
   ASSIGN_OR_RETURN(const std::string password, read_secret(path("password")));
   std::string text = cluster::connection_string(nodes(NodeKind::database)) + " password=" + password;
-  if (settings().tls) text += fmt::format(" sslmode=verify-full sslrootcert='{}'", access().tls.authority);
+  if (settings().tls) text += " sslmode=verify-full sslrootcert=" + quote_value(access().tls.authority);
   return text;
 }
 

@@ -86,7 +86,11 @@ Status up(const std::string& directory, const LocalSettings& settings, io::Durat
   RETURN_IF_ERROR(Manifest::plan(directory, settings, ClusterId{}).status());
   {
     io::RealEnvironment environment;
-    RETURN_IF_ERROR(environment.run([&] { return environment.disk().create_directories(directory); }));
+    const auto make = [&](const std::string& path) {
+      return environment.run([&] { return environment.disk().create_directories(path); });
+    };
+    if (!settings.archive.empty()) RETURN_IF_ERROR(make(settings.archive).with_context("--archive"));
+    RETURN_IF_ERROR(make(directory));
   }
   ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(directory, io::after(lock_time_limit)));
   Result<Manifest> manifest = Manifest::load(directory);

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "cli/node/directory_lock.h"
+#include "cli/node/systemd.h"
 #include "cluster/node/presence.h"
 #include "io/real/environment.h"
 
@@ -134,10 +135,18 @@ Status run_node(const NodeProcess& process, const StartRole& start_role) {
     RETURN_IF_ERROR(node.start(process, start_role));
     spdlog::info("listening on {} with {} workers; metrics are at http://{}/metrics", process.self.address,
                  process.workers, process.self.monitor);
+    tell_systemd_of_start();
     obey_signals(signals, node);
   }
   spdlog::info("stopped");
   return {};
+}
+
+Status check_fits_in_memory(std::string_view what, uint64_t bytes) {
+  const uint64_t installed = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  if (bytes < installed) return {};
+  return error(Code::invalid_argument, "{} is {}; expected less than this machine's {} of memory", what,
+               format_size(bytes), format_size(installed));
 }
 
 size_t available_cores() {

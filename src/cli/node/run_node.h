@@ -25,5 +25,7 @@ Status run_node(const NodeProcess& process, const StartRole& start_role);
 
 // Those that this process may run on.
 size_t available_cores();
+// Memory is taken as it is used, so a size beyond the machine's would show only hours later, as a kill.
+Status check_fits_in_memory(std::string_view what, uint64_t bytes);
 
 }  // namespace spillway::cli

@@ -20,9 +20,9 @@ Status Election::wait_for_turn() {
   Candidate candidate(options_.name, random);
   appointed_.reset();
   isolated_since_.reset();
-  for (bool had_majority = true;;) {
+  while (true) {
     const Result<log::Tenancy> tenancy = ask_for_tenancy();
-    if (std::exchange(had_majority, tenancy.ok()) && !tenancy.ok() && !io::is_cancelled()) {
+    if (std::exchange(reaches_storage_, tenancy.ok()) && !tenancy.ok() && !io::is_cancelled()) {
       spdlog::warn("could not take over now; check the storage nodes: {}", tenancy.status());
     }
     if (wins_turn(candidate, tenancy.ok() ? *tenancy : log::Tenancy::doubtful)) return {};

@@ -32,6 +32,8 @@ class Election {
   Status check_still_leading(Epoch epoch);
 
   std::vector<io::Address> storage_nodes() const;
+  // As a standby last found.
+  bool reaches_storage() const { return reaches_storage_; }
 
  private:
   Result<log::Tenancy> ask_for_tenancy();
@@ -43,6 +45,7 @@ class Election {
   Watcher& watcher_;
   io::Wakeup appointed_;
   std::optional<io::Instant> isolated_since_;
+  bool reaches_storage_ = true;
 };
 
 }  // namespace spillway::cluster

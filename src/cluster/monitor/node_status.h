@@ -36,6 +36,14 @@ struct MemoryLink {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemoryLink, name, answers, draining)
 
+// A storage node that keeps the log, as the primary sees it.
+struct LogLink {
+  io::Address address;
+  bool votes = false;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogLink, address, votes)
+
 // A storage node's share of the pages, as the primary sees it.
 struct StoreLink {
   io::Address address;
@@ -49,6 +57,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreLink, address, shards, inco
 struct NodeStatus {
   std::string name;
   NodeState state = NodeState::down;
+  std::string trouble;  // What keeps it from its work although it runs, and what to look at.
+  std::string version;
   int pid = 0;
   uint64_t uptime_s = 0;
   uint64_t resident_bytes = 0;
@@ -59,11 +69,12 @@ struct NodeStatus {
   Statistics counters;
   double commit_p99_ms = 0;  // Over the last second.
   std::vector<MemoryLink> memory_links;
+  std::vector<LogLink> log_links;
   std::vector<StoreLink> store_links;  // Empty while each storage node holds every page.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, pid, uptime_s, resident_bytes,
-                                                held_bytes, epoch, counters, commit_p99_ms, memory_links,
-                                                store_links)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, trouble, version, pid, uptime_s,
+                                                resident_bytes, held_bytes, epoch, counters, commit_p99_ms,
+                                                memory_links, log_links, store_links)
 
 }  // namespace spillway::cluster

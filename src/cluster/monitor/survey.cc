@@ -28,6 +28,27 @@ void mark_primary(std::vector<Finding>& nodes) {
   if (newest != nodes.end() && newest->status.epoch != Epoch{}) newest->is_primary = true;
 }
 
+// A node with the wrong secret, or behind a firewall, feels perfectly well.
+std::string trouble_seen_by(const NodeStatus& primary, const NodeRecord& node) {
+  if (node.kind == NodeKind::memory) {
+    const auto link = std::ranges::find(primary.memory_links, node.name, &MemoryLink::name);
+    if (link == primary.memory_links.end() || !link->answers) return "is not in touch with the primary";
+  } else if (node.is_keeper()) {
+    const auto link = std::ranges::find(primary.log_links, node.address, &LogLink::address);
+    if (link == primary.log_links.end()) return "is not among those that keep the log";
+    if (!link->votes) return "is not in touch with the primary";
+  }
+  return "";
+}
+
+void add_what_the_primary_sees(Survey& survey) {
+  const Finding* const primary = survey.primary();
+  if (primary == nullptr) return;
+  for (Finding& node : survey.nodes) {
+    if (node.is_well()) node.status.trouble = trouble_seen_by(primary->status, node.record);
+  }
+}
+
 }  // namespace
 
 std::string Finding::role() const {
@@ -41,11 +62,14 @@ const Finding* Survey::primary() const {
 }
 
 bool Survey::is_serving() const {
-  int storage_margin = 0;
-  for (const Finding& node : nodes) {
-    if (node.record.is_keeper()) storage_margin += node.status.state == NodeState::up ? 1 : -1;
-  }
-  return primary() != nullptr && storage_margin > 0;
+  if (primary() == nullptr) return false;
+  const std::vector<LogLink>& keepers = primary()->status.log_links;
+  const auto is_at_work = [&](const LogLink& link) {
+    const auto node =
+        std::ranges::find(nodes, link.address, [](const Finding& each) { return each.record.address; });
+    return link.votes && (node == nodes.end() || node->is_well());
+  };
+  return 2 * std::ranges::count_if(keepers, is_at_work) > std::ssize(keepers);
 }
 
 Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes,
@@ -65,6 +89,7 @@ Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& 
   }
   questions.join();
   mark_primary(survey.nodes);
+  add_what_the_primary_sees(survey);
   return survey;
 }
 
@@ -75,6 +100,8 @@ Json describe(const Survey& survey) {
     nodes.push_back({{"name", node.record.name},
                      {"role", node.role()},
                      {"state", node.status.state},
+                     {"trouble", node.status.trouble},
+                     {"version", node.status.version},
                      {"pid", has_pid ? Json(node.status.pid) : Json()},
                      {"data_dir", nullptr},
                      {"metrics_url", fmt::format("http://{}/metrics", node.record.monitor)},

@@ -15,6 +15,7 @@ struct Finding {
   bool is_primary = false;
 
   std::string role() const;
+  bool is_well() const { return status.state == NodeState::up && status.trouble.empty(); }
 };
 
 struct Survey {
@@ -22,7 +23,7 @@ struct Survey {
 
   // Null if nobody leads.
   const Finding* primary() const;
-  // There is a primary, and a majority of the storage nodes are up.
+  // There is a primary, and a majority of the storage nodes are up and vote.
   bool is_serving() const;
 };
 

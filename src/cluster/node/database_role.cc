@@ -6,6 +6,7 @@
 #include "cluster/node/control.h"
 #include "cluster/node/primary.h"
 #include "io/channel/channel_server.h"
+#include "io/crypto.h"
 #include "io/tasks/signal.h"
 #include "pgwire/server.h"
 
@@ -39,7 +40,9 @@ class DatabaseRole final : public Role {
   ~DatabaseRole() override { control_->stop(); }
 
   NodeStatus status() const override {
-    return primary_ ? primary_->status() : NodeStatus{.state = NodeState::up};
+    if (primary_) return primary_->status();
+    return {.state = NodeState::up,
+            .trouble = election_.reaches_storage() ? "" : "cannot reach the storage nodes"};
   }
 
   void report(MetricsVisitor& visitor) const override {
@@ -159,13 +162,23 @@ class DatabaseRole final : public Role {
   io::TaskGroup tasks_;
 };
 
+// Strangers see what is made from it, so it must not be the cluster's secret itself.
+pgwire::ServerOptions with_decoy_secret(pgwire::ServerOptions options, const io::Credentials& credentials) {
+  if (credentials.secret.empty()) return options;
+  const io::Digest derived = io::hmac_sha256(credentials.secret, "decoy salts");
+  options.decoy_secret.assign(derived.data(), derived.size());
+  return options;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Role>> start_database_role(io::Environment& environment, const NodeSettings& node,
                                                   const DatabaseSettings& settings) {
   RETURN_IF_ERROR(environment.disk().create_directories(settings.directory));
   ASSIGN_OR_RETURN(auto control, io::ChannelServer::listen(environment, node.self.address, node.cluster));
-  ASSIGN_OR_RETURN(auto clients, pgwire::Server::start(environment, settings.clients));
+  ASSIGN_OR_RETURN(
+      auto clients,
+      pgwire::Server::start(environment, with_decoy_secret(settings.clients, environment.credentials())));
   return std::make_unique<DatabaseRole>(environment, node, settings, std::move(clients), std::move(control));
 }
 

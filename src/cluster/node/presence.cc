@@ -7,6 +7,7 @@
 
 #include "cluster/monitor/prometheus.h"
 #include "cluster/monitor/survey.h"
+#include "cluster/node/version.h"
 
 namespace spillway::cluster {
 namespace {
@@ -79,6 +80,7 @@ HttpResponse Presence::answer(std::string_view path) const {
 NodeStatus Presence::status() const {
   NodeStatus status = role_.status();
   status.name = self_.name;
+  status.version = version;
   status.pid = getpid();
   status.uptime_s = static_cast<uint64_t>(io::to_seconds(io::now() - started_));
   status.resident_bytes = resident_bytes();
@@ -91,6 +93,7 @@ std::string Presence::metrics() const {
   const std::string kind = to_string(self_.kind);
   visitor.gauge("node_ready", "1 if the node is up, 0 while it catches up",
                 role_.status().state == NodeState::up, {{"node", self_.name}, {"kind", kind}});
+  visitor.gauge("node_info", "Always 1", 1, {{"version", version}});
   visitor.gauge("node_uptime_seconds", "Since the process started", io::to_seconds(io::now() - started_));
   visitor.gauge("node_resident_bytes", "Memory that the process holds",
                 static_cast<double>(resident_bytes()));

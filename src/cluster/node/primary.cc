@@ -22,7 +22,7 @@ Primary::Primary(io::Environment& environment, std::unique_ptr<Database> databas
       engine_(std::move(engine)),
       memory_nodes_(std::move(memory_nodes)),
       tasks_(environment) {
-  tasks_.spawn([this] { sample_commit_times(); });
+  tasks_.spawn([this] { sample_commits(); });
 }
 
 void Primary::use_memory_nodes(const std::vector<memory::Member>& members) {
@@ -69,6 +69,7 @@ Result<std::string> Primary::execute(const Order& order) {
 
 NodeStatus Primary::status() const {
   NodeStatus status{.state = NodeState::up,
+                    .trouble = recent_trouble_,
                     .epoch = database_->epoch(),
                     .counters = database_->statistics(),
                     .commit_p99_ms = io::to_seconds(recent_commit_p99_) * 1000};
@@ -78,6 +79,9 @@ NodeStatus Primary::status() const {
                                    .answers = node.health != memory::Health::down,
                                    .draining = node.member.draining});
   }
+  Readings readings(*database_);
+  for (const io::Address& node : database_->storage_nodes())
+    status.log_links.push_back({node, readings.level("storage_node_voting", node.to_string()) != 0});
   for (const storage::StoreStatus& store : database_->page_stores()) {
     status.store_links.push_back(
         {store.identity.address, store.shards, store.incoming_shards, store.outgoing_shards});
@@ -85,12 +89,20 @@ NodeStatus Primary::status() const {
   return status;
 }
 
-void Primary::sample_commit_times() {
-  Histogram::Totals earlier;
+void Primary::sample_commits() {
+  Readings earlier(*database_);
   while (io::sleep_for(1s).ok()) {
-    const Histogram::Totals totals = Readings(*database_).durations("commit_seconds");
-    const Histogram::Totals recent = totals.since(std::exchange(earlier, totals));
+    Readings latest(*database_);
+    const Histogram::Totals recent =
+        latest.durations("commit_seconds").since(earlier.durations("commit_seconds"));
     recent_commit_p99_ = recent.count() == 0 ? io::Duration{} : recent.percentile(0.99);
+    const auto has_risen = [&](const std::string& counter) {
+      return latest.level(counter) > earlier.level(counter);
+    };
+    recent_trouble_ = has_risen("commits_refused_total")     ? "refuses commits: the log is full"
+                      : has_risen("commits_throttled_total") ? "slows commits: the log is nearly full"
+                                                             : "";
+    earlier = std::move(latest);
   }
 }
 

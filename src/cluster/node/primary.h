@@ -34,13 +34,14 @@ class Primary {
 
  private:
   Result<std::string> execute(const Order& order);
-  void sample_commit_times();
+  void sample_commits();
 
   io::Environment& environment_;
   const std::unique_ptr<Database> database_;
   const std::unique_ptr<sql::Engine> engine_;
   std::vector<memory::Member> memory_nodes_;
   io::Duration recent_commit_p99_{};
+  std::string recent_trouble_;
   io::TaskGroup tasks_;
 };
 
