@@ -1,3 +1,5 @@
+#include <random>
+
 #include "base/testing/status_matchers.h"
 #include "btree/testing/test_forest.h"
 #include "io/real/environment.h"
@@ -53,6 +55,27 @@ TEST(Forest, LargeBatchesInAnyOrderLeaveFullLeavesAndLogEachRowAboutOnce) {
       ASSERT_OK(forest.apply(first_root, rows(batch * 8000, 8000, row)));
     EXPECT_GT(leaf_fill(forest), 0.95);
     EXPECT_LT(raw(forest.tail().end()), 48000 * 112 * 5 / 4);
+  });
+}
+
+TEST(Forest, InsertsAmongLoadedKeysSplitLeavesAtAnEvenRate) {
+  with_forest(1024, [](TestForest& forest) {
+    constexpr uint64_t loaded = 30000;
+    constexpr uint64_t spacing = 1000000;
+    Changes load;
+    for (uint64_t i = 0; i < loaded; ++i) load[key_of(i * spacing)] = row;
+    ASSERT_OK(forest.apply(first_root, load));
+    EXPECT_GT(leaf_fill(forest), 0.6);
+
+    // Each round adds a tenth. After a load that filled every leaf, the first would split them all.
+    std::mt19937_64 random(1);
+    const uint64_t loaded_pages = forest->allocated_pages();
+    for (int round = 0; round < 10; ++round) {
+      const uint64_t pages = forest->allocated_pages();
+      for (uint64_t i = 0; i < loaded / 10; ++i)
+        ASSERT_OK(forest.apply(first_root, rows(random() % (loaded * spacing), 1, row)));
+      EXPECT_LT(forest->allocated_pages() - pages, loaded_pages / 5) << "in round " << round;
+    }
   });
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "btree/access/node.h"
 
 namespace spillway::btree {
@@ -81,6 +82,24 @@ Bytes separator_after(std::span<const Item> items, size_t left_bytes) {
   return shortest_between(items[count - 1].key, items[count].key);
 }
 
+// Whether later keys may land among these. Few can among consecutive numbers.
+bool are_scattered(std::span<const Item> items) {
+  constexpr size_t counting_bytes = 2;
+  size_t leaps = 0;
+  for (size_t i = 1; i < items.size(); ++i) {
+    leaps += shortest_between(items[i - 1].key, items[i].key).size() + counting_bytes <= items[i].key.size();
+  }
+  return leaps > items.size() / 8;
+}
+
+// S4. Each leaf can grow by an arbitrary share of its content, from none to all of it. That is how
+// full the leaves of a tree are that has long taken inserts at random.
+size_t bytes_to_load(std::span<const Item> items, size_t room) {
+  if (!are_scattered(items)) return room;
+  const double growth = static_cast<double>(crc32c(items.front().key)) / UINT32_MAX;
+  return static_cast<size_t>(static_cast<double>(room) / (1 + growth));
+}
+
 Bytes preferred_separator(const Page& leaf, std::span<const Mutation> pending) {
   std::vector<Item> items = merge_items(leaf, pending);
   size_t total_bytes = 0;
@@ -95,7 +114,8 @@ Bytes preferred_separator(const Page& leaf, std::span<const Mutation> pending) {
   // What lies beyond the stream gets a leaf of its own, unless it is little enough to carry along.
   if (entry_bytes(leaf, gap.index, leaf.size()) > capacity / 16) return leaf.key(gap.index);
   while (items.size() > 2 && !items.back().is_pending) items.pop_back();
-  return separator_after(items, capacity - leaf.fences().lower.size());
+  const size_t room = capacity - leaf.fences().lower.size();
+  return separator_after(items, is_load ? bytes_to_load(items, room) : room);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 //   S1. Both halves can hold their present entries and their new fences.
 //   S2. Each half is left with fewer entries, present and pending, so repeated splits make room.
 //   S3. Keys that arrive in order, in one stream or in many, leave full leaves behind them.
+//   S4. But a load of scattered keys leaves room, more in some leaves and less in others. Were all
+//       equally full, the inserts that follow would split them all at once (journal/loading.md).
 #pragma once
 
 #include <optional>
