@@ -55,12 +55,24 @@ bool CheckedPage::write_slice(page::KeySpan keys, std::string& out) {
 }
 
 void CheckedPage::prefetch() const {
-  const char* const start = reinterpret_cast<const char*>(this);
-  for (size_t offset = 0; offset < sizeof checksums_ + 2 * block_bytes; offset += cache_line_bytes) {
-    __builtin_prefetch(start + offset);
-  }
-  for (size_t offset = sizeof *this - block_bytes; offset < sizeof *this; offset += cache_line_bytes) {
-    __builtin_prefetch(start + offset);
+  for (size_t block = 0; block < block_count; block += cache_line_bytes / sizeof(uint32_t))
+    __builtin_prefetch(&checksums_[block]);
+  prefetch_blocks(Blocks{0b11} | Blocks{1} << (block_count - 1));
+}
+
+void CheckedPage::prefetch_entries(page::KeySpan keys) const {
+  constexpr size_t max_entries = 16;
+  if (check_skeleton() == 0) return;
+  const size_t first = page_.candidates_for(keys.lower).first;
+  const size_t end = keys.upper.empty() ? page_.size() : page_.candidates_for(keys.upper).end;
+  prefetch_blocks(blocks_around(first, std::clamp(end, first, first + max_entries)));
+}
+
+void CheckedPage::prefetch_blocks(Blocks blocks) const {
+  for (; blocks != 0; blocks &= blocks - 1) {
+    const char* const block = page_.data() + std::countr_zero(blocks) * block_bytes;
+    for (size_t offset = 0; offset < block_bytes; offset += cache_line_bytes)
+      __builtin_prefetch(block + offset);
   }
 }
 

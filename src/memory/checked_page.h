@@ -30,8 +30,10 @@ class alignas(cache_line_bytes) CheckedPage {
   [[nodiscard]] bool write_whole(std::string& out);
   [[nodiscard]] bool write_slice(page::KeySpan keys, std::string& out);
 
-  // Starts loading what every operation reads first.
+  // These start loading what every operation reads first, and then, once that has come, what an
+  // operation on certain keys reads next.
   void prefetch() const;
+  void prefetch_entries(page::KeySpan keys) const;
 
  private:
   using Blocks = uint64_t;  // One bit for each.
@@ -45,6 +47,7 @@ class alignas(cache_line_bytes) CheckedPage {
   // Of the header, the slots and the fences. None if they are damaged.
   Blocks check_skeleton() const;
 
+  void prefetch_blocks(Blocks blocks) const;
   uint32_t checksum_of(size_t block) const;
   bool is_intact(Blocks blocks) const;
   void update_checksums(Blocks blocks);

@@ -31,11 +31,12 @@ void PageCache::erase(PageId id) {
   if (const auto erased = index_.extract(id)) free_slots_.push_back(erased.mapped());
 }
 
-void PageCache::prefetch_page(PageId id) const {
+const CheckedPage* PageCache::prefetch_page(PageId id) const {
   const auto found = index_.find(id);
-  if (found == index_.end()) return;
+  if (found == index_.end()) return nullptr;
   __builtin_prefetch(found->second);
   found->second->page.prefetch();
+  return &found->second->page;
 }
 
 PageCache::Slot& PageCache::take_slot() {

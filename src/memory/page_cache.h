@@ -24,9 +24,9 @@ class PageCache {
   CheckedPage& find_or_insert(PageId id);
   void erase(PageId id);
 
-  // Two steps that hide the two cache misses of a later find().
+  // Two steps that hide the two cache misses of a later find(). The second gives the page, if any.
   void prefetch_index(PageId id) const { index_.prefetch(id); }
-  void prefetch_page(PageId id) const;
+  const CheckedPage* prefetch_page(PageId id) const;
 
   size_t size() const { return index_.size(); }
   size_t capacity() const { return capacity_; }

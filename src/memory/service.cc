@@ -3,6 +3,20 @@
 namespace spillway::memory {
 namespace {
 
+constexpr size_t operations_at_once = 8;
+
+// Those of a slice, or the first that a record changes.
+std::optional<page::KeySpan> keys_of(const Operation& operation) {
+  if (operation.action == Action::fetch) return read_keys(operation.body);
+  if (operation.action != Action::apply) return std::nullopt;
+  Decoder body(operation.body);
+  const std::optional<page::Record> record = page::read_record(body, operation.version);
+  if (!record || record->kind != page::RecordKind::change) return std::nullopt;
+  Decoder edits(record->payload);
+  const std::optional<page::Edit> edit = page::read_edit(edits);
+  return edit ? std::optional(page::KeySpan{edit->key, edit->key}) : std::nullopt;
+}
+
 Outcome done_if(bool succeeded) { return succeeded ? Outcome::done : Outcome::damaged; }
 
 Outcome fetch(CheckedPage& copy, const Operation& operation, std::string& copies) {
@@ -35,11 +49,11 @@ Status Service::serve(Epoch epoch, Bytes request, Reply& reply) {
   ++requests_;
   reply.payload.assign(sizeof(Occupancy), '\0');
   reply.copies.clear();
-  // Every page is cold, so most of an operation's time would be spent waiting for memory.
-  constexpr size_t lookahead = 2;
-  for (size_t i = 0; i < operations_.size() + lookahead; ++i) {
-    if (i < operations_.size()) cache_.prefetch_page(operations_[i].page);
-    if (i >= lookahead) answer(operations_[i - lookahead], reply);
+  for (size_t first = 0; first < operations_.size(); first += operations_at_once) {
+    const auto some =
+        std::span(operations_).subspan(first, std::min(operations_at_once, operations_.size() - first));
+    prefetch(some);
+    for (const Operation& operation : some) answer(operation, reply);
   }
   store(reply.payload.data(), occupancy());
   return {};
@@ -57,6 +71,16 @@ Status Service::decode(Bytes request) {
     operations_.push_back(*operation);
   }
   return in.finish("request to a memory node");
+}
+
+// Every page is cold, so an operation by itself would spend most of its time waiting for memory.
+void Service::prefetch(std::span<const Operation> operations) const {
+  std::array<const CheckedPage*, operations_at_once> copies{};
+  for (size_t i = 0; i < operations.size(); ++i) copies[i] = cache_.prefetch_page(operations[i].page);
+  for (size_t i = 0; i < operations.size(); ++i) {
+    const std::optional<page::KeySpan> keys = keys_of(operations[i]);
+    if (keys && copies[i] != nullptr) copies[i]->prefetch_entries(*keys);
+  }
 }
 
 void Service::answer(const Operation& operation, Reply& reply) {

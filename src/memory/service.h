@@ -34,6 +34,7 @@ class Service {
  private:
   Status check_epoch(Epoch epoch);
   Status decode(Bytes request);
+  void prefetch(std::span<const Operation> operations) const;
   void answer(const Operation& operation, Reply& reply);
   Outcome perform(const Operation& operation, std::string& copies);
   Outcome apply(CheckedPage* copy, const Operation& operation);

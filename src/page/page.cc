@@ -9,18 +9,35 @@ uint16_t Page::head_of(Bytes key) const {
   return static_cast<uint16_t>(byte_at(header_.prefix_size) << 8 | byte_at(header_.prefix_size + 1));
 }
 
-Page::Position Page::search(Bytes sought) const {
-  const Bytes prefix = fences().lower.substr(0, header_.prefix_size);
-  if (const int order = sought.substr(0, prefix.size()).compare(prefix); order != 0) {
-    return {order < 0 ? 0 : size(), false};
+// The slots are seldom in the processor's cache. So both places where the next step may look are
+// asked for before this one is decided, and the decision is no branch.
+size_t Page::count_heads_below(uint32_t head) const {
+  size_t first = 0;
+  size_t count = size();
+  for (; count > 1; count -= count / 2) {
+    __builtin_prefetch(&slots_[first + count / 4]);
+    __builtin_prefetch(&slots_[first + count / 2 + count / 4]);
+    first += __builtin_unpredictable(slots_[first + count / 2 - 1].head < head) ? count / 2 : 0;
   }
-  const uint16_t head = head_of(sought);
-  size_t low = 0;
-  size_t high = size();
+  return first + (count == 1 && slots_[first].head < head ? 1 : 0);
+}
+
+Page::Indexes Page::candidates_for(Bytes key) const {
+  const Bytes prefix = fences().lower.substr(0, header_.prefix_size);
+  const int order = key.substr(0, prefix.size()).compare(prefix);
+  if (order != 0) return order < 0 ? Indexes{0, 0} : Indexes{size(), size()};
+  const uint16_t head = head_of(key);
+  const size_t first = count_heads_below(head);
+  const auto has_head = [&](size_t index) { return index < size() && slots_[index].head == head; };
+  if (!has_head(first + 1)) return {first, has_head(first) ? first + 1 : first};
+  return {first, count_heads_below(head + 1U)};
+}
+
+Page::Position Page::search(Bytes sought) const {
+  auto [low, high] = candidates_for(sought);
   while (low < high) {
     const size_t middle = (low + high) / 2;
-    int order = slots_[middle].head - head;
-    if (order == 0) order = key(middle).compare(sought);
+    const int order = key(middle).compare(sought);
     if (order == 0) return {middle, true};
     if (order < 0) {
       low = middle + 1;

@@ -54,6 +54,11 @@ class alignas(8) Page {
     bool found;
   };
 
+  struct Indexes {
+    size_t first;
+    size_t end;
+  };
+
   static constexpr size_t header_bytes = 48;
   static constexpr size_t slot_bytes = 8;
   static constexpr size_t capacity_bytes = page_bytes - header_bytes;  // For fences and entries.
@@ -92,6 +97,10 @@ class alignas(8) Page {
   bool is_recent(size_t index) const { return slots_[index].offset < header_.heap_start + page_bytes / 32; }
   Position search(Bytes key) const;
   std::optional<Bytes> find(Bytes key) const;
+  // The entries whose keys search() would have to look at. It reads only the fences and the slots.
+  Indexes candidates_for(Bytes key) const;
+  // The header says where the fences are, so reading one and then the other would wait for memory twice.
+  void prefetch_fences() const { __builtin_prefetch(data() + page_bytes - 1); }
 
   // All 16 KiB, as they go to a disk or over a socket: seal, send, receive, verify.
   void seal();
@@ -148,6 +157,7 @@ class alignas(8) Page {
   static constexpr uint8_t current_format_version = 1;
 
   uint16_t head_of(Bytes key) const;
+  size_t count_heads_below(uint32_t head) const;
   uint32_t compute_checksum() const;
   bool is_well_formed() const;
   void write_image(KeySpan fences, size_t first, size_t end, size_t absent_bytes, bool slice,

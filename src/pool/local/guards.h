@@ -16,10 +16,13 @@ class SharedPage {
  public:
   SharedPage() = default;
   explicit SharedPage(Entry& entry) : entry_(&entry, Unlatch{entry.latch.try_announce_reader()}) {
-    if (entry_.get_deleter().announcement != nullptr) return;
-    entry.latch.lock_shared();
+    const bool is_announced = entry_.get_deleter().announcement != nullptr;
+    if (!is_announced) entry.latch.lock_shared();
+    if (!entry.residence.is_resident()) return;
+    const page::Page& page = *entry.residence.page();
+    page.prefetch_fences();
     // Inner pages are read by everyone, and written only by splits and merges.
-    if (entry.residence.is_resident() && entry.residence.page()->level() > 0) entry.latch.favour_readers();
+    if (!is_announced && page.level() > 0) entry.latch.favour_readers();
   }
 
   explicit operator bool() const { return entry_ != nullptr; }
