@@ -9,6 +9,7 @@ taken on a machine that was doing other work, and say so; read those as ratios.
 - [Why the flusher runs on the storage nodes](flusher-on-storage-nodes.md), and trade-off 4: images from redo or from memory nodes
 - [Why PostgreSQL's protocol](postgres-protocol.md)
 - [The I/O model](io-model.md)
+- [Who runs on which core](cores.md)
 
 ## The truth
 
@@ -32,6 +33,7 @@ taken on a machine that was doing other work, and say so; read those as ratios.
 
 - [Old versions come from the log](versions-from-the-log.md)
 - [Commit and recovery](commit-and-recovery.md)
+- [How full a load leaves its leaves](loading.md)
 - [Hot rows](hot-rows.md), also [when sent one statement at a time](hot-rows-over-round-trips.md)
 - [One budget for the primary's memory](memory-budget.md)
 - [Rows, plans and the executor](sql-execution.md)

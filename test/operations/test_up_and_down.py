@@ -1,4 +1,5 @@
 """The stable commands, and what they do with bad input."""
+import contextlib
 import os
 import re
 import shutil
@@ -32,6 +33,30 @@ def test_status_lists_every_node_and_the_counters(start_cluster):
     assert all(Path(node["data_dir"]).is_dir() for node in cluster.nodes("storage"))
     assert stat.S_IMODE((cluster.directory / "password").stat().st_mode) == 0o600
     eventually(lambda: cluster.run("status").stdout.startswith("Healthy"))
+
+
+def test_on_a_large_machine_each_worker_of_the_primary_has_a_core_to_itself(start_cluster):
+    cluster = start_cluster(database_workers=None, standbys=0)
+    available, workers, others = os.sched_getaffinity(0), [], set()
+    for node in cluster.status()["nodes"]:
+        for thread in Path(f"/proc/{node['pid']}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The kernel's come and go.
+                name, cores = (thread / "comm").read_text(), os.sched_getaffinity(int(thread.name))
+                if name.startswith("database-"):
+                    workers.append(cores)
+                elif name.startswith(("memory-", "storage-")):
+                    others |= cores
+    if len(available) < 16:
+        assert others == available and workers == [available] * len(workers)
+    else:
+        assert sorted(map(sorted, workers)) == [[core] for core in sorted(available)[:len(available) * 3 // 8]]
+        assert others and others.isdisjoint(set.union(*workers))
+
+
+@pytest.mark.parametrize("cores, complaint", [("3-1", "expected cores"), ("0,", "expected cores"), ("99999", "99999")])
+def test_wrong_cores_are_named(cores, complaint):
+    refusal = run_spillway("memory", "--cores", cores, check=False)
+    assert refusal.returncode != 0 and "--cores" in refusal.stderr and complaint in refusal.stderr
 
 
 def test_up_restarts_only_what_is_not_running_and_leaves_the_frozen_alone(start_cluster):

@@ -72,6 +72,11 @@ CLI::Option* add_size(CLI::App& command, const std::string& flag, uint64_t& byte
   return add_parsed(command, flag, bytes, parse_positive_size, help)->type_name("SIZE");
 }
 
+CLI::Option* add_cores(CLI::App& command, const std::string& flag, io::Cores& cores,
+                       const std::string& help) {
+  return add_parsed(command, flag, cores, io::parse_cores, help)->type_name("N-M,...");
+}
+
 CLI::Option* add_address(CLI::App& command, const std::string& flag, io::Address& address,
                          const std::string& help) {
   return add_parsed(command, flag, address, parse_address, help)->type_name("HOST:PORT");

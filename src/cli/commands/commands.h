@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cli/admin/target.h"
+#include "io/real/cores.h"
 #include "storage/backup/backup.h"
 
 namespace spillway::cli {
@@ -44,6 +45,7 @@ void add_node_commands(Commands& commands);
 
 // Flags whose values are checked as they are read.
 CLI::Option* add_size(CLI::App& command, const std::string& flag, uint64_t& bytes, const std::string& help);
+CLI::Option* add_cores(CLI::App& command, const std::string& flag, io::Cores& cores, const std::string& help);
 CLI::Option* add_address(CLI::App& command, const std::string& flag, io::Address& address,
                          const std::string& help);
 CLI::Option* add_addresses(CLI::App& command, const std::string& flag, std::vector<io::Address>& addresses,

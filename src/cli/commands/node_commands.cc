@@ -36,6 +36,9 @@ void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, s
   add_address(command, "--monitor", process.self.monitor,
               "For HTTP: metrics and health; by default the next port");
   add_count(command, "--workers", process.workers, 1, 256, "Threads")->capture_default_str();
+  add_cores(command, "--cores", process.cores,
+            "Run only on these. Given as many as there are workers, each keeps to one, which is faster if "
+            "nothing else needs them");
   add_access_flags(command, process.access);
   command.get_option("--cluster")->required();
   command.parse_complete_callback([&self = process.self] {
@@ -161,7 +164,7 @@ void add_database(Commands& commands) {
                                      "10.0.2.1:7000 --clients 0.0.0.0:5433"}},
                                    [flags] { return run_database(*flags); });
   cluster::DatabaseSettings& settings = flags->settings;
-  add_process_flags(command, flags->process, NodeKind::database, available_cores());
+  add_process_flags(command, flags->process, NodeKind::database, io::available_cores().size());
   add_address(command, "--clients", flags->process.self.clients, "Where PostgreSQL clients connect")
       ->required();
   command

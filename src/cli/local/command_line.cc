@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "cli/node/run_node.h"
+#include "cli/local/core_plan.h"
 
 namespace spillway::cli {
 namespace {
@@ -59,6 +59,8 @@ CommandLine node_command(const Manifest& manifest, const NodeRecord& node) {
   command.add("cluster", fmt::format("{:016x}", raw(access.cluster)))
       .add("etcd", fmt::to_string(fmt::join(access.etcd, ",")));
   command.add("secret-file", access.secret_file);
+  if (const io::Cores cores = cores_for(manifest, node); !cores.empty())
+    command.add("cores", fmt::to_string(fmt::join(cores, ",")));
   if (manifest.settings().tls) {
     command.add("tls-certificate", access.tls.certificate)
         .add("tls-key", access.tls.key)
@@ -76,12 +78,6 @@ CommandLine storage_command(const Manifest& manifest, const NodeRecord& node) {
   if (!settings.archive.empty()) command.add("archive", settings.archive);
   if (settings.slow_storage) command.add("slow-pages-per-second", slow_pages_per_second);
   return command;
-}
-
-// The rest of the machine is for the other nodes and for the clients.
-size_t database_workers(const LocalSettings& settings) {
-  return settings.database_workers != 0 ? settings.database_workers
-                                        : std::max<size_t>(2, available_cores() * 3 / 8);
 }
 
 CommandLine database_command(const Manifest& manifest, const NodeRecord& node) {

@@ -1,6 +1,5 @@
 #include "cli/node/run_node.h"
 
-#include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -128,8 +127,12 @@ Status run_node(const NodeProcess& process, const StartRole& start_role) {
   ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(process.access));
   log_to_standard_error(process.self.name);
   const sigset_t signals = block_signals();
+  if (!process.cores.empty()) RETURN_IF_ERROR(io::confine_this_thread(process.cores));
   io::RealEnvironment environment(
-      {.workers = process.workers, .thread_name = to_string(process.self.kind), .credentials = credentials});
+      {.workers = process.workers,
+       .worker_cores = process.cores.size() == process.workers ? process.cores : io::Cores(),
+       .thread_name = to_string(process.self.kind),
+       .credentials = credentials});
   {
     RunningNode node(environment);
     RETURN_IF_ERROR(node.start(process, start_role));
@@ -147,11 +150,6 @@ Status check_fits_in_memory(std::string_view what, uint64_t bytes) {
   if (bytes < installed) return {};
   return error(Code::invalid_argument, "{} is {}; expected less than this machine's {} of memory", what,
                format_size(bytes), format_size(installed));
-}
-
-size_t available_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
 }  // namespace spillway::cli

@@ -8,6 +8,7 @@
 
 #include "cli/node/access.h"
 #include "cluster/node/role.h"
+#include "io/real/cores.h"
 
 namespace spillway::cli {
 
@@ -15,6 +16,7 @@ struct NodeProcess {
   Access access;
   cluster::NodeRecord self;
   size_t workers = 1;
+  io::Cores cores;        // None: any. If there are as many as workers, each worker keeps to one.
   std::string directory;  // If there is one, no other process may use it meanwhile.
 };
 
@@ -23,8 +25,6 @@ using StartRole =
 
 Status run_node(const NodeProcess& process, const StartRole& start_role);
 
-// Those that this process may run on.
-size_t available_cores();
 // Memory is taken as it is used, so a size beyond the machine's would show only hours later, as a kill.
 Status check_fits_in_memory(std::string_view what, uint64_t bytes);
 

@@ -31,6 +31,11 @@ RealEnvironment::RealEnvironment(const RealOptions& options)
   for (size_t index = 0; index < options.workers; ++index) {
     threads_.push_back(std::make_unique<WorkerThread>(*this, index, options.thread_name));
   }
+  for (size_t index = 0; index < options.worker_cores.size(); ++index) {
+    const Status kept =
+        run_task(*this, index, [&] { return confine_this_thread({options.worker_cores[index]}); });
+    if (!kept.ok()) spdlog::warn("{}", kept);
+  }
 }
 
 // All stop before any is destroyed, since one may still be ringing another's doorbell.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "io/environment.h"
+#include "io/real/cores.h"
 #include "io/tasks/run_task.h"
 
 namespace spillway::io {
@@ -18,6 +19,7 @@ class WorkerThread;
 
 struct RealOptions {
   size_t workers = 1;
+  Cores worker_cores;  // One for each worker to keep to. With none, the kernel moves them about.
   std::string thread_name = "worker";
   Credentials credentials;
 };

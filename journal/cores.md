@@ -1,0 +1,39 @@
+# Who runs on which core
+
+## Problem
+
+The rig did 200,000 transactions a second with ten cores idle, more workers made it slower, and once it sat at 70,000 to
+85,000 for 40 s with no fault. We had looked at every queue of ours. We had not looked at the kernel's: the second field of
+`/proc/PID/task/*/schedstat` counts the time that a thread was ready and did not run. With five cores compiling beside the
+rig, the primary's 12 workers together waited 2 s in every second, and 20 workers 6 s. The kernel of these virtual machines
+tends to put a woken thread on the core of its waker or on its last one, busy or not, and the more so the fuller the machine.
+
+## Options
+
+Scale 1024, 512 clients, thousands a second flat out. One cluster for each column, switched between runs of 3 s. Such
+runs differ by 5% on an idle machine, and by more on a busy one.
+
+| | Xeon, five other cores busy | EPYC, idle: median of six |
+|---|---|---|
+| Left to the kernel | 204, 220 | 186 |
+| The workers on 12 cores of their own, but free among them | lower than the next row, 161 against 208 in a busier run | 178 |
+| Each worker on its own core, the other nodes elsewhere | 235, 235 | 194 |
+| The same, and the memory nodes each on one of 5 or 8 cores (kept) | 268 | 197 |
+| The same, and each keeper on one core | 266 | 208 |
+| Each worker on its own core, spinning for 300 to 1,000 us before it sleeps | 243, 259 | 213 |
+| Each worker on its own core, and pgbench kept off them | 275, 300 | 198 |
+
+On an idle machine the choice is worth about 5%, hardly more than the noise. On a busy one it is worth a quarter, and it removes the slow mode. So `up` shares
+out the cores, and a node takes `--cores`. The last row is not ours to arrange. Spinning was left out: it costs a tenth more CPU
+for each transaction, and was no better than sleeping once the memory nodes had their cores too (232 against 266).
+
+## The price
+
+A worker cannot leave its core. When other programs were tied to five of the workers' cores, the rate fell from 220,000 to 50,000.
+So `up` leaves all to the kernel when it is told the number of workers, as tests that run several clusters at once do, and on
+fewer than 16 cores. A node that is started by itself keeps to no core unless it is told to.
+
+## Wrong guesses
+
+- That more workers were slower because each sleeps more often. That is a part of it, but most was waiting for a core.
+- That the gain on the busy machine, at first 45%, would carry over to an idle one.

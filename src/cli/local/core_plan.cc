@@ -1,0 +1,26 @@
+#include "cli/local/core_plan.h"
+
+#include <algorithm>
+
+namespace spillway::cli {
+
+size_t database_workers(const LocalSettings& settings) {
+  if (settings.database_workers != 0) return settings.database_workers;
+  return std::max<size_t>(2, io::available_cores().size() * 3 / 8);
+}
+
+io::Cores cores_for(const Manifest& manifest, const cluster::NodeRecord& node) {
+  constexpr size_t min_cores = 16;
+  const io::Cores cores = io::available_cores();
+  if (cores.size() < min_cores || manifest.settings().database_workers != 0) return {};
+
+  const auto memory_cores = cores.begin() + static_cast<ptrdiff_t>(database_workers(manifest.settings()));
+  const auto other_cores = memory_cores + std::ssize(cores) / 4;
+  if (node.kind == cluster::NodeKind::database) return {cores.begin(), memory_cores};
+  if (node.kind != cluster::NodeKind::memory) return {other_cores, cores.end()};
+  const std::vector<cluster::NodeRecord> peers = manifest.nodes(node.kind);
+  const ptrdiff_t place = std::ranges::find(peers, node.name, &cluster::NodeRecord::name) - peers.begin();
+  return {memory_cores[place % (other_cores - memory_cores)]};
+}
+
+}  // namespace spillway::cli

@@ -1,0 +1,17 @@
+// How the nodes of a cluster on one machine share its cores, much as separate machines would have
+// it: each worker of the primary has a core, the memory nodes have a few between them, and the others
+// have the rest. Clients run wherever the kernel puts them. journal/cores.md has the measurements.
+#pragma once
+
+#include "cli/local/manifest.h"
+#include "io/real/cores.h"
+
+namespace spillway::cli {
+
+size_t database_workers(const LocalSettings& settings);
+
+// None on a small machine, or if the user has chosen the number of workers: the cores are then
+// likely to be shared with more than this cluster.
+io::Cores cores_for(const Manifest& manifest, const cluster::NodeRecord& node);
+
+}  // namespace spillway::cli
