@@ -1,4 +1,6 @@
 #include <fmt/core.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <csignal>
@@ -18,11 +20,19 @@ int complain(std::string_view message, int exit_code) {
   return exit_code;
 }
 
+// A command's standard output is its result. A node replaces this with a log of its own.
+void show_only_warnings() {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("command"));
+  spdlog::default_logger()->set_level(spdlog::level::warn);
+  spdlog::default_logger()->set_pattern("spillway: %l: %v");
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   using namespace spillway;
   std::signal(SIGPIPE, SIG_IGN);
+  show_only_warnings();
 
   CLI::App app("Spillway, a transactional database whose buffer pool spills into other machines' memory.",
                "spillway");

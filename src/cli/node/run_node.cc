@@ -9,6 +9,7 @@
 #include "cli/node/directory_lock.h"
 #include "cli/node/systemd.h"
 #include "cluster/node/presence.h"
+#include "cluster/node/version.h"
 #include "io/real/environment.h"
 
 namespace spillway::cli {
@@ -136,8 +137,8 @@ Status run_node(const NodeProcess& process, const StartRole& start_role) {
   {
     RunningNode node(environment);
     RETURN_IF_ERROR(node.start(process, start_role));
-    spdlog::info("listening on {} with {} workers; metrics are at http://{}/metrics", process.self.address,
-                 process.workers, process.self.monitor);
+    spdlog::info("version {} is listening on {} with {} workers; metrics are at http://{}/metrics",
+                 cluster::version, process.self.address, process.workers, process.self.monitor);
     tell_systemd_of_start();
     obey_signals(signals, node);
   }

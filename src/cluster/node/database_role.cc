@@ -98,7 +98,7 @@ class DatabaseRole final : public Role {
     Database& database = primary_->database();
     while (true) {
       const Status deposed = database.wait_until_deposed(io::after(check_interval));
-      if (io::is_cancelled()) return {Code::cancelled, "asked to"};
+      if (io::is_cancelled()) return {Code::cancelled, "it was asked to hand over, or to stop"};
       if (!deposed.is(Code::timed_out)) return {Code::fenced, "another node has taken over"};
       RETURN_IF_ERROR(election_.check_still_leading(database.epoch()));
       primary_->use_memory_nodes(watcher_.roster().memory_members());

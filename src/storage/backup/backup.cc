@@ -46,8 +46,8 @@ StoreOptions store_options(ClusterId cluster, const Layout& layout, const std::s
 void show_progress_of(const PageStore& store, const ShowProgress& show) {
   while (io::sleep_for(progress_interval).ok()) {
     const StoreFigures figures = store.figures();
-    show(fmt::format("{} written, {} extents still to copy, log applied up to {}",
-                     format_size(figures.run_bytes), figures.missing_extents, figures.applied));
+    show(fmt::format("{} written, {} extents still to copy", format_size(figures.run_bytes),
+                     figures.missing_extents));
   }
 }
 

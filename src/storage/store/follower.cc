@@ -36,7 +36,9 @@ Status Follower::apply_next() {
       source_.read(table_.applied(), ShardSet(table_.held()), batch_, io::after(longest_wait));
   if (is_stopped_ || table_.tenure() != tenure) return {};  // The batch may lack the shards gained meanwhile.
   if (const Lsn oldest = source_.oldest(); read.is(Code::not_found) && oldest > table_.applied()) {
-    spdlog::warn(
+    // A store that begins empty, as a backup's does, has lost nothing.
+    spdlog::log(
+        table_.applied() == no_lsn ? spdlog::level::info : spdlog::level::warn,
         "the pages here end at {}, and the log now starts at {}: copying them from other storage nodes",
         table_.applied(), oldest);
     table_.restart_at(oldest);
