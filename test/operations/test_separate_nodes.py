@@ -29,7 +29,7 @@ def write_secret(path, text):
 def test_the_deb_holds_the_program_and_its_units(packages):
     deb = next(packages.glob("*.deb"))
     listing = subprocess.check_output(["dpkg-deb", "--contents", deb], text=True)
-    for path in "usr/bin/spillway", "etc/spillway/spillway.toml", "system/spillway-storage.service":
+    for path in "usr/bin/spillway", "share/spillway/spillway.toml", "system/spillway-storage.service":
         assert path in listing
     assert "liburing" in subprocess.check_output(["dpkg-deb", "--field", deb, "Depends"], text=True)
 

@@ -97,7 +97,7 @@ std::string format_counters(const cluster::NodeStatus& primary) {
   const std::string refill =
       counters.pages_to_refill == 0
           ? ""
-          : fmt::format("; {} pages are on their way to memory nodes", counters.pages_to_refill);
+          : fmt::format("; {} pages have yet to reach their memory nodes", counters.pages_to_refill);
   return fmt::format("\nData     {}{}\n", format_size(counters.data_bytes), refill) +
          fmt::format(
              "Reads    {:.1f}% local cache, {:.1f}% memory nodes, {:.1f}% storage; {} stale copies refused\n",

@@ -21,12 +21,19 @@ class MemoryRole final : public Role {
   const std::unique_ptr<memory::Node> node_;
 };
 
+// A node votes as soon as it has the log. Whoever is about to stop another must know if it lacks pages.
+std::string trouble_of(const storage::StoreFigures& store) {
+  if (store.damaged_pages != 0) return fmt::format("has {} damaged pages to repair", store.damaged_pages);
+  return store.unsound_shards == 0 ? "" : "is still copying pages from the others";
+}
+
 class StorageRole final : public Role {
  public:
   explicit StorageRole(std::unique_ptr<storage::Node> node) : node_(std::move(node)) {}
 
   NodeStatus status() const override {
     return {.state = node_->is_admitted() ? NodeState::up : NodeState::catching_up,
+            .trouble = trouble_of(node_->store_figures()),
             .held_bytes = Readings(*node_).level("store_file_bytes")};
   }
   void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
