@@ -13,18 +13,25 @@ from .scenarios import SCENARIOS, at_most
 from .timeline import read_timeline
 from .trial import Trial
 
-_CORES = len(os.sched_getaffinity(0))
-_CLIENTS, _THREADS, _LOG_LIMIT = 512, max(1, _CORES // 4), 4 * 2**30
-_SETTLE_S, _BEFORE_S, _PATIENCE_S = 2, 5, 4
-# Flat out, for as long as the yardstick before it offers a rate. The peak says nothing about a rig that is fresher.
-_WARM_UP_S = 40
+_CORES = sorted(os.sched_getaffinity(0))
+_WORKERS = max(2, len(_CORES) * 3 // 8)
+_CLIENTS, _THREADS, _LOG_LIMIT = 512, max(1, len(_CORES) // 4), 4 * 2**30
+_WARM_UP_S, _SETTLE_S, _BEFORE_S, _PATIENCE_S = 10, 2, 5, 4
 
 
 def standard_rig(scale):
     """What `spillway up --scale 256 --remote-memory 16GiB --slow-storage` starts, at any scale."""
     return Shape(scale, memory_nodes=16, memory_capacity=f"{2**18 // scale}MiB", local_cache=f"{2**16 // scale}MiB",
-                 log_limit=f"{_LOG_LIMIT >> 20}MiB", database_flags=("--workers", max(2, _CORES * 3 // 8)),
-                 storage_flags=("--slow-pages-per-second", 30_000))
+                 log_limit=f"{_LOG_LIMIT >> 20}MiB", database_flags=("--workers", _WORKERS),
+                 storage_flags=("--slow-pages-per-second", 30_000), cores_for=_cores_for)
+
+
+def _cores_for(role, number):
+    """As src/cli/local/core_plan.cc has it."""
+    if len(_CORES) < 16:
+        return None
+    memory = _CORES[_WORKERS:_WORKERS + len(_CORES) // 4]
+    return {"database": _CORES[:_WORKERS], "memory": [memory[number % len(memory)]], "storage": _CORES[_WORKERS + len(memory):]}[role]
 
 
 @dataclasses.dataclass

@@ -5,6 +5,7 @@ import re
 import subprocess
 import time
 import urllib.request
+from typing import Callable
 
 from .connection import Connection, Lost
 from .network import Network
@@ -24,6 +25,7 @@ class Shape:
     database_flags: tuple = ()
     storage_flags: tuple = ()
     page_stores: int = 0  # Storage nodes that keep no log, only a share of the pages.
+    cores_for: Callable = lambda role, number: None  # None: any.
 
 
 class Node:
@@ -159,6 +161,8 @@ class Rig:
         node = self._new_node(role)
         node.command = [self.spillway, role, "--config", self._config, "--name", node.name,
                         "--listen", f"{node.address}:{_NODE_PORT}", *flags]
+        if cores := self.shape.cores_for(role, int(node.name.removeprefix(f"{role}-"))):
+            node.command += ["--cores", ",".join(map(str, cores))]
         return node
 
     def _add_database(self):
