@@ -52,6 +52,9 @@ class ExtentTable {
   uint64_t revision() const { return revision_; }
 
   const Extents& extents() const { return extents_; }
+  // Whoever looks at all extents again and again rests this long in between, which keeps its share of
+  // the worker small in a store of any size.
+  io::Duration rest_between_surveys() const { return std::chrono::microseconds(4) * extents_.size(); }
   // Null if the extent has no pages. Fails as unavailable if it is elsewhere, or yet to be copied.
   Result<std::shared_ptr<Extent>> find(ExtentId id) const;
 

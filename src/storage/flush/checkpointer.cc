@@ -37,6 +37,7 @@ void Checkpointer::run() {
     send_report();
     if (!is_due()) {
       table_.changed.wait(io::after(usual_interval / 4)).ignore();
+      io::sleep_for(table_.rest_between_surveys()).ignore();
       continue;
     }
     const Status status = take_checkpoint();

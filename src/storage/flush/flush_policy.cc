@@ -34,24 +34,27 @@ constexpr double doublings_at_full_pressure = 6;
 // A random read takes the disk as long as merging this much, read and written in sequence.
 constexpr uint64_t merged_bytes_per_read = 16 * KiB;
 
-// The extent with the greatest positive score.
+constexpr size_t surveyed_extents_per_flush = 512;
+
+// The extents with the greatest positive scores, as many as one survey has to pay for.
 template <typename Score>
-std::optional<ExtentId> best(std::span<const ExtentSurvey> extents, Score score) {
-  std::optional<ExtentId> chosen;
-  double highest = 0;
+std::deque<ExtentId> best(std::span<const ExtentSurvey> extents, Score score) {
+  std::vector<std::pair<double, ExtentId>> ranking;
   for (const ExtentSurvey& extent : extents) {
-    if (const double value = extent.can_flush ? static_cast<double>(score(extent)) : 0; value > highest) {
-      highest = value;
-      chosen = extent.id;
-    }
+    const double value = extent.can_flush ? static_cast<double>(score(extent)) : 0;
+    if (value > 0) ranking.emplace_back(-value, extent.id);
   }
+  const size_t count = std::min(ranking.size(), 1 + extents.size() / surveyed_extents_per_flush);
+  std::ranges::partial_sort(ranking, ranking.begin() + static_cast<ptrdiff_t>(count));
+  std::deque<ExtentId> chosen;
+  for (const auto& [rank, id] : std::span(ranking).first(count)) chosen.push_back(id);
   return chosen;
 }
 
 FlushPlan relieve_memory(std::span<const ExtentSurvey> extents, const StoreOptions& options) {
   uint64_t total = 0;
   for (const ExtentSurvey& extent : extents) total += extent.memory_bytes;
-  return {.extent = best(extents, [](const ExtentSurvey& extent) { return extent.memory_bytes; }),
+  return {.extents = best(extents, [](const ExtentSurvey& extent) { return extent.memory_bytes; }),
           .pressure = memory_span.pressure(total, options.buffer_bytes)};
 }
 
@@ -59,7 +62,7 @@ FlushPlan relieve_lag(std::span<const ExtentSurvey> extents, const StoreOptions&
   const auto pressure_of = [&](const ExtentSurvey& extent) {
     return lag_span.pressure(extent.lag_bytes, options.log_limit_bytes);
   };
-  FlushPlan plan{.extent = best(extents, pressure_of), .pressure = -1};
+  FlushPlan plan{.extents = best(extents, pressure_of), .pressure = -1};
   for (const ExtentSurvey& extent : extents) plan.pressure = std::max(plan.pressure, pressure_of(extent));
   return plan;
 }
@@ -76,7 +79,7 @@ FlushPlan relieve_disk(std::span<const ExtentSurvey> extents, const StoreOptions
   };
   page_bytes = std::max(page_bytes, min_counted_blocks * options.layout.block_bytes);
   return {
-      .extent = best(extents, bloat), .fold = true, .pressure = disk_span.pressure(disk_bytes, page_bytes)};
+      .extents = best(extents, bloat), .fold = true, .pressure = disk_span.pressure(disk_bytes, page_bytes)};
 }
 
 // Without pressure the checkpoint still advances, so that a restart has little to replay.
@@ -84,7 +87,7 @@ FlushPlan tidy_up(std::span<const ExtentSurvey> extents, io::Duration idle) {
   const auto overdue = [&](const ExtentSurvey& extent) {
     return (idle > quiet_time || extent.delays_a_move ? extent.age : extent.age - longest_age).count();
   };
-  return {.extent = best(extents, overdue)};
+  return {.extents = best(extents, overdue)};
 }
 
 }  // namespace
@@ -98,16 +101,14 @@ FlushPlan plan_flush(std::span<const ExtentSurvey> extents, io::Duration idle, c
   double highest = 0;
   for (const FlushPlan& relief :
        {relieve_memory(extents, options), relieve_lag(extents, options), relieve_disk(extents, options)}) {
-    if (relief.extent && relief.pressure > plan.pressure) plan = relief;
+    if (!relief.extents.empty() && relief.pressure > plan.pressure) plan = relief;
     highest = std::max(highest, relief.pressure);
   }
   plan.pressure = highest;  // The flushes that are under way may be the ones that relieve it.
 
   // The checkpoint stands still until repairs are durable.
-  if (const auto repaired = best(extents, [](const ExtentSurvey& extent) { return extent.holds_repairs; })) {
-    return {.extent = repaired, .pressure = plan.pressure};
-  }
-  return plan;
+  const auto repaired = best(extents, [](const ExtentSurvey& extent) { return extent.holds_repairs; });
+  return repaired.empty() ? plan : FlushPlan{.extents = repaired, .pressure = plan.pressure};
 }
 
 size_t runs_to_keep(std::span<const uint64_t> run_bytes, uint64_t buffered_bytes, uint64_t scattered_reads,

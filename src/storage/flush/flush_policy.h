@@ -3,10 +3,11 @@
 // Three things have a bound: buffered memory, checkpoint lag and disk space. Each has a pressure,
 // which is zero where it starts to matter and one close to its bound. The highest pressure picks the
 // extent that relieves it most, one extent at a time, which staggers the extents by itself. It also
-// sets the pace, so the flusher settles at the lowest speed that keeps up.
+// sets the pace, so the flusher settles at the lowest speed that keeps up. A survey of a large store is
+// dear, so there a plan names several extents, and a flush costs the same at any size.
 #pragma once
 
-#include <optional>
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -29,8 +30,8 @@ struct ExtentSurvey {
 };
 
 struct FlushPlan {
-  std::optional<ExtentId> extent;
-  bool fold = false;  // Into one run of images, to win disk space.
+  std::deque<ExtentId> extents;  // The most pressing first.
+  bool fold = false;             // Into one run of images, to win disk space.
   double pressure = 0;
 
   double bytes_per_second() const;

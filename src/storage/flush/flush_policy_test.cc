@@ -1,11 +1,13 @@
 #include "storage/flush/flush_policy.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 namespace spillway::storage {
 namespace {
 
 using namespace std::chrono_literals;
+using ::testing::ElementsAre;
 
 const StoreOptions options{.log_limit_bytes = 1000 * MiB, .buffer_bytes = 100 * MiB};
 
@@ -21,29 +23,29 @@ ExtentSurvey calm(uint64_t id) {
 
 TEST(FlushPolicy, WithoutPressureItFlushesOnlyWhenTheLogIsQuietOrABufferIsOldOrAwaited) {
   std::vector extents{calm(0), calm(1)};
-  EXPECT_FALSE(plan_flush(extents, 0s, options).extent);
-  EXPECT_TRUE(plan_flush(extents, 5s, options).extent);
+  EXPECT_TRUE(plan_flush(extents, 0s, options).extents.empty());
+  EXPECT_FALSE(plan_flush(extents, 5s, options).extents.empty());
   extents[0].delays_a_move = true;
-  EXPECT_EQ(plan_flush(extents, 0s, options).extent, ExtentId{0});
+  EXPECT_THAT(plan_flush(extents, 0s, options).extents, ElementsAre(ExtentId{0}));
   extents[1].age = 2min;
-  EXPECT_EQ(plan_flush(extents, 0s, options).extent, ExtentId{1});
+  EXPECT_THAT(plan_flush(extents, 0s, options).extents, ElementsAre(ExtentId{1}));
 }
 
 TEST(FlushPolicy, TheHighestPressurePicksTheExtentAndSetsThePace) {
   std::vector extents{calm(0), calm(1), calm(2)};
   extents[0].memory_bytes = 66 * MiB;
   const FlushPlan for_memory = plan_flush(extents, 0s, options);
-  EXPECT_EQ(for_memory.extent, ExtentId{0});
+  EXPECT_THAT(for_memory.extents, ElementsAre(ExtentId{0}));
 
   extents[1].lag_bytes = 350 * MiB;
   const FlushPlan for_lag = plan_flush(extents, 0s, options);
-  EXPECT_EQ(for_lag.extent, ExtentId{1});
+  EXPECT_THAT(for_lag.extents, ElementsAre(ExtentId{1}));
   EXPECT_FALSE(for_lag.fold);
   EXPECT_GT(for_lag.bytes_per_second(), for_memory.bytes_per_second());
 
   extents[2].disk_bytes = 60 * MiB;
   const FlushPlan for_disk = plan_flush(extents, 0s, options);
-  EXPECT_EQ(for_disk.extent, ExtentId{2});
+  EXPECT_THAT(for_disk.extents, ElementsAre(ExtentId{2}));
   EXPECT_TRUE(for_disk.fold);
 }
 
@@ -52,7 +54,17 @@ TEST(FlushPolicy, AnExtentThatCannotBeFlushedDoesNotHoldUpTheOthers) {
   extents[0].can_flush = false;
   extents[0].lag_bytes = 900 * MiB;
   extents[1].memory_bytes = 70 * MiB;
-  EXPECT_EQ(plan_flush(extents, 0s, options).extent, ExtentId{1});
+  EXPECT_THAT(plan_flush(extents, 0s, options).extents, ElementsAre(ExtentId{1}));
+}
+
+TEST(FlushPolicy, OneSurveyOfALargeStorePlansSeveralFlushes) {
+  std::vector<ExtentSurvey> extents;
+  for (uint64_t id = 0; id < 1200; ++id) extents.push_back(calm(id));
+  extents[700].memory_bytes = 4 * MiB;
+  extents[20].memory_bytes = 3 * MiB;
+  extents[1100].memory_bytes = 2 * MiB;
+  EXPECT_THAT(plan_flush(extents, 0s, options).extents,
+              ElementsAre(ExtentId{700}, ExtentId{20}, ExtentId{1100}));
 }
 
 TEST(FlushPolicy, RunsAreMergedOnlyAtTheLimitOrWhenReadsPayForIt) {

@@ -28,19 +28,32 @@ Flusher::Flusher(io::Environment& environment, const StoreOptions& options, Exte
 
 void Flusher::run() {
   io::TaskGroup flushes(environment_);
+  FlushPlan plan;
+  io::Deadline plan_expires;
   while (!io::is_cancelled()) {
-    const io::Duration idle = is_draining_ ? io::Duration::max() : io::now() - table_.last_applied_at();
-    FlushPlan plan = plan_flush(survey(), idle, options_);
-    if (is_draining_) plan.pressure = 1;
-    pacer_.set_rate(plan.bytes_per_second());
-    if (plan.extent && under_way_ < plan.flushes_at_once() && !paused_ && io::now() >= resting_until_) {
-      start_flush(table_.extents().at(*plan.extent), plan.fold, flushes);
+    const io::Duration interval = std::max(survey_interval, table_.rest_between_surveys());
+    if (plan.extents.size() <= 1 || io::now() >= plan_expires) {
+      plan = make_plan();
+      plan_expires = io::after(interval);
+      pacer_.set_rate(plan.bytes_per_second());
+    }
+    if (!plan.extents.empty() && under_way_ < plan.flushes_at_once() && !paused_ &&
+        io::now() >= resting_until_) {
+      start_flush(plan.extents.front(), plan.fold, flushes);
+      plan.extents.pop_front();
     } else if (under_way_ > 0 || table_.buffered_bytes() > 0) {
-      flush_ended_.wait(io::after(survey_interval)).ignore();
+      flush_ended_.wait(io::after(interval)).ignore();
     } else {
       table_.log_applied.wait(io::after(idle_survey_interval)).ignore();
     }
   }
+}
+
+FlushPlan Flusher::make_plan() const {
+  const io::Duration idle = is_draining_ ? io::Duration::max() : io::now() - table_.last_applied_at();
+  FlushPlan plan = plan_flush(survey(), idle, options_);
+  if (is_draining_) plan.pressure = 1;
+  return plan;
 }
 
 std::vector<ExtentSurvey> Flusher::survey() const {
@@ -64,7 +77,11 @@ std::vector<ExtentSurvey> Flusher::survey() const {
   return extents;
 }
 
-void Flusher::start_flush(const std::shared_ptr<Extent>& extent, bool fold, io::TaskGroup& flushes) {
+void Flusher::start_flush(ExtentId id, bool fold, io::TaskGroup& flushes) {
+  // Since the survey, it may have gone to another store or been found damaged.
+  const auto found = table_.extents().find(id);
+  if (found == table_.extents().end() || !found->second->can_flush()) return;
+  const std::shared_ptr<Extent> extent = found->second;
   const size_t kept_runs = fold ? 0 : runs_to_keep(*extent, options_.layout);
   ++under_way_;
   flushes.spawn([this, extent, kept_runs, frozen = extent->begin_flush()]() mutable {

@@ -32,8 +32,9 @@ class Flusher {
     Status reason;
   };
 
+  FlushPlan make_plan() const;
   std::vector<ExtentSurvey> survey() const;
-  void start_flush(const std::shared_ptr<Extent>& extent, bool fold, io::TaskGroup& flushes);
+  void start_flush(ExtentId id, bool fold, io::TaskGroup& flushes);
   Status flush(Extent& extent, const Extent::Frozen& frozen, size_t kept_runs);
   Result<std::shared_ptr<const Run>> write_run(const Extent::Frozen& frozen, size_t kept_runs,
                                                std::vector<Damage>& damage);
