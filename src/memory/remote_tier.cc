@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "memory/pace.h"
 #include "page/page.h"
 
 namespace spillway::memory {
@@ -13,13 +14,6 @@ using namespace std::chrono_literals;
 
 constexpr size_t total_backlog_bytes = 64 * MiB;
 constexpr io::Duration watch_period = 50ms;
-
-// A link waits up to one round trip for company. On an idle machine that is next to nothing. On a
-// busy one, or a distant one, round trips grow, and so do the batches. Many nodes make thin batches,
-// so they may wait longer.
-io::Duration send_interval_for(io::Duration typical_round_trip, size_t links) {
-  return std::min(typical_round_trip, std::clamp<io::Duration>(16us * static_cast<int>(links), 1ms, 2ms));
-}
 
 }  // namespace
 

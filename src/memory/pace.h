@@ -1,0 +1,25 @@
+// How long a link lets operations gather. A message costs far more than its bytes: system calls, a
+// wake-up at each end, and a place in whatever queue all of the primary's packets share.
+//   P1. When messages crowd each other, round trips grow, and so do the batches. So no constant says
+//       what a message costs, and an idle machine waits for next to nothing.
+//   P2. More links wait longer, since each has less to send, and a shorter wait would add more messages.
+// journal/links-and-batching.md has the measurements.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "io/tasks/clock.h"
+
+namespace spillway::memory {
+
+// Beyond this, a round trip is long for some reason that fewer messages will not cure.
+inline constexpr io::Duration longest_send_interval = std::chrono::milliseconds(8);
+
+constexpr io::Duration send_interval_for(io::Duration typical_round_trip, size_t links) {
+  constexpr int links_that_double_it = 128;
+  const io::Duration extra = typical_round_trip * static_cast<int>(links) / links_that_double_it;
+  return std::min(typical_round_trip + extra, longest_send_interval);
+}
+
+}  // namespace spillway::memory
