@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "pool/eviction/probation_sizer.h"
 #include "pool/misses/loader.h"
 #include "pool/misses/refill.h"
 
@@ -22,6 +23,7 @@ struct BufferPool::Parts {
   Parts(io::Environment& environment, log::Tail& tail, page::PageSource& storage, const PoolOptions& options)
       : cache_bytes(options.cache_bytes),
         frames(frames_in(options.cache_bytes)),
+        probation_sizer(environment, frames, counters.miss_waits),
         budget(frames.count() / 2),
         keeping_budget(frames.count() / 8),
         versions(directory, storage, tail.start()),
@@ -46,6 +48,7 @@ struct BufferPool::Parts {
   Counters counters;
   Directory directory;
   Frames frames;
+  ProbationSizer probation_sizer;
   FrameBudget budget;
   FrameBudget keeping_budget;
   Versions versions;

@@ -153,6 +153,25 @@ TEST(BufferPool, ANewHotSetReplacesTheOldOne) {
   });
 }
 
+TEST(BufferPool, PagesStayLongerOnProbationWhileManyTasksAreAtWork) {
+  SimulatedPool::run({.frames = 256, .pages = 4000}, [](SimulatedPool& rig) {
+    for (int round = 0; round < 10; ++round) {
+      for (uint64_t id = 0; id < 200; ++id) ASSERT_OK(rig.pages().check_whole(PageId{id}));
+    }
+    const auto miss_until = [&rig](io::Instant end) {
+      while (io::now() < end)
+        EXPECT_OK(rig.pages().check(PageId{200 + rig.simulation().random().below(3800)}, 0));
+    };
+    miss_until(io::after(1s));
+    EXPECT_GT(rig.metric("protected_cache_bytes"), 180 * page::page_bytes);
+
+    io::TaskGroup tasks(rig.primary());
+    for (int task = 0; task < 24; ++task) tasks.spawn([&] { miss_until(io::after(600ms)); });
+    tasks.join();
+    EXPECT_LT(rig.metric("protected_cache_bytes"), 100 * page::page_bytes);
+  });
+}
+
 TEST(BufferPool, ReservationsAreBoundedAndServedInOrder) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
     BufferPool& pool = rig.pool();

@@ -17,10 +17,16 @@ constexpr size_t refusals_that_mean_shortage = 8;
 
 Frames::Frames(size_t count)
     : count_(count),
-      protected_share_(count * 3 / 4),
       stretch_length_(std::clamp<size_t>(count / 256, 1, 32)),
       memory_(count * sizeof(Frame)),
-      ghosts_(std::max<size_t>(count / 8, 16)) {}
+      ghosts_(std::max<size_t>(count / 8, 16)) {
+  set_probation(0);
+}
+
+void Frames::set_probation(size_t frames) {
+  const size_t left = count_ - std::min(frames, count_);
+  protected_share_.store(std::clamp(left, count_ / 4, count_ * 3 / 4), std::memory_order_relaxed);
+}
 
 Frame* Frames::take(Evict evict, size_t most_refusals) {
   if (Frame* const spare = take_spare()) return spare;
@@ -73,8 +79,8 @@ Frame& Frames::advance_hand() {
 bool Frames::deserves_to_stay(Frame& frame, Standing standing, bool is_short_of_room) {
   const uint8_t heat = frame.heat.load(std::memory_order_relaxed);
   if (standing == Standing::protected_) {
-    if (!is_short_of_room && protected_count_.load(std::memory_order_relaxed) <= protected_share_)
-      return true;
+    const size_t share = protected_share_.load(std::memory_order_relaxed);
+    if (!is_short_of_room && protected_count_.load(std::memory_order_relaxed) <= share) return true;
     frame.heat.store(heat / 2, std::memory_order_relaxed);
     return heat > 0;
   }

@@ -73,6 +73,9 @@ class Frames {
     return ghosts_[ghost_index(id)].load(std::memory_order_relaxed) == ghost_mark(id);
   }
 
+  // How many frames the protected pages must leave to the others: from a quarter to three quarters.
+  void set_probation(size_t frames);
+
   size_t count() const { return count_; }
   size_t protected_count() const { return protected_count_; }
 
@@ -90,8 +93,8 @@ class Frames {
   static uint32_t ghost_mark(PageId id) { return static_cast<uint32_t>(raw(id)) + 1; }
 
   const size_t count_;
-  const size_t protected_share_;
   const size_t stretch_length_;
+  std::atomic<size_t> protected_share_ = 0;
   LazyMemory memory_;
   // Pages that left probation lately, by the low bits of their ids. Newer ones overwrite older.
   std::vector<std::atomic<uint32_t>> ghosts_;
