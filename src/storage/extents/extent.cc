@@ -61,6 +61,7 @@ void Extent::finish_flush(size_t first_merged_run, std::shared_ptr<const Run> ru
   frozen_.clear();
   frozen_versions_ = Versions();
   frozen_holds_repairs_ = false;
+  if (first_merged_run == 0) needs_fold_ = false;
   scattered_reads_ = 0;
   is_flushing_ = false;
 }
@@ -95,7 +96,8 @@ void Extent::mark_repaired(Slot slot) {
 }
 
 bool Extent::is_sound() const {
-  return state_ == State::present && damaged_.empty() && !active_holds_repairs_ && !frozen_holds_repairs_;
+  return state_ == State::present && damaged_.empty() && !needs_fold_ && !active_holds_repairs_ &&
+         !frozen_holds_repairs_;
 }
 
 uint64_t Extent::memory_bytes() const {

@@ -64,6 +64,9 @@ class Extent {
   // Once the page has been adopted.
   void mark_repaired(Slot slot);
   const std::set<Slot>& damaged() const { return damaged_; }
+  // The index in memory is still good, so a fold mends it.
+  void mark_index_damaged() { needs_fold_ = true; }
+  bool needs_fold() const { return needs_fold_; }
   // Whether, as far as we know, every page can be built from the runs and the log.
   bool is_sound() const;
 
@@ -96,6 +99,7 @@ class Extent {
   uint64_t scattered_reads_ = 0;
 
   std::set<Slot> damaged_;
+  bool needs_fold_ = false;
   bool active_holds_repairs_ = false;
   bool frozen_holds_repairs_ = false;
 };

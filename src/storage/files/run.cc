@@ -17,23 +17,32 @@ Result<Run::WithVersions> Run::load(BlockFile& file, const RunDescriptor& descri
   return WithVersions{std::move(run), std::move(versions)};
 }
 
-Result<Versions> Run::load_index(const Layout& layout) {
-  const Status damaged = error(Code::corrupt, "the index of run {:x} is damaged", descriptor_.id);
-  if (!holds(descriptor_.index_offset, descriptor_.index_size)) return damaged;
+Status Run::damaged_index() const {
+  return error(Code::corrupt, "the index of run {:x} is damaged", descriptor_.id);
+}
+
+Result<std::string> Run::read_index() const {
+  if (!holds(descriptor_.index_offset, descriptor_.index_size)) return damaged_index();
   const uint64_t offset = file_offset(descriptor_.index_offset);
   Sectors sectors(offset, descriptor_.index_size);
   RETURN_IF_ERROR(lease_.file().read(std::array{sectors.request()}));
 
   Decoder in(sectors.at(offset, descriptor_.index_size));
   const auto expected = in.get<uint32_t>();
-  if (checksum(descriptor_.id, index_slot, in.rest()) != expected) return damaged;
+  if (checksum(descriptor_.id, index_slot, in.rest()) != expected) return damaged_index();
+  return std::string(in.rest());
+}
+
+Result<Versions> Run::load_index(const Layout& layout) {
+  ASSIGN_OR_RETURN(const std::string index, read_index());
+  Decoder in(index);
   places_ = in.get_vector<Place>();
   Versions versions = in.get_vector<Lsn>();
   const auto is_inside = [this](const Place& place) {
     return holds(place.offset, place.size) && place.offset + uint32_t{place.size} <= content_bytes();
   };
   if (!in.ok() || versions.size() != layout.extent_pages || !std::ranges::all_of(places_, is_inside)) {
-    return damaged;
+    return damaged_index();
   }
   return versions;
 }

@@ -53,6 +53,8 @@ class Run {
   uint64_t file_offset(uint32_t offset) const;
   // Checks the bytes that were read from `place`.
   Result<Fragment> unwrap(const Place& place, Bytes stored) const;
+  // Whether the index on disk, which only the next start will need, is still intact.
+  Status check_index() const { return read_index().status(); }
 
   const RunDescriptor& descriptor() const { return descriptor_; }
   uint64_t disk_bytes() const { return descriptor_.blocks.size() * lease_.file().block_bytes(); }
@@ -63,6 +65,8 @@ class Run {
   static uint32_t checksum(uint64_t run_id, Slot slot, Bytes body);
 
  private:
+  Status damaged_index() const;
+  Result<std::string> read_index() const;
   Result<Versions> load_index(const Layout& layout);
   bool holds(uint64_t offset, uint64_t size) const;
 

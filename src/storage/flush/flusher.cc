@@ -82,7 +82,7 @@ void Flusher::start_flush(ExtentId id, bool fold, io::TaskGroup& flushes) {
   const auto found = table_.extents().find(id);
   if (found == table_.extents().end() || !found->second->can_flush()) return;
   const std::shared_ptr<Extent> extent = found->second;
-  const size_t kept_runs = fold ? 0 : runs_to_keep(*extent, options_.layout);
+  const size_t kept_runs = fold || extent->needs_fold() ? 0 : runs_to_keep(*extent, options_.layout);
   ++under_way_;
   flushes.spawn([this, extent, kept_runs, frozen = extent->begin_flush()]() mutable {
     const Status status = flush(*extent, frozen, kept_runs);

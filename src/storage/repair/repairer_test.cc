@@ -64,6 +64,19 @@ TEST(Repair, DamageThatNobodyMeetsIsFoundWithinADay) {
   });
 }
 
+TEST(Repair, IndexesThatAreDamagedOnDiskAreWrittenAgainWithinADay) {
+  with_stores([](SimulatedStores& stores) {
+    write_and_free_log(stores);
+    // No index is shorter than the versions in it.
+    const Layout& layout = stores.options().layout;
+    for (uint64_t offset = 0; offset < layout.block_bytes; offset += layout.extent_pages * sizeof(Lsn)) {
+      damage_each_block(stores, 0, offset);
+    }
+    pass(25h);
+    expect_to_stand_alone(stores, 0);
+  });
+}
+
 TEST(Repair, TheCheckpointWaitsForAKnownDamageToBeMended) {
   with_stores([](SimulatedStores& stores) {
     write_and_free_log(stores);
