@@ -17,3 +17,6 @@ target_link_libraries(io_bench PRIVATE spillway_io benchmark::benchmark)
 
 add_executable(sql_bench sql/main.cc)
 target_link_libraries(sql_bench PRIVATE spillway_sql_testing benchmark::benchmark mimalloc)
+
+add_executable(blank_pages blank_pages/main.cc)
+target_link_libraries(blank_pages PRIVATE spillway_cli)

@@ -34,8 +34,7 @@ class Spillway:
 
     def __enter__(self):
         try:
-            self.dsn = self._run("up", *self._flags).splitlines()[-1]
-            self.nodes = self._status()["nodes"]
+            self.start_missing_nodes()
         except BaseException:
             self.__exit__()
             raise
@@ -44,6 +43,10 @@ class Spillway:
     def __exit__(self, *_):
         self._run("down", check=False)
         shutil.rmtree(self.directory)
+
+    def start_missing_nodes(self):
+        self.dsn = self._run("up", *self._flags).splitlines()[-1]
+        self.nodes = self._status()["nodes"]
 
     def _run(self, command, *flags, check=True):
         return subprocess.run([self._binary, command, "--dir", self.directory, *flags],
