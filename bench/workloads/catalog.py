@@ -76,6 +76,7 @@ WORKLOADS = [
     Workload("moving-hot-set", PAYMENTS, with_wallets(script("payments/moving_hot_set"))),
     Workload("scattered-hot-set", PAYMENTS, with_wallets(script("payments/scattered_hot_set"))),
     Workload("pay-beside-audits", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "audit", clients=lambda usual: 2)),
+    Workload("pay-beside-reports", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "report", clients=lambda usual: 2)),
     plain(PAYMENTS, "last-payments"),
     plain(PAYMENTS, "payments-with-merchants"),
     plain(PAYMENTS, "wallet-list"),

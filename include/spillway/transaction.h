@@ -60,6 +60,13 @@ enum class InsertOutcome : uint8_t {
   exists_after_snapshot,
 };
 
+enum class ViewPurpose : uint8_t {
+  reading,
+  // To find rows that will then be locked. A new snapshot then includes the commits that are not durable
+  // yet, since the locks would bring those to light anyway.
+  locking,
+};
+
 enum class Savepoint : uint32_t {};
 
 class Transaction {
@@ -115,7 +122,7 @@ class Transaction {
 
   // What the transaction sees now, frozen (cursor.h). A SQL statement reads through one view.
   // A tree that was created after the view's snapshot cannot be read through it (conflict).
-  Result<View> view();
+  Result<View> view(ViewPurpose purpose = ViewPurpose::reading);
   // The same as view() followed by get() or scan().
   Result<bool> get(TreeId tree, Bytes key, std::string& value);
   Result<Cursor> scan(TreeId tree, const KeyRange& range = {}, Direction direction = Direction::forward);

@@ -44,21 +44,20 @@ Status BatchWriter::estimate_redo(std::span<const Mutation> batch) {
 
 Status BatchWriter::plan(std::span<const Mutation> batch) {
   runs_.clear();
-  not_prefetched_ = batch;
   while (!batch.empty()) {
     const RootId root = batch.front().root;
     const auto end =
         std::ranges::find_if(batch, [root](const Mutation& mutation) { return mutation.root != root; });
-    RETURN_IF_ERROR(plan_tree({batch.begin(), end}));
+    RETURN_IF_ERROR(plan_tree({batch.begin(), end}, std::to_address(batch.end())));
     batch = {end, batch.end()};
   }
   return {};
 }
 
-Status BatchWriter::plan_tree(std::span<const Mutation> pending) {
+Status BatchWriter::plan_tree(std::span<const Mutation> pending, const Mutation* end_of_batch) {
   for (size_t steps = 1; !pending.empty(); ++steps) {
     if (steps % leaves_between_yields == 0) RETURN_IF_ERROR(before_retry(deadline_));
-    ASSIGN_OR_RETURN(pool::SharedPage leaf, find_leaf(pending.front()));
+    ASSIGN_OR_RETURN(pool::SharedPage leaf, find_leaf({pending.data(), end_of_batch}));
 
     // A slice that has grown, or a merge, makes the last run's leaf this one's too.
     while (!runs_.empty() && runs_.back().leaf == leaf->id() &&
@@ -84,17 +83,13 @@ Status BatchWriter::plan_tree(std::span<const Mutation> pending) {
 }
 
 // The leaves of a large or slow transaction have left the cache by the time that it commits.
-Result<pool::SharedPage> BatchWriter::find_leaf(const Mutation& mutation) {
-  Destination destination{.root = mutation.root,
-                          .key = mutation.key,
-                          .need = pool::Need::key(mutation.key),
-                          .hint = mutation.leaf_hint};
+Result<pool::SharedPage> BatchWriter::find_leaf(std::span<const Mutation> rest) {
+  const Mutation& first = rest.front();
+  Destination destination{
+      .root = first.root, .key = first.key, .need = need_of(rest.first(1)), .hint = first.leaf_hint};
   if (pool::SharedPage leaf = workshop_.navigator.follow_hint(destination)) [[likely]]
     return leaf;
-  if (&mutation >= not_prefetched_.data()) {
-    const std::span<const Mutation> rest = not_prefetched_.subspan(&mutation - not_prefetched_.data());
-    not_prefetched_ = rest.subspan(workshop_.prefetcher.fetch_batch(rest));
-  }
+  workshop_.prefetcher.fetch_batch(rest);
   destination.hint = no_hint;
   return workshop_.navigator.find(destination, deadline_);
 }

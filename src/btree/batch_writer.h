@@ -29,8 +29,8 @@ class BatchWriter {
   };
 
   Status estimate_redo(std::span<const Mutation> batch);
-  Status plan_tree(std::span<const Mutation> pending);
-  Result<pool::SharedPage> find_leaf(const Mutation& mutation);
+  Status plan_tree(std::span<const Mutation> pending, const Mutation* end_of_batch);
+  Result<pool::SharedPage> find_leaf(std::span<const Mutation> rest);
   Status pin_leaves(PageGroup& group);
   Result<std::optional<Lsn>> try_to_commit(const Validator* validator);
   static bool write_redo(Run& run, PageGroup& group);
@@ -40,8 +40,7 @@ class BatchWriter {
   Merger& merger_;
   const io::Deadline deadline_;
   absl::InlinedVector<Run, 8> runs_;
-  std::span<const Mutation> not_prefetched_;  // The end of the batch.
-  size_t edit_bytes_ = 0;                     // A guess at first. Exact if that has proved too small.
+  size_t edit_bytes_ = 0;  // A guess at first. Exact if that has proved too small.
 };
 
 }  // namespace spillway::btree

@@ -7,13 +7,15 @@
 namespace spillway::btree {
 namespace {
 
+constexpr size_t max_plain_leaves = 4;
+
 Destination destination_of(RootId root, Bytes key, PageId hint = no_hint) {
   return {.root = root, .key = key, .need = pool::Need::key(key), .hint = hint};
 }
 
-Status for_each_edit_of_key(History& history, Lsn position, Lsn version, Bytes key,
-                            absl::FunctionRef<void(const page::Edit&)> visit) {
-  if (version < position) return {};
+Result<size_t> for_each_edit_of_key(History& history, Lsn position, Lsn version, Bytes key,
+                                    absl::FunctionRef<void(const page::Edit&)> visit) {
+  if (version < position) return size_t{0};
   const std::string next_key = std::string(key) + '\0';
   return for_each_edit_since(history, position, version, {key, next_key}, visit);
 }
@@ -51,8 +53,9 @@ Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& va
                 .leaf_free_bytes = leaf->free_bytes()};
   if (latest) value = *latest;
   leaf.release();
-  RETURN_IF_ERROR(for_each_edit_of_key(parts_->history, position, lookup.leaf_version, key,
-                                       [&](const page::Edit& edit) { undo(edit, lookup.found, value); }));
+  ASSIGN_OR_RETURN(lookup.records_undone,
+                   for_each_edit_of_key(parts_->history, position, lookup.leaf_version, key,
+                                        [&](const page::Edit& edit) { undo(edit, lookup.found, value); }));
   return lookup;
 }
 
@@ -63,9 +66,24 @@ Result<bool> Forest::has_changed_since(RootId root, Bytes key, Lsn position, io:
   const Lsn version = leaf->lsn();
   leaf.release();
   bool changed = false;
-  RETURN_IF_ERROR(for_each_edit_of_key(parts_->history, position, version, key,
-                                       [&](const page::Edit&) { changed = true; }));
+  RETURN_IF_ERROR(for_each_edit_of_key(parts_->history, position, version, key, [&](const page::Edit&) {
+                    changed = true;
+                  }).status());
   return changed;
+}
+
+bool Forest::is_plainly_unchanged(RootId root, page::KeySpan keys, Lsn position) {
+  std::string lower(keys.lower);
+  std::string upper;
+  for (size_t leaves = 0; leaves < max_plain_leaves; ++leaves) {
+    const Glimpse found = parts_->workshop.navigator.peek(root, lower, Order::ascending, &upper);
+    // Had a split or a merge got in between, it would have changed the version too.
+    if (!found.is_leaf || parts_->workshop.pool.version_of(found.page).value_or(max_lsn) >= position)
+      return false;
+    if (upper.empty() || !keys.is_below_upper(upper)) return true;
+    lower.swap(upper);
+  }
+  return false;
 }
 
 RangeReader Forest::range_reader() { return {parts_->workshop.navigator, parts_->history}; }
@@ -81,8 +99,8 @@ Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline dead
       .apply(mutations, &validator);
 }
 
-Status Forest::make_room(const Mutation& mutation, io::Deadline deadline) {
-  return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline).plan({&mutation, 1});
+Status Forest::make_room(std::span<const Mutation> mutations, io::Deadline deadline) {
+  return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline).plan(mutations);
 }
 
 Result<RootId> Forest::create_tree(io::Deadline deadline) { return plant_tree(parts_->workshop, deadline); }

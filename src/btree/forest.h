@@ -34,6 +34,7 @@ struct Lookup {
   PageId leaf = no_hint;
   Lsn leaf_version = no_lsn;  // The answer depends on no later record.
   size_t leaf_free_bytes = 0;
+  size_t records_undone = 0;  // What it took to go back to the position.
 };
 
 // Has the last word on a batch. It is given the end of the log, which stands still meanwhile, and
@@ -58,6 +59,9 @@ class Forest {
                      PageId leaf_hint = no_hint);
   Result<bool> has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
                                  PageId leaf_hint = no_hint);
+  // True if the versions of a few leaves show that none of `keys` has changed between `position` and
+  // the start of this call. False says nothing. It fetches no page and never suspends.
+  bool is_plainly_unchanged(RootId root, page::KeySpan keys, Lsn position);
   RangeReader range_reader();
   Prefetcher& prefetcher();
 
@@ -67,8 +71,8 @@ class Forest {
   Result<Lsn> apply(std::span<const Mutation> mutations, io::Deadline deadline);
   Result<Lsn> apply(std::span<const Mutation> mutations, io::Deadline deadline, Validator validator);
 
-  // Does now the splits that applying this mutation would need.
-  Status make_room(const Mutation& mutation, io::Deadline deadline);
+  // Does now the splits that applying these would need, and fetches their leaves.
+  Status make_room(std::span<const Mutation> mutations, io::Deadline deadline);
 
   // A tree exists, across crashes too, from create_tree() to the end of destroy_tree(). An
   // interrupted destroy_tree() can be repeated. list_trees() reads a page for each 512 MiB of data.

@@ -181,6 +181,47 @@ TEST(Forest, AnOldSnapshotGetsTheRowsOfAMassErasureInBoundedBatches) {
 
 // Writers move money between rows whose sizes keep changing, so that nodes split and merge all the
 // time, while readers sum the rows at recent positions.
+TEST(Forest, AnOldSnapshotReadsTheHistoryOfAQueueOnce) {
+  with_forest(64, [](TestForest& forest) {
+    const Lsn snapshot = must(forest.apply(first_root, rows(0, 300, row)));
+    constexpr size_t turns = 20000;
+    for (uint64_t i = 0; i < turns; ++i) {
+      ASSERT_OK(forest.apply(first_root, {{key_of(i), std::nullopt}, {key_of(i + 300), row}}));
+      ASSERT_OK(io::sleep_for(1us));  // For the merger.
+    }
+    ASSERT_OK(forest.apply(first_root, rows(turns, 300, std::nullopt)));
+    ASSERT_OK(io::sleep_for(1s));
+    EXPECT_EQ(must(forest.read(first_root, snapshot)).size(), 300);
+
+    std::string value;
+    const Lookup root = must(forest->get(first_root, key_of(0), max_lsn, value, io::no_deadline));
+    TailHistory history(forest.tail());
+    size_t edits = 0;
+    const size_t records = must(
+        for_each_edit_since(history, snapshot, root.leaf_version, {}, [&](const page::Edit&) { ++edits; }));
+    EXPECT_EQ(edits, 2 * turns + 300);
+    EXPECT_LT(records, 3 * turns);
+  });
+}
+
+TEST(Forest, TheVersionsOfLeavesCanShowThatKeysAreUnchanged) {
+  with_forest(64, [](TestForest& forest) {
+    ASSERT_OK(forest.apply(first_root, rows(0, 1000, row)));
+    const Lsn snapshot = forest.tail().end();
+    ASSERT_OK(forest.apply(first_root, rows(500, 1, "changed")));
+    const auto is_unchanged = [&](uint64_t first, uint64_t end) {
+      return forest->is_plainly_unchanged(first_root, {key_of(first), key_of(end)}, snapshot);
+    };
+    EXPECT_TRUE(is_unchanged(0, 200));
+    EXPECT_FALSE(is_unchanged(300, 501));
+    EXPECT_FALSE(is_unchanged(500, 501));
+
+    for (uint64_t i = 1; i < 30; ++i) ASSERT_OK(forest.apply(first_root, rows(i * 1000, 1000, row)));
+    EXPECT_TRUE(is_unchanged(0, 200));  // These leaves have left the cache.
+    EXPECT_FALSE(is_unchanged(500, 501));
+  });
+}
+
 TEST(Forest, SnapshotsStayConsistentWhileThreadsSplitAndMerge) {
   constexpr uint64_t writers = 4;
   constexpr uint64_t rows_each = 150;

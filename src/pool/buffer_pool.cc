@@ -73,6 +73,7 @@ Result<PinnedPage> BufferPool::pin(PageId id, const Need& need, io::Deadline dea
   const io::Instant start = io::now();
   RETURN_IF_ERROR(parts_->loader.load(id, need, purpose_of(need), deadline));
   parts_->counters.miss_waits.record(io::now() - start);
+  if (!need.once) Frame::of(*pinned.shared()).touch();
   return pinned;
 }
 
@@ -83,6 +84,14 @@ SharedPage BufferPool::try_shared(PageId id, const Need& need) {
   if (!need.once) Frame::of(*page).touch();
   parts_->counters.local_hits.add();
   return page;
+}
+
+std::optional<Lsn> BufferPool::version_of(PageId id) {
+  Entry& entry = parts_->directory[id];
+  const SharedPage page(entry);
+  if (entry.residence.is_absent()) return entry.residence.version();
+  if (entry.residence.is_unknown() || page->kind() == page::Kind::blank) return std::nullopt;
+  return page->lsn();
 }
 
 Result<PinnedPage> BufferPool::create(PageId id, io::Deadline deadline) {

@@ -68,6 +68,9 @@ class BufferPool {
   // The cheap way to a resident page: no pin, and no suspension. Empty if pin() would have to wait.
   SharedPage try_shared(PageId id, const Need& need = Need::whole());
 
+  // The LSN of the page's last record, wherever the page is. Nothing if that has yet to be learned.
+  std::optional<Lsn> version_of(PageId id);
+
   // For a page that is about to be formatted. Nothing is fetched, so until the format is applied
   // the page is blank, or whatever was resident. Dropping it unformatted changes nothing.
   Result<PinnedPage> create(PageId id, io::Deadline deadline);

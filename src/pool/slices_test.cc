@@ -38,6 +38,25 @@ TEST(Slices, OneForReadingBackwardMustHoldTheEndOfTheRange) {
   });
 }
 
+TEST(Slices, ASecondMissFetchesTheWholePageOnlyIfSomebodyElseHadUsedIt) {
+  const std::string key = CounterPages::key_of(3);
+  const auto returns_as_slice = [&](bool was_used, const Need& need) {
+    bool is_slice = false;
+    SimulatedPool::run({}, [&](SimulatedPool& rig) {
+      rig.pool().prefetch(cold_page, Need::key(key));
+      ASSERT_OK(io::sleep_for(20ms));
+      if (was_used) ASSERT_OK(rig.pages().check(cold_page, 3));
+      // A scan pushes it out, and leaves no trace that could hide its own.
+      for (uint64_t id = 100; id < 400; ++id) ASSERT_OK(rig.pages().check_whole(PageId{id}, Need::scan()));
+      is_slice = must(rig.pool().pin(cold_page, need, io::no_deadline)).shared()->is_slice();
+    });
+    return is_slice;
+  };
+  EXPECT_FALSE(returns_as_slice(true, Need::key(key)));
+  EXPECT_TRUE(returns_as_slice(true, Need::key(key).again()));
+  EXPECT_TRUE(returns_as_slice(false, Need::key(key)));
+}
+
 TEST(Slices, AnotherKeyWidensTheSliceAndKeepsItsChanges) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
     ASSERT_OK(rig.pages().change(cold_page, 3));

@@ -72,6 +72,41 @@ TEST_F(Isolations, ASnapshotStandsStillAndTheFirstWriterWins) {
   });
 }
 
+TEST_F(Isolations, AKeyThatCameAndWentSinceTheSnapshotIsAConflictButItsNeighbourIsNot) {
+  tell([&] {
+    Client old = client(), other = client();
+    EXPECT_EQ(old.start(Isolation::snapshot).value("a"), std::nullopt);
+    commit_rows({{"b", "1"}});
+    EXPECT_OK(old.insert(first_tree, "a", "1"));
+    ASSERT_OK(other.start().erase(first_tree, "b"));
+    ASSERT_OK(other.commit());
+    EXPECT_TRUE(old.insert(first_tree, "b", "2").status().is(Code::conflict));
+    EXPECT_OK(old.insert(first_tree, "c", "1"));
+  });
+}
+
+TEST_F(Isolations, AnOldSnapshotGoesBackThroughTheHistoryOfAHotLeafOnlyAFewTimes) {
+  tell([&] {
+    const Rows before = numbered_rows(10, 40);
+    commit_rows(before);
+    Client report = client();
+    report.start(Isolation::snapshot).value("");
+    for (uint64_t turn = 0; turn < 600; ++turn) commit_rows({{key_of(turn % 60), std::to_string(turn)}});
+    const auto look_up_all = [&] {
+      for (uint64_t number = 0; number < 60; ++number) {
+        const auto row = before.find(key_of(number * 7 % 60));
+        EXPECT_EQ(report.value(key_of(number * 7 % 60)),
+                  row == before.end() ? std::nullopt : std::optional(row->second));
+      }
+    };
+    look_up_all();
+    look_up_all();
+    const double hits = database().metric("local_hits_total");
+    look_up_all();
+    EXPECT_EQ(database().metric("local_hits_total"), hits);
+  });
+}
+
 TEST_F(Isolations, OnlySerializableRefusesWriteSkew) {
   tell([&] {
     for (const Isolation level : {Isolation::snapshot, Isolation::serializable}) {

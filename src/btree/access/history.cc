@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -13,6 +15,7 @@
 namespace spillway::btree {
 namespace {
 
+using Visitor = absl::FunctionRef<void(const page::Edit&)>;
 using Buffer = absl::InlinedVector<char, 512>;
 
 constexpr size_t usual_record_bytes = 160;
@@ -33,46 +36,116 @@ Result<page::Record> read_record(History& history, Lsn lsn, Lsn known_end, Buffe
                       header.root, header.kind, {buffer.data() + header_bytes, header.payload_size}};
 }
 
-// One chain of records that is still to be followed, and the keys that it is followed for.
-struct Branch {
-  Lsn head;
-  std::string lower;
-  std::string upper;
-};
+// Walks back through the records that a span of keys descends from. They form a graph: a chain forks
+// where two leaves were merged, and two chains join where one was split. The leaves of a queue are all
+// split and merged, so a walk that followed each fork to the end would take quadratic time.
+class Walk {
+ public:
+  Walk(History& history, Lsn position, const page::KeySpan& keys, Visitor visit, Order order)
+      : history_(history),
+        position_(position),
+        first_keys_(keys),
+        keys_(keys),
+        visit_(visit),
+        order_(order) {}
 
-void add_branch(Lsn head, page::KeySpan keys, std::vector<Branch>& branches) {
-  if (!keys.is_empty()) branches.push_back({head, std::string(keys.lower), std::string(keys.upper)});
-}
+  Result<size_t> from(Lsn version) {
+    RETURN_IF_ERROR(follow(version, first_keys_));
+    while (const std::optional<Branch> branch = next_branch()) {
+      const page::KeySpan span{branch->lower, branch->upper};
+      if (!span.intersection(keys_).is_empty()) RETURN_IF_ERROR(follow(branch->head, span));
+    }
+    return records_;
+  }
 
-// Follows one chain until it is older than `position`, or forks at a merge.
-Status follow_chain(History& history, Lsn position, Lsn lsn, page::KeySpan keys,
-                    absl::FunctionRef<void(const page::Edit&)> visit, std::vector<Branch>& branches) {
-  Buffer buffer(usual_record_bytes);
-  const Lsn head = lsn;
-  for (size_t records = 1; lsn > position; ++records) {
-    // Behind a hot leaf, an old snapshot finds millions of records.
-    if (records % records_between_yields == 0) io::yield();
-    ASSIGN_OR_RETURN(const page::Record record, read_record(history, lsn, head, buffer));
-    Decoder payload(record.payload);
-    lsn = record.previous;
-    if (record.kind == page::RecordKind::change) {
-      while (const std::optional<page::Edit> edit = page::read_edit(payload)) {
-        if (keys.contains(edit->key)) visit(*edit);
+ private:
+  // A chain that is still to be followed, and the keys that it is followed for.
+  struct Branch {
+    Lsn head;
+    std::string lower;
+    std::string upper;
+  };
+
+  // Until the chain is older than the position, or comes to a split or a merge.
+  Status follow(Lsn lsn, page::KeySpan span) {
+    const Lsn head = lsn;
+    while (lsn > position_) {
+      // Behind a hot leaf, an old snapshot finds millions of records.
+      if (++records_ % records_between_yields == 0) io::yield();
+      ASSIGN_OR_RETURN(const page::Record record, read_record(history_, lsn, head, buffer_));
+      Decoder payload(record.payload);
+      page::Ancestry before = page::Ancestry::of(record.previous);
+      if (record.kind == page::RecordKind::format) before = page::read_ancestry(payload);
+      if (record.kind == page::RecordKind::change) visit_edits(payload, span);
+      if (!payload.ok() || before.above >= lsn || (!before.boundary.empty() && before.below >= lsn))
+        return error(Code::corrupt, "the history is damaged at {}", lsn);
+      if (record.kind != page::RecordKind::change) {
+        add_branches(before, span);
+        break;
       }
-    } else if (record.kind == page::RecordKind::format) {
-      const page::Ancestry ancestry = page::read_ancestry(payload);
-      if (ancestry.boundary.empty()) {
-        lsn = ancestry.above;
+      lsn = record.previous;
+    }
+    return {};
+  }
+
+  void visit_edits(Decoder& payload, page::KeySpan span) {
+    while (const std::optional<page::Edit> edit = page::read_edit(payload)) {
+      if (span.contains(edit->key)) visit_(*edit);
+    }
+  }
+
+  void add_branches(const page::Ancestry& before, page::KeySpan span) {
+    if (before.boundary.empty()) return add_by_age(before.above, span);
+    std::array halves{std::pair(before.below, span.intersection({.upper = before.boundary})),
+                      std::pair(before.above, span.intersection({.lower = before.boundary}))};
+    if (order_ == Order::ascending) std::ranges::reverse(halves);
+    for (const auto& [head, keys] : halves) {
+      if (keys.is_empty()) continue;
+      // A visitor that narrows the keys will drop the far ones, so it should see the near ones first.
+      if (keys_ == first_keys_) {
+        add_by_age(head, keys);
       } else {
-        add_branch(ancestry.below, keys.intersection({.upper = ancestry.boundary}), branches);
-        add_branch(ancestry.above, keys.intersection({.lower = ancestry.boundary}), branches);
+        by_nearness_.push_back({head, std::string(keys.lower), std::string(keys.upper)});
       }
     }
-    if (!payload.ok() || lsn >= record.lsn)
-      return error(Code::corrupt, "the history is damaged at {}", record.lsn);
   }
-  return {};
-}
+
+  // The two halves of a split leaf are neighbours, and go on as one.
+  void add_by_age(Lsn head, page::KeySpan keys) {
+    if (head <= position_) return;
+    const auto [place, is_new] =
+        by_age_.try_emplace(head, head, std::string(keys.lower), std::string(keys.upper));
+    if (is_new) return;
+    Branch& other = place->second;
+    if (keys.lower < other.lower) {
+      other.lower = keys.lower;
+    } else {
+      other.upper = keys.upper;
+    }
+  }
+
+  // The newest waits for no other to join it.
+  std::optional<Branch> next_branch() {
+    if (!by_nearness_.empty()) {
+      Branch nearest = std::move(by_nearness_.back());
+      by_nearness_.pop_back();
+      return nearest;
+    }
+    if (by_age_.empty()) return std::nullopt;
+    return std::move(by_age_.extract(std::prev(by_age_.end())).mapped());
+  }
+
+  History& history_;
+  const Lsn position_;
+  const page::KeySpan first_keys_;
+  const page::KeySpan& keys_;
+  const Visitor visit_;
+  const Order order_;
+  Buffer buffer_ = Buffer(usual_record_bytes);
+  size_t records_ = 0;
+  std::map<Lsn, Branch> by_age_;
+  std::vector<Branch> by_nearness_;
+};
 
 }  // namespace
 
@@ -81,24 +154,9 @@ Status TailHistory::read(Lsn from, std::span<char> out) {
   return error(Code::snapshot_too_old, "the log at {} is no longer in memory", from);
 }
 
-Status for_each_edit_since(History& history, Lsn position, Lsn version, const page::KeySpan& keys,
-                           absl::FunctionRef<void(const page::Edit&)> visit, Order order) {
-  std::vector<Branch> branches;
-  const auto follow = [&](Lsn head, page::KeySpan span) {
-    const auto older_branches = std::ssize(branches);
-    Status status = follow_chain(history, position, head, span, visit, branches);
-    if (order == Order::ascending) std::reverse(branches.begin() + older_branches, branches.end());
-    return status;
-  };
-  RETURN_IF_ERROR(follow(version, keys));
-  for (size_t count = 1; !branches.empty(); ++count) {
-    if (count % records_between_yields == 0) io::yield();
-    const Branch branch = std::move(branches.back());
-    branches.pop_back();
-    const page::KeySpan span{branch.lower, branch.upper};
-    if (!span.intersection(keys).is_empty()) RETURN_IF_ERROR(follow(branch.head, span));
-  }
-  return {};
+Result<size_t> for_each_edit_since(History& history, Lsn position, Lsn version, const page::KeySpan& keys,
+                                   Visitor visit, Order order) {
+  return Walk(history, position, keys, visit, order).from(version);
 }
 
 void undo(const page::Edit& edit, bool& exists, std::string& value) {

@@ -36,10 +36,12 @@ class TailHistory : public History {
 enum class Order : uint8_t { ascending, descending };
 
 // Visits the edits made after `position` to `keys`, which lie in a leaf whose version is `version`.
-// The edits of any one key come newest first. Leaves that have been merged are visited in `order`, and
-// skipped if `visit` has narrowed `keys` to exclude them. The first bounds must stay valid throughout.
-Status for_each_edit_since(History& history, Lsn position, Lsn version, const page::KeySpan& keys,
-                           absl::FunctionRef<void(const page::Edit&)> visit, Order order = Order::ascending);
+// The edits of any one key come newest first. `visit` may narrow `keys`, and from then on leaves that
+// have been merged are visited in `order`, or skipped. The first bounds must stay valid throughout.
+// Returns how many records it has read.
+Result<size_t> for_each_edit_since(History& history, Lsn position, Lsn version, const page::KeySpan& keys,
+                                   absl::FunctionRef<void(const page::Edit&)> visit,
+                                   Order order = Order::ascending);
 
 // Turns a key's state after an edit into its state before.
 void undo(const page::Edit& edit, bool& exists, std::string& value);

@@ -15,6 +15,11 @@ bool leads_to(const page::Page& page, uint8_t level, const Destination& destinat
                                      : fences.contains(destination.key);
 }
 
+size_t child_toward(const page::Page& inner, const Destination& destination) {
+  return destination.just_before_key ? child_index_before(inner, destination.key)
+                                     : child_index(inner, destination.key);
+}
+
 using PageList = absl::InlinedVector<PageId, 8>;
 
 PageList siblings_to_read_ahead(const page::Page& parent, size_t index, bool backward,
@@ -49,8 +54,7 @@ Result<pool::SharedPage> Navigator::latch(PageId id, const pool::Need& need, io:
 
 PageId Navigator::leave_for_child(pool::SharedPage inner, const Destination& destination) {
   const bool backward = destination.just_before_key;
-  const size_t index =
-      backward ? child_index_before(*inner, destination.key) : child_index(*inner, destination.key);
+  const size_t index = child_toward(*inner, destination);
   const PageId child = child_at(*inner, index);
   if (destination.read_ahead != nullptr && inner->level() == 1) {
     const PageList siblings = siblings_to_read_ahead(*inner, index, backward, *destination.read_ahead);
@@ -97,6 +101,22 @@ Result<pool::SharedPage> Navigator::find(const Destination& destination, io::Dea
 Result<PageId> Navigator::find_id(const Destination& destination, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const pool::SharedPage page, find(destination, deadline));
   return page->id();
+}
+
+Glimpse Navigator::peek(RootId root, Bytes key, Order order, std::string* upper) {
+  const Destination destination{.root = root, .key = key, .just_before_key = order == Order::descending};
+  Glimpse found{page_of(root), false};
+  if (upper != nullptr) upper->clear();
+  while (!found.is_leaf) {
+    const pool::SharedPage node = pool_.try_shared(found.page);
+    if (!node || !leads_to(*node, node->level(), destination)) break;
+    if (node->level() == 0) return {found.page, found.page == page_of(root)};
+    if (node->size() == 0) break;
+    const size_t index = child_toward(*node, destination);
+    if (upper != nullptr) *upper = index + 1 < node->size() ? node->key(index + 1) : node->fences().upper;
+    found = {child_at(*node, index), node->level() == 1};
+  }
+  return found;
 }
 
 }  // namespace spillway::btree

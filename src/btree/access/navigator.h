@@ -2,6 +2,9 @@
 // the root when a split or a merge has got in between (N2). Any task may call it.
 #pragma once
 
+#include <string>
+
+#include "btree/access/history.h"
 #include "btree/access/mutation.h"
 #include "pool/buffer_pool.h"
 
@@ -25,6 +28,12 @@ struct Destination {
   ReadAhead* read_ahead = nullptr;
 };
 
+// How far the way to a key can be seen without waiting.
+struct Glimpse {
+  PageId page;
+  bool is_leaf;  // Otherwise it is most likely not resident, and may be an inner node.
+};
+
 class Navigator {
  public:
   explicit Navigator(pool::BufferPool& pool) : pool_(pool) {}
@@ -34,6 +43,10 @@ class Navigator {
   Result<PageId> find_id(const Destination& destination, io::Deadline deadline);
   // Empty unless the hint is right, and its page resident.
   pool::SharedPage follow_hint(const Destination& destination);
+
+  // Never suspends, and stops at the leaf's parent. In descending order it heads for the keys just before
+  // `key`. It sets `upper`, if there is one, to the upper fence of the page.
+  Glimpse peek(RootId root, Bytes key, Order order, std::string* upper = nullptr);
 
   Result<pool::SharedPage> latch(PageId id, const pool::Need& need, io::Deadline deadline);
 

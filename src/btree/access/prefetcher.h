@@ -7,20 +7,18 @@
 #include <span>
 #include <string>
 
-#include "btree/access/history.h"
-#include "btree/access/mutation.h"
-#include "pool/buffer_pool.h"
+#include "btree/access/navigator.h"
 
 namespace spillway::btree {
 
-// What it takes to apply mutations that all go to one leaf.
+// What it takes to apply mutations that all go to one leaf, in which their keys were read before.
 inline pool::Need need_of(std::span<const Mutation> run) {
-  return pool::Need::from_to(run.front().key, run.back().key);
+  return pool::Need::from_to(run.front().key, run.back().key).again();
 }
 
 class Prefetcher {
  public:
-  explicit Prefetcher(pool::BufferPool& pool);
+  Prefetcher(pool::BufferPool& pool, Navigator& navigator);
 
   // How many leaves one task should ask for before it uses them.
   size_t window() const { return window_; }
@@ -31,20 +29,14 @@ class Prefetcher {
 
   // A window of leaves at most. With `once` they come whole, as for a scan.
   void fetch_all(RootId root, page::KeySpan keys, bool once);
-  // A window of the leaves of a batch. Returns how many of its mutations go to those.
-  size_t fetch_batch(std::span<const Mutation> batch);
+  // A window of the leaves of a batch, unless the first is there.
+  void fetch_batch(std::span<const Mutation> batch);
 
  private:
-  struct Step {
-    PageId page;
-    bool is_leaf;  // Otherwise it is not resident, and may be an inner node.
-  };
-
-  // Sets `upper`, if there is one, to the upper fence of the page.
-  Step last_step(RootId root, Bytes key, Order order, std::string* upper = nullptr);
-  bool fetch(Step step, const pool::Need& need_of_leaf);
+  bool fetch(Glimpse found, const pool::Need& need_of_leaf);
 
   pool::BufferPool& pool_;
+  Navigator& navigator_;
   const size_t window_;
 };
 

@@ -120,7 +120,7 @@ Status RangeReader::rewind(page::KeySpan covered) {
     }
   };
   RETURN_IF_ERROR(
-      for_each_edit_since(history_, position_, leaf_version_, covered, undo_within_bound, order_));
+      for_each_edit_since(history_, position_, leaf_version_, covered, undo_within_bound, order_).status());
   if (nearer_stop) {
     std::erase_if(entries_, [&](const page::Entry& entry) { return !covered.contains(entry.key); });
     stop_key_ = *nearer_stop;

@@ -29,13 +29,13 @@ class RangeReader {
   // They are valid until the next call.
   Result<std::span<const page::Entry>> next(size_t wanted, io::Deadline deadline);
   bool is_finished() const { return finished_; }
+  page::KeySpan remaining() const { return {lower_, upper_}; }
 
   // Of the leaf that next() last read. What it returned depends on no later record.
   PageId leaf() const { return leaf_; }
   Lsn leaf_version() const { return leaf_version_; }
 
  private:
-  page::KeySpan remaining() const { return {lower_, upper_}; }
   Status copy_next_leaf(size_t wanted, io::Deadline deadline);
   void copy_entries(const page::Page& leaf, size_t wanted);
   Status rewind(page::KeySpan covered);

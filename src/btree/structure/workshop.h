@@ -34,7 +34,7 @@ class ShapeGate {
 
 struct Workshop {
   Workshop(pool::BufferPool& pool, log::Tail& tail)
-      : pool(pool), tail(tail), navigator(pool), prefetcher(pool), allocator(pool, tail) {}
+      : pool(pool), tail(tail), navigator(pool), prefetcher(pool, navigator), allocator(pool, tail) {}
 
   PageGroup new_group(io::Deadline deadline) { return {pool, tail, deadline}; }
 

@@ -107,7 +107,7 @@ void Frames::vacate(Frame& frame) {
   const PageId id = frame.owner.load(std::memory_order_relaxed);
   const Standing was = frame.standing.exchange(Standing::taken);
   if (was == Standing::protected_) --protected_count_;
-  if (was == Standing::on_probation)
+  if (was == Standing::on_probation && frame.heat.load(std::memory_order_relaxed) > 0)
     ghosts_[ghost_index(id)].store(ghost_mark(id), std::memory_order_relaxed);
 }
 

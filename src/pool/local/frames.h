@@ -68,9 +68,12 @@ class Frames {
   void admit(Frame& frame, Purpose purpose, bool is_second_miss);
   void vacate(Frame& frame);
 
-  // Whether the page was on probation a short while ago. May err either way.
+  // Whether the page was used on probation a short while ago. May err either way.
   bool left_lately(PageId id) const {
     return ghosts_[ghost_index(id)].load(std::memory_order_relaxed) == ghost_mark(id);
+  }
+  void forget_departure(PageId id) {
+    if (left_lately(id)) ghosts_[ghost_index(id)].store(0, std::memory_order_relaxed);
   }
 
   // How many frames the protected pages must leave to the others: from a quarter to three quarters.

@@ -102,6 +102,7 @@ void Loader::prefetch(PageId id, const Need& need, Purpose purpose) {
 
 void Loader::begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose) {
   entry.residence.begin_fetch(purpose);
+  if (need.is_repeated) frames_.forget_departure(id);
   memory::KeysBody keys;
   if (need.keys && entry.residence.is_absent() && !frames_.left_lately(id)) {
     keys = memory::write_keys(*need.keys, need.includes_upper);

@@ -21,6 +21,13 @@ struct Need {
   // The whole page, once: it will be the first to leave again.
   static Need scan() { return {.once = true}; }
 
+  // For a page that the caller has used already. If it has left since, that is no sign that it is hot.
+  Need again() const {
+    Need need = *this;
+    need.is_repeated = true;
+    return need;
+  }
+
   bool is_met_by_slice(page::KeySpan fences) const {
     return keys && (is_from_end ? fences.contains_keys_before(keys->upper) : fences.contains(keys->lower));
   }
@@ -28,6 +35,7 @@ struct Need {
   std::optional<page::KeySpan> keys;
   bool includes_upper = false;
   bool is_from_end = false;
+  bool is_repeated = false;
   bool once = false;
 };
 

@@ -28,7 +28,8 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters) {
   if (plan.is_query) session_.block.note_query();
   // Above READ COMMITTED even SELECT 1 fixes the snapshot, and a row that it lacks must not be found.
   if (plan.needs_view || (plan.is_query && session_.block.options().isolation != Isolation::read_committed)) {
-    view_.emplace(or_fail(transaction_.view()));
+    view_.emplace(
+        or_fail(transaction_.view(plan.writes_as.empty() ? ViewPurpose::reading : ViewPurpose::locking)));
   }
   if (plan.hints.size() > 1) plan.prefetch(transaction_, parameters, buffers_.key);
 }

@@ -47,7 +47,8 @@ void Transaction::begin_statement(const StatementLimits& limits) {
 void Transaction::cancel() { session_->context().cancel(); }
 Status Transaction::check_interrupt() const { return session_->context().interrupt().check(); }
 
-Result<View> Transaction::view() {
+Result<View> Transaction::view(ViewPurpose purpose) {
+  if (purpose == ViewPurpose::locking) session_->context().note_lock();
   ASSIGN_OR_RETURN(txn::ReadView* const view,
                    session_->reader().open_view(txn::Reader::Freshness::by_isolation));
   return View(view);

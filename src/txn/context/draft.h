@@ -58,7 +58,8 @@ struct Draft {
   Step first_step;
   Rows rows;
   std::vector<Layer> layers;  // Oldest first.
-  bool superseded = false;    // By a later draft of the same tree.
+  bool has_erased = false;
+  bool superseded = false;  // By a later draft of the same tree.
 };
 
 }  // namespace spillway::txn

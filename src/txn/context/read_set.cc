@@ -7,6 +7,7 @@ namespace spillway::txn {
 namespace {
 
 constexpr size_t max_memory_bytes = 1 * MiB;
+constexpr size_t max_plain_ranges = 256;
 constexpr size_t ranges_kept_allocated = 32;
 
 }  // namespace
@@ -65,6 +66,12 @@ bool ReadSet::covers_when_prepared(RootId root, Bytes key) const {
     return std::pair(range.root, Bytes(range.lower));
   });
   return after != ranges_.begin() && std::prev(after)->root == root && key < std::prev(after)->upper;
+}
+
+bool ReadSet::is_plainly_unchanged(btree::Forest& forest, Lsn position) const {
+  return ranges_.size() <= max_plain_ranges && std::ranges::all_of(ranges_, [&](const Range& range) {
+           return forest.is_plainly_unchanged(range.root, {range.lower, range.upper}, position);
+         });
 }
 
 Status ReadSet::validate(btree::History& history, Lsn from, Lsn to) const {

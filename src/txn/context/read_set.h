@@ -8,7 +8,7 @@
 
 #include "base/ids.h"
 #include "base/memory_budget.h"
-#include "btree/access/history.h"
+#include "btree/forest.h"
 #include "page/key_span.h"
 
 namespace spillway::txn {
@@ -30,6 +30,8 @@ class ReadSet {
 
   // Call it after the last add(), and before validate().
   void prepare() { normalise(false); }
+  // A shortcut for a small set: see Forest::is_plainly_unchanged().
+  bool is_plainly_unchanged(btree::Forest& forest, Lsn position) const;
   // Fails as a conflict if the log between the two positions changes one of the keys.
   Status validate(btree::History& history, Lsn from, Lsn to) const;
 

@@ -20,7 +20,9 @@ Draft& WriteSet::begin_draft(Tree& tree, Draft::Kind kind) {
 
 void WriteSet::write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint) {
   Draft* draft = current_draft(tree);
-  Draft::Rows& rows = (draft != nullptr ? *draft : begin_draft(tree, Draft::Kind::changes)).rows;
+  if (draft == nullptr) draft = &begin_draft(tree, Draft::Kind::changes);
+  draft->has_erased |= tag == Tag::erased;
+  Draft::Rows& rows = draft->rows;
   const bool ascends = rows.empty() || rows.rbegin()->first < stored_key;
   auto place = ascends ? rows.end() : rows.lower_bound(stored_key);
   if (place == rows.end() || place->first != stored_key) {

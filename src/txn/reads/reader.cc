@@ -14,7 +14,10 @@ constexpr size_t idle_scans_kept = 2;
 
 }  // namespace
 
-Reader::Reader(Context& context) : context_(context), slot_(context.engine().snapshots().new_slot()) {}
+Reader::Reader(Context& context)
+    : context_(context),
+      slot_(context.engine().snapshots().new_slot()),
+      past_(context.engine().forest(), context.engine().memory()) {}
 
 Reader::~Reader() = default;
 
@@ -112,7 +115,7 @@ Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::s
   if (key.size() > max_key_bytes) return false;
   ASSIGN_OR_RETURN(const Stack stack, stack_of(view, *tree));
   const Bytes stored_key = make_row_key(key, stored_key_);
-  ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline()));
+  ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline(), &past_));
   context_.gate().depend_on(found.depends_on);
   if (ReadSet* reads = found.is_own ? nullptr : read_set_for(*tree, stack))
     reads->add_key(stack.base(), stored_key);
@@ -184,6 +187,7 @@ void Reader::end_transaction() {
   for (ReadView* view : live_views_) view->is_live_ = false;
   live_views_.clear();
   trees_read_.clear();
+  past_.clear();
   snapshot_.reset();
   has_begun_reading_ = false;
   slot_->unpin();

@@ -83,6 +83,7 @@ class Reader {
   std::vector<ReadView*> live_views_;  // Oldest first.
   std::vector<std::unique_ptr<ReadView>> idle_views_;
   std::vector<std::unique_ptr<Scan>> idle_scans_;
+  PastRows past_;
   std::string stored_key_;
   std::string stored_end_;
 };

@@ -19,7 +19,8 @@ void Stack::add_committed(const Layout& layout, Lsn position) {
   position_ = position;
 }
 
-Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadline deadline) const {
+Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadline deadline,
+                          PastRows* past) const {
   if (draft_ != nullptr) {
     const auto row = draft_->rows.find(stored_key);
     if (const Version* version = row == draft_->rows.end() ? nullptr : row->second.as_of(step_)) {
@@ -30,7 +31,9 @@ Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadl
   Found found;
   for (const Part& part : parts_) {
     ASSIGN_OR_RETURN(const btree::Lookup lookup,
-                     forest_->get(part.root, stored_key, position_of(part), stored_value, deadline));
+                     past != nullptr && !part.is_own
+                         ? past->get(part.root, stored_key, position_, stored_value, deadline)
+                         : forest_->get(part.root, stored_key, position_of(part), stored_value, deadline));
     if (!part.is_own) {
       found.depends_on = std::max(found.depends_on, std::min(lookup.leaf_version, position_));
       found.leaf = lookup.leaf;

@@ -9,6 +9,7 @@
 #include "btree/forest.h"
 #include "txn/common/stored_format.h"
 #include "txn/context/draft.h"
+#include "txn/reads/past_rows.h"
 #include "txn/trees/catalog.h"
 
 namespace spillway::txn {
@@ -42,7 +43,9 @@ class Stack {
   // no_root unless committed rows were added.
   RootId base() const { return base_; }
 
-  Result<Found> find(Bytes stored_key, std::string& stored_value, io::Deadline deadline) const;
+  // With `past`, the committed rows are read through that.
+  Result<Found> find(Bytes stored_key, std::string& stored_value, io::Deadline deadline,
+                     PastRows* past = nullptr) const;
 
   // Turns a row's stored value into its value, in place. Chunks change only with their row, so they
   // depend on no more of the log than it does.

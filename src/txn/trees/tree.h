@@ -3,6 +3,7 @@
 // The catalog (catalog.h) has the truth about both, at every position of the log; this is a cache.
 //   E1. Whoever commits a change to the tree's catalog entries calls unsettle() before, and
 //       settle() when the change is over or has failed.
+//   E2. Whoever commits an erasure calls note_erasure() before releasing the row's lock.
 #pragma once
 
 #include <atomic>
@@ -53,12 +54,20 @@ class Tree {
     if (--changes_under_way_ == 0) settled_from_ = last_change_;
   }
 
+  void note_erasure(Lsn position) {
+    for (Lsn last = last_erasure_; last < position && !last_erasure_.compare_exchange_weak(last, position);) {
+    }
+  }
+  // It covers all rows whose locks the caller holds.
+  bool may_have_erased_since(Lsn position) const { return last_erasure_ > position; }
+
  private:
   const TreeId id_;
   std::atomic<RootId> base_;
   std::atomic<Lsn> settled_from_ = no_lsn;
   TreeLock lock_;
 
+  alignas(cache_line_bytes) std::atomic<Lsn> last_erasure_ = no_lsn;
   Latch latch_;
   size_t changes_under_way_ = 0;
   Lsn last_change_ = no_lsn;

@@ -5,7 +5,7 @@
 namespace spillway::txn {
 namespace {
 
-constexpr size_t mutations_kept_allocated = 128;
+constexpr size_t mutations_of_a_small_commit = 128;
 // The log stands still while this much of it, at most, is checked against a read set.
 constexpr uint64_t bytes_validated_under_latch = 4 * KiB;
 constexpr int max_validation_rounds = 4;
@@ -37,6 +37,7 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
     announce_changes();
 
   Result<Lsn> placed = planned.ok() ? apply(validate_since) : planned;
+  if (placed.ok()) note_erasures(*placed);
   if (placed.ok() && !changes_.empty()) context_.engine().publish(*placed);
   for (const TreeChange& change : changes_) {
     if (placed.ok()) {
@@ -48,7 +49,7 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
   changes_.clear();
   catalog_bytes_.reset();
   mutations_.clear();
-  if (mutations_.capacity() > mutations_kept_allocated) mutations_.shrink_to_fit();
+  if (mutations_.capacity() > mutations_of_a_small_commit) mutations_.shrink_to_fit();
   return placed;
 }
 
@@ -97,6 +98,12 @@ void Committer::add_rows(const Draft& draft, RootId root) {
   }
 }
 
+void Committer::note_erasures(Lsn position) {
+  for (const Draft& draft : context_.writes().drafts()) {
+    if (draft.has_erased) draft.tree->note_erasure(position);
+  }
+}
+
 // From here on readers ask the catalog, and so agree with the log whatever becomes of the commit.
 void Committer::announce_changes() {
   std::ranges::sort(changes_, {}, [](const TreeChange& change) { return change.draft->tree->id(); });
@@ -129,6 +136,12 @@ Result<Lsn> Committer::apply(std::optional<Lsn> validate_since) {
     return status.is(Code::conflict) ? context_.conflict(status.message()) : status;
   };
   reads.prepare();
+  // Whatever is logged while the commit waits for a leaf would have to be checked under the latch.
+  if (mutations_.size() <= mutations_of_a_small_commit)
+    RETURN_IF_ERROR(engine.forest().make_room(mutations_, io::no_deadline));
+  // The log since the snapshot grows with the number of clients, and the read set does not.
+  if (const Lsn end = engine.tail().end(); reads.is_plainly_unchanged(engine.forest(), validated))
+    validated = end;
   for (int round = 0; round < max_validation_rounds; ++round) {
     if (engine.tail().end() - validated <= bytes_validated_under_latch) break;
     RETURN_IF_ERROR(validate_until(engine.history(), engine.tail().end()));

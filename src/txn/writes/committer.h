@@ -37,6 +37,7 @@ class Committer {
   Status plan(Draft& draft);
   Result<bool> may_become_base(const Draft& draft);
   void add_rows(const Draft& draft, RootId root);
+  void note_erasures(Lsn position);
   void announce_changes();
   Result<Lsn> apply(std::optional<Lsn> validate_since);
   void install(const TreeChange& change, Lsn position);

@@ -112,7 +112,7 @@ Status Writer::split_crowded_leaf() {
   if (row == rows.end()) return {};  // It has been spilled.
   const btree::Mutation mutation{tree.base(), crowded_key_, row->second.newest->stored_value(),
                                  row->second.leaf_hint};
-  return context_.engine().forest().make_room(mutation, context_.deadline());
+  return context_.engine().forest().make_room({&mutation, 1}, context_.deadline());
 }
 
 Result<bool> Writer::has_changed_since_snapshot() {
@@ -122,6 +122,8 @@ Result<bool> Writer::has_changed_since_snapshot() {
   if (then.base != row_.tree->base())
     return context_.conflict("the tree was replaced after the snapshot was taken");
   if (row_.found.depends_on < snapshot) return false;
+  // Ascending keys all go to one leaf, whose history since the snapshot is that of every other client.
+  if (!row_.found.exists && !row_.tree->may_have_erased_since(snapshot)) return false;
   return engine.forest().has_changed_since(then.base, row_.stored_key, snapshot, context_.deadline(),
                                            row_.found.leaf);
 }

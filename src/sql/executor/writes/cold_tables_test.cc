@@ -44,7 +44,7 @@ void with_cold_tables(const std::function<void(ColdTables&)>& story) {
 TEST(ColdTables, TheMissesOfManyRowsOverlap) {
   with_cold_tables([](ColdTables& cold) {
     const std::string rows = "INSERT INTO t SELECT 131 * n, md5(n || 'r'), md5(n || 'o'), 1 ";
-    EXPECT_GT(cold.overlap(rows + "FROM generate_series(1, 149, 2) AS n"), 4);
+    EXPECT_GT(cold.overlap(rows + "FROM generate_series(1, 149, 4) AS n"), 4);
     EXPECT_GT(cold.overlap("UPDATE t SET reference = md5(reference) WHERE id BETWEEN 2 AND 400"), 4);
     EXPECT_GT(cold.overlap("DELETE FROM t WHERE id BETWEEN 10000 AND 10400"), 4);
     EXPECT_GT(
