@@ -110,7 +110,7 @@ std::string format_counters(const cluster::NodeStatus& primary) {
 
 // A frozen node cannot tell its pid, and etcd never does.
 Result<Survey> survey_with_pids(Target& target) {
-  ASSIGN_OR_RETURN(Survey survey, target.survey());
+  ASSIGN_OR_RETURN(Survey survey, target.survey(io::Duration::zero()));
   if (target.local() == nullptr) return survey;
   for (Finding& node : survey.nodes)
     node.status.pid = Process(target.local()->directory(), node.record.name).pid().value_or(0);

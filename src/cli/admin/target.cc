@@ -14,6 +14,7 @@ using cluster::NodeRecord;
 
 constexpr size_t workers = 3;  // A backup runs a page store.
 constexpr io::Duration survey_time_limit = 1s;
+constexpr io::Duration retry_delay = 50ms;
 constexpr io::Duration lock_time_limit = 180s;
 
 }  // namespace
@@ -33,8 +34,8 @@ Status Target::run(const TargetOptions& options, const std::function<Status(Targ
   return environment.run([&] { return command(target); });
 }
 
-Result<cluster::Survey> Target::survey() {
-  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes());
+Result<cluster::Survey> Target::survey(io::Duration patience) {
+  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes(patience));
   return cluster::take_survey(environment_, all, io::after(survey_time_limit));
 }
 
@@ -83,10 +84,14 @@ Status Target::remove_node(const NodeRecord& node) {
   });
 }
 
-Result<std::vector<NodeRecord>> Target::nodes() {
+Result<std::vector<NodeRecord>> Target::nodes(io::Duration patience) {
   if (manifest_) return manifest_->nodes();
+  const io::Deadline deadline = io::after(patience);
   Result<cluster::Roster> roster = registry_.read_roster();
-  for (size_t tried = 1; !roster.ok() && tried < etcd_endpoints_; ++tried) roster = registry_.read_roster();
+  for (size_t tried = 1; !roster.ok() && (tried < etcd_endpoints_ || io::now() < deadline); ++tried) {
+    RETURN_IF_ERROR(io::sleep_for(retry_delay));
+    roster = registry_.read_roster();
+  }
   if (!roster.ok()) {
     return error(roster.status().code(),
                  "cannot list the nodes: {}. The cluster may well be serving: each database node shows it at "

@@ -21,6 +21,9 @@ struct TargetOptions {
 
 class Target {
  public:
+  // With etcd. A nightly backup should not fail because that was slow for a moment.
+  static constexpr io::Duration usual_patience = std::chrono::seconds(10);
+
   // Runs `command` as a task.
   static Status run(const TargetOptions& options, const std::function<Status(Target&)>& command);
 
@@ -30,8 +33,8 @@ class Target {
   // Null for a cluster on separate machines.
   const Manifest* local() const { return manifest_ ? &*manifest_ : nullptr; }
 
-  // Within 2 s.
-  Result<cluster::Survey> survey();
+  // With no patience, each etcd is tried once, and it takes about 2 s at most.
+  Result<cluster::Survey> survey(io::Duration patience = usual_patience);
   Result<cluster::NodeRecord> find(const std::string& name, cluster::NodeKind kind);
   Result<std::vector<io::Address>> keepers();
   Result<std::string> order_primary(const cluster::Order& order);
@@ -49,7 +52,7 @@ class Target {
         manifest_(std::move(manifest)),
         etcd_endpoints_(access.etcd.size()) {}
 
-  Result<std::vector<cluster::NodeRecord>> nodes();
+  Result<std::vector<cluster::NodeRecord>> nodes(io::Duration patience = usual_patience);
   Status change_manifest(const std::function<Status(Manifest&)>& change);
 
   io::Environment& environment_;
