@@ -11,4 +11,7 @@ set_target_properties(spillway PROPERTIES BUILD_RPATH "$ORIGIN/../lib/spillway")
 target_link_options(spillway PRIVATE LINKER:--disable-new-dtags)
 if(SPILLWAY_SANITIZER STREQUAL "")
   target_link_libraries(spillway PRIVATE mimalloc)
+else()
+  # No test runs it there. For a cluster under a sanitizer: ninja -C build-address spillway
+  set_target_properties(spillway spillway_cli PROPERTIES EXCLUDE_FROM_ALL TRUE)
 endif()
