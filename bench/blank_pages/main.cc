@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/admin/target.h"
+#include "cli/commands/commands.h"
 #include "io/random.h"
 #include "log/writer/writer.h"
 #include "page/group_builder.h"
@@ -78,9 +79,10 @@ Status run(const Settings& settings, cli::Target& target) {
 int main(int argc, char** argv) {
   using namespace spillway;
   bench::Settings settings;
-  CLI::App app("Overwrites pages of a NEW, EMPTY cluster, made by `spillway up`, with empty ones.");
+  CLI::App app("Overwrites pages of a NEW, EMPTY cluster with empty ones.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--dir", settings.target.directory, "The cluster's")->required();
+  app.add_option("--dir", settings.target.directory, "Of a cluster made by `spillway up`");
+  cli::add_access_flags(app, settings.target.access);
   app.add_option("--pages", settings.pages)->check(CLI::Range(bench::pages_per_group, uint64_t{1} << 31));
   app.add_option("--rewrite-seconds", settings.rewrite_seconds, "Then rewrite them at random for so long");
   app.add_option("--rewrites", settings.rewrites_per_second, "A second")->check(CLI::PositiveNumber);
