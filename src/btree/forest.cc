@@ -30,6 +30,7 @@ struct Forest::Parts {
   Workshop workshop;
   Splitter splitter;
   Merger merger;
+  Counter verified_pages;
 };
 
 Forest::Forest(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -120,7 +121,7 @@ Result<std::vector<RootId>> Forest::list_trees(io::Deadline deadline) {
 }
 
 Result<TreeSummary> Forest::verify(io::Deadline deadline) {
-  return verify_all_trees(parts_->workshop, deadline);
+  return verify_all_trees(parts_->workshop, parts_->verified_pages, deadline);
 }
 
 uint64_t Forest::allocated_pages() const { return parts_->workshop.allocator.used_pages(); }
@@ -128,6 +129,8 @@ uint64_t Forest::allocated_pages() const { return parts_->workshop.allocator.use
 void Forest::report(MetricsVisitor& visitor) const {
   visitor.counter("node_splits_total", "B+tree nodes that were split", parts_->splitter.splits());
   visitor.counter("node_merges_total", "B+tree nodes that were merged", parts_->merger.merges());
+  visitor.counter("verified_pages_total", "B+tree nodes that verify has checked",
+                  parts_->verified_pages.value());
 }
 
 }  // namespace spillway::btree

@@ -81,7 +81,7 @@ class Forest {
   Result<std::vector<RootId>> list_trees(io::Deadline deadline);
 
   // Walks every tree, checking its order and its fences, and that each allocated page is in exactly
-  // one place. Splits, merges and destructions wait meanwhile.
+  // one place. Nothing waits for it, so the counts are exact only if nothing changes meanwhile.
   Result<TreeSummary> verify(io::Deadline deadline);
 
   uint64_t allocated_pages() const;

@@ -10,7 +10,6 @@ namespace {
 
 Status set_use_of_root(Workshop& workshop, RootId root, Use use, io::Deadline deadline) {
   const PageId id = page_of(root);
-  ASSIGN_OR_RETURN(const ShapeGate::Pass pass, workshop.gate.enter(deadline));
   PageGroup group = workshop.new_group(deadline);
   RETURN_IF_ERROR(workshop.prepare(group, {id}, id, false));
   const Use present = Allocator::use_of(id, group);
@@ -25,7 +24,6 @@ Status set_use_of_root(Workshop& workshop, RootId root, Use use, io::Deadline de
 
 // Frees those children of `parent_id` that lie in the region of `sample`. They are childless.
 Status free_children(Workshop& workshop, PageId parent_id, PageId sample, io::Deadline deadline) {
-  ASSIGN_OR_RETURN(const ShapeGate::Pass pass, workshop.gate.enter(deadline));
   PageGroup group = workshop.new_group(deadline);
   RETURN_IF_ERROR(group.reserve_frames(1 + Allocator::frames_needed));
   RETURN_IF_ERROR(group.pin(parent_id));
@@ -67,7 +65,6 @@ Status free_descendants(Workshop& workshop, PageId id, io::Deadline deadline) {
 }  // namespace
 
 Result<RootId> plant_tree(Workshop& workshop, io::Deadline deadline) {
-  ASSIGN_OR_RETURN(const ShapeGate::Pass pass, workshop.gate.enter(deadline));
   ASSIGN_OR_RETURN(Allocator::Claim claim, workshop.allocator.claim(deadline));
   const PageId id = claim.id();
   const RootId root{static_cast<uint32_t>(raw(id))};

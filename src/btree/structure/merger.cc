@@ -80,7 +80,6 @@ void Merger::run() {
 }
 
 Status Merger::merge_upward(const Suggestion& suggestion, io::Deadline deadline) {
-  ASSIGN_OR_RETURN(const ShapeGate::Pass pass, workshop_.gate.enter(deadline));
   Destination node{.root = suggestion.root, .key = suggestion.key};
   while (true) {
     ASSIGN_OR_RETURN(pool::SharedPage page, workshop_.navigator.find(node, deadline));

@@ -7,7 +7,6 @@
 namespace spillway::btree {
 
 Status Splitter::make_room(std::span<const Mutation> pending, io::Deadline deadline) {
-  ASSIGN_OR_RETURN(const ShapeGate::Pass pass, workshop_.gate.enter(deadline));
   const RootId root = pending.front().root;
   const auto choose_in_leaf = [pending](const page::Page& leaf) {
     return choose_leaf_separator(leaf, pending);

@@ -5,32 +5,8 @@
 #include "btree/access/page_group.h"
 #include "btree/access/prefetcher.h"
 #include "btree/structure/allocator.h"
-#include "io/tasks/sync.h"
 
 namespace spillway::btree {
-
-// Any number of changes to the shape of trees pass at once, or one verifier alone.
-class ShapeGate {
- public:
-  struct Leave {
-    size_t permits;
-    void operator()(io::Semaphore* semaphore) const { semaphore->release(permits); }
-  };
-  using Pass = std::unique_ptr<io::Semaphore, Leave>;
-
-  Result<Pass> enter(io::Deadline deadline) { return take(1, deadline); }
-  Result<Pass> enter_alone(io::Deadline deadline) { return take(all_permits, deadline); }
-
- private:
-  static constexpr size_t all_permits = size_t{1} << 30;
-
-  Result<Pass> take(size_t permits, io::Deadline deadline) {
-    RETURN_IF_ERROR(semaphore_.acquire(permits, deadline));
-    return Pass(&semaphore_, Leave{permits});
-  }
-
-  io::Semaphore semaphore_{all_permits};
-};
 
 struct Workshop {
   Workshop(pool::BufferPool& pool, log::Tail& tail)
@@ -47,7 +23,6 @@ struct Workshop {
   Navigator navigator;
   Prefetcher prefetcher;
   Allocator allocator;
-  ShapeGate gate;
 };
 
 // Adds the entries from `first` on to the format record that `redo` has begun.

@@ -19,6 +19,8 @@ class TestForest {
 
   Forest* operator->() { return forest_.get(); }
   log::InProcessStorage& storage() { return storage_; }
+  Forest& operator*() { return *forest_; }
+  pool::BufferPool& pool() { return *pool_; }
   log::Tail& tail() { return storage_.tail(); }
 
   // Loses the pool and whatever is not durable, as a crash of the primary does.

@@ -4,9 +4,11 @@
 
 #include <filesystem>
 
+#include "cli/admin/progress.h"
 #include "cli/local/create.h"
 #include "cli/node/directory_lock.h"
 #include "io/real/environment.h"
+#include "page/page.h"
 #include "storage/backup/verify.h"
 
 namespace spillway::cli {
@@ -24,6 +26,26 @@ Status restore_into(io::Environment& environment, const RestoreRequest& request,
   fmt::print("Restored the database as of {}. Start it with: spillway up --dir {}\n",
              storage::format_time(restored.as_of), manifest.directory());
   return {};
+}
+
+Result<std::string> walk_trees(Target& target) {
+  io::TaskGroup display(target.environment());
+  display.spawn(
+      [&] {
+        std::optional<uint64_t> earlier;  // Checked by other runs.
+        Progress progress;
+        do {
+          const Result<cluster::Survey> survey = target.survey();
+          if (!survey.ok() || survey->primary() == nullptr) continue;
+          const cluster::NodeStatus& primary = survey->primary()->status;
+          if (!earlier) earlier = primary.verified_pages;
+          progress.show(fmt::format("walking the trees: {} of {}",
+                                    format_size((primary.verified_pages - *earlier) * page::page_bytes),
+                                    format_size(primary.counters.data_bytes)));
+        } while (io::sleep_for(std::chrono::seconds(1)).ok());
+      },
+      io::StackSize::large);
+  return target.order_primary({.kind = cluster::OrderKind::verify});
 }
 
 // It held nothing else before.
@@ -52,14 +74,14 @@ Status verify(Target& target) {
   ASSIGN_OR_RETURN(const storage::ReplicaReport replicas,
                    storage::verify_replicas(target.environment(), target.cluster_id(), keepers, {}, show));
   for (const std::string& problem : replicas.problems) fmt::print("{}\n", problem);
-  show("walking the trees");
-  ASSIGN_OR_RETURN(const std::string trees, target.order_primary({.kind = cluster::OrderKind::verify}));
+  ASSIGN_OR_RETURN(const std::string trees, walk_trees(target));
   fmt::print("{}.\n", trees);
   if (!replicas.problems.empty()) {
     return error(Code::corrupt,
                  "not all copies are sound. A running node repairs its damage by itself: verify again");
   }
-  fmt::print("{} copies of {} pages agree.\n", replicas.copies, replicas.pages);
+  fmt::print("{} copies of {} pages agree, and so do the copies of {} of log.\n", replicas.copies,
+             replicas.pages, format_size(replicas.log_bytes));
   return {};
 }
 

@@ -68,6 +68,7 @@ struct NodeStatus {
   Epoch epoch{};
   Statistics counters;
   double commit_p99_ms = 0;  // Over the last second.
+  uint64_t verified_pages = 0;
   std::vector<MemoryLink> memory_links;
   std::vector<LogLink> log_links;
   std::vector<StoreLink> store_links;  // Empty while each storage node holds every page.
@@ -75,6 +76,6 @@ struct NodeStatus {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, trouble, version, pid, uptime_s,
                                                 resident_bytes, held_bytes, epoch, counters, commit_p99_ms,
-                                                memory_links, log_links, store_links)
+                                                verified_pages, memory_links, log_links, store_links)
 
 }  // namespace spillway::cluster

@@ -126,6 +126,7 @@ class DatabaseRole final : public Role {
 
   // Makes sure that the successor is alive before any client is disturbed.
   Result<std::string> hand_over(const std::string& successor) {
+    if (successor == node_.self.name) return fmt::format("{} leads already", successor);
     Roster roster = watcher_.roster();  // It may not have seen a standby that has only just started.
     if (const Result<Roster> news = registry_.read_roster(); news.ok()) roster.merge(*news);
     for (const NodeRecord& node : roster.nodes(NodeKind::database)) {

@@ -80,6 +80,7 @@ NodeStatus Primary::status() const {
                                    .draining = node.member.draining});
   }
   Readings readings(*database_);
+  status.verified_pages = readings.level("verified_pages_total");
   for (const io::Address& node : database_->storage_nodes())
     status.log_links.push_back({node, readings.level("storage_node_voting", node.to_string()) != 0});
   for (const storage::StoreStatus& store : database_->page_stores()) {

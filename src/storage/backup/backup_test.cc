@@ -178,5 +178,28 @@ TEST(Verify, CountsEveryCopyAndNamesDamageAndAbsence) {
   });
 }
 
+TEST(Verify, FindsDamageInLogThatNobodyElseWouldRead) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    const auto verify = [&] {
+      return must(
+          verify_replicas(simulation.environment(), old_cluster, fleet.keepers(), Layout::tiny(), quietly));
+    };
+    for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node)
+      fleet.node(node).set_flusher_paused(true);
+    ASSERT_TRUE(fleet.write_until(
+        [&] { return raw(fleet.model().end()) > 3 * fleet.options(1).log_cache_bytes / 2; }));
+    pass(1s);
+    EXPECT_EQ(verify().log_bytes, raw(fleet.model().end()));
+
+    fleet.machine(1).disk().flip_bits("/node/log/000000000000.log", 10'000);
+    const ReplicaReport damaged = verify();
+    ASSERT_EQ(damaged.problems.size(), 1);
+    EXPECT_TRUE(damaged.problems[0].starts_with(fmt::format("the log of {}", fleet.address(1))))
+        << damaged.problems[0];
+    pass(5s);
+    EXPECT_EQ(verify().problems, std::vector<std::string>());
+  });
+}
+
 }  // namespace
 }  // namespace spillway::storage

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "storage/backup/compare_logs.h"
 #include "storage/backup/log_end.h"
 #include "storage/repair/peers.h"
 
@@ -158,7 +159,10 @@ Result<ReplicaReport> verify_replicas(io::Environment& environment, ClusterId cl
                                       const std::vector<io::Address>& keepers, const Layout& layout,
                                       const ShowProgress& show) {
   ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, cluster, keepers));
-  return Verifier(environment, cluster, layout, end.durable).run(keepers, show);
+  ASSIGN_OR_RETURN(ReplicaReport report,
+                   Verifier(environment, cluster, layout, end.durable).run(keepers, show));
+  report.log_bytes = compare_logs(environment, cluster, keepers, report.problems, show);
+  return report;
 }
 
 }  // namespace spillway::storage

@@ -1,5 +1,6 @@
 // Checks a running cluster's page stores against their checksums and against each other. Each store
 // builds every page that it holds, and so also finds, and begins to repair, any damage to its disk.
+// The same then goes for the log.
 #pragma once
 
 #include <string>
@@ -12,6 +13,7 @@ namespace spillway::storage {
 struct ReplicaReport {
   uint64_t pages = 0;
   uint64_t copies = 0;
+  uint64_t log_bytes = 0;
   std::vector<std::string> problems;  // For people.
 };
 

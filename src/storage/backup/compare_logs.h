@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/backup/backup_files.h"
+
+namespace spillway::storage {
+
+// Has each keeper read all the durable log that it holds, and so find any damage to it, and compares the
+// copies. Returns how much log that was. A keeper that is away is left to the check of the pages to report.
+uint64_t compare_logs(io::Environment& environment, ClusterId cluster,
+                      const std::vector<io::Address>& keepers, std::vector<std::string>& problems,
+                      const ShowProgress& show);
+
+}  // namespace spillway::storage
