@@ -45,4 +45,6 @@ taken on a machine that was doing other work, and say so; read those as ratios.
 - [Where a payment's time goes, and what did not help](where-the-time-goes.md)
 - [Bugs found by faults](bugs-found-by-faults.md)
 - [Bugs found by reading](bugs-found-in-review.md)
+- [What an operator and an attacker found](operations.md)
+- [What `make test` costs](build-time.md)
 - [Differences found by comparing with PostgreSQL](differential-test.md)
