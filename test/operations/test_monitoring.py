@@ -1,6 +1,10 @@
 """Metrics, alert rules and the status page."""
+import contextlib
 import re
+import signal
 import subprocess
+
+import psycopg
 
 from harness import ROOT, eventually
 
@@ -48,6 +52,23 @@ def test_every_alert_reads_metrics_that_exist_and_is_in_the_guide(cluster):
     assert set(re.findall(r"spillway_\w+", ALERTS.read_text())) - served == set()
     guide = (ROOT / "docs" / "operating.md").read_text()
     assert [alert for alert in re.findall(r"alert: (\w+)", ALERTS.read_text()) if alert not in guide] == []
+
+
+def test_status_says_when_commits_are_refused(start_cluster):
+    cluster = start_cluster(log_limit="16MiB", standbys=0)
+    cluster.sql("CREATE TABLE blobs (body text)")
+
+    def status_after_a_write():
+        with contextlib.suppress(psycopg.errors.InsufficientResources):
+            cluster.sql("INSERT INTO blobs VALUES (repeat('b', 1000000))")
+        return cluster.run("status").stdout
+
+    for node in cluster.nodes("storage"):
+        cluster.signal(node["name"], signal.SIGUSR1)
+    eventually(lambda: "database-0 refuses commits" in status_after_a_write())
+    for node in cluster.nodes("storage"):
+        cluster.signal(node["name"], signal.SIGUSR2)
+    eventually(lambda: cluster.run("status").stdout.startswith("Healthy"))
 
 
 def test_the_status_page_shows_a_memory_node_drop_out_and_return(start_cluster, tmp_path):

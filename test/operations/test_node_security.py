@@ -93,11 +93,12 @@ def test_idle_strangers_lock_nobody_out(start_cluster):
     node = cluster.primary()
     with started_with(cluster, node["name"], "--max-connections=10"), contextlib.ExitStack() as strangers:
         cluster.sql("SELECT 1")
-        for address, count in (node["metrics_url"], 300), (node["client_address"], 1100):
+        for address, count in (node["metrics_url"], 300), (node["client_address"], 1100), (node["address"], 4200):
             for _ in range(count):
                 strangers.enter_context(socket.create_connection(address_of(address)))
         cluster.try_to_connect(connect_timeout=60).close()
         assert cluster.fetch(node["name"], "/health") == "up\n"
+        assert "leads already" in cluster.run("switchover", "--to", node["name"]).stdout
 
 
 def test_a_failover_does_not_tell_which_users_exist(start_cluster):

@@ -6,6 +6,9 @@ namespace spillway::cluster {
 
 using namespace std::chrono_literals;
 
+// Longer than a commit waits to be refused, or a lone client's trouble would come and go.
+constexpr io::Duration memory_of_trouble = 6s;
+
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
                                                io::Deadline deadline) {
   ASSIGN_OR_RETURN(std::unique_ptr<Database> database, Database::open(environment, options, deadline));
@@ -69,7 +72,7 @@ Result<std::string> Primary::execute(const Order& order) {
 
 NodeStatus Primary::status() const {
   NodeStatus status{.state = NodeState::up,
-                    .trouble = recent_trouble_,
+                    .trouble = trouble(),
                     .epoch = database_->epoch(),
                     .counters = database_->statistics(),
                     .commit_p99_ms = io::to_seconds(recent_commit_p99_) * 1000};
@@ -90,6 +93,11 @@ NodeStatus Primary::status() const {
   return status;
 }
 
+std::string Primary::trouble() const {
+  if (io::now() < refusing_until_) return "refuses commits: the log is full";
+  return io::now() < throttling_until_ ? "slows commits: the log is nearly full" : "";
+}
+
 void Primary::sample_commits() {
   Readings earlier(*database_);
   while (io::sleep_for(1s).ok()) {
@@ -100,9 +108,8 @@ void Primary::sample_commits() {
     const auto has_risen = [&](const std::string& counter) {
       return latest.level(counter) > earlier.level(counter);
     };
-    recent_trouble_ = has_risen("commits_refused_total")     ? "refuses commits: the log is full"
-                      : has_risen("commits_throttled_total") ? "slows commits: the log is nearly full"
-                                                             : "";
+    if (has_risen("commits_refused_total")) refusing_until_ = io::after(memory_of_trouble);
+    if (has_risen("commits_throttled_total")) throttling_until_ = io::after(memory_of_trouble);
     earlier = std::move(latest);
   }
 }

@@ -34,6 +34,7 @@ class Primary {
 
  private:
   Result<std::string> execute(const Order& order);
+  std::string trouble() const;
   void sample_commits();
 
   io::Environment& environment_;
@@ -41,7 +42,8 @@ class Primary {
   const std::unique_ptr<sql::Engine> engine_;
   std::vector<memory::Member> memory_nodes_;
   io::Duration recent_commit_p99_{};
-  std::string recent_trouble_;
+  io::Instant refusing_until_;
+  io::Instant throttling_until_;
   io::TaskGroup tasks_;
 };
 
