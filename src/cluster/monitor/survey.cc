@@ -67,7 +67,7 @@ bool Survey::is_serving() const {
   const auto is_at_work = [&](const LogLink& link) {
     const auto node =
         std::ranges::find(nodes, link.address, [](const Finding& each) { return each.record.address; });
-    return link.votes && (node == nodes.end() || node->is_well());
+    return link.votes && (node == nodes.end() || node->status.state == NodeState::up);
   };
   return 2 * std::ranges::count_if(keepers, is_at_work) > std::ssize(keepers);
 }
