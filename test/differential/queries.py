@@ -57,6 +57,10 @@ class QueryMaker:
         if not (kin := self.kin_of(column, table.columns)):
             return f"{negation} EXISTS (SELECT 1 {source})"
         inner = self.rng.choice(kin).name
+        if self.chance(0.4) and column not in table.columns:
+            source = f"FROM {table.name} WHERE {self.rng.choice(kin).name} {self.rng.choice(COMPARISONS)} {column.name}"
+            if self.chance(0.4):
+                return f"{negation} EXISTS (SELECT 1 {source} AND {self.condition(table.columns, 0)})"
         return self.rng.choice([f"{column.name} {negation} IN (SELECT {inner} {source})",
                                 f"{column.name} {compare} ALL (SELECT {inner} {source})",
                                 f"{column.name} {compare} (SELECT {inner} {source} ORDER BY 1 LIMIT 1)"])
@@ -81,6 +85,8 @@ class QueryMaker:
         if self.chance(0.25):
             return ""
         by_key = depth > 0 and table.keys() and self.chance(0.6)
+        if by_key and self.chance(0.25):
+            return "WHERE " + " OR ".join(self.key_condition(table) for _ in range(self.rng.randint(2, 3)))
         return "WHERE " + (self.key_condition(table) if by_key else self.condition(table.columns, depth))
 
     def source(self):

@@ -53,6 +53,16 @@ class StatementMaker(QueryMaker):
         return self.statement(f"DELETE FROM {table.name} WHERE {self.condition(table.columns, 0)} "
                               f"AND {self.condition(table.columns, 1)} {self.returning(table)}")
 
+    def write_by_join(self, table):
+        other = self.rng.choice([other for other in self.tables if other is not table])
+        pairs = [(one, two) for one in table.columns for two in self.kin_of(one, other.columns)]
+        tests = [f"{one.name} = {two.name}" for one, two in self.rng.sample(pairs, min(len(pairs), 1))]
+        column = self.rng.choice(table.columns)
+        head = (f"DELETE FROM {table.name} USING" if self.chance(0.2)
+                else f"UPDATE {table.name} SET {column.name} = {self.stored_value(column)} FROM")
+        where = " AND ".join([*tests, self.condition(table.columns + other.columns, 0)])
+        return self.statement(f"{head} {other.name} WHERE {where} RETURNING {table.name}.*", errors_may_race=True)
+
     def control(self, _table):
         return Statement(self.rng.choice(["BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL SERIALIZABLE", "COMMIT", "ROLLBACK",
                                           "SAVEPOINT s", "SAVEPOINT s", "ROLLBACK TO s", "RELEASE s"]))
@@ -72,7 +82,8 @@ class Session:
                 self.step(StatementMaker.insert, table)
             self.create_index(table)
         kinds = {StatementMaker.query: 50, StatementMaker.insert: 15, StatementMaker.insert_from_itself: 3,
-                 StatementMaker.update: 10, StatementMaker.delete: 3, StatementMaker.control: 8}
+                 StatementMaker.update: 10, StatementMaker.delete: 3, StatementMaker.write_by_join: 3,
+                 StatementMaker.control: 8}
         for kind in self.rng.choices(list(kinds), list(kinds.values()), k=steps):
             table = self.rng.choice(self.tables)
             self.step(kind, table)

@@ -5,6 +5,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
+#include "sql/executor/written_rows.h"
 
 namespace spillway::sql {
 
@@ -17,6 +18,8 @@ void RowBuffers::shrink() {
 
 Execution::Execution(SessionState& session)
     : session_(session), transaction_(session.transaction), host_(&session) {}
+
+Execution::~Execution() = default;
 
 void Execution::start(const Plan& plan, std::span<const Value> parameters) {
   plan_ = &plan;
@@ -37,7 +40,13 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters) {
 void Execution::finish() {
   view_.reset();
   cache_.clear();
+  written_rows_.reset();
   buffers_.shrink();
+}
+
+WrittenRows& Execution::written_rows() {
+  if (!written_rows_) written_rows_ = std::make_unique<WrittenRows>(workspace());
+  return *written_rows_;
 }
 
 Client& Execution::client() const { return session_.client; }

@@ -4,6 +4,7 @@
 //   E2. All the statement's plain reads go through one view, taken before its first write.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -19,6 +20,7 @@ class Schema;
 class SessionState;
 class Settings;
 class Workspace;
+class WrittenRows;
 struct Plan;
 
 using Slot = uint32_t;
@@ -39,6 +41,7 @@ struct RowBuffers {
 class Execution {
  public:
   explicit Execution(SessionState& session);
+  ~Execution();
   Execution(const Execution&) = delete;
   Execution& operator=(const Execution&) = delete;
 
@@ -60,6 +63,8 @@ class Execution {
   const View& view() const { return *view_; }
   Value* frame() { return frame_.data(); }
   RowBuffers& buffers() { return buffers_; }
+  StatementCache& cache() { return cache_; }
+  WrittenRows& written_rows();
 
   // For evaluating expressions over the frame, with their results in `arena`.
   EvaluationContext context(Arena& arena) {
@@ -88,6 +93,7 @@ class Execution {
   TimeContext time_;
   StatementCache cache_;
   RowBuffers buffers_;
+  std::unique_ptr<WrittenRows> written_rows_;
   uint32_t steps_ = 0;
 };
 

@@ -37,10 +37,11 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<uint32_t> hinted_parameters;  // Those that the hints use.
   std::string_view writes_as;  // "UPDATE" and the like, if a read-only transaction must refuse it.
   bool needs_view = false;
-  bool searches_public = true;     // As the search path was when it was made.
-  bool is_reusable = true;         // Otherwise it depends on the state of its session.
-  bool is_query = false;           // It fixes the transaction's isolation level.
-  bool ends_failed_block = false;  // It may run in a transaction that has failed.
+  bool may_meet_rows_twice = false;  // Through a join or a WITH. It must change each only once.
+  bool searches_public = true;       // As the search path was when it was made.
+  bool is_reusable = true;           // Otherwise it depends on the state of its session.
+  bool is_query = false;             // It fixes the transaction's isolation level.
+  bool ends_failed_block = false;    // It may run in a transaction that has failed.
 };
 
 }  // namespace spillway::sql

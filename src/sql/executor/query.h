@@ -36,9 +36,15 @@ class Query final : public Command {
 // A subquery within an expression.
 class InnerQuery final : public Subquery {
  public:
-  InnerQuery(OperatorPointer root, Slot first) : root_(std::move(root)), first_(first) {}
+  InnerQuery(OperatorPointer root, Slot first, std::vector<Slot> argument_slots)
+      : root_(std::move(root)), first_(first), argument_slots_(std::move(argument_slots)) {}
 
   const Operator& root() const { return *root_; }
+
+  void pass(Expressions arguments, EvaluationContext& context) const override {
+    for (size_t i = 0; i < arguments.size(); ++i)
+      Execution::of(context).frame()[argument_slots_[i]] = arguments[i]->evaluate(context);
+  }
 
   void run(EvaluationContext& context, absl::FunctionRef<bool(Value)> consume) const override {
     Execution& execution = Execution::of(context);
@@ -51,6 +57,7 @@ class InnerQuery final : public Subquery {
  private:
   OperatorPointer root_;
   Slot first_;
+  std::vector<Slot> argument_slots_;
 };
 
 }  // namespace spillway::sql

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -31,11 +32,13 @@ class FunctionHost {
   virtual int32_t backend_id() = 0;
 };
 
-// An uncorrelated subquery, which the planner implements and its plan owns.
+// A subquery, which the planner implements and its plan owns.
 class Subquery {
  public:
   virtual ~Subquery() = default;
 
+  // Before each run of a correlated one: the values of the outer query that it refers to.
+  virtual void pass(std::span<const Expression* const> /*arguments*/, EvaluationContext& /*context*/) const {}
   // Passes the first column of each row to `consume`, until that returns false. It is called when
   // the result is first needed, and may be called again after StatementCache::clear().
   virtual void run(EvaluationContext& context, absl::FunctionRef<bool(Value)> consume) const = 0;

@@ -15,6 +15,7 @@ namespace {
 void run(const Expression& node, EvaluationContext context, absl::FunctionRef<bool(Value)> consume) {
   Arena scratch;
   context.arena = &scratch;
+  node.subquery->pass(node.arguments, context);
   node.subquery->run(context, consume);
 }
 
@@ -55,34 +56,38 @@ Value collect_rows(const Expression& node, EvaluationContext& context, Arena& re
 }
 
 template <auto compute>
-Value once(const Expression& node, EvaluationContext& context) {
+Value once_if_possible(const Expression& node, EvaluationContext& context) {
+  if (!node.arguments.empty()) return compute(node, context, *context.arena);
   Arena results;
   return context.cache->once(node.subquery, [&] { return compute(node, context, results); });
 }
 
-const Expression* make_subquery(const Subquery& subquery, Type type, Evaluator evaluator,
-                                const Expression* element, Arena& arena) {
+const Expression* make_subquery(const Subquery& subquery, Expressions arguments, Type type,
+                                Evaluator evaluator, const Expression* element, Arena& arena) {
   return make_node({.kind = ExpressionKind::subquery,
                     .stability = Stability::stable,
                     .type = type,
                     .evaluator = evaluator,
                     .element = element,
                     .subquery = &subquery},
-                   {}, arena);
+                   arguments, arena);
 }
 
 }  // namespace
 
-const Expression* make_exists(const Subquery& subquery, Arena& arena) {
-  return make_subquery(subquery, TypeId::boolean, once<find_any_row>, nullptr, arena);
+const Expression* make_exists(const Subquery& subquery, Expressions arguments, Arena& arena) {
+  return make_subquery(subquery, arguments, TypeId::boolean, once_if_possible<find_any_row>, nullptr, arena);
 }
 
-const Expression* make_scalar_subquery(const Subquery& subquery, Type type, Arena& arena) {
-  return make_subquery(subquery, type, once<find_only_row>, nullptr, arena);
+const Expression* make_scalar_subquery(const Subquery& subquery, Expressions arguments, Type type,
+                                       Arena& arena) {
+  return make_subquery(subquery, arguments, type, once_if_possible<find_only_row>, nullptr, arena);
 }
 
-const Expression* make_subquery_set(const Subquery& subquery, const Expression* conversion, Arena& arena) {
-  return make_subquery(subquery, conversion->type.array(), once<collect_rows>, conversion, arena);
+const Expression* make_subquery_set(const Subquery& subquery, Expressions arguments,
+                                    const Expression* conversion, Arena& arena) {
+  return make_subquery(subquery, arguments, conversion->type.array(), once_if_possible<collect_rows>,
+                       conversion, arena);
 }
 
 }  // namespace spillway::sql

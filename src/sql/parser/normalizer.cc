@@ -50,7 +50,8 @@ bool Normalizer::normalize(std::string_view sql) {
   literals_.clear();
   Lexer lexer(sql);
   Token previous = lexer.next();
-  if (!previous.is("select") && !previous.is("insert") && !previous.is("update") && !previous.is("delete")) {
+  if (!previous.is("select") && !previous.is("insert") && !previous.is("update") && !previous.is("delete") &&
+      !previous.is("with")) {
     return false;
   }
   const char* copied_to = sql.data();

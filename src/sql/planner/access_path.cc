@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "sql/executor/operators/alternatives.h"
 #include "sql/expression/tree.h"
 
 namespace spillway::sql {
 namespace {
+
+// Bounds the work of planning an OR, and of telling its parts apart in each row.
+constexpr size_t max_split_conditions = 2000;
 
 enum class Test : uint8_t { equal, in_list, above, below, like, not_null };
 
@@ -182,11 +186,42 @@ class PathBuilder {
   std::vector<Restriction> restrictions_;
 };
 
+AccessPath best_index(const TableSlots& slots, Expressions conditions, std::span<const OrderKey> order) {
+  const PathBuilder builder(slots, conditions);
+  AccessPath best{.remaining = {conditions.begin(), conditions.end()}};
+  for (const Index& index : slots.table->indexes) {
+    AccessPath path = builder.through(index, order);
+    if (path.rank() > best.rank()) best = std::move(path);
+  }
+  return best;
+}
+
+// Nothing unless each part of `either` fixes more columns of some index than `single` does.
+std::optional<AccessPath> split_up(const Expression& either, const TableSlots& slots, Expressions conditions,
+                                   const AccessPath& single) {
+  if (either.kind != ExpressionKind::logical_or || either.depends_on.is_volatile ||
+      either.arguments.size() * conditions.size() > max_split_conditions) {
+    return std::nullopt;
+  }
+  AccessPath split{.parts = either.arguments};
+  for (const Expression* part : split.parts) {
+    Conditions narrowed = conjuncts_of(*part);
+    std::ranges::remove_copy(conditions, std::back_inserter(narrowed), &either);
+    const AccessPath& path = split.alternatives.emplace_back(best_index(slots, narrowed, {}));
+    if (!path.finds_one_row() && path.search.equal.size() <= single.search.equal.size()) return std::nullopt;
+    split.depends_on_outer_row |= path.depends_on_outer_row;
+  }
+  return split;
+}
+
 }  // namespace
 
+bool AccessPath::has_unique_keys() const {
+  return index != nullptr && index->is_unique() && search.equal.size() == index->columns.size();
+}
+
 bool AccessPath::finds_one_row() const {
-  return index != nullptr && index->is_unique() && search.equal.size() == index->columns.size() &&
-         std::ranges::none_of(search.equal, &KeyPart::is_list);
+  return has_unique_keys() && std::ranges::none_of(search.equal, &KeyPart::is_list);
 }
 
 KeyHint AccessPath::hint() const {
@@ -197,28 +232,37 @@ KeyHint AccessPath::hint() const {
 }
 
 int AccessPath::rank() const {
+  if (!alternatives.empty())
+    return std::min(std::ranges::min(alternatives, {}, &AccessPath::rank).rank(), 500);
   if (index == nullptr) return 0;
   if (finds_one_row()) return 1000;
-  const bool has_unique_keys = index->is_unique() && search.equal.size() == index->columns.size();
   const int bounds = (search.lower.value != nullptr) + (search.upper.value != nullptr) +
                      2 * (search.like_pattern != nullptr);
-  return (has_unique_keys ? 500 : 0) + 10 * static_cast<int>(search.equal.size()) + 2 * bounds +
+  return (has_unique_keys() ? 500 : 0) + 10 * static_cast<int>(search.equal.size()) + 2 * bounds +
          (gives_order ? 1 : 0);
 }
 
 AccessPath choose_access_path(const TableSlots& slots, Expressions conditions,
                               std::span<const OrderKey> order) {
-  const PathBuilder builder(slots, conditions);
-  AccessPath best{.remaining = {conditions.begin(), conditions.end()}};
-  for (const Index& index : slots.table->indexes) {
-    AccessPath path = builder.through(index, order);
-    if (path.rank() > best.rank()) best = std::move(path);
+  AccessPath single = best_index(slots, conditions, order);
+  // Under a LIMIT, rows that are narrowed down and come in order are hard to beat.
+  if (single.has_unique_keys() || (single.gives_order && !single.search.equal.empty())) return single;
+  for (const Expression* condition : conditions) {
+    if (std::optional<AccessPath> split = split_up(*condition, slots, conditions, single))
+      return *std::move(split);
   }
-  return best;
+  return single;
 }
 
-std::unique_ptr<Scan> make_scan(const TableSlots& slots, std::string_view alias, const AccessPath& path,
-                                Planner& planner) {
+OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const AccessPath& path,
+                          Planner& planner) {
+  if (!path.alternatives.empty()) {
+    auto all = std::make_unique<Alternatives>();
+    all->parts = path.parts;
+    for (const AccessPath& one : path.alternatives)
+      all->scans.push_back(make_scan(slots, alias, one, planner));
+    return all;
+  }
   std::vector<bool> wanted;
   for (Slot slot = slots.first; slot < slots.key(); ++slot) wanted.push_back(planner.is_used(slot));
   auto scan = std::make_unique<Scan>(slots, RowReader(*slots.table, wanted));

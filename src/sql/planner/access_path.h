@@ -20,6 +20,7 @@ struct OrderKey {
 struct AccessPath {
   // A whole unique key first, then more equal columns, then tighter bounds, then the wanted order.
   int rank() const;
+  bool has_unique_keys() const;
   bool finds_one_row() const;
   // Where it will begin to read. It is empty if that is not one place in an index.
   KeyHint hint() const;
@@ -31,13 +32,16 @@ struct AccessPath {
   bool depends_on_outer_row = false;
   Conditions searched;
   Conditions remaining;
+  // In place of all the above: a path for each part of an OR.
+  Expressions parts = {};
+  std::vector<AccessPath> alternatives = {};
 };
 
 // Any other table that the conditions name has its row in the frame when the scan starts.
 AccessPath choose_access_path(const TableSlots& slots, Expressions conditions,
                               std::span<const OrderKey> order = {});
 
-std::unique_ptr<Scan> make_scan(const TableSlots& slots, std::string_view alias, const AccessPath& path,
-                                Planner& planner);
+OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const AccessPath& path,
+                          Planner& planner);
 
 }  // namespace spillway::sql

@@ -56,19 +56,59 @@ const Expression* Clause::column(std::string_view table, std::string_view name) 
     planner_.mark_used(*found->value);
     return found->value;
   }
-  for (const Names* outer : planner_.enclosing_names()) {
-    reject(outer->find(table, name) != nullptr, "a correlated subquery");
+  std::vector<EnclosingQuery>& enclosing = planner_.enclosing_queries();
+  bool has_table = names_.has_table(table);
+  for (size_t level = enclosing.size(); level-- > 0 && (table.empty() || !has_table);) {
+    if (const NamedValue* found = enclosing[level].names->find(table, name))
+      return pass_inward(*found, level);
+    has_table = enclosing[level].names->has_table(table);
   }
   if (table.empty()) {
     reject(names_.has_table(name), "a reference to a whole row");
     fail(sqlstate::undefined_column, R"(column "{}" does not exist)", name);
   }
-  if (!names_.has_table(table))
-    fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", table);
+  if (!has_table) fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", table);
   fail(sqlstate::undefined_column, "column {}.{} does not exist", table, name);
 }
 
+// Each subquery on the way takes the value as an argument, and so is known to depend on it.
+const Expression* Clause::pass_inward(const NamedValue& column, size_t level) {
+  const std::span<EnclosingQuery> queries = std::span(planner_.enclosing_queries()).subspan(level);
+  reject(!queries.front().is_usable, "LATERAL");
+  planner_.mark_used(*column.value);
+  const Expression* value = column.value;
+  for (EnclosingQuery& query : queries) {
+    if (!query.is_usable) continue;
+    const auto is_same = [&](const Expression* argument) { return equivalent(*argument, *value); };
+    const size_t position = std::ranges::find_if(query.arguments, is_same) - query.arguments.begin();
+    if (position == query.arguments.size()) {
+      query.arguments.push_back(value);
+      query.argument_slots.push_back(planner_.add_slots(1));
+    }
+    value = make_column(query.argument_slots[position], value->type, column.name, planner_.arena());
+  }
+  return value;
+}
+
+// In PostgreSQL such an aggregate belongs to the outer query.
+bool Clause::has_only_outer_columns(const AggregateCall& call) const {
+  bool has_outer = false;
+  bool has_own = false;
+  const auto classify = [&](const Expression& node) {
+    const auto passes = [&](const EnclosingQuery& query) {
+      return std::ranges::count(query.argument_slots, node.index) > 0;
+    };
+    if (node.kind == ExpressionKind::column)
+      (std::ranges::any_of(planner_.enclosing_queries(), passes) ? has_outer : has_own) = true;
+    return true;
+  };
+  sql::visit(*call.argument, classify);
+  if (call.filter != nullptr) sql::visit(*call.filter, classify);
+  return has_outer && !has_own;
+}
+
 const Expression* Clause::aggregate(const AggregateCall& call) {
+  reject(has_only_outer_columns(call), "an aggregate over the rows of an outer query");
   if (aggregates_ == nullptr)
     fail(sqlstate::grouping_error, "aggregate functions are not allowed in {}", title_);
   limit_list(aggregates_->size(), "the aggregates of a query");
@@ -81,12 +121,13 @@ const Expression* Clause::aggregate(const AggregateCall& call) {
 
 PlannedSubquery Clause::subquery(const PgQuery__SelectStmt& select) {
   limit_list(planner_.plan().subqueries.size(), "the subqueries of a statement");
-  planner_.enclosing_names().push_back(&names_);
-  const absl::Cleanup leave = [&] { planner_.enclosing_names().pop_back(); };
+  planner_.enclosing_queries().push_back({&names_});
+  const absl::Cleanup leave = [&] { planner_.enclosing_queries().pop_back(); };
   PlannedQuery query = plan_query(select, planner_);
+  const EnclosingQuery& own = planner_.enclosing_queries().back();
   auto& owned = planner_.plan().subqueries.emplace_back(
-      std::make_unique<InnerQuery>(std::move(query.root), query.first));
-  PlannedSubquery planned{owned.get(), {}};
+      std::make_unique<InnerQuery>(std::move(query.root), query.first, own.argument_slots));
+  PlannedSubquery planned{owned.get(), {}, own.arguments};
   for (const ResultColumn& column : query.columns) planned.column_types.push_back(column.type);
   return planned;
 }

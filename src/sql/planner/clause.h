@@ -32,6 +32,8 @@ class Clause : public Scope {
 
  private:
   void expand_star(NodeList name, NamedValues& targets);
+  const Expression* pass_inward(const NamedValue& column, size_t level);
+  bool has_only_outer_columns(const AggregateCall& call) const;
 
   Planner& planner_;
   const Names& names_;

@@ -8,6 +8,7 @@
 #include "sql/planner/clause.h"
 #include "sql/planner/row_sources.h"
 #include "sql/planner/select.h"
+#include "sql/planner/with.h"
 
 namespace spillway::sql {
 namespace {
@@ -61,17 +62,19 @@ void JoinGroup::merge(JoinGroup other) {
   conditions.insert(conditions.end(), other.conditions.begin(), other.conditions.end());
 }
 
-void FromClause::add(const Node& item) {
-  Part part = read(item);
+void FromClause::add(Part part) {
   names_.add(part.names);
   group_.merge(std::move(part.group));
 }
 
-void FromClause::add_values(NodeList rows) {
-  PlannedQuery values = plan_values(rows, planner_);
-  Part part = add_relation(relation_over(values, "*VALUES*"), output_of(values, planner_.arena()), nullptr);
-  names_ = std::move(part.names);
-  group_ = std::move(part.group);
+void FromClause::add_unnamed(PlannedQuery query) {
+  add(add_relation(relation_over(query, "*"), output_of(query, planner_.arena()), nullptr));
+}
+
+void FromClause::add_target(const TableSlots& slots, std::string alias) {
+  const Table& table = *slots.table;
+  add(add_relation({std::move(alias), slots.first, TableSlots::count(table), &table},
+                   columns_of(table, slots.first, planner_.arena()), nullptr));
 }
 
 const Relation* FromClause::relation_holding(Slot slot) const {
@@ -118,6 +121,11 @@ FromClause::Part FromClause::read(const Node& item) {
 }
 
 FromClause::Part FromClause::read_table(const PgQuery__RangeVar& name) {
+  if (const CommonTable* common =
+          is_given(name.schemaname) ? nullptr : planner_.find_common_table(name.relname)) {
+    PlannedQuery rows = read_common_table(*common, planner_);
+    return add_relation(relation_over(rows, name.relname), output_of(rows, planner_.arena()), name.alias);
+  }
   const Table& table = planner_.use_table(name);
   planner_.plan().needs_view = true;
   const size_t width = TableSlots::count(table);
@@ -133,12 +141,11 @@ FromClause::Part FromClause::read_subquery(const PgQuery__RangeSubselect& subsel
 }
 
 FromClause::Part FromClause::read_function(const PgQuery__RangeFunction& function) {
-  // A function's arguments may name the relations before it, which is a kind of correlation.
-  planner_.enclosing_names().push_back(&names_);
-  const absl::Cleanup leave = [&] { planner_.enclosing_names().pop_back(); };
+  planner_.enclosing_queries().push_back({&names_, false});
+  const absl::Cleanup leave = [&] { planner_.enclosing_queries().pop_back(); };
   PlannedQuery rows = plan_table_function(function, planner_);
   std::string& name = rows.columns.front().name;
-  if (function.alias != nullptr) name = function.alias->aliasname;
+  if (function.alias != nullptr && rows.columns.size() == 1) name = function.alias->aliasname;
   return add_relation(relation_over(rows, name), output_of(rows, planner_.arena()), function.alias);
 }
 

@@ -8,6 +8,7 @@
 
 #include "sql/planner/access_path.h"
 #include "sql/planner/names.h"
+#include "sql/planner/select.h"
 
 namespace spillway::sql {
 
@@ -48,9 +49,11 @@ class FromClause {
  public:
   explicit FromClause(Planner& planner) : planner_(planner) {}
 
-  void add(const Node& item);
-  // For a VALUES list that is a statement of its own.
-  void add_values(NodeList rows);
+  void add(const Node& item) { add(read(item)); }
+  // For VALUES and UNION, which are ordered and limited like a SELECT * from their rows.
+  void add_unnamed(PlannedQuery query);
+  // For the table that an UPDATE or a DELETE changes.
+  void add_target(const TableSlots& slots, std::string alias);
   void add_condition(const Expression* condition) { add_condition(condition, group_); }
 
   const Names& names() const { return names_; }
@@ -69,6 +72,7 @@ class FromClause {
     Names names;
   };
 
+  void add(Part part);
   Part read(const Node& item);
   Part read_table(const PgQuery__RangeVar& name);
   Part read_subquery(const PgQuery__RangeSubselect& subselect);

@@ -233,7 +233,6 @@ class InsertPlanner {
 }  // namespace
 
 std::unique_ptr<Command> plan_insert(const PgQuery__InsertStmt& insert, Planner& planner) {
-  reject(insert.with_clause != nullptr, "WITH");
   return InsertPlanner(insert, planner).plan();
 }
 

@@ -54,8 +54,9 @@ class JoinPlanner {
   Joined plan_group(const JoinGroup& group, Conditions pending, Outer outer) {
     pending.insert(pending.end(), group.conditions.begin(), group.conditions.end());
     // A condition such as 1 = 0 is tested once, before anything is read.
-    const Conditions gate = extract(
-        pending, [](const Expression* condition) { return condition->depends_on.same_for_all_rows(); });
+    const Conditions gate = extract(pending, [&](const Expression* condition) {
+      return group.items.empty() || condition->depends_on.same_for_all_rows();
+    });
     Joined joined;
     if (!gate.empty() || group.items.empty())
       joined.root = with_filter(one_empty_row(), planner_.all_of(gate));

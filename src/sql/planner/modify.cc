@@ -4,7 +4,7 @@
 
 #include "sql/executor/operators/streaming.h"
 #include "sql/expression/tree.h"
-#include "sql/planner/access_path.h"
+#include "sql/planner/joins.h"
 #include "sql/planner/table_rules.h"
 
 namespace spillway::sql {
@@ -33,27 +33,71 @@ bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
          std::ranges::none_of(change.assignments, is_volatile, &Assignment::value);
 }
 
-std::unique_ptr<Command> plan_modification(const TargetTable& target, const Expression* where,
-                                           std::optional<RowChange> change, Returning returning,
-                                           Planner& planner) {
-  where = planner.fold(where);
-  const AccessPath path =
-      choose_access_path(target.slots, where == nullptr ? Conditions() : conjuncts_of(*where));
-  const bool is_by_key = path.finds_one_row() && path.index->is_primary() && path.remaining.empty();
-  if (!is_by_key) planner.plan().needs_view = true;
-  planner.plan().writes_as = change ? "UPDATE" : "DELETE";
-  TableWriter writer = plan_writer(target.table, planner);
-  const bool by_row = change && !returning.columns && is_decided_by_row(*change, writer);
-  return std::make_unique<Modification>(
-      Modification::Parts{.writer = std::move(writer),
-                          .lock = RowLock(target.slots),
-                          .scan = make_scan(target.slots, target.alias, path, planner),
-                          .condition = where,
-                          .primary_key = is_by_key ? path.search.equal : std::vector<KeyPart>(),
-                          .change = std::move(change),
-                          .returning = std::move(returning),
-                          .is_decided_by_row = by_row});
-}
+// UPDATE and DELETE. The clauses are bound in the order of the calls.
+class ModificationPlanner {
+ public:
+  // `others` is FROM or USING.
+  ModificationPlanner(const PgQuery__RangeVar& table, NodeList others, const Node* where, Planner& planner)
+      : planner_(planner), target_(table, planner), others_(planner) {
+    for (const Node* item : others) others_.add(*item);
+    where_ = Clause(planner, names_at(target_.slots.first), "WHERE").bind_condition(where);
+  }
+
+  void bind_set_clause(NodeList targets) {
+    change_ = plan_set_clause(targets, target_, names_at(target_.slots.first), planner_);
+  }
+
+  std::unique_ptr<Command> plan(NodeList returning) {
+    Returning results =
+        plan_returning(returning, names_at(change_ ? change_->new_row : target_.slots.first), planner_);
+    where_ = planner_.fold(where_);
+    Modification::Parts parts{.writer = plan_writer(target_.table, planner_),
+                              .lock = RowLock(target_.slots),
+                              .condition = where_,
+                              .change = std::move(change_),
+                              .returning = std::move(results)};
+    if (others_.relations().empty()) {
+      find_rows_alone(parts);
+    } else {
+      find_rows_by_join(parts);
+    }
+    planner_.plan().needs_view |= parts.primary_key.empty();
+    planner_.plan().writes_as = parts.change ? "UPDATE" : "DELETE";
+    return std::make_unique<Modification>(std::move(parts));
+  }
+
+ private:
+  Names names_at(Slot row) const {
+    Names names = target_.names_at(row, planner_);
+    names.add(others_.names());
+    return names;
+  }
+
+  void find_rows_alone(Modification::Parts& parts) {
+    const AccessPath path =
+        choose_access_path(target_.slots, where_ == nullptr ? Conditions() : conjuncts_of(*where_));
+    parts.scan = make_scan(target_.slots, target_.alias, path, planner_);
+    if (path.finds_one_row() && path.index->is_primary() && path.remaining.empty())
+      parts.primary_key = path.search.equal;
+    parts.is_decided_by_row =
+        parts.change && !parts.returning.columns && is_decided_by_row(*parts.change, parts.writer);
+  }
+
+  void find_rows_by_join(Modification::Parts& parts) {
+    others_.add_target(target_.slots, target_.alias);
+    others_.add_condition(where_);
+    planner_.mark_used(target_.slots.key());
+    planner_.mark_used(target_.slots.value());
+    parts.scan = plan_joins(others_, {}, planner_).root;
+    planner_.plan().may_meet_rows_twice = true;
+  }
+
+  Planner& planner_;
+  const TargetTable target_;
+  FromClause others_;
+  const Expression* where_ = nullptr;
+  std::optional<RowChange> change_;
+};
 
 }  // namespace
 
@@ -107,27 +151,16 @@ RowChange plan_set_clause(NodeList targets, const TargetTable& target, const Nam
 }
 
 std::unique_ptr<Command> plan_update(const PgQuery__UpdateStmt& update, Planner& planner) {
-  reject(update.with_clause != nullptr, "WITH");
-  reject(update.n_from_clause > 0, "UPDATE ... FROM");
-  const TargetTable target(*update.relation, planner);
-  const Names old_row = target.names_at(target.slots.first, planner);
-  const Expression* where = Clause(planner, old_row, "WHERE").bind_condition(update.where_clause);
-  RowChange change =
-      plan_set_clause(nodes(update.target_list, update.n_target_list), target, old_row, planner);
-  Returning returning = plan_returning(nodes(update.returning_list, update.n_returning_list),
-                                       target.names_at(change.new_row, planner), planner);
-  return plan_modification(target, where, std::move(change), std::move(returning), planner);
+  ModificationPlanner steps(*update.relation, nodes(update.from_clause, update.n_from_clause),
+                            update.where_clause, planner);
+  steps.bind_set_clause(nodes(update.target_list, update.n_target_list));
+  return steps.plan(nodes(update.returning_list, update.n_returning_list));
 }
 
 std::unique_ptr<Command> plan_delete(const PgQuery__DeleteStmt& deletion, Planner& planner) {
-  reject(deletion.with_clause != nullptr, "WITH");
-  reject(deletion.n_using_clause > 0, "DELETE ... USING");
-  const TargetTable target(*deletion.relation, planner);
-  const Names row = target.names_at(target.slots.first, planner);
-  const Expression* where = Clause(planner, row, "WHERE").bind_condition(deletion.where_clause);
-  Returning returning =
-      plan_returning(nodes(deletion.returning_list, deletion.n_returning_list), row, planner);
-  return plan_modification(target, where, std::nullopt, std::move(returning), planner);
+  ModificationPlanner steps(*deletion.relation, nodes(deletion.using_clause, deletion.n_using_clause),
+                            deletion.where_clause, planner);
+  return steps.plan(nodes(deletion.returning_list, deletion.n_returning_list));
 }
 
 }  // namespace spillway::sql

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/operators/common_table.h"
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
 
@@ -79,6 +80,15 @@ void Planner::hint(const KeyHint& place) {
     });
   }
   plan_.hints.push_back(std::move(known));
+}
+
+void Planner::check_with(const PgQuery__WithClause* clause) const {
+  reject(clause != nullptr && clause != accepted_with_, "WITH anywhere but at the head of a statement");
+}
+
+const CommonTable* Planner::find_common_table(std::string_view name) const {
+  const auto found = std::ranges::find(common_tables_, name, &CommonTable::name);
+  return found == common_tables_.end() ? nullptr : *found;
 }
 
 bool is_in_public(std::string_view schema, bool searches_public) {

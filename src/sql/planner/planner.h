@@ -14,6 +14,17 @@
 namespace spillway::sql {
 
 class Names;
+struct CommonTable;
+
+// A query around the one that is being planned.
+struct EnclosingQuery {
+  const Names* names;
+  // Otherwise these are the relations to the left of a function in FROM, which it must not use.
+  bool is_usable = true;
+  // What the subquery uses of this query and those around it, and the slots in which it finds those values.
+  std::vector<const Expression*> arguments = {};
+  std::vector<Slot> argument_slots = {};
+};
 
 class Planner {
  public:
@@ -45,15 +56,23 @@ class Planner {
   // Has this place prefetched, as far as it is known from the parameters alone.
   void hint(const KeyHint& place);
 
-  // The names of the queries around the subquery that is being planned, outermost first.
-  std::vector<const Names*>& enclosing_names() { return enclosing_names_; }
+  // Outermost first.
+  std::vector<EnclosingQuery>& enclosing_queries() { return enclosing_queries_; }
+
+  // WITH is accepted only at the head of a statement. Null if no entry so far has this name.
+  void accept_with(const PgQuery__WithClause* clause) { accepted_with_ = clause; }
+  void check_with(const PgQuery__WithClause* clause) const;
+  void add_common_table(const CommonTable& table) { common_tables_.push_back(&table); }
+  const CommonTable* find_common_table(std::string_view name) const;
 
  private:
   Plan& plan_;
   ParameterTypes& parameters_;
   Binder binder_;
   std::vector<bool> used_;
-  std::vector<const Names*> enclosing_names_;
+  std::vector<EnclosingQuery> enclosing_queries_;
+  const PgQuery__WithClause* accepted_with_ = nullptr;
+  std::vector<const CommonTable*> common_tables_;
 };
 
 // Whether computing it once more, and early, changes nothing: it runs no subquery and draws no number.

@@ -1,8 +1,10 @@
 #include "sql/planner/row_sources.h"
 
 #include <algorithm>
+#include <array>
 
 #include "sql/executor/operators/sources.h"
+#include "sql/executor/operators/streaming.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
 
@@ -23,11 +25,15 @@ PlannedQuery plan_series(std::vector<const Expression*> arguments, Planner& plan
       std::move(series), slot, {{"generate_series", type.is(TypeId::int8) ? TypeId::int8 : TypeId::int4}}};
 }
 
-PlannedQuery plan_unnest(const Expression& array, Planner& planner) {
+PlannedQuery plan_unnest(Expressions arrays, Planner& planner) {
   auto unnest = std::make_unique<Unnest>();
-  const Slot slot = unnest->slot = planner.add_slots(1);
-  unnest->array = planner.fold(&array);
-  return {std::move(unnest), slot, {{"unnest", array.type.element()}}};
+  PlannedQuery query{.first = planner.add_slots(arrays.size())};
+  for (const Expression* array : arrays) {
+    unnest->arrays.push_back({query.first + static_cast<Slot>(query.columns.size()), planner.fold(array)});
+    query.columns.push_back({"unnest", array->type.element()});
+  }
+  query.root = std::move(unnest);
+  return query;
 }
 
 }  // namespace
@@ -55,6 +61,30 @@ PlannedQuery plan_values(NodeList rows, Planner& planner) {
   return query;
 }
 
+PlannedQuery plan_union(const PgQuery__SelectStmt& select, Planner& planner) {
+  std::array sides{plan_operand(*select.larg, planner), plan_operand(*select.rarg, planner)};
+  const size_t width = sides[0].columns.size();
+  if (sides[1].columns.size() != width)
+    fail(sqlstate::syntax_error, "each UNION query must have the same number of columns");
+
+  PlannedQuery query{.first = planner.add_slots(width)};
+  std::array<std::vector<Assignment>, 2> outputs;
+  for (Slot i = 0; i < width; ++i) {
+    const auto value_in = [&](const PlannedQuery& side) {
+      if (side.untyped[i] != nullptr) return side.untyped[i];
+      return make_column(side.first + i, side.columns[i].type, side.columns[i].name, planner.arena());
+    };
+    std::array values{value_in(sides[0]), value_in(sides[1])};
+    query.columns.push_back({sides[0].columns[i].name, planner.binder().unify(values, "UNION")});
+    for (const size_t side : {0, 1}) outputs[side].push_back({query.first + i, planner.fold(values[side])});
+  }
+  std::vector<OperatorPointer> inputs;
+  for (const size_t side : {0, 1})
+    inputs.push_back(with_projection(std::move(sides[side].root), outputs[side]));
+  query.root = concatenate(std::move(inputs));
+  return query;
+}
+
 PlannedQuery plan_table_function(const PgQuery__RangeFunction& function, Planner& planner) {
   reject(function.ordinality, "WITH ORDINALITY");
   reject(function.is_rowsfrom || function.n_coldeflist > 0, "ROWS FROM or a column definition list");
@@ -71,8 +101,9 @@ PlannedQuery plan_table_function(const PgQuery__RangeFunction& function, Planner
   const std::string_view name = last_name(nodes(call.funcname, call.n_funcname));
   if (name == "generate_series" && (arguments.size() == 2 || arguments.size() == 3))
     return plan_series(arguments, planner);
-  if (name == "unnest" && arguments.size() == 1 && arguments[0]->type.is_array)
-    return plan_unnest(*arguments[0], planner);
+  const auto is_array = [](const Expression* argument) { return argument->type.is_array; };
+  if (name == "unnest" && !arguments.empty() && std::ranges::all_of(arguments, is_array))
+    return plan_unnest(arguments, planner);
   unsupported(fmt::format("this call of {} in FROM", name));
 }
 

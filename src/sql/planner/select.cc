@@ -9,6 +9,7 @@
 #include "sql/planner/grouping.h"
 #include "sql/planner/joins.h"
 #include "sql/planner/locking.h"
+#include "sql/planner/row_sources.h"
 
 namespace spillway::sql {
 namespace {
@@ -19,9 +20,12 @@ std::string_view bare_name(const Node& node) {
   return is_bare ? string_of(*node.column_ref->fields[0]) : std::string_view();
 }
 
+bool is_union(const PgQuery__SelectStmt& select) { return select.op == PG_QUERY__SET_OPERATION__SETOP_UNION; }
+
 void reject_unsupported(const PgQuery__SelectStmt& select) {
-  reject(select.op != PG_QUERY__SET_OPERATION__SETOP_NONE, "UNION, INTERSECT or EXCEPT");
-  reject(select.with_clause != nullptr, "WITH");
+  reject(select.op != PG_QUERY__SET_OPERATION__SETOP_NONE && !is_union(select), "INTERSECT or EXCEPT");
+  limit_list(select.n_sort_clause, "ORDER BY");
+  limit_list(select.n_group_clause, "GROUP BY");
   reject(select.into_clause != nullptr, "SELECT INTO");
   reject(select.n_window_clause > 0, "WINDOW");
   reject(select.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES, "WITH TIES");
@@ -37,18 +41,38 @@ class SelectPlanner {
         planner_(planner),
         from_(planner),
         grouping_(from_, planner),
-        is_distinct_(select.n_distinct_clause > 0) {}
+        is_distinct_(select.n_distinct_clause > 0 || (is_union(select) && !select.all)) {
+    reject_unsupported(select);
+    planner.check_with(select.with_clause);
+    planner.plan().is_query = true;
+  }
 
   // The clauses are bound in PostgreSQL's order, so that the same mistake is reported first.
-  void bind(std::span<const Type> destinations) {
-    if (select_.n_values_lists > 0) {
-      from_.add_values(nodes(select_.values_lists, select_.n_values_lists));
+  void bind_targets() {
+    if (select_.n_values_lists > 0 || is_union(select_)) {
+      from_.add_unnamed(is_union(select_)
+                            ? plan_union(select_, planner_)
+                            : plan_values(nodes(select_.values_lists, select_.n_values_lists), planner_));
       targets_.assign(from_.names().columns().begin(), from_.names().columns().end());
     } else {
       for (const Node* item : nodes(select_.from_clause, select_.n_from_clause)) from_.add(*item);
       targets_ = with_aggregates("SELECT").bind_targets(nodes(select_.target_list, select_.n_target_list));
     }
     visible_ = targets_.size();
+  }
+
+  // They are the same in every row, so the UNION can compute them itself, once it knows their types.
+  std::vector<const Expression*> take_untyped_targets() {
+    std::vector<const Expression*> untyped(targets_.size());
+    for (size_t i = 0; i < targets_.size() && !is_distinct_; ++i) {
+      if (!targets_[i].value->type.is(TypeId::unknown)) continue;
+      untyped[i] =
+          std::exchange(targets_[i].value, make_constant(TypeId::text, Value::null(), planner_.arena()));
+    }
+    return untyped;
+  }
+
+  void bind_other_clauses(std::span<const Type> destinations) {
     const Expression* where = Clause(planner_, from_.names(), "WHERE").bind_condition(select_.where_clause);
     having_ = with_aggregates("HAVING").bind_condition(select_.having_clause);
     resolve_target_types(destinations);
@@ -141,6 +165,7 @@ class SelectPlanner {
   void bind_order_key(const PgQuery__SortBy& key) {
     reject(key.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_USING, "ORDER BY ... USING");
     std::optional<size_t> target = find_output(*key.node, "ORDER BY");
+    reject(!target && is_union(select_) && bare_name(*key.node).empty(), "ordering a UNION by an expression");
     if (!target) target = find_or_add_target(with_aggregates("ORDER BY").bind_value(*key.node));
     order_.push_back(
         {*target, is_descending(key.sortby_dir), has_nulls_first(key.sortby_dir, key.sortby_nulls)});
@@ -160,7 +185,7 @@ class SelectPlanner {
     if (node == nullptr) return nullptr;
     const Expression* count =
         planner_.binder().require(Clause(planner_, from_.names(), clause).bind(*node), TypeId::int8, clause);
-    if (count->depends_on.columns)
+    if (from_.relations_in(*count) != 0)
       fail(sqlstate::invalid_column_reference, "argument of {} must not contain variables", clause);
     return planner_.fold(count);
   }
@@ -237,13 +262,21 @@ class SelectPlanner {
 
 PlannedQuery plan_query(const PgQuery__SelectStmt& select, Planner& planner,
                         std::span<const Type> destinations) {
-  reject_unsupported(select);
-  limit_list(select.n_sort_clause, "ORDER BY");
-  limit_list(select.n_group_clause, "GROUP BY");
-  planner.plan().is_query = true;
   SelectPlanner steps(select, planner);
-  steps.bind(destinations);
+  steps.bind_targets();
+  steps.bind_other_clauses(destinations);
   return steps.plan();
+}
+
+PlannedQuery plan_operand(const PgQuery__SelectStmt& select, Planner& planner) {
+  reject(select.n_locking_clause > 0, "FOR UPDATE in a UNION");
+  SelectPlanner steps(select, planner);
+  steps.bind_targets();
+  std::vector<const Expression*> untyped = steps.take_untyped_targets();
+  steps.bind_other_clauses({});
+  PlannedQuery query = steps.plan();
+  query.untyped = std::move(untyped);
+  return query;
 }
 
 std::unique_ptr<Command> plan_select(const PgQuery__SelectStmt& select, Planner& planner) {

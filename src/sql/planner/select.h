@@ -16,11 +16,16 @@ struct PlannedQuery {
   OperatorPointer root;
   Slot first = 0;
   std::vector<ResultColumn> columns;
+  // From plan_operand(): for each column that is a literal or a parameter of unknown type, that value.
+  std::vector<const Expression*> untyped = {};
 };
 
 // An output of unknown type, such as a bare string, gets its type from `destinations`, or is text.
 PlannedQuery plan_query(const PgQuery__SelectStmt& select, Planner& planner,
                         std::span<const Type> destinations = {});
+
+// For a side of a UNION, where the other side has a say in the types.
+PlannedQuery plan_operand(const PgQuery__SelectStmt& select, Planner& planner);
 
 std::unique_ptr<Command> plan_select(const PgQuery__SelectStmt& select, Planner& planner);
 // These columns of every row, for COPY.

@@ -70,12 +70,12 @@ TEST(Select, MistakesGetPostgresCodesAndMissingFeaturesGet0A000) {
       {"SELECT DISTINCT id FROM customer ORDER BY name", "42P10"},
       {"SELECT 1 LIMIT -1", "2201W"},
       {"SELECT (SELECT id FROM customer)", "21000"},
-      {"SELECT (SELECT 1 FROM sale WHERE customer = id) FROM customer", "0A000"},
-      {"SELECT 1 UNION SELECT 2", "0A000"},
+      {"SELECT (SELECT max(id) FROM sale) FROM customer", "0A000"},
+      {"SELECT 1 EXCEPT SELECT 2", "0A000"},
       {"SELECT DISTINCT ON (id) id FROM customer", "0A000"},
       {"SELECT * FROM customer FULL JOIN sale ON customer = id", "0A000"},
       {"SELECT * FROM customer FOR SHARE", "0A000"},
-      {"WITH w AS (SELECT 1) SELECT * FROM w", "0A000"},
+      {"WITH RECURSIVE w AS (SELECT 1) SELECT * FROM w", "0A000"},
   };
   with_shop([&](TestSession& sql) {
     for (const auto& [query, code] : cases) EXPECT_EQ(sql(query), code) << query;

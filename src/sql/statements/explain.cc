@@ -2,7 +2,7 @@
 
 #include "sql/executor/explanation.h"
 #include "sql/executor/query.h"
-#include "sql/statements/statements.h"
+#include "sql/planner/with.h"
 
 namespace spillway::sql {
 namespace {
@@ -42,7 +42,7 @@ std::unique_ptr<Command> plan_explain(const PgQuery__ExplainStmt& statement, Pla
   Explanation explanation;
   command->explain(explanation);
   for (size_t i = 0; i < plan.subqueries.size(); ++i) {
-    explanation.step(fmt::format("InitPlan {}", i + 1));
+    explanation.step(fmt::format("SubPlan {}", i + 1));
     explanation.input(static_cast<const InnerQuery&>(*plan.subqueries[i]).root());
   }
   plan.writes_as = {};

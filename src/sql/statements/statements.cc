@@ -3,9 +3,7 @@
 #include "sql/copy/copy.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/action.h"
-#include "sql/planner/insert.h"
-#include "sql/planner/modify.h"
-#include "sql/planner/select.h"
+#include "sql/planner/with.h"
 #include "sql/statements/cursors.h"
 #include "sql/statements/explain.h"
 #include "sql/statements/housekeeping.h"
@@ -103,21 +101,6 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
   parameters.check_all_known();
   plan->parameter_types = std::move(parameters.types);
   return plan;
-}
-
-std::unique_ptr<Command> plan_data_statement(const Node& statement, Planner& planner) {
-  switch (statement.node_case) {
-    case PG_QUERY__NODE__NODE_SELECT_STMT:
-      return plan_select(*statement.select_stmt, planner);
-    case PG_QUERY__NODE__NODE_INSERT_STMT:
-      return plan_insert(*statement.insert_stmt, planner);
-    case PG_QUERY__NODE__NODE_UPDATE_STMT:
-      return plan_update(*statement.update_stmt, planner);
-    case PG_QUERY__NODE__NODE_DELETE_STMT:
-      return plan_delete(*statement.delete_stmt, planner);
-    default:
-      return nullptr;
-  }
 }
 
 }  // namespace spillway::sql

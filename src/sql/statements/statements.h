@@ -12,7 +12,4 @@ namespace spillway::sql {
 std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
                                 const Node* statement, ParameterTypes parameters);
 
-// SELECT, INSERT, UPDATE or DELETE. Null for any other.
-std::unique_ptr<Command> plan_data_statement(const Node& statement, Planner& planner);
-
 }  // namespace spillway::sql

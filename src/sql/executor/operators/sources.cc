@@ -69,22 +69,28 @@ class UnnestRows final : public Rows {
 
   void start() override {
     evaluate_.reset();
-    array_ = evaluate_(*unnest_.array);
+    arrays_.clear();
+    for (const Assignment& array : unnest_.arrays) arrays_.push_back(evaluate_(*array.value));
     position_ = 0;
   }
 
   bool next() override {
-    if (array_.is_null() || position_ == Array(array_).size()) return false;
     execution_.poll();
-    execution_.frame()[unnest_.slot] = Array(array_)[position_++];
-    return true;
+    bool has_row = false;
+    for (size_t i = 0; i < arrays_.size(); ++i) {
+      const bool has_element = !arrays_[i].is_null() && position_ < Array(arrays_[i]).size();
+      execution_.frame()[unnest_.arrays[i].slot] = has_element ? Array(arrays_[i])[position_] : Value::null();
+      has_row |= has_element;
+    }
+    ++position_;
+    return has_row;
   }
 
  private:
   const Unnest& unnest_;
   Execution& execution_;
   Evaluation evaluate_;
-  Value array_;
+  std::vector<Value> arrays_;
   size_t position_ = 0;
 };
 

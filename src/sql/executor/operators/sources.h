@@ -26,13 +26,12 @@ struct Series final : Operator {
   const Expression* step = nullptr;
 };
 
-// The elements of an array.
+// The elements of some arrays, side by side. The shorter ones end in NULLs.
 struct Unnest final : Operator {
   std::unique_ptr<Rows> open(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
-  Slot slot = 0;
-  const Expression* array = nullptr;
+  std::vector<Assignment> arrays;
 };
 
 }  // namespace spillway::sql

@@ -1,13 +1,12 @@
 #include "sql/executor/writes/insert.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
+#include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
-#include "sql/executor/workspace.h"
+#include "sql/executor/written_rows.h"
 #include "sql/rows/index_format.h"
 
 namespace spillway::sql {
@@ -25,7 +24,7 @@ class Upserter {
         evaluation_(evaluation),
         buffers_(execution_.buffers()),
         proposed_(execution_.frame() + parts.row),
-        memory_(execution_.workspace()) {}
+        is_alone_(!parts.query && parts.rows.size() == 1 && !execution_.plan().may_meet_rows_twice) {}
 
   // False if it changed nothing.
   bool upsert() {
@@ -54,7 +53,7 @@ class Upserter {
   }
 
   bool update_locked_row() {
-    if (written_.contains(buffers_.locked_key)) {
+    if (!is_alone_ && execution_.written_rows().contains(table_.tree, buffers_.locked_key)) {
       fail(sqlstate::cardinality_violation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
     if (!evaluation_.holds(update_.condition)) return false;
@@ -66,9 +65,7 @@ class Upserter {
   }
 
   void remember_written_row() {
-    if (!parts_.query && parts_.rows.size() == 1) return;
-    memory_.use(buffers_.key.size() + sizeof(std::string), "ON CONFLICT DO UPDATE on this many rows");
-    written_.insert(buffers_.key);
+    if (!is_alone_) execution_.written_rows().add(table_.tree, buffers_.key);
   }
 
   const Insertion::Parts& parts_;
@@ -79,8 +76,7 @@ class Upserter {
   Evaluation& evaluation_;
   RowBuffers& buffers_;
   Value* proposed_;
-  MemoryGrant memory_;
-  absl::flat_hash_set<std::string> written_;
+  const bool is_alone_;  // The statement writes only this row.
 };
 
 }  // namespace

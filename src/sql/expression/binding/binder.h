@@ -18,6 +18,7 @@ namespace spillway::sql {
 struct PlannedSubquery {
   const Subquery* subquery;
   std::vector<Type> column_types;
+  std::vector<const Expression*> arguments = {};  // For Subquery::pass().
 };
 
 // What the names in an expression mean. Each method throws if its construct is not allowed here.
