@@ -9,6 +9,14 @@ namespace spillway::memory {
 
 using page::Page;
 
+namespace {
+
+bool keeps_size(const page::Edit& edit) {
+  return edit.kind == page::EditKind::patch && edit.before.size() == edit.after.size();
+}
+
+}  // namespace
+
 bool CheckedPage::assign(Bytes sealed_page) {
   if (sealed_page.size() != page::page_bytes) return false;
   copy_bytes(page_.data(), sealed_page);
@@ -97,12 +105,18 @@ CheckedPage::Blocks CheckedPage::blocks_around(size_t first, size_t end) const {
 // What apply() will read and write. Should this ever miss a write, the page is taken for damaged.
 CheckedPage::Blocks CheckedPage::blocks_of_change(Bytes payload) const {
   Decoder in(payload);
-  const std::optional<page::Edit> edit = page::read_edit(in);
-  if (!edit || !in.at_end()) return all_blocks;  // Several edits are rare, and spread the cost.
+  std::optional<page::Edit> edit = page::read_edit(in);
+  while (edit && !in.at_end()) {
+    // The patches of one key stay within it. Edits of several keys are rare, and spread the cost.
+    const std::optional<page::Edit> next = page::read_edit(in);
+    if (!next || next->key != edit->key || !keeps_size(*edit) || !keeps_size(*next)) return all_blocks;
+    edit = next;
+  }
+  if (!edit) return all_blocks;
   const auto [index, found] = page_.search(edit->key);
   const Blocks nearby = blocks_around(index, found ? index + 1 : index);
   if (edit->kind == page::EditKind::erase) return nearby;
-  if (edit->kind == page::EditKind::patch && edit->before.size() == edit->after.size()) return nearby;
+  if (keeps_size(*edit)) return nearby;
 
   const size_t cell_bytes = edit->key.size() + edit->after.size() + (found ? page_.value(index).size() : 0);
   const Bytes gap = page_.gap();

@@ -76,16 +76,29 @@ void GroupBuilder::erase(Bytes key, Bytes old_value) {
 }
 
 void GroupBuilder::update(Bytes key, Bytes old_value, Bytes new_value) {
-  const size_t offset = common_prefix_size(old_value, new_value);
-  old_value.remove_prefix(offset);
-  new_value.remove_prefix(offset);
-  const size_t suffix_size = common_suffix_size(old_value, new_value);
+  size_t offset = common_prefix_size(old_value, new_value);
+  const size_t suffix_size = common_suffix_size(old_value.substr(offset), new_value.substr(offset));
   old_value.remove_suffix(suffix_size);
   new_value.remove_suffix(suffix_size);
 
+  // A row may have a long text between its balance and its time of change.
+  const size_t gap_worth_a_patch = edit_overhead_bytes + key.size() + 16;
+  for (size_t at = offset;
+       old_value.size() == new_value.size() && at + gap_worth_a_patch < old_value.size();) {
+    const size_t gap = common_prefix_size(old_value.substr(at), new_value.substr(at));
+    if (gap >= gap_worth_a_patch) {
+      patch(key, offset, old_value.substr(offset, at - offset), new_value.substr(offset, at - offset));
+      offset = at + gap;
+    }
+    at += gap + sizeof(uint64_t);
+  }
+  patch(key, offset, old_value.substr(offset), new_value.substr(offset));
+}
+
+void GroupBuilder::patch(Bytes key, size_t offset, Bytes before, Bytes after) {
   put_short(Encoder(bytes_).put(EditKind::patch), key);
-  put_short(Encoder(bytes_).put(static_cast<uint16_t>(offset)), old_value);
-  put_short(Encoder(bytes_), new_value);
+  put_short(Encoder(bytes_).put(static_cast<uint16_t>(offset)), before);
+  put_short(Encoder(bytes_), after);
 }
 
 void GroupBuilder::truncate(const Page& page, Bytes new_upper_fence) {

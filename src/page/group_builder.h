@@ -27,7 +27,8 @@ class GroupBuilder {
   void begin_change(const Page& page) { begin_change(page.id(), page.lsn(), page.root()); }
   void insert(Bytes key, Bytes value);
   void erase(Bytes key, Bytes old_value);
-  // Logs only the bytes between the first and the last difference.
+  // Logs only the bytes between the first and the last difference. If the size stays, it also leaves
+  // out long stretches in between, by writing several patches, which commute.
   void update(Bytes key, Bytes old_value, Bytes new_value);
 
   void truncate(const Page& page, Bytes new_upper_fence);
@@ -41,6 +42,7 @@ class GroupBuilder {
  private:
   void begin_record(PageId page, Lsn previous, RootId root, RecordKind kind);
   void end_record();
+  void patch(Bytes key, size_t offset, Bytes before, Bytes after);
 
   std::string bytes_;
   size_t record_start_ = 0;  // Zero when no record is open.

@@ -66,6 +66,18 @@ TEST_F(PageTest, ChangingABalanceDoesNotLogTheRow) {
   EXPECT_EQ(page.find("keyc"), row);
 }
 
+TEST_F(PageTest, NorDoesChangingBothItsEnds) {
+  std::string row(400, 'c');
+  for (size_t middle = 0; middle < row.size(); ++middle) {
+    for (const size_t at : {size_t{2}, middle, size_t{395}}) ++row[at];
+    redo.begin_change(page);
+    redo.update("keyc", *page.find("keyc"), row);
+    EXPECT_LT(redo.size(), 170);
+    story.apply_to(page);
+    ASSERT_EQ(page.find("keyc"), row);
+  }
+}
+
 TEST_F(PageTest, AGapOrARepeatInTheRedoIsRefusedAndChangesNothing) {
   redo.begin_change(page);
   redo.insert("key0", "value");

@@ -23,7 +23,7 @@ struct BufferPool::Parts {
   Parts(io::Environment& environment, log::Tail& tail, page::PageSource& storage, const PoolOptions& options)
       : cache_bytes(options.cache_bytes),
         frames(frames_in(options.cache_bytes)),
-        probation_sizer(environment, frames, counters.miss_waits),
+        probation_sizer(environment, frames, counters),
         budget(frames.count() / 2),
         keeping_budget(frames.count() / 8),
         versions(directory, storage, tail.start()),
@@ -158,6 +158,8 @@ void BufferPool::report(MetricsVisitor& visitor) const {
   count("storage_reads_total", "Misses read from storage", counters.storage_reads);
   count("raced_reads_total", "Fetches from a late memory node that were raced against storage",
         counters.raced_reads);
+  count("repeated_reads_total", "Misses of pages that left before their transaction committed",
+        counters.repeated_reads);
   count("evictions_total", "Pages that left the local cache", counters.evictions);
   count("parked_pages_total", "Whole pages sent to memory nodes", counters.parked_pages);
   count("unforwarded_redo_bytes_total", "Redo that left the log's tail before memory nodes got it",

@@ -72,6 +72,19 @@ TEST_F(Isolations, ASnapshotStandsStillAndTheFirstWriterWins) {
   });
 }
 
+TEST_F(Isolations, ASnapshotSeesThroughChangesToSeveralPartsOfARow) {
+  tell([&] {
+    const std::string text(300, 't');
+    commit_rows({{"a", "1" + text + "1" + text + "1"}});
+    Client old = client();
+    const Rows before = old.start(Isolation::snapshot).rows();
+    commit_rows({{"a", "2" + text + "2" + text + "2"}});
+    commit_rows({{"a", "3" + text + "2" + text + "3"}});
+    EXPECT_EQ(old.rows(), before);
+    EXPECT_EQ(old.value("a"), before.at("a"));
+  });
+}
+
 TEST_F(Isolations, AKeyThatCameAndWentSinceTheSnapshotIsAConflictButItsNeighbourIsNot) {
   tell([&] {
     Client old = client(), other = client();

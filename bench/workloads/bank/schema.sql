@@ -3,7 +3,8 @@ CREATE TABLE account (
   id      bigint PRIMARY KEY,
   number  text   NOT NULL UNIQUE,
   balance bigint NOT NULL CHECK (balance >= 0),
-  profile text   NOT NULL);
+  profile text   NOT NULL,
+  changed timestamptz NOT NULL DEFAULT now());
 
 CREATE TABLE transfer (
   id        bigserial   PRIMARY KEY,

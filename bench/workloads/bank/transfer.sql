@@ -5,7 +5,7 @@
 \startpipeline
 BEGIN;
 INSERT INTO transfer (source, target, amount) VALUES (:source, :target, :amount);
-UPDATE account SET balance = balance - :amount WHERE id = :source;
-UPDATE account SET balance = balance + :amount WHERE id = :target;
+UPDATE account SET balance = balance - :amount, changed = now() WHERE id = :source;
+UPDATE account SET balance = balance + :amount, changed = now() WHERE id = :target;
 COMMIT;
 \endpipeline

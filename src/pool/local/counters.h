@@ -10,6 +10,7 @@ struct Counters {
   Counter remote_reads;
   Counter storage_reads;
   Counter raced_reads;
+  Counter repeated_reads;
   Counter evictions;
   Counter parked_pages;
   Counter lost_copies;

@@ -102,7 +102,10 @@ void Loader::prefetch(PageId id, const Need& need, Purpose purpose) {
 
 void Loader::begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose) {
   entry.residence.begin_fetch(purpose);
-  if (need.is_repeated) frames_.forget_departure(id);
+  if (need.is_repeated) {
+    frames_.forget_departure(id);
+    counters_.repeated_reads.add();
+  }
   memory::KeysBody keys;
   if (need.keys && entry.residence.is_absent() && !frames_.left_lately(id)) {
     keys = memory::write_keys(*need.keys, need.includes_upper);
