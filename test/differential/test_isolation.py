@@ -259,3 +259,19 @@ def test_deadlock_ends_exactly_one_transaction(story):
     second.write(2, 22)
     waiting = first.blocks_on(Transaction.write, 2, 21)
     assert {second.write(1, 12), waiting()} == {1, DEADLOCK}
+
+
+@pytest.mark.parametrize("statement", [
+    "UPDATE hermitage h SET value = value + v.delta FROM (VALUES (1, 1), (2, 2), (2, 2)) AS v (id, delta) "
+    "WHERE h.id = v.id AND value < 50",
+    "WITH small AS (SELECT id FROM hermitage WHERE value < 50) UPDATE hermitage h SET value = value + id "
+    "WHERE EXISTS (SELECT FROM small WHERE small.id = h.id) AND (id = 1 OR id = 2) AND value < 50"], ids=["join", "with"])
+def test_a_write_that_waited_judges_the_latest_rows(story, statement):
+    first, second = story.begin(), story.begin()
+    first.write(1, 100)
+    first.write(2, 30)
+    waiting = second.blocks_on(Transaction.run, statement)
+    assert first.commit() is None
+    assert waiting() == story.by_level(1, CONFLICT)
+    second.commit()
+    assert story.committed() == {1: 100, 2: story.by_level(32, 30)}

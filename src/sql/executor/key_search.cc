@@ -11,7 +11,7 @@ namespace spillway::sql {
 bool append_key_parts(std::span<const KeyPart> parts, EvaluationContext& context, std::string& key) {
   for (const KeyPart& part : parts) {
     const Value value = part.value->evaluate(context);
-    if (value.is_null()) return false;
+    if (value.is_null() && !part.finds_null) return false;
     append_key(part.field, value, key);
   }
   return true;

@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,7 +19,8 @@ namespace spillway::sql {
 struct KeyPart {
   KeyField field;
   const Expression* value = nullptr;
-  bool is_list = false;  // The value is an array of alternatives.
+  bool is_list = false;     // The value is an array of alternatives.
+  bool finds_null = false;  // For IS NULL. Otherwise a NULL equals nothing.
 };
 
 struct KeyBound {
@@ -27,6 +29,12 @@ struct KeyBound {
 };
 
 struct KeySearch {
+  // Whether it is a lookup of whole keys, each of which one row has at most.
+  bool names_unique_keys_of(const Index& index) const {
+    return index.is_unique() && equal.size() == index.columns.size() &&
+           std::ranges::none_of(equal, &KeyPart::finds_null);
+  }
+
   std::vector<KeyPart> equal;  // The leading columns. At most one is a list.
   // If present, the next column is not NULL, and lies within the bounds or may match the pattern.
   std::optional<KeyField> ranged;
@@ -35,7 +43,7 @@ struct KeySearch {
   const Expression* like_pattern = nullptr;
 };
 
-// Appends parts that are not lists. False if one is NULL, which equals nothing.
+// Appends parts that are not lists. False if one equals nothing.
 bool append_key_parts(std::span<const KeyPart> parts, EvaluationContext& context, std::string& key);
 
 // How many lookups are started before the first is waited for.

@@ -11,7 +11,7 @@ namespace {
 // Bounds the work of planning an OR, and of telling its parts apart in each row.
 constexpr size_t max_split_conditions = 2000;
 
-enum class Test : uint8_t { equal, in_list, above, below, like, not_null };
+enum class Test : uint8_t { equal, in_list, above, below, like, null, not_null };
 
 // A condition of the form: column, test, a value that is known when the scan starts.
 struct Restriction {
@@ -20,6 +20,8 @@ struct Restriction {
   Test test;
   KeyBound bound;
 };
+
+constexpr Expression null_constant{.constant = Value::null()};
 
 std::optional<size_t> column_in(const TableSlots& slots, const Expression& expression) {
   const bool is_own = expression.kind == ExpressionKind::column && expression.index >= slots.first &&
@@ -38,9 +40,13 @@ bool may_have_prefix(const Expression& pattern) {
 }
 
 std::optional<Restriction> as_restriction(const TableSlots& slots, const Expression& condition, bool mirror) {
-  if (condition.kind == ExpressionKind::is_not_null && !mirror) {
+  if (condition.kind == ExpressionKind::is_null || condition.kind == ExpressionKind::is_not_null) {
     const auto column = column_in(slots, condition.argument(0));
-    return column ? std::optional(Restriction{&condition, *column, Test::not_null, {}}) : std::nullopt;
+    if (!column || mirror) return std::nullopt;
+    if (condition.kind == ExpressionKind::is_not_null)
+      return Restriction{&condition, *column, Test::not_null, {}};
+    if (slots.table->columns[*column].not_null) return std::nullopt;
+    return Restriction{&condition, *column, Test::null, {&null_constant}};
   }
   if (condition.arguments.size() != 2) return std::nullopt;
   const Expression& tested = condition.argument(mirror ? 1 : 0);
@@ -122,12 +128,13 @@ class PathBuilder {
 
   bool add_equality(const IndexColumn& column, AccessPath& path) const {
     const Restriction* restriction = find(column.column, Test::equal);
+    if (restriction == nullptr) restriction = find(column.column, Test::null);
     if (restriction == nullptr && std::ranges::none_of(path.search.equal, &KeyPart::is_list)) {
       restriction = find(column.column, Test::in_list);
     }
     if (restriction == nullptr) return false;
-    path.search.equal.push_back(
-        {key_field(table_, column), use(restriction, path).value, restriction->test == Test::in_list});
+    path.search.equal.push_back({key_field(table_, column), use(restriction, path).value,
+                                 restriction->test == Test::in_list, restriction->test == Test::null});
     return true;
   }
 
@@ -154,7 +161,8 @@ class PathBuilder {
     if (order.empty()) return std::nullopt;
     std::vector<bool> settled(table_.columns.size());
     for (const Restriction& restriction : restrictions_) {
-      if (restriction.test == Test::equal) settled[restriction.column] = true;
+      if (restriction.test == Test::equal || restriction.test == Test::null)
+        settled[restriction.column] = true;
     }
     const std::vector<IndexColumn> columns = ordering_columns(*path.index);
     std::optional<bool> backward;
@@ -216,9 +224,7 @@ std::optional<AccessPath> split_up(const Expression& either, const TableSlots& s
 
 }  // namespace
 
-bool AccessPath::has_unique_keys() const {
-  return index != nullptr && index->is_unique() && search.equal.size() == index->columns.size();
-}
+bool AccessPath::has_unique_keys() const { return index != nullptr && search.names_unique_keys_of(*index); }
 
 bool AccessPath::finds_one_row() const {
   return has_unique_keys() && std::ranges::none_of(search.equal, &KeyPart::is_list);
@@ -238,7 +244,9 @@ int AccessPath::rank() const {
   if (finds_one_row()) return 1000;
   const int bounds = (search.lower.value != nullptr) + (search.upper.value != nullptr) +
                      2 * (search.like_pattern != nullptr);
-  return (has_unique_keys() ? 500 : 0) + 10 * static_cast<int>(search.equal.size()) + 2 * bounds +
+  // Many rows may be NULL in a column, so that counts for less than any value.
+  const auto nulls = static_cast<int>(std::ranges::count(search.equal, true, &KeyPart::finds_null));
+  return (has_unique_keys() ? 500 : 0) + 10 * static_cast<int>(search.equal.size()) - 9 * nulls + 2 * bounds +
          (gives_order ? 1 : 0);
 }
 

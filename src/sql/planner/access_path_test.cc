@@ -32,6 +32,27 @@ TEST(AccessPath, KeysServeEqualityPrefixesRangesListsAndPatterns) {
   });
 }
 
+TEST(AccessPath, KeysServeAnOrAndIsNull) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    sql.must(ledger);
+    EXPECT_THAT(sql("EXPLAIN SELECT * FROM payment WHERE wallet = 1 OR merchant = 1"),
+                testing::ContainsRegex("Append.*payment_pkey.*by_merchant"));
+    EXPECT_THAT(sql("EXPLAIN SELECT * FROM payment WHERE (wallet, id) IN ((1, 2), (3, 4))"),
+                Not(HasSubstr("Seq")));
+    EXPECT_THAT(sql("EXPLAIN SELECT * FROM payment WHERE wallet = 1 OR memo = ''"), HasSubstr("Seq Scan"));
+    EXPECT_THAT(sql("EXPLAIN SELECT * FROM wallet WHERE owner IS NULL ORDER BY id"),
+                AllOf(HasSubstr("wallet_owner_key"), Not(HasSubstr("Sort"))));
+    EXPECT_THAT(sql("EXPLAIN SELECT * FROM payment WHERE merchant IS NULL AND wallet = 1"),
+                HasSubstr("payment_pkey"));
+    EXPECT_THAT(sql("EXPLAIN UPDATE wallet SET balance = b FROM unnest('{1}'::int[], '{2}'::int[]) AS u (w, "
+                    "b) WHERE id = w"),
+                testing::ContainsRegex("unnest.*wallet_pkey"));
+    EXPECT_THAT(sql("EXPLAIN SELECT (SELECT count(*) FROM payment WHERE wallet = w.id) FROM wallet w"),
+                HasSubstr("payment_pkey"));
+  });
+}
+
 TEST(AccessPath, KeysGiveOrderInBothDirectionsAndExtremes) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);

@@ -64,6 +64,7 @@ class Planner {
   void check_with(const PgQuery__WithClause* clause) const;
   void add_common_table(const CommonTable& table) { common_tables_.push_back(&table); }
   const CommonTable* find_common_table(std::string_view name) const;
+  std::vector<const CommonTable*>& common_tables_read() { return common_tables_read_; }
 
  private:
   Plan& plan_;
@@ -73,6 +74,7 @@ class Planner {
   std::vector<EnclosingQuery> enclosing_queries_;
   const PgQuery__WithClause* accepted_with_ = nullptr;
   std::vector<const CommonTable*> common_tables_;
+  std::vector<const CommonTable*> common_tables_read_;
 };
 
 // Whether computing it once more, and early, changes nothing: it runs no subquery and draws no number.

@@ -57,6 +57,28 @@ TEST(Select, SubqueriesValuesAndFunctionsAreSourcesOfRows) {
   });
 }
 
+TEST(Select, NoDepthOfUnionsSubqueriesOrWithOverflowsTheStack) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    const auto is_fine = testing::AnyOf("1", "54001");
+    std::string chain = "SELECT 1";
+    std::string nest = "n";
+    for (int depth = 1; depth < 400; ++depth) {
+      chain += " UNION SELECT 1";
+      nest = fmt::format("(SELECT {})", nest);
+      if (depth % 20 != 0) continue;
+      EXPECT_THAT(sql(chain), is_fine);
+      std::string with = "WITH w0 (n) AS (SELECT 1)";
+      for (int i = 1; i < 32; ++i) {
+        std::string reader = nest;
+        with += fmt::format(", w{} (n) AS (SELECT {})", i,
+                            reader.replace(reader.find('n'), 1, fmt::format("n FROM w{}", i - 1)));
+      }
+      EXPECT_THAT(sql(with + fmt::format(" SELECT {} FROM w31", nest)), is_fine);
+    }
+  });
+}
+
 TEST(Select, MistakesGetPostgresCodesAndMissingFeaturesGet0A000) {
   const std::pair<std::string_view, std::string_view> cases[] = {
       {"SELECT * FROM nobody", "42P01"},

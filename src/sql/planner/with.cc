@@ -7,7 +7,6 @@
 namespace spillway::sql {
 namespace {
 
-// Each may read the one before it, and so run one level deeper on the stack.
 constexpr size_t max_common_tables = 32;
 
 const PgQuery__WithClause* with_clause_of(const Node& statement) {
@@ -51,6 +50,7 @@ std::unique_ptr<CommonTable> plan_common_table(const PgQuery__CommonTableExpr& e
   table->command = plan_body(*entry.ctequery, planner);
   reject(table->command == nullptr, "this statement in WITH");
   table->columns = table->command->columns();
+  table->inputs = std::exchange(planner.common_tables_read(), {});
 
   const size_t width = table->columns ? table->columns->size() : 0;
   if (entry.n_aliascolnames > width) {
@@ -84,6 +84,7 @@ std::unique_ptr<Command> plan_data_statement(const Node& statement, Planner& pla
 
 PlannedQuery read_common_table(const CommonTable& table, Planner& planner) {
   reject(!table.columns || table.columns->empty(), "reading a WITH query that returns no columns");
+  planner.common_tables_read().push_back(&table);
   const Slot first = planner.add_slots(table.columns->size());
   return {scan_common_table(table, first), first, *table.columns};
 }

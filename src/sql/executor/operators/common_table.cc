@@ -83,6 +83,7 @@ class WithCommonTables final : public Command {
 Value CommonTable::values(Execution& execution) const {
   ValueCollector collector;
   return execution.cache().once(this, [&] {
+    for (const CommonTable* input : inputs) input->values(execution);
     command->run(execution, collector);
     return Array::pack(collector.values, collector.arena);
   });

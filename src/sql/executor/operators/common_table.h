@@ -20,6 +20,8 @@ struct CommonTable {
   std::string name;
   ResultColumns columns;
   std::unique_ptr<Command> command;
+  std::vector<const CommonTable*>
+      inputs;  // They run first, lest the depths of all entries add up on the stack.
   bool writes = false;
 };
 

@@ -28,9 +28,7 @@ struct Scan final : Operator {
 
   TreeId tree() const { return index == nullptr ? slots.table->tree : index->tree; }
   bool is_secondary() const { return index != nullptr && !index->is_primary(); }
-  bool has_whole_unique_key() const {
-    return index != nullptr && index->is_unique() && search.equal.size() == index->columns.size();
-  }
+  bool has_whole_unique_key() const { return index != nullptr && search.names_unique_keys_of(*index); }
 
   TableSlots slots;
   RowReader reader;
