@@ -4,6 +4,7 @@ import os
 import shutil
 import struct
 import subprocess
+import tempfile
 
 from .shell import shell
 
@@ -18,6 +19,11 @@ class Directory:
 
     def wipe(self):
         shutil.rmtree(self.data)
+        self.data.mkdir()
+
+    def replace(self):
+        """The same for the node. But nothing is deleted yet, which would stall the other nodes if they share the disk."""
+        self.data.rename(tempfile.mkdtemp(prefix="lost-", dir=self.root))
         self.data.mkdir()
 
     def take_copy(self):

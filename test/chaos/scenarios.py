@@ -99,7 +99,7 @@ def _remote_percent(seen, first, last):
 @contextlib.contextmanager
 def _wiped(node):
     with faults.killed(node):
-        node.disk.wipe()
+        node.disk.replace()
     yield
 
 
