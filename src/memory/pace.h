@@ -1,8 +1,8 @@
 // How long a link lets operations gather. A message costs far more than its bytes: system calls, a
 // wake-up at each end, and a place in whatever queue all of the primary's packets share.
-//   P1. When messages crowd each other, round trips grow, and so do the batches. So no constant says
+//   I1. When messages crowd each other, round trips grow, and so do the batches. So no constant says
 //       what a message costs, and an idle machine waits for next to nothing.
-//   P2. More links wait longer, since each has less to send, and a shorter wait would add more messages.
+//   I2. More links wait longer, since each has less to send, and a shorter wait would add more messages.
 // journal/links-and-batching.md has the measurements.
 #pragma once
 
