@@ -59,10 +59,11 @@ class Planner {
   // Outermost first.
   std::vector<EnclosingQuery>& enclosing_queries() { return enclosing_queries_; }
 
-  // WITH is accepted only at the head of a statement. Null if no entry so far has this name.
+  // WITH is accepted only at the head of a statement.
   void accept_with(const PgQuery__WithClause* clause) { accepted_with_ = clause; }
   void check_with(const PgQuery__WithClause* clause) const;
   void add_common_table(const CommonTable& table) { common_tables_.push_back(&table); }
+  // Null if no entry so far has this name.
   const CommonTable* find_common_table(std::string_view name) const;
   std::vector<const CommonTable*>& common_tables_read() { return common_tables_read_; }
 

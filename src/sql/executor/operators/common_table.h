@@ -1,7 +1,8 @@
 // The entries of a WITH clause, and the statement that they belong to.
 //   W1. An entry runs at most once, to its end, and its rows are kept until the statement ends.
 //   W2. Those that write run first, in the order in which they stand. The others run when they are needed.
-//   W3. All read through the statement's one view, so none sees what another has written.
+//   W3. All read through the statement's one view, so none sees what another has written, unless it
+//       locks that row.
 #pragma once
 
 #include <memory>
@@ -20,8 +21,8 @@ struct CommonTable {
   std::string name;
   ResultColumns columns;
   std::unique_ptr<Command> command;
-  std::vector<const CommonTable*>
-      inputs;  // They run first, lest the depths of all entries add up on the stack.
+  // They run first, lest the depths of all entries add up on the stack.
+  std::vector<const CommonTable*> inputs;
   bool writes = false;
 };
 
