@@ -42,6 +42,23 @@ between the steps need the same reasoning as with no lock at all. So there is no
 In 200 simulated runs of splits, merges and dropped trees, the walk began again 6,908 times and raised no false alarm. The old
 verifier had no test that it could fail; three kinds of damage are now planted.
 
+## Planned stops under load
+
+`bench/planned_stops`: the standard rig at scale 1024, 100,000 transactions a second from 512 clients, on 27 cores of a Xeon VM
+whose other cores were busy. In seconds; every run is shown.
+
+| | Longest gap of 16 clients that reconnect | Until all 512 have logged in again | pgbench's longest wait |
+|---|---|---|---|
+| `switchover` | 0.17, 0.22, 0.31 | 0.41, 0.45, 0.61 | |
+| SIGTERM to the primary | 0.25, 0.23, 0.24 | 0.35, 0.35, 0.40 | |
+| Restarting a storage node | 0.04, 0.04, 0.05 | None was lost | |
+| Restarting a memory node | 0.04, 0.04, 0.04 | None was lost | |
+| `backup` | 0.07 | None was lost | 0.05 |
+| `verify` | 0.05 | None was lost | 0.05 |
+| `verify` as it was, stopping splits | 1.43 | None was lost | 1.85 |
+
+That last pause grew with the data, here some 2 GiB.
+
 ## What it costs the main job
 
 The limit was 3% with TLS off. On the standard rig at scale 1024, flat out, on a 32-core Xeon VM, with every node scraped and
@@ -59,8 +76,7 @@ the status page asked once a second. Two measures, since runs differ by more tha
 | Transactions a second | 194,300 and 183,500 | 194,300 and 185,200 | -0.6% +- 2.5% |
 | Primary's CPU, us each | 45.8 and 45.5 | 45.1 and 45.0 | +1.3% +- 2.8% |
 
-The turns alone do not quite exclude 3%. The profile does, and they agree with it. A login is not in either figure: 512 take
-about 0.2 s.
+The turns alone do not quite exclude 3%. The profile does, and they agree with it. Logging in is in neither measure.
 
 ## The package, for real
 

@@ -84,7 +84,11 @@ def test_a_change_that_takes_no_right_away_ends_no_session(dsn, connection):
 WRITES = ["INSERT INTO t DEFAULT VALUES", "UPDATE t SET id = 2", "DELETE FROM t", "TRUNCATE t", "DROP TABLE t",
           "CREATE TABLE u (n int)", "CREATE INDEX ON t (id)", "ALTER TABLE t ADD COLUMN n int", "COPY t FROM STDIN",
           "SELECT * FROM t FOR UPDATE", "SELECT nextval('t_id_seq')", "SELECT setval('t_id_seq', 9)",
-          "EXPLAIN ANALYZE DELETE FROM t", "GRANT pg_write_all_data TO auditor"]
+          "EXPLAIN ANALYZE DELETE FROM t", "GRANT pg_write_all_data TO auditor", "UPDATE t SET id = 2 FROM t AS u",
+          "WITH gone AS (DELETE FROM t RETURNING id) SELECT * FROM gone", "WITH unread AS (DELETE FROM t) SELECT 1",
+          "DECLARE c CURSOR WITH HOLD FOR WITH gone AS (DELETE FROM t RETURNING id) SELECT * FROM gone",
+          "COPY (WITH gone AS (DELETE FROM t RETURNING id) SELECT * FROM gone) TO STDOUT",
+          "WITH held AS (SELECT * FROM t FOR UPDATE) SELECT * FROM held"]
 TRICKS = ["", "BEGIN READ WRITE;", "SET TRANSACTION READ WRITE;", "RESET transaction_read_only;", "RESET ALL;",
           "SET default_transaction_read_only = off; COMMIT;", "SELECT set_config('transaction_read_only', 'off', true);",
           "SET ROLE spillway;", "SET SESSION AUTHORIZATION spillway;"]
