@@ -77,6 +77,7 @@ WORKLOADS = [
     Workload("scattered-hot-set", PAYMENTS, with_wallets(script("payments/scattered_hot_set"))),
     Workload("pay-beside-audits", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "audit", clients=lambda usual: 2)),
     Workload("pay-beside-reports", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "report", clients=lambda usual: 2)),
+    plain(PAYMENTS, "two-wallets", protocol="simple"),
     plain(PAYMENTS, "last-payments"),
     plain(PAYMENTS, "payments-with-merchants"),
     plain(PAYMENTS, "wallet-list"),
@@ -97,6 +98,7 @@ WORKLOADS = [
     plain(BANK, "upsert"),
     plain(BANK, "queue"),
     plain(BANK, "bulk-insert", clients=lambda usual: 4),
+    Workload("transfer-beside-bulk", BANK, only(script("bank/transfer")), beside=plain(BANK, "bulk-insert", clients=lambda usual: 1)),
     plain(BANK, "bulk-update", clients=lambda usual: 4),
 
     plain(DOCUMENTS, "read"),

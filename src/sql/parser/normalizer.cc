@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <limits>
 #include <optional>
 
@@ -15,13 +16,36 @@ using enum TokenKind;
 // A statement with more is a bulk load, which would only push useful plans out of the cache.
 constexpr size_t max_literals = 1000;
 
+bool is_one_of(const Token& token, std::initializer_list<std::string_view> words) {
+  return token.kind == word &&
+         std::ranges::any_of(words, [&](std::string_view one) { return token.is(one); });
+}
+
 // After any other token, a literal may belong to the syntax: DATE '...', ESCAPE '!'.
 bool expects_expression(const Token& previous) {
   if (previous.kind == symbol)
-    return std::string_view("(,=<>+-*/%|").find(previous.text[0]) != std::string_view::npos;
-  return previous.is("and") || previous.is("between") || previous.is("like") || previous.is("limit") ||
-         previous.is("offset");
+    return std::string_view("([,=<>+-*/%|").find(previous.text[0]) != std::string_view::npos;
+  return is_one_of(previous, {"and", "between", "like", "limit", "offset", "select", "when", "then", "else"});
 }
+
+// In ORDER BY, GROUP BY and DISTINCT ON, a number may be the position of a column.
+class PositionLists {
+ public:
+  bool are_open() const { return depth_.has_value(); }
+
+  void see(const Token& previous, const Token& token) {
+    if (!depth_) {
+      if (token.is("by") || (token.is("on") && previous.is("distinct"))) depth_ = 0;
+      return;
+    }
+    *depth_ += token.is('(') - token.is(')');
+    const bool begins_clause = !previous.is('.') && is_one_of(token, {"having", "limit", "offset", "union"});
+    if (*depth_ < 0 || (*depth_ == 0 && begins_clause)) depth_.reset();
+  }
+
+ private:
+  std::optional<int> depth_;  // Of brackets, within the outermost such list.
+};
 
 // BETWEEN and IN read a quoted literal on their left anew for each comparison, perhaps as different
 // types, but a parameter has only one.
@@ -50,19 +74,15 @@ bool Normalizer::normalize(std::string_view sql) {
   literals_.clear();
   Lexer lexer(sql);
   Token previous = lexer.next();
-  if (!previous.is("select") && !previous.is("insert") && !previous.is("update") && !previous.is("delete") &&
-      !previous.is("with")) {
-    return false;
-  }
+  if (!is_one_of(previous, {"select", "insert", "update", "delete", "with"})) return false;
   const char* copied_to = sql.data();
-  bool may_replace = true;
+  PositionLists position_lists;
   for (Token token = lexer.next(); token.kind != end; previous = token, token = lexer.next()) {
     if (token.kind == parameter || previous.is(';') || literals_.size() > max_literals) return false;
     if (repeats_left_side(previous, token) && std::ranges::count(types_, Type(TypeId::unknown)) > 0)
       return false;
-    // In ORDER BY, GROUP BY and DISTINCT ON, a number may be the position of a column.
-    if (token.is("by") || (token.is("on") && previous.is("distinct"))) may_replace = false;
-    const std::optional<Type> type = may_replace ? literal_type(token) : std::nullopt;
+    position_lists.see(previous, token);
+    const std::optional<Type> type = position_lists.are_open() ? std::nullopt : literal_type(token);
     if (!type || !expects_expression(previous)) continue;
     const bool quoted = token.kind == plain_string;
     replace({copied_to, token.text.begin()},

@@ -129,6 +129,16 @@ TEST(Normalizer, ReplacesLiteralsWithTypedParameters) {
   EXPECT_THAT(normalizer.types(), ElementsAre(int4, unknown, int8, unknown, numeric));
 }
 
+TEST(Normalizer, GoesOnAfterAListOfPositions) {
+  Normalizer normalizer;
+  ASSERT_TRUE(
+      normalizer.normalize("SELECT 1, (SELECT a ORDER BY 1), CASE a WHEN 2 THEN 3 END ORDER BY (SELECT a "
+                           "LIMIT 1), t.limit, 2 OFFSET 4"));
+  EXPECT_EQ(normalizer.text(),
+            "SELECT $1, (SELECT a ORDER BY 1), CASE a WHEN $2 THEN $3 END ORDER BY (SELECT a LIMIT 1), "
+            "t.limit, 2 OFFSET $4");
+}
+
 TEST(Normalizer, LeavesLiteralsThatAParameterWouldChange) {
   Normalizer normalizer;
   for (const std::string_view text :

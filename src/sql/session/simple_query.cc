@@ -7,6 +7,12 @@
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
+namespace {
+
+// An idle session may keep a buffer of this size.
+constexpr size_t max_normalized_bytes = 32 * KiB;
+
+}  // namespace
 
 void SimpleQuery::run(std::string_view text) {
   split(text);
@@ -90,18 +96,19 @@ void SimpleQuery::run_statement(std::string_view text, bool is_last) {
 const Plan* SimpleQuery::find_plan(std::string_view text, IfMissing if_missing) {
   const bool may_plan = if_missing == IfMissing::plan;
   literals_ = {};
-  if (text.size() <= PlanCache::max_text_bytes) {
-    if (const Plan* plan = statements_.find_recent(text)) return plan;
-    if (normalizer_.normalize(text)) {
-      const Plan* plan = statements_.find_cached(normalizer_.cache_key());
-      if (plan == nullptr && may_plan) plan = statements_.try_plan(normalizer_);
-      if (plan != nullptr) {
-        literals_ = normalizer_.literals();
-        return plan;
-      }
+  const bool is_short = text.size() <= PlanCache::max_text_bytes;
+  if (const Plan* plan = is_short ? statements_.find_recent(text) : nullptr) return plan;
+  // A batch or a wide row is long in its literals, and what is left may be short.
+  if (text.size() <= max_normalized_bytes && normalizer_.normalize(text) &&
+      (is_short || normalizer_.cache_key().size() <= PlanCache::max_text_bytes)) {
+    const Plan* plan = statements_.find_cached(normalizer_.cache_key());
+    if (plan == nullptr && may_plan) plan = statements_.try_plan(normalizer_);
+    if (plan != nullptr) {
+      literals_ = normalizer_.literals();
+      return plan;
     }
-    if (const Plan* plan = statements_.find_cached(text)) return plan;
   }
+  if (const Plan* plan = is_short ? statements_.find_cached(text) : nullptr) return plan;
   return may_plan ? &statements_.plan(text) : nullptr;
 }
 
