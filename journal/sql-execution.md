@@ -83,7 +83,7 @@ With 16 MiB of cache, a table of 400 MB and four memory nodes (three runs each):
 | Found through a secondary index | 1,213 to 1,593 ms | 44 to 103 ms |
 
 The price is a second descent when the page is there anyway: a join in the cache went from 0.57 to 0.69 us a row.
-COPY and INSERT ... SELECT do not look ahead, so keys in random order still miss one at a time.
+Writes overlap their misses in another way ([other-workloads.md](other-workloads.md)).
 
 A statement also prefetches its own independent lookups. Once the pool fetched slices of pages, that did harm
 unnoticed: the hint for "this wallet's payments" fetched a slice for the bare prefix, and the scan then missed again and
