@@ -20,9 +20,13 @@ def cpu_seconds(pid):
     return (int(fields[11]) + int(fields[12])) / TICKS_PER_S
 
 
-def peak_resident_mib(pid):
+def resident_mib(pid, field="VmRSS"):
     lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) // 1024
+    return next(int(line.split()[1]) for line in lines if line.startswith(field)) // 1024
+
+
+def peak_resident_mib(pid):
+    return resident_mib(pid, "VmHWM")
 
 
 class Spillway:
@@ -76,6 +80,14 @@ class Spillway:
             if node["role"] in ("primary", "memory", "storage"):
                 totals[f"{node['role']}_cpu_us"] += 1e6 * cpu_seconds(node["pid"])
         return totals
+
+    def standing(self):
+        """What should stay flat under a steady load, and what cannot."""
+        counters = self._status()["counters"]
+        return {"lag_mib": counters["checkpoint_lag_bytes"] >> 20, "data_by_minute_mib": counters["data_bytes"] >> 20,
+                "storage_reads": counters["storage_reads"]} | {
+            f"{role}_mib": max(resident_mib(node["pid"]) for node in self.nodes if node["role"] == role)
+            for role in ("primary", "storage")}
 
     def footprint(self):
         counters = self._status()["counters"]

@@ -1,15 +1,25 @@
 """The yardstick, and variations on its payment, each returning a dictionary of figures."""
+import contextlib
+import io
 import json
 import math
 import re
 import subprocess
+import sys
 import tempfile
 import threading
 from collections import Counter
 from pathlib import Path
+from types import ModuleType, SimpleNamespace
 
 YARDSTICK = Path(__file__).resolve().parent.parent / "yardstick"
 PAYMENTS_SHARE = 0.8  # Of the yardstick's transactions. Only they commit.
+CURVE_SECONDS = 8
+
+# The yardstick as a module. Its name has no ".py", and the processes that it starts look it up by name.
+payments = sys.modules["payments"] = ModuleType("payments")
+payments.__file__ = str(YARDSTICK / "payments")
+exec(compile((YARDSTICK / "payments").read_text(), payments.__file__, "exec"), vars(payments))
 
 
 def yardstick(system, args, command, *flags):
@@ -65,10 +75,38 @@ def metered(system, args, command, *flags):
 def peak(system, args, mix):
     result, runs = metered(system, args, "peak", *client_flags(system, args, mix))
     curve = [run for run in runs if run["offered"]]
-    for share in args.curve:
-        rate = f"--rate={share * result['closed_loop_tps']}"
-        curve.append(yardstick(system, args, "run", *client_flags(system, args, mix), rate, "--warmup=0", "--seconds=8")[0])
+    curve += [one_run(system, args, mix, CURVE_SECONDS, share * result["closed_loop_tps"]) for share in args.curve]
     return result | {"curve": sorted((run["tps"], run["p50_ms"], run["p99_ms"]) for run in curve)}
+
+
+def one_run(system, args, mix, seconds, rate):
+    """The yardstick's traffic, which checks its own answers, without its audit, which can take minutes."""
+    settings = SimpleNamespace(dsn=system.dsn, scale=args.scale, mix=mix, clients=args.clients or system.clients,
+                               threads=args.threads or max(1, payments.CORES // 4))
+    with contextlib.redirect_stderr(io.StringIO()):
+        run = payments.drive(settings, seconds, rate)
+    if run["wrong"] or run["failed"] or run["lost_clients"]:
+        raise RuntimeError(f"the yardstick failed: {run}")
+    return run
+
+
+def steady(system, args):
+    """Minutes at one rate, and how the cluster stood at the end of each."""
+    minutes, stop = [], threading.Event()
+
+    def sample():
+        while not stop.wait(60):
+            minutes.append(system.standing())
+
+    sampler = threading.Thread(target=sample)
+    sampler.start()
+    try:
+        result, _ = yardstick(system, args, "run", *client_flags(system, args, "uniform"), f"--rate={args.rate}",
+                              f"--seconds={60 * args.minutes}", "--warmup=0")
+    finally:
+        stop.set()
+        sampler.join()
+    return result | {name: [minute[name] for minute in minutes[:args.minutes]] for name in minutes[0]}
 
 
 def flat_out(system, args, mix):
@@ -112,6 +150,7 @@ WORKLOADS = {
     "regulars": lambda system, args: peak(system, args, "regulars"),
     "uniform-flat-out": lambda system, args: flat_out(system, args, "uniform"),
     "regulars-flat-out": lambda system, args: flat_out(system, args, "regulars"),
+    "steady": steady,
     "one-client": one_client,
     "fee-row": fee_row,
     "interactive": lambda system, args: variation(system, args, without_pipeline),
