@@ -12,7 +12,7 @@ namespace spillway::log {
 Ring::Ring(size_t capacity_bytes, Lsn start)
     : capacity_bytes_(capacity_bytes),
       segment_bytes_(capacity_bytes / segment_count),
-      bytes_(std::make_unique_for_overwrite<char[]>(capacity_bytes)),
+      bytes_(capacity_bytes),
       oldest_(start) {
   CHECK(std::has_single_bit(capacity_bytes) && segment_bytes_ > 0);
 }
@@ -25,7 +25,7 @@ void Ring::write(Lsn at, Bytes bytes) {
       oldest_.store(Lsn{raw(at) - retained_bytes()}, std::memory_order_release);
     }
     const Bytes piece = bytes.substr(0, room);
-    copy_bytes(&bytes_[offset_of(at)], piece);
+    copy_bytes(bytes_.data() + offset_of(at), piece);
     bytes.remove_prefix(piece.size());
     at += piece.size();
   }
@@ -36,7 +36,7 @@ bool Ring::read(Lsn from, std::span<char> out) const {
     const size_t size = std::min(out.size(), rest_of_segment(from));
     const std::shared_lock guard(latch_of(from));
     if (from < oldest()) return false;
-    std::memcpy(out.data(), &bytes_[offset_of(from)], size);
+    std::memcpy(out.data(), bytes_.data() + offset_of(from), size);
     out = out.subspan(size);
     from += size;
   }

@@ -5,12 +5,12 @@
 
 #include <array>
 #include <atomic>
-#include <memory>
 #include <span>
 
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/latch.h"
+#include "base/lazy_memory.h"
 
 namespace spillway::log {
 
@@ -40,7 +40,7 @@ class Ring {
 
   const size_t capacity_bytes_;
   const size_t segment_bytes_;
-  const std::unique_ptr<char[]> bytes_;
+  const LazyMemory bytes_;
   std::atomic<Lsn> oldest_;
   std::array<Segment, segment_count> segments_;
 };

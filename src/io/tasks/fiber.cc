@@ -51,6 +51,12 @@ void Fiber::resume() {
   swap_exception_state();
 }
 
+void Fiber::prefetch() const {
+  constexpr size_t bytes = 16 * cache_line_bytes;
+  for (size_t offset = 0; offset < bytes; offset += cache_line_bytes)
+    __builtin_prefetch(static_cast<const char*>(other_side_) + offset);
+}
+
 void Fiber::suspend() {
   const fcontext_t resumer = other_side_;
   if constexpr (address_sanitizer) {

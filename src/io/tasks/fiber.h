@@ -21,6 +21,9 @@ class Fiber {
   // From inside.
   void suspend();
 
+  // Starts loading the frames that resume() will return through first.
+  void prefetch() const;
+
   bool finished() const { return finished_; }
 
  private:

@@ -43,6 +43,8 @@ class TaskQueue {
  public:
   bool empty() const { return first_ == nullptr; }
 
+  Task& front() const { return *first_; }
+
   void push_back(Task& task) {
     task.next_ready = nullptr;
     (empty() ? first_ : last_->next_ready) = &task;

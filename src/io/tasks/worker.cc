@@ -25,7 +25,9 @@ void Worker::run_turn() {
   for (size_t count = 1; count <= max_tasks_per_turn; ++count) {
     if (inbox_.load(std::memory_order_relaxed) != nullptr) read_inbox();
     if (ready_.empty()) break;
-    run(ready_.pop_front());
+    Task& task = ready_.pop_front();
+    if (!ready_.empty()) ready_.front().fiber.prefetch();
+    run(task);
     if (count % 4 == 0 && now() - start > longest_turn) break;
   }
 
