@@ -111,16 +111,18 @@ FlushPlan plan_flush(std::span<const ExtentSurvey> extents, io::Duration idle, c
   return repaired.empty() ? plan : FlushPlan{.extents = repaired, .pressure = plan.pressure};
 }
 
-size_t runs_to_keep(std::span<const uint64_t> run_bytes, uint64_t buffered_bytes, uint64_t scattered_reads,
-                    const Layout& layout) {
-  const bool is_full = run_bytes.size() >= max_runs_per_extent;
+size_t runs_to_keep(ExtentId id, std::span<const uint64_t> run_bytes, uint64_t buffered_bytes,
+                    uint64_t scattered_reads, const Layout& layout) {
+  // Extents are flushed in turn. With one limit for all, every merge would fall in the same round.
+  const size_t max_runs = max_runs_per_extent - raw(id) % (max_runs_per_extent / 2);
+  const bool is_full = run_bytes.size() >= max_runs;
   uint64_t merged_bytes = buffered_bytes;
   uint64_t paid_by_reads = scattered_reads * merged_bytes_per_read;
   size_t kept = run_bytes.size();
   for (; kept > 0; --kept) {
     const uint64_t bytes = run_bytes[kept - 1];
     // Once a merge is forced, it takes in every run of like size, so that the next one is far off.
-    const bool is_forced = kept >= max_runs_per_extent || (is_full && bytes <= merged_bytes * 3 / 2);
+    const bool is_forced = kept >= max_runs || (is_full && bytes <= merged_bytes * 3 / 2);
     const bool is_small = bytes <= layout.block_bytes / 2;
     if (!is_forced && !is_small && bytes > paid_by_reads) break;
     paid_by_reads -= std::min(bytes, paid_by_reads);

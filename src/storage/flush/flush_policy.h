@@ -43,7 +43,7 @@ FlushPlan plan_flush(std::span<const ExtentSurvey> extents, io::Duration idle, c
 
 // How many of an extent's runs, oldest first, to leave as they are when flushing `buffered_bytes`.
 // The others are merged into the new run.
-size_t runs_to_keep(std::span<const uint64_t> run_bytes, uint64_t buffered_bytes, uint64_t scattered_reads,
-                    const Layout& layout);
+size_t runs_to_keep(ExtentId id, std::span<const uint64_t> run_bytes, uint64_t buffered_bytes,
+                    uint64_t scattered_reads, const Layout& layout);
 
 }  // namespace spillway::storage

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 namespace spillway::storage {
 namespace {
 
@@ -69,10 +71,27 @@ TEST(FlushPolicy, OneSurveyOfALargeStorePlansSeveralFlushes) {
 
 TEST(FlushPolicy, RunsAreMergedOnlyAtTheLimitOrWhenReadsPayForIt) {
   std::vector<uint64_t> runs{32 * MiB, MiB, MiB, MiB};
-  EXPECT_EQ(runs_to_keep(runs, MiB, 0, {}), 4);
-  EXPECT_EQ(runs_to_keep(runs, MiB, 200, {}), 1);
+  EXPECT_EQ(runs_to_keep(ExtentId{0}, runs, MiB, 0, {}), 4);
+  EXPECT_EQ(runs_to_keep(ExtentId{0}, runs, MiB, 200, {}), 1);
   runs.resize(max_runs_per_extent, MiB);
-  EXPECT_EQ(runs_to_keep(runs, MiB, 0, {}), 1);
+  EXPECT_EQ(runs_to_keep(ExtentId{0}, runs, MiB, 0, {}), 1);
+}
+
+TEST(FlushPolicy, ExtentsThatAreFlushedInTurnDoNotAllMergeInTheSameRound) {
+  std::vector<std::vector<uint64_t>> extents(100, {32 * MiB});
+  for (int round = 0; round < 16; ++round) {
+    size_t merges = 0;
+    for (uint64_t id = 0; id < extents.size(); ++id) {
+      std::vector<uint64_t>& runs = extents[id];
+      const size_t kept = runs_to_keep(ExtentId{id}, runs, MiB, 0, {});
+      merges += kept < runs.size() ? 1 : 0;
+      const uint64_t merged_bytes = std::reduce(runs.begin() + static_cast<ptrdiff_t>(kept), runs.end(), MiB);
+      runs.resize(kept);
+      runs.push_back(merged_bytes);
+      ASSERT_LE(runs.size(), max_runs_per_extent);
+    }
+    EXPECT_LE(merges, extents.size() / 2) << "in round " << round;
+  }
 }
 
 }  // namespace

@@ -17,7 +17,8 @@ constexpr io::Duration rest_after_failure = 500ms;
 size_t runs_to_keep(const Extent& extent, const Layout& layout) {
   std::vector<uint64_t> run_bytes;
   for (const auto& run : extent.runs()) run_bytes.push_back(run->content_bytes());
-  return storage::runs_to_keep(run_bytes, extent.memory_bytes(), extent.scattered_reads(), layout);
+  return storage::runs_to_keep(extent.id(), run_bytes, extent.memory_bytes(), extent.scattered_reads(),
+                               layout);
 }
 
 }  // namespace
