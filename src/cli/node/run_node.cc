@@ -102,6 +102,16 @@ void log_to_standard_error(const std::string& name) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
 }
 
+io::RealOptions options_for(const NodeProcess& process, const io::Credentials& credentials) {
+  io::RealOptions options{
+      .workers = process.workers, .thread_name = to_string(process.self.kind), .credentials = credentials};
+  if (process.cores.size() != process.workers) return options;
+  options.worker_cores = process.cores;
+  // Other nodes need far less than a core, so several of them may have been given the same one.
+  if (process.self.kind == cluster::NodeKind::database) options.longest_spin = std::chrono::microseconds(300);
+  return options;
+}
+
 // Before any thread starts, so that all inherit it and only sigwait() hears them.
 sigset_t block_signals() {
   sigset_t signals;
@@ -129,11 +139,7 @@ Status run_node(const NodeProcess& process, const StartRole& start_role) {
   log_to_standard_error(process.self.name);
   const sigset_t signals = block_signals();
   if (!process.cores.empty()) RETURN_IF_ERROR(io::confine_this_thread(process.cores));
-  io::RealEnvironment environment(
-      {.workers = process.workers,
-       .worker_cores = process.cores.size() == process.workers ? process.cores : io::Cores(),
-       .thread_name = to_string(process.self.kind),
-       .credentials = credentials});
+  io::RealEnvironment environment(options_for(process, credentials));
   {
     RunningNode node(environment);
     RETURN_IF_ERROR(node.start(process, start_role));

@@ -29,12 +29,9 @@ RealEnvironment::RealEnvironment(const RealOptions& options)
   CHECK(options.workers > 0);
   allow_many_open_files();
   for (size_t index = 0; index < options.workers; ++index) {
-    threads_.push_back(std::make_unique<WorkerThread>(*this, index, options.thread_name));
-  }
-  for (size_t index = 0; index < options.worker_cores.size(); ++index) {
-    const Status kept =
-        run_task(*this, index, [&] { return confine_this_thread({options.worker_cores[index]}); });
-    if (!kept.ok()) spdlog::warn("{}", kept);
+    Seat seat{.longest_spin = options.longest_spin};
+    if (index < options.worker_cores.size()) seat.core = options.worker_cores[index];
+    threads_.push_back(std::make_unique<WorkerThread>(*this, index, options.thread_name, seat));
   }
 }
 

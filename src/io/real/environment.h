@@ -19,7 +19,8 @@ class WorkerThread;
 
 struct RealOptions {
   size_t workers = 1;
-  Cores worker_cores;  // One for each worker to keep to. With none, the kernel moves them about.
+  Cores worker_cores;       // One for each worker to keep to. With none, the kernel moves them about.
+  Duration longest_spin{};  // Of a busy worker, before it sleeps. Only for cores that nothing else needs.
   std::string thread_name = "worker";
   Credentials credentials;
 };

@@ -2,15 +2,19 @@
 
 #include <fmt/core.h>
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
 #include "base/check.h"
+#include "base/latch.h"
+#include "io/real/cores.h"
 #include "io/real/ring.h"
 
 namespace spillway::io {
 
-WorkerThread::WorkerThread(const WorkerSet& set, size_t index, const std::string& name)
-    : doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+WorkerThread::WorkerThread(const WorkerSet& set, size_t index, const std::string& name, Seat seat)
+    : seat_(seat),
+      doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       worker_(set, index, [this] { ring_doorbell(); }),
       thread_([this] { run(); }) {
   CHECK(doorbell_.is_valid());
@@ -24,18 +28,44 @@ void WorkerThread::stop() {
 }
 
 void WorkerThread::run() {
+  if (const Status seated = seat_.core ? confine_this_thread({*seat_.core}) : Status(); !seated.ok())
+    spdlog::warn("{}", seated);
   Ring ring(doorbell_.number());
   Worker::set_current(&worker_);
   while (!stopping_.load(std::memory_order_relaxed)) {
     worker_.run_turn();
-    if (worker_.start_sleeping()) {
-      ring.sleep_until(worker_.next_timer());
-    } else {
+    if (worker_.has_work()) {
       ring.poll();
+    } else {
+      wait_for_work(ring);
     }
-    worker_.stop_sleeping();
     ring.deliver_completions();
   }
+}
+
+// Waking a core that has halted is slow, and dear for the waker too. So while the waits are short, it
+// spins through them. The first long one ends that, and an idle node burns nothing.
+void WorkerThread::wait_for_work(Ring& ring) {
+  const Instant start = now();
+  if (last_wait_ < seat_.longest_spin && spin(ring, start + seat_.longest_spin)) return;
+  if (worker_.start_sleeping()) {
+    ring.sleep_until(worker_.next_timer());
+  } else {
+    ring.poll();
+  }
+  worker_.stop_sleeping();
+  last_wait_ = now() - start;
+}
+
+// False if nothing has come.
+bool WorkerThread::spin(Ring& ring, Instant until) {
+  for (Instant time = now(); time < until; time = now()) {
+    ring.poll();
+    ring.deliver_completions();
+    if (worker_.has_work() || time >= worker_.next_timer()) return true;
+    for (int pause = 0; pause < 8; ++pause) relax_processor();
+  }
+  return false;
 }
 
 void WorkerThread::ring_doorbell() { CHECK(eventfd_write(doorbell_.number(), 1) == 0); }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <string>
 #include <thread>
 
@@ -10,9 +11,16 @@
 
 namespace spillway::io {
 
+class Ring;
+
+struct Seat {
+  std::optional<unsigned> core;  // To keep to.
+  Duration longest_spin{};       // Before a sleep.
+};
+
 class WorkerThread {
  public:
-  WorkerThread(const WorkerSet& set, size_t index, const std::string& name);
+  WorkerThread(const WorkerSet& set, size_t index, const std::string& name, Seat seat);
   ~WorkerThread() { stop(); }
 
   void stop();
@@ -20,8 +28,12 @@ class WorkerThread {
 
  private:
   void run();
+  void wait_for_work(Ring& ring);
+  bool spin(Ring& ring, Instant until);
   void ring_doorbell();
 
+  const Seat seat_;
+  Duration last_wait_ = Duration::max();
   const Descriptor doorbell_;
   Worker worker_;
   std::atomic<bool> stopping_ = false;
