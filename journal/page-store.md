@@ -42,6 +42,13 @@ would make them all flush, and later all fold, in the same second. Instead there
 and disk, and one victim at a time. That staggers the extents by itself. The same pressure sets the pace, so the
 flusher runs as slowly as it can.
 
+That was true of memory and not of lag. The extents of a table with small changes never have the largest buffer, so they
+were flushed only when their lag was up: all together, and so together again the next time. Every 30 s the disk took a burst, a
+keeper's sync went from 0.58 to 0.76 ms, the rig lost a tenth of its rate for some seconds, and at 90% of the flat-out rate that
+was a p99 of 56 ms. The flusher now works out the lag that an even round would lead to, and starts early. Our first formula spread
+the round over the extents that had changes. A test showed that it flushed ten times too often, since a flushed extent has none.
+For the same reason the limit on runs differs between extents; that wave we foresaw and did not wait to see.
+
 **Reads pay for merges.** Eight runs times 15,000 reads a second would be twice the disk's random reads. An extent
 counts the reads that touched several runs, and merges when those have cost more disk time than the merge would. With
 15,000 reads a second a page took 1.67 disk reads on average.

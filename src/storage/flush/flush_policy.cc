@@ -58,12 +58,30 @@ FlushPlan relieve_memory(std::span<const ExtentSurvey> extents, const StoreOptio
           .pressure = memory_span.pressure(total, options.buffer_bytes)};
 }
 
+// The worst lag that there will be if extents are flushed oldest first, at the even rate that would get
+// through the whole store in `round_bytes` of log.
+uint64_t lag_if_flushed_evenly(std::span<const ExtentSurvey> extents, uint64_t round_bytes) {
+  std::vector<uint64_t> lags;
+  for (const ExtentSurvey& extent : extents) {
+    if (extent.can_flush && extent.lag_bytes > 0) lags.push_back(extent.lag_bytes);
+  }
+  std::ranges::sort(lags, std::greater());
+  uint64_t worst = 0;
+  for (size_t place = 0; place < lags.size(); ++place)
+    worst = std::max(worst, lags[place] + round_bytes / extents.size() * place);
+  return worst;
+}
+
+// Extents that were flushed together would fall due together, for ever. So it looks ahead, and starts early.
 FlushPlan relieve_lag(std::span<const ExtentSurvey> extents, const StoreOptions& options) {
-  const auto pressure_of = [&](const ExtentSurvey& extent) {
-    return lag_span.pressure(extent.lag_bytes, options.log_limit_bytes);
-  };
-  FlushPlan plan{.extents = best(extents, pressure_of), .pressure = -1};
-  for (const ExtentSurvey& extent : extents) plan.pressure = std::max(plan.pressure, pressure_of(extent));
+  const auto round_bytes =
+      static_cast<uint64_t>(lag_span.start * static_cast<double>(options.log_limit_bytes));
+  const uint64_t coming_lag = lag_if_flushed_evenly(extents, round_bytes);
+  uint64_t worst_lag = coming_lag;
+  for (const ExtentSurvey& extent : extents) worst_lag = std::max(worst_lag, extent.lag_bytes);
+  FlushPlan plan{.pressure = lag_span.pressure(worst_lag, options.log_limit_bytes)};
+  if (coming_lag > round_bytes)
+    plan.extents = best(extents, [](const ExtentSurvey& extent) { return extent.lag_bytes; });
   return plan;
 }
 

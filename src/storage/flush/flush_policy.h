@@ -2,7 +2,7 @@
 //
 // Three things have a bound: buffered memory, checkpoint lag and disk space. Each has a pressure,
 // which is zero where it starts to matter and one close to its bound. The highest pressure picks the
-// extent that relieves it most, one extent at a time, which staggers the extents by itself. It also
+// extent that relieves it most, one extent at a time, which staggers the extents. It also
 // sets the pace, so the flusher settles at the lowest speed that keeps up. A survey of a large store is
 // dear, so there a plan names several extents, and a flush costs the same at any size.
 #pragma once

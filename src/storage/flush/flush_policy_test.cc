@@ -59,6 +59,20 @@ TEST(FlushPolicy, AnExtentThatCannotBeFlushedDoesNotHoldUpTheOthers) {
   EXPECT_THAT(plan_flush(extents, 0s, options).extents, ElementsAre(ExtentId{1}));
 }
 
+TEST(FlushPolicy, ExtentsThatFellBehindTogetherAreFlushedAtAnEvenRate) {
+  std::vector<ExtentSurvey> extents;
+  for (uint64_t id = 0; id < 50; ++id) extents.push_back(calm(id));
+  for (int step = 0; step < 100; ++step) {
+    for (ExtentSurvey& extent : extents) extent.lag_bytes += 10 * MiB;
+    int flushes = 0;
+    for (FlushPlan plan; !(plan = plan_flush(extents, 0s, options)).extents.empty(); ++flushes)
+      extents[raw(plan.extents.front())].lag_bytes = 0;
+    // All 50 are due once in 250 MiB of log.
+    EXPECT_LE(flushes, 3) << "in step " << step;
+    for (const ExtentSurvey& extent : extents) ASSERT_LE(extent.lag_bytes, 250 * MiB);
+  }
+}
+
 TEST(FlushPolicy, OneSurveyOfALargeStorePlansSeveralFlushes) {
   std::vector<ExtentSurvey> extents;
   for (uint64_t id = 0; id < 1200; ++id) extents.push_back(calm(id));
