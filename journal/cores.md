@@ -24,8 +24,20 @@ runs differ by 5% on an idle machine, and by more on a busy one.
 | Each worker on its own core, and pgbench kept off them | 275, 300 | 198 |
 
 On an idle machine the choice is worth about 5%, hardly more than the noise. On a busy one it is worth a quarter, and it removes the slow mode. So `up` shares
-out the cores, and a node takes `--cores`. The last row is not ours to arrange. Spinning was left out: it costs a tenth more CPU
-for each transaction, and was no better than sleeping once the memory nodes had their cores too (232 against 266).
+out the cores, and a node takes `--cores`. The last row is not ours to arrange.
+
+## Spinning
+
+A worker with a core to itself can spin instead of sleeping, which spares its waker an interrupt and itself the way out of a halt.
+Whether that pays depends on the rest. On the busy Xeon, in four rounds on one cluster:
+
+| The keeper syncs with | Sleeping | Spinning for up to 300 us |
+|---|---|---|
+| a write and `fdatasync` | 237, 229, 238, 243 | 220, 224, 226, 227 |
+| one synced write ([log-on-disk.md](log-on-disk.md)) | 232, 239, 252, 257 | **261, 249, 268, 280** |
+
+We do not know why it loses in the first row; the idle EPYC gained from it there too. A worker spins only while its last wait was that
+short, so an idle node or a standby burns nothing. Under load the primary's CPU time now includes the spinning.
 
 ## The price
 

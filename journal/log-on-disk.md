@@ -56,7 +56,23 @@ interrupt, and in that run other programs kept its CPU busy. Any thread of ours 
 | The keeper | Its sync, mean | Commit, mean | Transactions a second |
 |---|---|---|---|
 | Writes with `RWF_DSYNC` | 0.53 to 1.22 ms | 1.9 to 4.1 ms | 114,000 to 182,000 |
-| Writes, then calls `fdatasync` (kept) | 0.35 to 0.38 ms | 1.1 to 1.3 ms | 197,000 to 211,000 |
+| Writes, then calls `fdatasync` (kept at the time) | 0.35 to 0.38 ms | 1.1 to 1.3 ms | 197,000 to 211,000 |
 | Blocks its thread in `pwritev2` | 0.30 ms | 1.3 ms | 191,000 to 207,000 |
 
 Blocking gained nothing for a commit, and a stalled disk would have stopped the keeper from answering.
+
+## And that was half wrong too
+
+The table above was taken while other programs were tied to the CPU with the disk's interrupt. Once the nodes had cores of their own
+([cores.md](cores.md)) we tried again, switching between runs of 3 or 4 s on one cluster. A write and then a sync wake four threads: the
+keeper, a thread of the kernel's twice, and the keeper again.
+
+| The keeper | Idle EPYC: its sync, ms | Thousands a second | Busy Xeon: its sync | Thousands a second |
+|---|---|---|---|---|
+| Writes, then calls `fdatasync` | 0.60, 0.65, 0.54 | 171, 173, 192 | 0.31 to 0.37 | 237, 229, 238, 243 |
+| **Writes with `RWF_DSYNC`** (kept) | 0.45, 0.39, 0.40 | 191, 196, 207 | 0.29 to 0.32 | 232, 239, 252, 257 |
+| Blocks its thread in `pwritev2` | 0.42, 0.41, 0.39 | 184, 187, 196 | | |
+| Has a thread of its own do that | 0.51, 0.56, 0.55 | 188, 178, 191 | | |
+
+So one request is quicker after all, unless a program that never sleeps sits on that one CPU. A disk with a queue for each CPU has no
+such CPU, and one that can force a single write needs no flush at all.

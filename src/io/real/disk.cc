@@ -78,24 +78,10 @@ class RealFile final : public File {
     return {};
   }
 
-  Status write(uint64_t offset, Bytes bytes) override {
-    while (!bytes.empty()) {
-      const int result = perform([&](io_uring_sqe* entry) {
-        io_uring_prep_write(entry, file_.number(), bytes.data(), bytes.size(), offset);
-      });
-      RETURN_IF_ERROR(check(result == 0 ? -EIO : result, "writing", path_));
-      offset += result;
-      bytes.remove_prefix(result);
-    }
-    return {};
-  }
+  Status write(uint64_t offset, Bytes bytes) override { return write_all(offset, bytes, 0); }
 
-  // Not RWF_DSYNC: the kernel finishes such a write in a work queue on the one CPU that takes the
-  // disk's interrupts, and there it can wait a millisecond behind any busy thread.
-  Status write_durably(uint64_t offset, Bytes bytes) override {
-    RETURN_IF_ERROR(write(offset, bytes));
-    return sync();
-  }
+  // One request wakes one thread. A write and then a sync wake four (journal/log-on-disk.md).
+  Status write_durably(uint64_t offset, Bytes bytes) override { return write_all(offset, bytes, RWF_DSYNC); }
 
   Status sync() override {
     const auto prepare = [&](io_uring_sqe* entry) {
@@ -123,6 +109,19 @@ class RealFile final : public File {
   }
 
  private:
+  Status write_all(uint64_t offset, Bytes bytes, int flags) {
+    while (!bytes.empty()) {
+      const int result = perform([&](io_uring_sqe* entry) {
+        io_uring_prep_write(entry, file_.number(), bytes.data(), bytes.size(), offset);
+        entry->rw_flags = flags;
+      });
+      RETURN_IF_ERROR(check(result == 0 ? -EIO : result, "writing", path_));
+      offset += result;
+      bytes.remove_prefix(result);
+    }
+    return {};
+  }
+
   // A system call costs far less than the turn of a busy worker that the ring would take.
   bool read_from_kernel_cache(uint64_t offset, std::span<char> buffer) {
     const iovec part{buffer.data(), buffer.size()};
