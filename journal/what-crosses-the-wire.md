@@ -21,9 +21,18 @@ other work (load average 3 to 11), so trust the bytes and the ratios.
 
 With the shorter memory of evicted pages that came later (see [replacement.md](replacement.md)), 1,891 bytes became 1,425.
 
-We have no clean comparison of the main job itself on one machine: those runs were too short, and caught the
-variants at different points of the splitting that follows a load. Their bytes are sound. Under `regulars`, out / in
-was 6,100 / 6,300 with whole pages and 320 / 6,300 with redo.
+The main job on the standard rig, on an idle 32-core EPYC, 512 clients, flat out. Those commits are far older than the rest of
+the speed work, so the two losers were put back into the code of `0911c7e`, a line each: `Loader::begin_fetch` names no keys, and
+`Forwarder::forward` disowns the copy, so that eviction sends the page. One cluster, switched between runs of 4 s.
+
+| Out / in | `uniform`, thousands a second | Bytes out / in | CPU: primary / memory nodes | `regulars` | Bytes out / in |
+|---|---|---|---|---|---|
+| whole pages / whole pages | 60, 73, 90 | 26,000 / 31,000 | 122-170 / 40-49 us | 120, 138, 129 | 12,000 / 14,000 |
+| redo / whole pages | 123, 127, 125 | 320 / 30,400 | 85 / 30 us | 183, 166, 162 | 290 / 12,400 |
+| **redo / slices** | 171, 173, 192 | 360 / 1,120 | 56-63 / 13-14 us | 233, 219, 204 | 290 / 280-1,690 |
+
+The rows ran from the last to the first, and the regulars' payments kept growing, so the losers met more misses under `regulars`:
+about 0.8 a transaction, where a fresh table has 0.4. That flatters the winner in that column. `uniform` always has 1.9.
 
 The main job on separate VMs: a primary and a client of 8 cores, 3 storage nodes, and 16 memory nodes on 8
 machines; scale 512, 512 clients, flat out, single runs of 6 s. Traffic went through tunnels that use the
@@ -77,5 +86,5 @@ the first few cache lines of each page, and waking up.
   whole, and are half of all the bytes. That is the price of finding hot pages.
 - Slices made one query slower at first. A prefetch for a key prefix asked for a narrower slice than the scan
   then needed, so each statement fetched twice, the second time whole. The counters of bytes showed it.
-- Just after a load every leaf is full, so the first insert into each needs the whole page, to split it. For
-  those seconds a transaction moves 13 KB in and 5 KB out.
+- Just after a load every leaf was full, so the first insert into each needed the whole page, to split it. For
+  those seconds a transaction moved 13 KB in and 5 KB out ([loading.md](loading.md)).
