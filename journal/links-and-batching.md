@@ -46,33 +46,62 @@ faults. Between machines, where a message is dearer, it never came into force. A
 a few clients to save time that nobody wanted: with 64 clients `pool_bench` made 35,000 and 62,000 transfers a
 second with it, and 68,000 and 82,000 with the present rule (on a busy machine, so only a hint).
 
-Now a link sends at most once in a typical round trip, up to 1 ms, or 2 ms with many nodes. Round trips grow
-exactly when machines are busy or far apart, so the rule needs no constant for the cost of a message. A link that
-has been quiet sends at once. All links keep to one beat, so that those on one worker share a system call. Redo
-rides along with fetches, or leaves after 4 ms.
+The second rule: a link sends at most once in a typical round trip. Round trips grow exactly when machines are busy or
+far apart, so it needs no constant for the cost of a message. A link that has been quiet sends at once. All links keep to
+one beat, so that those on one worker share a system call. Redo rides along with fetches, or leaves after 4 ms.
 
-## 128 nodes
+That rule had a cap of 1 ms, or 2 ms with 128 nodes. With it, 128 nodes on one machine gave 63 to 76% of 16, and 64 nodes on
+separate machines 46%.
 
-The standard rig (scale 256, `uniform`, flat out) on 26 cores of a shared Xeon VM, with 12 workers and the same total
-capacity; every run of 6 to 8 s after the leaves had split. Another benchmark may have overlapped the second
-figure in each pair.
+### Wrong guess: that waiting was what made separate machines slow
 
-| Memory nodes | Clients | Transactions a second | Of 16 nodes | Messages each | CPU: primary / nodes |
+A fetch took 2.9 ms where an idle round trip took 1. We suspected the wait for the beat, and the log's hold of 0.5 ms. To see,
+a working copy changed both every 3 s under one running load, so that drift hit all settings alike. Each cell is 2 to 4 s of `uniform`
+with 512 clients on [separate machines](../docs/separate-machines.md), in thousands a second, and the mean round trip in ms.
+
+| A link sends | 16 nodes | Round trip | 64 nodes | Round trip | Messages a second, 64 nodes |
 |---|---|---|---|---|---|
-| 16 | 512 | 204,000 | | 0.22 | 47 / 14 us |
-| 128 | 512 | 129,000 and 148,000 | 63% and 72% | 1.13 | 56-59 / 33-36 us |
-| 16 | 1,024 | 259,000 | | 0.11 | 41 / 11 us |
-| 128 | 1,024 | 177,000 and 198,000 | 68% and 76% | 0.71 | 45-50 / 23-26 us |
-| 16 | 5,000 | 185,000 | | 0.13 | 55 / 13 us |
+| at once | 37 | 4.6 | | | |
+| every 0.5 ms | 41 | 3.7 | | | |
+| every 1 ms (the cap) | 44 | 3.4 | 19 | 8.9 | 34,000 |
+| 2 ms | 51 | 2.8 | 21 | 7.9 | 27,000 |
+| 3 ms | | | 22 | 7.1 | 22,000 |
+| 4 ms | | | 34 | 4.4 | 16,000 |
+| 6 ms | | | 40 | 3.6 | 11,000 |
 
-The target is 70%, so this is on the line, not safely over it. 4 and 64 nodes were not measured.
+It was the opposite. Nothing stops and waits; all of the primary's packets pass through one tunnel, a single thread, and each message
+lengthens every round trip, the log's and the clients' too. Even at 15,000 transactions a second, sending at once had a worse median (8.0 ms) than
+waiting 2 ms (6.8). The cap had switched off the feedback just where it was needed. Holding the log's batches for up to 1 or 2 ms gained
+some 5% there, and was left as it is.
 
-We expected longer waits to cure it. They do save processor time, but the loop is bound by latency: a fixed 2 ms
-cut the messages to 0.47 and the nodes' time to 22 us, and gave 127,000 (1 ms: 134,000). Thicker batches without
-more delay would need fewer connections than nodes, such as one for each machine, or a relay. That was not built.
+The same on one machine (27 cores, scale 1024, before nodes had cores of their own):
 
-With 2,000 clients and more, a slice can leave probation before its transaction is done with it: 5,000 clients make
-2.2 misses a transaction rather than 1.9. A probation that grows with the work in flight would mend that.
+| A link sends | 16 nodes, round trip 0.35 ms | 128 nodes, round trip 0.6 ms |
+|---|---|---|
+| at once | 197 | 150 |
+| once a round trip | 223 | 153 |
+| every 1 ms, on one beat | | 169 |
+| every 1 ms, each worker, or each link, on a beat of its own | 213 | 143; 159 |
+| every 2 ms, likewise | | 137; 136 |
+
+### The present rule
+
+In all four cases the best wait is about one round trip with 16 nodes, and up to two with many. So it is the round trip times
+1 + nodes / 128, up to 8 ms (`7a943bb`, `src/memory/pace.h`). [docs/scale-out.md](../docs/scale-out.md) has the results. On one machine,
+part of the gain is from giving each node a core to itself, which came at the same time.
+
+Uniform traffic over many nodes makes thin batches whatever we do; the rule only finds the least harmful thickness. These would
+avoid the problem, and were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| A relay for each group of nodes | The primary sends fewer messages, but the nodes get as many, and the extra hop costs as much as the longer wait |
+| Fill few nodes first | Nodes are to be filled in proportion, and a full cluster has the problem again |
+| Put the pages of one transaction on one node | Halves the messages at best, and needs to know the schema |
+| Datagrams | Most of a message's price is the wake-up or the tunnel, not TCP. Order and TLS would have to be built again |
+
+Also tried: having the node send a full leaf whole at once, to save a split its second round trip. The p99 did not move (12.4 and 13.3 ms),
+though few leaves were splitting in that run. It was not kept.
 
 ## A node that is late
 

@@ -65,9 +65,26 @@ we saw 94,000 and 161,000 pages on stores with 128 shards each. Over 4 to 12 sto
 We had expected the regular orders to win, but each resonates with some number of stores. Weighing shards by their pages would do
 better, and was not built.
 
+## A store with very many extents
+
+The design target gives each of 24 stores 56,000 extents. We had only projected what that does. `bench/blank_pages` makes it real, with empty
+pages: they take little disk, but as much bookkeeping as full ones.
+
+The flusher looked at every extent before each flush, and the checkpointer after it. With 19,000 extents a store managed 240 flushes a second, and falling.
+A heap for each of the policy's three pressures would avoid the survey, but every record would have to keep them in order. Instead one
+survey now plans a flush for every 512 extents, and the checkpointer rests in proportion to their number (`7b2129a`). That gave 900 a second at 19,000 extents, and
+1,240, all that were needed, at 56,000. [docs/sizing.md](../docs/sizing.md) says what still breaks.
+
+The new order among equal extents made an old test fail, and the test was right. It damages the start of each block and expects the daily check to find it. Now one block held only an
+index, and the check never read those. Such damage stayed hidden until the next start, when the extent could only come from a peer. The check now reads
+indexes too, and a fold mends them (`ab84943`).
+
+The first try at measuring the growth with the number of stores gave them 128 MiB of buffer and disks of 20 MiB/s, and the load was refused after 47 s, with the buffers
+less than half full on average. A load writes one extent after another, so three stores take all of it for a moment. The default buffer is enough to even that out.
+
 ## On separate machines
 
-Virtual machines, with tunnels between them that use their cores: a primary of 8 cores, storage nodes of 2, and 16 memory nodes on 8
+The present figures are in [docs/separate-machines.md](../docs/separate-machines.md). These are the first ones. Virtual machines, with tunnels between them that use their cores: a primary of 8 cores, storage nodes of 2, and 16 memory nodes on 8
 machines of one. `uniform` at scale 512 with 512 clients, without `--slow-storage` and without a standby. Speeds drift from minute to
 minute: the closed loop gave 49,000 and later 39,000 a second, and stalls of 200 to 500 ms also occurred in runs with no fault. Each
 figure is one run.

@@ -22,7 +22,7 @@ Only the last was built; the others were rejected on paper.
 ## Choice
 
 Each frame is *on probation* or *protected*. The hand evicts probationers as it meets them, and passes over
-protected pages for as long as they hold no more than three quarters of the frames. Cold misses therefore only
+protected pages for as long as they hold no more than their share, usually three quarters of the frames. Cold misses therefore only
 displace each other, and a hot page cools only when another page has earned protection. Since a freed frame is
 refilled where the hand is, probation is first in, first out without a queue. Workers take the hand 32 frames
 at a time.
@@ -63,6 +63,26 @@ the whole pool, and the sweeping starved the task that forwards redo, which is w
 (Single runs, on a machine with a load average of 35 to 42 from other work.) Now eight refusals in one search
 make protected pages give way, 64 end the search, and those who wait for a frame share a fixed effort. It was
 found by accident, while trying more clients for another measurement. No test had that many.
+
+## Probation grows with the work in flight
+
+On separate machines, 2,048 clients did less than 1,024, and a transaction waited 8 to 25 ms for row locks. The count of misses gave it
+away: 2.08 a transaction instead of 1.87. A lap of probation (2,048 frames) was shorter than a transaction, so leaves left before their commit, and came
+back under the merchant's lock, a round trip each. Settings took turns every 3 s under one load, 6 s of each, in two runs:
+
+| | A second | p99, ms | Misses each |
+|---|---|---|---|
+| As it was | 60,000; 45,000 | 570; 607 | 2.06; 2.08 |
+| Fetch lost leaves again before each lock | 51,000 | 523 | 2.11 |
+| No budget for the leaves that lock waiters keep | 59,000 | 143 | 2.19 |
+| **Probation gets three quarters of the cache** | 75,000 | 55 | 1.90 |
+
+The first two cures treat the queue and leave the cause. Always giving probation that much would cost a hot set its room. So it gets eight frames
+for each task that is waiting for a page, on average, and between a quarter and three quarters of the cache (`22cf17f`). That gave 77,000 with a p99 of 45 ms.
+The standard rig's 512 clients can never raise it.
+
+It did not cure the queue of 5,000 clients on one machine (188,000 and 191,000, with a p99 of 0.6 to 0.7 s either way). Nor did running
+tasks first whose page has arrived (169,000).
 
 ## Not done
 
