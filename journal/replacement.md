@@ -82,7 +82,18 @@ for each task that is waiting for a page, on average, and between a quarter and 
 The standard rig's 512 clients can never raise it.
 
 It did not cure the queue of 5,000 clients on one machine (188,000 and 191,000, with a p99 of 0.6 to 0.7 s either way). Nor did running
-tasks first whose page has arrived (169,000).
+tasks first whose page has arrived (169,000). No share of a cache is enough for any number of clients, so the number must be bounded:
+each worker now lets only so many new transactions begin (`src/pgwire/queries/turnstile.h`), and the rest wait where they hold nothing.
+The standard rig on 27 cores with 5,000 clients, settings in turn, 6 s of each:
+
+| Places for each of 10 workers | A second | p50, ms | p99 | Misses each | Waiting for locks, ms each |
+|---|---|---|---|---|---|
+| No bound | 175,000 | 9 | 425 | 2.25 | 19 |
+| 48 | 153,000 | 32 | 54 | 1.92 | 0 |
+| 96 | 195,000 | 25 | 39 | 1.92 | 0.01 |
+| 160 | 205,000 | 24 | 46 | 1.98 | 0.4 |
+
+It is 128. Without a bound the median was lower only because most clients were asleep behind one merchant.
 
 ## Not done
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/tasks/task.h"
 #include "pgwire/wire/failures.h"
 #include "sql/catalog/revocations.h"
 #include "sql/types/utf8.h"
@@ -30,12 +31,13 @@ sql::Failure apply(const Startup& startup, sql::Settings& settings) {
 
 }  // namespace
 
-Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_acceptor)
+Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_acceptor, size_t workers)
     : options_(std::move(options)),
       tls_(std::move(tls_acceptor)),
       authenticator_(options_, tls()),
       large_message_budget_(options_.large_message_budget_bytes),
-      sessions_(options_.max_connections) {}
+      sessions_(options_.max_connections),
+      turnstiles_(workers) {}
 
 void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine) {
   Link link(std::move(socket), large_message_budget_, options_);
@@ -86,7 +88,7 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
                    options_.max_connections);
   }
   logins_.add();
-  Connection connection(link, engine, std::move(settings), *key);
+  Connection connection(link, turnstiles_[io::worker_index()], engine, std::move(settings), *key);
   sessions_.route_cancels(*key, connection);
   // Hanging up does not stop what has been received already.
   const sql::Revocations::Watch terminate(engine.revocations(), user.name, [&] { connection.terminate(); });

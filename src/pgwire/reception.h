@@ -4,19 +4,21 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/metrics.h"
 #include "io/lobby.h"
 #include "io/log_throttle.h"
 #include "pgwire/login/authenticator.h"
 #include "pgwire/login/startup.h"
+#include "pgwire/queries/turnstile.h"
 #include "pgwire/sessions.h"
 
 namespace spillway::pgwire {
 
 class Reception {
  public:
-  Reception(ServerOptions options, std::optional<io::TlsContext> tls);
+  Reception(ServerOptions options, std::optional<io::TlsContext> tls, size_t workers);
 
   // Returns when the client is gone. With a null engine, as on a standby, it is turned away.
   void receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine);
@@ -38,6 +40,7 @@ class Reception {
   MemoryBudget large_message_budget_;
   io::Lobby lobby_;
   Sessions sessions_;
+  std::vector<Turnstile> turnstiles_;  // One for each worker.
 
   Counter logins_;
   Counter wrong_passwords_;

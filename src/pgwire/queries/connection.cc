@@ -6,8 +6,10 @@ namespace spillway::pgwire {
 
 namespace sqlstate = sql::sqlstate;
 
-Connection::Connection(Link& link, sql::Engine& engine, sql::Settings settings, CancelKey key)
+Connection::Connection(Link& link, Turnstile& turnstile, sql::Engine& engine, sql::Settings settings,
+                       CancelKey key)
     : link_(link),
+      turnstile_(turnstile),
       key_(key),
       settings_(std::move(settings)),
       responder_(link, settings_, prepared_),
@@ -38,11 +40,14 @@ void Connection::serve() {
 }
 
 void Connection::receive() {
+  pass_.reset();
   const bool in_transaction = session_.status() != sql::TransactionStatus::idle;
   const auto patience =
       in_transaction ? settings_.idle_in_transaction_timeout() : settings_.idle_session_timeout();
   const Status received = link_.receive(patience.count() == 0 ? io::no_deadline : io::after(patience));
   if (received.ok()) [[likely]] {
+    // An open transaction may have locks for which those inside are waiting.
+    if (!in_transaction) pass_.emplace(turnstile_);
     scout_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));

@@ -6,6 +6,7 @@
 #include "pgwire/queries/prepared.h"
 #include "pgwire/queries/responder.h"
 #include "pgwire/queries/scout.h"
+#include "pgwire/queries/turnstile.h"
 #include "pgwire/wire/link.h"
 #include "sql/session/session.h"
 #include "sql/settings/settings.h"
@@ -14,7 +15,7 @@ namespace spillway::pgwire {
 
 class Connection {
  public:
-  Connection(Link& link, sql::Engine& engine, sql::Settings settings, CancelKey key);
+  Connection(Link& link, Turnstile& turnstile, sql::Engine& engine, sql::Settings settings, CancelKey key);
   ~Connection();  // Rolls back what is open.
 
   void serve();
@@ -33,6 +34,8 @@ class Connection {
   void finish_round_trip(sql::Failure failed);
 
   Link& link_;
+  Turnstile& turnstile_;
+  std::optional<Turnstile::Pass> pass_;
   const CancelKey key_;
   sql::Settings settings_;
   Prepared prepared_;
