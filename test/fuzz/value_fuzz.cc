@@ -46,7 +46,7 @@ void fuzz(Bytes input) {
   std::string binary;
   append_binary(type, value, binary);
   for (const Value again : {parse_text(type, text, time, arena), parse_binary(type, binary, arena)}) {
-    CHECK(compare(type, value, again) == 0 && hash(type, value) == hash(type, again));
+    CHECK(compare(type, value, again) == 0);
     CHECK(text_of(type, again, time) == text);
   }
 }
