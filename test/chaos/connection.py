@@ -39,9 +39,15 @@ class Connection:
 
     def run(self, statements, pipelined=False):
         """Sends them in one go, as one query or as an extended-protocol pipeline. Returns the rows of each."""
-        deadline, refusal, answers = time.monotonic() + self._timeout_s, None, []
+        return self._gather((self._pipeline if pipelined else self._query)(statements, time.monotonic() + self._timeout_s))
+
+    def copy(self, statement, text):
+        self._gather(self._copy(statement, text, time.monotonic() + self._timeout_s))
+
+    def _gather(self, results):
+        refusal, answers = None, []
         try:
-            for result in (self._pipeline if pipelined else self._query)(statements, deadline):
+            for result in results:
                 if result.status in (pq.ExecStatus.COMMAND_OK, pq.ExecStatus.TUPLES_OK):
                     answers.append([[result.get_value(row, column).decode() for column in range(result.nfields)]
                                     for row in range(result.ntuples)])
@@ -60,6 +66,20 @@ class Connection:
         self._link.send_query("; ".join(statements).encode())
         while result := self._next_result(deadline):
             yield result
+
+    def _copy(self, statement, text, deadline):
+        self._link.nonblocking = 1
+        for result in self._query([statement], deadline):
+            yield result
+            if result.status == pq.ExecStatus.COPY_IN:
+                self._link.put_copy_data(text.encode())
+                self._link.put_copy_end()
+                while self._link.flush():
+                    if not any(select.select([self._link.socket], [self._link.socket], [], max(0, deadline - time.monotonic()))):
+                        raise Lost(f"not taken in {self._timeout_s} s")
+                    self._link.consume_input()
+        if self.is_open():
+            self._link.nonblocking = 0
 
     def _pipeline(self, statements, deadline):
         self._link.enter_pipeline_mode()

@@ -104,14 +104,14 @@ class RandomFaults:
                 self._last_counters[node, name] = now
 
 
-def run(spillway, directory, seed, seconds, rate, names, longest_s, page_stores):
+def run(spillway, directory, seed, seconds, rate, names, longest_s, page_stores, workloads):
     names = names or [*Faults.ANYWHERE, *Faults.DISK_LOSSES, *Faults.ON_VOLUMES * is_privileged(),
                       *Faults.ON_PAGE_STORES * bool(page_stores)]
     shape = dataclasses.replace(SMALL, page_stores=page_stores)
     with Rig(spillway, directory, shape, Volume if is_privileged() else Directory) as rig:
         if missing := rig.wait_until_whole():
             raise RuntimeError(f"the cluster did not start: {missing}")
-        trial = Trial(rig.dsns, SMALL.scale, directory)
+        trial = Trial(rig.dsns, SMALL.scale, directory, workloads)
         trial.load()
         faults, start = RandomFaults(rig, trial, seed, names, longest_s), time.monotonic()
         with trial.recording(seed), trial.ledger.paying(rate):

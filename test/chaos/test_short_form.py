@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from .shell import ROOT
+from .trial import WORKLOADS
 
 FAMILIES = {
     "primary": ["freeze_primary", "strand_primary_with_minority", "fail_over_while_memory_is_away", "crash_again_in_recovery"],
@@ -14,11 +15,21 @@ FAMILIES = {
 }
 
 
-@pytest.mark.parametrize("family", FAMILIES)
-def test_every_promise_holds_under_faults(family, tmp_path):
-    done = subprocess.run([ROOT / "test" / "chaos" / "run", "--output", tmp_path, "random", "--seconds=0", "--longest=3",
-                           "--rate=500", "--faults", *FAMILIES[family]], capture_output=True, text=True, timeout=900)
+def run_faults(output, faults, *flags):
+    done = subprocess.run([ROOT / "test" / "chaos" / "run", "--output", output, "random", "--seconds=0", "--longest=3",
+                           "--rate=500", "--faults", *faults, *flags], capture_output=True, text=True, timeout=900)
     assert done.returncode == 0, done.stderr
     summary = json.loads(done.stdout)
-    assert set(summary["faults"]) == set(FAMILIES[family])
+    assert set(summary["faults"]) == set(faults)
     assert summary["outcomes"]["acknowledged"] > 0 and summary["payments"] > 0 and summary["remote_reads_total"] > 0
+    return summary
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_every_promise_holds_under_faults(family, tmp_path):
+    run_faults(tmp_path, FAMILIES[family])
+
+
+def test_indexes_snapshots_bulk_loads_and_users_hold_too(tmp_path):
+    summary = run_faults(tmp_path, ["kill_primary", "kill_all_memory"], "--workloads", *WORKLOADS)
+    assert all(summary[name] for name in WORKLOADS)

@@ -1,30 +1,41 @@
 """What all runs share: data, recording clients, a diary of the faults, and the verdict."""
 import collections
+import contextlib
 import json
+import random
 import re
 import time
 
-from . import clients, lists
+from . import accounts, cargo, clients, dialogues, lists, users
 from .checker import Violation, check, check_reads_alone
-from .connection import Lost, Refused
+from .connection import Connection, Lost, Refused
 from .history import ACKNOWLEDGED, Transaction, read_history
 from .ledger import Ledger
 
+WORKLOADS = {"accounts": accounts, "cargo": cargo, "users": users}  # They can run beside the lists and the payments.
 _CRASH = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called).*", re.IGNORECASE)
 
 
 class Trial:
-    def __init__(self, dsns, scale, directory):
+    def __init__(self, dsns, scale, directory, workloads=()):
         self.directory, self.violations, self.history = directory, [], []
         self.ledger = Ledger(dsns, scale, directory)
         self._dsns, self._record, self._backups = dsns, directory / "history.jsonl", []
+        self._workloads = {name: collections.Counter() for name in workloads}  # With the outcomes of each.
+        self._backup_audits = collections.defaultdict(list)
 
     def load(self):
         lists.create_tables(self._dsns)
         self.ledger.load()
+        for name in self._workloads:
+            self._ask_leader(WORKLOADS[name].create_tables)
 
+    @contextlib.contextmanager
     def recording(self, seed, large_commits=True):
-        return clients.recording(self._dsns, seed, self._record, large_commits)
+        with clients.recording(self._dsns, seed, self._record, large_commits), contextlib.ExitStack() as others:
+            for name in self._workloads:
+                others.enter_context(dialogues.recording(WORKLOADS[name], self._dsns, seed, self.directory / f"{name}.jsonl"))
+            yield
 
     def history_so_far(self):
         return read_history(self._record)
@@ -34,6 +45,13 @@ class Trial:
         found = lists.read_lists([restored_dsn])
         reads = [["read", key, found.get(key, "")] for key in [*range(lists.KEYS), lists.WIDE_KEY]]
         self._backups.append(Transaction(start, end, ACKNOWLEDGED, reads, style="backup"))
+        for name in self._workloads:
+            if story := getattr(WORKLOADS[name], "audit", None):
+                with contextlib.closing(Connection(restored_dsn)) as connection:
+                    audit = dialogues.Dialogue([restored_dsn], connection, random.Random(0), token=0).tell(story)
+                if audit.outcome != ACKNOWLEDGED:
+                    self.fail("backup unreadable", audit.to_json())
+                self._backup_audits[name].append(Transaction(start, end, audit.outcome, audit.steps, style="backup"))
 
     def note(self, text):
         """With both clocks: the record goes by the one, and the nodes' logs by the other."""
@@ -48,9 +66,11 @@ class Trial:
         """Call it when the recording has ended and the faults are gone."""
         self.history = self.history_so_far() + self._backups
         try:
-            final_lists = self._read_final_lists()
+            final_lists = _patiently(lambda: lists.read_lists(self._dsns))
             (self.directory / "final.json").write_text(json.dumps(final_lists))
             self.violations += check(self.history, final_lists) + self.ledger.audit()
+            for name in self._workloads:
+                self._judge_workload(name)
         except (Lost, Refused) as failure:
             self.fail("no final read", str(failure))
             self.violations += check_reads_alone(self.history)
@@ -61,14 +81,27 @@ class Trial:
     def summary(self):
         return {"outcomes": collections.Counter(transaction.outcome for transaction in self.history),
                 "errors": collections.Counter(transaction.sqlstate for transaction in self.history if transaction.sqlstate),
-                "payments": self.ledger.acknowledged, "violations": collections.Counter(kind for kind, _ in self.violations)}
+                **self._workloads, "payments": self.ledger.acknowledged,
+                "violations": collections.Counter(kind for kind, _ in self.violations)}
 
-    def _read_final_lists(self):
-        deadline = time.monotonic() + 50  # A starved machine may be changing its primary just now.
-        while True:
-            try:
-                return lists.read_lists(self._dsns)
-            except (Lost, Refused) as failure:
-                if time.monotonic() > deadline or getattr(failure, "sqlstate", "57P01") != "57P01":
-                    raise
-                time.sleep(1)
+    def _judge_workload(self, name):
+        history = read_history(self.directory / f"{name}.jsonl") + self._backup_audits[name]
+        final = _patiently(lambda: self._ask_leader(WORKLOADS[name].read_final))
+        (self.directory / f"{name}-final.json").write_text(json.dumps(final))
+        self._workloads[name].update(transaction.outcome for transaction in history)
+        self.violations += [Violation(kind, f"{name}: {evidence}") for kind, evidence in WORKLOADS[name].check(history, final)]
+
+    def _ask_leader(self, ask):
+        with contextlib.closing(Connection.to_leader(self._dsns)) as connection:
+            return ask(connection)
+
+
+def _patiently(read):
+    deadline = time.monotonic() + 50  # A starved machine may be changing its primary just now.
+    while True:
+        try:
+            return read()
+        except (Lost, Refused) as failure:
+            if time.monotonic() > deadline or getattr(failure, "sqlstate", "57P01") != "57P01":
+                raise
+            time.sleep(1)

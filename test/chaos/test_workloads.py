@@ -1,0 +1,53 @@
+"""The checks of the accounts and the users, on records made by hand."""
+from . import accounts, users
+from .history import ACKNOWLEDGED, REFUSED, UNKNOWN
+from .test_checker import during
+
+TRANSFER = ["transfer", 7, 2]
+
+
+def verdict(entries, *history, audit=()):
+    return {violation.kind for violation in accounts.check(history, {"entries": entries, "audit": audit})}
+
+
+def test_a_transfer_has_the_fate_that_its_client_was_told():
+    for outcome, entries, found in [(ACKNOWLEDGED, {"7": 2}, set()), (UNKNOWN, {"7": 2}, set()), (UNKNOWN, {}, set()),
+                                    (ACKNOWLEDGED, {}, {"acknowledged but lost"}), (REFUSED, {"7": 2}, {"refused but visible"}),
+                                    (UNKNOWN, {"7": 1}, {"half applied"}), (UNKNOWN, {"7": 4}, {"applied twice"}),
+                                    (UNKNOWN, {"8": 2}, {"never written"})]:
+        assert verdict(entries, during(0, 1, TRANSFER, outcome=outcome)) == found
+
+
+def test_an_audit_sees_the_transfers_that_were_acknowledged_before_it():
+    assert not verdict({"7": 2}, during(0, 3, TRANSFER), during(2, 4, ["entries", 0]))
+    assert verdict({"7": 2}, during(0, 1, TRANSFER), during(2, 4, ["entries", 0])) == {"stale read"}
+
+
+def test_an_index_agrees_with_its_table_in_a_snapshot_and_at_the_end():
+    views = [["seats", "table", "a"], ["seats", "index", "b"]]
+    assert verdict({}, during(0, 1, *views, outcome=REFUSED)) == verdict({}, audit=views) == {"views disagree"}
+
+
+def test_no_snapshot_lacks_a_row_or_a_seat_or_money():
+    whole = accounts.ACCOUNTS
+    assert not verdict({}, during(0, 1, ["counts", "table", whole, whole, 0]))
+    for counts in [whole - 1, whole, 0], [whole, whole - 1, 0], [whole, whole, 1]:
+        assert verdict({}, during(0, 1, ["counts", "table", *counts])) == {"impossible snapshot"}
+
+
+def test_a_sequence_never_repeats_a_number_that_was_shown():
+    assert verdict({}, during(0, 1, ["numbers", [1, 2]], outcome=REFUSED), during(2, 3, ["numbers", [2]])) == {"number drawn twice"}
+
+
+def test_only_a_change_of_seats_may_meet_a_duplicate():
+    assert verdict({}, during(0, 1, outcome=REFUSED, sqlstate="23505")) == {"undocumented error"}
+
+
+def test_a_dropped_user_is_gone_and_any_other_stays():
+    def found(final, *steps):
+        return {violation.kind for violation in users.check([during(0, 1, ["created", "ann"], *steps)], final)}
+
+    dropped = ["dropping", "ann"], ["dropped", "ann"]
+    assert not found(["ann"]) and not found([], *dropped, ["served", False])
+    assert found([]) == found(["ann"], *dropped) == {"acknowledged but lost"}
+    assert found([], *dropped, ["served", True]) == {"served after revocation"}
