@@ -119,6 +119,23 @@ TEST(Membership, ADrainedNodeLeavesWithoutAReadFromStorage) {
   });
 }
 
+TEST(Membership, PagesThatAreNotLostMoveMoreSlowly) {
+  SimulatedPool::run({.refill_pages_per_second = 100}, [](SimulatedPool& rig) {
+    const auto time_to_balance = [&rig] {
+      const io::Instant start = io::now();
+      rig.announce_members();
+      io::sleep_for(100ms).ignore();
+      EXPECT_OK(rig.wait_until_balanced());
+      return io::now() - start;
+    };
+    time_to_balance();
+    rig.members().back().draining = true;
+    const io::Duration to_drain = time_to_balance();
+    rig.kill_node(0);
+    EXPECT_LT(time_to_balance(), to_drain * 2 / 3);
+  });
+}
+
 TEST(Takeover, ANewPrimaryUsesTheWarmCopiesAndRefusesTheStaleOnes) {
   SimulatedPool::run({.refill_pages_per_second = 0}, [](SimulatedPool& rig) {
     ASSERT_OK(rig.work_for(300ms));

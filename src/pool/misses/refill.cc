@@ -21,6 +21,8 @@ constexpr size_t max_pages_at_once = 64;
 // A probe moves no bytes, but it does cost its node a few cache misses.
 constexpr uint64_t probes_for_the_price_of_a_page = 25;
 constexpr uint64_t probes_per_step = 256;
+// While its old holder answers, a page is in no hurry, and it crosses the link that transactions use.
+constexpr uint64_t price_of_a_page_that_is_not_lost = 4;
 
 }  // namespace
 
@@ -126,7 +128,10 @@ Status Refill::move(std::vector<PageId>& ids) {
   while (loader_.queued_demands() > 0) RETURN_IF_ERROR(io::sleep_for(5ms));
   const io::Instant start = io::now();
   std::vector<PinnedPage> pins;
+  uint64_t price = 0;
   for (const PageId id : ids) {
+    const bool is_lost = parts_.remote.health_of(parts_.directory[id].holder) == Health::down;
+    price += is_lost ? 1 : price_of_a_page_that_is_not_lost;
     pins.emplace_back(id, parts_.directory[id]);
     loader_.prefetch(id, Need::whole(), Purpose::refill);
   }
@@ -139,7 +144,7 @@ Status Refill::move(std::vector<PageId>& ids) {
     parts_.counters.refilled_pages.add();
     if (pages_to_refill_ > 0) --pages_to_refill_;
   }
-  return io::sleep_until(start + time_for(pins.size()));
+  return io::sleep_until(start + time_for(price));
 }
 
 }  // namespace spillway::pool
