@@ -16,6 +16,22 @@ A unit hides a missing include, an unused constant and an unused using-declarati
 itself, for those alone (2.3 s each). Planted mistakes showed that each pass reports its share. Tests are compiled file by
 file, since nothing else would check them so. Sanitizer builds leave out the benchmarks and the program, which no test ran there.
 
+## On 2 cores
+
+At `62e62db`, which compiles by folder but still ran clang-tidy by file. An ordinary user on a fresh Debian 12, with no compiler
+cache, on two cores of a Xeon VM that other work shared. Everything passed, in **53 minutes** and 97 CPU-minutes.
+
+| Minutes on the clock | Build | Tests |
+|---|---|---|
+| Optimised | 6.3 | 2.6, and 8.6 with real clusters |
+| ASan and UBSan | 8.3 | 3.2 |
+| TSan | 5.8 | 6.2 |
+| clang-tidy | 12.0 | |
+
+Compiling went from about 920 to about 350 CPU-seconds for the program itself (the first figure is 2.4 s times its files), but
+the whole fell by less than was hoped: tests and clang-tidy are now most of it. clang-tidy by folder took 21.5 CPU-minutes on
+a later and larger tree, against 23.8, since the pass by file remains.
+
 Not tried: `-O0` for tests. The linker may pick their copies of inline functions, and the simulation would slow down.
 
 A wrong guess: that `make` alone needs no sanitizer package. The tasks include its headers in every build, and a fresh
