@@ -53,9 +53,9 @@ def test_on_a_large_machine_each_worker_of_the_primary_has_a_core_to_itself(star
         assert others and others.isdisjoint(set.union(*workers))
 
 
-@pytest.mark.parametrize("cores, complaint", [("3-1", "expected cores"), ("0,", "expected cores"), ("99999", "99999")])
+@pytest.mark.parametrize("cores, complaint", [("3-1", "expected cores"), ("{ours},", "expected cores"), ("99999", "99999")])
 def test_wrong_cores_are_named(cores, complaint):
-    refusal = run_spillway("memory", "--cores", cores, check=False)
+    refusal = run_spillway("memory", "--cores", cores.format(ours=min(os.sched_getaffinity(0))), check=False)
     assert refusal.returncode != 0 and "--cores" in refusal.stderr and complaint in refusal.stderr
 
 
