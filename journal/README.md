@@ -28,6 +28,7 @@ taken on a machine that was doing other work, and say so; read those as ratios.
 - [Whole pages, or changes and rows](what-crosses-the-wire.md): trade-offs 1 and 2
 - [Prefetching for a whole pipeline](pipeline-prefetch.md): trade-off 3
 - [Who talks to the memory nodes, and when](links-and-batching.md): trade-off 5
+- [Huge pages in a memory node](first-touch.md)
 
 ## Transactions and SQL
 

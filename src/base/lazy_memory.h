@@ -4,11 +4,17 @@
 
 namespace spillway {
 
-// Zeroed address space that takes memory only as it is touched, in huge pages where the kernel has
-// them. Random access to gigabytes of pages would otherwise miss the TLB every time.
+// Huge pages make random access cheaper, but the first touch of each stops its thread: for 5 ms in a
+// virtual machine whose host has to find the memory too (journal/first-touch.md).
+enum class Growth : bool {
+  early,    // It is soon all in use, so it has huge pages.
+  gradual,  // It is still growing while transactions wait for it.
+};
+
+// Zeroed address space that takes memory only as it is touched.
 class LazyMemory {
  public:
-  explicit LazyMemory(size_t bytes);
+  explicit LazyMemory(size_t bytes, Growth growth = Growth::early);
   LazyMemory(const LazyMemory&) = delete;
   LazyMemory& operator=(const LazyMemory&) = delete;
   ~LazyMemory();

@@ -12,7 +12,7 @@ namespace spillway::log {
 Ring::Ring(size_t capacity_bytes, Lsn start)
     : capacity_bytes_(capacity_bytes),
       segment_bytes_(capacity_bytes / segment_count),
-      bytes_(capacity_bytes),
+      bytes_(capacity_bytes, Growth::gradual),
       oldest_(start) {
   CHECK(std::has_single_bit(capacity_bytes) && segment_bytes_ > 0);
 }

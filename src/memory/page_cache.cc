@@ -7,7 +7,7 @@
 namespace spillway::memory {
 
 PageCache::PageCache(size_t capacity_pages)
-    : capacity_(capacity_pages), memory_(capacity_pages * sizeof(Slot)) {
+    : capacity_(capacity_pages), memory_(capacity_pages * sizeof(Slot), Growth::gradual) {
   CHECK(capacity_pages > 0);
 }
 

@@ -1,0 +1,25 @@
+# Huge pages in a memory node
+
+## Problem
+
+At 90% of the flat-out rate, all clients stalled for 15 to 45 ms about every 1.8 s, and the p99 was 33 ms around a median of 2.7.
+The disk was calm. But now and then some dozens of fetches were raced against storage, so a memory node had been silent for 20 ms.
+
+A memory node took its memory as it needed it, in huge pages. A test program showed that on this virtual machine the first touch of
+one takes 2 to 7 ms, as the host has to find the memory too. Within a millisecond or two most clients want something from the node
+that has stopped. And since new pages are spread evenly, all 16 nodes need their next 2 MiB at nearly the same moment.
+
+## Options
+
+| Option | |
+|---|---|
+| Touch everything at the start | Not built. 40 s of CPU for the rig's 16 GiB, while a restarted node is needed most, and a cluster that is given more than it will use would take it all |
+| Touch ahead, on another thread | Not built. That thread stops some core for as long, and on a full machine it is one that matters |
+| **Small pages** | Kept. A new page costs four small faults, and every access a longer walk |
+
+The primary's frames keep their huge pages: they are all in use within seconds.
+
+## Also tried
+
+Huge pages for the primary's heap, by collapsing it in the running process: 23 to 24 us of user time a transaction before, and 22 to 25
+after. Not kept.
