@@ -76,8 +76,9 @@ double cpu_seconds(const std::vector<pid_t>& processes) {
 
 uint64_t peak_resident_bytes(const std::vector<pid_t>& processes) {
   uint64_t peak_kib = 0;
-  for (const pid_t process : processes)
+  for (const pid_t process : processes) {
     peak_kib = std::max(peak_kib, proc_field(process, "status", "VmHWM:"));
+  }
   return peak_kib * KiB;
 }
 

@@ -65,10 +65,11 @@ class Run {
     for (size_t index = 0; index < settings_.clients; ++index) {
       clients.spawn_on(index, [&] { serve(workload, is_over); });
     }
-    if (workload.audits_meanwhile)
+    if (workload.audits_meanwhile) {
       clients.spawn_on(1, [&] {
         while (!is_over) CHECK_OK(audit());
       });
+    }
 
     RETURN_IF_ERROR(io::sleep_for(1s));
     const Sample before = sample();

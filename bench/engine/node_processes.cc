@@ -17,8 +17,9 @@ NodeProcesses::NodeProcesses(const ClusterShape& shape)
     : directory_(shape.directory), options_{.cluster = cluster} {
   CHECK(std::filesystem::create_directories(directory_));
   uint16_t port = shape.first_port;
-  for (size_t index = 0; index < storage_nodes; ++index)
+  for (size_t index = 0; index < storage_nodes; ++index) {
     options_.storage_nodes.push_back({"127.0.0.1", port++});
+  }
   for (const io::Address& address : options_.storage_nodes) {
     const storage::NodeOptions options{
         .cluster = cluster,

@@ -75,8 +75,9 @@ class Client {
     ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.create(id, io::no_deadline));
     group_.clear();
     group_.begin_format(id, {});
-    for (size_t row = 0; row < rows_per_page; ++row)
+    for (size_t row = 0; row < rows_per_page; ++row) {
       group_.add_entry({key_of(row), std::string(row_bytes, 'x')});
+    }
     return commit(space, *pinned.exclusive());
   }
 
@@ -204,8 +205,9 @@ int main(int argc, char** argv) {
 
   spdlog::set_level(spdlog::level::err);
   bench::ChildNodes nodes;
-  for (size_t index = 0; index < settings.memory_nodes; ++index)
+  for (size_t index = 0; index < settings.memory_nodes; ++index) {
     nodes.add_memory_node({settings.address_of(index), cluster, settings.node_bytes()});
+  }
   io::RealEnvironment environment({.workers = settings.workers});
   environment.run([&] { run_primary(environment, settings, nodes.ids()); });
 }

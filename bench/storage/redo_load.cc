@@ -70,8 +70,9 @@ Status RedoLoad::append() {
   const Bytes group = group_.finish();
   ASSIGN_OR_RETURN(auto reservation, tail_.reserve(group.size(), io::after(std::chrono::seconds(30))));
   page::RecordReader records(group, tail_.append(reservation, group));
-  while (const std::optional<page::Record> record = records.next())
+  while (const std::optional<page::Record> record = records.next()) {
     pages_[raw(record->page)].version = record->lsn;
+  }
   group_.clear();
   return {};
 }

@@ -26,8 +26,9 @@ class BumpAllocator {
   BumpAllocator& operator=(BumpAllocator&& other) noexcept;
 
   char* allocate(size_t bytes) {
-    if (!has_room(bytes)) [[unlikely]]
+    if (!has_room(bytes)) [[unlikely]] {
       add_block(next_block_bytes(bytes));
+    }
     bytes = round_up(bytes, alignment);
     free_bytes_ -= bytes;
     return std::exchange(next_, next_ + bytes);

@@ -37,20 +37,23 @@ class Latch {
     return state_.compare_exchange_strong(expected, writer, std::memory_order_acquire);
   }
   void lock() {
-    if (!try_lock()) [[unlikely]]
+    if (!try_lock()) [[unlikely]] {
       lock_slowly();
+    }
   }
   void unlock() { state_.fetch_sub(writer, std::memory_order_release); }
 
   bool try_lock_shared() {
-    if ((state_.fetch_add(1, std::memory_order_acquire) & writer) == 0) [[likely]]
+    if ((state_.fetch_add(1, std::memory_order_acquire) & writer) == 0) [[likely]] {
       return true;
+    }
     state_.fetch_sub(1, std::memory_order_relaxed);
     return false;
   }
   void lock_shared() {
-    if (!try_lock_shared()) [[unlikely]]
+    if (!try_lock_shared()) [[unlikely]] {
       lock_shared_slowly();
+    }
   }
   void unlock_shared() { state_.fetch_sub(1, std::memory_order_release); }
 

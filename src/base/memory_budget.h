@@ -89,8 +89,9 @@ class MemoryShare {
   // small steps and heed is_exhausted() between them.
   void resize(size_t bytes) {
     bytes &= step_mask_;
-    if (bytes != bytes_) [[unlikely]]
+    if (bytes != bytes_) [[unlikely]] {
       budget_->exchange(std::exchange(bytes_, bytes), bytes);
+    }
   }
 
  private:

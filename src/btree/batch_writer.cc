@@ -87,8 +87,9 @@ Result<pool::SharedPage> BatchWriter::find_leaf(std::span<const Mutation> rest) 
   const Mutation& first = rest.front();
   Destination destination{
       .root = first.root, .key = first.key, .need = need_of(rest.first(1)), .hint = first.leaf_hint};
-  if (pool::SharedPage leaf = workshop_.navigator.follow_hint(destination)) [[likely]]
+  if (pool::SharedPage leaf = workshop_.navigator.follow_hint(destination)) [[likely]] {
     return leaf;
+  }
   workshop_.prefetcher.fetch_batch(rest);
   destination.hint = no_hint;
   return workshop_.navigator.find(destination, deadline_);

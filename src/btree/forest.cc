@@ -79,8 +79,9 @@ bool Forest::is_plainly_unchanged(RootId root, page::KeySpan keys, Lsn position)
   for (size_t leaves = 0; leaves < max_plain_leaves; ++leaves) {
     const Glimpse found = parts_->workshop.navigator.peek(root, lower, Order::ascending, &upper);
     // Had a split or a merge got in between, it would have changed the version too.
-    if (!found.is_leaf || parts_->workshop.pool.version_of(found.page).value_or(max_lsn) >= position)
+    if (!found.is_leaf || parts_->workshop.pool.version_of(found.page).value_or(max_lsn) >= position) {
       return false;
+    }
     if (upper.empty() || !keys.is_below_upper(upper)) return true;
     lower.swap(upper);
   }

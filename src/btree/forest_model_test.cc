@@ -23,8 +23,9 @@ class ForestModel : public testing::TestWithParam<uint64_t> {
       const std::string key = random_key();
       const size_t size = random_.below(random_.chance(0.2) ? page::max_entry_bytes - key.size() + 1 : 300);
       changes[key] = std::nullopt;
-      if (!random_.chance(erase_chance))
+      if (!random_.chance(erase_chance)) {
         changes[key] = std::string(size, static_cast<char>(random_.below(3)));
+      }
     }
     return changes;
   }

@@ -43,16 +43,18 @@ TEST(Forest, AscendingInsertsLeaveFullLeaves) {
 
 TEST(Forest, SeveralAscendingStreamsLeaveFullLeavesToo) {
   with_forest(64, [](TestForest& forest) {
-    for (uint64_t i = 0; i < 40000; ++i)
+    for (uint64_t i = 0; i < 40000; ++i) {
       ASSERT_OK(forest.apply(first_root, rows(i % 8 * 1000000 + i, 1, row)));
+    }
     EXPECT_GT(leaf_fill(forest), 0.9);
   });
 }
 
 TEST(Forest, LargeBatchesInAnyOrderLeaveFullLeavesAndLogEachRowAboutOnce) {
   with_forest(256, [](TestForest& forest) {
-    for (const uint64_t batch : {3, 0, 2, 5, 1, 4})
+    for (const uint64_t batch : {3, 0, 2, 5, 1, 4}) {
       ASSERT_OK(forest.apply(first_root, rows(batch * 8000, 8000, row)));
+    }
     EXPECT_GT(leaf_fill(forest), 0.95);
     EXPECT_LT(raw(forest.tail().end()), 48000 * 112 * 5 / 4);
   });
@@ -72,8 +74,9 @@ TEST(Forest, InsertsAmongLoadedKeysSplitLeavesAtAnEvenRate) {
     const uint64_t loaded_pages = forest->allocated_pages();
     for (int round = 0; round < 10; ++round) {
       const uint64_t pages = forest->allocated_pages();
-      for (uint64_t i = 0; i < loaded / 10; ++i)
+      for (uint64_t i = 0; i < loaded / 10; ++i) {
         ASSERT_OK(forest.apply(first_root, rows(random() % (loaded * spacing), 1, row)));
+      }
       EXPECT_LT(forest->allocated_pages() - pages, loaded_pages / 5) << "in round " << round;
     }
   });
@@ -106,8 +109,9 @@ TEST(Forest, ADestructionThatACrashInterruptsCanBeFinished) {
     TestForest forest(simulation.environment(), 64);
     const uint64_t empty_pages = forest->allocated_pages();
     const RootId root = must(forest->create_tree(io::no_deadline));
-    for (uint64_t i = 0; i < 2000; ++i)
+    for (uint64_t i = 0; i < 2000; ++i) {
       ASSERT_OK(forest.apply(root, {{std::string(1500, 'k') + key_of(i), row}}));
+    }
     const uint64_t full_pages = forest->allocated_pages();
     {
       io::TaskGroup destroyer(simulation.environment());
@@ -149,8 +153,9 @@ TEST(Forest, AValidatorSeesWhatChangedAndCanRefuseTheBatch) {
 TEST(Forest, ASnapshotOlderThanTheHistoryGetsAnErrorAndNoWrongRows) {
   with_forest(64, [](TestForest& forest) {
     const Lsn snapshot = must(forest.apply(first_root, rows(0, 1, row)));
-    for (int i = 0; i < 6000; ++i)
+    for (int i = 0; i < 6000; ++i) {
       ASSERT_OK(forest.apply(first_root, rows(0, 1, std::string(2000, "ab"[i % 2]))));
+    }
     EXPECT_CODE(forest.read(first_root, snapshot), Code::snapshot_too_old);
   });
 }
@@ -258,8 +263,9 @@ TEST(Forest, SnapshotsStayConsistentWhileThreadsSplitAndMerge) {
       } while (writers_left > 0);
     };
     io::TaskGroup tasks(environment);
-    for (uint64_t writer = 0; writer < writers; ++writer)
+    for (uint64_t writer = 0; writer < writers; ++writer) {
       tasks.spawn_on(writer, [&, writer] { write(writer); });
+    }
     tasks.spawn_on(1, [&] { audit(Order::ascending); });
     tasks.spawn_on(2, [&] { audit(Order::descending); });
     tasks.join();

@@ -65,8 +65,9 @@ class Verifier {
   // Fails as conflict if `parent`, which is null for the root, is out of date (V1).
   Status visit(PageId id, const page::Page* parent, page::KeySpan fences) {
     ASSIGN_OR_RETURN(pool::SharedPage latched, latch(id));
-    if (parent == nullptr && is_new(*latched) && !is_node(*latched, tree_.root, latched->level()))
+    if (parent == nullptr && is_new(*latched) && !is_node(*latched, tree_.root, latched->level())) {
       return {};  // The tree is gone.
+    }
     if (Status fit = check_fit(*latched, parent, fences); !fit.ok()) {
       latched.release();
       if (parent == nullptr) return fit;
@@ -104,10 +105,12 @@ class Verifier {
 
   Status check_fit(const page::Page& node, const page::Page* parent, page::KeySpan fences) const {
     if (!is_new(node) && !allocated_.contains(node.id())) return fault(node, "is free");
-    if (!is_node(node, tree_.root, parent == nullptr ? node.level() : parent->level() - 1))
+    if (!is_node(node, tree_.root, parent == nullptr ? node.level() : parent->level() - 1)) {
       return fault(node, "is not the node expected");
-    if (!tree_.is_doomed && node.fences() != fences)
+    }
+    if (!tree_.is_doomed && node.fences() != fences) {
       return fault(node, "has other fences than its parent says");
+    }
     return {};
   }
 
@@ -117,8 +120,9 @@ class Verifier {
       const bool in_order = (i == 0 || node.key(i - 1) < node.key(i)) && fences.contains(node.key(i));
       if (!in_order || node.search(node.key(i)).index != i) return fault(node, "has a key out of order");
     }
-    if (node.level() > 0 && (node.size() == 0 || node.key(0) != fences.lower))
+    if (node.level() > 0 && (node.size() == 0 || node.key(0) != fences.lower)) {
       return fault(node, "lacks its first child");
+    }
     return {};
   }
 
@@ -140,8 +144,9 @@ class Verifier {
   Status look_for_leaks() {
     std::vector<PageId> suspects;
     RETURN_IF_ERROR(workshop_.allocator.for_each_used_page(deadline_, [&](PageId id, Use) {
-      if (allocated_.contains(id) && !visited_.contains(id) && !Allocator::is_own_page(id))
+      if (allocated_.contains(id) && !visited_.contains(id) && !Allocator::is_own_page(id)) {
         suspects.push_back(id);
+      }
     }));
     for (const PageId id : suspects) {
       ASSIGN_OR_RETURN(const Lsn version, version_of(id));

@@ -79,8 +79,9 @@ TEST(Verifier, HoldsUpNoSplit) {
     check.spawn([&] { EXPECT_OK(forest->verify(io::no_deadline)); });
     while (metric_of(*forest, "verified_pages_total") == 0) io::yield();
     const uint64_t pages_before = forest->allocated_pages();
-    for (uint64_t i = 1000; forest->allocated_pages() == pages_before; ++i)
+    for (uint64_t i = 1000; forest->allocated_pages() == pages_before; ++i) {
       ASSERT_OK(forest.apply(first_root, {{key_of(i), std::string(1000, 'v')}}));
+    }
     EXPECT_EQ(check.size(), 1);
     check.join();
   });

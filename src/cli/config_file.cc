@@ -27,8 +27,9 @@ Result<std::string> to_flag_value(std::string_view key, const toml::node& value)
   if (value.is_string()) return value.as_string()->get();
   if (value.is_integer()) return std::to_string(value.as_integer()->get());
   if (value.is_boolean()) return value.as_boolean()->get() ? "true" : "false";
-  if (!value.is_array())
+  if (!value.is_array()) {
     return error(Code::invalid_argument, "{}: expected a string, a whole number, a boolean or a list", key);
+  }
   std::vector<std::string> items;
   for (const toml::node& item : *value.as_array()) {
     ASSIGN_OR_RETURN(items.emplace_back(), to_flag_value(key, item));
@@ -63,8 +64,9 @@ Result<std::vector<std::string>> flags_for(std::string_view command, const toml:
 Result<std::vector<std::string>> expand_config_file(std::vector<std::string> arguments) {
   const std::optional<std::string> path = find_config_path(arguments);
   if (!path) return arguments;
-  if (access(path->c_str(), R_OK) != 0)
+  if (access(path->c_str(), R_OK) != 0) {
     return error(Code::invalid_argument, "cannot read {}: {}", *path, std::strerror(errno));
+  }
   try {
     const Result<std::vector<std::string>> flags = flags_for(arguments.front(), toml::parse_file(*path));
     if (!flags.ok()) return flags.status().with_context(*path);

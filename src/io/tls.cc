@@ -147,8 +147,9 @@ Result<TlsContext> TlsContext::load(const TlsFiles& files) {
     return unusable("key", files.key);
   }
   if (files.authority.empty()) return loaded;
-  if (SSL_CTX_load_verify_file(context, files.authority.c_str()) != 1)
+  if (SSL_CTX_load_verify_file(context, files.authority.c_str()) != 1) {
     return unusable("authority", files.authority);
+  }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   return loaded;
 }

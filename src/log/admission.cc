@@ -25,8 +25,9 @@ bool Admission::try_acquire(size_t bytes, Lsn limit) {
 }
 
 Status Admission::acquire(size_t bytes, io::Deadline deadline) {
-  if (try_acquire(bytes, free_until_.load(std::memory_order_acquire))) [[likely]]
+  if (try_acquire(bytes, free_until_.load(std::memory_order_acquire))) [[likely]] {
     return {};
+  }
   const io::Instant arrival = io::now();
   ASSIGN_OR_RETURN(std::optional<io::Instant> turn, acquire_or_refuse(bytes, arrival));
   if (turn && *turn <= io::now()) return {};

@@ -111,8 +111,9 @@ void Tail::fail(const Status& reason) {
 }
 
 Status Tail::failure() const {
-  if (!failed_.load()) [[likely]]
+  if (!failed_.load()) [[likely]] {
     return {};
+  }
   const std::lock_guard guard(failure_latch_);
   return failure_;
 }

@@ -83,8 +83,9 @@ TEST_F(TailTest, ALimitThatCreepsAlongMakesNobodyWaitLongAndLeavesNoDebt) {
         }
       });
     }
-    for (int step = 0; step < 200 && io::sleep_for(100ms).ok(); ++step)
+    for (int step = 0; step < 200 && io::sleep_for(100ms).ok(); ++step) {
       tail.set_space_limit({.refuse_from = limit += 8});
+    }
     clients.cancel_and_join();
     EXPECT_GT(refusals, 0);
     EXPECT_LT(longest, 5s);

@@ -149,8 +149,9 @@ TEST_F(Trap, ADamagedRecordIsNotAnAbsentOne) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& first = keepers.elect();
     std::vector<std::string> texts;
-    for (char letter = 'a'; letter <= 'z'; ++letter)
+    for (char letter = 'a'; letter <= 'z'; ++letter) {
       ASSERT_OK(first.commit(texts.emplace_back(1000, letter)));
+    }
     first.crash();
     // No node is intact, and taking damage for the end would lose most of the commits.
     for (size_t node = 0; node < 3; ++node) {

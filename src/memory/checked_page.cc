@@ -63,8 +63,9 @@ bool CheckedPage::write_slice(page::KeySpan keys, std::string& out) {
 }
 
 void CheckedPage::prefetch() const {
-  for (size_t block = 0; block < block_count; block += cache_line_bytes / sizeof(uint32_t))
+  for (size_t block = 0; block < block_count; block += cache_line_bytes / sizeof(uint32_t)) {
     __builtin_prefetch(&checksums_[block]);
+  }
   prefetch_blocks(Blocks{0b11} | Blocks{1} << (block_count - 1));
 }
 
@@ -79,8 +80,9 @@ void CheckedPage::prefetch_entries(page::KeySpan keys) const {
 void CheckedPage::prefetch_blocks(Blocks blocks) const {
   for (; blocks != 0; blocks &= blocks - 1) {
     const char* const block = page_.data() + std::countr_zero(blocks) * block_bytes;
-    for (size_t offset = 0; offset < block_bytes; offset += cache_line_bytes)
+    for (size_t offset = 0; offset < block_bytes; offset += cache_line_bytes) {
       __builtin_prefetch(block + offset);
+    }
   }
 }
 

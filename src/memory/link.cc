@@ -147,8 +147,9 @@ Status Link::send_requests(io::Channel& channel) {
 io::Deadline Link::next_send_time() const {
   const Outbox::Haste haste = outbox_.haste();
   io::Duration interval = health() == Health::late ? ping_interval_when_late : ping_interval;
-  if (haste == Outbox::Haste::unhurried)
+  if (haste == Outbox::Haste::unhurried) {
     interval = std::max(unhurried_interval, context_.send_interval.load());
+  }
   if (haste == Outbox::Haste::hurried) interval = context_.send_interval;
   if (interval == io::Duration::zero()) return last_sent_;
   // All links keep to one beat, so that those on one worker share its wake-up and its system call.

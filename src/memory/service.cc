@@ -107,8 +107,9 @@ Outcome Service::perform(const Operation& operation, std::string& copies) {
     cache_.erase(operation.page);
     return Outcome::done;
   }
-  if (operation.action == Action::park)
+  if (operation.action == Action::park) {
     return done_if(cache_.find_or_insert(operation.page).assign(operation.body));
+  }
   return apply(copy, operation);
 }
 
@@ -116,8 +117,9 @@ Outcome Service::apply(CheckedPage* copy, const Operation& operation) {
   Decoder in(operation.body);
   const std::optional<page::Record> record = page::read_record(in, operation.version);
   if (!record || record->page != operation.page) return Outcome::damaged;
-  if (record->kind == page::RecordKind::format)
+  if (record->kind == page::RecordKind::format) {
     return done_if(cache_.find_or_insert(operation.page).format(*record));
+  }
   return copy != nullptr ? done_if(copy->apply(*record)) : Outcome::absent;
 }
 

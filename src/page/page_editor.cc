@@ -84,8 +84,9 @@ bool PageEditor::mark_as_slice(size_t absent_bytes) {
 bool PageEditor::insert(size_t index, const Entry& entry) {
   const size_t cell_bytes = entry.key.size() + entry.value.size();
   const size_t footprint = Page::footprint(entry);
-  if (footprint > page_.free_bytes() || cell_bytes > max_entry_bytes || entry.key.size() > max_key_bytes)
+  if (footprint > page_.free_bytes() || cell_bytes > max_entry_bytes || entry.key.size() > max_key_bytes) {
     return false;
+  }
   if (footprint > gap_bytes()) compact();
 
   header_.heap_start -= cell_bytes;

@@ -68,8 +68,9 @@ BufferPool::~BufferPool() = default;
 
 Result<PinnedPage> BufferPool::pin(PageId id, const Need& need, io::Deadline deadline) {
   PinnedPage pinned(id, parts_->directory[id]);
-  if (try_shared(id, need)) [[likely]]
+  if (try_shared(id, need)) [[likely]] {
     return pinned;
+  }
   const io::Instant start = io::now();
   RETURN_IF_ERROR(parts_->loader.load(id, need, purpose_of(need), deadline));
   parts_->counters.miss_waits.record(io::now() - start);
@@ -110,8 +111,9 @@ bool BufferPool::prefetch(PageId id, const Need& need) {
 
 void BufferPool::prefetch(std::span<const PageId> ids) {
   // Any more would push each other out of a small pool before they are read.
-  for (const PageId id : ids.first(std::min(ids.size(), parts_->frames.count() / 8)))
+  for (const PageId id : ids.first(std::min(ids.size(), parts_->frames.count() / 8))) {
     prefetch(id, Need::scan());
+  }
 }
 
 Result<FrameReservation> BufferPool::reserve_frames(size_t frames, io::Deadline deadline) {

@@ -69,8 +69,9 @@ TEST(BufferPool, OneFrameAmongManyThatArePinnedIsEnoughForAMiss) {
     for (uint64_t id = 0; id < 255; ++id) {
       pins.push_back(must(rig.pool().pin(PageId{id}, Need::whole(), io::after(1s))));
     }
-    for (uint64_t id = 255; id < 400; ++id)
+    for (uint64_t id = 255; id < 400; ++id) {
       ASSERT_OK(rig.pool().pin(PageId{id}, Need::whole(), io::after(50ms)));
+    }
   });
 }
 
@@ -159,8 +160,9 @@ TEST(BufferPool, PagesStayLongerOnProbationWhileManyTasksAreAtWork) {
       for (uint64_t id = 0; id < 200; ++id) ASSERT_OK(rig.pages().check_whole(PageId{id}));
     }
     const auto miss_until = [&rig](io::Instant end) {
-      while (io::now() < end)
+      while (io::now() < end) {
         EXPECT_OK(rig.pages().check(PageId{200 + rig.simulation().random().below(3800)}, 0));
+      }
     };
     miss_until(io::after(1s));
     EXPECT_GT(rig.metric("protected_cache_bytes"), 180 * page::page_bytes);

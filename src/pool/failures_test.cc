@@ -186,8 +186,9 @@ TEST_P(LyingNode, NeverChangesAnAnswer) {
     EXPECT_LT(must(rig.work_for(3s)), 30ms);
     EXPECT_OK(rig.pages().check_all());
     EXPECT_GT(liar.lies_told(), 0);
-    if (GetParam() < Lie::silence)
+    if (GetParam() < Lie::silence) {
       EXPECT_GT(rig.statistics().remote_copies_rejected, liar.lies_told() * 9 / 10);
+    }
   });
 }
 

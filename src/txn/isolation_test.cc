@@ -179,8 +179,9 @@ TEST_F(Isolations, AViewIgnoresItsOwnTransactionsLaterWrites) {
     ASSERT_OK(writer.start().put_all(numbered_rows(100, 100)));
     Cursor cursor = must(writer.scan(first_tree));
     uint64_t seen = 0;
-    for (; must(cursor.next()); ++seen)
+    for (; must(cursor.next()); ++seen) {
       ASSERT_OK(writer.put(first_tree, key_of(1000 + seen), cursor.value()));
+    }
     EXPECT_EQ(seen, 200);
 
     const View view = must(writer.view());

@@ -205,8 +205,9 @@ TEST_F(Large, ACommitLargerThanTheWholeLogGoesThroughInParts) {
 TEST_F(Large, SixteenLoadsIntoOneTreeNeverDeadlock) {
   tell({.frames = 64, .limits = {.write_set_bytes = 64 * KiB, .row_locks = 1 << 16}}, [&] {
     io::TaskGroup loaders(machine());
-    for (uint64_t index = 0; index < 16; ++index)
+    for (uint64_t index = 0; index < 16; ++index) {
       loaders.spawn([&, index] { commit_rows(numbered_rows(index * 1250, 1250)); });
+    }
     loaders.join();
     EXPECT_TRUE(committed_rows() == numbered_rows(0, 20'000));
   });

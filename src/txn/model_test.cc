@@ -97,8 +97,9 @@ class Model {
     if (outcome_.is(Code::outcome_unknown) && !database_holds(committed_)) committed_ = draft_;
     EXPECT_TRUE(database_holds(committed_));
     // Sooner, the recovery's own folding would rightly conflict with the next snapshot.
-    while (database_.metric("overlay_folds_in_background") > 0)
+    while (database_.metric("overlay_folds_in_background") > 0) {
       CHECK_OK(io::sleep_for(std::chrono::milliseconds(1)));
+    }
   }
 
   void step(Client& writer) {
@@ -149,8 +150,9 @@ class Model {
       if (row.first < begin || (range.end && row.first >= end)) continue;
       expected.insert(direction == Direction::forward ? expected.end() : expected.begin(), row);
     }
-    if (cursors_.size() < 4)
+    if (cursors_.size() < 4) {
       cursors_.push_back({must(writer.scan(tree, range, direction)), expected, savepoints_.size()});
+    }
   }
 
   void read_from_cursor() {

@@ -45,8 +45,9 @@ Status Session::commit(const std::function<void()>& on_placed) {
 }
 
 Result<Lsn> Session::place() {
-  if (context_.reads().has_read_past_snapshot())
+  if (context_.reads().has_read_past_snapshot()) {
     return context_.conflict("the transaction has seen a row that is newer than its snapshot");
+  }
   // A transaction that only reads takes its place in the serial order at its snapshot.
   if (context_.writes().empty()) return no_lsn;
   return committer_.place(reader_.transaction_snapshot_if_taken());
@@ -62,8 +63,9 @@ void Session::rollback() {
 
 Result<Savepoint> Session::savepoint() {
   RETURN_IF_ERROR(context_.check_open());
-  if (savepoints_.size() == max_savepoints)
+  if (savepoints_.size() == max_savepoints) {
     return error(Code::too_large, "a transaction may keep {} savepoints", max_savepoints);
+  }
   const Savepoint name{++savepoints_made_};
   savepoints_.push_back(
       {name, context_.writes().prepare_for_rollback(), LockManager::mark(context_.locker())});

@@ -20,8 +20,9 @@ CopyFormat format_for(uint8_t choice) {
     format.escape = (choice & 16) != 0 ? '\\' : '"';
   }
   if ((choice & 32) != 0) format.columns.pop_back();
-  if ((choice & 64) != 0 && format.kind != CopyFormat::Kind::binary)
+  if ((choice & 64) != 0 && format.kind != CopyFormat::Kind::binary) {
     format.header = CopyFormat::Header::must_match;
+  }
   return format;
 }
 

@@ -32,8 +32,9 @@ void write_sectors(io::Disk& disk, Decoder& in) {
     const uint64_t seed = raw(SimulatedKeepers::cluster) ^ number;
     store(sector, crc32c(Bytes(sector, log::sector_bytes).substr(sizeof(uint32_t)), seed));
   }
-  for (const auto& [index, segment] : segments)
+  for (const auto& [index, segment] : segments) {
     CHECK_OK(disk.replace_file(fmt::format("/log/{:012x}.log", index), segment));
+  }
 }
 
 }  // namespace

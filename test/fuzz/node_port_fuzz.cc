@@ -59,13 +59,15 @@ void as_http_answer(io::Machine& machine, Bytes input) {
   io::TaskGroup liar(machine);
   liar.spawn([&] {
     for (auto socket = listener->accept(io::no_deadline); socket.ok();
-         socket = listener->accept(io::no_deadline))
+         socket = listener->accept(io::no_deadline)) {
       say(**socket, input);
+    }
   });
   cluster::Registry registry(machine, {address}, cluster_id);
   registry.read_claim().status().ignore();
-  if (const Result<cluster::Roster> roster = registry.read_roster(); roster.ok())
+  if (const Result<cluster::Roster> roster = registry.read_roster(); roster.ok()) {
     cluster::connection_string(roster->nodes());
+  }
   const cluster::NodeRecord node{.name = "n", .kind = cluster::NodeKind::database, .monitor = address};
   cluster::to_text(describe(cluster::take_survey(machine, {node}, io::after(1s))));
 }

@@ -27,8 +27,9 @@ void read_manifest(Bytes body) {
 void read_label(Bytes body) {
   std::string bytes(body);
   Encoder(bytes).put(crc32c(body));
-  if (const Result<BackupLabel> label = BackupLabel::decode(bytes); label.ok())
+  if (const Result<BackupLabel> label = BackupLabel::decode(bytes); label.ok()) {
     CHECK(label->encode() == bytes);
+  }
 }
 
 void read_archive(Bytes bytes) {
@@ -68,8 +69,9 @@ void read_run(Bytes input, io::Machine& machine) {
     scanner.merge(slot).status().ignore();
     PageHistory history;
     view.collect_buffered(slot, history);
-    if (view.collect_stored(*file, slot, view.runs.size(), history).ok())
+    if (view.collect_stored(*file, slot, view.runs.size(), history).ok()) {
       history.build(max_lsn, *page).ignore();
+    }
   }
 }
 

@@ -40,8 +40,9 @@ void decode_reply(const io::Message& message) {
   KeeperList::decode(message.payload).status().ignore();
   FleetView::decode(message.payload).status().ignore();
   if (const Result<Placement> placement = Placement::decode(with_whole_table(message.payload));
-      placement.ok())
+      placement.ok()) {
     use_placement(*placement);
+  }
   if (const Result<RedoReply> reply = log::decode<RedoReply>(message.payload, "excerpt"); reply.ok()) {
     ExtentTable table(Layout::tiny(), {});
     table.restart_at({});

@@ -104,8 +104,9 @@ void World::choose_faults() {
     chosen_faults_.insert(chosen_faults_.end(), favour * fault.weight, &fault);
   }
   if (pages_ == Pages::spread) {
-    for (const Fault& fault : faults_of_spreading())
+    for (const Fault& fault : faults_of_spreading()) {
       chosen_faults_.insert(chosen_faults_.end(), fault.weight, &fault);
+    }
   }
   chosen_faults_.insert(chosen_faults_.end(), 1 + chosen_faults_.size() / 10, &faults().front());
 }

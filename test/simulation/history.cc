@@ -21,8 +21,9 @@ bool History::descends_from(CommitId later, CommitId earlier) const {
 
 void History::show(CommitId id) {
   const auto [earlier, later] = std::minmax(id, latest_shown_);
-  if (!descends_from(later, earlier))
+  if (!descends_from(later, earlier)) {
     violate(fmt::format("commit {} was shown, and is lost after {}", earlier, later));
+  }
   latest_shown_ = later;
 }
 

@@ -107,8 +107,9 @@ Status Primary::append_commit(log::Tail& tail) {
   const Lsn start = tail.append(reservation, group);
   commit.end = start + group.size();
   page::RecordReader records(group, start);
-  while (const std::optional<page::Record> record = records.next())
+  while (const std::optional<page::Record> record = records.next()) {
     commit.pages[raw(record->page)] = {record->lsn, id};
+  }
   history_.add(commit);
   head_ = id;
   return {};
@@ -134,8 +135,9 @@ void Primary::read_continually(log::Tail& tail, storage::PageClient& pages) {
   while (io::sleep_for(random_.between(1ms, 30ms)).ok()) {
     const CommitId shown_before = history_.latest_shown();
     const CommitId snapshot = durable_commit(tail);
-    if (tail.confirm(history_.at(snapshot).end, io::after(50ms)).ok())
+    if (tail.confirm(history_.at(snapshot).end, io::after(50ms)).ok()) {
       history_.check_read(snapshot, shown_before);
+    }
     if (!random_.chance(0.3)) continue;
     const PageId page{random_.below(page_count)};
     check_page(pages, page, history_.at(snapshot).pages[raw(page)], io::after(20ms)).ignore();

@@ -68,8 +68,9 @@ StorageMachine& World::add_node() {
 
 void World::add_page_store() {
   if (nodes_.size() >= member_count_ + max_page_stores) return;
-  for (size_t member = 0; member < member_count_; ++member)
+  for (size_t member = 0; member < member_count_; ++member) {
     node_options_.keepers.push_back(nodes_[member].address());
+  }
   add_node().start_if_down();
   node_options_.keepers.clear();
 }
@@ -87,14 +88,16 @@ Outcome World::run() {
     io::sleep_for(random_.between(0ms, random_.chance(0.4) ? 3ms : 350ms)).ignore();
     inflict_a_fault();
     for (StorageMachine& node : nodes_) {
-      if (node.log_bytes_on_disk() > node_options_.log_limit_bytes)
+      if (node.log_bytes_on_disk() > node_options_.log_limit_bytes) {
         history_.violate("the log is over its limit");
+      }
     }
   }
   Outcome outcome;
   if (history_.violation().empty()) {
-    if (const Status healed = check_that_it_has_healed(outcome); !healed.ok())
+    if (const Status healed = check_that_it_has_healed(outcome); !healed.ok()) {
       history_.violate(healed.to_string());
+    }
   }
   outcome.violation = history_.violation();
   outcome.commits = history_.next_id() - 1;

@@ -77,8 +77,9 @@ class Walk {
       page::Ancestry before = page::Ancestry::of(record.previous);
       if (record.kind == page::RecordKind::format) before = page::read_ancestry(payload);
       if (record.kind == page::RecordKind::change) visit_edits(payload, span);
-      if (!payload.ok() || before.above >= lsn || (!before.boundary.empty() && before.below >= lsn))
+      if (!payload.ok() || before.above >= lsn || (!before.boundary.empty() && before.below >= lsn)) {
         return error(Code::corrupt, "the history is damaged at {}", lsn);
+      }
       if (record.kind != page::RecordKind::change) {
         add_branches(before, span);
         break;

@@ -30,8 +30,9 @@ PageList siblings_to_read_ahead(const page::Page& parent, size_t index, bool bac
       if (distance > index || parent.key(index - distance + 1) <= ahead.keys.lower) break;
       siblings.push_back(child_at(parent, index - distance));
     } else {
-      if (index + distance >= parent.size() || !ahead.keys.is_below_upper(parent.key(index + distance)))
+      if (index + distance >= parent.size() || !ahead.keys.is_below_upper(parent.key(index + distance))) {
         break;
+      }
       siblings.push_back(child_at(parent, index + distance));
     }
   }

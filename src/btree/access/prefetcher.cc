@@ -18,8 +18,9 @@ bool Prefetcher::fetch_key(RootId root, Bytes key) {
 
 bool Prefetcher::fetch_start(RootId root, page::KeySpan keys, Order order) {
   if (keys.is_empty()) return false;
-  if (order == Order::ascending)
+  if (order == Order::ascending) {
     return fetch(navigator_.peek(root, keys.lower, order), pool::Need::span(keys));
+  }
   return fetch(navigator_.peek(root, keys.upper, order), pool::Need::span_from_end(keys));
 }
 

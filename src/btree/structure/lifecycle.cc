@@ -13,8 +13,9 @@ Status set_use_of_root(Workshop& workshop, RootId root, Use use, io::Deadline de
   PageGroup group = workshop.new_group(deadline);
   RETURN_IF_ERROR(workshop.prepare(group, {id}, id, false));
   const Use present = Allocator::use_of(id, group);
-  if (present != Use::root && present != Use::doomed_root)
+  if (present != Use::root && present != Use::doomed_root) {
     return error(Code::not_found, "there is no tree {}", root);
+  }
   if (present == use) return {};
   if (use == Use::free) group.redo().begin_format(id, {.kind = page::Kind::free, .root = no_root});
   workshop.allocator.record({&id, 1}, use, group);

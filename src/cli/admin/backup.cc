@@ -111,8 +111,9 @@ Status restore_node(const storage::RestoreSource& source, const storage::NodeOpt
     ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(node.directory, io::now()));
     ASSIGN_OR_RETURN(std::vector<std::string> names, environment.disk().list(node.directory));
     std::erase(names, "lost+found");
-    if (!names.empty())
+    if (!names.empty()) {
       return error(Code::already_exists, "{} is not empty, so it is left alone", node.directory);
+    }
 
     const Result<storage::Restored> restored = storage::restore_pages(
         environment, {source, node.cluster, {storage::Node::pages_directory(node.directory)}}, show);

@@ -50,9 +50,10 @@ Status switch_over(Target& target, const std::string& successor) {
 }
 
 Status add_memory_node(Target& target, uint64_t capacity_bytes) {
-  if (target.local() == nullptr)
+  if (target.local() == nullptr) {
     return error(Code::invalid_argument,
                  "expected --dir. On a machine of its own, just start `spillway memory`");
+  }
   ASSIGN_OR_RETURN(
       const NodeRecord node,
       target.add_local_node(
@@ -83,17 +84,19 @@ Status replace_storage_node(Target& target, const std::string& leaving, const st
   display.spawn([&] {
     for (Progress progress; io::sleep_for(progress_interval).ok();) {
       const cluster::Survey survey = take_survey(target.environment(), std::vector{new_node}, io::after(1s));
-      if (!io::is_cancelled())
+      if (!io::is_cancelled()) {
         progress.show(
             fmt::format("{} holds {}", new_node.name, format_size(survey.nodes.front().status.held_bytes)));
+      }
     }
   });
   const Result<std::string> outcome = target.order_primary(
       {.kind = OrderKind::replace_storage, .leaving = old_node.address, .joining = new_node.address});
   display.cancel_and_join();
-  if (!outcome.ok())
+  if (!outcome.ok()) {
     return error(outcome.status().code(), "{}. To go on, repeat the command with --with {}",
                  outcome.status().message(), new_node.name);
+  }
   RETURN_IF_ERROR(target.remove_node(old_node));
   fmt::print("{} has replaced {}, whose directory may be deleted.\n", new_node.name, leaving);
   return {};

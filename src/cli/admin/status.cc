@@ -75,12 +75,14 @@ std::string format_versions(const Survey& survey) {
   const std::string& leading = survey.primary()->status.version;
   std::map<std::string, std::vector<std::string>> others;
   for (const Finding& node : survey.nodes) {
-    if (!node.status.version.empty() && node.status.version != leading)
+    if (!node.status.version.empty() && node.status.version != leading) {
       others[node.status.version].push_back(node.record.name);
+    }
   }
   std::string line = "Version  " + leading;
-  for (const auto& [version, names] : others)
+  for (const auto& [version, names] : others) {
     line += fmt::format("; {} on {}", version, fmt::join(names, ", "));
+  }
   return line + "\n";
 }
 
@@ -112,8 +114,9 @@ std::string format_counters(const cluster::NodeStatus& primary) {
 Result<Survey> survey_with_pids(Target& target) {
   ASSIGN_OR_RETURN(Survey survey, target.survey(io::Duration::zero()));
   if (target.local() == nullptr) return survey;
-  for (Finding& node : survey.nodes)
+  for (Finding& node : survey.nodes) {
     node.status.pid = Process(target.local()->directory(), node.record.name).pid().value_or(0);
+  }
   return survey;
 }
 
@@ -155,8 +158,9 @@ Status print_status_as_json(Target& target) {
   if (const Manifest* manifest = target.local()) {
     ASSIGN_OR_RETURN(json["dsn"], manifest->connection_string());
     for (Json& node : json["nodes"]) {
-      if (node["role"] == "storage" || node["role"] == "etcd")
+      if (node["role"] == "storage" || node["role"] == "etcd") {
         node["data_dir"] = manifest->path(node["name"].get<std::string>());
+      }
     }
   } else {
     std::vector<cluster::NodeRecord> databases;

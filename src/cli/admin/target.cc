@@ -58,8 +58,9 @@ Result<std::vector<io::Address>> Target::keepers() {
 
 Result<std::string> Target::order_primary(const cluster::Order& order) {
   ASSIGN_OR_RETURN(const cluster::Survey found, survey());
-  if (found.primary() == nullptr)
+  if (found.primary() == nullptr) {
     return error(Code::unavailable, "there is no primary; see `spillway status`");
+  }
   ASSIGN_OR_RETURN(const auto channel,
                    cluster::open_control(environment_, cluster_, found.primary()->record.address));
   return cluster::give_order(*channel, order, io::no_deadline);

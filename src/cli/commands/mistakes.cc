@@ -44,8 +44,9 @@ std::string describe_unknown_word(const CLI::App& app) {
     return fmt::format("{} is not a command; {}", word, expectation(word, known));
   }
   const CLI::App& command = *app.get_subcommands().front();
-  for (const CLI::Option* flag : command.get_options(&CLI::Option::nonpositional))
+  for (const CLI::Option* flag : command.get_options(&CLI::Option::nonpositional)) {
     known.push_back(flag->get_name());
+  }
   return fmt::format("{} is not a flag or setting of `{}`; {}", word, command.get_name(),
                      expectation(word, known));
 }

@@ -42,8 +42,9 @@ void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, s
   add_access_flags(command, process.access);
   command.get_option("--cluster")->required();
   command.parse_complete_callback([&self = process.self] {
-    if (self.monitor.port == 0)
+    if (self.monitor.port == 0) {
       self.monitor = {self.address.host, static_cast<uint16_t>(self.address.port + 1)};
+    }
   });
 }
 

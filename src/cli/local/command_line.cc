@@ -59,8 +59,9 @@ CommandLine node_command(const Manifest& manifest, const NodeRecord& node) {
   command.add("cluster", fmt::format("{:016x}", raw(access.cluster)))
       .add("etcd", fmt::to_string(fmt::join(access.etcd, ",")));
   command.add("secret-file", access.secret_file);
-  if (const io::Cores cores = cores_for(manifest, node); !cores.empty())
+  if (const io::Cores cores = cores_for(manifest, node); !cores.empty()) {
     command.add("cores", fmt::to_string(fmt::join(cores, ",")));
+  }
   if (manifest.settings().tls) {
     command.add("tls-certificate", access.tls.certificate)
         .add("tls-key", access.tls.key)

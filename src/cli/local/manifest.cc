@@ -57,9 +57,10 @@ Result<Manifest> Manifest::plan(const std::string& directory, const LocalSetting
                  format_size(manifest.memory_node_bytes()), format_size(min_cache_bytes));
   }
   RETURN_IF_ERROR(check_fits_in_memory("--local-cache", manifest.local_cache_bytes()));
-  if (settings.memory_nodes != 0)
+  if (settings.memory_nodes != 0) {
     RETURN_IF_ERROR(
         check_fits_in_memory("each node's share of --remote-memory", manifest.memory_node_bytes()));
+  }
   for (size_t i = 0; i < databases; ++i) {
     RETURN_IF_ERROR(manifest.add_node({.kind = NodeKind::database}).status());
     manifest.contents_.nodes.back().clients = {loopback, static_cast<uint16_t>(settings.port + i)};
@@ -80,8 +81,9 @@ Result<Manifest> Manifest::plan(const std::string& directory, const LocalSetting
 Result<Manifest> Manifest::load(const std::string& directory) {
   const std::string path = fmt::format("{}/{}", directory, file_name);
   const std::ifstream file(path);
-  if (!file && errno == EACCES)
+  if (!file && errno == EACCES) {
     return error(Code::not_permitted, "the cluster in {} belongs to another user", directory);
+  }
   if (!file) return error(Code::not_found, "there is no cluster in {}: cannot read {}", directory, path);
   std::ostringstream text;
   text << file.rdbuf();

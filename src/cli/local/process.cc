@@ -43,8 +43,9 @@ Result<pid_t> spawn(const std::vector<std::string>& command, const std::string& 
   const int failure = posix_spawnp(&pid, words.front(), &actions, &attributes, words.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
-  if (failure != 0)
+  if (failure != 0) {
     return error(Code::io_error, "cannot run {}: {}", command.front(), std::strerror(failure));
+  }
   return pid;
 }
 
@@ -57,8 +58,9 @@ Process::Process(const std::string& cluster_directory, const std::string& name)
 std::optional<pid_t> Process::pid() const {
   const io::Descriptor file(open(pid_path_.c_str(), O_RDONLY | O_CLOEXEC));
   struct flock lock{.l_type = F_WRLCK};
-  if (!file.is_valid() || fcntl(file.number(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK)
+  if (!file.is_valid() || fcntl(file.number(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) {
     return std::nullopt;
+  }
   pid_t pid = 0;
   std::ifstream(pid_path_) >> pid;
   return pid > 0 ? std::optional(pid) : std::nullopt;

@@ -33,8 +33,9 @@ Result<std::string> read_secret(const std::string& path) {
     return error(Code::invalid_argument, "everyone may read {0}; run `chmod o-r {0}`", path);
   }
   std::string secret;
-  if (!std::getline(file, secret) || secret.empty())
+  if (!std::getline(file, secret) || secret.empty()) {
     return error(Code::invalid_argument, "{} is empty", path);
+  }
   return secret;
 }
 

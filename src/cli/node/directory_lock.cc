@@ -11,8 +11,9 @@ namespace spillway::cli {
 
 Result<DirectoryLock> DirectoryLock::take(const std::string& directory, io::Deadline deadline) {
   io::Descriptor opened(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!opened.is_valid())
+  if (!opened.is_valid()) {
     return error(Code::not_found, "cannot open {}: {}", directory, std::strerror(errno));
+  }
   while (flock(opened.number(), LOCK_EX | LOCK_NB) != 0) {
     if (io::now() > deadline) return error(Code::unavailable, "another process is using {}", directory);
     RETURN_IF_ERROR(io::sleep_for(std::chrono::milliseconds(10)));

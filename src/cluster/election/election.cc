@@ -44,8 +44,9 @@ bool Election::wins_turn(Candidate& candidate, log::Tenancy tenancy) {
 
 Status Election::check_still_leading(Epoch epoch) {
   const std::optional<Claim> claim = watcher_.claim();
-  if (claim && claim->epoch > epoch)
+  if (claim && claim->epoch > epoch) {
     return error(Code::fenced, "{} leads in epoch {}", claim->holder, claim->epoch);
+  }
 
   const io::Instant asked = io::now();
   if (claim || ask_for_tenancy().ok()) {

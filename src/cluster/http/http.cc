@@ -36,8 +36,9 @@ Result<http::message<is_request, http::string_body>> receive(io::Socket& socket,
   parser.eager(true);
   io::ByteQueue input;
   while (!parser.is_done()) {
-    if (input.size() > largest_response_bytes)
+    if (input.size() > largest_response_bytes) {
       return error(Code::too_large, "endless HTTP from {}", socket.peer());
+    }
     ASSIGN_OR_RETURN(const size_t count, socket.read_some(input.reserve(4 * KiB), deadline));
     input.commit(count);
     boost::system::error_code failure;

@@ -110,8 +110,9 @@ Json describe(const Survey& survey) {
                      {"resident_bytes", node.status.resident_bytes},
                      {"held_bytes", node.status.held_bytes},
                      {"capacity_bytes", node.record.capacity_bytes}});
-    if (node.record.kind == NodeKind::database)
+    if (node.record.kind == NodeKind::database) {
       nodes.back()["client_address"] = node.record.address_for_clients();
+    }
   }
   const NodeStatus primary = survey.primary() != nullptr ? survey.primary()->status : NodeStatus{};
   return {{"serving", survey.is_serving()},

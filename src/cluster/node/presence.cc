@@ -71,8 +71,9 @@ HttpResponse Presence::answer(std::string_view path) const {
   }
   if (const std::vector<NodeRecord> nodes = role_.known_nodes(); !nodes.empty()) {
     if (path == "/") return {.content_type = "text/html; charset=utf-8", .body = std::string(status_page)};
-    if (path == "/cluster")
+    if (path == "/cluster") {
       return json_response(describe(take_survey(environment_, nodes, io::after(survey_time_limit))));
+    }
   }
   return {.status = 404, .body = "try /metrics, /health or /status\n"};
 }

@@ -54,8 +54,9 @@ Result<std::string> Primary::execute(const Order& order) {
   if (order.kind == OrderKind::replace_storage) {
     RETURN_IF_ERROR(database_->replace_storage_node(order.leaving, order.joining, io::no_deadline));
     // Where pages are spread, the newcomer has only taken over the log so far.
-    if (!database_->page_stores().empty())
+    if (!database_->page_stores().empty()) {
       RETURN_IF_ERROR(database_->drain_page_store(order.leaving, io::no_deadline));
+    }
     return fmt::format("{} has replaced {}", order.joining, order.leaving);
   }
   if (order.kind == OrderKind::drain_storage) {
@@ -84,8 +85,9 @@ NodeStatus Primary::status() const {
   }
   Readings readings(*database_);
   status.verified_pages = readings.level("verified_pages_total");
-  for (const io::Address& node : database_->storage_nodes())
+  for (const io::Address& node : database_->storage_nodes()) {
     status.log_links.push_back({node, readings.level("storage_node_voting", node.to_string()) != 0});
+  }
   for (const storage::StoreStatus& store : database_->page_stores()) {
     status.store_links.push_back(
         {store.identity.address, store.shards, store.incoming_shards, store.outgoing_shards});

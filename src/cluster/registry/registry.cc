@@ -11,8 +11,9 @@ template <typename Value>
 void collect(std::string_view key, const std::string& text, std::string_view folder,
              std::map<std::string, Value>& values) {
   if (!key.starts_with(folder)) return;
-  if (const Result<Value> value = parse_json<Value>(text, key); value.ok())
+  if (const Result<Value> value = parse_json<Value>(text, key); value.ok()) {
     values.emplace(key.substr(folder.size()), *value);
+  }
 }
 
 }  // namespace

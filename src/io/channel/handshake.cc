@@ -97,13 +97,15 @@ Status request_service(Environment& environment, std::unique_ptr<Socket>& socket
                        Service service, Deadline deadline) {
   const Greeting client = make_greeting(environment, cluster, service);
   ASSIGN_OR_RETURN(const Greeting server, exchange_greetings(*socket, client, deadline));
-  if (const auto& tls = environment.credentials().tls)
+  if (const auto& tls = environment.credentials().tls) {
     RETURN_IF_ERROR(tls->connect(socket, socket->peer().host, deadline));
+  }
   RETURN_IF_ERROR(
       socket->write(bytes_of(sign(environment, {Transcript::Prover::client, client, server})), deadline));
   ASSIGN_OR_RETURN(const Answer answer, receive<Answer>(*socket, deadline));
-  if (!is_signed(environment, {Transcript::Prover::server, client, server}, answer.proof))
+  if (!is_signed(environment, {Transcript::Prover::server, client, server}, answer.proof)) {
     return secrets_differ();
+  }
   return answer.verdict == Verdict::accepted ? Status() : not_offered(service);
 }
 

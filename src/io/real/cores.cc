@@ -31,8 +31,9 @@ Result<Cores> parse_cores(std::string_view text) {
       return error(Code::invalid_argument, "expected cores such as 0-11,16, not '{}'", text);
     }
     for (unsigned core = first; core <= last; ++core) {
-      if (!std::ranges::binary_search(available, core))
+      if (!std::ranges::binary_search(available, core)) {
         return error(Code::invalid_argument, "core {} is not one that this process may run on", core);
+      }
       cores.insert(core);
     }
   }

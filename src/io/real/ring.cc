@@ -67,8 +67,9 @@ Ring& Ring::of_this_task() {
 void Ring::poll() {
   const bool kernel_has_news =
       (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0;
-  if (kernel_has_news || io_uring_sq_ready(&ring_) != 0)
+  if (kernel_has_news || io_uring_sq_ready(&ring_) != 0) {
     check_entered(io_uring_submit_and_get_events(&ring_));
+  }
 }
 
 void Ring::sleep_until(Instant wake_time) {

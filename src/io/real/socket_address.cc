@@ -49,8 +49,9 @@ Result<SocketAddress> resolve(const Address& address, Deadline deadline) {
     lookup->finished.wake();
   }).detach();
   RETURN_IF_ERROR(lookup->finished.wait(deadline).with_context(fmt::format("looking up {}", address.host)));
-  if (lookup->code != 0)
+  if (lookup->code != 0) {
     return error(Code::unavailable, "looking up {}: {}", address.host, gai_strerror(lookup->code));
+  }
   return lookup->result;
 }
 

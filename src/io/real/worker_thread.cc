@@ -28,8 +28,9 @@ void WorkerThread::stop() {
 }
 
 void WorkerThread::run() {
-  if (const Status seated = seat_.core ? confine_this_thread({*seat_.core}) : Status(); !seated.ok())
+  if (const Status seated = seat_.core ? confine_this_thread({*seat_.core}) : Status(); !seated.ok()) {
     spdlog::warn("{}", seated);
+  }
   Ring ring(doorbell_.number());
   Worker::set_current(&worker_);
   while (!stopping_.load(std::memory_order_relaxed)) {

@@ -24,8 +24,9 @@ Result<std::unique_ptr<File>> SimulatedDisk::open(const std::string& path, OpenO
   RETURN_IF_ERROR(operate(boot_));
   const std::string name = canonical(path);
   RETURN_IF_ERROR(check_directory(parent_of(name)));
-  if (options.create && !names_.contains(name))
+  if (options.create && !names_.contains(name)) {
     change_names({.to = name, .inode = std::make_shared<Inode>()});
+  }
   ASSIGN_OR_RETURN(std::shared_ptr<Inode> inode, find(name));
   return std::make_unique<SimulatedFile>(*this, std::move(inode), path, options.direct);
 }
@@ -52,8 +53,9 @@ Status SimulatedDisk::remove(const std::string& path) {
 
 Status SimulatedDisk::create_directories(const std::string& directory) {
   RETURN_IF_ERROR(operate(boot_));
-  for (std::string name = canonical(directory); name != "/"; name = parent_of(name))
+  for (std::string name = canonical(directory); name != "/"; name = parent_of(name)) {
     directories_.insert(name);
+  }
   return {};
 }
 

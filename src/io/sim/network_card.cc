@@ -32,8 +32,9 @@ class SimulatedSocket final : public Socket {
 
   Result<size_t> read_some(std::span<char> buffer, Deadline deadline) override {
     if (is_cancelled()) return cancelled();
-    while (!ours_.closed && next_arrival() > now())
+    while (!ours_.closed && next_arrival() > now()) {
       RETURN_IF_ERROR(wait_for(ours_.changed, next_arrival(), deadline));
+    }
     if (ours_.closed || ours_.incoming.empty()) return closed();
 
     Random& random = network_.timeline_.random();
@@ -141,8 +142,9 @@ Result<std::unique_ptr<Socket>> NetworkCard::connect(const Address& address, Dea
   RETURN_IF_ERROR(make_round_trip(remote, deadline));
   if (!powered_) return error(Code::unavailable, "{} has crashed", host_);
   const auto listener = network_.listeners_.find(remote);
-  if (listener == network_.listeners_.end())
+  if (listener == network_.listeners_.end()) {
     return error(Code::unavailable, "{} refused the connection", remote);
+  }
 
   const std::shared_ptr<Connection> connection =
       network_.add_connection({host_, network_.unused_port()}, remote);

@@ -39,8 +39,9 @@ Fiber::~Fiber() {
 void Fiber::resume() {
   [[maybe_unused]] void* fake_stack = nullptr;
   swap_exception_state();
-  if constexpr (address_sanitizer)
+  if constexpr (address_sanitizer) {
     __sanitizer_start_switch_fiber(&fake_stack, stack_.bottom(), stack_.bytes());
+  }
   if constexpr (thread_sanitizer) {
     if (sanitizer_.fiber == nullptr) sanitizer_.fiber = __tsan_create_fiber(0);
     sanitizer_.resumer = __tsan_get_current_fiber();
@@ -53,8 +54,9 @@ void Fiber::resume() {
 
 void Fiber::prefetch() const {
   constexpr size_t bytes = 16 * cache_line_bytes;
-  for (size_t offset = 0; offset < bytes; offset += cache_line_bytes)
+  for (size_t offset = 0; offset < bytes; offset += cache_line_bytes) {
     __builtin_prefetch(static_cast<const char*>(other_side_) + offset);
+  }
 }
 
 void Fiber::suspend() {

@@ -28,8 +28,9 @@ void Housekeeper::run() {
 void Housekeeper::tidy() {
   Status status = free_old_log();
   if (status.ok()) status = provide_segments();
-  if (!status.ok() && !is_disk_full_)
+  if (!status.ok() && !is_disk_full_) {
     spdlog::error("the log cannot grow, so writes will be refused: {}", status);
+  }
   if (status.ok() && is_disk_full_) spdlog::info("the log can grow again");
   is_disk_full_ = !status.ok();
 }

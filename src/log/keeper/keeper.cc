@@ -147,13 +147,16 @@ Status Keeper::on_elected(Session& session, const Elected& elected) {
 Status Keeper::on_append(Session& session, const Append& append, Bytes groups) {
   ASSIGN_OR_RETURN(const size_t whole, checked_groups_size(groups));
   if (whole != groups.size()) return error(Code::invalid_argument, "an append ends inside a group");
-  if (session.incarnation == Incarnation{})
+  if (session.incarnation == Incarnation{}) {
     return error(Code::invalid_argument, "an append from an unknown writer");
+  }
   RETURN_IF_ERROR(replica_->heed(append));
-  if (!groups.empty())
+  if (!groups.empty()) {
     RETURN_IF_ERROR(replica_->append(append.epoch, append.start, groups, io::after(timing_.silence / 2)));
-  if (std::exchange(session.round, append.round) != append.round)
+  }
+  if (std::exchange(session.round, append.round) != append.round) {
     try_send(session.channel, make_report(session.round));
+  }
   return {};
 }
 

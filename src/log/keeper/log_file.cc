@@ -117,8 +117,9 @@ Status LogFile::store(const Stretch& stretch, Lsn from, LogSource source, Lsn cl
     from = end;
   }
   const auto file = segments_.find(segments_.index_of(start_of_sector(stretch.first_sector)));
-  if (file == nullptr)
+  if (file == nullptr) {
     return error(Code::not_found, "the log segment for position {} is missing", stretch.until);
+  }
   const Bytes blocks = write_buffer_.bytes().substr(0, stretch.bytes);
   return halt_on_failure(environment_,
                          file->write_durably(segments_.file_offset_of(stretch.first_sector), blocks));

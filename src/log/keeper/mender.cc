@@ -61,8 +61,9 @@ Status Mender::catch_up() {
   while (whole == 0 && from + bytes.size() < until) {
     const Lsn next = from + bytes.size();
     const PeerClient::Answer answer = fetch(next, std::min(until, next + batch_bytes));
-    if (!replica_.acceptor().follows(epoch))
+    if (!replica_.acceptor().follows(epoch)) {
       return error(Code::fenced, "the writer of epoch {} is gone", epoch);
+    }
     if (answer.bytes.empty()) return do_without(next, answer);
     bytes += answer.bytes;
     ASSIGN_OR_RETURN(whole, checked_groups_size(bytes));

@@ -58,10 +58,12 @@ void Replica::finish_step() {
 }
 
 Status Replica::check_follows(Epoch epoch) const {
-  if (acceptor_.follows(epoch)) [[likely]]
+  if (acceptor_.follows(epoch)) [[likely]] {
     return {};
-  if (epoch >= acceptor_.state().promised)
+  }
+  if (epoch >= acceptor_.state().promised) {
     return error(Code::invalid_argument, "epoch {} has not been announced", epoch);
+  }
   return error(Code::fenced, "epoch {} has been superseded by {}", epoch, acceptor_.state().promised);
 }
 
@@ -110,8 +112,9 @@ Status Replica::begin_epoch(const Elected& elected) {
 
 Status Replica::heed(const Append& append) {
   RETURN_IF_ERROR(check_follows(append.epoch));
-  if (append.checkpoint > append.durable)
+  if (append.checkpoint > append.durable) {
     return error(Code::invalid_argument, "a checkpoint beyond the durable log");
+  }
   const io::Instant now = io::now();
   acceptor_.grant_lease(now);
   pace_.on_durable(append.durable, now);
@@ -151,8 +154,9 @@ Status Replica::append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadli
     RETURN_IF_ERROR(waited);
   }
   RETURN_IF_ERROR(check_follows(epoch));
-  if (start > received())
+  if (start > received()) {
     return error(Code::invalid_argument, "the log ends at {}, not at {}", received(), start);
+  }
   if (end <= received()) return {};
   const Bytes known = groups.substr(0, received() - start);
   if (whole_groups_size(known) != known.size()) {

@@ -19,8 +19,9 @@ uint32_t Sector::checksum() const {
 
 std::optional<Sector::Content> Sector::content() const {
   const auto header = load<SectorHeader>(bytes_);
-  if (header.first >= header.end || header.end > sector_payload || header.checksum != checksum())
+  if (header.first >= header.end || header.end > sector_payload || header.checksum != checksum()) {
     return std::nullopt;
+  }
   const uint64_t limit = raw(start()) + sector_payload;
   const bool says = header.unsynced_bytes != says_nothing && header.unsynced_bytes <= limit;
   return Content{start() + header.first, start() + header.end, header.stamp,

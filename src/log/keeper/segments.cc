@@ -21,8 +21,9 @@ std::optional<uint64_t> index_in(std::string_view name, std::string_view extensi
   uint64_t index = 0;
   const auto [rest, failure] = std::from_chars(name.begin(), name.end(), index, 16);
   if (failure != std::errc() || rest != name.begin() + name_digits ||
-      std::string_view(rest, name.end()) != extension)
+      std::string_view(rest, name.end()) != extension) {
     return std::nullopt;
+  }
   return index;
 }
 
@@ -101,8 +102,9 @@ Status Segments::make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry
   Result<std::unique_ptr<io::File>> created =
       environment_.disk().open(path, {.create = true, .direct = true});
   // The open files still work, but what is written to them would not be found again.
-  if (created.status().is(Code::not_found))
+  if (created.status().is(Code::not_found)) {
     environment_.halt(error(Code::io_error, "{} has been removed", directory_));
+  }
   ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, std::move(created));
   Status status = file->allocate(segment_bytes_);
   const io::AlignedBuffer zeros(std::min<size_t>(zeros_at_once, segment_bytes_));

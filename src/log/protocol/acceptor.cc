@@ -29,8 +29,9 @@ void Acceptor::promise(Epoch epoch, WriterId writer, io::Instant now) {
 
 Result<Lsn> Acceptor::cut_for(const Elected& elected, Lsn end, Lsn durable) const {
   const Lsn cut = std::min(end, state_.history.agreement_with(elected.history).value_or(durable));
-  if (cut >= durable && (durable <= elected.history.entries.back().start || adopted() == elected.epoch()))
+  if (cut >= durable && (durable <= elected.history.entries.back().start || adopted() == elected.epoch())) {
     return cut;
+  }
   return error(Code::corrupt, "the writer of epoch {} lacks log that is durable up to {}", elected.epoch(),
                durable);
 }

@@ -38,13 +38,15 @@ void CommitTracker::begin_round(io::Instant now) {
 Status CommitTracker::on_report(const io::Address& node, const Report& report, io::Instant now) {
   if (!membership_.contains(node)) return error(Code::not_found, "it is no longer a member");
   if (report.promised > epoch_) fenced_by_ = std::max(fenced_by_, report.promised);
-  if (fenced_by_ != Epoch{})
+  if (fenced_by_ != Epoch{}) {
     return error(Code::fenced, "epoch {} has been superseded by {}", epoch_, fenced_by_);
+  }
   if (roll_.is_alias(node, report)) return error(Code::invalid_argument, "it is a member at another address");
   const bool in_order = report.synced <= report.received && report.received <= released_ &&
                         report.start <= report.durable && report.durable <= report.synced;
-  if (report.adopted != epoch_ || !in_order)
+  if (report.adopted != epoch_ || !in_order) {
     return error(Code::invalid_argument, "it reports a log that is not ours");
+  }
 
   Keeper& keeper = keepers_[node];
   if (roll_.note(node, report)) {
@@ -92,8 +94,9 @@ std::optional<Incarnation> CommitTracker::admission_due(const io::Address& node)
   const Report& report = candidate.report;
   if (candidate.votes() || !candidate.knows_latest_epoch) return std::nullopt;
   if (report.membership_version != membership_.version) return std::nullopt;
-  if (report.synced < candidate.may_have_acknowledged || report.checkpoint < report.start)
+  if (report.synced < candidate.may_have_acknowledged || report.checkpoint < report.start) {
     return std::nullopt;
+  }
   return report.incarnation;
 }
 

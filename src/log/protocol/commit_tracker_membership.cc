@@ -6,8 +6,9 @@ namespace spillway::log {
 Status CommitTracker::begin_replacement(const io::Address& leaving, const io::Address& joining) {
   Members wanted = membership_.voters;
   if (includes(wanted, joining) && !includes(wanted, leaving)) return {};  // A repeated call.
-  if (!includes(wanted, leaving))
+  if (!includes(wanted, leaving)) {
     return error(Code::not_found, "{} is not a storage node of this cluster", leaving);
+  }
   if (includes(wanted, joining)) {
     return error(Code::already_exists, "{} is a member already; with an empty directory it refills by itself",
                  joining);

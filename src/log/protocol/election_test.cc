@@ -39,8 +39,9 @@ void canvass(Election& election, std::initializer_list<Voter*> voters, int times
 }
 
 void survey(Election& election, std::initializer_list<Voter*> voters) {
-  for (size_t turn = 0; election.request().epoch == Epoch{}; ++turn)
+  for (size_t turn = 0; election.request().epoch == Epoch{}; ++turn) {
     voters.begin()[turn % voters.size()]->answer(election);
+  }
 }
 
 TEST(Election, APromiseThatIsForgottenBeforeTheOthersAreGivenDoesNotCount) {

@@ -44,8 +44,9 @@ void read(Decoder& in, EpochHistory& value) {
   value.entries = in.get_vector<EpochHistory::Entry>();
   if (!value.is_valid()) in.fail();
   if (value.entries.empty()) return;
-  if (raw(value.last_epoch()) > greatest_number || raw(value.entries.back().start) > greatest_number)
+  if (raw(value.last_epoch()) > greatest_number || raw(value.entries.back().start) > greatest_number) {
     in.fail();
+  }
 }
 
 void read(Decoder& in, Membership& value) {

@@ -59,8 +59,9 @@ Status InProcessStorage::read(PageId id, Lsn version, page::Page& out, page::Rea
   const std::lock_guard guard(latch_);
   const auto found = pages_.find(id);
   if (found == pages_.end()) return error(Code::not_found, "page {} was never written", id);
-  if (found->second.lsn() > version)
+  if (found->second.lsn() > version) {
     return error(Code::conflict, "page {} has changed since {}", id, version);
+  }
   pages_read_.add();
   out = found->second;
   out.seal();

@@ -165,8 +165,9 @@ SimulatedPrimary& SimulatedKeepers::elect() {
 }
 
 void SimulatedKeepers::cut(SimulatedPrimary& primary, std::initializer_list<size_t> indexes) {
-  for (const size_t index : indexes)
+  for (const size_t index : indexes) {
     simulation_.network().cut(primary.machine().name(), node(index).machine.name());
+  }
 }
 
 double SimulatedKeepers::metric(size_t index, std::string_view name) {

@@ -31,8 +31,9 @@ class Campaign {
         next_complaint_at = io::after(5 * options_.timing.silence);
       }
       canvass_new_nodes();
-      if (Status waited = changed_.wait(std::min(deadline, next_complaint_at)); waited.is(Code::cancelled))
+      if (Status waited = changed_.wait(std::min(deadline, next_complaint_at)); waited.is(Code::cancelled)) {
         return waited;
+      }
     }
     return *election_.mandate();
   }

@@ -23,8 +23,9 @@ void Link::run() {
     // Destroying a channel suspends, and nobody may send on it meanwhile.
     std::exchange(connection_, {});
     if (ended.is(Code::cancelled) || ended.is(Code::fenced)) return;
-    if (!std::exchange(is_lost_, true))
+    if (!std::exchange(is_lost_, true)) {
       spdlog::warn("storage node {} is not taking the log: {}", keeper_, ended);
+    }
     context_.on_disconnect(keeper_);
   } while (io::sleep_for(context_.options.timing.heartbeat).ok());
 }
@@ -41,8 +42,9 @@ Status Link::converse() {
     connection_.has_reported = true;
     connection_.next = std::max(connection_.next, report.received);
     RETURN_IF_ERROR(context_.on_report(keeper_, report));
-    if (std::exchange(is_lost_, false))
+    if (std::exchange(is_lost_, false)) {
       spdlog::info("storage node {} is back, at position {}", keeper_, report.synced);
+    }
   }
 }
 
@@ -94,10 +96,12 @@ Bytes Link::next_groups() {
   const Lsn released = context_.tracker.released();
   if (from == released) return {};
   const Report& report = context_.tracker.report_of(keeper_);
-  if (from == context_.mandate.inherited_end())
+  if (from == context_.mandate.inherited_end()) {
     return from + epoch_marker().size() <= report.room ? epoch_marker() : Bytes();
-  if (from + room_kept_for_markers >= report.room || from - report.synced >= max_unacknowledged_bytes)
+  }
+  if (from + room_kept_for_markers >= report.room || from - report.synced >= max_unacknowledged_bytes) {
     return {};
+  }
   if (connection_.channel->queued_bytes() >= channel_limits.send_queue_bytes) return {};
 
   const size_t allowed = std::min(released - from, report.room - from - room_kept_for_markers);

@@ -75,8 +75,9 @@ Status Replicator::settle(io::Deadline deadline) {
   if (waited.is(Code::timed_out)) return error(Code::unavailable, "{}", tracker_.obstacle());
   RETURN_IF_ERROR(waited);
   RETURN_IF_ERROR(tail_.failure());
-  if (!is_marker_durable())
+  if (!is_marker_durable()) {
     return error(Code::conflict, "no storage node has the log that was chosen any more");
+  }
 
   fell_idle_.notify();  // The page stores may now apply the inherited log.
   RETURN_IF_ERROR(io::sleep_until(mandate_.earlier_leases_end));

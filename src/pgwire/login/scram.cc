@@ -91,8 +91,9 @@ Result<std::string> ScramExchange::answer_final(std::string_view message) {
 
   message = message.substr(0, proof_at);
   transcript_ += message;
-  if (take_attribute(message, "c=") != to_base64(binding_))
+  if (take_attribute(message, "c=") != to_base64(binding_)) {
     return malformed_exchange("the channel binding does not match");
+  }
   if (take_attribute(message, "r=") != nonce_) return malformed_exchange("the nonce does not match");
 
   const io::Digest signature = io::hmac_sha256(bytes_of(verifier_.stored_key), transcript_);

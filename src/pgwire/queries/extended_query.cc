@@ -8,8 +8,9 @@ namespace {
 namespace sqlstate = sql::sqlstate;
 
 sql::Failure no_such_statement(std::string_view name) {
-  if (name.empty())
+  if (name.empty()) {
     return failure(sqlstate::invalid_sql_statement_name, "unnamed prepared statement does not exist");
+  }
   return failure(sqlstate::invalid_sql_statement_name, R"(prepared statement "{}" does not exist)", name);
 }
 
@@ -42,8 +43,9 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
     return refusal;
   }
 
-  if (const std::optional<uint32_t> oid = parse_.resolve_types(types_))
+  if (const std::optional<uint32_t> oid = parse_.resolve_types(types_)) {
     return failure(sqlstate::feature_not_supported, "the parameter type with OID {} is not supported", *oid);
+  }
   std::shared_ptr<sql::Statement> statement;
   if (sql::Failure failed = session_.prepare(parse_.text, types_, statement)) return failed;
   prepared_.add_statement(parse_.statement, std::move(statement));
@@ -120,8 +122,9 @@ sql::Failure ExtendedQuery::execute(Bytes body) {
   BoundPortal* portal = prepared_.portal(request.portal);
   if (portal == nullptr) return no_such_portal(request.portal);
 
-  if (const auto& columns = portal->portal.columns())
+  if (const auto& columns = portal->portal.columns()) {
     responder_.expect_rows(*columns, portal->result_formats);
+  }
   std::optional<sql::Completion> completion;
   if (sql::Failure failed = session_.execute(portal->portal, request.max_rows, completion)) return failed;
   if (completion) {

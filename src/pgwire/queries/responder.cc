@@ -33,8 +33,9 @@ sql::Failure Responder::flush() {
 sql::Failure Responder::confirm() {
   if (refused_) return nullptr;
   sql::Failure refusal = session_->confirm();
-  if (!refusal) [[likely]]
+  if (!refusal) [[likely]] {
     return nullptr;
+  }
   replies_.clear();
   prepared_.close_new_statements();
   refused_ = true;
@@ -79,8 +80,9 @@ void Responder::report_settings() {
     if (!parameter.reported) continue;
     const std::string_view value = settings_.value_of(parameter);
     if (index == reported_values_.size()) reported_values_.emplace_back();
-    if (std::exchange(reported_values_[index++], value) != value)
+    if (std::exchange(reported_values_[index++], value) != value) {
       replies_.parameter_status(parameter.name, value);
+    }
   }
   reported_version_ = settings_.version();
 }

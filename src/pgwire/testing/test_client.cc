@@ -104,11 +104,13 @@ std::string TestClient::drain() {
 
 std::string TestClient::summarise(char type, Bytes body) {
   if (type == 'K') cancel_key_ = body;
-  if (type == 'E' || type == 'N')
+  if (type == 'E' || type == 'N') {
     return fmt::format("{}({} {})", type, error_field(body, 'S'), error_field(body, 'C'));
+  }
   if (type == 'D') return fmt::format("D({})", row_values(body));
-  if (type == 'C' || type == 'Z' || type == 'S')
+  if (type == 'C' || type == 'Z' || type == 'S') {
     return fmt::format("{}({})", type, body.substr(0, body.find('\0')));
+  }
   return {type};
 }
 

@@ -34,8 +34,9 @@ class Link {
 
   // Once a session exists, only its Responder may call this (W1).
   Status send_replies() {
-    if (write_failure_.ok())
+    if (write_failure_.ok()) {
       write_failure_ = socket().write(replies_.bytes(), io::after(options_.stall_timeout));
+    }
     replies_.clear();
     return write_failure_;
   }

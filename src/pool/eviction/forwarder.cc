@@ -79,8 +79,10 @@ void Forwarder::forward(const page::Record& record) {
   }
   if (holder == Holder::nobody()) return;
   const Bytes encoded(record.payload.data() - sizeof(page::RecordHeader), record.encoded_size());
-  if (submit(remote_.resolve(record.page, holder), {memory::Action::apply, record.page, record.lsn, encoded}))
+  if (submit(remote_.resolve(record.page, holder),
+             {memory::Action::apply, record.page, record.lsn, encoded})) {
     return;
+  }
   believed = Holder::nobody();
   counters_.lost_copies.add();
 }

@@ -88,8 +88,9 @@ class Directory {
   Entry& operator[](PageId id) {
     CHECK(raw(id) < max_pages);
     Entry* chunk = chunks_[raw(id) / entries_per_chunk].load(std::memory_order_acquire);
-    if (chunk == nullptr) [[unlikely]]
+    if (chunk == nullptr) [[unlikely]] {
       chunk = add_chunk(raw(id) / entries_per_chunk);
+    }
     return chunk[raw(id) % entries_per_chunk];
   }
 

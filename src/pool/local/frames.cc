@@ -35,11 +35,13 @@ Frame* Frames::take(Evict evict, size_t most_refusals) {
   for (size_t step = 0; step < 5 * count_ && refusals < most_refusals; ++step) {
     Frame& frame = advance_hand();
     Standing standing = frame.standing.load(std::memory_order_relaxed);
-    if (standing == Standing::free && frame.standing.compare_exchange_strong(standing, Standing::taken))
+    if (standing == Standing::free && frame.standing.compare_exchange_strong(standing, Standing::taken)) {
       return &frame;
+    }
     if (standing == Standing::taken ||
-        deserves_to_stay(frame, standing, refusals >= refusals_that_mean_shortage))
+        deserves_to_stay(frame, standing, refusals >= refusals_that_mean_shortage)) {
       continue;
+    }
     if (evict(frame)) return &frame;
     ++refusals;
   }
@@ -52,8 +54,9 @@ void Frames::set_aside(Frame& frame) {
 }
 
 Frame* Frames::take_spare() {
-  if (spare_.load(std::memory_order_relaxed) == nullptr) [[likely]]
+  if (spare_.load(std::memory_order_relaxed) == nullptr) [[likely]] {
     return nullptr;
+  }
   Frame* const frame = spare_.exchange(nullptr);
   Standing free = Standing::free;
   return frame != nullptr && frame->standing.compare_exchange_strong(free, Standing::taken) ? frame : nullptr;
@@ -107,8 +110,9 @@ void Frames::vacate(Frame& frame) {
   const PageId id = frame.owner.load(std::memory_order_relaxed);
   const Standing was = frame.standing.exchange(Standing::taken);
   if (was == Standing::protected_) --protected_count_;
-  if (was == Standing::on_probation && frame.heat.load(std::memory_order_relaxed) > 0)
+  if (was == Standing::on_probation && frame.heat.load(std::memory_order_relaxed) > 0) {
     ghosts_[ghost_index(id)].store(ghost_mark(id), std::memory_order_relaxed);
+  }
 }
 
 }  // namespace spillway::pool

@@ -40,8 +40,9 @@ bool PageLatch::try_lock() {
 
 void PageLatch::lock_slowly() {
   Backoff backoff;
-  while ((state_.load(std::memory_order_relaxed) & writer) != 0 || (state_.fetch_or(writer) & writer) != 0)
+  while ((state_.load(std::memory_order_relaxed) & writer) != 0 || (state_.fetch_or(writer) & writer) != 0) {
     backoff.pause();
+  }
   while ((state_.load() & ~favour) != writer) backoff.pause();
   if ((state_.load(std::memory_order_relaxed) & favour) == 0) return;
   while (has_announced_readers()) backoff.pause();

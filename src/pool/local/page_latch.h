@@ -18,15 +18,17 @@ class PageLatch {
   using Announcement = std::atomic<const PageLatch*>;
 
   void lock() {
-    if (!try_lock_unfavoured()) [[unlikely]]
+    if (!try_lock_unfavoured()) [[unlikely]] {
       lock_slowly();
+    }
   }
   bool try_lock();
   void unlock() { state_.fetch_sub(writer, std::memory_order_release); }
 
   void lock_shared() {
-    if ((state_.fetch_add(1, std::memory_order_acquire) & writer) != 0) [[unlikely]]
+    if ((state_.fetch_add(1, std::memory_order_acquire) & writer) != 0) [[unlikely]] {
       lock_shared_slowly();
+    }
   }
   void unlock_shared() { state_.fetch_sub(1, std::memory_order_release); }
 

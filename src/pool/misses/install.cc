@@ -11,8 +11,9 @@ Verdict judge(PageId id, const Entry& entry, page::Page& copy, Lsn durable) {
 
   // Beyond what we know to be durable, a successor may have used the same LSNs for other changes.
   const auto [oldest, newest] = acceptable_versions(entry);
-  if (copy.id() != id || copy.lsn() < oldest || copy.lsn() > newest || copy.lsn() >= durable)
+  if (copy.id() != id || copy.lsn() < oldest || copy.lsn() > newest || copy.lsn() >= durable) {
     return Verdict::wrong;
+  }
 
   return !widens || copy.graft(*residence.page()).ok() ? Verdict::installed : Verdict::wrong;
 }

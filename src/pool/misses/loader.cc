@@ -53,8 +53,9 @@ Status Loader::load(PageId id, const Need& need, Purpose purpose, io::Deadline d
       RETURN_IF_ERROR(versions_.learn(id, deadline));
       continue;
     }
-    if (acceptable_versions(entry).oldest == no_lsn)
+    if (acceptable_versions(entry).oldest == no_lsn) {
       return error(Code::not_found, "page {} was never written", id);
+    }
     if (entry.residence.is_being_fetched()) {
       hasten_fetch(id, entry, purpose);
     } else {

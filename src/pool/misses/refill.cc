@@ -105,8 +105,9 @@ Status Refill::do_chores() {
   RETURN_IF_ERROR(for_each_chore([&](PageId id, Chore chore) {
     if (chore == Chore::probe) {
       probe(id);
-      if (++probes % probes_per_step == 0)
+      if (++probes % probes_per_step == 0) {
         return io::sleep_for(time_for(probes_per_step) / probes_for_the_price_of_a_page);
+      }
     }
     if (chore == Chore::move) ids.push_back(id);
     return ids.size() == window ? move(ids) : Status();

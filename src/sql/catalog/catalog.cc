@@ -40,8 +40,9 @@ Catalog::Catalog(Database& database) : database_(database) {
 
   // Counters are written outside transactions, so DROP and ROLLBACK leave theirs behind. Tidying
   // them must not keep a database whose log is full from serving reads.
-  for (const auto& [id, next] : unclaimed)
+  for (const auto& [id, next] : unclaimed) {
     transaction.erase(first_tree, record_key(RecordKind::counter, id)).ignore();
+  }
   transaction.commit().ignore();
 
   current_ = make_schema(std::move(tables));

@@ -22,8 +22,9 @@ class CatalogView {
 
   // Takes in the DDL that others have committed.
   void refresh() {
-    if (catalog_.version() != committed_version_) [[unlikely]]
+    if (catalog_.version() != committed_version_) [[unlikely]] {
       rebuild();
+    }
   }
 
   // These two keep others from changing what they return until the transaction ends. They find a

@@ -13,14 +13,16 @@ SqlError to_sql_error(const Status& status);
 [[noreturn, gnu::cold]] void fail(const Status& status);
 
 inline void or_fail(const Status& status) {
-  if (!status.ok()) [[unlikely]]
+  if (!status.ok()) [[unlikely]] {
     fail(status);
+  }
 }
 
 template <typename T>
 T or_fail(Result<T> result) {
-  if (!result.ok()) [[unlikely]]
+  if (!result.ok()) [[unlikely]] {
     fail(result.status());
+  }
   return *std::move(result);
 }
 

@@ -168,8 +168,9 @@ std::vector<size_t> listed_columns(const PgQuery__CopyStmt& statement, const Tab
   for (const Node* item : nodes(statement.attlist, statement.n_attlist)) {
     const std::string_view name = string_of(*item);
     const std::optional<size_t> column = table.find_column(name);
-    if (!column)
+    if (!column) {
       fail(sqlstate::undefined_column, R"(column "{}" of relation "{}" does not exist)", name, table.name);
+    }
     if (std::ranges::count(columns, *column) > 0) {
       fail(sqlstate::duplicate_column, R"(column "{}" specified more than once)", name);
     }
@@ -193,8 +194,9 @@ std::unique_ptr<Command> plan_source(const PgQuery__CopyStmt& statement, Planner
     const Table& table = planner.use_table(*statement.relation);
     return plan_table_scan(planner, table, listed_columns(statement, table));
   }
-  if (statement.query->node_case != PG_QUERY__NODE__NODE_SELECT_STMT)
+  if (statement.query->node_case != PG_QUERY__NODE__NODE_SELECT_STMT) {
     unsupported("COPY of anything but a SELECT");
+  }
   return plan_select(*statement.query->select_stmt, planner);
 }
 

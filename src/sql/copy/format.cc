@@ -46,8 +46,9 @@ class Options {
 
   char take_character(std::string_view name, char otherwise) {
     const std::string text = take_text(name).value_or(std::string(1, otherwise));
-    if (text.size() != 1)
+    if (text.size() != 1) {
       fail(sqlstate::feature_not_supported, "COPY {} must be a single one-byte character", name);
+    }
     return text[0];
   }
 
@@ -58,8 +59,9 @@ class Options {
   }
 
   void check_all_taken() const {
-    if (!arguments_.empty())
+    if (!arguments_.empty()) {
       fail(sqlstate::syntax_error, R"(option "{}" not recognized)", arguments_.begin()->first);
+    }
   }
 
  private:

@@ -24,14 +24,16 @@ std::optional<TypeId> serial_type(const PgQuery__TypeName& type) {
 int64_t integer_of(const Node& number) {
   if (number.node_case == PG_QUERY__NODE__NODE_INTEGER) return number.integer->ival;
   int64_t wide = 0;
-  if (number.node_case == PG_QUERY__NODE__NODE_FLOAT && absl::SimpleAtoi(number.float_->fval, &wide))
+  if (number.node_case == PG_QUERY__NODE__NODE_FLOAT && absl::SimpleAtoi(number.float_->fval, &wide)) {
     return wide;
+  }
   fail(sqlstate::invalid_text_representation, "an option of a sequence must be a bigint");
 }
 
 Sequence read_sequence(Type type, NodeList options) {
-  if (!is_integer(type))
+  if (!is_integer(type)) {
     fail(sqlstate::invalid_parameter_value, "identity column type must be smallint, integer, or bigint");
+  }
   std::map<std::string_view, int64_t> given;
   for (const Node* node : options) {
     const PgQuery__DefElem& option = *node->def_elem;
@@ -71,8 +73,9 @@ class ColumnReader {
     reject(column_.type.is_array || definition.type_name->n_array_bounds > 0, "a column of arrays");
     reject(column_.type.is(TypeId::unknown) || column_.type.is(TypeId::single_char), "a column of this type");
     if (serial) add_sequence({});
-    for (const Node* constraint : nodes(definition.constraints, definition.n_constraints))
+    for (const Node* constraint : nodes(definition.constraints, definition.n_constraints)) {
       read(*constraint->constraint);
+    }
   }
 
   ColumnDefinition take() { return std::move(read_); }

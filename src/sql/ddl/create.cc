@@ -13,8 +13,9 @@ void check_new_name(const PgQuery__RangeVar& name, const Settings& settings) {
   reject(is_given(name.catalogname), "a name qualified by a database");
   reject(*name.relpersistence != 'p', "a temporary or unlogged table");
   if (is_in_public(name.schemaname, settings.searches_public())) return;
-  if (!is_given(name.schemaname))
+  if (!is_given(name.schemaname)) {
     fail(sqlstate::invalid_schema_name, "no schema has been selected to create in");
+  }
   fail(sqlstate::invalid_schema_name, R"(schema "{}" does not exist)", name.schemaname);
 }
 
@@ -26,8 +27,9 @@ IndexColumn read_index_column(const PgQuery__IndexElem& element, const Table& ta
 }
 
 void alter(const PgQuery__AlterTableCmd& command, TableDraft& draft, SessionState& session) {
-  if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint)
+  if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint) {
     return draft.add_constraint(*command.def->constraint);
+  }
   reject(command.subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn,
          "ALTER TABLE other than ADD COLUMN and ADD CONSTRAINT");
   const PgQuery__ColumnDef& column = *command.def->column_def;
@@ -90,8 +92,9 @@ void alter_table(const PgQuery__AlterTableStmt& statement, Execution& execution)
         fmt::format(R"(relation "{}" does not exist, skipping)", statement.relation->relname));
   }
   TableDraft draft(execution, std::move(table));
-  for (const Node* command : nodes(statement.cmds, statement.n_cmds))
+  for (const Node* command : nodes(statement.cmds, statement.n_cmds)) {
     alter(*command->alter_table_cmd, draft, session);
+  }
   draft.finish();
 }
 

@@ -38,8 +38,9 @@ void drop_each(const PgQuery__DropStmt& statement, SessionState& session, std::s
 void restart_sequences(SessionState& session, Table table) {
   // A new counter, rather than a changed one, so that a rollback brings the old position back.
   for (Column& column : table.columns) {
-    if (column.sequence)
+    if (column.sequence) {
       column.sequence->counter = session.catalog.catalog().new_counter(column.sequence->start);
+    }
   }
   session.catalog.store(std::move(table));
 }

@@ -65,8 +65,9 @@ void build_index(Execution& execution, const Table& table, Index& index) {
     sorter.add(index_key, index_value(index, key));
   });
   fill_tree(execution, index.tree, sorter, table, &index);
-  if (!snapshot_shows_latest_rows(execution, table))
+  if (!snapshot_shows_latest_rows(execution, table)) {
     execution.session().block.note_index_ahead_of_snapshot(index.tree);
+  }
 }
 
 class Migration {

@@ -65,8 +65,9 @@ void TableDraft::add_column(const PgQuery__ColumnDef& definition) {
     fail(sqlstate::duplicate_column, R"(column "{}" of relation "{}" already exists)", definition.colname,
          table_.name);
   }
-  if (table_.columns.size() == max_columns)
+  if (table_.columns.size() == max_columns) {
     fail(sqlstate::too_many_columns, "tables can have at most {} columns", max_columns);
+  }
 
   ColumnDefinition read = read_column(definition);
   Column& column = read.column;
@@ -80,14 +81,16 @@ void TableDraft::add_column(const PgQuery__ColumnDef& definition) {
       column.default_text = fmt::format("nextval('{}'::regclass)", quoted_if_needed(column.sequence->name));
     }
   }
-  for (const PgQuery__Constraint* constraint : read.table_constraints)
+  for (const PgQuery__Constraint* constraint : read.table_constraints) {
     constraints_.push_back({constraint, definition.colname});
+  }
   table_.columns.push_back(std::move(column));
 }
 
 void TableDraft::add_index(std::string_view name, IndexKind kind, std::vector<IndexColumn> columns) {
-  if (columns.size() > max_index_columns)
+  if (columns.size() > max_index_columns) {
     fail(sqlstate::too_many_columns, "cannot use more than {} columns in an index", max_index_columns);
+  }
   Index index{.id = execution_.session().catalog.catalog().new_id(),
               .name = std::string(name),
               .kind = kind,
@@ -96,8 +99,9 @@ void TableDraft::add_index(std::string_view name, IndexKind kind, std::vector<In
   for (const IndexColumn& column : index.columns) {
     const std::string& column_name = table_.columns[column.column].name;
     std::string part = column_name;
-    for (int repeat = 1; std::ranges::count(names, part) > 0; ++repeat)
+    for (int repeat = 1; std::ranges::count(names, part) > 0; ++repeat) {
       part = column_name + std::to_string(repeat);
+    }
     names.push_back(std::move(part));
     if (index.is_primary()) table_.columns[column.column].not_null = true;
   }
@@ -166,13 +170,15 @@ void TableDraft::add_key(const PendingConstraint& pending) {
 
 std::vector<IndexColumn> TableDraft::key_columns(const PendingConstraint& pending) const {
   std::vector<std::string_view> names;
-  for (const Node* key : nodes(pending.constraint->keys, pending.constraint->n_keys))
+  for (const Node* key : nodes(pending.constraint->keys, pending.constraint->n_keys)) {
     names.push_back(string_of(*key));
+  }
   if (names.empty()) names.push_back(pending.column);
   std::vector<IndexColumn> columns;
   for (const std::string_view name : names) {
-    if (std::ranges::count(names, name) > 1)
+    if (std::ranges::count(names, name) > 1) {
       fail(sqlstate::duplicate_column, R"(column "{}" appears twice in a key)", name);
+    }
     columns.push_back({static_cast<uint16_t>(target_column(table_, name))});
   }
   return columns;

@@ -74,8 +74,9 @@ class Execution {
 
   // Every loop over rows calls this, so that it can be cancelled and lets other tasks run.
   void poll() {
-    if (++steps_ % steps_between_yields == 0) [[unlikely]]
+    if (++steps_ % steps_between_yields == 0) [[unlikely]] {
       yield();
+    }
   }
 
  private:

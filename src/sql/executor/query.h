@@ -42,8 +42,9 @@ class InnerQuery final : public Subquery {
   const Operator& root() const { return *root_; }
 
   void pass(Expressions arguments, EvaluationContext& context) const override {
-    for (size_t i = 0; i < arguments.size(); ++i)
+    for (size_t i = 0; i < arguments.size(); ++i) {
       Execution::of(context).frame()[argument_slots_[i]] = arguments[i]->evaluate(context);
+    }
   }
 
   void run(EvaluationContext& context, absl::FunctionRef<bool(Value)> consume) const override {

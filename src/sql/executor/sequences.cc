@@ -18,8 +18,9 @@ std::string relation_named(std::string_view text) {
   for (const std::string_view schema : {"public.", R"("public".)"}) {
     if (text.starts_with(schema)) text.remove_prefix(schema.size());
   }
-  if (text.size() > 1 && text.front() == '"' && text.back() == '"')
+  if (text.size() > 1 && text.front() == '"' && text.back() == '"') {
     return std::string(text.substr(1, text.size() - 2));
+  }
   std::string name(text);
   absl::AsciiStrToLower(&name);
   return name;

@@ -20,8 +20,9 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, Workspac
 void SessionState::begin_statement() {
   statement_start_ = clock_timestamp();
   transaction.begin_statement(settings.limits());
-  if (is_terminated) [[unlikely]]
+  if (is_terminated) [[unlikely]] {
     fail(sqlstate::admin_shutdown, "the session has been terminated");
+  }
   if (!block.is_open()) block.begin(statement_start_);
 }
 

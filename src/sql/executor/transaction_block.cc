@@ -93,8 +93,9 @@ void TransactionBlock::require_block(std::string_view statement) const {
 }
 
 void TransactionBlock::forbid_block(std::string_view statement) const {
-  if (is_block())
+  if (is_block()) {
     sql::fail(sqlstate::active_sql_transaction, "{} cannot run inside a transaction block", statement);
+  }
 }
 
 void TransactionBlock::require_explicit(std::string_view statement) const {

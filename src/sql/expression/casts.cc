@@ -116,8 +116,9 @@ std::optional<Cast> find_cast(Type from, Type to) {
   }
   if (from.is(boolean) && to.is(int4)) return Cast{explicit_cast, unchanged};
   if (from.is(int4) && to.is(boolean)) return Cast{explicit_cast, strict<integer_to_boolean>};
-  if (from.is(boolean) && target == TypeCategory::string && !to.is(name))
+  if (from.is(boolean) && target == TypeCategory::string && !to.is(name)) {
     return Cast{assignment, strict<boolean_to_text>};
+  }
   if (source != TypeCategory::string && target != TypeCategory::string) return std::nullopt;
   const auto follows_settings = [](Type type) {
     return type.is_array || type.is(interval) || category_of(type) == TypeCategory::date_time;
@@ -148,8 +149,9 @@ bool depends_on_session(Type type, std::string_view text, Value in_utc_at_zero, 
 
 bool is_subtype(Type from, Type to) {
   if (from.is_array != to.is_array) return false;
-  if (is_integer(from.element()) && is_integer(to.element()))
+  if (is_integer(from.element()) && is_integer(to.element())) {
     return declared_size(from.id) <= declared_size(to.id);
+  }
   return from.id == to.id ||
          (to.id == TypeId::text && (from.id == varchar || from.id == name || from.id == single_char));
 }
@@ -183,8 +185,9 @@ const Expression* make_cast(const Expression* operand, Type to, Coercion coercio
 const Expression* make_literal(const Expression& quoted, Type type, Arena& arena) {
   if (quoted.constant.is_null()) return make_constant(type, Value::null(), arena);
   const Value value = parse_text(type, quoted.constant.bytes(), {}, arena);
-  if (!depends_on_session(type, quoted.constant.bytes(), value, arena))
+  if (!depends_on_session(type, quoted.constant.bytes(), value, arena)) {
     return make_constant(type, value, arena);
+  }
   return wrap(&quoted, type, read_literal_once, stable, arena);
 }
 
@@ -197,8 +200,9 @@ std::optional<Type> common_type(Expressions expressions) {
         (category_of(type) != category_of(chosen) || type.is_array != chosen.is_array)) {
       return std::nullopt;
     }
-    if (!is_preferred(chosen) && can_cast(chosen, type, implicit) && !can_cast(type, chosen, implicit))
+    if (!is_preferred(chosen) && can_cast(chosen, type, implicit) && !can_cast(type, chosen, implicit)) {
       chosen = type;
+    }
   }
   return chosen.is(unknown) ? TypeId::text : chosen;
 }

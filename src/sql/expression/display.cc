@@ -60,8 +60,9 @@ std::string to_string(const Expression& expression) {
     case external:
       return fmt::format("{}({})", name, joined(expression.arguments, ", "));
     default:
-      if (expression.arguments.size() > 1)
+      if (expression.arguments.size() > 1) {
         return fmt::format("({})", joined(expression.arguments, fmt::format(" {} ", name)));
+      }
       return name.starts_with("IS ") ? fmt::format("({} {})", argument(0), name)
                                      : fmt::format("({} {})", name, argument(0));
   }

@@ -69,8 +69,9 @@ const Expression* fold_constants(const Expression& root, Arena& arena) {
   if (root.kind == constant || root.kind == column || root.kind == parameter) return &root;
   if (root.kind == logical_and || root.kind == logical_or) return fold_connective(root, arena);
   const std::vector<const Expression*> arguments = folded_arguments(root, arena);
-  if (root.is_strict && std::ranges::any_of(arguments, is_null_constant))
+  if (root.is_strict && std::ranges::any_of(arguments, is_null_constant)) {
     return make_constant(root.type, Value::null(), arena);
+  }
   const Expression* node =
       root.kind == any || root.kind == all
           ? make_quantified(root.kind, root.comparison, arguments[0], arguments[1], arena)

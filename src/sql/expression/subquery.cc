@@ -31,8 +31,9 @@ Value find_any_row(const Expression& node, EvaluationContext& context, Arena& /*
 Value find_only_row(const Expression& node, EvaluationContext& context, Arena& results) {
   std::optional<Value> only;
   run(node, context, [&](Value value) {
-    if (only)
+    if (only) {
       fail(sqlstate::cardinality_violation, "more than one row returned by a subquery used as an expression");
+    }
     only = value.copy_to(results);
     return true;
   });

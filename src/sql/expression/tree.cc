@@ -88,8 +88,9 @@ const Expression* rewrite(const Expression& root, Arena& arena,
                           absl::FunctionRef<const Expression*(const Expression&)> replacement) {
   if (const Expression* replaced = replacement(root)) return replaced;
   std::vector<const Expression*> arguments;
-  for (const Expression* argument : root.arguments)
+  for (const Expression* argument : root.arguments) {
     arguments.push_back(rewrite(*argument, arena, replacement));
+  }
   if (std::ranges::equal(arguments, root.arguments)) return &root;
   if (root.kind == any || root.kind == all) {
     return make_quantified(root.kind, root.comparison, arguments[0], arguments[1], arena);

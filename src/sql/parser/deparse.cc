@@ -88,8 +88,9 @@ const Node& respelled(const Node& expression, const Respellings& respellings, Ar
   const Node& copy = copy_of(expression, arena);
   walk(copy, [&](const Node& node) {
     if (node.node_case != PG_QUERY__NODE__NODE_A_CONST ||
-        node.a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
+        node.a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL) {
       return true;
+    }
     const auto found = respellings.find(node.a_const->location);
     if (found != respellings.end()) node.a_const->sval->sval = const_cast<char*>(found->second.c_str());
     return false;

@@ -10,8 +10,9 @@ namespace spillway::sql {
 namespace {
 
 void walk_message(const ProtobufCMessage& message, absl::FunctionRef<bool(const Node&)> visit) {
-  if (message.descriptor == &pg_query__node__descriptor && !visit(reinterpret_cast<const Node&>(message)))
+  if (message.descriptor == &pg_query__node__descriptor && !visit(reinterpret_cast<const Node&>(message))) {
     return;
+  }
   for_each_child(message, [&](const ProtobufCMessage& child) { walk_message(child, visit); });
 }
 

@@ -23,8 +23,9 @@ bool is_one_of(const Token& token, std::initializer_list<std::string_view> words
 
 // After any other token, a literal may belong to the syntax: DATE '...', ESCAPE '!'.
 bool expects_expression(const Token& previous) {
-  if (previous.kind == symbol)
+  if (previous.kind == symbol) {
     return std::string_view("([,=<>+-*/%|").find(previous.text[0]) != std::string_view::npos;
+  }
   return is_one_of(previous, {"and", "between", "like", "limit", "offset", "select", "when", "then", "else"});
 }
 
@@ -79,8 +80,9 @@ bool Normalizer::normalize(std::string_view sql) {
   PositionLists position_lists;
   for (Token token = lexer.next(); token.kind != end; previous = token, token = lexer.next()) {
     if (token.kind == parameter || previous.is(';') || literals_.size() > max_literals) return false;
-    if (repeats_left_side(previous, token) && std::ranges::count(types_, Type(TypeId::unknown)) > 0)
+    if (repeats_left_side(previous, token) && std::ranges::count(types_, Type(TypeId::unknown)) > 0) {
       return false;
+    }
     position_lists.see(previous, token);
     const std::optional<Type> type = position_lists.are_open() ? std::nullopt : literal_type(token);
     if (!type || !expects_expression(previous)) continue;
@@ -89,8 +91,9 @@ bool Normalizer::normalize(std::string_view sql) {
             quoted ? token.text.substr(1, token.text.size() - 2) : token.text, *type);
     copied_to = token.text.end();
     // "1x" is an error and "'1'x" is not, so they must not both become "$1x" or "$1 x".
-    if (copied_to != sql.end() && (is_digit(*copied_to) || is_letter(*copied_to) || *copied_to == '.'))
+    if (copied_to != sql.end() && (is_digit(*copied_to) || is_letter(*copied_to) || *copied_to == '.')) {
       return false;
+    }
   }
   key_.append(copied_to, sql.end());
   text_bytes_ = key_.size();

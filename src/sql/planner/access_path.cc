@@ -43,8 +43,9 @@ std::optional<Restriction> as_restriction(const TableSlots& slots, const Express
   if (condition.kind == ExpressionKind::is_null || condition.kind == ExpressionKind::is_not_null) {
     const auto column = column_in(slots, condition.argument(0));
     if (!column || mirror) return std::nullopt;
-    if (condition.kind == ExpressionKind::is_not_null)
+    if (condition.kind == ExpressionKind::is_not_null) {
       return Restriction{&condition, *column, Test::not_null, {}};
+    }
     if (slots.table->columns[*column].not_null) return std::nullopt;
     return Restriction{&condition, *column, Test::null, {&null_constant}};
   }
@@ -74,12 +75,14 @@ std::optional<Restriction> as_restriction(const TableSlots& slots, const Express
     }
   }
   if (mirror) return std::nullopt;
-  if (condition.kind == ExpressionKind::any && condition.comparison == Comparison::equal)
+  if (condition.kind == ExpressionKind::any && condition.comparison == Comparison::equal) {
     return restrict(Test::in_list);
+  }
   const bool is_like = condition.kind == ExpressionKind::operation && condition.name == "~~";
   const Type type = slots.table->columns[*column].type;
-  if (is_like && (type.is(TypeId::text) || type.is(TypeId::varchar)) && may_have_prefix(value))
+  if (is_like && (type.is(TypeId::text) || type.is(TypeId::varchar)) && may_have_prefix(value)) {
     return restrict(Test::like);
+  }
   return std::nullopt;
 }
 
@@ -89,8 +92,9 @@ class PathBuilder {
       : slots_(slots), table_(*slots.table), conditions_(conditions) {
     for (const Expression* condition : conditions) {
       for (const bool mirror : {false, true}) {
-        if (const auto restriction = as_restriction(slots, *condition, mirror))
+        if (const auto restriction = as_restriction(slots, *condition, mirror)) {
           restrictions_.push_back(*restriction);
+        }
       }
     }
   }
@@ -143,8 +147,9 @@ class PathBuilder {
     const size_t used_before = path.searched.size();
     search.lower = use(find(column.column, Test::above), path);
     search.upper = use(find(column.column, Test::below), path);
-    if (path.searched.size() == used_before)
+    if (path.searched.size() == used_before) {
       search.like_pattern = use(find(column.column, Test::like), path).value;
+    }
     if (path.searched.size() == used_before) use(find(column.column, Test::not_null), path);
     if (path.searched.size() > used_before) search.ranged = key_field(table_, column);
   }
@@ -152,8 +157,9 @@ class PathBuilder {
   // The entries of a secondary index that are otherwise equal lie in primary key order.
   std::vector<IndexColumn> ordering_columns(const Index& index) const {
     std::vector<IndexColumn> columns = index.columns;
-    if (const Index* primary = table_.primary_key())
+    if (const Index* primary = table_.primary_key()) {
       columns.insert(columns.end(), primary->columns.begin(), primary->columns.end());
+    }
     return columns;
   }
 
@@ -161,8 +167,9 @@ class PathBuilder {
     if (order.empty()) return std::nullopt;
     std::vector<bool> settled(table_.columns.size());
     for (const Restriction& restriction : restrictions_) {
-      if (restriction.test == Test::equal || restriction.test == Test::null)
+      if (restriction.test == Test::equal || restriction.test == Test::null) {
         settled[restriction.column] = true;
+      }
     }
     const std::vector<IndexColumn> columns = ordering_columns(*path.index);
     std::optional<bool> backward;
@@ -232,14 +239,16 @@ bool AccessPath::finds_one_row() const {
 
 KeyHint AccessPath::hint() const {
   if (index == nullptr || search.like_pattern != nullptr ||
-      std::ranges::any_of(search.equal, &KeyPart::is_list))
+      std::ranges::any_of(search.equal, &KeyPart::is_list)) {
     return {};
+  }
   return {index->tree, search, finds_one_row(), direction};
 }
 
 int AccessPath::rank() const {
-  if (!alternatives.empty())
+  if (!alternatives.empty()) {
     return std::min(std::ranges::min(alternatives, {}, &AccessPath::rank).rank(), 500);
+  }
   if (index == nullptr) return 0;
   if (finds_one_row()) return 1000;
   const int bounds = (search.lower.value != nullptr) + (search.upper.value != nullptr) +
@@ -256,8 +265,9 @@ AccessPath choose_access_path(const TableSlots& slots, Expressions conditions,
   // Under a LIMIT, rows that are narrowed down and come in order are hard to beat.
   if (single.has_unique_keys() || (single.gives_order && !single.search.equal.empty())) return single;
   for (const Expression* condition : conditions) {
-    if (std::optional<AccessPath> split = split_up(*condition, slots, conditions, single))
+    if (std::optional<AccessPath> split = split_up(*condition, slots, conditions, single)) {
       return *std::move(split);
+    }
   }
   return single;
 }
@@ -267,8 +277,9 @@ OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const
   if (!path.alternatives.empty()) {
     auto all = std::make_unique<Alternatives>();
     all->parts = path.parts;
-    for (const AccessPath& one : path.alternatives)
+    for (const AccessPath& one : path.alternatives) {
       all->scans.push_back(make_scan(slots, alias, one, planner));
+    }
     return all;
   }
   std::vector<bool> wanted;

@@ -43,8 +43,9 @@ NamedValues Clause::bind_targets(NodeList targets) {
 
 void Clause::expand_star(NodeList name, NamedValues& targets) {
   reject(name.size() > 2, "a star qualified by a schema");
-  if (name.size() == 1 && names_.empty())
+  if (name.size() == 1 && names_.empty()) {
     fail(sqlstate::syntax_error, "SELECT * with no tables specified is not valid");
+  }
   for (const NamedValue& column : names_.columns(string_of(*name.front()))) {
     planner_.mark_used(*column.value);
     targets.push_back(column);
@@ -59,8 +60,9 @@ const Expression* Clause::column(std::string_view table, std::string_view name) 
   std::vector<EnclosingQuery>& enclosing = planner_.enclosing_queries();
   bool has_table = names_.has_table(table);
   for (size_t level = enclosing.size(); level-- > 0 && (table.empty() || !has_table);) {
-    if (const NamedValue* found = enclosing[level].names->find(table, name))
+    if (const NamedValue* found = enclosing[level].names->find(table, name)) {
       return pass_inward(*found, level);
+    }
     has_table = enclosing[level].names->has_table(table);
   }
   if (table.empty()) {
@@ -98,8 +100,9 @@ bool Clause::has_only_outer_columns(const AggregateCall& call) const {
     const auto passes = [&](const EnclosingQuery& query) {
       return std::ranges::count(query.argument_slots, node.index) > 0;
     };
-    if (node.kind == ExpressionKind::column)
+    if (node.kind == ExpressionKind::column) {
       (std::ranges::any_of(planner_.enclosing_queries(), passes) ? has_outer : has_own) = true;
+    }
     return true;
   };
   sql::visit(*call.argument, classify);
@@ -109,8 +112,9 @@ bool Clause::has_only_outer_columns(const AggregateCall& call) const {
 
 const Expression* Clause::aggregate(const AggregateCall& call) {
   reject(has_only_outer_columns(call), "an aggregate over the rows of an outer query");
-  if (aggregates_ == nullptr)
+  if (aggregates_ == nullptr) {
     fail(sqlstate::grouping_error, "aggregate functions are not allowed in {}", title_);
+  }
   limit_list(aggregates_->size(), "the aggregates of a query");
   auto known = std::ranges::find_if(*aggregates_,
                                     [&](const Aggregate& other) { return equivalent(other.call, call); });

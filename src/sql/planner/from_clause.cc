@@ -200,8 +200,9 @@ NamedValues FromClause::merge_columns(const PgQuery__JoinExpr& join, const Names
 
 FromClause::Part FromClause::add_relation(Relation relation, NamedValues columns,
                                           const PgQuery__Alias* alias) {
-  if (relations_.size() == max_relations)
+  if (relations_.size() == max_relations) {
     fail(sqlstate::statement_too_complex, "a query may join at most {} tables", max_relations);
+  }
   if (alias != nullptr) {
     relation.alias = alias->aliasname;
     if (alias->n_colnames > columns.size()) {
@@ -219,8 +220,9 @@ FromClause::Part FromClause::add_relation(Relation relation, NamedValues columns
 
 void FromClause::add_condition(const Expression* condition, JoinGroup& group) {
   if (condition == nullptr) return;
-  for (const Expression* conjunct : conjuncts_of(*planner_.fold(condition)))
+  for (const Expression* conjunct : conjuncts_of(*planner_.fold(condition))) {
     group.conditions.push_back(conjunct);
+  }
 }
 
 }  // namespace spillway::sql

@@ -28,8 +28,9 @@ const Expression* Grouping::over_groups(const Expression& expression) {
     const Relation* relation =
         node.kind == ExpressionKind::column ? from_.relation_holding(node.index) : nullptr;
     if (relation != nullptr && is_determined_by_keys(*relation)) add_key(&node);
-    if (const Assignment* key = find_key(node))
+    if (const Assignment* key = find_key(node)) {
       return make_column(key->slot, node.type, to_string(node), planner_.arena());
+    }
     if (relation == nullptr) return nullptr;
     fail(sqlstate::grouping_error,
          R"(column "{}.{}" must appear in the GROUP BY clause or be used in an aggregate function)",

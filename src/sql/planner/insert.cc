@@ -81,8 +81,9 @@ class InsertPlanner {
     } else {
       add_query(select);
     }
-    if (insert_.on_conflict_clause != nullptr)
+    if (insert_.on_conflict_clause != nullptr) {
       parts_.on_conflict = plan_on_conflict(*insert_.on_conflict_clause);
+    }
     parts_.returning = plan_returning(nodes(insert_.returning_list, insert_.n_returning_list),
                                       target_.names_at(parts_.row, planner_), planner_);
     for (std::vector<Assignment>& row : parts_.rows) {
@@ -105,8 +106,9 @@ class InsertPlanner {
       }
       columns_.push_back(column);
     }
-    for (size_t column = 0; insert_.n_cols == 0 && column < table_.columns.size(); ++column)
+    for (size_t column = 0; insert_.n_cols == 0 && column < table_.columns.size(); ++column) {
       columns_.push_back(column);
+    }
   }
 
   void add_values(NodeList rows) {
@@ -118,10 +120,12 @@ class InsertPlanner {
     Clause clause(planner_, none, "VALUES");
     for (const Node* row : rows) {
       std::vector<const Expression*> values;
-      for (const Node* item : items_of(*row))
+      for (const Node* item : items_of(*row)) {
         values.push_back(is_default(*item) ? nullptr : clause.bind(*item));
-      if (values.size() != items_of(*rows.front()).size())
+      }
+      if (values.size() != items_of(*rows.front()).size()) {
         fail(sqlstate::syntax_error, "VALUES lists must all be the same length");
+      }
       add_row(values);
     }
   }
@@ -142,20 +146,24 @@ class InsertPlanner {
 
   // A null value stands for DEFAULT.
   void add_row(Expressions values) {
-    if (values.size() > columns_.size())
+    if (values.size() > columns_.size()) {
       fail(sqlstate::syntax_error, "INSERT has more expressions than target columns");
-    if (values.size() < insert_.n_cols)
+    }
+    if (values.size() < insert_.n_cols) {
       fail(sqlstate::syntax_error, "INSERT has more target columns than expressions");
+    }
     std::vector<Assignment>& row = parts_.rows.emplace_back(table_.columns.size());
     for (size_t i = 0; i < values.size(); ++i) {
       const Column& column = table_.columns[columns_[i]];
-      if (values[i] != nullptr)
+      if (values[i] != nullptr) {
         row[columns_[i]].value = planner_.binder().assign(values[i], column.type, column.name);
+      }
     }
     for (Slot position = 0; position < row.size(); ++position) {
       row[position].slot = parts_.row + position;
-      if (row[position].value == nullptr || !takes_given_value(table_.columns[position]))
+      if (row[position].value == nullptr || !takes_given_value(table_.columns[position])) {
         row[position].value = default_of(position);
+      }
     }
   }
 
@@ -163,20 +171,23 @@ class InsertPlanner {
     if (column.identity == Identity::none) return true;
     if (insert_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) return false;
     if (column.identity == Identity::by_default ||
-        insert_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE)
+        insert_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE) {
       return true;
+    }
     fail(sqlstate::generated_always, R"(cannot insert a non-DEFAULT value into column "{}")", column.name);
   }
 
   const Expression* default_of(size_t position) {
-    if (defaults_[position] == nullptr)
+    if (defaults_[position] == nullptr) {
       defaults_[position] = plan_default(table_.columns[position], planner_);
+    }
     return defaults_[position];
   }
 
   OnConflict plan_on_conflict(const PgQuery__OnConflictClause& clause) {
-    if (clause.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_NOTHING)
+    if (clause.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_NOTHING) {
       return {find_arbiters(table_, clause.infer)};
+    }
     if (clause.infer == nullptr) {
       fail(sqlstate::syntax_error,
            "ON CONFLICT DO UPDATE requires inference specification or constraint name");
@@ -196,11 +207,13 @@ class InsertPlanner {
   KeyHint place_in(const Index& index, const std::vector<Assignment>& row) const {
     std::vector<IndexColumn> columns = index.columns;
     const Index* primary = table_.primary_key();
-    if (!index.is_unique() && primary != nullptr)
+    if (!index.is_unique() && primary != nullptr) {
       columns.insert(columns.end(), primary->columns.begin(), primary->columns.end());
+    }
     KeyHint place{index.tree, {}, index.is_unique() || primary != nullptr};
-    for (const IndexColumn& column : columns)
+    for (const IndexColumn& column : columns) {
       place.search.equal.push_back({key_field(table_, column), row[column.column].value});
+    }
     place.direction = columns.back().descending ? Direction::forward : Direction::backward;
     return place.cut_down_to(is_safe_to_look_ahead);
   }

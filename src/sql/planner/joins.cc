@@ -58,8 +58,9 @@ class JoinPlanner {
       return group.items.empty() || condition->depends_on.same_for_all_rows();
     });
     Joined joined;
-    if (!gate.empty() || group.items.empty())
+    if (!gate.empty() || group.items.empty()) {
       joined.root = with_filter(one_empty_row(), planner_.all_of(gate));
+    }
 
     // One such as random() < 0.5 is tested once for each result.
     const Conditions last = extract(pending, [&](const Expression* condition) {
@@ -107,8 +108,9 @@ class JoinPlanner {
            std::span<const OrderKey> order) const {
     if (item.relation == nullptr) {
       int best = 0;
-      for (const JoinItem& left : item.sides[0].items)
+      for (const JoinItem& left : item.sides[0].items) {
         best = std::max(best, rank(left, conditions, available, order));
+      }
       return best;
     }
     if (item.relation->table == nullptr) return 0;
@@ -171,8 +173,9 @@ class JoinPlanner {
 
   // For an equality between the item alone and others: which argument is the item's.
   std::optional<size_t> hashed_side(const Expression& condition, const JoinItem& item) const {
-    if (condition.kind != ExpressionKind::comparison || condition.comparison != Comparison::equal)
+    if (condition.kind != ExpressionKind::comparison || condition.comparison != Comparison::equal) {
       return std::nullopt;
+    }
     for (const size_t side : {0, 1}) {
       const RelationSet others = from_.relations_in(condition.argument(1 - side));
       if (from_.relations_in(condition.argument(side)) == item.members && others != 0 &&

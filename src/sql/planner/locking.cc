@@ -15,8 +15,9 @@ void check_clause(const PgQuery__LockingClause& clause, const FromClause& from) 
   reject(from.has_outer_join(), "FOR UPDATE with an outer join");
   for (const Node* node : nodes(clause.locked_rels, clause.n_locked_rels)) {
     const PgQuery__RangeVar& name = *node->range_var;
-    if (is_given(name.schemaname))
+    if (is_given(name.schemaname)) {
       fail(sqlstate::syntax_error, "FOR UPDATE must specify unqualified relation names");
+    }
     if (from.names().has_table(name.relname)) continue;
     fail(sqlstate::undefined_table, R"(relation "{}" in FOR UPDATE clause not found in FROM clause)",
          name.relname);
@@ -40,8 +41,9 @@ std::vector<RowLock> plan_row_locks(NodeList clauses, const FromClause& from, Pl
     for (const Node* node : clauses) {
       const PgQuery__LockingClause& clause = *node->locking_clause;
       // The strictest policy wins, and has the highest number.
-      if (covers(clause, relation))
+      if (covers(clause, relation)) {
         policy = std::max(policy.value_or(clause.wait_policy), clause.wait_policy);
+      }
     }
     if (!policy) continue;
     reject(relation.table == nullptr, "FOR UPDATE of a subquery or a function");

@@ -77,8 +77,9 @@ class ModificationPlanner {
     const AccessPath path =
         choose_access_path(target_.slots, where_ == nullptr ? Conditions() : conjuncts_of(*where_));
     parts.scan = make_scan(target_.slots, target_.alias, path, planner_);
-    if (path.finds_one_row() && path.index->is_primary() && path.remaining.empty())
+    if (path.finds_one_row() && path.index->is_primary() && path.remaining.empty()) {
       parts.primary_key = path.search.equal;
+    }
     parts.is_decided_by_row =
         parts.change && !parts.returning.columns && is_decided_by_row(*parts.change, parts.writer);
   }

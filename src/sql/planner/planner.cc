@@ -32,8 +32,9 @@ void Planner::use_table(const Table& table) {
 }
 
 Slot Planner::add_slots(size_t count) {
-  if (plan_.slots + count > max_slots)
+  if (plan_.slots + count > max_slots) {
     fail(sqlstate::statement_too_complex, "the statement involves too many columns");
+  }
 
   return static_cast<Slot>(std::exchange(plan_.slots, plan_.slots + count));
 }
@@ -74,8 +75,9 @@ void Planner::hint(const KeyHint& place) {
   std::vector<uint32_t>& parameters = plan_.hinted_parameters;
   for (const Expression* value : known.expressions()) {
     sql::visit(*value, [&](const Expression& node) {
-      if (node.kind == ExpressionKind::parameter && std::ranges::count(parameters, node.index) == 0)
+      if (node.kind == ExpressionKind::parameter && std::ranges::count(parameters, node.index) == 0) {
         parameters.push_back(node.index);
+      }
       return true;
     });
   }

@@ -12,8 +12,9 @@ namespace spillway::sql {
 namespace {
 
 PlannedQuery plan_series(std::vector<const Expression*> arguments, Planner& planner) {
-  if (arguments.size() == 2)
+  if (arguments.size() == 2) {
     arguments.push_back(make_constant(TypeId::int4, Value::of_integer(1), planner.arena()));
+  }
   const Type type = planner.binder().unify(arguments, "generate_series");
   reject(!is_integer(type), "generate_series over anything but integers");
   auto series = std::make_unique<Series>();
@@ -44,8 +45,9 @@ PlannedQuery plan_values(NodeList rows, Planner& planner) {
   std::vector<std::vector<const Expression*>> columns(items_of(*rows.front()).size());
   for (const Node* row : rows) {
     const NodeList items = items_of(*row);
-    if (items.size() != columns.size())
+    if (items.size() != columns.size()) {
       fail(sqlstate::syntax_error, "VALUES lists must all be the same length");
+    }
     for (size_t i = 0; i < items.size(); ++i) columns[i].push_back(clause.bind(*items[i]));
   }
 
@@ -54,8 +56,9 @@ PlannedQuery plan_values(NodeList rows, Planner& planner) {
   values->rows.resize(rows.size());
   for (Slot i = 0; i < columns.size(); ++i) {
     query.columns.push_back({fmt::format("column{}", i + 1), planner.binder().unify(columns[i], "VALUES")});
-    for (size_t row = 0; row < rows.size(); ++row)
+    for (size_t row = 0; row < rows.size(); ++row) {
       values->rows[row].push_back({query.first + i, planner.fold(columns[i][row])});
+    }
   }
   query.root = std::move(values);
   return query;
@@ -64,8 +67,9 @@ PlannedQuery plan_values(NodeList rows, Planner& planner) {
 PlannedQuery plan_union(const PgQuery__SelectStmt& select, Planner& planner) {
   std::array sides{plan_operand(*select.larg, planner), plan_operand(*select.rarg, planner)};
   const size_t width = sides[0].columns.size();
-  if (sides[1].columns.size() != width)
+  if (sides[1].columns.size() != width) {
     fail(sqlstate::syntax_error, "each UNION query must have the same number of columns");
+  }
 
   PlannedQuery query{.first = planner.add_slots(width)};
   std::array<std::vector<Assignment>, 2> outputs;
@@ -79,8 +83,9 @@ PlannedQuery plan_union(const PgQuery__SelectStmt& select, Planner& planner) {
     for (const size_t side : {0, 1}) outputs[side].push_back({query.first + i, planner.fold(values[side])});
   }
   std::vector<OperatorPointer> inputs;
-  for (const size_t side : {0, 1})
+  for (const size_t side : {0, 1}) {
     inputs.push_back(with_projection(std::move(sides[side].root), outputs[side]));
+  }
   query.root = concatenate(std::move(inputs));
   return query;
 }
@@ -99,11 +104,13 @@ PlannedQuery plan_table_function(const PgQuery__RangeFunction& function, Planner
   for (const Node* argument : nodes(call.args, call.n_args)) arguments.push_back(clause.bind(*argument));
 
   const std::string_view name = last_name(nodes(call.funcname, call.n_funcname));
-  if (name == "generate_series" && (arguments.size() == 2 || arguments.size() == 3))
+  if (name == "generate_series" && (arguments.size() == 2 || arguments.size() == 3)) {
     return plan_series(arguments, planner);
+  }
   const auto is_array = [](const Expression* argument) { return argument->type.is_array; };
-  if (name == "unnest" && !arguments.empty() && std::ranges::all_of(arguments, is_array))
+  if (name == "unnest" && !arguments.empty() && std::ranges::all_of(arguments, is_array)) {
     return plan_unnest(arguments, planner);
+  }
   unsupported(fmt::format("this call of {} in FROM", name));
 }
 

@@ -133,8 +133,9 @@ class SelectPlanner {
   // ORDER BY and GROUP BY may refer to an output by its name or its number.
   std::optional<size_t> find_output(const Node& node, std::string_view clause) const {
     if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) {
-      if (node.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL)
+      if (node.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
         fail(sqlstate::syntax_error, "non-integer constant in {}", clause);
+      }
       const int32_t number = node.a_const->ival->ival;
       if (number >= 1 && static_cast<size_t>(number) <= visible_) return number - 1;
       fail(sqlstate::invalid_column_reference, "{} position {} is not in select list", clause, number);
@@ -144,8 +145,9 @@ class SelectPlanner {
     for (size_t i = 0; i < visible_; ++i) {
       if (name.empty() || targets_[i].name != name) continue;
       if (!found) found = i;
-      if (!equivalent(*targets_[*found].value, *targets_[i].value))
+      if (!equivalent(*targets_[*found].value, *targets_[i].value)) {
         fail(sqlstate::ambiguous_column, R"({} "{}" is ambiguous)", clause, name);
+      }
     }
     return found;
   }
@@ -176,8 +178,9 @@ class SelectPlanner {
     const std::optional<size_t> target = is_input_column ? std::nullopt : find_output(node, "GROUP BY");
     const Expression* key =
         target ? targets_[*target].value : Clause(planner_, from_.names(), "GROUP BY").bind_value(node);
-    if (grouping_.holds_aggregate(*key))
+    if (grouping_.holds_aggregate(*key)) {
       fail(sqlstate::grouping_error, "aggregate functions are not allowed in GROUP BY");
+    }
     grouping_.add_key(key);
   }
 
@@ -185,8 +188,9 @@ class SelectPlanner {
     if (node == nullptr) return nullptr;
     const Expression* count =
         planner_.binder().require(Clause(planner_, from_.names(), clause).bind(*node), TypeId::int8, clause);
-    if (from_.relations_in(*count) != 0)
+    if (from_.relations_in(*count) != 0) {
       fail(sqlstate::invalid_column_reference, "argument of {} must not contain variables", clause);
+    }
     return planner_.fold(count);
   }
 

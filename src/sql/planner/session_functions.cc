@@ -46,8 +46,9 @@ const Expression* bind_session_function(std::string_view name, Expressions argum
   for (const Expression* argument : arguments) {
     coerced.push_back(
         planner.binder().coerce(argument, signature->parameters[coerced.size()], Coercion::implicit));
-    if (coerced.back() == nullptr)
+    if (coerced.back() == nullptr) {
       fail(sqlstate::undefined_function, "function {} does not take these types", name);
+    }
   }
   return make_external(signature->function, name, signature->result, coerced, planner.arena());
 }

@@ -41,8 +41,9 @@ std::unique_ptr<Command> plan_body(const Node& statement, Planner& planner) {
 }
 
 std::unique_ptr<CommonTable> plan_common_table(const PgQuery__CommonTableExpr& entry, Planner& planner) {
-  if (planner.find_common_table(entry.ctename) != nullptr)
+  if (planner.find_common_table(entry.ctename) != nullptr) {
     fail(sqlstate::duplicate_alias, R"(WITH query name "{}" specified more than once)", entry.ctename);
+  }
   reject(entry.search_clause != nullptr || entry.cycle_clause != nullptr, "SEARCH or CYCLE");
   auto table = std::make_unique<CommonTable>();
   table->name = entry.ctename;
@@ -58,8 +59,9 @@ std::unique_ptr<CommonTable> plan_common_table(const PgQuery__CommonTableExpr& e
          R"(WITH query "{}" has {} columns available but {} columns specified)", table->name, width,
          entry.n_aliascolnames);
   }
-  for (size_t i = 0; i < entry.n_aliascolnames; ++i)
+  for (size_t i = 0; i < entry.n_aliascolnames; ++i) {
     (*table->columns)[i].name = string_of(*entry.aliascolnames[i]);
+  }
   return table;
 }
 
@@ -69,8 +71,9 @@ std::unique_ptr<Command> plan_data_statement(const Node& statement, Planner& pla
   const PgQuery__WithClause* with = with_clause_of(statement);
   if (with == nullptr) return plan_body(statement, planner);
   reject(with->recursive, "WITH RECURSIVE");
-  if (with->n_ctes > max_common_tables)
+  if (with->n_ctes > max_common_tables) {
     fail(sqlstate::statement_too_complex, "WITH can have at most {} entries", max_common_tables);
+  }
   planner.accept_with(with);
   planner.plan().needs_view = true;
 

@@ -152,8 +152,9 @@ void put_field(char*& at, StoredField field, Value value) {
 }  // namespace
 
 RowFormat::RowFormat(const Table& table) : fields_(stored_fields(table)) {
-  for (const IndexColumn& column : key_columns(table))
+  for (const IndexColumn& column : key_columns(table)) {
     key_fields_.emplace_back(column.column, key_field(table, column));
+  }
 }
 
 void RowFormat::encode_key(const Value* row, std::string& key) const {

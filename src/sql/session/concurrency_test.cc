@@ -35,9 +35,10 @@ TEST(Concurrency, WritersOnSeveralWorkersKeepEveryIndexRightWhileTheSchemaChange
       group.spawn_on(writer, [&] { write_rows(engine); }, io::StackSize::large);
     }
     for (int change = 0; change == 0 || group.size() > 0; ++change) {
-      if (change < 20)
+      if (change < 20) {
         sql.must(
             fmt::format("ALTER TABLE t ADD c{} {}", change, change % 5 == 0 ? "serial" : "int DEFAULT 7"));
+      }
       sql.must("DROP INDEX by_v");
       sql.must("CREATE INDEX by_v ON t (v)");
       EXPECT_EQ(sql("SELECT (SELECT count(*) FROM t WHERE v IN (0, 1)) - (SELECT count(*) FROM t)"), "0");

@@ -20,8 +20,9 @@ void RecentStatements::make_key(std::string_view text, std::span<const Type> par
   // A text that is cut here makes a key too long to be cached.
   // The zero byte keeps it apart from every simple query, and the next one from every normalized one.
   key_.assign(text.substr(0, PlanCache::max_text_bytes)).append({0, '\xff'});
-  for (const Type type : parameter_types)
+  for (const Type type : parameter_types) {
     Encoder(key_).put(type.id).put<uint8_t>(type.is_array).put(type.modifier);
+  }
 }
 
 const Statement* RecentStatements::find_prepared(std::string_view text,
@@ -94,8 +95,9 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
                                                         ParameterTypes parameters) {
   const auto tree = std::make_shared<const ParseTree>(text);
   const std::span<const ParsedStatement> parsed = tree->statements();
-  if (parsed.size() > 1)
+  if (parsed.size() > 1) {
     fail(sqlstate::syntax_error, "cannot insert multiple commands into a prepared statement");
+  }
   std::shared_ptr<Plan> plan =
       make_plan(session_, tree, parsed.empty() ? nullptr : parsed[0].node, std::move(parameters));
   plan->memory.resize(estimated_plan_bytes(text));

@@ -96,8 +96,9 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
 Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Completion>& completion) {
   return guarded([&] {
     completion.reset();
-    if (!is_live(portal))
+    if (!is_live(portal)) {
       sql::fail(sqlstate::invalid_cursor_name, "the portal has ended with its transaction");
+    }
     Statement& statement = *portal.statement_;
     Run& run = *portal.run_;
     state_->require_runnable(statement.plan());
@@ -145,8 +146,9 @@ void Session::prefetch(const Statement& statement, std::span<const RawParameter>
 
 void Session::prefetch(std::string_view text, std::span<const Type> parameter_types,
                        std::span<const RawParameter> parameters) {
-  if (const Statement* statement = statements_.find_prepared(text, parameter_types))
+  if (const Statement* statement = statements_.find_prepared(text, parameter_types)) {
     prefetch(*statement, parameters);
+  }
 }
 
 Failure Session::confirm() {

@@ -23,8 +23,9 @@ TEST(Session, TheStatementsOfOneQueryAreOneTransactionUnlessTheyCommit) {
 
 TEST(Session, CachedStatementsDoNotRunAheadOfASyntaxErrorAndErrorsPointIntoTheWholeText) {
   with_numbers([](TestSession& sql, TestSession&) {
-    for (int n = 4; n < 8; ++n)
+    for (int n = 4; n < 8; ++n) {
       sql.must(fmt::format("INSERT INTO t VALUES ({}); COMMIT; SELECT ';' -- ;", n));
+    }
     EXPECT_EQ(sql("INSERT INTO t VALUES (8); COMMIT; SELECT ';' ';"), "42601");
     EXPECT_EQ(sql("INSERT INTO t VALUES (8); COMMIT; /* ;"), "42601");
     EXPECT_EQ(sql("SELECT max(n) FROM t"), "7");
@@ -166,8 +167,9 @@ TEST(Prefetch, AKeyThatIsOddOrWrongIsHarmlessUntilItsStatementRuns) {
   with_numbers([](TestSession& sql, TestSession&) {
     const auto statement =
         sql.prepare("SELECT n FROM t WHERE n = CASE WHEN 1 IN ($1::int, $2::int) THEN 2 / $2 END");
-    for (const Bytes divisor : {"1", "0", "junk"})
+    for (const Bytes divisor : {"1", "0", "junk"}) {
       sql->prefetch(*statement, {{RawParameter{"1"}, RawParameter{divisor}}});
+    }
     EXPECT_EQ(sql.call(statement, {"1", "1"}), "2");
     EXPECT_EQ(sql.call(statement, {"1", "0"}), "22012");
   });

@@ -25,13 +25,15 @@ void SimpleQuery::run(std::string_view text) {
   }
   for (size_t i = 0; i < pieces_.size(); ++i) {
     const std::string_view piece = pieces_[i];
-    if (i > 0 && i % statements_ahead == 0)
+    if (i > 0 && i % statements_ahead == 0) {
       prefetch_if_cached(std::span(pieces_).subspan(i, std::min(statements_ahead, pieces_.size() - i)));
+    }
     try {
       run_statement(piece, i + 1 == pieces_.size());
     } catch (SqlError& error) {
-      if (error.position > 0)
+      if (error.position > 0) {
         error.position += static_cast<int>(character_count({text.data(), piece.data()}));
+      }
       throw;
     }
   }

@@ -12,8 +12,9 @@ constexpr size_t max_changes_per_transaction = 10'000;
 
 const Parameter& parameter_named(std::string_view name) {
   const Parameter* parameter = find_parameter(name);
-  if (parameter == nullptr)
+  if (parameter == nullptr) {
     fail(sqlstate::undefined_object, R"(unrecognized configuration parameter "{}")", name);
+  }
   return *parameter;
 }
 

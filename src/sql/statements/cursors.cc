@@ -26,8 +26,9 @@ class Fetch final : public Command {
     if (statement_.direction == PG_QUERY__FETCH_DIRECTION__FETCH_BACKWARD) return {"MOVE", cursor.rewind()};
     Discard discard;
     if (statement_.ismove) return {"MOVE", cursor.fetch(statement_.how_many, discard).rows};
-    if (!same_types(columns(), cursor.columns()))
+    if (!same_types(columns(), cursor.columns())) {
       unsupported("FETCH from a cursor that was declared after the FETCH was bound");
+    }
     return {"FETCH", cursor.fetch(statement_.how_many, rows).rows};
   }
 
@@ -46,8 +47,9 @@ std::unique_ptr<Command> plan_declare(const PgQuery__DeclareCursorStmt& statemen
     SessionState& session = execution.session();
     session.block.require_block("DECLARE CURSOR");
     auto run = std::make_unique<Run>(session);
-    for (const Value parameter : execution.parameters())
+    for (const Value parameter : execution.parameters()) {
       run->add_parameter(parameter.copy_to(run->parameter_arena()));
+    }
     run->open(execution.plan(), *query);
     session.cursors.add(statement.portalname, std::move(run));
   });
@@ -67,9 +69,10 @@ std::unique_ptr<Command> plan_fetch(const PgQuery__FetchStmt& statement, Planner
 
 std::unique_ptr<Command> plan_close(const PgQuery__ClosePortalStmt& statement) {
   const std::string_view name = statement.portalname;
-  if (name.empty())
+  if (name.empty()) {
     return make_action("CLOSE CURSOR ALL",
                        [](Execution& execution) { execution.session().cursors.close_all(); });
+  }
   return make_action("CLOSE CURSOR",
                      [name](Execution& execution) { execution.session().cursors.close(name); });
 }

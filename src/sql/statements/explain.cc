@@ -32,8 +32,9 @@ bool is_off(const Node* value) {
 
 std::unique_ptr<Command> plan_explain(const PgQuery__ExplainStmt& statement, Planner& planner) {
   for (const Node* option : nodes(statement.options, statement.n_options)) {
-    if (!is_off(option->def_elem->arg))
+    if (!is_off(option->def_elem->arg)) {
       unsupported(fmt::format("the EXPLAIN option {}", option->def_elem->defname));
+    }
   }
   const std::unique_ptr<Command> command = plan_data_statement(*statement.query, planner);
   reject(!command, "EXPLAIN of this statement");

@@ -27,8 +27,9 @@ std::unique_ptr<Command> plan_vacuum(const PgQuery__VacuumStmt& statement, Plann
   for (const Node* node : nodes(statement.rels, statement.n_rels)) {
     const PgQuery__VacuumRelation& relation = *node->vacuum_relation;
     const Table& table = planner.use_table(*relation.relation);
-    for (const Node* column : nodes(relation.va_cols, relation.n_va_cols))
+    for (const Node* column : nodes(relation.va_cols, relation.n_va_cols)) {
       target_column(table, string_of(*column));
+    }
   }
   if (!statement.is_vacuumcmd) return make_action("ANALYZE", do_nothing);
   return make_action("VACUUM",

@@ -24,8 +24,9 @@ std::unique_ptr<Command> plan_ddl(std::string_view tag, void (*run)(const Parsed
 }
 
 std::unique_ptr<Command> plan_drop(const PgQuery__DropStmt* drop, Planner& planner) {
-  if (drop->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX)
+  if (drop->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) {
     return plan_ddl("DROP INDEX", drop_indexes, drop, planner);
+  }
   reject(drop->remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
          "DROP of anything but a table or an index");
   return plan_ddl("DROP TABLE", drop_tables, drop, planner);

@@ -27,8 +27,9 @@ class EndTransaction final : public Command {
   Completion run(Execution& execution, RowSink& /*rows*/) const override {
     SessionState& session = execution.session();
     if (!session.block.is_explicit()) {
-      if (chains_)
+      if (chains_) {
         fail(sqlstate::no_active_sql_transaction, "AND CHAIN can only be used in transaction blocks");
+      }
       session.notice(NoticeLevel::warning, sqlstate::no_active_sql_transaction,
                      "there is no transaction in progress");
     }

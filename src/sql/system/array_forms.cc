@@ -34,8 +34,9 @@ Query series(std::string name, ExpressionList bounds) {
 Query unnested(std::string name, const Expression* array) {
   return {{{std::move(name), array->type.id}}, [=](Evaluation& evaluation) {
             auto rows = std::make_shared<Rows>();
-            for (const Value element : elements_of(evaluation.value_of(*array)))
+            for (const Value element : elements_of(evaluation.value_of(*array))) {
               evaluation.add(*rows, {element});
+            }
             return rows;
           }};
 }
@@ -73,8 +74,9 @@ const Expression* SelectScope::element(const PgQuery__AIndirection& indirection)
   } else if (field == "x" || field == "n") {
     position = make_constant(TypeId::int8, Value::of_integer(field == "x" ? 1 : 2), compiler_.arena());
   }
-  if (position == nullptr || !array->type.is_array || indirection.n_indirection > 1)
+  if (position == nullptr || !array->type.is_array || indirection.n_indirection > 1) {
     unsupported("this subscript or field");
+  }
 
   const Expression* arguments[] = {array, position};
   const int64_t first = lower_bound_of(array->type);
@@ -116,8 +118,9 @@ void SelectScope::add_function_source(const PgQuery__RangeFunction& item) {
   const std::string_view function = last_name(nodes(node.func_call->funcname, node.func_call->n_funcname));
   const std::string column(item.alias != nullptr ? item.alias->aliasname : function);
   ExpressionList arguments;
-  for (const Node* argument : nodes(node.func_call->args, node.func_call->n_args))
+  for (const Node* argument : nodes(node.func_call->args, node.func_call->n_args)) {
     arguments.push_back(bind(*argument));
+  }
 
   if (function == "generate_series" && arguments.size() == 2) {
     for (const Expression*& bound : arguments) bound = compiler_.coerced(bound, TypeId::int4);

@@ -42,8 +42,9 @@ Query Compiler::statement(const PgQuery__SelectStmt& statement) {
 Query Compiler::query(const PgQuery__SelectStmt& statement, SelectScope* outer) {
   const size_t outer_tables = common_tables_.size();
   if (const PgQuery__WithClause* with = statement.with_clause) {
-    for (const Node* node : nodes(with->ctes, with->n_ctes))
+    for (const Node* node : nodes(with->ctes, with->n_ctes)) {
       define(*node->common_table_expr, with->recursive, outer);
+    }
   }
   SelectScope scope(*this, outer);
   Query result;
@@ -60,10 +61,12 @@ Query Compiler::query(const PgQuery__SelectStmt& statement, SelectScope* outer) 
 }
 
 void Compiler::define(const PgQuery__CommonTableExpr& definition, bool recursive, SelectScope* outer) {
-  if (definition.ctequery->node_case != PG_QUERY__NODE__NODE_SELECT_STMT)
+  if (definition.ctequery->node_case != PG_QUERY__NODE__NODE_SELECT_STMT) {
     unsupported("WITH that changes data");
-  if (definition.search_clause != nullptr || definition.cycle_clause != nullptr)
+  }
+  if (definition.search_clause != nullptr || definition.cycle_clause != nullptr) {
     unsupported("SEARCH or CYCLE");
+  }
   bool names_itself = false;
   walk(*definition.ctequery, [&](const Node& node) {
     names_itself |= node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR &&
@@ -154,8 +157,9 @@ Query Compiler::relation(const PgQuery__RangeVar& name) {
 }
 
 Source Compiler::source(std::string alias, Query query) {
-  if (++sources_ > max_sources)
+  if (++sources_ > max_sources) {
     fail(sqlstate::statement_too_complex, "a query on the catalog has too many parts");
+  }
   const Slot first_slot = add_slots(query.columns.size());
   return {.alias = std::move(alias), .query = std::move(query), .first_slot = first_slot};
 }
@@ -191,8 +195,9 @@ const Expression* Compiler::coerced(const Expression* expression, Type type, Coe
 }
 
 void rename_columns(Query& query, NodeList names) {
-  if (names.size() > query.columns.size())
+  if (names.size() > query.columns.size()) {
     fail(sqlstate::invalid_column_reference, "too many column names specified");
+  }
   for (size_t i = 0; i < names.size(); ++i) query.columns[i].name = string_of(*names[i]);
 }
 

@@ -92,8 +92,9 @@ void fill_classes(RowWriter& writer) {
     }
   }
   for_each_column(writer, [&](const Table&, const Column& column, size_t) {
-    if (column.sequence)
+    if (column.sequence) {
       add_class(writer, {"oid", column.sequence->counter->id()}, column.sequence->name, "S", 0);
+    }
   });
 }
 
@@ -107,8 +108,9 @@ void fill_attributes(RowWriter& writer) {
   for_each_column(writer, [&](const Table& table, const Column& column, size_t number) {
     add_attribute(writer, {"attrelid", table.id}, column.name, column.type, number);
     writer.amend({{"attnotnull", column.not_null}, {"atthasdef", !column.default_text.empty()}});
-    if (column.identity != Identity::none)
+    if (column.identity != Identity::none) {
       writer.amend({{"attidentity", column.identity == Identity::always ? "a" : "d"}});
+    }
   });
   for (const Table* table : writer.tables()) {
     for (const Index& index : table->indexes) {
@@ -122,8 +124,9 @@ void fill_attributes(RowWriter& writer) {
 
 void fill_defaults(RowWriter& writer) {
   for_each_column(writer, [&](const Table& table, const Column& column, size_t number) {
-    if (!column.default_text.empty())
+    if (!column.default_text.empty()) {
       writer.add({{"adrelid", table.id}, {"adnum", number}, {"adbin", column.default_text}});
+    }
   });
 }
 
@@ -210,8 +213,9 @@ void fill_roles(RowWriter& writer) {
   for (const User& user : or_fail(list_users(writer.evaluation().execution().transaction()))) {
     add(++oid, user.name);
     const Value setting = Value::of_bytes("transaction_read_only=on");
-    if (user.access == Access::read_only)
+    if (user.access == Access::read_only) {
       writer.amend({{"rolconfig", Array::pack({&setting, 1}, writer.evaluation().arena())}});
+    }
   }
 }
 

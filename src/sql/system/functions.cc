@@ -66,8 +66,9 @@ Value format_type(Evaluation& evaluation, Arguments values) {
   if (!type) return evaluation.text("???");
   const bool takes_modifier = type->id == bpchar || type->id == varchar || type->id == numeric ||
                               type->id == timestamp || type->id == timestamp_tz;
-  if (takes_modifier && !values[1].is_null() && values[1].integer() >= 0)
+  if (takes_modifier && !values[1].is_null() && values[1].integer() >= 0) {
     type->modifier = static_cast<int32_t>(values[1].integer());
+  }
   return evaluation.text(to_string(*type));
 }
 
@@ -108,8 +109,9 @@ Value array_to_string(Evaluation& evaluation, Arguments values) {
   std::string text;
   std::string_view separator;
   for (size_t i = 0; i < array.size() && text.size() <= max_value_bytes; ++i) {
-    if (!array[i].is_null())
+    if (!array[i].is_null()) {
       text.append(std::exchange(separator, values[1].bytes())).append(array[i].bytes());
+    }
   }
   return evaluation.text(text);
 }
@@ -189,8 +191,9 @@ const Expression* call_catalog_function(Compiler& compiler, std::string_view nam
     fail(sqlstate::undefined_function, "function {} does not take {} arguments", name, arguments.size());
   }
   ExpressionList coerced;
-  for (const Expression* argument : arguments)
+  for (const Expression* argument : arguments) {
     coerced.push_back(compiler.coerced(argument, function->parameters[coerced.size()]));
+  }
   return compiler.computed(function->result, coerced, [function](Evaluation& evaluation, Arguments given) {
     Row values(given.begin(), given.end());
     values.resize(function->parameters.size());

@@ -134,8 +134,9 @@ class Run {
   int64_t row_count(const Expression* clause, int64_t otherwise) {
     const Value count = clause == nullptr ? Value::null() : evaluation_.value_of(*clause);
     if (count.is_null()) return otherwise;
-    if (count.integer() < 0)
+    if (count.integer() < 0) {
       fail(sqlstate::invalid_row_count_in_limit, "LIMIT and OFFSET must not be negative");
+    }
     return std::min<int64_t>(count.integer(), std::ssize(output_));
   }
 

@@ -25,8 +25,9 @@ Query SelectScope::compile(const PgQuery__SelectStmt& statement) {
   for (const Node* item : nodes(statement.from_clause, statement.n_from_clause)) add_from(*item);
   if (statement.where_clause != nullptr) add_where(*statement.where_clause);
   past_where_ = true;
-  for (const Node* target : nodes(statement.target_list, statement.n_target_list))
+  for (const Node* target : nodes(statement.target_list, statement.n_target_list)) {
     add_target(*target->res_target);
+  }
 
   for (const Node* key : nodes(statement.group_clause, statement.n_group_clause)) {
     select_->group_keys.push_back({output_or_expression(*key, false)});

@@ -26,8 +26,9 @@ Value first_column_as_array(const Rows& rows, Arena& arena) {
 }
 
 Value only_value(const Rows& rows) {
-  if (rows.size() > 1)
+  if (rows.size() > 1) {
     fail(sqlstate::cardinality_violation, "more than one row returned by a subquery used as an expression");
+  }
   return rows.empty() ? Value::null() : rows.front().front();
 }
 
@@ -129,8 +130,9 @@ const Expression* SelectScope::special_cast(const PgQuery__TypeCast& cast) {
   const PgQuery__TypeName& type = *cast.type_name;
   if (type.n_array_bounds > 0 || type.n_typmods > 0) return nullptr;
   const std::string_view name = last_name(nodes(type.names, type.n_names));
-  if (const std::optional<Type> reference = reference_type_named(name))
+  if (const std::optional<Type> reference = reference_type_named(name)) {
     return as_reference(compiler_, bind(*cast.arg), *reference);
+  }
   if (name != "text" && name != "varchar" && name != "name") return nullptr;
   return compiler_.coerced(spelt_out(compiler_, bind(*cast.arg)), type_named(name), Coercion::explicit_cast);
 }
@@ -138,8 +140,9 @@ const Expression* SelectScope::special_cast(const PgQuery__TypeCast& cast) {
 const Expression* SelectScope::special_call(const PgQuery__FuncCall& call) {
   const std::string_view name = name_of(call);
   if (call.agg_distinct || call.agg_filter != nullptr || call.agg_within_group) return nullptr;
-  if (call.over != nullptr)
+  if (call.over != nullptr) {
     return name == "row_number" && call.n_args == 0 ? row_number(*call.over) : nullptr;
+  }
   if (name == "array_agg" && call.n_args == 1) return collected(call, false);
   if (name == "string_agg" && call.n_args == 2) return collected(call, true);
   if (name == "_pg_expandarray" && call.n_args == 1) return expanded(bind(*call.args[0]));
@@ -147,8 +150,9 @@ const Expression* SelectScope::special_call(const PgQuery__FuncCall& call) {
 }
 
 const Expression* SelectScope::row_number(const PgQuery__WindowDef& window) {
-  if (!past_where_ || select_->numbering || *window.name != '\0' || *window.refname != '\0')
+  if (!past_where_ || select_->numbering || *window.name != '\0' || *window.refname != '\0') {
     unsupported("this use of a window");
+  }
   RowNumbering& numbering = select_->numbering.emplace(RowNumbering{.slot = compiler_.add_slots(1)});
   for (const Node* key : nodes(window.partition_clause, window.n_partition_clause)) {
     numbering.partition.push_back({bind_value(*key)});

@@ -70,8 +70,9 @@ std::string TestSession::finish() {
 
 std::shared_ptr<Statement> TestSession::prepare(std::string_view text) {
   std::shared_ptr<Statement> statement;
-  if (const Failure failure = session_.prepare(text, {}, statement))
+  if (const Failure failure = session_.prepare(text, {}, statement)) {
     check_failed(__FILE__, __LINE__, failure->message);
+  }
   return statement;
 }
 

@@ -33,8 +33,9 @@ class Arena {
 
   // Aligned for any type up to 8 bytes. Checks the size.
   char* allocate(size_t bytes) {
-    if (!memory_.has_room(bytes)) [[unlikely]]
+    if (!memory_.has_room(bytes)) [[unlikely]] {
       pay_for_next_block(bytes);
+    }
     return memory_.allocate(bytes);
   }
 

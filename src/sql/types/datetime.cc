@@ -61,8 +61,9 @@ int64_t add_interval(int64_t timestamp, const Interval& interval, const TimeZone
   if (interval.months != 0) {
     timestamp = move_day(timestamp, zone, [&](int64_t date) { return add_months(date, interval.months); });
   }
-  if (interval.days != 0)
+  if (interval.days != 0) {
     timestamp = move_day(timestamp, zone, [&](int64_t date) { return date + interval.days; });
+  }
   return checked_timestamp(Int128{timestamp} + interval.micros);
 }
 

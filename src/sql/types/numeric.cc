@@ -15,8 +15,9 @@ using Wide =
 
 constexpr auto powers_of_ten = [] {
   std::array<Int128, Numeric::max_digits + 1> powers{1};
-  for (size_t exponent = 1; exponent < powers.size(); ++exponent)
+  for (size_t exponent = 1; exponent < powers.size(); ++exponent) {
     powers[exponent] = powers[exponent - 1] * 10;
+  }
   return powers;
 }();
 constexpr Int128 limit = powers_of_ten.back();
@@ -175,8 +176,9 @@ Numeric constrain(const Numeric& number, int precision, int scale) {
 }
 
 Numeric trim_scale(Numeric number) {
-  while (number.scale > 0 && number.coefficient % 10 == 0)
+  while (number.scale > 0 && number.coefficient % 10 == 0) {
     number = {number.coefficient / 10, number.scale - 1};
+  }
   return number;
 }
 

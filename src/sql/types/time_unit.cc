@@ -38,8 +38,9 @@ std::optional<TimeUnit> time_unit_named(std::string_view name) {
   if (name.empty()) return std::nullopt;
   for (size_t unit = 0; unit < units.size(); ++unit) {
     for (const std::string_view spelling : units[unit].spellings) {
-      if (equals_ignoring_case(name.substr(0, significant_letters), spelling))
+      if (equals_ignoring_case(name.substr(0, significant_letters), spelling)) {
         return static_cast<TimeUnit>(unit);
+      }
     }
   }
   return std::nullopt;

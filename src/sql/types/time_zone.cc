@@ -57,8 +57,9 @@ std::optional<TimeZone> TimeZone::find(std::string_view name) {
   if (const std::optional<int32_t> seconds_east = parse_seconds_east(name)) return fixed(*seconds_east);
   const auto found = zone_names_by_lower_case().find(absl::AsciiStrToLower(std::string(name)));
   absl::TimeZone rules;
-  if (found == zone_names_by_lower_case().end() || !absl::LoadTimeZone(found->second, &rules))
+  if (found == zone_names_by_lower_case().end() || !absl::LoadTimeZone(found->second, &rules)) {
     return std::nullopt;
+  }
   TimeZone zone;
   zone.rules_ = rules;
   return zone;

@@ -147,8 +147,9 @@ int32_t encode_modifier(TypeId id, std::span<const int32_t> modifiers) {
       return numeric_modifier(modifiers);
     case timestamp:
     case timestamp_tz:
-      if (only_modifier(modifiers) < 0)
+      if (only_modifier(modifiers) < 0) {
         fail(sqlstate::invalid_parameter_value, "precision must not be negative");
+      }
       return std::min(modifiers[0], max_decimals);
     case interval:
       unsupported("an interval with fields or a precision");

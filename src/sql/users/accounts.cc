@@ -18,8 +18,9 @@ Result<std::optional<Account>> decode(std::string_view name, Bytes value) {
   Decoder decoder(value);
   const auto access = decoder.get<Access>();
   const auto password = PasswordVerifier::parse(decoder.rest());
-  if (!password || access >= Access::administrator)
+  if (!password || access >= Access::administrator) {
     return error(Code::corrupt, "the record of a user is damaged");
+  }
   return Account{{std::string(name), access}, *password};
 }
 

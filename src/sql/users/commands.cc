@@ -36,8 +36,9 @@ struct Options {
 };
 
 std::string name_of(const PgQuery__RoleSpec& role) {
-  if (role.roletype != PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING)
+  if (role.roletype != PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING) {
     unsupported("a user that is not given by name");
+  }
   return role.rolename;
 }
 
@@ -68,8 +69,9 @@ Options options_of(NodeList list) {
       options.password = verifier_of(argument);
     } else if (name == "addroleto") {
       for (const std::string& role : names_of(items_of(*argument))) {
-        if (role != readers && role != writers)
+        if (role != readers && role != writers) {
           unsupported(fmt::format("a role other than {} and {}", readers, writers));
+        }
         if (role == writers) options.access = Access::read_write;
       }
     } else if (name != "canlogin" || !argument->boolean->boolval) {
@@ -108,13 +110,15 @@ std::unique_ptr<Command> plan_create(const PgQuery__CreateRoleStmt& statement) {
   const Options options = options_of(nodes(statement.options, statement.n_options));
   if (!options.password) unsupported("a user without a password");
   const Account account{{statement.role, options.access.value_or(Access::read_only)}, *options.password};
-  if (account.user.name.starts_with("pg_"))
+  if (account.user.name.starts_with("pg_")) {
     fail(sqlstate::reserved_name, R"(role name "{}" is reserved)", account.user.name);
+  }
 
   return std::make_unique<UserCommand>("CREATE ROLE", [=](Execution& execution) {
     require_administrator(execution);
-    if (locked(execution, account.user.name))
+    if (locked(execution, account.user.name)) {
       fail(sqlstate::duplicate_object, R"(role "{}" already exists)", account.user.name);
+    }
     or_fail(put_account(execution.transaction(), account));
   });
 }

@@ -57,8 +57,9 @@ void Archiver::run() {
   while (!io::is_cancelled()) {
     const Status status = copy_next();
     if (!status.ok() && !io::is_cancelled()) {
-      if (!is_failing)
+      if (!is_failing) {
         spdlog::error("cannot archive the log; writes will be refused unless this passes: {}", status);
+      }
       // What was not synced is in doubt, so it is written again, to a new file.
       file_.reset();
       written_ = synced_;

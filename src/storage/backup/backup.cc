@@ -93,8 +93,9 @@ Result<BackupLabel> take_backup(io::Environment& environment, const BackupOption
   io::Disk& disk = environment.disk();
   RETURN_IF_ERROR(disk.create_directories(options.directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list(options.directory));
-  if (!names.empty())
+  if (!names.empty()) {
     return error(Code::already_exists, "{} is not empty, so it is left alone", options.directory);
+  }
 
   BackupLabel label{.cluster = options.cluster, .layout = options.layout};
   ASSIGN_OR_RETURN(label.position, seed_store(environment, options, show));
@@ -118,8 +119,9 @@ Result<Restored> restore_pages(io::Environment& environment, const RestoreOption
   }
   const std::string& first = options.store_directories.front();
   ASSIGN_OR_RETURN(const StoreSums sums, copy_store(disk, options.source.backup, first, show));
-  if (sums != label.sums)
+  if (sums != label.sums) {
     return error(Code::corrupt, "the backup in {} is damaged: it fails its checksums", options.source.backup);
+  }
 
   Restored restored{label.position, label.taken_at};
   if (!options.source.archive.empty()) {

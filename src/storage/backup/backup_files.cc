@@ -60,8 +60,9 @@ std::string BackupLabel::encode() const {
 
 Result<BackupLabel> BackupLabel::decode(Bytes bytes) {
   Decoder in(bytes);
-  if (in.get_raw(magic.size()) != magic)
+  if (in.get_raw(magic.size()) != magic) {
     return error(Code::invalid_argument, "it is not the label of a backup");
+  }
   if (const auto version = in.get<uint32_t>(); version != format_version) {
     return error(Code::invalid_argument, "it has format version {}; expected {}", version, format_version);
   }
@@ -77,8 +78,9 @@ Status BackupLabel::save(io::Disk& disk, const std::string& directory) const {
 
 Result<BackupLabel> BackupLabel::load(io::Disk& disk, const std::string& directory) {
   const Result<std::string> bytes = disk.read_file(directory + label_name);
-  if (bytes.status().is(Code::not_found))
+  if (bytes.status().is(Code::not_found)) {
     return error(Code::not_found, "{} holds no complete backup", directory);
+  }
   RETURN_IF_ERROR(bytes.status());
   Result<BackupLabel> label = decode(*bytes);
   RETURN_IF_ERROR(label.status().with_context(directory + label_name));

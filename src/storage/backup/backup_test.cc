@@ -165,8 +165,9 @@ TEST(Verify, CountsEveryCopyAndNamesDamageAndAbsence) {
     EXPECT_EQ(sound.pages, fleet.model().pages().size());
     EXPECT_EQ(sound.copies, 3 * sound.pages);
 
-    for (uint64_t block = 0; block < 40; ++block)
+    for (uint64_t block = 0; block < 40; ++block) {
       fleet.machine(3).disk().flip_bits("/node/pages/blocks", block * Layout::tiny().block_bytes + 10);
+    }
     const ReplicaReport damaged = verify();
     ASSERT_FALSE(damaged.problems.empty());
     EXPECT_NE(damaged.problems[0].find(fleet.address(3).to_string()), std::string::npos);
@@ -184,8 +185,9 @@ TEST(Verify, FindsDamageInLogThatNobodyElseWouldRead) {
       return must(
           verify_replicas(simulation.environment(), old_cluster, fleet.keepers(), Layout::tiny(), quietly));
     };
-    for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node)
+    for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) {
       fleet.node(node).set_flusher_paused(true);
+    }
     ASSERT_TRUE(fleet.write_until(
         [&] { return raw(fleet.model().end()) > 3 * fleet.options(1).log_cache_bytes / 2; }));
     pass(1s);

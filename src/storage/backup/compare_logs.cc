@@ -64,8 +64,9 @@ void compare_pieces(std::vector<LogCopy>& copies, Lsn from, std::vector<std::str
     Status status = read_piece(*copy, from, from + log::batch_bytes);
     const auto differing =
         std::find_if(copies.begin(), copy, [&](const LogCopy& other) { return !pieces_agree(*copy, other); });
-    if (differing != copy)
+    if (differing != copy) {
       status = error(Code::corrupt, "it differs from that of {} after position {}", differing->keeper, from);
+    }
     if (status.ok()) continue;
     problems.push_back(fmt::format("the log of {}: {}", copy->keeper, status.message()));
     copy->channel.reset();
@@ -88,8 +89,9 @@ uint64_t compare_logs(io::Environment& environment, ClusterId cluster,
     copies.push_back(*std::move(copy));
   }
   for (Lsn from = start; from < end; from = from + log::batch_bytes) {
-    if ((from - start) % bytes_between_lines == 0)
+    if ((from - start) % bytes_between_lines == 0) {
       show(fmt::format("comparing logs: {} of {}", format_size(from - start), format_size(end - start)));
+    }
     compare_pieces(copies, from, problems);
   }
   return start < end ? end - start : 0;

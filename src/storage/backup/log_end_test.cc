@@ -15,8 +15,9 @@ TEST_F(EndOfLog, AKeeperThatHasAdoptedANewEpochButLacksTheOldLogHidesNoCommit) {
     log::SimulatedPrimary& primary = keepers.elect();
     pass(100ms);
     keepers.cut(primary, {0});
-    for (const size_t peer : {1, 2})
+    for (const size_t peer : {1, 2}) {
       network().cut(keepers.node(0).address.host, keepers.node(peer).address.host);
+    }
     ASSERT_OK(primary.commit("paid"));
     const Lsn acknowledged = primary.writer().tail().durable();
     primary.crash();

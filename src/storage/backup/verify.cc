@@ -35,8 +35,9 @@ class Verifier {
     RETURN_IF_ERROR(learn_placement(keepers));
     StoreSet holders;
     for (const Placement::Holders& shard : placement_.shards) holders = holders | shard.current;
-    for (const io::Address& store : placement_.is_spread() ? placement_.addresses(holders) : keepers)
+    for (const io::Address& store : placement_.is_spread() ? placement_.addresses(holders) : keepers) {
       list(store);
+    }
     io::Instant next_line;
     for (size_t done = 0; const ExtentId extent : extents_) {
       if (io::now() >= next_line) {
@@ -91,8 +92,9 @@ class Verifier {
 
   std::vector<Copy> read_copies(ExtentId extent, const std::vector<io::Address>& holders) {
     std::vector<Copy> copies;
-    for (const io::Address& store : holders)
+    for (const io::Address& store : holders) {
       copies.push_back({store, std::vector<PageSum>(layout_.extent_pages)});
+    }
     io::TaskGroup readers(environment_);
     for (Copy& copy : copies) {
       readers.spawn([&] {
@@ -107,8 +109,9 @@ class Verifier {
     }
     readers.join();
     for (const Copy& copy : copies) {
-      if (!copy.status.ok())
+      if (!copy.status.ok()) {
         report_.problems.push_back(fmt::format("extent {} on {}", extent, copy.status.message()));
+      }
     }
     std::erase_if(copies, [](const Copy& copy) { return !copy.status.ok(); });
     return copies;

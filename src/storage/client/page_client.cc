@@ -92,8 +92,9 @@ Status PageClient::read(PageId id, Lsn version, page::Page& out, page::ReadPrior
         RETURN_IF_ERROR(out.read_image(image));
         return out.expect(id, version);
       });
-  if (!status.ok())
+  if (!status.ok()) {
     return status.with_context(fmt::format("reading page {} at {} from storage", id, version));
+  }
   out.seal();
   pages_read_.add();
   read_time_.record(io::now() - start);

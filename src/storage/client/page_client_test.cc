@@ -54,8 +54,9 @@ TEST(PageClient, SpreadsReadsOverTheStores) {
   with_stores([](SimulatedStores& stores) {
     write_each_page(stores);
     const Reads reads = read_for(stores, *stores.connect(), 12, 30ms);
-    for (size_t node = 0; node < 3; ++node)
+    for (size_t node = 0; node < 3; ++node) {
       EXPECT_GT(stores.metric(node, "store_pages_sent_total"), reads.count / 4);
+    }
   });
 }
 

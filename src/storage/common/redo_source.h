@@ -30,8 +30,9 @@ struct RedoBatch {
     while (!in.at_end()) {
       const auto lsn = in.get<Lsn>();
       if (lsn <= start || lsn >= end) in.fail();
-      if (const std::optional<page::Record> record = page::read_record(in, lsn))
+      if (const std::optional<page::Record> record = page::read_record(in, lsn)) {
         RETURN_IF_ERROR(visit(*record));
+      }
     }
     return in.finish("excerpt of the log");
   }

@@ -103,8 +103,9 @@ Result<std::shared_ptr<Extent>> ExtentTable::find(ExtentId id) const {
   const auto found = extents_.find(id);
   if (found == extents_.end() && listed_.contains(shard_of(id))) return std::shared_ptr<Extent>();
   if (found != extents_.end() && found->second->state() == Extent::State::present) return found->second;
-  if (placement_ && !held_.contains(shard_of(id)))
+  if (placement_ && !held_.contains(shard_of(id))) {
     return error(Code::unavailable, "extent {} is on other nodes", id);
+  }
   return error(Code::unavailable, "extent {} is still to be copied from another storage node", id);
 }
 

@@ -98,8 +98,9 @@ Result<std::shared_ptr<Extent>> PageReader::wait_for_version(PageId id, Lsn vers
     ASSIGN_OR_RETURN(std::shared_ptr<Extent> extent, table_.find(layout.extent_of(id)));
     const Lsn latest = extent ? extent->version(layout.slot_of(id)) : no_lsn;
     if (latest != no_lsn && latest >= version) return extent;
-    if (version < table_.applied())
+    if (version < table_.applied()) {
       return error(Code::not_found, "page {} never had version {}", id, version);
+    }
     RETURN_IF_ERROR(wait_for_more_log(version, deadline));
   }
 }

@@ -65,8 +65,9 @@ void RedoBuffer::collect(Slot slot, PageHistory& history) const {
 
 void RedoBuffer::prefetch_all() const {
   for (const auto& chunk : chunks_) {
-    for (size_t offset = 0; offset < chunk_bytes; offset += cache_line_bytes)
+    for (size_t offset = 0; offset < chunk_bytes; offset += cache_line_bytes) {
       __builtin_prefetch(chunk->data() + offset);
+    }
   }
 }
 

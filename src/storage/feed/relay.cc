@@ -26,8 +26,9 @@ void Relay::serve(io::ChannelServer& server) {
   const auto handler = [this](io::Channel& channel) {
     Status status;
     while (status.ok()) status = answer_next(channel);
-    if (status.is(Code::invalid_argument))
+    if (status.is(Code::invalid_argument)) {
       spdlog::warn("closing the connection from {}: {}", channel.peer(), status);
+    }
   };
   server.serve_on(options_.first_worker, io::Service::fleet, handler, fleet_channel_limits);
 }

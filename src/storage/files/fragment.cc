@@ -22,8 +22,9 @@ RecordPrefix::RecordPrefix(const page::Record& record, std::optional<Lsn> versio
 }
 
 void RecordPrefix::put(uint64_t number) {
-  for (; number >= more_groups; number >>= group_bits)
+  for (; number >= more_groups; number >>= group_bits) {
     bytes_[size_++] = static_cast<char>(number | more_groups);
+  }
   bytes_[size_++] = static_cast<char>(number);
 }
 

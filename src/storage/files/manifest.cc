@@ -105,8 +105,9 @@ Status ManifestFiles::check_belongs_here(const Manifest& manifest) const {
     return error(Code::invalid_argument, "it belongs to cluster {:x}, not {:x}", raw(manifest.cluster),
                  raw(found_.cluster));
   }
-  if (manifest.layout != found_.layout)
+  if (manifest.layout != found_.layout) {
     return error(Code::invalid_argument, "it has another layout of pages");
+  }
   // Under another role or name, the store would take its shards for someone else's and drop them.
   if (manifest.owner.role != found_.owner.role) {
     return error(Code::invalid_argument,

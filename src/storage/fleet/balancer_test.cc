@@ -80,8 +80,9 @@ TEST(Spreading, ANodeThatRestartsInTimeKeepsItsPages) {
 TEST(Spreading, ADrainedKeeperKeepsTheLogButNoPages) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);
-    for (size_t keeper = 0; keeper < 3; ++keeper)
+    for (size_t keeper = 0; keeper < 3; ++keeper) {
       ASSERT_OK(fleet.balancer().drain(fleet.address(keeper), io::after(1min)));
+    }
     EXPECT_EQ(pages_on(fleet, {0, 1, 2}), 0);
     EXPECT_CODE(fleet.balancer().drain(fleet.address(3), io::after(1s)), Code::not_permitted);
 

@@ -12,8 +12,9 @@ std::string KeeperList::encode() const {
 Result<KeeperList> KeeperList::decode(Bytes bytes) {
   Decoder in(bytes);
   KeeperList list;
-  while (!in.at_end() && list.keepers.size() < max_stores)
+  while (!in.at_end() && list.keepers.size() < max_stores) {
     log::encoding::read(in, list.keepers.emplace_back());
+  }
   RETURN_IF_ERROR(in.finish("list of keepers"));
   return list;
 }

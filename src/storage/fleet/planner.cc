@@ -87,8 +87,9 @@ class Planner {
     const auto consider = [&](const StoreSet& next) {
       if (next.empty() || !(cost(next) < cost(current))) return;
       if (best == current ||
-          std::pair(cost(next), lot(shard, next)) < std::pair(cost(best), lot(shard, best)))
+          std::pair(cost(next), lot(shard, next)) < std::pair(cost(best), lot(shard, best))) {
         best = next;
+      }
     };
     for (const StoreSet& remainder : remainders) {
       consider(remainder);

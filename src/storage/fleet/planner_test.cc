@@ -23,8 +23,9 @@ class Planning : public testing::Test {
       placement_.stores.push_back({identity});
       states_.push_back({Health::up, {.store = identity}});
     }
-    if (!placement_.is_spread())
+    if (!placement_.is_spread()) {
       placement_.shards.assign(shard_count, {set_of({0, 1, 2}), set_of({0, 1, 2})});
+    }
   }
 
   // Through the log's format, which gives the placement its version.

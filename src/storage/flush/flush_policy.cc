@@ -67,8 +67,9 @@ uint64_t lag_if_flushed_evenly(std::span<const ExtentSurvey> extents, uint64_t r
   }
   std::ranges::sort(lags, std::greater());
   uint64_t worst = 0;
-  for (size_t place = 0; place < lags.size(); ++place)
+  for (size_t place = 0; place < lags.size(); ++place) {
     worst = std::max(worst, lags[place] + round_bytes / extents.size() * place);
+  }
   return worst;
 }
 
@@ -80,8 +81,9 @@ FlushPlan relieve_lag(std::span<const ExtentSurvey> extents, const StoreOptions&
   uint64_t worst_lag = coming_lag;
   for (const ExtentSurvey& extent : extents) worst_lag = std::max(worst_lag, extent.lag_bytes);
   FlushPlan plan{.pressure = lag_span.pressure(worst_lag, options.log_limit_bytes)};
-  if (coming_lag > round_bytes)
+  if (coming_lag > round_bytes) {
     plan.extents = best(extents, [](const ExtentSurvey& extent) { return extent.lag_bytes; });
+  }
   return plan;
 }
 

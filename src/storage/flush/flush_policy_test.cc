@@ -65,8 +65,9 @@ TEST(FlushPolicy, ExtentsThatFellBehindTogetherAreFlushedAtAnEvenRate) {
   for (int step = 0; step < 100; ++step) {
     for (ExtentSurvey& extent : extents) extent.lag_bytes += 10 * MiB;
     int flushes = 0;
-    for (FlushPlan plan; !(plan = plan_flush(extents, 0s, options)).extents.empty(); ++flushes)
+    for (FlushPlan plan; !(plan = plan_flush(extents, 0s, options)).extents.empty(); ++flushes) {
       extents[raw(plan.extents.front())].lag_bytes = 0;
+    }
     // All 50 are due once in 250 MiB of log.
     EXPECT_LE(flushes, 3) << "in step " << step;
     for (const ExtentSurvey& extent : extents) ASSERT_LE(extent.lag_bytes, 250 * MiB);

@@ -35,8 +35,9 @@ std::optional<size_t> Placement::index_of(const io::Address& address) const {
 std::vector<io::Address> Placement::addresses(const StoreSet& members) const {
   std::vector<io::Address> found;
   for (size_t store = 0; store < stores.size(); ++store) {
-    if (members.contains(store) && !stores[store].is_vacant())
+    if (members.contains(store) && !stores[store].is_vacant()) {
       found.push_back(stores[store].identity.address);
+    }
   }
   return found;
 }
@@ -70,8 +71,9 @@ Result<Placement> Placement::decode(Bytes bytes) {
   Decoder in(bytes);
   Placement placement{.version = in.get<Lsn>(), .extent_pages = in.get<uint32_t>()};
   placement.shards = in.get_vector<Holders>();
-  while (!in.at_end() && placement.stores.size() < max_stores)
+  while (!in.at_end() && placement.stores.size() < max_stores) {
     log::encoding::read(in, placement.stores.emplace_back());
+  }
   if (!is_valid(placement)) in.fail();
   RETURN_IF_ERROR(in.finish("placement of pages"));
   return placement;

@@ -25,8 +25,9 @@ Status Peers::ask_any(std::vector<io::Address> addresses, Request request) {
 
 Status Peers::ask(const io::Address& address, Request request) {
   const Status status = try_request(address, request);
-  if (!status.ok())
+  if (!status.ok()) {
     peers_[address] = {.asked_last_until = io::after(status.is(Code::timed_out) ? grudge : io::Duration())};
+  }
   return status.with_context(address.to_string());
 }
 

@@ -213,11 +213,13 @@ TEST_P(RandomStoreFaults, EveryStoreEndsWithEveryPage) {
     io::SimulatedDisk::Snapshot old_disk;
     for (int round = 0; round < 30; ++round) {
       stores.write(random.below(300) + 1, 20 + 2 * round);
-      for (size_t node = 0; node < 3; ++node)
+      for (size_t node = 0; node < 3; ++node) {
         stores.feed(node).free_up_to(stores.feed(2).progress().checkpoint);
+      }
       strike_at_random(stores, random, old_disk);
-      if (stores.is_running(2))
+      if (stores.is_running(2)) {
         ASSERT_OK(stores.check_page(*stores.connect(), stores.model().pages().begin()->first));
+      }
     }
     for (size_t node = 0; node < 3; ++node) {
       if (!stores.is_running(node)) ASSERT_OK(stores.start(node));

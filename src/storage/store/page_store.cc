@@ -91,8 +91,9 @@ Status PageStore::wait_until(absl::FunctionRef<bool()> satisfied) {
     RETURN_IF_ERROR(io::sleep_for(polling_interval));
     if (file_->is_full()) return error(Code::disk_full, "there is no more room in {}", options_.directory);
     if (std::exchange(revision, table_->revision()) != revision) deadline = io::after(longest_standstill);
-    if (io::now() > deadline)
+    if (io::now() > deadline) {
       return error(Code::unavailable, "the storage nodes do not deliver all pages and redo");
+    }
   }
   return {};
 }

@@ -23,8 +23,9 @@ TestCluster::TestCluster(io::Environment& environment, std::string directory, Te
       options_(std::move(options)),
       id_(ClusterId{environment.random()}),
       nodes_(options_.nodes) {
-  while (addresses_.size() < nodes_.size())
+  while (addresses_.size() < nodes_.size()) {
     addresses_.push_back(free_address(environment, options_.host, addresses_));
+  }
   for (size_t index = 0; index < nodes_.size(); ++index) {
     CHECK_OK(Node::create(environment, node_options(index), addresses_));
     start(index);

@@ -34,8 +34,9 @@ class MemoryFeed final : public log::RedoFeed {
     if (from < oldest_) return error(Code::not_found, "the log starts at {}", oldest_);
     if (!starts_.contains(from)) return error(Code::corrupt, "no group begins at {}", from);
     size_t end = raw(from);
-    while (end < log_.size() && end - raw(from) < batch_bytes)
+    while (end < log_.size() && end - raw(from) < batch_bytes) {
       end += load<page::GroupHeader>(&log_[end]).size;
+    }
     groups = log_.substr(raw(from), end - raw(from));
     return {};
   }

@@ -75,8 +75,9 @@ void SimulatedStores::free_log() {
 
 bool SimulatedStores::await_checkpoint(size_t node) {
   const io::Deadline deadline = io::after(60s);
-  while (feed(node).progress().checkpoint < model_.end() && io::now() < deadline)
+  while (feed(node).progress().checkpoint < model_.end() && io::now() < deadline) {
     io::sleep_for(50ms).ignore();
+  }
   return feed(node).progress().checkpoint == model_.end();
 }
 

@@ -35,8 +35,9 @@ void Context::close() {
 
 Status Context::enter() {
   RETURN_IF_ERROR(check_open());
-  if (++calls_ % calls_between_yields == 0) [[unlikely]]
+  if (++calls_ % calls_between_yields == 0) [[unlikely]] {
     io::yield();
+  }
   return interrupt_.check();
 }
 
@@ -46,8 +47,9 @@ void Context::cancel() {
 }
 
 Tree* Context::find_tree(TreeId id) {
-  if (const auto known = trees_.find(id); known != trees_.end()) [[likely]]
+  if (const auto known = trees_.find(id); known != trees_.end()) [[likely]] {
     return known->second.get();
+  }
   TreeHandle tree = engine_.catalog().find(id);
   return tree == nullptr ? nullptr : trees_.emplace(id, std::move(tree)).first->second.get();
 }

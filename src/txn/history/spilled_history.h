@@ -28,9 +28,9 @@ class SpilledHistory final : public btree::History {
   // Call it before appending. If the background task has fallen behind, it does that task's work,
   // so that a fast writer cannot overrun a reader.
   void keep_up() {
-    if (tail_.end() > safe_until_.load(std::memory_order_relaxed) + tail_.capacity_bytes() * 3 / 8)
-        [[unlikely]]
-      save_what_is_needed();
+    if (tail_.end() > safe_until_.load(std::memory_order_relaxed) + tail_.capacity_bytes() * 3 / 8) {
+      [[unlikely]] save_what_is_needed();
+    }
   }
 
   void report(MetricsVisitor& visitor) const;

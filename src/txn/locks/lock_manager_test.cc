@@ -188,8 +188,9 @@ TEST_F(Locks, EightParallelLoadsOfDisjointRowsDoNotWaitForEachOther) {
     for (int load = 0; load < 8; ++load) ASSERT_OK(loaders.emplace_back(table).lock_row(-1 - load));
     int row = 0;
     for (Client& loader : loaders) {
-      for (const int end = row + rows_each; row < end; ++row)
+      for (const int end = row + rows_each; row < end; ++row) {
         ASSERT_OK(loader.lock_row(row, LockWait::no_wait));
+      }
     }
   });
 }

@@ -93,8 +93,9 @@ Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Inte
   Bucket& bucket = bucket_of(name);
   RowHold& hold = locker.rows.emplace_back(RowHold{.name = name, .owner = &locker});
   const Locker* holder = try_acquire(bucket, hold);
-  if (holder == nullptr) [[likely]]
+  if (holder == nullptr) [[likely]] {
     return {};
+  }
 
   Status status;
   if (holder != &locker) {

@@ -68,8 +68,9 @@ void TreeLocks::release(Locker& locker, size_t kept) {
       const std::lock_guard guard(locker.latch);
       locker.trees.pop_back();
     }
-    if (!conflict(hold.mode, hold.lock->strongest_claim_.load(std::memory_order_acquire))) [[likely]]
+    if (!conflict(hold.mode, hold.lock->strongest_claim_.load(std::memory_order_acquire))) [[likely]] {
       continue;
+    }
     const std::lock_guard guard(latch_);
     if (is_strong(hold.mode)) {
       withdraw(*hold.lock, locker, hold.mode);

@@ -88,8 +88,9 @@ std::span<const page::Entry> Merger::merge() {
     if (next == nullptr) return merged_;
     merged_.push_back(*next);
     for (Source& source : sources_) {
-      if (!source.pending.empty() && source.pending.front().key == next->key)
+      if (!source.pending.empty() && source.pending.front().key == next->key) {
         source.pending = source.pending.subspan(1);
+      }
     }
   }
 }

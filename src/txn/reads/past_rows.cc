@@ -22,8 +22,9 @@ Result<btree::Lookup> PastRows::get(RootId root, Bytes key, Lsn position, std::s
     return lookup;
   }
   ASSIGN_OR_RETURN(const btree::Lookup lookup, forest_.get(root, key, position, value, deadline));
-  if (lookup.records_undone < records_worth_remembering) [[likely]]
+  if (lookup.records_undone < records_worth_remembering) [[likely]] {
     return lookup;
+  }
   // One dear lookup is no sign of a second.
   if (position != position_) {
     clear();

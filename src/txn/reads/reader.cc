@@ -117,8 +117,9 @@ Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::s
   const Bytes stored_key = make_row_key(key, stored_key_);
   ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline(), &past_));
   context_.gate().depend_on(found.depends_on);
-  if (ReadSet* reads = found.is_own ? nullptr : read_set_for(*tree, stack))
+  if (ReadSet* reads = found.is_own ? nullptr : read_set_for(*tree, stack)) {
     reads->add_key(stack.base(), stored_key);
+  }
   if (found.exists) RETURN_IF_ERROR(stack.unpack(key_of_row(stored_key), value, context_.deadline()));
   return found.exists;
 }
@@ -136,8 +137,9 @@ Result<Scan*> Reader::open_scan(ReadView& view, TreeId tree, const KeyRange& ran
 void Reader::release(Scan* scan) {
   std::unique_ptr<Scan> owned(scan);
   release(&scan->view());
-  if (scan->has_small_buffers() && idle_scans_.size() < idle_scans_kept)
+  if (scan->has_small_buffers() && idle_scans_.size() < idle_scans_kept) {
     idle_scans_.push_back(std::move(owned));
+  }
 }
 
 bool Reader::prefetch(TreeId tree, Bytes key) {

@@ -51,8 +51,9 @@ Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadl
 void Stack::prefetch_chunks(Bytes key, Reading reading) const {
   ChunkKeys chunks(key);
   const std::string first(chunks.key(0));
-  for (const Part& part : parts_)
+  for (const Part& part : parts_) {
     forest_->prefetcher().fetch_all(part.root, {first, chunks.end()}, reading == Reading::by_scan);
+  }
 }
 
 Status Stack::gather_chunks(Bytes key, std::string& value, io::Deadline deadline) const {

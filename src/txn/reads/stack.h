@@ -50,8 +50,9 @@ class Stack {
   // Turns a row's stored value into its value, in place. Chunks change only with their row, so they
   // depend on no more of the log than it does.
   Status unpack(Bytes key, std::string& value, io::Deadline deadline) const {
-    if (tag_of(value) == Tag::chunked) [[unlikely]]
+    if (tag_of(value) == Tag::chunked) [[unlikely]] {
       return gather_chunks(key, value, deadline);
+    }
     value.pop_back();
     return {};
   }

@@ -57,8 +57,9 @@ Status Bank::transfer(Transaction& client, io::Random& random, uint64_t payees) 
   const Status outcome = [&] {
     RETURN_IF_ERROR(client.begin({.isolation = isolation}));
     RETURN_IF_ERROR(client.insert(receipts_, receipt, "").status());
-    for (uint64_t paid = 0; paid < payees; ++paid)
+    for (uint64_t paid = 0; paid < payees; ++paid) {
       RETURN_IF_ERROR(add(client, isolation, random.below(accounts), 1));
+    }
     RETURN_IF_ERROR(add(client, isolation, random_account(random), -static_cast<int64_t>(payees)));
     RETURN_IF_ERROR(client.commit());
     return client.confirm().ok() ? Status() : error(Code::outcome_unknown, "not confirmed");

@@ -95,8 +95,9 @@ void Catalog::remove(TreeId id) {
 }
 
 Result<Layout> Catalog::layout_at(const Tree& tree, Lsn position, io::Deadline deadline) {
-  if (const std::optional<RootId> root = tree.sole_root_at(position)) [[likely]]
+  if (const std::optional<RootId> root = tree.sole_root_at(position)) [[likely]] {
     return Layout{.base = *root};
+  }
   ASSIGN_OR_RETURN(
       const std::vector<CatalogEntry> entries,
       read_entries(forest_, {base_key(tree.id()), end_of_entries(tree.id())}, position, deadline));

@@ -20,8 +20,9 @@ Result<Lsn> Committer::place(std::optional<Lsn> validate_since) {
   const auto is_staged = [](const Draft& draft) { return !draft.layers.empty(); };
   if (std::ranges::none_of(drafts, is_staged)) [[likely]] {
     Result<Lsn> placed = attempt(validate_since);
-    if (!placed.status().is(Code::too_large)) [[likely]]
+    if (!placed.status().is(Code::too_large)) [[likely]] {
       return placed;
+    }
   }
   context_.engine().counters().spills.add();
   RETURN_IF_ERROR(context_.writes().spill({}, never));
@@ -33,8 +34,9 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
   for (Draft& draft : context_.writes().drafts()) {
     if (!draft.superseded && planned.ok()) planned = plan(draft);
   }
-  if (!changes_.empty()) [[unlikely]]
+  if (!changes_.empty()) [[unlikely]] {
     announce_changes();
+  }
 
   Result<Lsn> placed = planned.ok() ? apply(validate_since) : planned;
   if (placed.ok()) note_erasures(*placed);
@@ -127,8 +129,9 @@ Result<Lsn> Committer::apply(std::optional<Lsn> validate_since) {
   Engine& engine = context_.engine();
   ReadSet& reads = context_.reads();
   if (mutations_.empty()) return no_lsn;
-  if (!validate_since || reads.empty()) [[likely]]
+  if (!validate_since || reads.empty()) [[likely]] {
     return engine.store().apply(mutations_, io::no_deadline);
+  }
 
   Lsn validated = *validate_since;
   const auto validate_until = [&](btree::History& history, Lsn end) {
@@ -137,11 +140,13 @@ Result<Lsn> Committer::apply(std::optional<Lsn> validate_since) {
   };
   reads.prepare();
   // Whatever is logged while the commit waits for a leaf would have to be checked under the latch.
-  if (mutations_.size() <= mutations_of_a_small_commit)
+  if (mutations_.size() <= mutations_of_a_small_commit) {
     RETURN_IF_ERROR(engine.forest().make_room(mutations_, io::no_deadline));
+  }
   // The log since the snapshot grows with the number of clients, and the read set does not.
-  if (const Lsn end = engine.tail().end(); reads.is_plainly_unchanged(engine.forest(), validated))
+  if (const Lsn end = engine.tail().end(); reads.is_plainly_unchanged(engine.forest(), validated)) {
     validated = end;
+  }
   for (int round = 0; round < max_validation_rounds; ++round) {
     if (engine.tail().end() - validated <= bytes_validated_under_latch) break;
     RETURN_IF_ERROR(validate_until(engine.history(), engine.tail().end()));
@@ -175,8 +180,9 @@ void Committer::abandon(const TreeChange& change) {
 }
 
 void Committer::finish() {
-  if (overlays_.empty()) [[likely]]
+  if (overlays_.empty()) [[likely]] {
     return;
+  }
   const Result<Lsn> folded = context_.engine().folder().fold(overlays_);
   if (folded.ok()) {
     // Otherwise the next transaction could take the folding for a concurrent change.

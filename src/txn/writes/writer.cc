@@ -119,8 +119,9 @@ Result<bool> Writer::has_changed_since_snapshot() {
   Engine& engine = context_.engine();
   const Lsn snapshot = reader_.transaction_snapshot();
   ASSIGN_OR_RETURN(const Layout then, engine.catalog().layout_at(*row_.tree, snapshot, context_.deadline()));
-  if (then.base != row_.tree->base())
+  if (then.base != row_.tree->base()) {
     return context_.conflict("the tree was replaced after the snapshot was taken");
+  }
   if (row_.found.depends_on < snapshot) return false;
   // Ascending keys all go to one leaf, whose history since the snapshot is that of every other client.
   if (!row_.found.exists && !row_.tree->may_have_erased_since(snapshot)) return false;
@@ -244,8 +245,9 @@ void Writer::write_value(Bytes value) {
 
 // Those of the row's old value, from the given one on.
 void Writer::erase_chunks(size_t first) {
-  if (row_.chunks.size == 0) [[likely]]
+  if (row_.chunks.size == 0) [[likely]] {
     return;
+  }
   ChunkKeys chunks(key_of_row(row_.stored_key));
   for (size_t index = first; index < chunks.count_for(row_.chunks.size); ++index) {
     context_.writes().write(*row_.tree, chunks.key(index), {}, Tag::erased);

@@ -33,8 +33,9 @@ class Totals {
   void accumulate(size_t group, bool is_new_group = false) {
     size_t position = group * aggregates_.size();
     for (const auto& [call, slot] : aggregates_) {
-      if (!call.distinct || is_new(position, call, frame_[slot]))
+      if (!call.distinct || is_new(position, call, frame_[slot])) {
         add(call, accumulators_[position], frame_[slot], is_new_group);
+      }
       ++position;
     }
   }
@@ -50,8 +51,10 @@ class Totals {
   void add(const AggregateCall& call, Accumulator& accumulator, Value input, bool is_new_group) {
     const size_t before = accumulator.value_bytes.capacity();
     call.add(accumulator, input);
-    if (const size_t after = accumulator.value_bytes.capacity(); after > before && !is_new_group) [[unlikely]]
+    if (const size_t after = accumulator.value_bytes.capacity(); after > before && !is_new_group)
+        [[unlikely]] {
       grown_memory_.use(after - before, "min or max over long values");
+    }
   }
 
   bool is_new(size_t position, const AggregateCall& call, Value input) {

@@ -31,8 +31,9 @@ struct CommonTableScan final : Operator {
       const Array array(*values);
       if (position == array.size()) return false;
       execution.poll();
-      for (Slot i = 0; i < scan.table.columns->size(); ++i)
+      for (Slot i = 0; i < scan.table.columns->size(); ++i) {
         execution.frame()[scan.first + i] = array[position++];
+      }
       return true;
     }
 

@@ -117,8 +117,9 @@ class IndexedRows {
     taken_ = 0;
     while (has_more_entries_ && keys_.size() < size) {
       has_more_entries_ = entries_.next();
-      if (has_more_entries_)
+      if (has_more_entries_) {
         keys_.emplace_back(row_key_in(table, *scan_.index, entries_.key(), entries_.value()));
+      }
     }
     for (size_t i = 1; i < keys_.size(); ++i) execution_.transaction().prefetch(table.tree, keys_[i]);
   }

@@ -47,8 +47,9 @@ void EntryQueue::write(const Entry& entry) {
   const auto& [index, key, value, row] = entry;
   if (row == nullptr) return or_fail(transaction.erase(index->tree, key));
   if (!index->is_unique()) return or_fail(transaction.put(index->tree, key, value));
-  if (or_fail(transaction.insert(index->tree, key, value)) != InsertOutcome::inserted)
+  if (or_fail(transaction.insert(index->tree, key, value)) != InsertOutcome::inserted) {
     fail_unique(execution_, table_, *index, row);
+  }
 }
 
 }  // namespace spillway::sql

@@ -92,8 +92,9 @@ Completion Insertion::run(Execution& execution, RowSink& sink) const {
 
   const auto store = [&](const Value* row) {
     if (upserter) return upserter->upsert();
-    if (parts_.on_conflict)
+    if (parts_.on_conflict) {
       return parts_.writer.try_insert(entries, row, parts_.on_conflict->arbiters) == nullptr;
+    }
     parts_.writer.insert(entries, row);
     return true;
   };
@@ -124,14 +125,16 @@ Completion Insertion::run(Execution& execution, RowSink& sink) const {
 void Insertion::prefetch_arbiter(Execution& execution, Evaluation& evaluation, size_t row) const {
   const std::vector<KeyHint>& hints = parts_.on_conflict->hints;
   const size_t end = std::min(row + lookahead, hints.size());
-  for (size_t ahead = row == 0 ? 0 : row + lookahead - 1; ahead < end; ++ahead)
+  for (size_t ahead = row == 0 ? 0 : row + lookahead - 1; ahead < end; ++ahead) {
     hints[ahead].prefetch(execution.transaction(), evaluation.context(), execution.buffers().key);
+  }
 }
 
 void Insertion::explain(Explanation& explanation) const {
   explanation.step(fmt::format("Insert on {}", parts_.writer.table().name));
-  if (parts_.on_conflict)
+  if (parts_.on_conflict) {
     explanation.detail("Conflict Resolution", parts_.on_conflict->update ? "UPDATE" : "NOTHING");
+  }
   if (parts_.query) explanation.input(*parts_.query);
 }
 

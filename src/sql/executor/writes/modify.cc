@@ -35,8 +35,9 @@ uint64_t Modification::modify_by_key(EntryQueue& entries, RowSink& sink) const {
   Evaluation evaluation(execution);
   std::string& key = execution.buffers().locked_key;
   key.clear();
-  if (!append_key_parts(parts_.primary_key, evaluation.context(), key) || key.size() > max_key_bytes)
+  if (!append_key_parts(parts_.primary_key, evaluation.context(), key) || key.size() > max_key_bytes) {
     return 0;
+  }
   if (!parts_.lock.acquire(execution, key, execution.buffers().locked_value)) return 0;
   modify_locked(entries, evaluation, key, sink);
   // A client that heard of this only when the row's last change was durable would hold its lock that

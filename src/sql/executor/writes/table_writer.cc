@@ -128,8 +128,9 @@ std::pair<Bytes, Bytes> TableWriter::entry_in(const Index& index, const Value* r
 bool TableWriter::try_add_entry(Execution& execution, const Index& index, const Value* row) const {
   const auto [key, value] = entry_in(index, row, execution.buffers());
   const InsertOutcome outcome = or_fail(execution.transaction().insert(index.tree, key, value));
-  if (outcome == InsertOutcome::exists_after_snapshot)
+  if (outcome == InsertOutcome::exists_after_snapshot) {
     fail(Status(Code::conflict, "the conflicting row is newer than the transaction's snapshot"));
+  }
   return outcome == InsertOutcome::inserted;
 }
 

@@ -55,8 +55,9 @@ void add_interval(const AggregateCall&, Accumulator& accumulator, Value input) {
 
 template <int direction>
 void add_extreme(const AggregateCall& call, Accumulator& accumulator, Value input) {
-  if (accumulator.count == 0 || compare(call.type, input, kept(accumulator)) * direction > 0)
+  if (accumulator.count == 0 || compare(call.type, input, kept(accumulator)) * direction > 0) {
     keep(accumulator, input);
+  }
 }
 
 Value finish_count(const AggregateCall&, const Accumulator& accumulator, Arena&) {

@@ -37,8 +37,9 @@ const Expression* NodeBinder::call_function(std::string_view name, Expressions a
   if (const Expression* planned = scope_.function(name, arguments)) return planned;
   if (const Expression* concatenation = make_concat(name, arguments, binder_)) return concatenation;
   if (const std::optional<Type> type = conversion_named(name); type && arguments.size() == 1) {
-    if (const Expression* converted = binder_.coerce(arguments[0], *type, Coercion::explicit_cast))
+    if (const Expression* converted = binder_.coerce(arguments[0], *type, Coercion::explicit_cast)) {
       return converted;
+    }
     no_such_routine(ExpressionKind::function, name, arguments);
   }
   const std::span<const Routine> candidates = routines_named(name);

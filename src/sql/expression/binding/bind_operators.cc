@@ -82,8 +82,9 @@ const Expression* NodeBinder::bind_operation(const PgQuery__AExpr& operation) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
     case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
     case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
-      if (operation.lexpr == nullptr)
+      if (operation.lexpr == nullptr) {
         return call_operator(symbol, std::array{bind(*operation.rexpr)}, binder_);
+      }
       return bind_binary(symbol, *operation.lexpr, *operation.rexpr);
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL: {
@@ -107,8 +108,9 @@ const Expression* NodeBinder::bind_operation(const PgQuery__AExpr& operation) {
 }
 
 const Expression* NodeBinder::bind_binary(std::string_view symbol, const Node& left, const Node& right) {
-  if (is_row(left) && is_row(right) && comparison_with_symbol(symbol))
+  if (is_row(left) && is_row(right) && comparison_with_symbol(symbol)) {
     return compare_rows(symbol, left, right);
+  }
   const Expression* first = bind(left);
   return binder_.apply_operator(symbol, first, bind(right));
 }
@@ -116,15 +118,17 @@ const Expression* NodeBinder::bind_binary(std::string_view symbol, const Node& l
 const Expression* NodeBinder::compare_rows(std::string_view symbol, const Node& left, const Node& right) {
   const Operands lefts = bind_all(nodes(left.row_expr->args, left.row_expr->n_args));
   const Operands rights = bind_all(nodes(right.row_expr->args, right.row_expr->n_args));
-  if (lefts.size() != rights.size())
+  if (lefts.size() != rights.size()) {
     fail(sqlstate::syntax_error, "unequal number of entries in row expressions");
+  }
   if (lefts.empty() || lefts.size() > max_row_fields) unsupported("comparing rows of this many fields");
   Operands fields;
   for (size_t index = 0; index < lefts.size(); ++index) {
     fields.push_back(binder_.apply_operator(symbol, lefts[index], rights[index]));
   }
-  if (symbol == "=" || symbol == "<>")
+  if (symbol == "=" || symbol == "<>") {
     return make_connective(symbol == "=" ? logical_and : logical_or, fields, arena_);
+  }
 
   // (a, b) < (x, y) becomes a <= x AND (a < x OR b < y), whose first half an index can serve.
   const bool less = symbol[0] == '<';
@@ -230,12 +234,14 @@ const Expression* NodeBinder::bind_nullif(const Node& left, const Node& right) {
 const Expression* NodeBinder::bind_subquery(const PgQuery__SubLink& link) {
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK) unsupported("ARRAY(subquery)");
   const PlannedSubquery planned = scope_.subquery(*link.subselect->select_stmt);
-  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK)
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
     return make_exists(*planned.subquery, planned.arguments, arena_);
+  }
   const Expression* left = link.testexpr == nullptr ? nullptr : bind(*link.testexpr);
   if (planned.column_types.size() != 1) fail(sqlstate::syntax_error, "subquery must return only one column");
-  if (left == nullptr)
+  if (left == nullptr) {
     return make_scalar_subquery(*planned.subquery, planned.arguments, planned.column_types[0], arena_);
+  }
 
   const std::string_view symbol =
       link.n_oper_name == 0 ? "=" : builtin_name(nodes(link.oper_name, link.n_oper_name));

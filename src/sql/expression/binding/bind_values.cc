@@ -128,8 +128,9 @@ const Expression* NodeBinder::bind_array(const PgQuery__AArrayExpr& array, std::
     if (item->type.is_array) unsupported("an array with several dimensions");
     if (element) item = cast_explicitly(item, *element);
   }
-  if (!element && elements.empty())
+  if (!element && elements.empty()) {
     fail(sqlstate::indeterminate_datatype, "cannot determine type of empty array");
+  }
   return make_array(element ? *element : binder_.unify(elements, "ARRAY"), elements, arena_);
 }
 

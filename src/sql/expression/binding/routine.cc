@@ -102,8 +102,9 @@ const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::s
     if (!accepts(routine, arguments)) continue;
     // Beside an operator, a literal is first taken to have the type of the other side.
     const auto is_known = [&](TypeId parameter) { return known == parameter; };
-    if (kind == ExpressionKind::operation && std::ranges::all_of(routine.parameters, is_known))
+    if (kind == ExpressionKind::operation && std::ranges::all_of(routine.parameters, is_known)) {
       return &routine;
+    }
     remaining.push_back(&routine);
   }
   if (remaining.empty()) return nullptr;
@@ -121,8 +122,9 @@ const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::s
       });
     });
   }
-  if (remaining.size() != 1)
+  if (remaining.size() != 1) {
     fail(sqlstate::ambiguous_function, "{} is not unique", describe(kind, name, arguments));
+  }
   return remaining[0];
 }
 
@@ -141,8 +143,9 @@ const Expression* make_call(ExpressionKind kind, const Routine& routine, Express
                             Binder& binder) {
   if (routine.evaluator == nullptr) unsupported(describe(kind, routine.name, arguments));
   std::vector<const Expression*> passed;
-  for (const Expression* argument : arguments)
+  for (const Expression* argument : arguments) {
     passed.push_back(pass_as(argument, routine.parameters[passed.size()], binder));
+  }
   return make_node({.kind = kind,
                     .stability = routine.stability,
                     .is_strict = true,

@@ -91,8 +91,9 @@ int64_t calendar_field(std::string_view name, int64_t date) {
 Numeric date_field(Call /*call*/, std::string_view name, Value value) {
   const int64_t date = value.integer();
   if (!is_finite_date(date)) unsupported("a field of an infinite date");
-  if (equals_ignoring_case(name, "epoch"))
+  if (equals_ignoring_case(name, "epoch")) {
     return {(date - date_of(absl::CivilDay(1970))) * (micros_per_day / micros_per_second)};
+  }
   return {calendar_field(name, date)};
 }
 
@@ -100,8 +101,9 @@ Numeric timestamp_field(Call call, std::string_view name, Value value) {
   const Type type = call.argument_type(1);
   const int64_t moment = type.is(TypeId::date) ? start_of_date(value.integer(), {}) : value.integer();
   if (!is_finite_timestamp(moment)) unsupported("a field of an infinite timestamp");
-  if (equals_ignoring_case(name, "epoch"))
+  if (equals_ignoring_case(name, "epoch")) {
     return {Int128{moment} - timestamp_from_unix_micros(0), microsecond_decimals};
+  }
   const int64_t local = type.is(timestamp_tz) ? call.time().zone.to_local(moment) : moment;
   const std::optional<TimeUnit> unit = time_unit_named(name);
   if (unit && *unit < TimeUnit::day) return clock_field(*unit, floor_modulo(local, micros_per_day));

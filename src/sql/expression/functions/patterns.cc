@@ -21,8 +21,9 @@ Text after_one(Text text) {
 // Takes the pattern's next literal byte, which may be escaped.
 char take_literal(Text& pattern) {
   if (pattern[0] == '\\') pattern.remove_prefix(1);
-  if (pattern.empty())
+  if (pattern.empty()) {
     fail(sqlstate::invalid_escape_sequence, "LIKE pattern must not end with escape character");
+  }
   const char literal = pattern[0];
   pattern.remove_prefix(1);
   return literal;

@@ -81,8 +81,9 @@ Text trim_left(Text text, Text characters) {
 }
 
 Text trim_right(Text text, Text characters) {
-  while (!text.empty() && characters.find(last_character(text)) != Text::npos)
+  while (!text.empty() && characters.find(last_character(text)) != Text::npos) {
     text.remove_suffix(last_character(text).size());
+  }
   return text;
 }
 

@@ -60,8 +60,9 @@ PlannedSubquery EmptyScope::subquery(const PgQuery__SelectStmt&) { unsupported("
 const Node* first_output(const ParseTree& tree) {
   if (tree.statements().empty()) return nullptr;
   const Node& statement = *tree.statements()[0].node;
-  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT || statement.select_stmt->n_target_list == 0)
+  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT || statement.select_stmt->n_target_list == 0) {
     return nullptr;
+  }
   return statement.select_stmt->target_list[0]->res_target->val;
 }
 

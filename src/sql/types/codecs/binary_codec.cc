@@ -45,8 +45,9 @@ Value parse_binary(Type type, std::string_view bytes, Arena& arena) {
   if (type.is_array) return parse_binary_array(type.element(), bytes, arena);
   if (type.id == bytea) return Value::of_bytes(bytes);
   if (type.id == single_char && bytes.starts_with('\0')) return Value::of_bytes("");
-  if (type.id == unknown || category_of(type) == TypeCategory::string)
+  if (type.id == unknown || category_of(type) == TypeCategory::string) {
     return parse_text(type, bytes, {}, arena);
+  }
   Value value;
   if (type.id == numeric) {
     const bool has_scale = type.modifier != Type::no_modifier;

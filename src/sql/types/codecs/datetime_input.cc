@@ -24,8 +24,9 @@ struct Moment {
 std::optional<Moment> moment_named(std::string_view word, const TimeContext& time) {
   if (equals_ignoring_case(word, "infinity")) return Moment{.date = infinite_date};
   if (equals_ignoring_case(word, "-infinity")) return Moment{.date = ~infinite_date};
-  if (equals_ignoring_case(word, "epoch"))
+  if (equals_ignoring_case(word, "epoch")) {
     return Moment{.date = date_of(absl::CivilDay(1970)), .zone = TimeZone()};
+  }
   const int64_t now = time.zone.to_local(time.transaction_start);
   const int64_t today = floor_divide(now, micros_per_day);
   if (equals_ignoring_case(word, "today")) return Moment{.date = today};

@@ -25,8 +25,9 @@ class IntervalParser {
     }
     if (units_seen_ == 0) reject();
     if (micros_ != static_cast<int64_t>(micros_) || days_ != static_cast<int32_t>(days_)) overflow();
-    if (months_ != static_cast<int32_t>(months_))
+    if (months_ != static_cast<int32_t>(months_)) {
       fail(sqlstate::datetime_field_overflow, "interval out of range");
+    }
     return {static_cast<int64_t>(micros_), static_cast<int32_t>(days_), static_cast<int32_t>(months_)};
   }
 

@@ -93,8 +93,9 @@ Numeric parse_binary_numeric(std::string_view bytes, std::optional<int> scale) {
   std::string digits;
   for (int group = 0; group < groups; ++group) {
     const auto value = reader.read<uint16_t>();
-    if (value > 9999)
+    if (value > 9999) {
       fail(sqlstate::invalid_binary_representation, "invalid digit in external \"numeric\" value");
+    }
     fmt::format_to(std::back_inserter(digits), "{:04}", value);
   }
   reader.expect_end();

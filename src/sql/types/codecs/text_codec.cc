@@ -44,8 +44,9 @@ int64_t parse_integer(TypeId id, std::string_view text) {
 
 int64_t parse_oid(std::string_view text) {
   const int64_t number = parse_integer(oid, text);
-  if (number != static_cast<uint32_t>(number) && number != static_cast<int32_t>(number))
+  if (number != static_cast<uint32_t>(number) && number != static_cast<int32_t>(number)) {
     reject_size(oid, text);
+  }
   return static_cast<uint32_t>(number);
 }
 
@@ -97,12 +98,14 @@ Value parse_unmodified(Type type, std::string_view text, const TimeContext& time
     case bytea:
       return Value::of_bytes(parse_bytea(text, arena));
     case uuid:
-      if (const std::optional<std::string_view> bytes = parse_uuid(text, arena))
+      if (const std::optional<std::string_view> bytes = parse_uuid(text, arena)) {
         return Value::of_bytes(*bytes);
+      }
       reject(uuid, text);
     case single_char:
-      if (!text.empty() && (text[0] == '\\' || (text[0] & 0x80) != 0))
+      if (!text.empty() && (text[0] == '\\' || (text[0] & 0x80) != 0)) {
         unsupported("a \"char\" that is not plain ASCII");
+      }
       return Value::of_bytes(text.substr(0, 1));
     case name:
       return Value::of_bytes(clip_name(text));
