@@ -40,7 +40,7 @@ pid_t fork_node(const io::RealOptions& options, Start start, AtEnd at_end) {
 
 void ChildNodes::add_memory_node(const memory::NodeOptions& options) {
   const auto start = [&](io::Environment& environment) { return memory::Node::start(environment, options); };
-  ids_.push_back(fork_node({1, "memory"}, start, [](const memory::Node&) {}));
+  ids_.push_back(fork_node({.thread_name = "memory"}, start, [](const memory::Node&) {}));
 }
 
 void ChildNodes::add_storage_node(const storage::NodeOptions& options,
@@ -50,10 +50,10 @@ void ChildNodes::add_storage_node(const storage::NodeOptions& options,
     CHECK_OK(storage::Node::create(environment, options, members));
     return storage::Node::start(environment, options);
   };
-  ids_.push_back(
-      fork_node({storage::Node::recommended_workers, "storage"}, start, [&](const storage::Node& node) {
-        if (at_end) at_end(node);
-      }));
+  ids_.push_back(fork_node({.workers = storage::Node::recommended_workers, .thread_name = "storage"}, start,
+                           [&](const storage::Node& node) {
+                             if (at_end) at_end(node);
+                           }));
 }
 
 void ChildNodes::stop() {
