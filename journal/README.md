@@ -1,7 +1,8 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Many figures were
-taken on a machine that was doing other work, and say so; read those as ratios.
+taken on a machine that was doing other work, and say so; read those as ratios. An entry tells what was so at the time;
+[docs/](../docs) tells what is so now. The five numbered trade-offs are those of which both sides were built and measured.
 
 ## The starting points
 

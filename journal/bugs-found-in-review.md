@@ -61,3 +61,20 @@ each right by its own assumptions.
 
 A minute of concurrent transfers, bulk updates, mass deletes, TRUNCATE, index builds and audits at all three isolation
 levels, on a real cluster with 2 MiB of cache, gave no wrong answer.
+
+## A second reading, for the shape of the code
+Another reader went through all of `src/` but the tests, and then through each later change to it. That found no lost data and
+no wrong answer. It found:
+
+- **`status` showed the checkpoint's lag as the log that is kept.** Two tests compared that figure with the log's limit, and so
+  checked less than they said. They pass with the real one.
+- **The rules R1 to R10 were cited all over and stated nowhere** ([docs/rules.md](../docs/rules.md)), and several headers used the
+  same letters for invariants of their own.
+- **A planted bug that no longer applied**, which showed only when the whole set was run. `tools/check-docs` now tries them all, and
+  checks the links and the names of files and tests in the documents.
+- **Subfolders that included each other in circles**, since only whole layers were checked. The large flat folders were cut along
+  their includes, and the small ones (`memory`, `page`) left flat. `tools/check-layers` now refuses a circle.
+- Two arenas, three ways to cut a log to whole groups, and a few things without a user.
+
+A mistake of its own: the function that hashed SQL values was removed as unused, but a fuzzer called it, and the whole tree did not
+build for an hour. Only the layers' own tests had been built.
