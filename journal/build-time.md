@@ -32,6 +32,9 @@ Compiling went from about 920 to about 350 CPU-seconds for the program itself (t
 the whole fell by less than was hoped: tests and clang-tidy are now most of it. clang-tidy by folder took 21.5 CPU-minutes on
 a later and larger tree, against 23.8, since the pass by file remains.
 
+A second run, an hour's commits later, was stopped before TSan. The cluster tests took 8.9 minutes, and ASan 7.8 and 5.3. It found a
+test that assumed core 0, and a fuzzer and a benchmark that no longer compiled.
+
 Not tried: `-O0` for tests. The linker may pick their copies of inline functions, and the simulation would slow down.
 
 A wrong guess: that `make` alone needs no sanitizer package. The tasks include its headers in every build, and a fresh

@@ -89,3 +89,16 @@ two attempts were turned away during the handover. Both builds had the same form
 
 When the host starved these machines, the primary changed again and again. Nothing was lost, but a primary needs
 its cores: that is what `SpillwayPrimaryKeepsChanging` is for.
+
+## A fresh start
+
+On a debootstrapped Debian 12, as an ordinary user with sudo: `make demo`, the README's session, `make package`, and the commands of
+the guides for users, backups, placement and changing a cluster. `bench/main_job/run`, `test/chaos/run` and `make fuzz` ran at small
+sizes only. Mended: the demo fetched 622 MB, a browser and Prometheus among it (now 238 MB), and its first line showed the loader's
+p99; the example of restoring to a time collided with the running cluster's port.
+
+## Left as it is
+
+- Nothing checks that all storage machines restored the same backup. The operator compares the positions that they print.
+- Wrong passwords are counted and logged, but not slowed down.
+- The monitoring port has no login, and commands with `--config` need etcd.
