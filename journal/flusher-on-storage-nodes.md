@@ -82,7 +82,7 @@ of read bandwidth and the network is idle; we did not try that.
 
 ### On separate machines
 
-[Set B](../docs/separate-machines.md), with 6 storage nodes and 14 memory nodes; every flush a fold, a log limit of 256 MiB, a fresh load for
+[Such machines](../docs/separate-machines.md), with an idle round trip of 1.0 ms, with 6 storage nodes and 14 memory nodes; every flush a fold, a log limit of 256 MiB, a fresh load for
 each side, 1,024 clients in a closed loop. Single runs of 18 s, after the leaves had split. Cores are those of the whole machines, whose
 tunnels use them too. The real policy was not run here.
 

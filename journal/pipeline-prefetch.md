@@ -37,7 +37,7 @@ Prefetching stays. It wins on `regulars` too, where most hints are for pages tha
 
 ## On separate machines
 
-[Set B](../docs/separate-machines.md), after the leaves had split. `62aca50`, and the same with the change of `d0f6f25`, ran as two database
+[Such machines](../docs/separate-machines.md), with an idle round trip of 1.0 ms, after the leaves had split. `62aca50`, and the same with the change of `d0f6f25`, ran as two database
 nodes on one machine and took turns by switchover, three times each, on the same data. Closed loop, 8 s (3 s with one client). The rates
 are as the yardstick prints them, so both sides are about a tenth too low.
 

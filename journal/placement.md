@@ -82,6 +82,12 @@ indexes too, and a fold mends them (`ab84943`).
 The first try at measuring the growth with the number of stores gave them 128 MiB of buffer and disks of 20 MiB/s, and the load was refused after 47 s, with the buffers
 less than half full on average. A load writes one extent after another, so three stores take all of it for a moment. The default buffer is enough to even that out.
 
+## Pacing a memory node's move
+
+The refill had one pace, 8,000 pages a second, chosen for a node that is lost. Between machines, a node that joined at that pace took the payments' p99 from 14 to 23 ms, since its pages
+cross the primary's link twice. A page whose holder still answers now counts four times (`c5ae17a`), which gave 20 against 15. A full node of 128 GB then takes an hour to move. Copying from
+node to node would spare the primary altogether, but the nodes would need to know each other, and the copy would race the forwarded redo. That was only reasoned about.
+
 ## On separate machines
 
 The present figures are in [docs/separate-machines.md](../docs/separate-machines.md). These are the first ones. Virtual machines, with tunnels between them that use their cores: a primary of 8 cores, storage nodes of 2, and 16 memory nodes on 8
