@@ -44,7 +44,7 @@ taken on a machine that was doing other work, and say so; read those as ratios. 
 
 ## What checking and measuring found
 
-- [Where a payment's time goes, and what did not help](where-the-time-goes.md)
+- [Where a payment's time goes, and what stands in the way](where-the-time-goes.md)
 - [Workloads other than the yardstick](other-workloads.md), and their cliffs
 - [Bugs found by faults](bugs-found-by-faults.md)
 - [Bugs found by reading](bugs-found-in-review.md)

@@ -1,70 +1,63 @@
-# Where a payment's time goes, and what did not help
+# Where a payment's time goes, and what stands in the way
 
-## Problem
+With 512 clients in a closed loop, the rate is 512 divided by the latency. And the yardstick's peak is 90% of that rate only if
+nothing disturbs the following half minute: with a tenth to spare, a stall of 10 ms leaves a backlog for 90. So there are two
+questions: where 2 ms go, and what makes the rate uneven.
 
-With slices and forwarded redo in place, the standard rig did about 200,000 `uniform` transactions a second flat out,
-with a quarter of the machine idle. With 512 clients in a closed loop, the rate is 512 divided by the latency. So the
-question was where 2.4 ms went, more than where the CPU went.
+## The time
 
-## Measured
-
-On 26 cores of a 32-core Xeon VM, from the primary's histograms and `perf record -a`, one run.
+Standard rig, 27 cores of a Xeon VM, at 280,000 `uniform` transactions a second, from the primary's histograms.
 
 | A payment waits for | Mean | Of which |
 |---|---|---|
-| Its commit | 1.2 ms | a keeper's write and sync 0.36; the sync before it, the messages and two wake-ups the rest |
-| Misses, 1.3 waits | 0.7 ms each | the round trip 0.25 to 0.4; waiting for the link's next batch, and for its own worker's turn, the rest |
+| Its commit | 0.93 ms | a keeper's synced write 0.31; the write before it, two messages and four changes of thread the rest |
+| Misses, 1.3 waits | 0.47 ms each | the round trip about 0.3; the link's next batch and its own worker's turn the rest |
+| The client, the sockets and its own work | about 0.4 ms | |
 
-| CPU for one transaction, at 175,000 a second | us | Largest parts |
+| CPU for one transaction | us | Largest parts, by `perf record -a -g` at `f54b167` |
 |---|---|---|
-| Primary: clients' tasks | 38 | the reply through loopback TCP 8; descents and lookups 9; commit 4; protocol and SQL about 10 |
-| Primary: links to memory nodes | 11 | waking the node and the waiting worker 4; installing slices 3 |
-| Primary: log writer | 2 | |
-| 16 memory nodes | 14 | the kernel 5; checksums 2.5 |
-| 3 storage nodes | 9 | |
-| pgbench | 21 | |
+| Primary | 34 | sending 24%, half of it to wake the receiver; looking ahead 11%; finding and locking rows 11%; installing slices 9%; commit 8%; the rest of the protocol and SQL about 15% |
+| 16 memory nodes | 10 | the kernel 21%; checksums 24%, most of which is waiting for cold memory |
+| 3 storage nodes | 7 | filing redo 39%; the kernel 27%; flushing 17% |
+| pgbench | 20 | |
 
-No single function of ours is over 5% of its thread. What is left is the price of crossing threads and processes.
+No function of ours is over 4% of the primary, on the Xeon or on an EPYC. Those at the top all make the first touch of something cold: a
+frame, a page's slots, a connection that last ran 2 ms ago. On the EPYC every figure is about half as large again.
 
-## Tried
+## What was removed, in the order in which it was found
 
-On a 32-core EPYC VM, standard rig, thousands a second flat out, two runs of about 5 s each. Runs of one setting differ
-by up to 25%, since the flusher is sometimes at work. Each variant was a switch in a working copy; none was committed.
-
-| Database workers | Rate | |
+| What | How it showed | Worth |
 |---|---|---|
-| 12, sharing all duties (kept) | 172, 171; on a second such machine 145, 185 | |
-| The same, with link-time optimisation | 173, 132 | no gain shown, and a slower build |
-| 8; 10 | 127, 150; 144, 176 | against 145, 185 |
-| 17; 20, the log's writer on one of its own | 149, 120; 137, 107 | against 172, 171 |
-| 15; 18; 21, the log and the links on their own | 145, 129; 148, 113; 133, 121 | against 172, 171 |
-| 12, spinning 50 us; 300 us before sleeping | 136, 197; 162, 195 | against 145, 185 |
+| [Whole pages on the wire](what-crosses-the-wire.md) | copying and checksums led the profile | 2 to 3 times |
+| [A message for each fetch](links-and-batching.md), and [misses one after another](pipeline-prefetch.md) | the kernel's share; waits for each transaction | about a fifth each |
+| [A convoy behind the busiest merchant](hot-rows.md), and [slow logins](postgres-protocol.md) | lock waits; a backlog at the start of each run | |
+| [Workers that waited for a core](cores.md) while ten were idle | the kernel's count of time spent ready | 5% on an idle machine, 25% on a busy one |
+| [Every leaf splitting at once](loading.md) after a load | a rate of 30,000 to 100,000 for 12 to 25 s | those seconds |
+| [Four wakes for each sync](log-on-disk.md), and [sleeping between short turns](cores.md) | a sync took half as long again as a blocking write | 10% and about 7% |
+| [Flushes that fell due together](page-store.md) | slower syncs for some seconds in every 30 | a p99 of 56 ms at 90% |
+| [Huge pages in the memory nodes](first-touch.md) | all clients stalled every 1.8 s | stalls of 15 to 45 ms at 90% |
 
-**Wrong guess:** that the writer and the links were slow because they queued behind clients, and needed workers of their
-own. Their round trips did shorten, from 0.38 to 0.24 ms. But more workers each do less between sleeps, every sleep costs
-a wake-up from another core, and the rate fell. Spinning may be worth 5 to 10% where cores are free, which is inside the
-noise here, and it takes cores from other nodes where they are not. It was left out.
+## Tried without a gain
 
-What did help was finding a sync that waited in the kernel ([log-on-disk.md](log-on-disk.md)), a convoy behind the
-busiest merchant ([hot-rows.md](hot-rows.md)), and logins ([postgres-protocol.md](postgres-protocol.md)).
+| | Found |
+|---|---|
+| 10, 14 or 16 workers instead of 12, each on its own core | The same rate within 5%. CPU for each transaction rises with the count (EPYC: 47, 53, 58, 63 us), as each does less between sleeps |
+| A worker for the log's writer alone | Commits 0.05 to 0.15 ms quicker, and the same rate |
+| 1, 3 or any number of batches in flight to the keepers; turns of 50, 100 or 400 us | Within the noise |
+| Fetches sent every 100 us, or at once | A shorter wait, twice the messages, and the same rate or less |
+| Link-time optimisation; huge pages for the heap | Within the noise |
+| Loading slots, entries and stacks ahead of their use | Kept, though its gain of 1 to 2 us is no larger than the noise |
 
-## Still in the way: the first seconds after a load
+## What stands in the way
 
-A load leaves every leaf full, so the first payment into each of 170,000 leaves splits it, and logs the 8 KiB that move.
-For 15 to 25 s the rig does 15,000 to 100,000 a second. That is longer than the yardstick's warm-up, so it lowers the
-closed-loop rate from which `peak` is taken.
+- **One disk.** Three logs share it, with one queue. Without the flush (an experiment, and unsafe) the rate rose by a sixth.
+- **Changes of thread.** A payment crosses threads or processes about a dozen times, and in these virtual machines waking a halted core
+  takes tens of microseconds. More clients hide that, at the price of latency.
+- **The hosts.** The same binary gave 222,000 and 136,000 a minute apart, on cores that nothing else of ours used. A dip of a tenth
+  during the yardstick's half minute lowers the peak by one of its steps, or by several.
 
-We first blamed the allocator's latches, which every split took for its whole length. They are now held only while the
-split is logged, and the slow start stayed. In that phase three quarters of the machine are idle, nothing is throttled,
-and a keeper's sync takes 6 to 14 ms while the one disk takes 500 to 600 MB/s from three logs and three flushers that are
-still writing out the load. Why the disk gives less then than the 1,300 MB/s that it gives during the load is not known.
+## Wrong guesses
 
-Not tried: leaving room in loaded leaves. An even amount would only move the wave into the measured time; an uneven one
-would spread it, at about 8% more pages.
-
-## Where it stands
-
-The README has the table. `uniform` peaks at 129,000 to 150,000 against a target of 120,000; `regulars` at 131,000 against
-200,000, a miss. `regulars` has less than a third of the misses and is hardly faster, so misses are no longer what limits
-the rate. At 80 to 90% of the flat-out rate the p99 is 6 ms in some runs and 17 to 54 ms in others, at the same median. We
-suspect the flushers, on the disk that all three logs share, but have not shown it.
+- That the writer and the links were slow because they queued behind clients. Their round trips shortened when they had workers of their
+  own, and the rate fell. It was the kernel's queues that we had not looked at.
+- That the uneven p99 came from the flushers. A part did. Another was the memory nodes' first touch of their memory, which no metric showed.
