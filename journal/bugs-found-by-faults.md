@@ -30,13 +30,30 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
    8 MiB cache, every frame held a page whose redo could not become durable, and a read that needed a frame had no deadline.
    The random faults judge no waits and have few clients, so only the timed scenario showed it. The wait for a frame now ends
    with the lease, which took the longest wait for an error from 11.2 s to 5.4 s: the lease's 0.9 s plus the 4.5 s that a
-   confirmation waits. That is now 3.9 s. There is no unit test; `storage-majority-killed` is the test.
+   confirmation waits. That is now 3.9 s. (`TheWaitForAFrameOutlastsAStallOfTheLogButNotAnOutage`)
 6. **Concurrent loads into an 8 MiB cache could hang for ever, with no fault at all.** One run never got past its load. A
    loop of loads with a watchdog hung again: 1,600 fetches a second, and no page installed or evicted. A copy that finds no
    frame makes its loader wait for one, give it back and fetch again; but the clock's hand has then just passed that frame,
    and the copy's search gives up after 64 pinned pages. The loader now sets the frame aside where the next search looks
    first. The cause is inferred from those counters: 2 of about 27 loads hung before, and none of 110 after. Why so many
-   frames were pinned is not known, and there is no unit test.
+   frames were pinned is not known. `OneFrameAmongManyThatArePinnedIsEnoughForAMiss`, written later, fails without the fix.
+7. **A storage node that woke from 20 s of sleep made payments wait 1.3 s.** It fetched the log as fast as its peers could
+   read it, 110 MB a second and more, and they are the only two whose syncs count then. The first run kept no metrics, so this
+   cause is inferred. A repeat on another machine did not miss (0.05 s), but showed the mechanism: the disk's writes went from 80 to
+   430 MB a second, and a batch took 1.9 ms instead of 0.7. The keeper now paces itself, and it stops doing so when the log
+   stands still, since then it is the one awaited. The pace lies in the keeper because both ways of catching up, from peers and from
+   the writer's memory, pass there. A fixed rate was rejected by reasoning: it would never catch a bulk load. (`CatchUpPace.*`)
+8. **A large commit stopped all others, for 1.3 and 1.4 s on separate machines.** The first pause fell on a jump of the clock,
+   and the second within a commit to the wide list, whose locks we blamed. Both were wrong leads. With the primary's link limited
+   to 150 Mbit/s and no fault at all, *payments*, which share no lock with that list, stopped for 0.75 s during such commits.
+   The log is one queue, and a large write put megabytes into it at the speed of memory. It now stays at most four groups
+   ahead of what is durable, and the same run gave 0.27 s, about the queue of the limited link. The record of the first pause was not kept, so that
+   it had this cause is likely, not proven. (`WritesDoNotRunFarAheadOfASlowLogWhereOtherCommitsWouldQueueBehindThem`)
+9. **Two rows were missed before their fault had begun.** One started in the wave of splits after a load, which a load no
+   longer leaves behind. In the other the rig sat at 80,000 a second with cores idle. We met that again, for 2.5 s while a wiped
+   node caught up (1.02 s of waiting): the disk was normal, and all the primary's round trips took four times as long. That fits the kernel's
+   stacking of threads ([cores.md](cores.md)), and it has not been seen since the nodes have their own cores. The suite now records
+   every node's metrics each second, since each of these cost a rerun to understand.
 
 ## Mistakes of the suite's own
 
@@ -49,6 +66,20 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
   message showed it. The stall and the full disk now write ballast until they are refused.
 - With the version check planted out, the primary spun for ever on a stale page, so there were no final lists and no
   verdict. The checker now also compares the reads with each other.
+
+- It wiped a storage node by deleting 13 GB from the disk that all three share. That stalled the syncs of the other two, and
+  payments waited 0.96 s in one run and 1.14 s in another, before the wiped node had even started. Its directory is now moved
+  aside, so it also returns at once instead of 9 s later. A second reader checked the change. The lesson for operators stands:
+  do not share a log's disk.
+- It stopped watching a wiped node after 32 s, when that needed over 50 to catch up. The three storage rows now must end with
+  the node voting.
+- For a quarter of an hour its warm-up was 40 s instead of 10, to get past the wave of splits. The wave was removed instead.
+
+## What cannot be made much shorter
+
+When all memory nodes restart empty, the wait is 9 to 15 s, and it is storage's. Slow storage sends 30,000 pages a second,
+and delivered 29,000 to 30,000 throughout. The rig has some 450,000 pages, nearly all of which are wanted within those seconds, so
+it takes 15 s to have them again, and what was due meanwhile queues. No page is read twice, or in vain, as far as those counts show.
 
 ## Choices
 
