@@ -44,7 +44,7 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
    stands still, since then it is the one awaited. The pace lies in the keeper because both ways of catching up, from peers and from
    the writer's memory, pass there. A fixed rate was rejected by reasoning: it would never catch a bulk load. (`CatchUpPace.*`)
 8. **A large commit stopped all others, for 1.3 and 1.4 s on separate machines.** The first pause fell on a jump of the clock,
-   and the second within a commit to the wide list, whose locks we blamed. Both were wrong leads. With the primary's link limited
+   and the second within a commit to the wide list, whose locks we blamed. But nothing in the engine waits by the wall clock, and with the primary's link limited
    to 150 Mbit/s and no fault at all, *payments*, which share no lock with that list, stopped for 0.75 s during such commits.
    The log is one queue, and a large write put megabytes into it at the speed of memory. It now stays at most four groups
    ahead of what is durable, and the same run gave 0.27 s, about the queue of the limited link. The record of the first pause was not kept, so that
@@ -77,9 +77,11 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
 
 ## What cannot be made much shorter
 
-When all memory nodes restart empty, the wait is 9 to 15 s, and it is storage's. Slow storage sends 30,000 pages a second,
-and delivered 29,000 to 30,000 throughout. The rig has some 450,000 pages, nearly all of which are wanted within those seconds, so
-it takes 15 s to have them again, and what was due meanwhile queues. No page is read twice, or in vain, as far as those counts show.
+When all memory nodes restart empty the wait is 5 to 15 s, by the rate, and it is storage's. The rig had 431,000 pages, and storage
+was asked for 429,000 in all, at up to 29,800 a second of the 30,000 that it may send. So no page is read twice and storage never
+idles: it takes 15 s to have the pages again, and what falls due meanwhile queues. Only more storage would help.
+
+Two slowed memory nodes once cost 0.8 s, and in every later run under 0.1 s. Nothing was changed for it, and that run kept no metrics.
 
 ## Choices
 
