@@ -6,7 +6,7 @@
 JDBC, asyncpg and postgres_fdw against a stock PostgreSQL with `log_statement = all`, and read what they sent. It needs
 correlated subqueries, UNION, LATERAL (pgbench), a recursive CTE with another one correlated inside it (asyncpg), a window
 function and a set-returning function in the select list (JDBC), regular expressions, array subscripts and `regclass`.
-The ledger executor has none of these, and is meant to stay small.
+The ledger executor had none of these then, and is meant to stay small.
 
 ## Options
 

@@ -1,7 +1,7 @@
 // pg_catalog, as far as tools and drivers read it (journal/catalog-queries.md).
 //   M1. Its rows are computed from the session's schema when a query asks, so they cannot be stale.
 //   M2. Queries are evaluated, never recognised. What the evaluator lacks gets 0A000.
-// Such queries use correlated subqueries, recursion and regular expressions over a few hundred rows.
+// Such queries use recursion, LATERAL and regular expressions over a few hundred rows.
 // They get a plain nested-loop evaluator of their own, which keeps all that out of the executor.
 #pragma once
 
