@@ -22,6 +22,9 @@ def enter_sandbox():
     shell("mount", "-t", "tmpfs", "none", "/run")
     shell("ip", "-batch", "-", stdin=f"link set lo up\naddress add {CLIENTS}/32 dev lo\n")
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    # A new namespace inherits the machine's setting, and the router must answer on each link for an address that is on none.
+    for links in "all", "default":
+        Path(f"/proc/sys/net/ipv4/conf/{links}/arp_ignore").write_text("0")
 
 
 def is_privileged():
