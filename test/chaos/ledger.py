@@ -7,6 +7,7 @@ import re
 import subprocess
 import sys
 import threading
+import time
 
 from .checker import Violation
 from .shell import ROOT
@@ -93,6 +94,12 @@ class Ledger:
         finally:
             stopping.set()
             thread.join()
+
+    def pay_flat_out(self, clients, until):
+        """Logging in takes so many clients seconds, so these stay until a fault has ended them."""
+        while (seconds := int(until - time.monotonic())) > 0:
+            self.start(min(seconds, 300), 0, clients, threads=4).wait()
+            time.sleep(0.5)
 
     def audit(self):
         """Covers the runs since the last audit."""
