@@ -69,6 +69,7 @@ class Volume(Directory):
 
     def make_room(self):
         (self.root / "filler").unlink(missing_ok=True)
+        shell("sync", self.root)  # The directory alone. Otherwise a power cut could bring the filler back, for good.
 
     def lose_power(self):
         """Drops the file data and the metadata that were not synced. Direct writes that have finished stay."""
