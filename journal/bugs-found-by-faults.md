@@ -74,6 +74,17 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
 - It stopped watching a wiped node after 32 s, when that needed over 50 to catch up. The three storage rows now must end with
   the node voting.
 - For a quarter of an hour its warm-up was 40 s instead of 10, to get past the wave of splits. The wave was removed instead.
+- On other machines 18 of 21 seeds ended in "no recovery", each without a node that had been added during the run. The 14 diaries that
+  were read all had `replace-storage` saying that the new node did not exist, and that node's log blamed etcd, so the new patience with etcd
+  was the first suspect. But its neighbour table showed that it could not resolve its gateway: those machines set `arp_ignore`, and
+  the router's namespace inherits that. The first nodes got by because the suite spoke to them first. A second reader checked the change.
+- It ended a full disk by deleting a file, without a sync. In seed 1425 a power cut 2 s later brought the file back, and the disk stayed
+  full. The suite then destroyed a keeper, so some shards lacked two holders, the log filled up, and `replace-storage` waited for six minutes.
+  The new node was admitted 1 s after we had deleted the file by hand. A second reader checked the change. The lesson for operators: a new
+  placement needs room in the log, so a cluster in that state cannot move shards away by itself. Free the disk first.
+- Its lists reached rows only by primary key, and only in serializable transactions or single statements. A second list of the promises, drawn
+  from the documents after the speed work, showed that indexes, the weaker isolation levels, COPY, DDL, sequences and users had never been
+  checked under faults. The three workloads that were added for them found their planted bugs, and no real one.
 
 ## What cannot be made much shorter
 
