@@ -75,8 +75,8 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
   the node voting.
 - For a quarter of an hour its warm-up was 40 s instead of 10, to get past the wave of splits. The wave was removed instead.
 - On other machines 18 of 21 seeds ended in "no recovery", each without a node that had been added during the run. The 14 diaries that
-  were read all had `replace-storage` saying that the new node did not exist, and that node's log blamed etcd, so the new patience with etcd
-  was the first suspect. But its neighbour table showed that it could not resolve its gateway: those machines set `arp_ignore`, and
+  were read all had `replace-storage` saying that the new node did not exist, and one such node's log blamed etcd.
+  In a run made to look, the new node's neighbour table showed that it could not resolve its gateway: those machines set `arp_ignore`, and
   the router's namespace inherits that. The first nodes got by because the suite spoke to them first. A second reader checked the change.
 - It ended a full disk by deleting a file, without a sync. In seed 1425 a power cut 2 s later brought the file back, and the disk stayed
   full. The suite then destroyed a keeper, so some shards lacked two holders, the log filled up, and `replace-storage` waited for six minutes.
