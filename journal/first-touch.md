@@ -23,3 +23,9 @@ The primary's frames keep their huge pages: they are all in use within seconds.
 
 Huge pages for the primary's heap, by collapsing it in the running process: 23 to 24 us of user time a transaction before, and 22 to 25
 after. Not kept.
+
+## What it gained
+
+Less than we hoped, as far as we can tell. In the two runs that we watched afterwards, 150 s in all, no fetch was raced against storage, where
+before dozens a second often were, and the stalls every 1.8 s were gone. But two alternating pairs of runs drowned in the host's noise,
+so we have no figure for what the longer walks cost, and [rarer stalls](where-the-time-goes.md) remain.

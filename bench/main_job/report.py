@@ -34,5 +34,5 @@ def plot(results, path):
         panel.set(title=mix, xlabel="thousand transactions a second", yscale="log", xlim=0)
         panel.set_yticks([1, 3, 10, 30, 100], labels=["1", "3", "10", "30", "100"])
     panels[0].set_ylabel("p99 of payments, ms")
-    panels[0].legend()
+    panels[0].legend(loc="lower right", fontsize="small")
     figure.savefig(path, dpi=100)
