@@ -50,6 +50,13 @@ frame, a page's slots, a connection that last ran 2 ms ago. On the EPYC every fi
 
 ## What stands in the way
 
+- **A stall of some 50 ms, whose cause we have not found.** On the EPYC the rig does 210,000 a second flat out and keeps up with 189,000,
+  but peaks at 104,000 to 126,000. The longest wait is 30 to 60 ms at any rate, in the first version too. One such stall in a half minute
+  delays 0.4% of the payments at half the flat-out rate and 2% at nine tenths, which fits the curves. It is not a memory node, since in ten
+  minutes no fetch was raced. Suspects: the kernel writing back pgbench's logs to the disk that the keepers use (but the p99.9 was also
+  45 ms with them in memory, on a contended host), and the file system's journal when a segment is renamed or a file grows. On the
+  Xeon the stalls are of 10 to 25 ms, and most hit one of pgbench's threads at a time, which points at its sharing a core. This is the
+  next thing to work on: it is worth half as much again.
 - **One disk.** Three logs share it, with one queue. Without the flush (an experiment, and unsafe) the rate rose by a sixth.
 - **Changes of thread.** A payment crosses threads or processes about a dozen times, and in these virtual machines waking a halted core
   takes tens of microseconds. More clients hide that, at the price of latency.
@@ -58,6 +65,9 @@ frame, a page's slots, a connection that last ran 2 ms ago. On the EPYC every fi
 
 ## Wrong guesses
 
+- That a higher flat-out rate and fewer causes of stalls would raise the peak. An earlier version peaked at 129,000 to 150,000 on such a
+  machine, at 170,000 to 189,000 flat out. But that was in runs of 12 s after a warm-up of 25, which a rare stall can miss. We have not
+  run the two side by side, so the last changes are shown to raise the flat-out rate and to end the slow start, and not to raise the peak.
 - That the writer and the links were slow because they queued behind clients. Their round trips shortened when they had workers of their
   own, and the rate fell. It was the kernel's queues that we had not looked at.
 - That the uneven p99 came from the flushers. A part did. Another was the memory nodes' first touch of their memory, which no metric showed.
