@@ -52,8 +52,12 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
 9. **Two rows were missed before their fault had begun.** One started in the wave of splits after a load, which a load no
    longer leaves behind. In the other the rig sat at 80,000 a second with cores idle. We met that again, for 2.5 s while a wiped
    node caught up (1.02 s of waiting): the disk was normal, and all the primary's round trips took four times as long. That fits the kernel's
-   stacking of threads ([cores.md](cores.md)), and it has not been seen since the nodes have their own cores. The suite now records
+   stacking of threads ([cores.md](cores.md)), though bug 10 may be the same thing and came with the cores shared out. The suite now records
    every node's metrics each second, since each of these cost a rerun to understand.
+10. **Open: at 120,000 a second, a wiped node's catch-up makes payments wait 1.41 s.** At 50,000 and 93,500 it cost under 0.1 s.
+    The node then copies pages at up to 256 MiB a second beside the paced log, and on the rig all of it, read and written, crosses the
+    disk that the two voting logs use. That is the suspect; the run's metrics were not kept. The next thing to try is a slower copy
+    of pages while the log is being fetched, or one that yields when the peers' syncs slow down.
 
 ## Mistakes of the suite's own
 
@@ -92,7 +96,7 @@ When all memory nodes restart empty the wait is 5 to 15 s, by the rate, and it i
 was asked for 429,000 in all, at up to 29,800 a second of the 30,000 that it may send. So no page is read twice and storage never
 idles: it takes 15 s to have the pages again, and what falls due meanwhile queues. Only more storage would help.
 
-Two slowed memory nodes once cost 0.8 s, and in every later run under 0.1 s. Nothing was changed for it, and that run kept no metrics.
+Two slowed memory nodes once cost 0.8 s, and in every later run under 0.15 s. Nothing was changed for it, and that run kept no metrics.
 
 ## Choices
 
