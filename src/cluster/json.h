@@ -40,12 +40,18 @@ auto read_json(std::string_view text, std::string_view what, Read read) -> Resul
   // Tasks have small stacks, and the library recurses.
   constexpr int deepest = 16;
   bool too_deep = false;
-  const auto limit_depth = [&](int depth, Json::parse_event_t, Json&) {
+  // It also casts a floating-point number to whatever integer is asked for. Ours are times, and small.
+  constexpr double largest_float = INT32_MAX;
+  bool out_of_range = false;
+  const auto check = [&](int depth, Json::parse_event_t, Json& value) {
+    out_of_range |=
+        value.is_number_float() && (value.get<double>() < 0 || value.get<double>() > largest_float);
     return !(too_deep |= depth > deepest);
   };
   try {
-    const Json json = Json::parse(text, limit_depth);
+    const Json json = Json::parse(text, check);
     if (too_deep) return error(Code::invalid_argument, "{} is nested too deeply", what);
+    if (out_of_range) return error(Code::invalid_argument, "{} has a number that is out of range", what);
     return read(json);
   } catch (const Json::exception& failure) {
     return error(Code::invalid_argument, "malformed {}: {}", what, failure.what());
