@@ -6,17 +6,24 @@
 
 namespace spillway::io {
 
-// For warnings that any stranger can cause, and that would otherwise fill the disk. Any thread may call it.
+// For warnings that would otherwise fill the disk: those of a loop that retries, and those that any
+// stranger can cause. Any thread may call it.
 class LogThrottle {
  public:
-  // True once a second at most.
+  explicit LogThrottle(Duration interval) : interval_(interval) {}
+
+  // True once an interval at most.
   bool allows() {
     Instant quiet_until = quiet_until_.load();
-    return now() >= quiet_until &&
-           quiet_until_.compare_exchange_strong(quiet_until, after(std::chrono::seconds(1)));
+    return now() >= quiet_until && quiet_until_.compare_exchange_strong(quiet_until, after(interval_));
   }
 
+  // For trouble that is worth a line only if it lasts this long.
+  void keep_quiet_for(Duration grace) { quiet_until_ = after(grace); }
+  Instant quiet_until() const { return quiet_until_; }
+
  private:
+  const Duration interval_;
   std::atomic<Instant> quiet_until_{};
 };
 

@@ -45,7 +45,7 @@ class Reception {
   Counter logins_;
   Counter wrong_passwords_;
   Counter other_refusals_;
-  io::LogThrottle warnings_;
+  io::LogThrottle warnings_{std::chrono::seconds(1)};
 };
 
 }  // namespace spillway::pgwire

@@ -54,7 +54,7 @@ class ChannelServer {
   const std::unique_ptr<Listener> listener_;
   const ClusterId cluster_;
   Lobby lobby_;
-  LogThrottle refusals_;
+  LogThrottle refusals_{std::chrono::seconds(1)};
   Latch latch_;
   std::map<Service, Offer> offers_;
   TaskGroup tasks_;

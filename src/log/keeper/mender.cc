@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/log_throttle.h"
 #include "log/groups.h"
 #include "log/wire.h"
 
@@ -27,22 +28,20 @@ Mender::Mender(io::Environment& environment, const KeeperOptions& options, Repli
     : timing_(options.timing), replica_(replica), housekeeper_(housekeeper), peers_(environment, options) {}
 
 void Mender::run() {
-  io::Instant next_complaint_at = io::after(timing_.silence);
+  io::LogThrottle complaints(5 * timing_.silence);
+  complaints.keep_quiet_for(timing_.silence);
   while (!io::is_cancelled()) {
     const auto has_work = [&] { return replica_.damage() || is_behind(); };
     if (!replica_.needs_peers().wait_until(io::after(timing_.silence), has_work).ok()) {
       peers_.hang_up();
-      next_complaint_at = io::after(timing_.silence);
+      complaints.keep_quiet_for(timing_.silence);
       continue;
     }
     const bool was_behind = is_behind();
     Status status = replica_.damage() ? repair(*replica_.damage()) : Status();
     if (was_behind) status = catch_up();
     if (status.ok()) continue;
-    if (io::now() >= next_complaint_at) {
-      spdlog::warn("waiting for a peer: {}", status);
-      next_complaint_at = io::after(5 * timing_.silence);
-    }
+    if (complaints.allows()) spdlog::warn("waiting for a peer: {}", status);
     io::sleep_for(timing_.heartbeat / 5).ignore();
   }
 }

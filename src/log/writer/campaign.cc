@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "io/log_throttle.h"
 #include "io/random.h"
 #include "io/tasks/signal.h"
 #include "log/wire.h"
@@ -22,18 +23,15 @@ class Campaign {
 
   // Fails as a conflict if a rival got in the way.
   Result<Mandate> run(io::Deadline deadline) {
-    io::Instant next_complaint_at = io::after(options_.timing.silence);
+    io::LogThrottle complaints(5 * options_.timing.silence);
+    complaints.keep_quiet_for(options_.timing.silence);
     while (!election_.mandate()) {
       if (election_.is_lost()) return error(Code::conflict, "another writer is trying to take over");
       if (io::now() >= deadline) return error(Code::unavailable, "{}", obstacle());
-      if (io::now() >= next_complaint_at) {
-        spdlog::warn("cannot take over the log yet: {}", obstacle());
-        next_complaint_at = io::after(5 * options_.timing.silence);
-      }
+      if (complaints.allows()) spdlog::warn("cannot take over the log yet: {}", obstacle());
       canvass_new_nodes();
-      if (Status waited = changed_.wait(std::min(deadline, next_complaint_at)); waited.is(Code::cancelled)) {
-        return waited;
-      }
+      Status waited = changed_.wait(std::min(deadline, complaints.quiet_until()));
+      if (waited.is(Code::cancelled)) return waited;
     }
     return *election_.mandate();
   }

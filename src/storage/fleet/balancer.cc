@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "io/log_throttle.h"
+
 namespace spillway::storage {
 namespace {
 
@@ -31,7 +33,7 @@ Balancer::Balancer(io::Environment& environment, const BalancerOptions& options,
 }
 
 void Balancer::run() {
-  io::Instant next_complaint;
+  io::LogThrottle complaints(complaint_interval);
   while (!io::is_cancelled()) {
     // A replacement may have been begun by an earlier primary, so the writer is asked each time.
     roll_.set_keepers(writer_.nodes());
@@ -41,9 +43,8 @@ void Balancer::run() {
       learn_placement();
       continue;
     }
-    if (const Status status = step(); !status.ok() && io::now() >= next_complaint && !io::is_cancelled()) {
+    if (const Status status = step(); !status.ok() && !io::is_cancelled() && complaints.allows()) {
       spdlog::warn("cannot change the placement of pages yet: {}", status);
-      next_complaint = io::after(complaint_interval);
     }
     io::sleep_for(options_.interval).ignore();
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "io/log_throttle.h"
 #include "storage/files/run_writer.h"
 
 namespace spillway::storage {
@@ -29,16 +30,13 @@ Repairer::Repairer(io::Environment& environment, const StoreOptions& options, Ex
       peers_(environment, options.cluster) {}
 
 void Repairer::run() {
-  io::Instant next_complaint;
+  io::LogThrottle complaints(complaint_interval);
   while (!io::is_cancelled()) {
     if (!has_work()) {
       peers_.hang_up();
       table_.repair_needed.wait(io::no_deadline).ignore();
     } else if (const Status status = repair_all(); !status.ok() && !io::is_cancelled()) {
-      if (io::now() >= next_complaint) {
-        spdlog::warn("cannot get pages from another storage node yet: {}", status);
-        next_complaint = io::after(complaint_interval);
-      }
+      if (complaints.allows()) spdlog::warn("cannot get pages from another storage node yet: {}", status);
       io::sleep_for(rest_after_failure).ignore();
     }
   }
