@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 #include "base/status.h"
 #include "io/credentials.h"
@@ -25,9 +26,16 @@ class Environment : public WorkerSet {
   // Unpredictable on a real machine, at the price of a system call. Hot paths seed an io::Random.
   virtual uint64_t random() = 0;
 
-  // Stops the node at once, as after a failed sync. A real process exits. A simulated machine
-  // crashes, and the call returns so that the caller can unwind.
+  // Stops the node at once. A real process exits. A simulated machine crashes, and the call returns
+  // so that the caller can unwind.
   virtual void halt(const Status& reason) = 0;
+
+  // After a failed sync nobody knows what the disk holds, and a retry that succeeds proves nothing
+  // (D3 in io/disk.h). So the node stops, and comes back as one that cannot vouch for itself.
+  Status halt_unless_synced(std::string_view what, Status synced) {
+    if (!synced.ok()) halt(synced.with_context(fmt::format("syncing {}", what)));
+    return synced;
+  }
 };
 
 }  // namespace spillway::io

@@ -2,7 +2,6 @@
 
 #include "base/checksum.h"
 #include "base/units.h"
-#include "log/keeper/durability.h"
 #include "log/protocol/encoding.h"
 
 namespace spillway::log {
@@ -73,8 +72,8 @@ Status ControlFile::create() {
   io::Disk& disk = environment_.disk();
   ASSIGN_OR_RETURN(file_, disk.open(path(), {.create = true, .direct = true}));
   RETURN_IF_ERROR(file_->allocate(copy_count * copy_size));
-  RETURN_IF_ERROR(halt_on_failure(environment_, file_->sync()));
-  RETURN_IF_ERROR(halt_on_failure(environment_, disk.sync_directory(directory_)));
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the log", file_->sync()));
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the log", disk.sync_directory(directory_)));
   is_allocated_ = true;
   return {};
 }
@@ -91,7 +90,8 @@ Status ControlFile::save(const ControlState& state) {
   copy_bytes(buffer.data() + sizeof(Header), encoded);
   store(buffer.data(), checksum_of(buffer.bytes(), encoded.size()));
   for (const size_t index : {first_to_write_, 1 - first_to_write_}) {
-    RETURN_IF_ERROR(halt_on_failure(environment_, file_->write_durably(index * copy_size, buffer.bytes())));
+    RETURN_IF_ERROR(
+        environment_.halt_unless_synced("the log", file_->write_durably(index * copy_size, buffer.bytes())));
   }
   return {};
 }

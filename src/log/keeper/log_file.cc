@@ -6,7 +6,6 @@
 #include <mutex>
 
 #include "log/groups.h"
-#include "log/keeper/durability.h"
 
 namespace spillway::log {
 namespace {
@@ -121,8 +120,8 @@ Status LogFile::store(const Stretch& stretch, Lsn from, LogSource source, Lsn cl
     return error(Code::not_found, "the log segment for position {} is missing", stretch.until);
   }
   const Bytes blocks = write_buffer_.bytes().substr(0, stretch.bytes);
-  return halt_on_failure(environment_,
-                         file->write_durably(segments_.file_offset_of(stretch.first_sector), blocks));
+  const uint64_t offset = segments_.file_offset_of(stretch.first_sector);
+  return environment_.halt_unless_synced("the log", file->write_durably(offset, blocks));
 }
 
 Status LogFile::sync() {

@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "base/units.h"
-#include "log/keeper/durability.h"
 
 namespace spillway::log {
 namespace {
@@ -53,7 +52,7 @@ Status Segments::open() {
 }
 
 Status Segments::sync_names() {
-  return halt_on_failure(environment_, environment_.disk().sync_directory(directory_));
+  return environment_.halt_unless_synced("the log", environment_.disk().sync_directory(directory_));
 }
 
 Status Segments::open_segment(uint64_t index) {
@@ -61,7 +60,7 @@ Status Segments::open_segment(uint64_t index) {
                    environment_.disk().open(path_of(index, segment_extension), {.direct = true}));
   ASSIGN_OR_RETURN(const uint64_t size, file->size());
   if (size < segment_bytes_) RETURN_IF_ERROR(file->allocate(segment_bytes_));
-  RETURN_IF_ERROR(halt_on_failure(environment_, file->sync()));
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the log", file->sync()));
   files_[index] = std::move(file);
   return {};
 }

@@ -71,11 +71,7 @@ Status BlockFile::write(BlockId block, Bytes bytes) {
   return file_->write(offset_of(block), bytes);
 }
 
-Status BlockFile::sync() {
-  const Status status = file_->sync();
-  if (!status.ok()) environment_.halt(status.with_context("syncing the pages"));
-  return status;
-}
+Status BlockFile::sync() { return environment_.halt_unless_synced("the pages", file_->sync()); }
 
 std::optional<BlockId> BlockFile::take_free_block() {
   const std::lock_guard lock(latch_);

@@ -83,7 +83,7 @@ Result<ManifestFiles> ManifestFiles::open(io::Environment& environment, const St
 Status ManifestFiles::open_copy(size_t copy, const std::string& path) {
   ASSIGN_OR_RETURN(files_[copy], environment_.disk().open(path, {.create = true}));
   // A process that was killed may have left it unsynced, and we are about to rely on it.
-  RETURN_IF_ERROR(sync_copy(copy));
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", files_[copy]->sync()));
   ASSIGN_OR_RETURN(const std::string bytes, environment_.disk().read_file(path));
   Result<Manifest> manifest = Manifest::decode(bytes);
   if (manifest.status().is(Code::corrupt)) {
@@ -128,16 +128,10 @@ Status ManifestFiles::write(Manifest manifest) {
   for (size_t written = 0; written < files_.size(); ++written) {
     const size_t copy = 1 - newest_copy_;  // M1.
     RETURN_IF_ERROR(files_[copy]->write(0, bytes));
-    RETURN_IF_ERROR(sync_copy(copy));
+    RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", files_[copy]->sync()));
     newest_copy_ = copy;
   }
   return {};
-}
-
-Status ManifestFiles::sync_copy(size_t copy) {
-  const Status status = files_[copy]->sync();
-  if (!status.ok()) environment_.halt(status.with_context("syncing the manifest"));
-  return status;
 }
 
 }  // namespace spillway::storage

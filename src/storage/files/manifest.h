@@ -57,7 +57,6 @@ class ManifestFiles {
 
   Status open_copy(size_t copy, const std::string& path);
   Status check_belongs_here(const Manifest& manifest) const;
-  Status sync_copy(size_t copy);
 
   io::Environment& environment_;
   Manifest found_;
