@@ -37,6 +37,7 @@ constexpr uint64_t operator-(Lsn later, Lsn earlier) { return raw(later) - raw(e
 constexpr PageId operator+(PageId id, uint64_t pages) { return PageId{raw(id) + pages}; }
 constexpr Epoch next(Epoch epoch) { return Epoch{raw(epoch) + 1}; }
 
+inline constexpr RootId no_root{0};  // Page zero belongs to the allocator.
 inline constexpr Lsn no_lsn{0};
 inline constexpr Lsn max_lsn{UINT64_MAX};
 

@@ -38,7 +38,7 @@ std::string complaint_after(Damage damage) {
         child_at(*must(workshop.navigator.latch(root, pool::Need::whole(), io::no_deadline)), 1);
     {
       PageGroup group = workshop.new_group(io::no_deadline);
-      ASSERT_OK(workshop.prepare(group, {root, child}, child, false));
+      ASSERT_OK(prepare_to_retire(child, {root}, group));
       damage(workshop.allocator, group, group[root], group[child]);
       group.commit();
     }

@@ -46,10 +46,8 @@ Result<size_t> for_each_edit_since(History& history, Lsn position, Lsn version, 
 // Turns a key's state after an edit into its state before.
 void undo(const page::Edit& edit, bool& exists, std::string& value);
 
-// The `root` of records that change no key of a tree: those of inner nodes and of the allocator.
-inline constexpr RootId no_root{0};
-
-// Visits the key of every edit between two positions, in all trees, until `visit` objects.
+// Visits the key of every edit between two positions, in all trees, until `visit` objects. Records that
+// change no key of a tree, as those of inner nodes and of the allocator, say so by naming no_root.
 Status for_each_changed_key(History& history, Lsn from, Lsn to,
                             absl::FunctionRef<Status(RootId, Bytes key)> visit);
 

@@ -3,7 +3,6 @@
 #include <mutex>
 
 #include "base/check.h"
-#include "btree/access/history.h"
 #include "btree/access/node.h"
 #include "btree/structure/region_map.h"
 

@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "btree/access/history.h"
 #include "btree/access/node.h"
 
 namespace spillway::btree {
@@ -11,7 +10,7 @@ namespace {
 Status set_use_of_root(Workshop& workshop, RootId root, Use use, io::Deadline deadline) {
   const PageId id = page_of(root);
   PageGroup group = workshop.new_group(deadline);
-  RETURN_IF_ERROR(workshop.prepare(group, {id}, id, false));
+  RETURN_IF_ERROR(prepare_to_retire(id, {}, group));
   const Use present = Allocator::use_of(id, group);
   if (present != Use::root && present != Use::doomed_root) {
     return error(Code::not_found, "there is no tree {}", root);
@@ -70,7 +69,7 @@ Result<RootId> plant_tree(Workshop& workshop, io::Deadline deadline) {
   const PageId id = claim.id();
   const RootId root{static_cast<uint32_t>(raw(id))};
   PageGroup group = workshop.new_group(deadline);
-  RETURN_IF_ERROR(workshop.prepare(group, {id}, id, true));
+  RETURN_IF_ERROR(prepare_to_add(id, {}, group));
   group.redo().begin_format(id, {.root = root});
   workshop.allocator.record(std::move(claim), Use::root, group);
   group.commit();

@@ -4,7 +4,6 @@
 
 #include <mutex>
 
-#include "btree/access/history.h"
 #include "btree/access/node.h"
 
 namespace spillway::btree {
@@ -113,8 +112,7 @@ Result<bool> Merger::merge_with_a_sibling(const Destination& node, io::Deadline 
 
 Result<bool> Merger::merge(const Destination& node, const Siblings& siblings, io::Deadline deadline) {
   PageGroup group = workshop_.new_group(deadline);
-  RETURN_IF_ERROR(
-      workshop_.prepare(group, {siblings.parent, siblings.left, siblings.right}, siblings.right, false));
+  RETURN_IF_ERROR(prepare_to_retire(siblings.right, {siblings.parent, siblings.left}, group));
   const page::Page& parent = group[siblings.parent];
   const page::Page& left = group[siblings.left];
   const page::Page& right = group[siblings.right];
@@ -150,7 +148,7 @@ Result<bool> Merger::pull_only_child_up(RootId root_id, io::Deadline deadline) {
   if (child_id == no_hint) return false;
 
   PageGroup group = workshop_.new_group(deadline);
-  RETURN_IF_ERROR(workshop_.prepare(group, {page_of(root_id), child_id}, child_id, false));
+  RETURN_IF_ERROR(prepare_to_retire(child_id, {page_of(root_id)}, group));
   if (only_child(group[page_of(root_id)]) != child_id) return false;
   const page::Page& child = group[child_id];
   group.redo().begin_format(page_of(root_id), child.shape(), page::Ancestry::of(child.lsn()));

@@ -3,7 +3,6 @@
 #include <array>
 
 #include "base/check.h"
-#include "btree/access/history.h"
 
 namespace spillway::btree {
 namespace {

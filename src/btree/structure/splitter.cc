@@ -1,6 +1,5 @@
 #include "btree/structure/splitter.h"
 
-#include "btree/access/history.h"
 #include "btree/access/node.h"
 #include "btree/structure/separator.h"
 
@@ -41,7 +40,7 @@ Result<Splitter::Overflow> Splitter::split_below_parent(const Destination& node,
   ASSIGN_OR_RETURN(Allocator::Claim claim, workshop_.allocator.claim(deadline));
   const PageId right_id = claim.id();
   PageGroup group = workshop_.new_group(deadline);
-  RETURN_IF_ERROR(workshop_.prepare(group, {*parent_id, id, right_id}, right_id, true));
+  RETURN_IF_ERROR(prepare_to_add(right_id, {*parent_id, id}, group));
   const page::Page& parent = group[*parent_id];
   const page::Page& left = group[id];
   if (!is_in_charge(parent, node.root, parent_level, node.key) ||
@@ -70,7 +69,7 @@ Status Splitter::push_root_down(const Destination& node, Chooser choose, io::Dea
   ASSIGN_OR_RETURN(Allocator::Claim claim, workshop_.allocator.claim(deadline));
   const PageId child_id = claim.id();
   PageGroup group = workshop_.new_group(deadline);
-  RETURN_IF_ERROR(workshop_.prepare(group, {page_of(node.root), child_id}, child_id, true));
+  RETURN_IF_ERROR(prepare_to_add(child_id, {page_of(node.root)}, group));
   const page::Page& root = group[page_of(node.root)];
   if (!is_node(root, node.root, node.level) || !choose(root)) return {};
 

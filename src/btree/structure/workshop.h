@@ -14,16 +14,17 @@ struct Workshop {
 
   PageGroup new_group(io::Deadline deadline) { return {pool, tail, deadline}; }
 
-  // Gets a group ready to move at most a page's worth of entries among `nodes`, and to change the
-  // use of `allocated`, which is one of them. A page that is `fresh` is not fetched.
-  Status prepare(PageGroup& group, std::initializer_list<PageId> nodes, PageId allocated, bool fresh);
-
   pool::BufferPool& pool;
   log::Tail& tail;
   Navigator navigator;
   Prefetcher prefetcher;
   Allocator allocator;
 };
+
+// Each gets a group ready to move at most a page's worth of entries among `nodes` and one more page,
+// and to change that page's use. A `fresh` page has just been claimed, and so is not fetched.
+Status prepare_to_add(PageId fresh, std::initializer_list<PageId> nodes, PageGroup& group);
+Status prepare_to_retire(PageId retiring, std::initializer_list<PageId> nodes, PageGroup& group);
 
 // Adds the entries from `first` on to the format record that `redo` has begun.
 void copy_entries(const page::Page& node, size_t first, page::GroupBuilder& redo);

@@ -15,8 +15,6 @@
 
 namespace spillway::txn {
 
-inline constexpr RootId no_root{0};
-
 class TreeStore {
  public:
   TreeStore(io::Environment& environment, btree::Forest& forest, log::Tail& tail, SpilledHistory& history,
