@@ -3,10 +3,25 @@
 
 #include <nlohmann/json.hpp>
 #include <string>
+#include <type_traits>
 
 #include "base/ids.h"
 #include "base/status.h"
 #include "io/network.h"
+
+// The library would cast a floating-point number to any integer that is asked for, which is undefined
+// if it does not fit.
+template <typename Whole>
+  requires std::is_integral_v<Whole> || std::is_enum_v<Whole>
+struct nlohmann::adl_serializer<Whole> {
+  static void to_json(json& out, Whole value) { nlohmann::to_json(out, value); }
+
+  static void from_json(const json& in, Whole& value) {
+    constexpr int wrong_type = 302;
+    if (in.is_number_float()) throw json::type_error::create(wrong_type, "expected a whole number", &in);
+    nlohmann::from_json(in, value);
+  }
+};
 
 namespace spillway {
 
@@ -40,18 +55,12 @@ auto read_json(std::string_view text, std::string_view what, Read read) -> Resul
   // Tasks have small stacks, and the library recurses.
   constexpr int deepest = 16;
   bool too_deep = false;
-  // It also casts a floating-point number to whatever integer is asked for. Ours are times, and small.
-  constexpr double largest_float = INT32_MAX;
-  bool out_of_range = false;
-  const auto check = [&](int depth, Json::parse_event_t, Json& value) {
-    out_of_range |=
-        value.is_number_float() && (value.get<double>() < 0 || value.get<double>() > largest_float);
+  const auto limit_depth = [&](int depth, Json::parse_event_t, Json&) {
     return !(too_deep |= depth > deepest);
   };
   try {
-    const Json json = Json::parse(text, check);
+    const Json json = Json::parse(text, limit_depth);
     if (too_deep) return error(Code::invalid_argument, "{} is nested too deeply", what);
-    if (out_of_range) return error(Code::invalid_argument, "{} has a number that is out of range", what);
     return read(json);
   } catch (const Json::exception& failure) {
     return error(Code::invalid_argument, "malformed {}: {}", what, failure.what());
