@@ -24,7 +24,8 @@ void send_all(Bytes input, log::SimulatedKeepers& keepers) {
     channel->try_send({io::type_of(kind), payload, group});
     while (channel->receive(io::after(3ms)).ok()) {
     }
-    CHECK(std::exchange(durable, keepers.survey(0).report.durable) <= durable);
+    const Lsn durable_before = std::exchange(durable, keepers.survey(0).report.durable);
+    CHECK(durable_before <= durable);
   }
 }
 

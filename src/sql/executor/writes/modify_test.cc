@@ -130,13 +130,17 @@ void with_undurable_credit(const std::function<void(TestSession&, log::InProcess
 }
 
 TEST(EarlyAnswer, AnUpdateThatTheDurableRowWouldAllowTooIsAnsweredAtOnceButWhatFollowsWaits) {
-  for (const std::string_view next : {"COMMIT", "SELECT balance FROM account WHERE id = 1",
-                                      "UPDATE account SET balance = balance - 7 WHERE id = 1"}) {
+  const std::pair<std::string_view, std::string_view> cases[] = {
+      {"COMMIT", "COMMIT"},
+      {"SELECT balance FROM account WHERE id = 1", "93"},
+      {"UPDATE account SET balance = balance - 7 WHERE id = 1", "UPDATE 1"},
+  };
+  for (const auto& [next, answer] : cases) {
     with_undurable_credit([&](TestSession& sql, log::InProcessStorage& storage) {
       EXPECT_EQ(sql("UPDATE account SET balance = balance - 7 WHERE id = 1"), "UPDATE 1");
       sql.start_blocked(next);
       storage.resume();
-      EXPECT_THAT(sql.finish(), testing::AnyOf("COMMIT", "93", "UPDATE 1"));
+      EXPECT_EQ(sql.finish(), answer);
     });
   }
 }

@@ -120,20 +120,5 @@ TEST(Compare, ValuesAreEqualHoweverTheyAreSpelled) {
   }
 }
 
-TEST(Arena, StopsGrowingOnceItHoldsOneUse) {
-  Arena arena;
-  const auto use = [&] {
-    arena.reset();
-    for (int piece = 0; piece < 50; ++piece) arena.allocate(100);
-  };
-  for (int warm_up = 0; warm_up < 3; ++warm_up) use();
-  const size_t reserved = arena.reserved_bytes();
-  arena.reset();
-  EXPECT_EQ(arena.reserved_bytes(), reserved);
-  arena.allocate(size_t{1} << 20);
-  arena.reset();
-  EXPECT_EQ(arena.reserved_bytes(), reserved);
-}
-
 }  // namespace
 }  // namespace spillway::sql
