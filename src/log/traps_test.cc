@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "log/protocol/commit_tracker.h"
-#include "log/testing/simulated_keepers.h"
+#include "log/testing/keeper_story.h"
 #include "log/wire.h"
 
 namespace spillway::log {

@@ -1,5 +1,7 @@
 // Whatever a keeper's files hold, it refuses them with an error, or starts and answers. The input is the
 // control state with its size, and then sectors; both are given valid checksums.
+#include <spdlog/spdlog.h>
+
 #include "base/checksum.h"
 #include "fuzz.h"
 #include "log/testing/simulated_keepers.h"

@@ -1,5 +1,7 @@
 // No series of messages stops a keeper, takes back what it knew to be durable, or leaves files that it
 // cannot open. The input is a series of a kind, a size and a message; an Append also gets a group.
+#include <spdlog/spdlog.h>
+
 #include "fuzz.h"
 #include "log/testing/simulated_keepers.h"
 #include "log/wire.h"

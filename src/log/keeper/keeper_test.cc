@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/checksum.h"
-#include "log/testing/simulated_keepers.h"
+#include "log/testing/keeper_story.h"
 #include "log/wire.h"
 
 namespace spillway::log {

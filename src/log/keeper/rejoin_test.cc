@@ -1,7 +1,7 @@
 // Nodes that come back, and nodes that are replaced (P5).
 #include <gmock/gmock.h>
 
-#include "log/testing/simulated_keepers.h"
+#include "log/testing/keeper_story.h"
 
 namespace spillway::log {
 namespace {

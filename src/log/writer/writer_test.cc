@@ -1,7 +1,7 @@
 // Commits, failover and leases, told as stories of real keepers on simulated machines.
 #include <gmock/gmock.h>
 
-#include "log/testing/simulated_keepers.h"
+#include "log/testing/keeper_story.h"
 #include "log/vacancy.h"
 #include "page/redo.h"
 

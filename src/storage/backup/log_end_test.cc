@@ -1,6 +1,6 @@
 #include "storage/backup/log_end.h"
 
-#include "log/testing/simulated_keepers.h"
+#include "log/testing/keeper_story.h"
 #include "log/wire.h"
 
 namespace spillway::storage {
@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class EndOfLog : public log::KeeperStory {};
+using EndOfLog = log::KeeperStory;
 
 TEST_F(EndOfLog, AKeeperThatHasAdoptedANewEpochButLacksTheOldLogHidesNoCommit) {
   run([&](log::SimulatedKeepers& keepers) {

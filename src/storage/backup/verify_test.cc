@@ -1,0 +1,59 @@
+#include "storage/backup/verify.h"
+
+#include "storage/testing/store_story.h"
+
+namespace spillway::storage {
+namespace {
+
+ReplicaReport verify(io::Simulation& simulation, SimulatedFleet& fleet) {
+  return must(verify_replicas(simulation.environment(), fleet.options(0).cluster, fleet.keepers(),
+                              Layout::tiny(), [](const std::string&) {}));
+}
+
+TEST(Verify, CountsEveryCopyAndNamesDamageAndAbsence) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    ASSERT_OK(fleet.write(1000));
+    fleet.add_store();
+    ASSERT_TRUE(fleet.settle_on(4));
+    pass(5s);
+    const ReplicaReport sound = verify(simulation, fleet);
+    EXPECT_EQ(sound.problems, std::vector<std::string>());
+    EXPECT_EQ(sound.pages, fleet.model().pages().size());
+    EXPECT_EQ(sound.copies, 3 * sound.pages);
+
+    for (uint64_t block = 0; block < 40; ++block) {
+      fleet.machine(3).disk().flip_bits("/node/pages/blocks", block * Layout::tiny().block_bytes + 10);
+    }
+    const ReplicaReport damaged = verify(simulation, fleet);
+    ASSERT_FALSE(damaged.problems.empty());
+    EXPECT_NE(damaged.problems[0].find(fleet.address(3).to_string()), std::string::npos);
+    pass(5s);
+    EXPECT_TRUE(verify(simulation, fleet).problems.empty());
+
+    fleet.crash(1);
+    EXPECT_EQ(verify(simulation, fleet).problems.size(), 1);
+  });
+}
+
+TEST(Verify, FindsDamageInLogThatNobodyElseWouldRead) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) {
+      fleet.node(node).set_flusher_paused(true);
+    }
+    ASSERT_TRUE(fleet.write_until(
+        [&] { return raw(fleet.model().end()) > 3 * fleet.options(1).log_cache_bytes / 2; }));
+    pass(1s);
+    EXPECT_EQ(verify(simulation, fleet).log_bytes, raw(fleet.model().end()));
+
+    fleet.machine(1).disk().flip_bits("/node/log/000000000000.log", 10'000);
+    const ReplicaReport damaged = verify(simulation, fleet);
+    ASSERT_EQ(damaged.problems.size(), 1);
+    EXPECT_TRUE(damaged.problems[0].starts_with(fmt::format("the log of {}", fleet.address(1))))
+        << damaged.problems[0];
+    pass(5s);
+    EXPECT_EQ(verify(simulation, fleet).problems, std::vector<std::string>());
+  });
+}
+
+}  // namespace
+}  // namespace spillway::storage
