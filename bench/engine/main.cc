@@ -29,7 +29,7 @@ const std::map<std::string, Workload> workloads{
     {"pay", {&Teller::pay}},
     {"pay-prefetch", {&Teller::pay_with_prefetch}},
     {"pay-fee", {&Teller::pay_with_fee}},
-    {"pay-audit", {&Teller::pay, true}},
+    {"pay-audit", {.transaction = &Teller::pay, .audits_meanwhile = true}},
 };
 
 struct Settings {

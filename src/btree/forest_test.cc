@@ -184,8 +184,6 @@ TEST(Forest, AnOldSnapshotGetsTheRowsOfAMassErasureInBoundedBatches) {
   });
 }
 
-// Writers move money between rows whose sizes keep changing, so that nodes split and merge all the
-// time, while readers sum the rows at recent positions.
 TEST(Forest, AnOldSnapshotReadsTheHistoryOfAQueueOnce) {
   with_forest(64, [](TestForest& forest) {
     const Lsn snapshot = must(forest.apply(first_root, rows(0, 300, row)));
@@ -227,6 +225,8 @@ TEST(Forest, TheVersionsOfLeavesCanShowThatKeysAreUnchanged) {
   });
 }
 
+// Writers move money between rows whose sizes keep changing, so that nodes split and merge all the
+// time, while readers sum the rows at recent positions.
 TEST(Forest, SnapshotsStayConsistentWhileThreadsSplitAndMerge) {
   constexpr uint64_t writers = 4;
   constexpr uint64_t rows_each = 150;

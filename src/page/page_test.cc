@@ -66,7 +66,7 @@ TEST_F(PageTest, ChangingABalanceDoesNotLogTheRow) {
   EXPECT_EQ(page.find("keyc"), row);
 }
 
-TEST_F(PageTest, NorDoesChangingBothItsEnds) {
+TEST_F(PageTest, ChangingBothEndsOfARowDoesNotLogItsMiddle) {
   std::string row(400, 'c');
   for (size_t middle = 0; middle < row.size(); ++middle) {
     for (const size_t at : {size_t{2}, middle, size_t{395}}) ++row[at];

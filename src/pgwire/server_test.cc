@@ -30,8 +30,7 @@ TEST(Server, AStandbyEndsItsSessionsAndTurnsClientsAwayUntilItLeadsAgain) {
 
 TEST(Server, RefusesToListenBeyondLoopbackWithoutAPassword) {
   with_server({}, [](TestServer& server) {
-    EXPECT_EQ(Server::start(server.machine, {.listen = {"10.0.0.1", 5433}}).status().code(),
-              Code::invalid_argument);
+    EXPECT_CODE(Server::start(server.machine, {.listen = {"10.0.0.1", 5433}}), Code::invalid_argument);
   });
 }
 
@@ -83,7 +82,7 @@ TEST(Limits, OnlyBytesThatHaveArrivedDrawOnTheSharedBudget) {
     }
 
     liar.send(large.substr(100, 600 * KiB));
-    ASSERT_TRUE(io::sleep_for(1s).ok());
+    ASSERT_OK(io::sleep_for(1s));
     TestClient crowded_out = server.log_in();
     crowded_out.send(large);
     EXPECT_TRUE(crowded_out.replies().ends_with("closed"));

@@ -93,7 +93,7 @@ TEST_F(Isolations, AKeyThatCameAndWentSinceTheSnapshotIsAConflictButItsNeighbour
     EXPECT_OK(old.insert(first_tree, "a", "1"));
     ASSERT_OK(other.start().erase(first_tree, "b"));
     ASSERT_OK(other.commit());
-    EXPECT_TRUE(old.insert(first_tree, "b", "2").status().is(Code::conflict));
+    EXPECT_CODE(old.insert(first_tree, "b", "2"), Code::conflict);
     EXPECT_OK(old.insert(first_tree, "c", "1"));
   });
 }

@@ -30,8 +30,8 @@ void fuzz(Bytes input) {
   pgwire::with_server({}, [&](pgwire::TestServer& server) {
     pgwire::TestClient bystander = server.log_in();
     bystander.query(
-        "CREATE TABLE t (id serial PRIMARY KEY, name text UNIQUE, amount numeric CHECK (amount > 0), at "
-        "timestamptz);"
+        "CREATE TABLE t (id serial PRIMARY KEY, name text UNIQUE, amount numeric CHECK (amount > 0), "
+        "at timestamptz);"
         "INSERT INTO t (name, amount) VALUES ('a', 1), ('b', 2.5)");
     pgwire::TestClient client = server.log_in("-c statement_timeout=20");
     client.send(messages_in(input) + pgwire::frame('X'));

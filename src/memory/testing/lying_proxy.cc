@@ -43,7 +43,7 @@ Status LyingProxy::falsify(Bytes request, const io::Message& honest, Reply& repl
     std::string told(copy);
     if (!copy.empty()) {
       first_copies_.try_emplace(operation->page, copy);
-      if (random_.chance(options_.probability)) told = falsify(operation->page, copy);
+      if (random_.chance(share_of_lies)) told = falsify(operation->page, copy);
       previous_copy_ = copy;
     }
     answer.copy_size = static_cast<uint16_t>(told.size());

@@ -28,7 +28,6 @@ class LyingProxy {
     io::Address node;
     ClusterId cluster{};
     Lie lie{};
-    double probability = 0.3;  // For each copy.
   };
 
   LyingProxy(io::Environment& environment, const Options& options);
@@ -37,6 +36,8 @@ class LyingProxy {
   uint64_t lies_told() const { return lies_told_; }
 
  private:
+  static constexpr double share_of_lies = 0.3;
+
   Status relay(io::Channel& primary);
   Status falsify(Bytes request, const io::Message& honest, Reply& reply);
   std::string falsify(PageId id, Bytes copy);

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include "base/testing/status_matchers.h"
+
 namespace spillway::pgwire {
 namespace {
 
@@ -30,8 +32,8 @@ TEST(Scram, FollowsTheExampleOfTheRfc) {
 
 TEST(Scram, RefusesTheProofOfAnotherPassword) {
   ScramExchange exchange = exchange_for("pen");
-  ASSERT_TRUE(exchange.answer_first("SCRAM-SHA-256", client_first).ok());
-  EXPECT_EQ(exchange.answer_final(client_final).status().code(), Code::not_permitted);
+  ASSERT_OK(exchange.answer_first("SCRAM-SHA-256", client_first));
+  EXPECT_CODE(exchange.answer_final(client_final), Code::not_permitted);
 }
 
 TEST(Scram, OffersTheQuickVerifierToLibpqAlone) {
@@ -44,7 +46,7 @@ TEST(Scram, OffersTheQuickVerifierToLibpqAlone) {
 
 TEST(Scram, RefusesAReplayedProof) {
   ScramExchange exchange = exchange_for("pencil", "", "another-nonce");
-  ASSERT_TRUE(exchange.answer_first("SCRAM-SHA-256", client_first).ok());
+  ASSERT_OK(exchange.answer_first("SCRAM-SHA-256", client_first));
   EXPECT_FALSE(exchange.answer_final(client_final).ok());
 }
 

@@ -42,7 +42,7 @@ TEST(Confirmation, ARowOrAnErrorThatDependsOnAnUndurableCommitWaitsForIt) {
     TestClient reader = server.log_in();
     server.database.storage().pause();
     writer.send(query_message("INSERT INTO t VALUES (2, 0); UPDATE t SET n = 7 WHERE id = 1"));
-    ASSERT_TRUE(io::sleep_for(std::chrono::milliseconds(10)).ok());
+    ASSERT_OK(io::sleep_for(std::chrono::milliseconds(10)));
     EXPECT_EQ(duplicate.query("INSERT INTO t VALUES (2, 8)"), "silence");
     EXPECT_EQ(reader.query("SELECT n FROM t WHERE id = 1 FOR UPDATE"), "silence");
     server.database.storage().resume();

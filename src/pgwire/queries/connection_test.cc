@@ -46,7 +46,7 @@ TEST(ExtendedQuery, MessagesMayArriveOneByteAtATime) {
   with_table([](TestServer&, TestClient& client) {
     for (const char byte : run_message("SELECT max(id) FROM t") + sync) {
       client.send({&byte, 1});
-      ASSERT_TRUE(io::sleep_for(1ms).ok());
+      ASSERT_OK(io::sleep_for(1ms));
     }
     EXPECT_EQ(client.replies(), "1 2 D(3) C(SELECT 1) Z(I)");
   });

@@ -35,7 +35,7 @@ TEST(Scout, ALongPipelineWaitsForItsMissesTogether) {
   EXPECT_GT(overlap_of(bound), 10);
 }
 
-TEST(Scout, SoDoesOneThatParsesEachStatementAgain) {
+TEST(Scout, APipelineThatParsesEachStatementAgainWaitsForItsMissesTogether) {
   const auto parsed = [](int id) {
     return parse_message("", lookup_text) + bind_message("", "", {std::to_string(id)}) + execute_message();
   };

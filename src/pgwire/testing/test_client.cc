@@ -11,6 +11,8 @@ namespace {
 using sql::append_big_endian;
 using sql::get_big_endian;
 
+constexpr uint32_t cancel_request_code = 80877102;
+
 std::string terminated(std::string_view text) { return std::string(text) + '\0'; }
 
 std::string with_length(Bytes body) {
@@ -38,10 +40,10 @@ std::string row_values(Bytes body) {
 
 std::string frame(char type, Bytes body) { return type + with_length(body); }
 
-std::string startup_packet(std::string_view user, std::string_view options) {
+std::string startup_packet(std::string_view options) {
   std::string body;
   append_big_endian<uint32_t>(body, 3 << 16);
-  return with_length(body + terminated("user") + terminated(user) + terminated("options") +
+  return with_length(body + terminated("user") + terminated("spillway") + terminated("options") +
                      terminated(options) + '\0');
 }
 
@@ -115,7 +117,7 @@ std::string TestClient::summarise(char type, Bytes body) {
 }
 
 std::string TestClient::log_in(std::string_view options) {
-  send(startup_packet("spillway", options));
+  send(startup_packet(options));
   const std::string answer = replies();
   return answer.ends_with("Z(I)") ? "ready" : answer;
 }
@@ -127,7 +129,7 @@ std::string TestClient::query(std::string_view text) {
 
 std::string TestClient::cancel_packet() const {
   std::string body;
-  append_big_endian<uint32_t>(body, 80877102);
+  append_big_endian<uint32_t>(body, cancel_request_code);
   return with_length(body + cancel_key_);
 }
 

@@ -10,7 +10,7 @@
 namespace spillway::pgwire {
 
 std::string frame(char type, Bytes body = {});
-std::string startup_packet(std::string_view user = "spillway", std::string_view options = "");
+std::string startup_packet(std::string_view options = "");
 std::string query_message(std::string_view text);
 std::string parse_message(std::string_view statement, std::string_view text);
 std::string bind_message(std::string_view portal, std::string_view statement,

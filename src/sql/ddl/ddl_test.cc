@@ -1,3 +1,4 @@
+#include "base/testing/status_matchers.h"
 #include "sql/testing/test_engine.h"
 
 namespace spillway::sql {
@@ -109,8 +110,8 @@ TEST(Ddl, KeysAreBuiltOnATableLargerThanTheWriteSetThePoolAndTheSortMemory) {
         TestSession sql(engine);
         sql.must("CREATE TABLE t (id int, v int, padding text)");
         sql.must(
-            "INSERT INTO t SELECT n * 7919 % 20000, n % 100, repeat('x', 200) FROM generate_series(1, 20000) "
-            "n");
+            "INSERT INTO t SELECT n * 7919 % 20000, n % 100, repeat('x', 200) "
+            "FROM generate_series(1, 20000) n");
         sql.must("CREATE INDEX ON t (v)");
         EXPECT_EQ(sql("CREATE UNIQUE INDEX ON t (v)"), "23505");
         EXPECT_EQ(sql("ALTER TABLE t ADD PRIMARY KEY (v)"), "23505");
@@ -118,7 +119,7 @@ TEST(Ddl, KeysAreBuiltOnATableLargerThanTheWriteSetThePoolAndTheSortMemory) {
         EXPECT_EQ(sql("SELECT count(*), min(id), max(id) FROM t"), "20000|0|19999");
         EXPECT_EQ(sql("SELECT count(*) FROM t WHERE v = 42"), "200");
         EXPECT_EQ(sql("INSERT INTO t VALUES (NULL)"), "23502");
-        EXPECT_TRUE(engine.database()->verify().ok());
+        EXPECT_OK(engine.database()->verify());
       },
       {.operator_memory_bytes = 1}, {.frames = 128, .limits = txn::tiny_limits});
 }

@@ -45,8 +45,8 @@ TEST(AccessPath, KeysServeAnOrAndIsNull) {
                 AllOf(HasSubstr("wallet_owner_key"), Not(HasSubstr("Sort"))));
     EXPECT_THAT(sql("EXPLAIN SELECT * FROM payment WHERE merchant IS NULL AND wallet = 1"),
                 HasSubstr("payment_pkey"));
-    EXPECT_THAT(sql("EXPLAIN UPDATE wallet SET balance = b FROM unnest('{1}'::int[], '{2}'::int[]) AS u (w, "
-                    "b) WHERE id = w"),
+    EXPECT_THAT(sql("EXPLAIN UPDATE wallet SET balance = b "
+                    "FROM unnest('{1}'::int[], '{2}'::int[]) AS u (w, b) WHERE id = w"),
                 testing::ContainsRegex("unnest.*wallet_pkey"));
     EXPECT_THAT(sql("EXPLAIN SELECT (SELECT count(*) FROM payment WHERE wallet = w.id) FROM wallet w"),
                 HasSubstr("payment_pkey"));
@@ -76,8 +76,8 @@ TEST(AccessPath, AJoinLooksRowsUpInAnIndexIfThereIsOneAndOtherwiseInAHashTable) 
     sql.must(ledger);
     EXPECT_THAT(sql("EXPLAIN SELECT * FROM wallet w JOIN note n ON n.wallet = w.id"),
                 testing::ContainsRegex("Seq Scan on note n.*Index Scan using wallet_pkey"));
-    EXPECT_THAT(sql("EXPLAIN SELECT * FROM payment p, wallet w WHERE p.wallet = w.id AND w.owner = 'a' ORDER "
-                    "BY p.id"),
+    EXPECT_THAT(sql("EXPLAIN SELECT * FROM payment p, wallet w "
+                    "WHERE p.wallet = w.id AND w.owner = 'a' ORDER BY p.id"),
                 AllOf(testing::ContainsRegex("wallet_owner_key.*payment_pkey"), Not(HasSubstr("Sort"))));
     EXPECT_THAT(sql("EXPLAIN SELECT * FROM wallet w LEFT JOIN note n ON n.wallet = w.id"),
                 HasSubstr("Hash Lookup"));

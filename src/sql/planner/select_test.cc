@@ -46,8 +46,8 @@ TEST(Select, GroupsAggregatesAndDistinct) {
 
 TEST(Select, SubqueriesValuesAndFunctionsAreSourcesOfRows) {
   with_shop([](TestSession& sql) {
-    EXPECT_EQ(sql("SELECT name, (SELECT max(amount) FROM sale) FROM customer WHERE id IN (SELECT customer "
-                  "FROM sale)"),
+    EXPECT_EQ(sql("SELECT name, (SELECT max(amount) FROM sale) FROM customer "
+                  "WHERE id IN (SELECT customer FROM sale)"),
               "ann|30;bob|30");
     EXPECT_EQ(sql("SELECT name FROM customer WHERE id NOT IN (SELECT customer FROM sale)"), "");
     EXPECT_EQ(sql("VALUES (1, 'a'), (2.5, NULL) ORDER BY 1 DESC"), "2.5|NULL;1|a");

@@ -48,8 +48,8 @@ TEST(Session, AFailedBlockRefusesWorkHoldsNoLocksAndCommitsNothing) {
 TEST(Session, ASavepointRecoversFromAnErrorWithItsRowsSettingsAndCursors) {
   with_numbers([](TestSession& sql, TestSession&) {
     sql.must(
-        "BEGIN; INSERT INTO t VALUES (4); SAVEPOINT a; DELETE FROM t; SET lock_timeout = 5; DECLARE c CURSOR "
-        "FOR SELECT 1");
+        "BEGIN; INSERT INTO t VALUES (4); SAVEPOINT a; DELETE FROM t; SET lock_timeout = 5; "
+        "DECLARE c CURSOR FOR SELECT 1");
     EXPECT_EQ(sql("SET TRANSACTION READ ONLY; INSERT INTO t VALUES (9)"), "25006");
     EXPECT_EQ(sql("ROLLBACK TO b"), "3B001");
     EXPECT_EQ(sql("ROLLBACK TO a; SHOW lock_timeout"), "0");
@@ -60,8 +60,8 @@ TEST(Session, ASavepointRecoversFromAnErrorWithItsRowsSettingsAndCursors) {
 
 TEST(Session, TheIsolationLevelIsFixedByTheFirstQuery) {
   with_numbers([](TestSession& sql, TestSession&) {
-    EXPECT_EQ(sql("BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; COMMIT AND CHAIN; SHOW "
-                  "transaction_isolation"),
+    EXPECT_EQ(sql("BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; COMMIT AND CHAIN; "
+                  "SHOW transaction_isolation"),
               "serializable");
     EXPECT_EQ(sql("SELECT 1; SET TRANSACTION ISOLATION LEVEL READ COMMITTED"), "25001");
     EXPECT_EQ(sql("ROLLBACK; SHOW transaction_isolation"), "read committed");

@@ -44,10 +44,8 @@ SimulatedFleet::Member& SimulatedFleet::add_member() {
       Member{&simulation_.add_machine(options.listen.host, Node::recommended_workers), options});
 }
 
-size_t SimulatedFleet::add_store(const std::string& zone) {
-  NodeOptions& options = add_member().options;
-  options.keepers = keepers();
-  options.zone = zone;
+size_t SimulatedFleet::add_store() {
+  add_member().options.keepers = keepers();
   CHECK_OK(start(nodes_.size() - 1));
   return nodes_.size() - 1;
 }

@@ -29,7 +29,7 @@ class SimulatedFleet {
   static NodeOptions small_options();
 
   // Starts a node without a log, and returns its number.
-  size_t add_store(const std::string& zone = "");
+  size_t add_store();
   Status start(size_t node);
   void crash(size_t node);
   // Crashes the primary once its log is durable, and starts another.

@@ -53,7 +53,7 @@ TEST_F(EarlyRelease, ADuplicateKeyIsNotConfirmedWhileItCouldStillVanish) {
   });
 }
 
-TEST_F(EarlyRelease, NorIsAConflictOrAMissingTree) {
+TEST_F(EarlyRelease, AConflictOrAMissingTreeIsNotConfirmedWhileItsCauseCouldStillVanish) {
   tell([&] {
     const TreeId tree = commit_new_tree();
     Client loser = client(Confirmation::deferred), visitor = client(Confirmation::deferred);

@@ -49,8 +49,8 @@ TEST(Modify, AStatementDoesNotSeeItsOwnWrites) {
 
 TEST(OnConflict, DoNothingLeavesNoTraceInAnyIndex) {
   with_accounts([](TestSession& sql, TestSession&) {
-    EXPECT_EQ(sql("INSERT INTO account VALUES (1, 'x'), (3, 'bob'), (4, 'di'), (4, 'ed') ON CONFLICT DO "
-                  "NOTHING RETURNING id"),
+    EXPECT_EQ(sql("INSERT INTO account VALUES (1, 'x'), (3, 'bob'), (4, 'di'), (4, 'ed') "
+                  "ON CONFLICT DO NOTHING RETURNING id"),
               "4");
     EXPECT_EQ(sql("INSERT INTO account VALUES (3, 'x')"), "INSERT 0 1");
     EXPECT_EQ(sql("INSERT INTO account VALUES (1, 'bob') ON CONFLICT (name) DO NOTHING"), "INSERT 0 0");
@@ -117,8 +117,8 @@ void with_undurable_credit(const std::function<void(TestSession&, log::InProcess
     TestSession creditor(engine);
     TestSession sql(engine);
     sql.must(
-        "CREATE TABLE account (id int PRIMARY KEY, balance int CHECK (balance BETWEEN 0 AND 100), name text "
-        "UNIQUE);"
+        "CREATE TABLE account (id int PRIMARY KEY, balance int CHECK (balance BETWEEN 0 AND 100), "
+        "name text UNIQUE);"
         "INSERT INTO account VALUES (1, 10)");
     sql.must("BEGIN");
     engine.database().storage().pause();
