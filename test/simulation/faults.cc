@@ -9,87 +9,91 @@ using namespace std::chrono_literals;
 
 const std::vector<World::Fault>& World::faults() {
   static const std::vector<Fault> all = {
-      {"heal everything", 10, [](World& w) { w.heal(); }},
-      {"split the cluster anew", 24, [](World& w) { w.split(); }},
-      {"heal the network", 4, [](World& w) { w.network_.heal(); }},
-      {"start a node", 8, [](World& w) { w.any_node().start_if_down(); }},
-      {"crash a node", 4, [](World& w) { w.any_node().crash(); }},
+      {"heal everything", 10, [](World& world) { world.heal(); }},
+      {"split the cluster anew", 24, [](World& world) { world.split(); }},
+      {"heal the network", 4, [](World& world) { world.network_.heal(); }},
+      {"start a node", 8, [](World& world) { world.any_node().start_if_down(); }},
+      {"crash a node", 4, [](World& world) { world.any_node().crash(); }},
       {"restart a node", 4,
-       [](World& w) {
-         StorageMachine& node = w.any_node();
+       [](World& world) {
+         StorageMachine& node = world.any_node();
          node.crash();
          node.start_if_down();
        }},
       {"cut the power to everything", 1,
-       [](World& w) {
-         for (StorageMachine& node : w.nodes_) node.crash();
-         for (Primary& primary : w.primaries_) w.crash_primary(primary);
+       [](World& world) {
+         for (StorageMachine& node : world.nodes_) node.crash();
+         for (Primary& primary : world.primaries_) world.crash_primary(primary);
        }},
       {"restart a primary", 5,
-       [](World& w) {
-         Primary& primary = w.any_primary();
-         w.crash_primary(primary);
+       [](World& world) {
+         Primary& primary = world.any_primary();
+         world.crash_primary(primary);
          primary.start();
        }},
       {"restart the leader", 6,
-       [](World& w) {
-         Primary& primary = w.primaries_[w.primaries_[0].writer() != nullptr ? 0 : 1];
-         w.crash_primary(primary);
+       [](World& world) {
+         Primary& primary = world.primaries_[world.primaries_[0].writer() != nullptr ? 0 : 1];
+         world.crash_primary(primary);
          primary.start();
        }},
-      {"start a rival", 6, [](World& w) { w.any_primary().usurp(); }},
-      {"freeze a machine", 3, [](World& w) { w.any_machine().pause(); }},
-      {"isolate a machine", 3, [](World& w) { w.network_.isolate(w.any_machine().name()); }},
+      {"start a rival", 6, [](World& world) { world.any_primary().usurp(); }},
+      {"freeze a machine", 3, [](World& world) { world.any_machine().pause(); }},
+      {"isolate a machine", 3, [](World& world) { world.network_.isolate(world.any_machine().name()); }},
       {"cut a primary from a node", 10,
-       [](World& w) { w.network_.cut(w.any_primary().machine().name(), w.any_node().machine().name()); }},
-      {"cut a link one way", 3,
-       [](World& w) {
-         const std::string& from = w.any_machine().name();
-         w.network_.cut_one_way(from, w.any_machine().name());
+       [](World& world) {
+         world.network_.cut(world.any_primary().machine().name(), world.any_node().machine().name());
        }},
-      {"reset connections", 3, [](World& w) { w.network_.reset_connections(w.any_machine().name()); }},
-      {"slow a link", 3, [](World& w) { w.network_.slow_down(w.any_machine().name(), {1ms, 60ms}); }},
-      {"slow a disk", 2, [](World& w) { w.any_node().machine().disk().set_delay({1ms, 40ms}); }},
+      {"cut a link one way", 3,
+       [](World& world) {
+         const std::string& from = world.any_machine().name();
+         world.network_.cut_one_way(from, world.any_machine().name());
+       }},
+      {"reset connections", 3,
+       [](World& world) { world.network_.reset_connections(world.any_machine().name()); }},
+      {"slow a link", 3,
+       [](World& world) { world.network_.slow_down(world.any_machine().name(), {1ms, 60ms}); }},
+      {"slow a disk", 2, [](World& world) { world.any_node().machine().disk().set_delay({1ms, 40ms}); }},
       {"fill a disk", 2,
-       [](World& w) {
-         io::SimulatedDisk& disk = w.any_node().machine().disk();
+       [](World& world) {
+         io::SimulatedDisk& disk = world.any_node().machine().disk();
          disk.set_capacity(disk.used_bytes());
        }},
-      {"fail a sync", 1, [](World& w) { w.any_node().machine().disk().fail_next_sync(); }},
-      {"stall a flusher", 2, [](World& w) { w.any_node().set_flusher_paused(true); }},
-      {"copy a disk", 3, [](World& w) { w.any_node().back_up(); }},
+      {"fail a sync", 1, [](World& world) { world.any_node().machine().disk().fail_next_sync(); }},
+      {"stall a flusher", 2, [](World& world) { world.any_node().set_flusher_paused(true); }},
+      {"copy a disk", 3, [](World& world) { world.any_node().back_up(); }},
       {"roll a disk back", 8,
-       [](World& w) {
-         StorageMachine& node = w.expendable_node();
+       [](World& world) {
+         StorageMachine& node = world.expendable_node();
          node.roll_back();
          node.start_if_down();
        }},
       {"wipe a disk", 8,
-       [](World& w) {
-         StorageMachine& node = w.expendable_node();
+       [](World& world) {
+         StorageMachine& node = world.expendable_node();
          node.wipe();
          node.start_if_down();
        }},
       {"roll a disk back and split anew", 12,
-       [](World& w) {
-         StorageMachine& node = w.expendable_node();
+       [](World& world) {
+         StorageMachine& node = world.expendable_node();
          node.roll_back();
-         w.split();
+         world.split();
          node.start_if_down();
        }},
-      {"damage a disk", 2, [](World& w) { w.expendable_node().damage(w.random_); }},
-      {"replace a node", 2, [](World& w) { w.replace_a_node(); }},
+      {"damage a disk", 2, [](World& world) { world.expendable_node().damage(world.random_); }},
+      {"replace a node", 2, [](World& world) { world.replace_a_node(); }},
   };
   return all;
 }
 
 const std::vector<World::Fault>& World::faults_of_spreading() {
   static const std::vector<Fault> all = {
-      {"add a page store", 8, [](World& w) { w.add_page_store(); }},
+      {"add a page store", 8, [](World& world) { world.add_page_store(); }},
       {"drain a node", 6,
-       [](World& w) {
-         const io::Address& node = w.any_node().address();
-         for (Primary& primary : w.primaries_) primary.drain(node);
+       [](World& world) {
+         const io::Address& node = world.any_node().address();
+         for (Primary& primary : world.primaries_) primary.drain(node);
        }},
       {"let shards move", 10, [](World&) { io::sleep_for(1s).ignore(); }},
   };
