@@ -3,6 +3,7 @@
 Each replacement appends to a list in the one row of `manifest`, and puts that list in every row of `cargo`. So there are
 three lists that must stay alike (the manifest, the table, and the table through its index), and checker.py can judge them."""
 from .checker import check  # noqa: F401
+from .lists import common_list
 
 _ROWS = 4000
 _TABLE = "CREATE TABLE cargo (id int PRIMARY KEY, label bigint NOT NULL, items text NOT NULL, filler text NOT NULL)"
@@ -66,15 +67,9 @@ def update_and_alter(dialogue):
     _end(dialogue)
 
 
-def _list(key, rows):
-    """If the rows disagree, or some are missing, their counts as negative elements, which nobody has appended."""
-    is_whole = [count for _, count in rows] == [str(_COUNTS[key])]
-    return rows[0][0] if is_whole else " ".join(["-1", *(f"-{count}" for _, count in rows)])
-
-
 def _read(dialogue):
     for key in dialogue.random.sample(range(len(_READS)), len(_READS)):
-        dialogue.steps.append(["read", key, _list(key, dialogue.ask(_READS[key]))])
+        dialogue.steps.append(["read", key, common_list(dialogue.ask(_READS[key]), _COUNTS[key])])
 
 
 def audit(dialogue):
@@ -87,4 +82,4 @@ CLIENTS = 2 * [([delete_and_copy, truncate_and_copy, create_anew, update_and_alt
 
 
 def read_final(connection):
-    return {key: _list(key, rows) for key, rows in enumerate(connection.run(_READS))}
+    return {key: common_list(rows, _COUNTS[key]) for key, rows in enumerate(connection.run(_READS))}

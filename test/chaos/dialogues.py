@@ -3,16 +3,13 @@
 A workload is a module with `create_tables(connection)`, `CLIENTS` as (stories, mean pause), `read_final(connection)` and
 `check(history, final)`. A story is a function that takes a Dialogue, and is one transaction. One that is named `audit` only
 reads, and is also told to each restored backup."""
-import contextlib
+import functools
 import itertools
-import multiprocessing
 import random
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from .connection import Connection, Lost, Refused
-from .history import ACKNOWLEDGED, REFUSED, UNKNOWN, Transaction
+from .history import ACKNOWLEDGED, REFUSED, Transaction
 
 
 class Dialogue:
@@ -35,8 +32,7 @@ class Dialogue:
             story(self)
             record.outcome = ACKNOWLEDGED if self._is_committing else REFUSED
         except (Lost, Refused) as failure:
-            record.sqlstate, record.message = getattr(failure, "sqlstate", None), str(failure)
-            record.outcome = UNKNOWN if self._is_committing and record.sqlstate in (None, "08007") else REFUSED
+            record.note_failure(failure, self._is_committing)
         record.end = time.monotonic()
         if record.outcome != ACKNOWLEDGED and self.connection.is_open():
             try:
@@ -46,35 +42,19 @@ class Dialogue:
         return record
 
 
-def _record(workload, dsns, seed, path, stopping):
-    tokens, lock = itertools.count(1), threading.Lock()
-
-    def work(number):
-        (stories, pause_s), draws, connection = workload.CLIENTS[number], random.Random(f"{seed}/{number}"), None
-        while not stopping.is_set():
-            time.sleep(draws.uniform(0, 2 * pause_s))
-            if not (connection and connection.is_open()):
-                try:
-                    connection = Connection.to_leader(draws.sample(dsns, len(dsns)), timeout_s=40)
-                except Lost:
-                    continue
-            line = Dialogue(dsns, connection, draws, next(tokens)).tell(draws.choice(stories)).to_json()
-            with lock:
-                print(line, file=file, flush=True)
-
-    with open(path, "w") as file, ThreadPoolExecutor(len(workload.CLIENTS)) as threads:
-        list(threads.map(work, range(len(workload.CLIENTS))))
+def _tell_stories(stories, pause_s, dsns, draws, tokens, stopping):
+    connection = None
+    while not stopping.is_set():
+        time.sleep(draws.uniform(0, 2 * pause_s))
+        if not (connection and connection.is_open()):
+            try:
+                connection = Connection.to_leader(draws.sample(dsns, len(dsns)), timeout_s=40)
+            except Lost:
+                continue
+        yield Dialogue(dsns, connection, draws, next(tokens)).tell(draws.choice(stories))
 
 
-@contextlib.contextmanager
-def recording(workload, dsns, seed, path):
-    stopping = multiprocessing.Event()
-    process = multiprocessing.Process(target=_record, args=(workload, dsns, seed, path, stopping))
-    process.start()
-    try:
-        yield
-    finally:
-        stopping.set()
-        process.join()
-    if process.exitcode:
-        raise RuntimeError(f"a client of {workload.__name__} has crashed")
+def make_clients(workload, dsns, seed):
+    tokens = itertools.count(1)
+    return [functools.partial(_tell_stories, stories, pause_s, dsns, random.Random(f"{seed}/{number}"), tokens)
+            for number, (stories, pause_s) in enumerate(workload.CLIENTS)]

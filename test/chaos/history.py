@@ -17,6 +17,11 @@ class Transaction:
     sqlstate: str = None
     message: str = None
 
+    def note_failure(self, failure, may_commit):
+        """Only a request that could commit leaves the outcome open, and only by silence or by saying so."""
+        self.sqlstate, self.message = getattr(failure, "sqlstate", None), str(failure)
+        self.outcome = UNKNOWN if may_commit and self.sqlstate in (None, "08007") else REFUSED
+
     def appends(self):
         return [(key, element) for action, key, element in self.steps if action == "append"]
 

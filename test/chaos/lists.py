@@ -30,7 +30,7 @@ def read_lists(dsns):
     connection = Connection.to_leader(dsns, timeout_s=60)
     tables = connection.run([f"SELECT id, items FROM list_{table} WHERE id % {_SPACING} = 0" for table in range(TABLES)])
     lists = {int(id) // _SPACING * TABLES + table: items for table, rows in enumerate(tables) for id, items in rows}
-    lists[WIDE_KEY] = _wide_list(*connection.run([_READ_WIDE]))
+    lists[WIDE_KEY] = common_list(connection.run([_READ_WIDE])[0], _WIDE_ROWS)
     connection.close()
     return lists
 
@@ -79,10 +79,12 @@ class WideStatement(Statement):
         return cls(_READ_WIDE, reads=[WIDE_KEY])
 
     def steps(self, rows):
-        return [*self.appends, *(["read", key, _wide_list(rows)] for key in self.reads)]
+        return [*self.appends, *(["read", key, common_list(rows, _WIDE_ROWS)] for key in self.reads)]
 
 
-def _wide_list(rows):
-    """If the rows disagree, or some are missing, their counts as negative elements, which nobody has appended."""
-    is_whole = [count for _, count in rows] == [str(_WIDE_ROWS)]
+def common_list(rows, row_count):
+    """The list that a whole table holds, given each different one with its count of rows.
+
+    If they disagree, or rows are missing, the counts as negative elements, which nobody has appended."""
+    is_whole = [count for _, count in rows] == [str(row_count)]
     return rows[0][0] if is_whole else " ".join(["-1", *(f"-{count}" for _, count in rows)])

@@ -6,7 +6,7 @@ import random
 import re
 import time
 
-from . import accounts, cargo, clients, dialogues, lists, users
+from . import accounts, cargo, clients, dialogues, lists, recorder, users
 from .checker import Violation, check, check_reads_alone
 from .connection import Connection, Lost, Refused
 from .history import ACKNOWLEDGED, Transaction, read_history
@@ -32,9 +32,11 @@ class Trial:
 
     @contextlib.contextmanager
     def recording(self, seed, large_commits=True):
-        with clients.recording(self._dsns, seed, self._record, large_commits), contextlib.ExitStack() as others:
+        with contextlib.ExitStack() as recordings:
+            recordings.enter_context(recorder.recording(clients.make_clients(self._dsns, seed, large_commits), self._record))
             for name in self._workloads:
-                others.enter_context(dialogues.recording(WORKLOADS[name], self._dsns, seed, self.directory / f"{name}.jsonl"))
+                storytellers = dialogues.make_clients(WORKLOADS[name], self._dsns, seed)
+                recordings.enter_context(recorder.recording(storytellers, self.directory / f"{name}.jsonl"))
             yield
 
     def history_so_far(self):

@@ -1,10 +1,10 @@
 """Records the nodes' metrics and the machine's load once a second, so that a missed limit can be explained afterwards."""
-import contextlib
 import json
-import multiprocessing
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+from .recorder import in_background
 
 _CPU_STATES = "user nice system idle iowait irq softirq steal".split()
 _DISK_COUNTS = {"reads": 0, "read_sectors": 2, "writes": 4, "written_sectors": 6, "discarded_sectors": 13, "flushes": 15}
@@ -26,14 +26,6 @@ def _record(nodes, path, stopping):
             print(json.dumps(sample | dict(zip((node.name for node in nodes), threads.map(ask, nodes)))), file=file, flush=True)
 
 
-@contextlib.contextmanager
 def recording(nodes, path):
-    """A line of JSON for each second. Its `at` is by the clock of the diary."""
-    stopping = multiprocessing.Event()
-    process = multiprocessing.Process(target=_record, args=(nodes, path, stopping))
-    process.start()
-    try:
-        yield
-    finally:
-        stopping.set()
-        process.join()
+    """A context that writes a line of JSON for each second. Its `at` is by the clock of the diary."""
+    return in_background(_record, nodes, path)
