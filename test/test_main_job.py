@@ -28,10 +28,9 @@ def test_the_books_balance_with_the_data_in_memory_nodes(start_cluster):
 
 
 def test_the_demo_runs_to_its_end(tmp_path):
-    ports = PortBlock()
-    done = subprocess.run([ROOT / "tools" / "demo", f"--dir={tmp_path}/demo", f"--port={ports.first}", f"--scale={SCALE}", "--seconds=3"],
-                          capture_output=True, text=True)
-    ports.release()
+    with PortBlock() as ports:
+        done = subprocess.run([ROOT / "tools" / "demo", f"--dir={tmp_path}/demo", f"--port={ports.first}", f"--scale={SCALE}", "--seconds=3"],
+                              capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     assert "kill -9 memory-1" in done.stdout and "They balance" in done.stdout
     assert run_spillway("status", "--dir", tmp_path / "demo").stdout.startswith("Not serving")

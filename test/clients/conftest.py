@@ -1,10 +1,8 @@
-import re
-from pathlib import Path
-
 import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from harness import resident_bytes
 from postgres import Postgres
 
 TABLES = "SELECT quote_ident(tablename) FROM pg_tables WHERE schemaname = 'public'"
@@ -43,4 +41,4 @@ def primary_pid(cluster):
 @pytest.fixture
 def primary_memory(primary_pid):
     """A function that gives its resident bytes."""
-    return lambda: int(re.search(r"VmRSS:\s+(\d+) kB", Path(f"/proc/{primary_pid}/status").read_text())[1]) << 10
+    return lambda: resident_bytes(primary_pid)

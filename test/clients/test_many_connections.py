@@ -1,14 +1,15 @@
-import resource
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
 
+from harness import allow_many_connections
+
 CONNECTIONS = 5000
 
 
 def test_5000_connections_need_few_threads_and_little_memory(dsn, connection, primary_pid, primary_memory):
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    allow_many_connections()
     connection.execute("CREATE TABLE t (id int PRIMARY KEY)")
     before = primary_memory()
 

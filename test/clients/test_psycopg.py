@@ -6,6 +6,7 @@ from psycopg import errors
 from psycopg.conninfo import make_conninfo
 
 from . import samples
+from .tools import parts
 
 SAMPLE_TYPES = "int8 int2 int4 bool numeric text varchar bpchar bytea uuid date timestamp timestamptz interval".split()
 
@@ -87,7 +88,7 @@ def test_a_wait_for_a_lock_ends_by_timeout_or_by_cancel(dsn, connection, table):
 
 @pytest.mark.parametrize("attributes", ["any", "read-write", "primary"])
 def test_a_list_of_hosts_finds_the_leader_behind_a_standby(dsn, standby_port, attributes):
-    leader_port = psycopg.conninfo.conninfo_to_dict(dsn)["port"]
+    leader_port = parts(dsn)["port"]
     hosts = make_conninfo(dsn, host="127.0.0.1,127.0.0.1", port=f"{standby_port},{leader_port}")
     with psycopg.connect(hosts, target_session_attrs=attributes) as connection:
         assert connection.info.port == int(leader_port)

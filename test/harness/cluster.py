@@ -67,6 +67,12 @@ class Cluster:
     def up(self, *flags):
         self.dsn = self.run("up", *flags).stdout.splitlines()[-1]
 
+    def id(self):
+        return json.loads((self.directory / "cluster.json").read_text())["cluster"]
+
+    def etcd_url(self):
+        return self.node("etcd-0")["metrics_url"].removesuffix("/metrics")
+
     def status(self):
         return json.loads(self.run("status", "--json").stdout)
 

@@ -18,6 +18,12 @@ class PortBlock:
             self._claim.close()
         raise RuntimeError("no block of ports is free")
 
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.release()
+
     def _try_to_claim(self, first):
         try:
             self._claim.bind(f"\0spillway-test-ports-{first}")

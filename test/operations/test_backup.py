@@ -1,6 +1,5 @@
 """Backups are taken while clients write, and restored into clusters of their own."""
 import contextlib
-import json
 import shutil
 import time
 
@@ -68,8 +67,7 @@ def test_storage_nodes_are_restored_one_by_one_as_on_separate_machines(start_clu
     copy.run("down")
 
     def restore(node, cluster):
-        cluster_id = json.loads((cluster.directory / "cluster.json").read_text())["cluster"]
-        return run_spillway("storage", "--cluster", cluster_id, "--listen", node["address"], "--dir", node["data_dir"],
+        return run_spillway("storage", "--cluster", cluster.id(), "--listen", node["address"], "--dir", node["data_dir"],
                             "--log-limit", "256MiB", "--create", ",".join(node["address"] for node in nodes),
                             "--restore", tmp_path / "backup", check=False)
 

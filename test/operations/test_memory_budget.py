@@ -1,12 +1,9 @@
 """The primary stays within its cache plus 512 MiB, whatever its clients ask for at once (docs/memory.md)."""
-import re
-import resource
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import psycopg
 
-from harness import eventually
+from harness import allow_many_connections, eventually, peak_resident_bytes
 
 MIB = 1 << 20
 CACHE_MIB = 32
@@ -28,7 +25,7 @@ def outcome_of(connection, statement):
 
 
 def test_loads_and_audits_go_on_beside_5000_connections_and_greedy_statements_are_refused(start_cluster):
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    allow_many_connections()
     cluster = start_cluster(local_cache=f"{CACHE_MIB}MiB", remote_memory="1GiB", standbys=0, database_workers=8)
     primary = cluster.primary()
     cluster.sql("CREATE TABLE wallet (id int PRIMARY KEY, owner int, memo text)")
@@ -48,8 +45,7 @@ def test_loads_and_audits_go_on_beside_5000_connections_and_greedy_statements_ar
         assert list(pool.map(outcome_of, busy, [audit] * 6)) == [[(ROWS,)]] * 6
         assert list(pool.map(outcome_of, busy, greedy * 8)) == ["refused"] * 16
 
-    peak_kib = int(re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{primary['pid']}/status").read_text())[1])
-    assert peak_kib < (CACHE_MIB + 512) * 1024
+    assert peak_resident_bytes(primary["pid"]) < (CACHE_MIB + 512) * MIB
     for client in idle:
         client.finish()
     for connection in busy:

@@ -1,8 +1,6 @@
 """Who may talk to the nodes."""
 import contextlib
-import json
 import re
-import resource
 import shutil
 import signal
 import socket
@@ -13,7 +11,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Writers, eventually, run_spillway
+from harness import Writers, allow_many_connections, eventually, run_spillway
 
 
 @pytest.fixture
@@ -22,8 +20,7 @@ def secured(start_cluster):
 
 
 def access_flags(cluster, secret, tls, authority=None):
-    identifier = json.loads((cluster.directory / "cluster.json").read_text())["cluster"]
-    flags = ["--cluster", identifier, "--etcd", cluster.node("etcd-0")["metrics_url"].removesuffix("/metrics"), "--secret-file", secret]
+    flags = ["--cluster", cluster.id(), "--etcd", cluster.etcd_url(), "--secret-file", secret]
     return flags + (["--tls-certificate", tls / "node.pem", "--tls-key", tls / "node.key",
                      "--tls-authority", (authority or tls) / "authority.pem"] if tls else [])
 
@@ -88,7 +85,7 @@ def test_status_names_a_node_that_runs_with_the_wrong_secret(start_cluster, tmp_
 
 
 def test_idle_strangers_lock_nobody_out(start_cluster):
-    resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
+    allow_many_connections()
     cluster = start_cluster(standbys=0, memory_nodes=0)
     node = cluster.primary()
     with started_with(cluster, node["name"], "--max-connections=10"), contextlib.ExitStack() as strangers:

@@ -99,7 +99,7 @@ def test_storage_nodes_that_all_lost_their_disks_do_not_start_an_empty_database(
 
 def test_two_clusters_share_an_etcd(start_cluster):
     first = start_cluster(memory_nodes=1, standbys=0)
-    second = start_cluster(etcd=first.node("etcd-0")["metrics_url"].removesuffix("/metrics"), standbys=0)
+    second = start_cluster(etcd=first.etcd_url(), standbys=0)
     assert second.nodes("etcd") == []
     for cluster, memory_nodes in (first, 1), (second, 2):
         eventually(lambda: sum("remote_node_health" in name for name in cluster.metrics("database-0")) == memory_nodes)
@@ -112,10 +112,8 @@ def test_a_directory_with_other_things_in_it_is_left_alone(tmp_path):
 
 
 def test_a_taken_port_is_named_before_anything_is_made(tmp_path):
-    ports = PortBlock()
-    with socket.create_server(("127.0.0.1", ports.first + 9)):
+    with PortBlock() as ports, socket.create_server(("127.0.0.1", ports.first + 9)):
         refusal = run_spillway("up", "--dir", tmp_path, "--port", ports.first, check=False)
-    ports.release()
     assert refusal.returncode == 1 and str(ports.first + 9) in refusal.stderr
     assert os.listdir(tmp_path) == []
 
