@@ -83,41 +83,41 @@ FORMS = {
 class ExpressionMaker:
     """`leaf(type_name)` may offer a column in place of a literal."""
 
-    def __init__(self, rng, leaf=lambda type_name: None):
-        self.rng = rng
+    def __init__(self, random, leaf=lambda type_name: None):
+        self.random = random
         self.leaf = leaf
         self.operands = []
 
     def any_expression(self):
         """Returns the expression, and all the operands within it."""
         self.operands = []
-        type_name = self.rng.choice(TYPES + ["boolean", "boolean", "numeric", "text"])
-        return self.compound(type_name, self.rng.choice([1, 1, 2, 2, 3])), self.operands
+        type_name = self.random.choice(TYPES + ["boolean", "boolean", "numeric", "text"])
+        return self.compound(type_name, self.random.choice([1, 1, 2, 2, 3])), self.operands
 
     def compound(self, type_name, depth):
-        forms = FOR_EVERY_TYPE if self.rng.random() < 0.15 else FORMS[type_name]
-        named = {"same": type_name, "x": self.rng.choice(TYPES)}
+        forms = FOR_EVERY_TYPE if self.random.random() < 0.15 else FORMS[type_name]
+        named = {"same": type_name, "x": self.random.choice(TYPES)}
 
         def fill(match):
             name = named.get(match[1], match[1])
             if name in WORDS:
-                return self.rng.choice(WORDS[name])
-            operand = self.operand(self.rng.choice(GROUPS.get(name, [name])), depth - 1)
+                return self.random.choice(WORDS[name])
+            operand = self.operand(self.random.choice(GROUPS.get(name, [name])), depth - 1)
             self.operands.append(operand)
             return operand
 
-        return re.sub(r"<(\w+)>", fill, self.rng.choice(forms).replace("{type}", type_name))
+        return re.sub(r"<(\w+)>", fill, self.random.choice(forms).replace("{type}", type_name))
 
     def operand(self, type_name, depth):
-        if self.rng.random() < 0.02:
-            type_name = self.rng.choice(TYPES)
-        if depth > 0 and self.rng.random() < 0.6:
+        if self.random.random() < 0.02:
+            type_name = self.random.choice(TYPES)
+        if depth > 0 and self.random.random() < 0.6:
             return f"({self.compound(type_name, depth)})"
         return self.leaf(type_name) or self.literal(type_name)
 
     def literal(self, type_name):
-        text = spelling(self.rng, type_name)
-        draw = self.rng.random()
+        text = spelling(self.random, type_name)
+        draw = self.random.random()
         if draw < 0.12:
             return quoted(text)
         if draw < 0.6 and type_name in GROUPS["exact"] and re.fullmatch(r"-?\d+(\.\d*)?", text or ""):

@@ -72,11 +72,11 @@ def quoted(text):
     return "NULL" if text is None else "'" + text.replace("'", "''") + "'"
 
 
-def spelling(rng, type_name, broken_share=0.01):
+def spelling(random, type_name, broken_share=0.01):
     """A random value of the type as text, or None for NULL."""
-    draw = rng.random()
+    draw = random.random()
     if draw < broken_share:
-        return rng.choice(BROKEN[type_name] or ORDINARY[type_name])
+        return random.choice(BROKEN[type_name] or ORDINARY[type_name])
     if draw < 0.06:
         return None
-    return rng.choice(draw < 0.2 and EXTREME[type_name] or ORDINARY[type_name])
+    return random.choice(draw < 0.2 and EXTREME[type_name] or ORDINARY[type_name])

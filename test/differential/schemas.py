@@ -49,39 +49,39 @@ class Column:
     type: ColumnType
     nullable: bool
 
-    def definition(self, rng):
+    def definition(self, random):
         parts = [self.name, self.type.name] + ([] if self.nullable else ["NOT NULL"])
-        if rng.random() < 0.3:
-            parts.append(f"DEFAULT {quoted(rng.choice(self.type.values))}")
-        if rng.random() < 0.1:
-            parts.append(f"CHECK ({self.name} <> {quoted(rng.choice(self.type.values))})")
+        if random.random() < 0.3:
+            parts.append(f"DEFAULT {quoted(random.choice(self.type.values))}")
+        if random.random() < 0.1:
+            parts.append(f"CHECK ({self.name} <> {quoted(random.choice(self.type.values))})")
         return " ".join(parts)
 
 
 class Table:
-    def __init__(self, rng, name):
-        self.rng = rng
+    def __init__(self, random, name):
+        self.random = random
         self.name = name
         self.columns = []
-        for _ in range(rng.randint(2, 5)):
+        for _ in range(random.randint(2, 5)):
             self.columns.append(self.new_column())
-        self.primary_key = self.some_columns() if rng.random() < 0.8 else []
-        self.unique_keys = [self.some_columns()] if rng.random() < 0.3 else []
+        self.primary_key = self.some_columns() if random.random() < 0.8 else []
+        self.unique_keys = [self.some_columns()] if random.random() < 0.3 else []
         self.indexes = []
         for column in self.primary_key:
             column.nullable = False
 
     def new_column(self):
-        return Column(f"{self.name}{len(self.columns)}", self.rng.choice(COLUMN_TYPES), self.rng.random() < 0.7)
+        return Column(f"{self.name}{len(self.columns)}", self.random.choice(COLUMN_TYPES), self.random.random() < 0.7)
 
     def some_columns(self):
-        return self.rng.sample(self.columns, self.rng.randint(1, min(3, len(self.columns))))
+        return self.random.sample(self.columns, self.random.randint(1, min(3, len(self.columns))))
 
     def keys(self):
         return [key for key in [self.primary_key, *self.unique_keys, *self.indexes] if key]
 
     def definition(self):
-        parts = [column.definition(self.rng) for column in self.columns]
+        parts = [column.definition(self.random) for column in self.columns]
         parts += [f"PRIMARY KEY ({names(self.primary_key)})"] if self.primary_key else []
         parts += [f"UNIQUE ({names(key)})" for key in self.unique_keys]
         return f"CREATE TABLE {self.name} ({', '.join(parts)})"

@@ -1,6 +1,6 @@
 """Every operator, function and cast gives PostgreSQL's value, type and SQLSTATE."""
-import random
 from collections import Counter
+from random import Random
 
 import pytest
 
@@ -45,19 +45,19 @@ def check_expressions(twins, maker, statement_of):
 @pytest.mark.parametrize("zone", ["UTC", "America/New_York", "Australia/Lord_Howe"])
 def test_over_literals(twins, seed, zone):
     twins.check(f"SET TimeZone = '{zone}'")
-    maker = ExpressionMaker(random.Random(f"{seed} {zone}"))
+    maker = ExpressionMaker(Random(f"{seed} {zone}"))
     check_expressions(twins, maker, lambda expression: Statement(f"SELECT {expression}"))
 
 
 def test_over_columns_in_binary(twins, seed):
-    rng = random.Random(seed)
+    random = Random(seed)
     types = TYPES * COLUMNS_PER_TYPE
     twins.check(f"CREATE TABLE one_row ({', '.join(f'c{index} {name}' for index, name in enumerate(types))})")
-    values = (f"{quoted(spelling(rng, name, broken_share=0))}::{name}" for name in types)
+    values = (f"{quoted(spelling(random, name, broken_share=0))}::{name}" for name in types)
     assert twins.check(f"INSERT INTO one_row VALUES ({', '.join(values)})").sqlstate is None
 
     def column_of(type_name):
-        return f"c{TYPES.index(type_name) + len(TYPES) * rng.randrange(COLUMNS_PER_TYPE)}" if rng.random() < 0.8 else None
+        return f"c{TYPES.index(type_name) + len(TYPES) * random.randrange(COLUMNS_PER_TYPE)}" if random.random() < 0.8 else None
 
-    check_expressions(twins, ExpressionMaker(rng, column_of),
+    check_expressions(twins, ExpressionMaker(random, column_of),
                       lambda expression: Statement(f"SELECT {expression} FROM one_row", binary=True))

@@ -1,6 +1,6 @@
 """Generated and hand-written sessions give the same rows, tags and SQLSTATEs as PostgreSQL."""
-import random
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -12,7 +12,7 @@ SCRIPTS = sorted((Path(__file__).parent / "scripts").glob("*.sql"))
 
 @pytest.mark.parametrize("schema", range(12))
 def test_generated_session(twins, seed, schema):
-    Session(twins, random.Random(f"{seed} {schema}")).run(steps=500)
+    Session(twins, Random(f"{seed} {schema}")).run(steps=500)
 
 
 @pytest.mark.parametrize("path", SCRIPTS, ids=lambda path: path.stem)
