@@ -78,3 +78,16 @@ no wrong answer. It found:
 
 A mistake of its own: the function that hashed SQL values was removed as unused, but a fuzzer called it, and the whole tree did not
 build for an hour. Only the layers' own tests had been built.
+
+## A third reading, of the tests and tools
+It covered the unit tests and their fixtures, `test/`, `tools/`, `spec/`, `deploy/`, `examples/` and most of `bench/`, and found no
+bug in the system. It found:
+
+- **A check that held by the compiler's choice.** The keeper's fuzzer asked whether `std::exchange(durable, now) <= durable`. C++
+  may read the right side first, and then a position is compared with itself.
+- Three tests that checked less than their names said: of the arena, of the directory, and of what follows an early answer.
+- **A fix in the wrong place.** The fuzzer had found that the JSON library casts a floating-point number to whatever integer is
+  asked for, which is undefined if it does not fit. The first fix bounded every such number while parsing, also those that are read as
+  floating point. Now the conversion to an integer refuses them, and nothing else does.
+- Four throttles for warnings beside `io::LogThrottle`, three ways to halt on a failed sync, and three ways to record in the
+  background in the chaos suite. Each is now one.
