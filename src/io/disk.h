@@ -43,9 +43,10 @@ class File {
   virtual Status write_durably(uint64_t offset, Bytes bytes) = 0;
   virtual Status sync() = 0;
 
-  // Grows the file to at least `size` and reserves the space, which reads as zeros. The first write
-  // to each block still changes metadata, so write a log's zeros out to make its syncs cheap.
-  virtual Status allocate(uint64_t size) = 0;
+  // Reserves a range that is not empty, and grows the file to hold it. New space reads as zeros. The first
+  // write to each block still changes metadata, so write a log's zeros out to make its syncs cheap.
+  // The kernel walks the whole range, what is reserved already too, and may keep a core meanwhile.
+  virtual Status allocate(uint64_t offset, uint64_t bytes) = 0;
   virtual Status truncate(uint64_t size) = 0;
   virtual Result<uint64_t> size() = 0;
 };

@@ -35,7 +35,7 @@ TEST_P(Disks, ManyDirectReadsReturnWhatWasWritten) {
     const auto file = must(environment.disk().open(path("file"), {.create = true, .direct = true}));
     AlignedBuffer written(blocks * block_size);
     for (size_t block = 0; block < blocks; ++block) store(written.data() + block * block_size, block);
-    ASSERT_OK(file->allocate(2 * written.size()));
+    ASSERT_OK(file->allocate(written.size(), written.size()));
     ASSERT_OK(file->write_durably(written.size(), written.bytes()));
 
     AlignedBuffer read(written.size());

@@ -90,10 +90,10 @@ class RealFile final : public File {
     return check(perform(prepare), "syncing", path_);
   }
 
-  Status allocate(uint64_t size) override {
-    if (size == 0) return {};
+  Status allocate(uint64_t offset, uint64_t bytes) override {
     const auto prepare = [&](io_uring_sqe* entry) {
-      io_uring_prep_fallocate(entry, file_.number(), 0, 0, static_cast<off_t>(size));
+      io_uring_prep_fallocate(entry, file_.number(), 0, static_cast<off_t>(offset),
+                              static_cast<off_t>(bytes));
     };
     return check(perform(prepare), "allocating", path_);
   }

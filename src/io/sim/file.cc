@@ -34,8 +34,8 @@ Status SimulatedFile::write_durably(uint64_t offset, Bytes bytes) {
 
 Status SimulatedFile::sync() { return make_durable(inode_->unsynced_changes()); }
 
-Status SimulatedFile::allocate(uint64_t size) {
-  return size > inode_->content().size() ? truncate(size) : disk_.operate(boot_);
+Status SimulatedFile::allocate(uint64_t offset, uint64_t bytes) {
+  return offset + bytes > inode_->content().size() ? truncate(offset + bytes) : disk_.operate(boot_);
 }
 
 Status SimulatedFile::truncate(uint64_t size) { return change(size, {}).status(); }

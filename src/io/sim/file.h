@@ -18,7 +18,7 @@ class SimulatedFile final : public File {
   Status write(uint64_t offset, Bytes bytes) override;
   Status write_durably(uint64_t offset, Bytes bytes) override;
   Status sync() override;
-  Status allocate(uint64_t size) override;
+  Status allocate(uint64_t offset, uint64_t bytes) override;
   Status truncate(uint64_t size) override;
   Result<uint64_t> size() override;
 

@@ -71,7 +71,7 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
 Status ControlFile::create() {
   io::Disk& disk = environment_.disk();
   ASSIGN_OR_RETURN(file_, disk.open(path(), {.create = true, .direct = true}));
-  RETURN_IF_ERROR(file_->allocate(copy_count * copy_size));
+  RETURN_IF_ERROR(file_->allocate(0, copy_count * copy_size));
   RETURN_IF_ERROR(environment_.halt_unless_synced("the log", file_->sync()));
   RETURN_IF_ERROR(environment_.halt_unless_synced("the log", disk.sync_directory(directory_)));
   is_allocated_ = true;

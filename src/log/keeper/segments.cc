@@ -59,7 +59,7 @@ Status Segments::open_segment(uint64_t index) {
   ASSIGN_OR_RETURN(std::unique_ptr<io::File> file,
                    environment_.disk().open(path_of(index, segment_extension), {.direct = true}));
   ASSIGN_OR_RETURN(const uint64_t size, file->size());
-  if (size < segment_bytes_) RETURN_IF_ERROR(file->allocate(segment_bytes_));
+  if (size < segment_bytes_) RETURN_IF_ERROR(file->allocate(0, segment_bytes_));
   RETURN_IF_ERROR(environment_.halt_unless_synced("the log", file->sync()));
   files_[index] = std::move(file);
   return {};
@@ -105,7 +105,7 @@ Status Segments::make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry
     environment_.halt(error(Code::io_error, "{} has been removed", directory_));
   }
   ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, std::move(created));
-  Status status = file->allocate(segment_bytes_);
+  Status status = file->allocate(0, segment_bytes_);
   const io::AlignedBuffer zeros(std::min<size_t>(zeros_at_once, segment_bytes_));
   for (uint64_t offset = 0; status.ok() && offset < segment_bytes_ && !in_a_hurry(); offset += zeros.size()) {
     status = file->write(offset, zeros.bytes().substr(0, segment_bytes_ - offset));

@@ -86,9 +86,9 @@ Status BlockFile::grow() {
     return error(Code::disk_full, "only {} is free in {}", format_size(free_bytes), directory_);
   }
   const uint64_t step = std::clamp(block_count_ / growth_divisor, min_growth_blocks, max_growth_blocks);
-  const uint64_t count = block_count_ + std::min(step, free_blocks - blocks_left_to_the_log);
-  RETURN_IF_ERROR(file_->allocate(count * block_bytes_));
-  add_blocks_up_to(static_cast<uint32_t>(count));
+  const uint64_t added = std::min(step, free_blocks - blocks_left_to_the_log);
+  RETURN_IF_ERROR(file_->allocate(size_bytes(), added * block_bytes_));
+  add_blocks_up_to(static_cast<uint32_t>(block_count_ + added));
   return {};
 }
 
