@@ -2,10 +2,18 @@
 
 #include <algorithm>
 
+#include "log/wire.h"
+
 namespace spillway::log {
 namespace {
 
+constexpr double gain_bytes_per_second = 48 * MiB;
+constexpr double rebuilding_gain_bytes_per_second = 24 * MiB;
+constexpr uint64_t nearly_there_bytes = 8 * MiB;
+constexpr io::Duration standstill = std::chrono::milliseconds(100);
 constexpr io::Duration sampling_interval = std::chrono::milliseconds(250);
+// A piece that is late by less than this costs no ground.
+constexpr io::Duration credit = std::chrono::milliseconds(10);
 constexpr double lead_over_log = 1.25;
 
 }  // namespace
@@ -21,12 +29,21 @@ void CatchUpPace::on_durable(Lsn durable, io::Instant now) {
   sampled_at_ = now;
 }
 
-io::Instant CatchUpPace::turn_for(size_t bytes, Lsn end, io::Instant now) {
-  if (end + nearly_there_bytes >= durable_ || now - moved_at_ > standstill) return now;
+io::Instant CatchUpPace::turn_for(size_t bytes, Lsn end, Standing standing, io::Instant now) {
+  if (end + nearly_there_bytes >= durable_) return now;
+  const double gain =
+      standing == Standing::incomplete ? rebuilding_gain_bytes_per_second : gain_bytes_per_second;
+  const io::Instant turn = now - moved_at_ > standstill ? now : take_turn(bytes, gain, now);
+  piece_bytes_ =
+      std::clamp(turn > now ? piece_bytes_ * 7 / 8 : piece_bytes_ * 9 / 8, smallest_piece_bytes, batch_bytes);
+  return turn;
+}
+
+io::Instant CatchUpPace::take_turn(size_t bytes, double gain, io::Instant now) {
   // The lesser, because the news of all that the keeper has missed arrives in one of them.
-  const double pace = gain_bytes_per_second + lead_over_log * std::ranges::min(log_bytes_per_second_);
+  const double pace = gain + lead_over_log * std::ranges::min(log_bytes_per_second_);
   const std::chrono::duration<double> cost(static_cast<double>(bytes) / pace);
-  const io::Instant turn = std::max(next_turn_, now);
+  const io::Instant turn = std::max(next_turn_, now - credit);
   next_turn_ = turn + std::chrono::duration_cast<io::Duration>(cost);
   return turn;
 }

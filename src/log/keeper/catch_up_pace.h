@@ -1,8 +1,10 @@
 // CatchUpPace keeps a keeper that is far behind from taking the log as fast as it can. The peers that
 // send it are the very ones that every commit then waits for. It does no I/O.
-//   C1. A keeper always gains on the log: it may go a quarter faster, and `gain` on top of that.
+//   C1. A keeper always gains on the log: it may go a quarter faster, and a fixed rate on top of that.
+//       The rate is lower for one that is being rebuilt, which has all its pages to copy in any case.
 //   C2. It holds nothing back while the log stands still, since the writer may be waiting for this
 //       keeper, nor when the keeper is nearly there.
+//   C3. It is fetched in the smallest pieces that keep up with the pace: commits queue behind each piece.
 #pragma once
 
 #include <array>
@@ -10,20 +12,22 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "io/tasks/clock.h"
+#include "log/protocol/messages.h"
 
 namespace spillway::log {
 
 class CatchUpPace {
  public:
-  static constexpr double gain_bytes_per_second = 48 * MiB;
-  static constexpr uint64_t nearly_there_bytes = 8 * MiB;
-  static constexpr io::Duration standstill = std::chrono::milliseconds(100);
-
   void on_durable(Lsn durable, io::Instant now);
   // When the keeper may add these bytes to a log that ends at `end`.
-  io::Instant turn_for(size_t bytes, Lsn end, io::Instant now);
+  io::Instant turn_for(size_t bytes, Lsn end, Standing standing, io::Instant now);
+  size_t piece_bytes() const { return piece_bytes_; }
 
  private:
+  static constexpr size_t smallest_piece_bytes = 128 * KiB;
+
+  io::Instant take_turn(size_t bytes, double gain, io::Instant now);
+
   Lsn durable_{};
   io::Instant moved_at_;
 
@@ -32,6 +36,7 @@ class CatchUpPace {
   std::array<double, 2> log_bytes_per_second_{};  // In the last two intervals.
 
   io::Instant next_turn_;
+  size_t piece_bytes_ = smallest_piece_bytes;
 };
 
 }  // namespace spillway::log

@@ -10,7 +10,8 @@ using namespace std::chrono_literals;
 constexpr uint64_t missed_bytes = 480 * MiB;
 
 // How long a keeper that could take a mebibyte a millisecond needs to make up for what it has missed.
-io::Duration time_to_catch_up(uint64_t log_bytes_per_ms, io::Duration log_stops_after = 1h) {
+io::Duration time_to_catch_up(uint64_t log_bytes_per_ms, io::Duration log_stops_after = 1h,
+                              Standing standing = Standing::admitted) {
   constexpr io::Instant start{1h};
   CatchUpPace pace;
   Lsn end{};
@@ -21,7 +22,7 @@ io::Duration time_to_catch_up(uint64_t log_bytes_per_ms, io::Duration log_stops_
     pace.on_durable(durable, now);
     if (turn > now) continue;
     end += MiB;
-    turn = pace.turn_for(MiB, end, now + 1ms);
+    turn = pace.turn_for(MiB, end, standing, now + 1ms);
   }
   return now - start;
 }
@@ -29,6 +30,31 @@ io::Duration time_to_catch_up(uint64_t log_bytes_per_ms, io::Duration log_stops_
 TEST(CatchUpPace, AKeeperTakesItsTimeWhileCommitsGoOnWithoutIt) {
   EXPECT_GT(time_to_catch_up(20 * KiB), 8s);
   EXPECT_LT(time_to_catch_up(20 * KiB), 10s);
+}
+
+TEST(CatchUpPace, AKeeperThatIsBeingRebuiltTakesLonger) {
+  EXPECT_GT(time_to_catch_up(20 * KiB, 1h, Standing::incomplete), 15s);
+  EXPECT_LT(time_to_catch_up(20 * KiB, 1h, Standing::incomplete), 18s);
+}
+
+// After a while of fetching one piece after another, each of which takes `round_trip` to come.
+size_t settled_piece_bytes(io::Duration round_trip) {
+  CatchUpPace pace;
+  Lsn end{};
+  io::Instant now{1h};
+  for (uint64_t piece = 0; piece < 200; ++piece) {
+    now += round_trip;
+    pace.on_durable(Lsn{missed_bytes + piece}, now);
+    const size_t bytes = pace.piece_bytes();
+    now = std::max(now, pace.turn_for(bytes, end, Standing::admitted, now));
+    end += bytes;
+  }
+  return pace.piece_bytes();
+}
+
+TEST(CatchUpPace, PiecesAreSmallUnlessTheLinkIsTooLongForThat) {
+  EXPECT_EQ(settled_piece_bytes(200us), 128 * KiB);
+  EXPECT_EQ(settled_piece_bytes(50ms), 1 * MiB);
 }
 
 TEST(CatchUpPace, AKeeperGainsOnALogThatGrowsFast) { EXPECT_LT(time_to_catch_up(400 * KiB), 10s); }

@@ -68,13 +68,15 @@ Status Housekeeper::provide_segments() {
     if (missing >= segments.index_of(replica_.start()) + segment_limit_) return {};
     // The spares may be short of segments that have just been freed.
     RETURN_IF_ERROR(free_old_log());
-    RETURN_IF_ERROR(segments.provide(missing, [&] { return is_in_a_hurry(received); }));
+    RETURN_IF_ERROR(segments.provide(missing, [&] { return skips_zeros(received); }));
     replica_.progress().notify();
   }
 }
 
-// Zeros make later syncs cheaper, but are not worth making an append wait.
-bool Housekeeper::is_in_a_hurry(Lsn received_before) const {
+// Zeros make later syncs cheaper, but are not worth making an append wait. Nor are they worth doubling the
+// writes of a keeper that is catching up, whose syncs no commit waits for.
+bool Housekeeper::skips_zeros(Lsn received_before) const {
+  if (replica_.is_being_rebuilt() || replica_.is_fetching()) return true;
   const Lsn received = replica_.received();
   const Lsn provided = replica_.segments().end_of_run(received);
   if (replica_.wanted_end() > provided) return true;

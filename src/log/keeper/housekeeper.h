@@ -27,7 +27,7 @@ class Housekeeper {
   void tidy();
   Status free_old_log();
   Status provide_segments();
-  bool is_in_a_hurry(Lsn received_before) const;
+  bool skips_zeros(Lsn received_before) const;
 
   const Timing timing_;
   Replica& replica_;

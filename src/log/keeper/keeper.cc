@@ -8,6 +8,9 @@
 namespace spillway::log {
 namespace {
 
+// No commit counts on such a keeper's syncs, so it leaves its disk to the copying.
+constexpr io::Duration gathering_while_rebuilt = std::chrono::milliseconds(4);
+
 Status check(const KeeperOptions& options) {
   if (options.limit_bytes >= KeeperOptions::min_limit_bytes) return {};
   return error(Code::invalid_argument, "the log limit must be at least {}",
@@ -181,6 +184,7 @@ void Keeper::refuse(io::Channel& channel, const Status& reason) {
 
 void Keeper::sync_continually() {
   while (replica_->wait_for_unsynced().ok()) {
+    if (replica_->is_being_rebuilt() && !io::sleep_for(gathering_while_rebuilt).ok()) return;
     const io::Instant began = io::now();
     if (!replica_->sync().ok()) return;
     send_reports();

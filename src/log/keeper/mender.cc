@@ -31,13 +31,13 @@ void Mender::run() {
   io::LogThrottle complaints(5 * timing_.silence);
   complaints.keep_quiet_for(timing_.silence);
   while (!io::is_cancelled()) {
-    const auto has_work = [&] { return replica_.damage() || is_behind(); };
+    const auto has_work = [&] { return replica_.damage() || replica_.is_fetching(); };
     if (!replica_.needs_peers().wait_until(io::after(timing_.silence), has_work).ok()) {
       peers_.hang_up();
       complaints.keep_quiet_for(timing_.silence);
       continue;
     }
-    const bool was_behind = is_behind();
+    const bool was_behind = replica_.is_fetching();
     Status status = replica_.damage() ? repair(*replica_.damage()) : Status();
     if (was_behind) status = catch_up();
     if (status.ok()) continue;
@@ -59,7 +59,7 @@ Status Mender::catch_up() {
   size_t whole = 0;
   while (whole == 0 && from + bytes.size() < until) {
     const Lsn next = from + bytes.size();
-    const PeerClient::Answer answer = fetch(next, std::min(until, next + batch_bytes));
+    const PeerClient::Answer answer = fetch(next, std::min(until, next + replica_.pace().piece_bytes()));
     if (!replica_.acceptor().follows(epoch)) {
       return error(Code::fenced, "the writer of epoch {} is gone", epoch);
     }

@@ -25,7 +25,6 @@ class Mender {
   void report(MetricsVisitor& visitor) const;
 
  private:
-  bool is_behind() const { return replica_.guidance().fetch_until > replica_.received(); }
   PeerClient::Answer fetch(Lsn from, Lsn until);
   Status catch_up();
   Status repair(Lsn suspect);

@@ -122,7 +122,7 @@ Status Replica::heed(const Append& append) {
   guidance_ = {std::max(guidance_.durable, append.durable), std::max(guidance_.checkpoint, append.checkpoint),
                append.slowest, append.fetch_until};
   if (durable() > durable_before) progress_.notify();
-  if (guidance_.fetch_until > received()) needs_peers_.notify();
+  if (is_fetching()) needs_peers_.notify();
   return {};
 }
 
@@ -138,7 +138,7 @@ Status Replica::admit(const Admit& admit) {
 
 Status Replica::append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadline) {
   const io::Instant now = io::now();
-  if (const io::Instant turn = pace_.turn_for(groups.size(), start, now); turn > now) {
+  if (const io::Instant turn = pace_.turn_for(groups.size(), start, acceptor_.standing(), now); turn > now) {
     RETURN_IF_ERROR(io::sleep_until(turn));
   }
   const Lsn end = start + groups.size();

@@ -36,6 +36,9 @@ class Replica {
   void on_step(std::function<void()> observer) { on_step_ = std::move(observer); }
 
   const Acceptor& acceptor() const { return acceptor_; }
+  bool is_being_rebuilt() const { return acceptor_.standing() == Standing::incomplete; }
+  bool is_fetching() const { return guidance_.fetch_until > received(); }
+  const CatchUpPace& pace() const { return pace_; }
   const Guidance& guidance() const { return guidance_; }
   Segments& segments() { return segments_; }
   const Segments& segments() const { return segments_; }

@@ -39,7 +39,10 @@ Status RunWriter::write_block() {
   RETURN_IF_ERROR(pacer_.pace(sectors.size()));
   ASSIGN_OR_RETURN(const BlockId block, lease_.extend());
   filled_ = 0;
-  return lease_.file().write(block, sectors);
+  const io::Instant began = io::now();
+  RETURN_IF_ERROR(lease_.file().write(block, sectors));
+  write_time_ += io::now() - began;
+  return {};
 }
 
 }  // namespace spillway::storage

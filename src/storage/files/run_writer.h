@@ -2,6 +2,8 @@
 // a manifest names the run. If it is dropped unfinished, its blocks are free again.
 #pragma once
 
+#include <utility>
+
 #include "storage/files/pacer.h"
 #include "storage/files/run.h"
 
@@ -15,6 +17,8 @@ class RunWriter {
   // In the order of slots.
   Status add(Slot slot, const Fragment& fragment);
   Result<std::shared_ptr<const Run>> finish(const Versions& versions);
+  // How long it has waited for the disk since the last call.
+  io::Duration take_write_time() { return std::exchange(write_time_, {}); }
 
  private:
   struct Stored {
@@ -30,6 +34,7 @@ class RunWriter {
   BlockFile::Lease lease_;
   io::AlignedBuffer block_;
   size_t filled_ = 0;
+  io::Duration write_time_{};
   std::vector<Run::Place> places_;
 };
 

@@ -111,10 +111,18 @@ Result<Run::WithVersions> Repairer::write_copy(PeerLink& link, ExtentId id, Lsn 
   RETURN_IF_ERROR(
       link.copy_extent(id, position, haste_for(id), layout, [&](const page::Page& page, Bytes image) {
         versions[layout.slot_of(page.id())] = page.lsn();
-        return writer.add(layout.slot_of(page.id()), {FragmentKind::image, image});
+        copy_pace_.on_page(page.lsn());
+        RETURN_IF_ERROR(writer.add(layout.slot_of(page.id()), {FragmentKind::image, image}));
+        return rest_after(writer.take_write_time());
       }));
   ASSIGN_OR_RETURN(std::shared_ptr<const Run> run, writer.finish(versions));
   return Run::WithVersions{std::move(run), std::move(versions)};
+}
+
+Status Repairer::rest_after(io::Duration write) {
+  const io::Duration rest =
+      copy_pace_.rest_after(write, table_.applied(), io::now() - table_.last_applied_at());
+  return rest > io::Duration::zero() ? io::sleep_for(rest) : Status();
 }
 
 Status Repairer::repair_pages(Extent& extent) {

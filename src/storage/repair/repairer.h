@@ -9,6 +9,7 @@
 #include "storage/common/store_options.h"
 #include "storage/extents/page_reader.h"
 #include "storage/files/pacer.h"
+#include "storage/repair/copy_pace.h"
 #include "storage/repair/peers.h"
 
 namespace spillway::storage {
@@ -30,6 +31,7 @@ class Repairer {
   Status learn_extents();
   Status copy_extent(Extent& extent);
   Result<Run::WithVersions> write_copy(PeerLink& link, ExtentId id, Lsn position);
+  Status rest_after(io::Duration write);
   Status repair_pages(Extent& extent);
   Status repair_page(Extent& extent, Slot slot);
 
@@ -45,6 +47,7 @@ class Repairer {
   const RedoSource& source_;
 
   Pacer pacer_;
+  CopyPace copy_pace_;
   Peers peers_;
 
   Counter copied_extents_;
