@@ -18,6 +18,7 @@ taken on a machine that was doing other work, and say so; read those as ratios. 
 - [The log on disk](log-on-disk.md)
 - [Slowing commits before refusing them](back-pressure.md)
 - [The page store](page-store.md)
+- [Rebuilding a storage node without holding up the commits](catching-up-beside-commits.md)
 - [Spreading pages over many stores](placement.md)
 - [Election and failover](election-and-failover.md)
 - [Backups](backups.md)

@@ -54,10 +54,9 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
    node caught up (1.02 s of waiting): the disk was normal, and all the primary's round trips took four times as long. That fits the kernel's
    stacking of threads ([cores.md](cores.md)), though bug 10 may be the same thing and came with the cores shared out. The suite now records
    every node's metrics each second, since each of these cost a rerun to understand.
-10. **Open: at 120,000 a second, a wiped node's catch-up makes payments wait 1.41 s.** At 50,000 and 93,500 it cost under 0.1 s.
-    The node then copies pages at up to 256 MiB a second beside the paced log, and on the rig all of it, read and written, crosses the
-    disk that the two voting logs use. That is the suspect; the run's metrics were not kept. The next thing to try is a slower copy
-    of pages while the log is being fetched, or one that yields when the peers' syncs slow down.
+10. **At 120,000 a second, a wiped node's catch-up made payments wait 1.41 s**, and at 200,000 it was 6.4 s. It took so much of
+    the shared disk that the rig could no longer carry the rate. We blamed the copy of pages, but the fetch of the log cost as much.
+    [catching-up-beside-commits.md](catching-up-beside-commits.md) has the five steps that it took. (`CatchUpPace.*`, `CopyPace.*`)
 
 ## Mistakes of the suite's own
 
