@@ -57,6 +57,9 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
 10. **At 120,000 a second, a wiped node's catch-up made payments wait 1.41 s**, and at 200,000 it was 6.4 s. It took so much of
     the shared disk that the rig could no longer carry the rate. We blamed the copy of pages, but the fetch of the log cost as much.
     [catching-up-beside-commits.md](catching-up-beside-commits.md) has the five steps that it took. (`CatchUpPace.*`, `CopyPace.*`)
+11. **A storage node that started on an empty directory of a full disk ended at once** (seed 6302, where the disk was filled 15 ms after
+    a wipe). A running node outlasts a full disk, but making its folders failed like any other error at the start. Only systemd would have
+    brought it back. It now says what it waits for, and tries again every second. (`test/operations/test_full_disk.py`)
 
 ## Mistakes of the suite's own
 

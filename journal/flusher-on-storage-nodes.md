@@ -41,7 +41,7 @@ the idea than LegoBase's form: redo is still indexed on the storage nodes, so no
 **The rig was small and crowded.** One machine at a load of 30 to 60, with the cluster and pgbench on 5 cores that builds and tests also
 used. `--scale 16384 --slow-storage` (124 to 218 MiB of data at the end, a 4 MiB cache), 3 storage nodes, 4 memory nodes, no standby, 64 clients
 in a closed loop, fresh data and no warm-up for each run, in the order redo, memory, then memory, redo. The binary was that commit before a
-rebase. **It was not run on the standard rig.** Throughput differs by up to twice between like runs, and whole-node
+rebase. Throughput differs by up to twice between like runs, and whole-node
 CPU by a fifth, so trust the bytes and the flusher's own thread. Each cell has both runs. CPU is in us and traffic in kB, for each
 transaction, summed over the nodes, and including the audit; disk is the file of pages, without the log.
 
@@ -79,6 +79,20 @@ The books balanced in all 16 runs. In two more with fetched images they also bal
 **Redo stays.** Throughput does not separate the two here: on `uniform` it favours one side in each table. The other side moves load from a local sequential read to the network and to the
 nodes that the primary waits for, and lets a memory node's copy become the stored truth. It could pay where storage disks are short
 of read bandwidth and the network is idle; we did not try that.
+
+### On the standard rig
+
+The same commit on an idle 32-core Xeon, with the real policy and `--log-limit 1GiB` so that it flushes four times as often. One run of 20 s
+for each cell, in a closed loop, after 20 s of warm-up. The books balanced.
+
+| Mix | Images from | Txn/s | Storage CPU | Memory CPU | Disk read, MB/s | Folds, of a node's flushes |
+|---|---|---|---|---|---|---|
+| `uniform` | redo | 215,000 | 9.3 | 12.8 | 2 | 0 of 608 |
+| `uniform` | memory | 213,000 | 9.1 | 12.3 | 3 | 0 of 591 |
+| `regulars` | redo | 257,000 | 10.1 | 10.1 | 112 | 3 of 841 |
+| `regulars` | memory | 258,000 | 10.0 | 10.2 | 105 | 3 of 857 |
+
+In 19 million payments the flusher hardly needed an image, so it does not matter where they come from. Hours of load would bring more folds; we did not run that.
 
 ### On separate machines
 

@@ -26,6 +26,17 @@ These runs were too short: logging in took most of each, so we give the median l
 | shared, spread, sent every turn | 2.5-3.0 ms | 0.45 | 59-66 / 18-20 us | | |
 | shared, on 2 of the 12 workers | 2.8-2.9 ms | 0.22 | 59-63 / 16-18 us | | |
 
+That commit again, on a Xeon, measured from the primary's own count of commits. Two runs of 8 s for each cell, after the leaves had split;
+CPU is for the primary and for all memory nodes, in us.
+
+| | `uniform`, thousands | Messages each | CPU | `regulars`, thousands | Messages each | CPU |
+|---|---|---|---|---|---|---|
+| for each worker | 185, 193 | 1.31 | 50-53 / 26-28 | 224, 203 | 0.52-0.82 | 40-46 / 14-20 |
+| **shared, spread** | 196, 200 | 0.17 | 45-46 / 13 | 242, 195 | 0.13-0.15 | 37-40 / 9-10 |
+| shared, on 2 of the 12 workers | 186, 198 | 0.17 | 41-44 / 12-13 | 235, 222 | 0.14-0.15 | 34-38 / 9-10 |
+
+With cores to spare the rates cannot be told apart. Links for each worker cost a quarter to a third more CPU in all.
+
 Separate VMs, as in [what-crosses-the-wire.md](what-crosses-the-wire.md), with a round trip of 2.4 to 3 ms under
 load. Single runs of 6 s.
 

@@ -112,11 +112,16 @@ io::RealOptions options_for(const NodeProcess& process, const io::Credentials& c
   return options;
 }
 
-// Before any thread starts, so that all inherit it and only sigwait() hears them.
-sigset_t block_signals() {
+sigset_t set_of(std::initializer_list<int> members) {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGTERM, SIGINT, SIGUSR1, SIGUSR2}) sigaddset(&signals, signal);
+  for (const int signal : members) sigaddset(&signals, signal);
+  return signals;
+}
+
+// Before any thread starts, so that all inherit it and only sigwait() hears them.
+sigset_t block_signals() {
+  const sigset_t signals = set_of({SIGTERM, SIGINT, SIGUSR1, SIGUSR2});
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
@@ -131,6 +136,23 @@ void obey_signals(const sigset_t& signals, RunningNode& node) {
   if (signal == SIGTERM) node.retire();
 }
 
+Status run_until_stopped(io::Environment& environment, const NodeProcess& process,
+                         const StartRole& start_role, const sigset_t& signals) {
+  RunningNode node(environment);
+  RETURN_IF_ERROR(node.start(process, start_role));
+  spdlog::info("version {} is listening on {} with {} workers; metrics are at http://{}/metrics",
+               cluster::version, process.self.address, process.workers, process.self.monitor);
+  tell_systemd_of_start();
+  obey_signals(signals, node);
+  return {};
+}
+
+bool is_told_to_stop_within_a_second() {
+  const sigset_t signals = set_of({SIGTERM, SIGINT});
+  const timespec patience{.tv_sec = 1, .tv_nsec = 0};
+  return sigtimedwait(&signals, nullptr, &patience) > 0;
+}
+
 }  // namespace
 
 Status run_node(const NodeProcess& process, const StartRole& start_role) {
@@ -140,13 +162,13 @@ Status run_node(const NodeProcess& process, const StartRole& start_role) {
   const sigset_t signals = block_signals();
   if (!process.cores.empty()) RETURN_IF_ERROR(io::confine_this_thread(process.cores));
   io::RealEnvironment environment(options_for(process, credentials));
-  {
-    RunningNode node(environment);
-    RETURN_IF_ERROR(node.start(process, start_role));
-    spdlog::info("version {} is listening on {} with {} workers; metrics are at http://{}/metrics",
-                 cluster::version, process.self.address, process.workers, process.self.monitor);
-    tell_systemd_of_start();
-    obey_signals(signals, node);
+  // A full disk passes, and a running node outlasts it. So must one that is starting (P5).
+  for (bool has_complained = false;; has_complained = true) {
+    const Status status = run_until_stopped(environment, process, start_role, signals);
+    if (status.ok()) break;
+    if (!status.is(Code::disk_full)) return status;
+    if (!has_complained) spdlog::error("cannot start until there is room on the disk: {}", status);
+    if (is_told_to_stop_within_a_second()) break;
   }
   spdlog::info("stopped");
   return {};
