@@ -20,7 +20,7 @@ so a sync of 0.8 ms instead of 0.3 halves it. On the rig all nodes share one dis
 | The same at 190,000, with 2.5 GB of other writes during the load | 121, for a second | 1.2 s | 51 s |
 
 After the last run, the rebuilt keeper's gain on the log was halved, since the pages take longer in any case.
-[docs/fault-results.md](../docs/fault-results.md) has the result on the final code.
+The [whole table](../docs/fault-results.md) then ran once, at 199,200: the longest wait was 0.37 s, and the node voted at 57 s.
 
 **The lines are not quite comparable, because the disk has two states.** A plain loop of direct writes runs at 1.6 GB/s for about 22 GB. Then
 for some 25 s, up to a third of the writes take over 1.5 ms instead of 0.15, and hold up everything behind them. We take that for the

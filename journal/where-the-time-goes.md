@@ -36,12 +36,24 @@ frame, a page's slots, a connection that last ran 2 ms ago. On the EPYC every fi
 | [Four wakes for each sync](log-on-disk.md), and [sleeping between short turns](cores.md) | a sync took half as long again as a blocking write | 10% and about 7% |
 | [Flushes that fell due together](page-store.md) | slower syncs for some seconds in every 30 | a p99 of 56 ms at 90% |
 | [Huge pages in the memory nodes](first-touch.md) | all clients stalled every 1.8 s | stalls of 15 to 45 ms at 90% |
+| Reserving the whole file of pages whenever it grew (below) | a trace of the disk | stalls of 20 ms every few seconds; a p99 of 22 ms at 90% became 8 |
+
+### The stall that held the peak down
+
+For a long time the rig kept up with 90% of its flat-out rate and still peaked at 60%. pgbench's logs showed that all its threads stopped in the
+same millisecond, for some 20 ms, about ten times in half a minute. The histograms put the wait in the keepers' syncs. A trace of the disk's
+requests showed the disk idle meanwhile, and a thread of ours holding the one core that takes its interrupts. Samples of that core gave the rest.
+
+The page store grew its file with `fallocate` from offset 0. The kernel walks every extent of that range, and does not yield. A synced direct write is
+finished by a kernel thread that is tied to the interrupt's core, so all three logs stood still. The cost rose with the file, and at full size would have been seconds.
+Now only the new range is reserved (`446800b`). A profile of the whole machine hides such a thing: 20 ms on one of 32 cores every few seconds.
 
 ## Tried without a gain
 
 | | Found |
 |---|---|
 | 10, 14 or 16 workers instead of 12, each on its own core | The same rate within 5%. CPU for each transaction rises with the count (EPYC: 47, 53, 58, 63 us), as each does less between sleeps |
+| 14 workers again, on the final code, by the p99 at 90% of flat out | Flat out 284,000 and 301,000 against 282,000 and 312,000; p99 39 and 75 ms against 10 and 188. No gain |
 | A worker for the log's writer alone | Commits 0.05 to 0.15 ms quicker, and the same rate |
 | 1, 3 or any number of batches in flight to the keepers; turns of 50, 100 or 400 us | Within the noise |
 | Fetches sent every 100 us, or at once | A shorter wait, twice the messages, and the same rate or less |
@@ -50,13 +62,11 @@ frame, a page's slots, a connection that last ran 2 ms ago. On the EPYC every fi
 
 ## What stands in the way
 
-- **A stall of some 50 ms, whose cause we have not found.** On the EPYC the rig does 210,000 a second flat out and keeps up with 189,000,
-  but peaks at 104,000 to 126,000. The longest wait is 30 to 60 ms at any rate, in the first version too. One such stall in a half minute
-  delays 0.4% of the payments at half the flat-out rate and 2% at nine tenths, which fits the curves. It is not a memory node, since in ten
-  minutes no fetch was raced. Suspects: the kernel writing back pgbench's logs to the disk that the keepers use (but the p99.9 was also
-  45 ms with them in memory, on a contended host), and the file system's journal when a segment is renamed or a file grows. On the
-  Xeon the stalls are of 10 to 25 ms, and most hit one of pgbench's threads at a time, which points at its sharing a core. This is the
-  next thing to work on: it is worth half as much again.
+- **Stalls of about 10 ms, in which the core with the disk's interrupts takes no samples at all.** They come in trains, 1.06 s apart. We take
+  them for the host's, since nothing of the guest's runs there, but a plain loop of writes on an idle machine did not show them. At 90% of the flat-out
+  rate each delays a tenth of a second's payments, so a few of them decide between a peak of 90% and one of 80%.
+- **The disk's slow state after a load** ([catching-up-beside-commits.md](catching-up-beside-commits.md)). It costs about a fifth of the rate, in just the half minute
+  in which the yardstick measures the flat-out rate that caps the peak.
 - **One disk.** Three logs share it, with one queue. Without the flush (an experiment, and unsafe) the rate rose by a sixth.
 - **Changes of thread.** A payment crosses threads or processes about a dozen times, and in these virtual machines waking a halted core
   takes tens of microseconds. More clients hide that, at the price of latency.
@@ -65,9 +75,9 @@ frame, a page's slots, a connection that last ran 2 ms ago. On the EPYC every fi
 
 ## Wrong guesses
 
-- That a higher flat-out rate and fewer causes of stalls would raise the peak. An earlier version peaked at 129,000 to 150,000 on such a
-  machine, at 170,000 to 189,000 flat out. But that was in runs of 12 s after a warm-up of 25, which a rare stall can miss. We have not
-  run the two side by side, so the last changes are shown to raise the flat-out rate and to end the slow start, and not to raise the peak.
+- That a higher flat-out rate would raise the peak. It stayed at 104,000 to 126,000 on the EPYC until the stall above was found. Runs of 12 s had shown
+  129,000 to 150,000, because a short run can miss a rare stall.
+- That this stall was pgbench sharing a core, or the kernel writing back its logs, or the file system's journal. The disk has no journal.
 - That the writer and the links were slow because they queued behind clients. Their round trips shortened when they had workers of their
   own, and the rate fell. It was the kernel's queues that we had not looked at.
 - That the uneven p99 came from the flushers. A part did. Another was the memory nodes' first touch of their memory, which no metric showed.
