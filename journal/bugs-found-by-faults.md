@@ -60,6 +60,11 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
 11. **A storage node that started on an empty directory of a full disk ended at once** (seed 6302, where the disk was filled 15 ms after
     a wipe). A running node outlasts a full disk, but making its folders failed like any other error at the start. Only systemd would have
     brought it back. It now says what it waits for, and tries again every second. (`test/operations/test_full_disk.py`)
+12. **A replaced storage node came back onto the roster** (seed 8603, where etcd was wiped 2 ms after `replace-storage` had returned). Only etcd
+    knew of the removal until the database nodes' next look, and they then refilled it with the old node, for good. No data was at stake, but
+    `status` said degraded and `verify` failed. The command now has each database node that answers save the removal before it returns. One that
+    is away just then, while etcd is lost too, learns it when the others have refilled etcd.
+    (`test_a_replacement_is_on_every_database_nodes_disk_when_the_command_returns`)
 
 ## Mistakes of the suite's own
 

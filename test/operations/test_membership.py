@@ -1,4 +1,5 @@
 """Nodes come and go while clients write."""
+import json
 import shutil
 
 from harness import Writers, eventually, load_cold_table
@@ -33,6 +34,16 @@ def test_every_storage_node_is_replaced_in_turn(start_cluster):
     cluster.up()
     assert [node["name"] for node in cluster.nodes("storage")] == ["storage-3", "storage-4", "storage-5"]
     assert cluster.sql("SELECT count(*) FROM cold") == [(20_000,)]
+
+
+def test_a_replacement_is_on_every_database_nodes_disk_when_the_command_returns(start_cluster):
+    """Or the loss of etcd just then would bring the old node back, for good."""
+    cluster = start_cluster()
+    cluster.kill("storage-0")
+    cluster.run("replace-storage", "storage-0")
+    cluster.kill("etcd-0")
+    for name in "database-0", "database-1":
+        assert json.loads((cluster.directory / name / "roster.json").read_text())["intents"] == {"storage-0": "remove"}
 
 
 def test_a_wiped_storage_node_catches_up_by_itself(start_cluster):

@@ -77,12 +77,26 @@ Result<NodeRecord> Target::add_local_node(const NodeRecord& wanted) {
 }
 
 Status Target::remove_node(const NodeRecord& node) {
+  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes());
   RETURN_IF_ERROR(registry_.set_intent(node.name, cluster::Intent::remove));
+  for (const NodeRecord& database : all) {
+    if (database.kind != cluster::NodeKind::database) continue;
+    if (const Status told = tell_of_removal(database, node.name); !told.ok()) {
+      fmt::print(stderr, "{} could not be told, and will learn it from etcd: {}\n", database.name,
+                 told.message());
+    }
+  }
   if (local() == nullptr) return {};
   return change_manifest([&](Manifest& manifest) {
     manifest.remove_node(node.name);
     return stop_nodes(manifest, {node});
   });
+}
+
+Status Target::tell_of_removal(const NodeRecord& database, const std::string& name) {
+  ASSIGN_OR_RETURN(const auto channel, cluster::open_control(environment_, cluster_, database.address));
+  const cluster::Order order{.kind = cluster::OrderKind::forget, .removed = name};
+  return cluster::give_order(*channel, order, io::after(usual_patience)).status();
 }
 
 Result<std::vector<NodeRecord>> Target::nodes(io::Duration patience) {

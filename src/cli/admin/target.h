@@ -41,7 +41,7 @@ class Target {
 
   // These change a local cluster's manifest, and start or stop the process.
   Result<cluster::NodeRecord> add_local_node(const cluster::NodeRecord& wanted);
-  // Drops the node from the roster, for any cluster.
+  // Drops the node from the roster, for any cluster: etcd's, and that of each database node that answers.
   Status remove_node(const cluster::NodeRecord& node);
 
  private:
@@ -53,6 +53,7 @@ class Target {
         etcd_endpoints_(access.etcd.size()) {}
 
   Result<std::vector<cluster::NodeRecord>> nodes(io::Duration patience = usual_patience);
+  Status tell_of_removal(const cluster::NodeRecord& database, const std::string& name);
   Status change_manifest(const std::function<Status(Manifest&)>& change);
 
   io::Environment& environment_;

@@ -18,6 +18,7 @@ enum class OrderKind : uint8_t {
   replace_storage,  // To the primary: `joining` instead of `leaving`.
   drain_storage,    // To the primary: move all pages away from `leaving`.
   verify,           // To the primary: check every page and tree.
+  forget,           // To any database node: note on its disk that `removed` has left the cluster.
 };
 
 NLOHMANN_JSON_SERIALIZE_ENUM(OrderKind, {{OrderKind::unknown, "unknown"},
@@ -25,16 +26,18 @@ NLOHMANN_JSON_SERIALIZE_ENUM(OrderKind, {{OrderKind::unknown, "unknown"},
                                          {OrderKind::take_over, "take-over"},
                                          {OrderKind::replace_storage, "replace-storage"},
                                          {OrderKind::drain_storage, "drain-storage"},
-                                         {OrderKind::verify, "verify"}})
+                                         {OrderKind::verify, "verify"},
+                                         {OrderKind::forget, "forget"}})
 
 struct Order {
   OrderKind kind = OrderKind::unknown;
   std::string successor;  // If empty, any standby.
   io::Address leaving;
   io::Address joining;
+  std::string removed;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, kind, successor, leaving, joining)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, kind, successor, leaving, joining, removed)
 
 // Succeeds only if the node is running, not merely listening.
 Result<std::unique_ptr<io::Channel>> open_control(io::Environment& environment, ClusterId cluster,

@@ -120,6 +120,10 @@ class DatabaseRole final : public Role {
       RETURN_IF_ERROR(wait_until([this] { return primary_ != nullptr; }));
       return fmt::format("{} leads now", node_.self.name);
     }
+    if (order.kind == OrderKind::forget) {
+      RETURN_IF_ERROR(watcher_.note_removal(order.removed));
+      return fmt::format("{} has forgotten {}", node_.self.name, order.removed);
+    }
     if (!primary_) return error(Code::unavailable, "{} is not the primary", node_.self.name);
     return order.kind == OrderKind::hand_over ? hand_over(order.successor) : primary_->carry_out(order);
   }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
 namespace spillway::cluster {
 namespace {
 
@@ -38,12 +40,21 @@ Status Watcher::refresh_claim() {
   return registry_.replace_claim(claim, own_claim_.holder, own_claim_.epoch).status();
 }
 
+Status Watcher::note_removal(const std::string& name) {
+  const std::lock_guard guard(changing_roster_);
+  roster_.intents[name] = Intent::remove;
+  return save_roster();
+}
+
+Status Watcher::save_roster() { return environment_.disk().replace_file(roster_path_, to_text(roster_, 2)); }
+
 Status Watcher::refresh_roster() {
+  const std::lock_guard guard(changing_roster_);
   ASSIGN_OR_RETURN(const Roster news, registry_.read_roster());
   const Roster before = roster_;
   roster_.merge(news);
   if (roster_ != before) {
-    const Status saved = environment_.disk().replace_file(roster_path_, to_text(roster_, 2));
+    const Status saved = save_roster();
     if (!saved.ok()) spdlog::warn("cannot save the roster, so a restart will need etcd: {}", saved);
   }
   for (const auto& [name, intent] : before.intents) {

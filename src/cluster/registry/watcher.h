@@ -7,6 +7,7 @@
 #include <string>
 
 #include "cluster/registry/registry.h"
+#include "io/tasks/sync.h"
 
 namespace spillway::cluster {
 
@@ -22,15 +23,20 @@ class Watcher {
   // Has the claim name us, unless it names a newer epoch. Zero stops that.
   void advertise(const std::string& holder, Epoch epoch) { own_claim_ = {.holder = holder, .epoch = epoch}; }
 
+  // Saves it at once. Until the next look only etcd would have it, and etcd may be lost.
+  Status note_removal(const std::string& name);
+
  private:
   void look();
   Status refresh_claim();
   Status refresh_roster();
+  Status save_roster();
 
   io::Environment& environment_;
   Registry& registry_;
   const std::string roster_path_;
   Roster roster_;
+  io::Mutex changing_roster_;  // So that news that was read before a removal cannot undo it.
   std::optional<Claim> claim_;
   Claim own_claim_;
   io::TaskGroup tasks_;
