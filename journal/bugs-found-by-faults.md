@@ -65,10 +65,10 @@ whole, real cluster is ever told something untrue. [docs/promises.md](../docs/pr
     `status` said degraded and `verify` failed. The command now has each database node that answers save the removal before it returns. One that
     is away just then, while etcd is lost too, learns it when the others have refilled etcd.
     (`test_a_replacement_is_on_every_database_nodes_disk_when_the_command_returns`)
-13. **Open: without a storage majority, one client waited 7.8 s for its error**, against a limit of 5 (`make chaos` on 8 cores). Its UPDATE was
-    refused after twice the 3.9 s that `src/txn/engine/gate.cc` waits; the other 21 long waits were of 3.9 s at most. Probably it first waited for
-    the row lock of a transaction that was sitting out its own 3.9 s, in which case each further waiter in that queue would add as much.
-    That is inferred from the record, and was not reproduced. No answer was wrong.
+13. **Without a storage majority, one client waited 7.8 s for its error**, against a limit of 5 (`make chaos` on 8 cores). A statement waits 3.9 s for
+    storage, with its locks. The next in the queue for such a lock then began its own 3.9 s. That was inferred from the record, and then reproduced
+    in simulation. Once the lease has run out, the time behind a lock now counts. No answer was wrong.
+    (`AllWhoQueueForALockHearWithinFiveSecondsThatStorageIsAway`)
 
 ## Mistakes of the suite's own
 

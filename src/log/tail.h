@@ -51,6 +51,7 @@ class Tail {
   Lsn start() const { return start_; }
   Lsn oldest() const { return ring_.oldest(); }
   Lsn durable() const { return Lsn{durable_.value()}; }
+  io::Instant lease_expiry() const { return io::Instant(io::Duration(lease_expiry_ns_.value())); }
   // Whether the lease ran out longer ago than a stall would explain.
   bool is_cut_off() const;
   Lsn end() const { return Lsn{end_.value()}; }

@@ -11,9 +11,16 @@ constexpr io::Duration patience_after_refusal = patience - log::Admission::patie
 
 }  // namespace
 
+io::Deadline Gate::take_deadline() {
+  const io::Instant now = io::now();
+  const io::Instant asked_at = std::exchange(unanswered_since_, std::nullopt).value_or(now);
+  const io::Instant waiting_since = std::clamp(engine_.tail().lease_expiry(), asked_at, now);  // G4.
+  return std::min(waiting_since + patience,
+                  now + (std::exchange(is_impatient_, false) ? patience_after_refusal : patience));
+}
+
 Status Gate::confirm() {
-  const io::Deadline deadline =
-      io::after(std::exchange(is_impatient_, false) ? patience_after_refusal : patience);
+  const io::Deadline deadline = take_deadline();
   Status status = engine_.tail().confirm(dependency(), deadline);
   const std::optional<io::Instant> had_commit = std::exchange(unconfirmed_commit_begun_at_, std::nullopt);
   if (status.ok()) [[likely]] {

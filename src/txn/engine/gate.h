@@ -4,6 +4,7 @@
 //       after it was read (R6).
 //   G2. A commit that has its place in the log is never reported as refused.
 //   G3. What an excused statement saw does not count as seen until the session does anything else.
+//   G4. While storage is away, the time that a statement spent behind a lock counts toward its patience.
 #pragma once
 
 #include <algorithm>
@@ -25,6 +26,7 @@ class Gate {
   Lsn dependency() const { return std::max(dependency_, engine_.published()); }
 
   void begin_statement() {
+    if (!unanswered_since_) unanswered_since_ = io::now();
     dependency_ = std::max(dependency_, excused_);  // G3.
     before_statement_ = dependency_;
   }
@@ -52,12 +54,15 @@ class Gate {
   }
 
  private:
+  io::Deadline take_deadline();
+
   Engine& engine_;
   const bool is_automatic_;
   Lsn dependency_ = no_lsn;
   Lsn before_statement_ = no_lsn;
   Lsn excused_ = no_lsn;
   std::optional<io::Instant> unconfirmed_commit_begun_at_;
+  std::optional<io::Instant> unanswered_since_;
   bool is_impatient_ = false;
 };
 

@@ -115,6 +115,29 @@ TEST_F(EarlyRelease, APlacedCommitIsUnknownAndALaterOneIsRefused) {
   });
 }
 
+TEST_F(EarlyRelease, AllWhoQueueForALockHearWithinFiveSecondsThatStorageIsAway) {
+  tell([&] {
+    commit_rows({{"a", "1"}});
+    const io::Instant lease_end = io::after(std::chrono::seconds(10));
+    database().storage().end_leases_at(lease_end);
+    database().crash();
+    database().recover();
+    ASSERT_OK(io::sleep_until(lease_end));
+    for (int waiter = 0; waiter < 3; ++waiter) {
+      meanwhile([&] {
+        const io::Instant asked_at = io::now();
+        Client queued = client();
+        queued.start().begin_statement();
+        std::string value;
+        EXPECT_FALSE(queued.get_for_update(first_tree, "a", value).ok());
+        EXPECT_GT(io::now() - asked_at, std::chrono::seconds(3));
+        EXPECT_LT(io::now() - asked_at, std::chrono::seconds(5));
+      });
+    }
+    join_others();
+  });
+}
+
 TEST_F(EarlyRelease, ADeposedPrimaryAnswersNoRead) {
   tell([&] {
     commit_rows({{"a", "1"}});
