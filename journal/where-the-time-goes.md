@@ -67,8 +67,9 @@ Now only the new range is reserved (`446800b`). A profile of the whole machine h
   rate each delays a tenth of a second's payments, so a few of them decide between a peak of 90% and one of 80%.
 - **The disk's slow state after a load** ([catching-up-beside-commits.md](catching-up-beside-commits.md)). It costs about a fifth of the rate, in just the half minute
   in which the yardstick measures the flat-out rate that caps the peak.
-- **Something in long runs.** Ten minutes at 80% of the peak had a p99.9 of 87 ms, where half a minute at 90% had 9. That run was not traced. The
-  flushers' merges, which a short run hardly reaches, are the first suspect.
+- **Rare stalls of the keepers' syncs, which decide the p99.9.** Ten minutes at 80% of the peak had a p99.9 of 87 ms. A second run, of 270 s and with the
+  metrics read every second, had 30. In it no miss took over 17 ms, while 8 of one keeper's million syncs did, and all clients stopped together for 20 to 29 ms five times.
+  We had suspected the flushers' merges, but four of the five came before the first merge, and commits were no slower during merges. Why the disk stops then is not known.
 - **One disk.** Three logs share it, with one queue. Without the flush (an experiment, and unsafe) the rate rose by a sixth.
 - **Changes of thread.** A payment crosses threads or processes about a dozen times, and in these virtual machines waking a halted core
   takes tens of microseconds. More clients hide that, at the price of latency.

@@ -1,16 +1,23 @@
 import random
 import socket
+from pathlib import Path
+
+
+def _is_given_to_outgoing_connections(first, count):
+    lowest, highest = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    return first + count > lowest and first <= highest
 
 
 class PortBlock:
     """Consecutive free ports that no other test will pick, even one in another process."""
 
     SIZE = 500
-    # Below the ports that the kernel gives to outgoing connections.
     STARTS = range(10_000, 32_000, SIZE)
 
     def __init__(self):
-        for first in random.sample(self.STARTS, len(self.STARTS)):
+        # An outgoing connection may take a port at any moment, so those that it can get are the last resort.
+        starts = random.sample(self.STARTS, len(self.STARTS))
+        for first in sorted(starts, key=lambda start: _is_given_to_outgoing_connections(start, self.SIZE)):
             self._claim = socket.socket(socket.AF_UNIX)
             if self._try_to_claim(first):
                 self.first = first
