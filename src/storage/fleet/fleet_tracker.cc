@@ -7,7 +7,7 @@
 namespace spillway::storage {
 namespace {
 
-// A store's usual lag is under half of the log's limit, and writes slow down at three quarters.
+// Of the log's limit. A store's usual lag is under half of that, and the rest must leave room for commits.
 constexpr double kept_for_stragglers = 0.6;
 constexpr io::Duration stragglers_awaited_for = std::chrono::seconds(30);
 constexpr io::Duration strangers_remembered_for = std::chrono::seconds(10);
