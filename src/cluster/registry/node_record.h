@@ -44,7 +44,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, kind, address,
 // For libpq, without the password.
 std::string connection_string(const std::vector<NodeRecord>& databases);
 
-// What the operator wants of a node.
+// What the operator wants of a node, in the order in which it can happen.
 enum class Intent : uint8_t { serve, drain, remove };
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Intent,

@@ -7,7 +7,7 @@ namespace spillway::cluster {
 
 void Roster::merge(const Roster& news) {
   for (const auto& [name, record] : news.records) records[name] = record;
-  for (const auto& [name, intent] : news.intents) intents[name] = intent;
+  for (const auto& [name, intent] : news.intents) intents[name] = std::max(intent, intent_for(name));
 }
 
 std::vector<NodeRecord> Roster::nodes() const {

@@ -1,6 +1,7 @@
 // The nodes of a cluster, as far as somebody knows them.
 //   O1. A node is dropped only by the operator's word, never by its absence from etcd. So an etcd
 //       that was wiped takes no memory node away from the primary.
+//   O2. An intent never goes back. So whoever refills etcd with old news revives no node that has left.
 #pragma once
 
 #include <map>

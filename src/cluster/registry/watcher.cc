@@ -58,7 +58,7 @@ Status Watcher::refresh_roster() {
     if (!saved.ok()) spdlog::warn("cannot save the roster, so a restart will need etcd: {}", saved);
   }
   for (const auto& [name, intent] : before.intents) {
-    if (!news.intents.contains(name)) RETURN_IF_ERROR(registry_.set_intent(name, intent));
+    if (news.intent_for(name) < intent) RETURN_IF_ERROR(registry_.set_intent(name, intent));
   }
   // A node that is down cannot put its own record back, and the operator needs its name to replace it.
   for (const NodeRecord& node : before.nodes()) {

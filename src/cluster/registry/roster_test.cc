@@ -1,0 +1,34 @@
+#include "cluster/registry/roster.h"
+
+#include <gtest/gtest.h>
+
+namespace spillway::cluster {
+namespace {
+
+Roster one_memory_node(Intent intent) {
+  return {.records = {{"memory-0", {.name = "memory-0", .kind = NodeKind::memory}}},
+          .intents = {{"memory-0", intent}}};
+}
+
+TEST(Roster, AnEmptyEtcdTakesNoNodeAway) {
+  Roster roster = one_memory_node(Intent::serve);
+  roster.merge({});
+  EXPECT_EQ(roster.memory_members().size(), 1U);
+}
+
+TEST(Roster, ANodeDrainsAndThenLeaves) {
+  Roster roster = one_memory_node(Intent::serve);
+  roster.merge(one_memory_node(Intent::drain));
+  EXPECT_TRUE(roster.memory_members().at(0).draining);
+  roster.merge(one_memory_node(Intent::remove));
+  EXPECT_TRUE(roster.memory_members().empty());
+}
+
+TEST(Roster, OldNewsRevivesNoNodeThatHasLeft) {
+  Roster roster = one_memory_node(Intent::remove);
+  roster.merge(one_memory_node(Intent::drain));
+  EXPECT_TRUE(roster.memory_members().empty());
+}
+
+}  // namespace
+}  // namespace spillway::cluster
