@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/protocol/timing.h"
 #include "log/wire.h"
 
 namespace spillway::log {
@@ -10,7 +11,6 @@ namespace {
 constexpr double gain_bytes_per_second = 48 * MiB;
 constexpr double rebuilding_gain_bytes_per_second = 24 * MiB;
 constexpr uint64_t nearly_there_bytes = 8 * MiB;
-constexpr io::Duration standstill = std::chrono::milliseconds(100);
 constexpr io::Duration sampling_interval = std::chrono::milliseconds(250);
 // A piece that is late by less than this costs no ground.
 constexpr io::Duration credit = std::chrono::milliseconds(10);

@@ -8,6 +8,9 @@
 
 namespace spillway::log {
 
+// A log that has not moved for this long may be waiting for a node's catch-up, which then stops sparing it.
+inline constexpr io::Duration standstill = std::chrono::milliseconds(100);
+
 struct Timing {
   // How long a keeper lets a writer answer reads alone after each message. A successor waits it
   // out. Where a writer and a keeper are set differently, the keeper's value counts.

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "log/protocol/timing.h"
+
 namespace spillway::storage {
 namespace {
 
 constexpr uint64_t far_behind_bytes = 32 * MiB;
-constexpr io::Duration standstill = std::chrono::milliseconds(100);
 constexpr double rest_per_write = 1.5;
 constexpr double rest_per_write_when_behind = 10;
 constexpr double median_step = 1.05;
@@ -16,7 +17,7 @@ constexpr double median_step = 1.05;
 void CopyPace::on_page(Lsn version) { newest_version_ = std::max(newest_version_, version); }
 
 io::Duration CopyPace::rest_after(io::Duration write, Lsn applied, io::Duration log_idle) {
-  if (write <= io::Duration::zero() || log_idle > standstill) return {};
+  if (write <= io::Duration::zero() || log_idle > log::standstill) return {};
   const double seconds = io::to_seconds(write);
   if (usual_write_seconds_ == 0) usual_write_seconds_ = seconds;
   const double slowness = std::max(1.0, seconds / usual_write_seconds_);
