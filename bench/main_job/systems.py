@@ -3,14 +3,13 @@ import json
 import os
 import shutil
 import subprocess
-import sys
 import tempfile
 import urllib.request
 from collections import Counter
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "test"))
 import postgres
+from harness import peak_resident_bytes, resident_bytes
 
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
@@ -18,15 +17,6 @@ TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 def cpu_seconds(pid):
     fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
     return (int(fields[11]) + int(fields[12])) / TICKS_PER_S
-
-
-def resident_mib(pid, field="VmRSS"):
-    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith(field)) // 1024
-
-
-def peak_resident_mib(pid):
-    return resident_mib(pid, "VmHWM")
 
 
 class Spillway:
@@ -86,12 +76,12 @@ class Spillway:
         counters = self._status()["counters"]
         return {"lag_mib": counters["checkpoint_lag_bytes"] >> 20, "data_by_minute_mib": counters["data_bytes"] >> 20,
                 "storage_reads": counters["storage_reads"]} | {
-            f"{role}_mib": max(resident_mib(node["pid"]) for node in self.nodes if node["role"] == role)
+            f"{role}_mib": max(resident_bytes(node["pid"]) >> 20 for node in self.nodes if node["role"] == role)
             for role in ("primary", "storage")}
 
     def footprint(self):
         counters = self._status()["counters"]
-        largest = {f"{role}_peak_mib": max((peak_resident_mib(node["pid"]) for node in self.nodes
+        largest = {f"{role}_peak_mib": max((peak_resident_bytes(node["pid"]) >> 20 for node in self.nodes
                                             if node["role"] == role), default=0)
                    for role in ("primary", "memory", "storage")}
         return largest | {"data_mib": counters["data_bytes"] >> 20,

@@ -7,10 +7,11 @@ import re
 import subprocess
 import sys
 import tempfile
-import threading
 from collections import Counter
 from pathlib import Path
 from types import ModuleType, SimpleNamespace
+
+from harness import Background
 
 YARDSTICK = Path(__file__).resolve().parent.parent / "yardstick"
 PAYMENTS_SHARE = 0.8  # Of the yardstick's transactions. Only they commit.
@@ -31,24 +32,16 @@ def yardstick(system, args, command, *flags):
     return json.loads(done.stdout), [json.loads(line) for line in done.stderr.splitlines() if line.startswith("{")]
 
 
-class CostMeter:
+class CostMeter(Background):
     """What a transaction costs, over the seconds that lie wholly inside a run of payments."""
 
     def __init__(self, system):
-        self._system, self._seconds, self._stop = system, [], threading.Event()
-        self._thread = threading.Thread(target=self._sample)
-
-    def __enter__(self):
-        self._thread.start()
-        return self
-
-    def __exit__(self, *_):
-        self._stop.set()
-        self._thread.join()
+        super().__init__(self._sample)
+        self._system, self._seconds = system, []
 
     def _sample(self):
         before = self._system.totals()
-        while not self._stop.wait(1):
+        while not self.stopping.wait(1):
             now = self._system.totals()
             self._seconds.append(now - before)
             before = now
@@ -92,20 +85,16 @@ def one_run(system, args, mix, seconds, rate):
 
 def steady(system, args):
     """Minutes at one rate, and how the cluster stood at the end of each."""
-    minutes, stop = [], threading.Event()
+    minutes = []
 
     def sample():
-        while not stop.wait(60):
+        while not sampler.stopping.wait(60):
             minutes.append(system.standing())
 
-    sampler = threading.Thread(target=sample)
-    sampler.start()
-    try:
+    sampler = Background(sample)
+    with sampler:
         result, _ = yardstick(system, args, "run", *client_flags(system, args, "uniform"), f"--rate={args.rate}",
                               f"--seconds={60 * args.minutes}", "--warmup=0")
-    finally:
-        stop.set()
-        sampler.join()
     return result | {name: [minute[name] for minute in minutes[:args.minutes]] for name in minutes[0]}
 
 

@@ -1,9 +1,10 @@
 """Starts real clusters for tests, through the same commands that an operator uses."""
+from .background import Background
 from .cluster import ROOT, SPILLWAY, Cluster, run_spillway
 from .ports import PortBlock
 from .processes import allow_many_connections, peak_resident_bytes, resident_bytes
-from .waiting import eventually
+from .waiting import eventually, run_once_it_leads
 from .writers import Writers, load_cold_table
 
-__all__ = ["ROOT", "SPILLWAY", "Cluster", "PortBlock", "Writers", "allow_many_connections", "eventually", "load_cold_table",
-           "peak_resident_bytes", "resident_bytes", "run_spillway"]
+__all__ = ["ROOT", "SPILLWAY", "Background", "Cluster", "PortBlock", "Writers", "allow_many_connections", "eventually",
+           "load_cold_table", "peak_resident_bytes", "resident_bytes", "run_once_it_leads", "run_spillway"]

@@ -1,4 +1,7 @@
+import contextlib
 import time
+
+import psycopg
 
 
 def eventually(check, timeout_s=60, tolerate=()):
@@ -12,3 +15,14 @@ def eventually(check, timeout_s=60, tolerate=()):
             result = failure
         assert time.monotonic() < deadline, f"still {result!r} after {timeout_s} s"
         time.sleep(0.05)
+
+
+def run_once_it_leads(dsn, node, statement, parameters=None):
+    """Asks that database node alone, and often, so that the time of the return says when it took over."""
+    host, port = node["client_address"].rsplit(":", 1)
+    while True:
+        with contextlib.suppress(psycopg.OperationalError):
+            with psycopg.connect(dsn, host=host, port=port, autocommit=True) as connection:
+                connection.execute(statement, parameters)
+                return
+        time.sleep(0.005)

@@ -1,9 +1,9 @@
 """Clients that keep writing while a test breaks things, and remember what was acknowledged."""
 import itertools
-import threading
 
 import psycopg
 
+from .background import Background
 from .waiting import eventually
 
 
@@ -14,28 +14,24 @@ def load_cold_table(cluster, rows):
         copy.write("".join(f"{id}\t{'x' * 1000}\n" for id in range(rows)))
 
 
-class Writers:
+class Writers(Background):
     """`with Writers(cluster) as writers:` ends by checking that the table holds exactly the rows that
     were acknowledged, give or take those whose answer never came."""
 
     def __init__(self, cluster, count=4):
+        super().__init__(self._write, count)
         self._cluster = cluster
         self._ids = itertools.count()
-        self._stopping = threading.Event()
-        self._threads = [threading.Thread(target=self._write) for _ in range(count)]
         self.acknowledged, self.unknown, self.errors = set(), set(), []
 
     def __enter__(self):
         self._cluster.sql("CREATE TABLE entry (id bigint PRIMARY KEY, memo text NOT NULL)")
-        for thread in self._threads:
-            thread.start()
+        super().__enter__()
         self.make_progress()
         return self
 
     def __exit__(self, failure, *_):
-        self._stopping.set()
-        for thread in self._threads:
-            thread.join()
+        super().__exit__()
         if failure is None:
             stored = {id for id, in self._cluster.sql("SELECT id FROM entry")}
             assert self.acknowledged - stored == set(), "acknowledged rows were lost"
@@ -46,13 +42,13 @@ class Writers:
         eventually(lambda: len(self.acknowledged) >= goal)
 
     def _write(self):
-        while not self._stopping.is_set():
+        while not self.stopping.is_set():
             try:
                 with self._cluster.try_to_connect() as connection:
-                    while not self._stopping.is_set():
+                    while not self.stopping.is_set():
                         self._insert(connection, next(self._ids))
             except psycopg.Error:
-                self._stopping.wait(0.05)
+                self.stopping.wait(0.05)
 
     def _insert(self, connection, id):
         try:

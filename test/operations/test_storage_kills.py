@@ -4,38 +4,32 @@ import itertools
 import random
 import shutil
 import signal
-import threading
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from harness import eventually
+from harness import Background, eventually
 
 STORAGE = ["storage-0", "storage-1", "storage-2"]
 
 
-class Clients:
+class Clients(Background):
     """Each inserts pairs of rows, a pair in one statement, and remembers which were acknowledged."""
 
     def __init__(self, cluster):
+        super().__init__(self._insert_continually, count=4)
         self._cluster = cluster
         self._numbers = itertools.count()
-        self._stop = threading.Event()
-        self._threads = [threading.Thread(target=self._insert_continually) for _ in range(4)]
         self.acknowledged = set()
         self.errors = []
 
     def __enter__(self):
         self._cluster.sql("CREATE TABLE pairs (number bigint, half int, filler text, PRIMARY KEY (half, number))")
-        for thread in self._threads:
-            thread.start()
-        return self
+        return super().__enter__()
 
     def __exit__(self, failure, *_):
-        self._stop.set()
-        for thread in self._threads:
-            thread.join()
+        super().__exit__()
         if failure is None:
             halves = [{number for number, in self._cluster.sql("SELECT number FROM pairs WHERE half = %s", [half])}
                       for half in (0, 1)]
@@ -43,16 +37,16 @@ class Clients:
             assert self.acknowledged <= halves[0]
 
     def _insert_continually(self):
-        while not self._stop.is_set():
+        while not self.stopping.is_set():
             try:
                 with psycopg.connect(self._cluster.dsn, autocommit=True) as connection:
-                    while not self._stop.is_set():
+                    while not self.stopping.is_set():
                         number = next(self._numbers)
                         connection.execute("INSERT INTO pairs VALUES (%s, 0, repeat('x', 2000)), (%s, 1, '')", [number] * 2)
                         self.acknowledged.add(number)
             except psycopg.Error as failure:
                 self.errors.append(failure)
-                self._stop.wait(0.1)
+                self.stopping.wait(0.1)
 
     def commit(self, count):
         wanted = len(self.acknowledged) + count
