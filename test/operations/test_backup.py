@@ -1,10 +1,11 @@
 """Backups are taken while clients write, and restored into clusters of their own."""
 import contextlib
 import shutil
+import subprocess
 import time
 
 import pytest
-from harness import Cluster, Writers, eventually, run_spillway
+from harness import SPILLWAY, Cluster, Writers, eventually, run_spillway
 
 
 @contextlib.contextmanager
@@ -59,23 +60,52 @@ def test_an_archive_restores_to_the_moment_before_a_mistake(start_cluster, tmp_p
         assert ids_in(copy) == {-2}
 
 
-def test_storage_nodes_are_restored_one_by_one_as_on_separate_machines(start_cluster, tmp_path):
-    original, copy = start_cluster(), start_cluster()
+def restore_node(node, nodes, cluster_id, backup):
+    """As on separate machines."""
+    return run_spillway("storage", "--cluster", cluster_id, "--listen", node["address"], "--dir", node["data_dir"],
+                        "--log-limit", "256MiB", "--create", ",".join(node["address"] for node in nodes),
+                        "--restore", backup, check=False)
+
+
+def test_storage_nodes_are_restored_one_by_one(start_cluster, tmp_path):
+    original, copy, backup = start_cluster(), start_cluster(), tmp_path / "backup"
     original.sql("CREATE TABLE entry (id int); INSERT INTO entry VALUES (7)")
-    original.run("backup", "--to", tmp_path / "backup")
+    original.run("backup", "--to", backup)
     nodes = copy.nodes("storage")
     copy.run("down")
 
-    def restore(node, cluster):
-        return run_spillway("storage", "--cluster", cluster.id(), "--listen", node["address"], "--dir", node["data_dir"],
-                            "--log-limit", "256MiB", "--create", ",".join(node["address"] for node in nodes),
-                            "--restore", tmp_path / "backup", check=False)
-
     for node in nodes:
-        assert "is not empty" in restore(node, copy).stderr
+        assert "is not empty" in restore_node(node, nodes, copy.id(), backup).stderr
         shutil.rmtree(node["data_dir"])
-        assert "needs a new id" in restore(node, original).stderr
-        assert restore(node, copy).returncode == 0
+        assert "needs a new id" in restore_node(node, nodes, original.id(), backup).stderr
+        assert restore_node(node, nodes, copy.id(), backup).returncode == 0
+    copy.up()
+    assert ids_in(copy) == {7}
+
+
+def test_nodes_that_were_restored_from_different_backups_get_no_primary(start_cluster, tmp_path):
+    original, copy = start_cluster(), start_cluster()
+    original.sql("CREATE TABLE entry (id int); INSERT INTO entry VALUES (7)")
+    original.run("backup", "--to", tmp_path / "monday")
+    original.sql("DELETE FROM entry")
+    original.run("backup", "--to", tmp_path / "tuesday")
+    nodes = copy.nodes("storage")
+    copy.run("down")
+
+    def restore(node, backup):
+        shutil.rmtree(node["data_dir"])
+        assert restore_node(node, nodes, copy.id(), tmp_path / backup).returncode == 0
+
+    for node, backup in zip(nodes, ["monday", "monday", "tuesday"]):
+        restore(node, backup)
+    with subprocess.Popen([SPILLWAY, "up", "--dir", copy.directory]) as up:
+        try:
+            eventually(lambda: "restore all of them from the same backup" in copy.logs())
+        finally:
+            up.terminate()
+    copy.run("down")
+
+    restore(nodes[2], "monday")
     copy.up()
     assert ids_in(copy) == {7}
 

@@ -123,10 +123,8 @@ Status restore_node(const storage::RestoreSource& source, const storage::NodeOpt
       remove_what_was_made(node.directory);
       return status;
     }
-    fmt::print(
-        "Restored the database as of {}, at position {}. Start the nodes only if all have that same "
-        "position.\n",
-        storage::format_time(restored->as_of), restored->position);
+    fmt::print("Restored the database as of {}, at position {}. The other nodes must reach the same.\n",
+               storage::format_time(restored->as_of), restored->position);
     return {};
   });
 }

@@ -52,18 +52,34 @@ void Election::decide() {
     mandate.durable = std::max(mandate.durable, ballot.report.durable);
     mandate.earlier_leases_end = std::max(mandate.earlier_leases_end, received.at + ballot.lease_remaining);
   }
-  if (best->report.synced < mandate.durable) {
-    contradiction_ = fmt::format(
-        "the log was durable up to {}, but the latest copy ends at {}: more than a "
-        "minority of the storage nodes have lost data",
-        mandate.durable, best->report.synced);
-    return;
-  }
+  contradiction_ = find_contradiction(*best, mandate.durable);
+  if (!contradiction_.empty()) return;
   // Keepers that have just started assume a lease, but before the first epoch there was nobody to hold one.
   if (epoch_ == Epoch{1}) mandate.earlier_leases_end = {};
   mandate.history = best->history.continued(epoch_, best->report.synced, mandate.durable);
   mandate.membership.epoch = epoch_;
   mandate_ = std::move(mandate);
+}
+
+std::string Election::find_contradiction(const Ballot& best, Lsn durable) const {
+  if (best.report.synced < durable) {
+    return fmt::format(
+        "the log was durable up to {}, but the latest copy ends at {}: more than a "
+        "minority of the storage nodes have lost data",
+        durable, best.report.synced);
+  }
+  if (!best.history.entries.empty()) return {};
+  for (const auto& [node, received] : ballots_) {
+    const Report& report = received.ballot.report;
+    if (roll_.counts(node) && report.standing != Standing::incomplete &&
+        report.synced != best.report.synced) {
+      return fmt::format(
+          "storage node {} begins at position {}, and another at {}: restore all of them from the same "
+          "backup, to the same time",
+          node, report.synced, best.report.synced);
+    }
+  }
+  return {};
 }
 
 std::string Election::obstacle() const {

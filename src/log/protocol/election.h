@@ -5,6 +5,7 @@
 //   L2. It wins only with promises that are a proof (see RollCall). So an epoch has one winner, and
 //       no lower epoch commits anything afterwards.
 //   L3. The winner continues the log with the greatest tip, which holds every commit.
+//   L4. A log gets its first writer only if all its keepers were made to begin at one position.
 #pragma once
 
 #include <map>
@@ -53,6 +54,8 @@ class Election {
   bool is_surveying() const { return epoch_ == Epoch{}; }
   void ask_for_promises();
   void decide();
+  // Why no log may be continued from these ballots. Empty if `best` may.
+  std::string find_contradiction(const Ballot& best, Lsn durable) const;
 
   const WriterId writer_;
   const Members seeds_;

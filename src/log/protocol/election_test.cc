@@ -103,5 +103,22 @@ TEST(Election, RefusesALogThatEndsBeforeWhatWasDurable) {
   EXPECT_NE(election.obstacle().find("durable up to 500"), std::string::npos);
 }
 
+TEST(Election, RefusesNodesThatWereRestoredToDifferentPositions) {
+  Election election(me, members);
+  Voter a(0, Standing::restarted), b(1, Standing::restarted), c(2, Standing::restarted);
+  a.ballot.report.durable = a.ballot.report.synced = Lsn{500};
+  b.ballot.report.durable = b.ballot.report.synced = Lsn{500};
+  c.ballot.report.durable = c.ballot.report.synced = Lsn{900};
+  canvass(election, {&a, &b, &c});
+  EXPECT_FALSE(election.mandate());
+  EXPECT_NE(election.obstacle().find("the same backup"), std::string::npos);
+
+  Voter wiped(2, Standing::incomplete);
+  election.on_disconnect(members[2]);
+  canvass(election, {&a, &b, &wiped});
+  ASSERT_TRUE(election.mandate());
+  EXPECT_EQ(election.mandate()->inherited_end(), Lsn{500});
+}
+
 }  // namespace
 }  // namespace spillway::log
