@@ -58,12 +58,12 @@ void WorkerThread::wait_for_work(Ring& ring) {
   last_wait_ = now() - start;
 }
 
-// False if nothing has come.
+// False if nothing has come. It uses up the doorbell's ring, so it must look at all that one can mean.
 bool WorkerThread::spin(Ring& ring, Instant until) {
   for (Instant time = now(); time < until; time = now()) {
     ring.poll();
     ring.deliver_completions();
-    if (worker_.has_work() || time >= worker_.next_timer()) return true;
+    if (worker_.has_work() || time >= worker_.next_timer() || stopping_.load()) return true;
     for (int pause = 0; pause < 8; ++pause) relax_processor();
   }
   return false;
