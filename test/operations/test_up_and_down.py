@@ -118,6 +118,16 @@ def test_a_taken_port_is_named_before_anything_is_made(tmp_path):
     assert os.listdir(tmp_path) == []
 
 
+def test_a_cluster_that_is_down_does_not_take_another_on_its_ports_for_itself(start_cluster):
+    first = start_cluster(memory_nodes=0, standbys=0)
+    port = first.login()["port"]
+    first.run("down")
+    start_cluster(memory_nodes=0, standbys=0, port=port)
+    for command in "up", "status":
+        refusal = first.run(command, check=False)
+        assert refusal.returncode == 1 and "another cluster has its ports" in refusal.stderr
+
+
 @pytest.mark.parametrize("flags, complaint", [
     (["--local-cache", "12 bananas"], "--local-cache"), (["--scale", "0"], "--scale"), (["--colour"], "--colour"),
     (["--port", "65530"], "--port"), (["--etcd", "nowhere"], "HOST:PORT"), (["--remote-memory", "1MiB"], "at least"),

@@ -31,7 +31,11 @@ Status Target::run(const TargetOptions& options, const std::function<Status(Targ
   ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(access));
   io::RealEnvironment environment({.workers = workers, .credentials = credentials});
   Target target(environment, access, std::move(manifest));
-  return environment.run([&] { return command(target); });
+  return environment.run([&]() -> Status {
+    if (target.local() != nullptr)
+      RETURN_IF_ERROR(check_no_other_cluster_answers(environment, *target.local()));
+    return command(target);
+  });
 }
 
 Result<cluster::Survey> Target::survey(io::Duration patience) {

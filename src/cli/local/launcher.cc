@@ -25,6 +25,11 @@ Process process_of(const Manifest& manifest, const NodeRecord& node) {
   return {manifest.directory(), node.name};
 }
 
+bool is_any_running(const Manifest& manifest, const std::vector<NodeRecord>& nodes) {
+  return std::ranges::any_of(nodes,
+                             [&](const NodeRecord& node) { return process_of(manifest, node).is_running(); });
+}
+
 Status check_service(const Survey& survey) {
   if (survey.is_serving()) return {};
   return error(Code::unavailable, "the database takes no transactions, for want of {}; see `spillway status`",
@@ -34,8 +39,7 @@ Status check_service(const Survey& survey) {
 bool signal_and_wait(const Manifest& manifest, const std::vector<NodeRecord>& nodes, int signal) {
   for (const NodeRecord& node : nodes) process_of(manifest, node).send(signal);
   const io::Deadline deadline = io::after(stop_time_limit);
-  while (std::ranges::any_of(
-      nodes, [&](const NodeRecord& node) { return process_of(manifest, node).is_running(); })) {
+  while (is_any_running(manifest, nodes)) {
     if (io::now() > deadline || !io::sleep_for(poll_interval).ok()) return false;
   }
   return true;
@@ -110,6 +114,21 @@ Status Launcher::poll(const std::vector<NodeRecord>& nodes, io::Duration time_li
     if (status.ok() || io::now() > deadline) return status;
     RETURN_IF_ERROR(io::sleep_for(poll_interval));
   }
+}
+
+Status check_no_other_cluster_answers(io::Environment& environment, const Manifest& manifest) {
+  if (is_any_running(manifest, manifest.nodes())) return {};
+  const Survey survey =
+      cluster::take_survey(environment, manifest.nodes(NodeKind::database), io::after(survey_time_limit));
+  // Another command may have started this cluster meanwhile.
+  if (is_any_running(manifest, manifest.nodes())) return {};
+  for (const cluster::Finding& node : survey.nodes) {
+    if (node.status.state == NodeState::down) continue;
+    return error(Code::unavailable,
+                 "{} is down, and another cluster has its ports (see http://{}/); stop that one first",
+                 manifest.directory(), node.record.monitor);
+  }
+  return {};
 }
 
 // SIGINT, so that a primary does not hand over to a standby that is stopping too.

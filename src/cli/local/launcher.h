@@ -35,6 +35,10 @@ class Launcher {
   std::set<std::string> started_;
 };
 
+// Two clusters made with one --port have the same addresses and names, so one that is down would take
+// the other's answers for its own.
+Status check_no_other_cluster_answers(io::Environment& environment, const Manifest& manifest);
+
 // Cleanly if they will, by force after a while.
 Status stop_nodes(const Manifest& manifest, const std::vector<cluster::NodeRecord>& nodes);
 
