@@ -60,7 +60,7 @@ def test_a_cluster_is_built_by_hand(packages, tmp_path):
 
     def command(role, number, *flags):
         own = ["--dir", tmp_path / str(number)] if role != "memory" else []
-        return [spillway, role, "--config", config, "--name", f"{role}-{number}", "--listen", host(number), *own, *flags]
+        return [spillway, role, "--config", config, "--listen", host(number), *own, *flags]
 
     def status():
         return json.loads(run_spillway("status", "--config", config, "--json", check=False).stdout or "{}")
@@ -84,6 +84,7 @@ def test_a_cluster_is_built_by_hand(packages, tmp_path):
                "--listen-client-urls", f"http://{host(99)}", "--advertise-client-urls", f"http://{host(99)}"])
 
         eventually(lambda: [node["state"] for node in status().get("nodes", [])] == 6 * ["up"] and status()["serving"])
+        assert "storage-127.0.1.2" in [node["name"] for node in status()["nodes"]]
         assert host(6, 3) in [node.get("client_address") for node in status()["nodes"]]
         assert host(6, 3) in run_spillway("status", "--config", config).stdout
         with psycopg.connect(status()["dsn"], password="sesame") as connection:

@@ -25,7 +25,7 @@ void add_restore(Commands& commands) {
                     "Make a new cluster from a backup, for `spillway up` to start",
                     {"spillway restore --from /backups/monday --dir /var/tmp/copy --port 6433",
                      "spillway restore --from /backups/monday --from-archive /archive --until "
-                     "2027-01-05T09:30:00Z --dir /var/tmp/copy"}},
+                     "2027-01-05T09:30:00Z --dir /var/tmp/copy --port 6433"}},
                    [request] { return restore(*request); });
   add_restore_flags(command, "--from", request->source)->required();
   command.add_option("--dir", request->directory, "A new or empty directory")->required()->type_name("DIR");

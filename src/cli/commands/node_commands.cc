@@ -1,7 +1,3 @@
-#include <unistd.h>
-
-#include <array>
-
 #include "cli/admin/backup.h"
 #include "cli/commands/commands.h"
 #include "cli/node/allocator.h"
@@ -19,18 +15,13 @@ using cluster::NodeSettings;
 constexpr const char* node_group = "One node, as on separate machines";
 constexpr size_t longest_zone = 32;
 
-std::string host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), name.size() - 1);
-  return name.data();
-}
-
 void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, size_t workers) {
-  process.self = {.name = fmt::format("{}-{}", to_string(kind), host_name()), .kind = kind};
+  process.self = {.kind = kind};
   process.workers = workers;
   command
-      .add_option("--name", process.self.name,
-                  "Unique in the cluster, and the same after a restart; by default the role and the host")
+      .add_option(
+          "--name", process.self.name,
+          "Unique in the cluster, and the same after a restart; by default the role and the host of --listen")
       ->type_name("NAME");
   add_address(command, "--listen", process.self.address, "Where other nodes call this one")->required();
   add_address(command, "--monitor", process.self.monitor,
@@ -42,6 +33,8 @@ void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, s
   add_access_flags(command, process.access);
   command.get_option("--cluster")->required();
   command.parse_complete_callback([&self = process.self] {
+    // Not the machine's own name: clones of one image share that, and would hide each other.
+    if (self.name.empty()) self.name = fmt::format("{}-{}", to_string(self.kind), self.address.host);
     if (self.monitor.port == 0) {
       self.monitor = {self.address.host, static_cast<uint16_t>(self.address.port + 1)};
     }

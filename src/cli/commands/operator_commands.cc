@@ -82,7 +82,8 @@ void add_replace_storage(Commands& commands) {
        "replace-storage",
        "Put a new storage node in the place of one that is gone or going",
        {"spillway replace-storage --dir /var/tmp/ledger storage-1",
-        "spillway replace-storage --config /etc/spillway/spillway.toml storage-b --with storage-d"}},
+        "spillway replace-storage --config /etc/spillway/spillway.toml storage-10.0.0.2 --with "
+        "storage-10.0.0.4"}},
       [flags](Target& target) { return replace_storage_node(target, flags->leaving, flags->joining); });
   command.add_option("node", flags->leaving, "The name of the one that leaves")->required()->type_name("");
   command
