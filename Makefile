@@ -12,7 +12,7 @@ demo: all
 	@tools/demo
 
 bench: all-packages all
-	bench/main_job/run --report build/bench-report
+	bench/main_job/run --report build/bench-report $(BENCH_FLAGS)
 
 # An hour of random faults, the planted bugs, and the table of limits: see docs/promises.md.
 # Each part takes further arguments from a variable, to run less of it.
