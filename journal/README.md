@@ -1,54 +1,105 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Many figures were
-taken on a machine that was doing other work, and say so; read those as ratios. An entry tells what was so at the time;
-[docs/](../docs) tells what is so now. The five numbered trade-offs are those of which both sides were built and measured.
+One file for each key decision: the problem and how we knew of it, the options with their numbers, why one was chosen,
+and the wrong guesses. Each entry says which options were only reasoned about. An entry tells what was so at the time,
+and points to what superseded it; [docs/](../docs) tells what is so now. Many figures were taken on a machine that was
+doing other work, and say so: read those as ratios. [The glossary](../docs/glossary.md) explains the terms, among them
+*standard rig*, *scale* and *flat out*.
+
+To begin, read [the main job](main-job-and-target.md), [the page directory](directory-and-fencing.md),
+[what crosses the wire](what-crosses-the-wire.md), [the log protocol](log-protocol.md) and
+[where the time goes](where-the-time-goes.md).
 
 ## The starting points
 
-- [The main job and its target](main-job-and-target.md)
-- [Why the flusher runs on the storage nodes](flusher-on-storage-nodes.md), and trade-off 4: images from redo or from memory nodes
-- [Why PostgreSQL's protocol](postgres-protocol.md)
-- [The I/O model](io-model.md)
-- [Who runs on which core](cores.md)
+| Question | Answer |
+|---|---|
+| [What is "fast" measured on?](main-job-and-target.md) | Payments from network clients, with 1/24 of the data cached |
+| [Who makes the durable pages?](flusher-on-storage-nodes.md) | The storage nodes, from redo; never the memory nodes |
+| [Which protocol do clients speak?](postgres-protocol.md) | PostgreSQL's, to an executor of our own |
+| [How does code wait?](io-model.md) | In tasks with their own stacks, on one io_uring for each thread |
+| [Who runs on which core?](cores.md) | Each worker of the primary has its own |
 
-## The truth
+## The log and the storage nodes
 
-- [The log protocol](log-protocol.md)
-- [The log on disk](log-on-disk.md)
-- [Slowing commits before refusing them](back-pressure.md)
-- [The page store](page-store.md)
-- [Rebuilding a storage node without holding up the commits](catching-up-beside-commits.md)
-- [Spreading pages over many stores](placement.md)
-- [Election and failover](election-and-failover.md)
-- [Backups](backups.md)
+| Question | Answer |
+|---|---|
+| [When may a restarted node vote?](log-protocol.md) | Once the writer has seen it catch up |
+| [How does a primary know that it may answer a read?](read-lease.md) | By a lease from the keepers |
+| [How does the log lie on disk?](log-on-disk.md) | In sectors that each have a checksum, written and synced by one request |
+| [What happens as the log fills?](back-pressure.md) | Commits are paced by the room that is left, and then refused |
+| [How are pages stored?](page-store.md) | As sorted runs of redo and images, for each 32 MiB |
+| [How is a wiped node rebuilt without holding up commits?](catching-up-beside-commits.md) | In small pieces, with rests that follow the disk |
+| [How are pages spread over many nodes?](placement.md) | In 256 shards, whose holders are a record in the log |
+| [When does a standby take over?](election-and-failover.md) | When the storage nodes no longer hear a writer |
+| [How is a backup taken?](backups.md) | By one more page store, which copies everything and stops |
 
-## The pool
+## The pool and the memory nodes
 
-- [The page directory, and why a remote copy can be trusted](directory-and-fencing.md)
-- [What leaves the local cache](replacement.md)
-- [Whole pages, or changes and rows](what-crosses-the-wire.md): trade-offs 1 and 2
-- [Prefetching for a whole pipeline](pipeline-prefetch.md): trade-off 3
-- [Who talks to the memory nodes, and when](links-and-batching.md): trade-off 5
-- [Huge pages in a memory node](first-touch.md)
+| Question | Answer |
+|---|---|
+| [Why can a remote copy be trusted?](directory-and-fencing.md) | The primary knows every page's exact version |
+| [What travels to and from a memory node?](what-crosses-the-wire.md) | Redo goes out, and slices of leaves come in |
+| [Who talks to the memory nodes, and when?](links-and-batching.md) | One shared link to each, about once in a round trip |
+| [When are a pipeline's pages fetched?](pipeline-prefetch.md) | All at once, before its first statement runs |
+| [What if a memory node does not answer?](late-memory-nodes.md) | Its fetches are raced against storage |
+| [Which node holds a page?](homes-and-refill.md) | One that any primary can work out from the page's id |
+| [What leaves the local cache?](replacement.md) | Pages on probation, before any that have proved hot |
+| [How do readers share a root page?](page-latch.md) | Without writing to its latch |
+| [Huge pages or small ones?](first-touch.md) | Small ones, for memory that grows under load |
 
-## Transactions and SQL
+## Trees and transactions
 
-- [Old versions come from the log](versions-from-the-log.md)
-- [Commit and recovery](commit-and-recovery.md)
-- [How full a load leaves its leaves](loading.md)
-- [Hot rows](hot-rows.md), also [when sent one statement at a time](hot-rows-over-round-trips.md)
-- [One budget for the primary's memory](memory-budget.md)
-- [Rows, plans and the executor](sql-execution.md)
-- [Values, expressions and the parser's guard](sql-expressions.md)
-- [Queries on pg_catalog](catalog-queries.md)
+| Question | Answer |
+|---|---|
+| [How is the B+tree latched and reshaped?](btree.md) | One latch at a time, and splits apart from commits |
+| [How full does a load leave its leaves?](loading.md) | Unevenly, so that they do not all split at once |
+| [Where are old versions of rows?](versions-from-the-log.md) | Nowhere: they are worked out from the log |
+| [Where are uncommitted writes?](commit-and-recovery.md) | In private, so recovery has nothing to undo |
+| [When are locks released?](early-lock-release.md) | Before the commit is durable; replies wait instead |
+| [How is SERIALIZABLE checked?](serializable.md) | At commit, against what has changed since the snapshot |
+| [Who gets a hot row's lock?](hot-rows.md) | A running transaction may overtake, and nobody fetches under the lock |
+| [And if statements come one at a time?](hot-rows-over-round-trips.md) | An UPDATE is answered early if the durable row agrees |
+| [What about 5,000 busy clients?](bounding-new-transactions.md) | Only 128 new transactions begin at a time on each worker |
+| [How is the primary's memory bounded?](memory-budget.md) | By one budget with three ceilings |
 
-## What checking and measuring found
+## SQL, clients and operators
 
-- [Where a payment's time goes, and what stands in the way](where-the-time-goes.md)
-- [Workloads other than the yardstick](other-workloads.md), and their cliffs
-- [Bugs found by faults](bugs-found-by-faults.md)
+| Question | Answer |
+|---|---|
+| [Why is a repeated statement cheap?](sql-execution.md) | All sessions share its plan |
+| [How are rows stored?](row-format.md) | By primary key, in declared order, with no header |
+| [What is a value, and how is the parser guarded?](sql-expressions.md) | 16 bytes without a type; by a bound on nesting |
+| [Who answers queries on pg_catalog?](catalog-queries.md) | A second, naive evaluator |
+| [What does logging in cost?](login-cost.md) | Little, if the password is a random key |
+| [What happens to a dropped user's sessions?](ending-sessions.md) | They are closed as the change commits |
+| [How does `verify` walk trees that change?](verifying-online.md) | Without a lock |
+
+## Checking, and what it found
+
+- [Checking the log](checking-the-log.md) with a model, a simulation and planted bugs
+- [Checking the running cluster from outside](checking-from-outside.md), and
+  [the bugs that this found](bugs-found-by-faults.md)
 - [Bugs found by reading](bugs-found-in-review.md)
 - [What an operator and an attacker found](operations.md)
+- [What comparing with PostgreSQL found](differential-test.md)
 - [What `make test` costs](build-time.md)
-- [Differences found by comparing with PostgreSQL](differential-test.md)
+
+## Measuring, and what it found
+
+- [Where a payment's time goes, and what stands in the way](where-the-time-goes.md)
+- [Workloads other than the yardstick](other-workloads.md)
+- [The engine without SQL](engine-benchmark.md)
+- [What monitoring and TLS cost](cost-of-monitoring-and-tls.md)
+
+## The five trade-offs
+
+For these, both sides were built, committed and measured on the main job. The losers can be checked out and run.
+
+| | Kept | Lost | The loser's commit |
+|---|---|---|---|
+| [1](what-crosses-the-wire.md) | Send redo to the memory nodes | Send changed pages whole | `18752c8`; with SQL, the tag `baseline` |
+| [2](what-crosses-the-wire.md) | Fetch slices | Fetch whole pages | `61a4f72`; with SQL, `1a070ec` and `SPILLWAY_SLICES=0` |
+| [3](pipeline-prefetch.md) | Prefetch for a whole pipeline | Fetch as each statement needs it | `d0f6f25` |
+| [4](flusher-on-storage-nodes.md#trade-off-4-both-sides-measured) | Build durable pages from redo | Take them from the memory nodes | `476bfe9` and `--images-from-memory` |
+| [5](links-and-batching.md) | One shared link to each memory node | A link for each worker; workers set aside for the links | `1a070ec` and `SPILLWAY_LINK_PER_WORKER=1` or `SPILLWAY_DEDICATED_WORKERS=2` |

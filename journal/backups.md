@@ -1,6 +1,12 @@
 # Backups
 
-The design is in [docs/backup.md](../docs/backup.md). The options were reasoned about; only the chosen ones were built.
+**In short.** A backup is one more page store, run inside the `backup` command, which copies the pages from the others
+and then stops. So it needs no protocol or format of its own. [docs/backup.md](../docs/backup.md) describes its use.
+
+## Problem
+
+A backup must hold the whole database as of one moment. It may take hours, while commits go on and nodes fail, and the
+cluster should not have to hold anything back for it. The options were reasoned about; only the chosen ones were built.
 
 ## How to get a consistent copy under load
 
@@ -11,27 +17,31 @@ The design is in [docs/backup.md](../docs/backup.md). The options were reasoned 
 | Copy the extents at different times, with all the log in between | The backup holds hours of log, and every restore replays it |
 | **Run a page store in the command, seed it, and stop it** | No new protocol and no new format. It is the path that every wiped node takes, so the simulation already tests it |
 
-The store stops once it has every extent and has applied the log beyond the newest page. A restore is then a checked copy of three
-files, and restoring to a time is the same store again, fed from an archive.
+The store stops once it has every extent and has applied the log beyond the newest page. A restore is then a checked
+copy of three files, and restoring to a time is the same store again, fed from an archive.
 
-The label has checksums of the whole files although every fragment has its own. Otherwise damage to a replaced fragment would go
-unnoticed, and "this backup is intact" would need a footnote.
+The label has checksums of the whole files although every fragment has its own. Otherwise damage to a replaced fragment
+would go unnoticed, and "this backup is intact" would need a footnote.
 
 ## Who archives the log
 
-A separate archiver would have to be up, or the log would be freed past it. Letting it pin the log would make it one more node whose
-death stops writes. Instead each keeper's node archives, and holds its own checkpoint back until it has. R9 then gives for nothing
-that a majority have archived whatever is freed. The price is three copies.
+A separate archiver would have to be up, or the log would be freed past it. Letting it pin the log would make it one
+more node whose death stops writes. Instead each keeper's node archives, and holds its own checkpoint back until it has.
+Log is freed only up to a majority's checkpoint (R9), so a majority have then archived whatever is freed. The price is
+three copies.
 
 ## Measured
 
-On separate machines, with 3.9 GiB of pages on 8 stores and no load: a backup of 3.4 GiB took 32 s, and `verify` 53 s for 766,287
-copies and the trees. That was before each store limited such copies to 64 MiB a second; three stores now give at most 192.
+On separate machines, with 3.9 GiB of pages on 8 stores and no load: a backup of 3.4 GiB took 32 s, and `verify` 53 s
+for 766,287 copies and the trees. That was before each store limited such copies to 64 MiB a second; three stores now
+give at most 192.
 
 ## Bugs
 
 Both were found by review, before anyone ran into them.
 
-- The end of the log was taken from the keeper with the highest adopted epoch. In the middle of a failover that can be one that is still
-  fetching, so a backup could miss an acknowledged commit. It now chooses as an election does. No test covers that moment.
-- Tree ids were made from the epoch, which starts again in a restored cluster. Its first new table would have overwritten an old one.
+- The end of the log was taken from the keeper with the highest adopted epoch. In the middle of a failover that can be
+  one that is still fetching, so a backup could miss an acknowledged commit. It now chooses as an election does. The
+  test came later ([bug 5 of the review](bugs-found-in-review.md)).
+- Tree ids were made from the epoch, which starts again in a restored cluster. Its first new table would have
+  overwritten an old one.

@@ -1,5 +1,8 @@
 # What comparing with PostgreSQL found
 
+**In short.** Running the same generated statements on Spillway and on PostgreSQL found three wrong answers. The
+differences that remain are listed here and in [docs/sql.md](../docs/sql.md#differences).
+
 `test/differential` sends the same statements to Spillway and to PostgreSQL 15, and compares rows, column names and
 types, command tags, SQLSTATEs and the state of the transaction. `SPILLWAY_SEEDS=100` searches further.
 
@@ -8,38 +11,43 @@ types, command tags, SQLSTATEs and the state of the transaction. `SPILLWAY_SEEDS
 | Expressions over literals (three time zones) and over columns (binary results) | 10,000 |
 | Sessions over random schemas: queries, writes, savepoints, DDL | 12 of 500 steps |
 | Scripts of odd statements and errors | 4, always the same |
-| Hermitage and other waits, at three levels, on both servers | always the same |
+| Hermitage's tests of isolation anomalies, and other waits for locks, at three levels, on both servers | always the same |
 
-The generators were first run on PostgreSQL against itself with sequential scans turned off, to see that they ask
-only questions that have one answer.
+The generators were first run on PostgreSQL against itself with sequential scans turned off, to see that they ask only
+questions that have one answer.
 
 ## Wrong answers, all fixed
-1. **`ON CONFLICT (s) DO NOTHING` swallowed a duplicate primary key** when `s` was NULL. A unique entry with a NULL
-   ends in the primary key, so it collided with the old row's entry and passed for a conflict on `s`. Found by a script.
-2. **DEFAULT and CHECK changed with the session's time zone**, because their text was bound again in each session.
-   Such literals are now stored as instants. Suspected while writing the binder, confirmed by a script.
-3. **A literal left of BETWEEN got one type instead of two** once the normaliser had made it a parameter. In
-   `'2024-01-01 12:00' BETWEEN a_date AND a_timestamp` that would drop the time. Found by the generator, as a missing error.
 
-Smaller: `infinity - interval` could overflow; an index that repeats a column got another name; and three errors had
-the wrong SQLSTATE (`date(true)`, `SET t.n = 1`, punctuation in an interval).
+1. **`ON CONFLICT (s) DO NOTHING` swallowed a duplicate primary key** when `s` was NULL. A unique entry with a NULL ends
+   in the primary key, so it collided with the old row's entry and passed for a conflict on `s`. Found by a script.
+2. **DEFAULT and CHECK changed with the session's time zone**, because their text was bound again in each session. Such
+   literals are now stored as instants. Suspected while writing the binder, confirmed by a script.
+3. **A literal left of BETWEEN got one type instead of two** once the
+   [normalizer](sql-expressions.md#literals-as-parameters) had made it a parameter. In
+   `'2024-01-01 12:00' BETWEEN a_date AND a_timestamp` that would drop the time. Found by the generator, as a missing
+   error.
 
-Before there was a cluster, 510,000 generated expressions went through the evaluator alone. None gave a different
-value. The differences were all about whether there is an error, or which.
+Smaller: `infinity - interval` could overflow; an index that repeats a column got another name; and three errors had the
+wrong SQLSTATE (`date(true)`, `SET t.n = 1`, punctuation in an interval).
+
+Before there was a cluster, 510,000 generated expressions went through the evaluator alone. None gave a different value.
+The differences were all about whether there is an error, or which.
 
 ## Differences that remain, and that the test allows
+
 - **Which failing operand is reached.** PostgreSQL computes constants while planning, so `SELECT 1/0 FROM empty` fails.
-  We do so too, except for the parameters of a prepared statement, which fail only if a row reaches them. The other way round, a CASE whose
-  condition holds a zone-dependent literal does not shield a failing constant. The test accepts such a difference
-  only if that operand, run alone, fails alike on both servers.
-- A numeric that needs more than 38 digits is 22003, also as a quotient. What we lack is 0A000. All allowances
-  together must stay under 3% of the expressions.
+  We do so too, except for the parameters of a prepared statement, which fail only if a row reaches them. The other way
+  round, a CASE whose condition holds a zone-dependent literal does not shield a failing constant. The test accepts such
+  a difference only if that operand, run alone, fails alike on both servers.
+- A numeric that needs more than 38 digits is 22003, also as a quotient. What we lack is 0A000. All allowances together
+  must stay under 3% of the expressions.
 - The type modifier reported for a CASE or COALESCE that PostgreSQL's planner has decided.
 - A waiting UPDATE whose row got a new primary key fails with 40001; PostgreSQL follows the row.
 - A SERIALIZABLE transaction that gets 23505 from a row newer than its snapshot, and goes on from a savepoint, gets
   40001 at COMMIT. PostgreSQL lets it commit.
 
 ## Differences that the generators avoid
+
 - FOR UPDATE with an outer join is 0A000.
 - Malformed dates that might be another notation are 0A000, not 22007.
 - The difference of two timestamps some 292,000 years apart wraps around in PostgreSQL 15. We refuse it.

@@ -1,13 +1,18 @@
 # Huge pages in a memory node
 
+**In short.** The first touch of a huge page of memory stopped a memory node for milliseconds, and all clients with it.
+Memory that grows while transactions wait for it now has small pages (`524fbe4`).
+
 ## Problem
 
-At 90% of the flat-out rate, all clients stalled for 15 to 45 ms about every 1.8 s, and the p99 was 33 ms around a median of 2.7.
-The disk was calm. But now and then some dozens of fetches were raced against storage, so a memory node had been silent for 20 ms.
+At 90% of the flat-out rate, all clients stalled for 15 to 45 ms about every 1.8 s, and the p99 was 33 ms around a
+median of 2.7. The disk was calm. But now and then some dozens of fetches were
+[raced against storage](late-memory-nodes.md), so a memory node had been silent for 20 ms.
 
-A memory node took its memory as it needed it, in huge pages. A test program showed that on this virtual machine the first touch of
-one takes 2 to 7 ms, as the host has to find the memory too. Within a millisecond or two most clients want something from the node
-that has stopped. And since new pages are spread evenly, all 16 nodes need their next 2 MiB at nearly the same moment.
+A memory node took its memory as it needed it, in huge pages. A test program showed that on this virtual machine the
+first touch of one takes 2 to 7 ms, as the host has to find the memory too. Within a millisecond or two most clients
+want something from the node that has stopped. And since new pages are spread evenly, all 16 nodes need their next 2 MiB
+at nearly the same moment.
 
 ## Options
 
@@ -15,17 +20,19 @@ that has stopped. And since new pages are spread evenly, all 16 nodes need their
 |---|---|
 | Touch everything at the start | Not built. 40 s of CPU for the rig's 16 GiB, while a restarted node is needed most, and a cluster that is given more than it will use would take it all |
 | Touch ahead, on another thread | Not built. That thread stops some core for as long, and on a full machine it is one that matters |
-| **Small pages** | Kept. A new page costs four small faults, and every access a longer walk |
+| **Small pages** | Kept. A new database page costs four small faults, and every access a longer walk through the processor's page tables |
 
-The primary's frames keep their huge pages: they are all in use within seconds.
+The primary's frames keep their huge pages: they are all in use within seconds. The log's tail fills slowly, so it got
+small pages too, which undid a part of `8b52d97`.
 
 ## Also tried
 
-Huge pages for the primary's heap, by collapsing it in the running process: 23 to 24 us of user time a transaction before, and 22 to 25
-after. Not kept.
+Huge pages for the primary's heap, by collapsing it in the running process: 23 to 24 us of user time a transaction
+before, and 22 to 25 after. Not kept.
 
 ## What it gained
 
-Less than we hoped, as far as we can tell. In the two runs that we watched afterwards, 150 s in all, no fetch was raced against storage, where
-before dozens a second often were, and the stalls every 1.8 s were gone. But two alternating pairs of runs drowned in the host's noise,
-so we have no figure for what the longer walks cost, and [rarer stalls](where-the-time-goes.md) remain.
+Less than we hoped, as far as we can tell. In the two runs that we watched afterwards, 150 s in all, no fetch was raced
+against storage, where before dozens a second often were, and the stalls every 1.8 s were gone. But two alternating
+pairs of runs drowned in the host's noise, so we have no figure for what the longer walks cost, and
+[rarer stalls](where-the-time-goes.md) remain.

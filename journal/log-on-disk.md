@@ -1,7 +1,13 @@
 # The log on disk, and what a commit waits for
 
-A commit waits for one direct write and its sync on two of three nodes. The format ([docs/log-format.md](../docs/log-format.md))
-has to make that one write enough, and still tell a torn tail from damage.
+**In short.** Each sector of 512 bytes has its own header and checksum, and a batch is written and synced with one
+request. We changed our minds twice about that request.
+
+## Problem
+
+A commit waits for one direct write and its sync on two of three nodes. The format
+([docs/log-format.md](../docs/log-format.md)) has to make that one write enough, and after a crash it must still tell a
+last write that was torn, which may be dropped, from damage to log that was acknowledged, which must be repaired.
 
 ## The format: reasoned, not measured
 
@@ -12,13 +18,14 @@ has to make that one write enough, and still tell a torn tail from damage.
 | A checksum for each block of 4 KiB | Rewriting the last block can tear it, and take acknowledged bytes along |
 | **A header in each sector of 512 bytes** | Chosen. It costs 3% and one checksum for each 496 bytes |
 
-Two things came almost free with the header. The stamp makes a cut one write of the control file. And since each sector says what
-had been synced before it, damage is known for what it is as soon as any later write exists.
+Two things came almost free with the header. It is stamped with the keeper's epoch, and sectors with an old stamp do not
+count, so cutting the log takes just one write of the control file. And since each sector says what had been synced
+before it, damage is known for what it is as soon as any later write exists.
 
 ## Measurements
 
-Three nodes on one 32-core VM and one disk, **while other work kept the load average near 25**. `storage_bench`, 400,000 records
-a second (23 MiB/s) for 6 s, the variants in turn, three times. Append to durable, in ms:
+Three nodes on one 32-core VM and one disk, **while other work kept the load average near 25**. `storage_bench`, 400,000
+records a second (23 MiB/s) for 6 s, the variants in turn, three times. Append to durable, in ms:
 
 | Variant | p50 | p99 |
 |---|---|---|
@@ -27,9 +34,9 @@ a second (23 MiB/s) for 6 s, the variants in turn, three times. Append to durabl
 | No limit on batches | 0.54, 0.77, 0.78 | 8.0, 6.0, 16.3 |
 | New segments only allocated | 0.87, 1.10, 1.02 | 6.0, 6.3, 4.4 |
 
-The noise is larger than the differences, so these choose nothing; each variant was a changed constant and none was committed.
-Only the zeros show a hint, of about 0.3 ms, and they double what is written until the log has reached its working size. Two batches
-stay because on a long link one would add half a round trip.
+The noise is larger than the differences, so these choose nothing; each variant was a changed constant and none was
+committed. Only the zeros show a hint, of about 0.3 ms, and they double what is written until the log has reached its
+working size. Two batches stay because on a long link one would add half a round trip.
 
 Under the main job on the same busy machine (scale 2048, 4 memory nodes, 256 clients):
 
@@ -39,40 +46,40 @@ Under the main job on the same busy machine (scale 2048, 4 memory nodes, 256 cli
 | 60,000 a second | 0.78, under 3.1 ms | 0.31, under 1.0 ms | 2,100 | 0.18 cores |
 | 125,000 a second | 0.66, under 3.1 ms | 0.29, under 1.0 ms | 2,600 | 0.20 cores |
 
-## A wrong guess
+## A wrong guess: that spare segments should be deleted
 
-We kept at most half the limit as spare segments and deleted the rest, to be polite about disk. The storage benchmark then showed one
-stall of 270 ms just after a bulk load, when 2 GiB were freed at once on a file system mounted with `discard`. Spares are now deleted
-only to get under the limit. We did not confirm that this was the cause.
+We kept at most half the limit as spare segments and deleted the rest, to be polite about disk. The storage benchmark
+then showed one stall of 270 ms just after a bulk load, when 2 GiB were freed at once on a file system mounted with
+`discard`. Spares are now deleted only to get under the limit. We did not confirm that this was the cause.
 
-## Another: that one request is quicker than two
+## One request or two? First we changed to two
 
-The write first carried `RWF_DSYNC`, to save a trip to the kernel. Under the main job a keeper's sync then took 0.5 to 1.2 ms,
-with the flusher idle, while a blocking `pwritev2` of the same size to the same disk at the same time took 0.25 ms. So it was not
-the disk. An asynchronous synced write is finished by a work queue on the CPU that took the interrupt, this disk has one
-interrupt, and in that run other programs kept its CPU busy. Any thread of ours could do the same. Standard rig on 26 cores,
-512 clients, one run each:
+The write first carried `RWF_DSYNC`, which syncs it in the same request and so saves a trip to the kernel. Under the
+main job a keeper's sync then took 0.5 to 1.2 ms, with the flusher idle, while a blocking `pwritev2` of the same size to
+the same disk at the same time took 0.25 ms. So it was not the disk. An asynchronous synced write is finished by a work
+queue on the CPU that took the interrupt, this disk has one interrupt, and in that run other programs kept its CPU busy.
+Any thread of ours could do the same. Standard rig on 26 cores, 512 clients, one run each:
 
 | The keeper | Its sync, mean | Commit, mean | Transactions a second |
 |---|---|---|---|
 | Writes with `RWF_DSYNC` | 0.53 to 1.22 ms | 1.9 to 4.1 ms | 114,000 to 182,000 |
-| Writes, then calls `fdatasync` (kept at the time) | 0.35 to 0.38 ms | 1.1 to 1.3 ms | 197,000 to 211,000 |
+| Writes, then calls `fdatasync` (kept at the time, `d42511b`) | 0.35 to 0.38 ms | 1.1 to 1.3 ms | 197,000 to 211,000 |
 | Blocks its thread in `pwritev2` | 0.30 ms | 1.3 ms | 191,000 to 207,000 |
 
 Blocking gained nothing for a commit, and a stalled disk would have stopped the keeper from answering.
 
-## And that was half wrong too
+## Then we changed back
 
-The table above was taken while other programs were tied to the CPU with the disk's interrupt. Once the nodes had cores of their own
-([cores.md](cores.md)) we tried again, switching between runs of 3 or 4 s on one cluster. A write and then a sync wake four threads: the
-keeper, a thread of the kernel's twice, and the keeper again.
+The table above was taken while other programs were tied to the CPU with the disk's interrupt. Once the nodes had cores
+of their own ([cores.md](cores.md)) we tried again, switching between runs of 3 or 4 s on one cluster. A write and then
+a sync wake four threads: the keeper, a thread of the kernel's twice, and the keeper again.
 
 | The keeper | Idle EPYC: its sync, ms | Thousands a second | Busy Xeon: its sync | Thousands a second |
 |---|---|---|---|---|
 | Writes, then calls `fdatasync` | 0.60, 0.65, 0.54 | 171, 173, 192 | 0.31 to 0.37 | 237, 229, 238, 243 |
-| **Writes with `RWF_DSYNC`** (kept) | 0.45, 0.39, 0.40 | 191, 196, 207 | 0.29 to 0.32 | 232, 239, 252, 257 |
+| **Writes with `RWF_DSYNC`** (kept, `de49579`) | 0.45, 0.39, 0.40 | 191, 196, 207 | 0.29 to 0.32 | 232, 239, 252, 257 |
 | Blocks its thread in `pwritev2` | 0.42, 0.41, 0.39 | 184, 187, 196 | | |
 | Has a thread of its own do that | 0.51, 0.56, 0.55 | 188, 178, 191 | | |
 
-So one request is quicker after all, unless a program that never sleeps sits on that one CPU. A disk with a queue for each CPU has no
-such CPU, and one that can force a single write needs no flush at all.
+So one request is quicker after all, unless a program that never sleeps sits on that one CPU. A disk with a queue for
+each CPU has no such CPU, and one that can force a single write needs no flush at all.

@@ -1,9 +1,13 @@
 # The main job and its target
 
+**In short.** Spillway is judged by one job: posting payments to a ledger from network clients, with 1/24 of the data in
+the local cache. We chose it because it loads every part that Spillway adds, and because a single stale page makes the
+books wrong.
+
 ## Problem
 
-"Fast" means nothing for a buffer pool until the work is fixed. A pool can look perfect on a workload
-whose hot set fits, and a log can look perfect if nobody waits for it.
+"Fast" means nothing for a buffer pool until the work is fixed. A pool can look perfect on a workload whose hot set
+fits, and a log can look perfect if nobody waits for it.
 
 ## Options
 
@@ -19,16 +23,17 @@ These were weighed before there was code. None was run.
 ## Choice
 
 A payment inserts one row, debits a wallet and credits a merchant, and is acknowledged when durable
-(`bench/yardstick/`). With 1/24 of the data cached it misses about twice, dirties both pages that it
-missed, and takes one lock that is sometimes hot. So it loads every part that Spillway adds. A fifth of
-the traffic reads a balance and the payments behind it, so that one stale page is a wrong answer.
+(`bench/yardstick/`). With 1/24 of the data cached it misses about twice, dirties both pages that it missed, and takes
+one lock that is sometimes hot. So it loads every part that Spillway adds. A fifth of the traffic reads a balance and
+the payments behind it, so that one stale page is a wrong answer.
 
-The number is the highest offered rate at which payments keep p99 <= 10 ms, counted from when each was
-due, with the books balanced afterwards. The 10 ms is our assumption, not the user's. The first user
-needs 120,000 a second; PostgreSQL 15 with everything in RAM was measured at 28,000 to 31,000.
+The number is the highest offered rate at which payments keep p99 <= 10 ms, counted from when each was due, with the
+books balanced afterwards. The 10 ms is our own assumption. The target is the rate of the reference ledger that Spillway
+was designed for: 120,000 a second, on 1.5 TB of hot data with 64 GB of cache. Before there was code, PostgreSQL 15 with
+everything in RAM was measured at 28,000 to 31,000. The [README](../README.md#speed) has the present figures for both.
 
 ## What it did to the design
 
-At 120,000 a second, whole pages are 240,000 fetches and as many evictions: 7.9 GB/s, to change about
-200 bytes a payment. That ratio is why redo names keys rather than slots. It lets a part of a page be
-fetched, changed and given back.
+At 120,000 a second, whole pages are 240,000 fetches and as many evictions: 7.9 GB/s, to change about 200 bytes a
+payment. That ratio is why a redo record names the key that it changes, rather than a place in the page. The same record
+then applies to a part of a page, so only that part [has to be fetched](what-crosses-the-wire.md).

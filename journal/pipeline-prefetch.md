@@ -1,23 +1,26 @@
 # Prefetching for a whole pipeline
 
+**In short.** Before a pipeline's first statement runs, the connection starts to fetch the pages of all the others
+(trade-off 3). That saves a payment one round trip to the memory nodes, and gave a fifth more on separate machines.
+
 ## Problem
 
-A payment misses two pages: its payment leaf and its wallet. Statement by statement, those are two round trips to
-memory nodes, one after the other, and two suspensions. But a pipelined payment arrives in one read, and its keys are in
-its parameters.
+A payment misses two pages: its payment leaf and its wallet. Statement by statement, those are two round trips to memory
+nodes, one after the other, and two suspensions. But a pipelined payment arrives in one read, and its keys are in its
+parameters.
 
 ## Options
 
-1. **Fetch as each statement needs it** (d0f6f25). Nothing is done twice.
-2. **Prefetch first** (43e15a1). The connection looks through the messages that have arrived, works out the keys of
-   each bound statement from its plan's hints, and starts their fetches before it runs anything or takes any lock.
-   It parses those parameters twice and descends each tree twice.
+1. **Fetch as each statement needs it** (`d0f6f25`). Nothing is done twice.
+2. **Prefetch first** (`43e15a1`). The connection looks through the messages that have arrived, works out the keys of
+   each bound statement from *hints* in its plan, which say how to make a key from the parameters, and starts their
+   fetches before it runs anything or takes any lock. It parses those parameters twice and descends each tree twice.
 
 ## Measured
 
 The standard rig at half size (`up --scale 512 --remote-memory 8GiB --slow-storage`), on an otherwise idle 32-core
-machine. The yardstick's `run`, in a closed loop, for 6 s (2 s with one client), after a fresh load. Three runs
-of each commit, alternating:
+machine. The yardstick's `run`, in a closed loop, for 6 s (2 s with one client), after a fresh load. Three runs of each
+commit, alternating:
 
 | | 1: as needed | 2: prefetch |
 |---|---|---|
@@ -31,15 +34,16 @@ Prefetching stays. It wins on `regulars` too, where most hints are for pages tha
 
 ## What these figures do not say
 
-- The gain on `uniform` is larger than one round trip explains. The runs came just after the load, when every leaf is
-  full and splitting was slow (it has been mended since), and the slower variant spends more of its run in that phase.
+- The gain on `uniform` is larger than one round trip explains. The runs came just after the load, when every leaf was
+  full and had to be split ([mended since](loading.md)), and the slower variant spends more of its run in that phase.
   Expect less in a steady state.
 
 ## On separate machines
 
-[Such machines](../docs/separate-machines.md), with an idle round trip of 1.0 ms, after the leaves had split. `62aca50`, and the same with the change of `d0f6f25`, ran as two database
-nodes on one machine and took turns by switchover, three times each, on the same data. Closed loop, 8 s (3 s with one client). The rates
-are as the yardstick prints them, so both sides are about a tenth too low.
+These [machines](../docs/separate-machines.md) had an idle round trip of 1.0 ms, and the runs came after the leaves had
+split. `62aca50`, and the same with the change of `d0f6f25`, ran as two database nodes on one machine and took turns by
+switchover, three times each, on the same data. Closed loop, 8 s (3 s with one client). The rates are as the yardstick
+prints them, so both sides are about a tenth too low.
 
 | | 1: as needed | 2: prefetch |
 |---|---|---|
@@ -50,13 +54,14 @@ are as the yardstick prints them, so both sides are about a tenth too low.
 | its p99, ms | 14.8; 14.7; 15.7 | 11.0; 12.9; 12.4 |
 | One client, p50, ms | 4.7; 4.9; 4.8 | 3.9; 3.7; 3.7 |
 
-Prefetching saves one round trip, 1 ms idle and 2 ms under load, which is a fifth more on `uniform`. On `regulars` it shortens the tail,
-and the rates overlap. We had expected a larger gain than on one machine, and it is smaller: the client's and the log's round trips grew too.
+Prefetching saves one round trip, 1 ms idle and 2 ms under load, which is a fifth more on `uniform`. On `regulars` it
+shortens the tail, and the rates overlap. We had expected a larger gain than on one machine, and it is smaller: the
+client's and the log's round trips grew too.
 
 ## Wrong turns
 
-- The engine's own benchmark first showed prefetching *losing*, 131,000 against 195,000. It ran the two workloads one after
-  the other on the same data, and the payments table had grown out of the cache in between: 1.5 misses a payment against
-  1.1. Variants need fresh data.
+- The engine's own benchmark first showed prefetching *losing*, 131,000 against 195,000. It ran the two workloads one
+  after the other on the same data, and the payments table had grown out of the cache in between: 1.5 misses a payment
+  against 1.1. Variants need fresh data.
 - A hint took its page's exclusive latch just to find that the page was resident, and every payment hints at a hot
   merchant leaf. It now looks under the shared latch first.

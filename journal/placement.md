@@ -1,11 +1,13 @@
 # Spreading pages over many stores
 
-The design is in [docs/placement.md](../docs/placement.md).
+**In short.** Pages are dealt into 256 shards, each held by three page stores. Which stores those are is written as a
+record in the log, so it needs no second consensus. [docs/placement.md](../docs/placement.md) describes the design.
 
 ## The problem
 
 Three nodes that each hold everything cannot hold 15 TB. Pages have to be spread, and to move while nodes fail, without
-weakening R9, without more traffic from the primary, and without reopening a log protocol that was already model-checked.
+weakening R9, without more traffic from the primary, and without reopening a log protocol that was already
+model-checked.
 
 ## Where the placement lives
 
@@ -18,18 +20,20 @@ These were reasoned about; only the last was built.
 | In the log's own membership | A second kind of joint change in the most delicate code |
 | **A record in the log** | One fenced writer, durable like a commit, and every store sees it at the same position among the redo |
 
-With that, a keeper needs to learn nothing new. Its node sums up all stores as if they were one, through the interface that
-it already had. Until a node without a log joins, no placement is written and the cluster runs as it did before.
+With that, a keeper needs to learn nothing new. Its node sums up all stores as if they were one, through the interface
+that it already had. Until a node without a log joins, no placement is written and the cluster runs as it did before.
 
-Stores pull their redo from the keepers, rather than the primary pushing it. A store names the shards that it wants, so the
-keeper needs no idea of the placement to feed it, and a backup is simply a store that wants them all.
+Stores pull their redo from the keepers, rather than the primary pushing it. A store names the shards that it wants, so
+the keeper needs no idea of the placement to feed it, and a backup is simply a store that wants them all.
 
 ## A wrong first design
 
-A move was at first joint from its start: the log could be freed only as far as majorities of both the old and the new holders
-had checkpointed. One failure among the holders that stay would then make the checkpoint wait for the whole copy. The cure was
-to give the move up, but that is a record in the log, and by then the log may be full. We saw it while asking what space that
-record could rely on. Now the newcomer first copies as a learner, as in Raft, and no single failure needs a record to get past.
+While a shard moves, it has old holders and new ones. At first a move was *joint* from its start, which means that the
+log could be freed only as far as majorities of both the old and the new holders had checkpointed. One failure among the
+holders that stay would then make the checkpoint wait for the whole copy. The cure was to give the move up, but that is
+a record in the log, and by then the log may be full. We saw it while asking what space that record could rely on. Now
+the newcomer first copies the shard while it counts for nothing, like a learner in Raft, and the joint state begins only
+then. No single failure needs a record in the log to get past it.
 
 ## Bugs
 
@@ -52,9 +56,9 @@ Five bugs were planted, one at a time, with 512 seeds:
 
 ## The order of moves
 
-A database of 4 GiB fills only the first 125 of the 256 shards, so an even number of shards need not be an even number of pages:
-we saw 94,000 and 161,000 pages on stores with 128 shards each. Over 4 to 12 stores, with and without zones, and with 60, 125 or
-192 shards in use, the fullest store had this much of its due:
+A database of 4 GiB fills only the first 125 of the 256 shards, so an even number of shards need not be an even number
+of pages: we saw 94,000 and 161,000 pages on stores with 128 shards each. Over 4 to 12 stores, with and without zones,
+and with 60, 125 or 192 shards in use, the fullest store had this much of its due:
 
 | Order in which shards are considered | Mean | Worst |
 |---|---|---|
@@ -62,38 +66,16 @@ we saw 94,000 and 161,000 pages on stores with 128 shards each. Over 4 to 12 sto
 | In steps of the golden ratio | 1.13 | 1.52 |
 | Shuffled (kept) | 1.13 | 1.33 |
 
-We had expected the regular orders to win, but each resonates with some number of stores. Weighing shards by their pages would do
-better, and was not built.
-
-## A store with very many extents
-
-The design target gives each of 24 stores 56,000 extents. We had only projected what that does. `bench/blank_pages` makes it real, with empty
-pages: they take little disk, but as much bookkeeping as full ones.
-
-The flusher looked at every extent before each flush, and the checkpointer after it. With 19,000 extents a store managed 240 flushes a second, and falling.
-A heap for each of the policy's three pressures would avoid the survey, but every record would have to keep them in order. Instead one
-survey now plans a flush for every 512 extents, and the checkpointer rests in proportion to their number (`7b2129a`). That gave 900 a second at 19,000 extents, and
-1,240, all that were needed, at 56,000. [docs/sizing.md](../docs/sizing.md) says what still breaks.
-
-The new order among equal extents made an old test fail, and the test was right. It damages the start of each block and expects the daily check to find it. Now one block held only an
-index, and the check never read those. Such damage stayed hidden until the next start, when the extent could only come from a peer. The check now reads
-indexes too, and a fold mends them (`ab84943`).
-
-The first try at measuring the growth with the number of stores gave them 128 MiB of buffer and disks of 20 MiB/s, and the load was refused after 47 s, with the buffers
-less than half full on average. A load writes one extent after another, so three stores take all of it for a moment. The default buffer is enough to even that out.
-
-## Pacing a memory node's move
-
-The refill had one pace, 8,000 pages a second, chosen for a node that is lost. Between machines, a node that joined at that pace took the payments' p99 from 14 to 23 ms, since its pages
-cross the primary's link twice. A page whose holder still answers now counts four times (`c5ae17a`), which gave 20 against 15. A full node of 128 GB then takes an hour to move. Copying from
-node to node would spare the primary altogether, but the nodes would need to know each other, and the copy would race the forwarded redo. That was only reasoned about.
+We had expected the regular orders to win, but each resonates with some number of stores. Weighing shards by their pages
+would do better, and was not built.
 
 ## On separate machines
 
-The present figures are in [docs/separate-machines.md](../docs/separate-machines.md). These are the first ones. Virtual machines, with tunnels between them that use their cores: a primary of 8 cores, storage nodes of 2, and 16 memory nodes on 8
-machines of one. `uniform` at scale 512 with 512 clients, without `--slow-storage` and without a standby. Speeds drift from minute to
-minute: the closed loop gave 49,000 and later 39,000 a second, and stalls of 200 to 500 ms also occurred in runs with no fault. Each
-figure is one run.
+The present figures are in [docs/separate-machines.md](../docs/separate-machines.md). These are the first ones. They
+come from virtual machines, with tunnels between them that use their cores: a primary of 8 cores, storage nodes of 2,
+and 16 memory nodes on 8 machines of one. We ran `uniform` at scale 512 with 512 clients, without `--slow-storage` and
+without a standby. Speeds drift from minute to minute: the closed loop gave 49,000 and later 39,000 a second, and stalls
+of 200 to 500 ms also occurred in runs with no fault. Each figure is one run.
 
 | At 25,000 a second | p50 | p99 | Sent by the primary |
 |---|---|---|---|
@@ -107,8 +89,13 @@ figure is one run.
 | A machine with two memory nodes | 554 ms | |
 | A keeper's node | 52 ms | |
 
-No client saw an error, and the books balanced. An earlier run at 38,000 a second, close to what the cluster could then do, lost a
-storage node and a memory machine 12 s apart. Its worst second had 21,500 transactions, and the backlog made the longest wait 3.1 s.
+No client saw an error, and the books balanced. An earlier run at 38,000 a second, close to what the cluster could then
+do, lost a storage node and a memory machine 12 s apart. Its worst second had 21,500 transactions, and the backlog made
+the longest wait 3.1 s.
 
-That the rate of page reads grows with the nodes was not shown. The reads do spread evenly, but one primary's link carries only about
-30,000 whole pages a second.
+The first try at measuring the growth with the number of stores gave them 128 MiB of buffer and disks of 20 MiB/s, and
+the load was refused after 47 s, with the buffers less than half full on average. A load writes one extent after
+another, so three stores take all of it for a moment. The default buffer is enough to even that out.
+
+That the rate of page reads grows with the nodes was not shown. The reads do spread evenly, but one primary's link
+carries only about 30,000 whole pages a second.
