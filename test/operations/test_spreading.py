@@ -46,3 +46,13 @@ def test_a_keeper_is_replaced_in_a_cluster_of_six(start_cluster):
         assert writers.errors == []
     eventually(lambda: sum(shards(cluster).values()) == 3 * 256)
     assert cluster.sql("SELECT count(*) FROM cold") == [(ROWS,)]
+
+
+def test_a_keeper_is_replaced_when_only_three_stores_are_left(start_cluster):
+    cluster = start_cluster(memory_nodes=0)
+    cluster.sql("CREATE TABLE t (id int); INSERT INTO t VALUES (7)")
+    cluster.run("add-storage")
+    cluster.run("drain-storage", "storage-3")
+    assert "has replaced storage-1" in cluster.run("replace-storage", "storage-1").stdout
+    assert list(shards(cluster).values()) == 3 * [256]
+    assert cluster.sql("SELECT id FROM t") == [(7,)]

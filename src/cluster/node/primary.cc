@@ -1,13 +1,30 @@
 #include "cluster/node/primary.h"
 
+#include <algorithm>
+
 #include "base/readings.h"
 
 namespace spillway::cluster {
+namespace {
 
 using namespace std::chrono_literals;
 
 // Longer than a commit waits to be refused, or a lone client's trouble would come and go.
 constexpr io::Duration memory_of_trouble = 6s;
+constexpr io::Duration admission_time_limit = 10s;
+
+// A new keeper becomes a page store a moment later. Until then, the one that it replaces may be
+// one of the last three, which cannot be drained. If it takes too long, the drain says so.
+Status wait_until_counted(const Database& database, const io::Address& keeper) {
+  const io::Deadline deadline = io::after(admission_time_limit);
+  const auto is_keeper = [&](const storage::StoreStatus& store) { return store.identity.address == keeper; };
+  while (std::ranges::none_of(database.page_stores(), is_keeper) && io::now() < deadline) {
+    RETURN_IF_ERROR(io::sleep_for(50ms));
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
                                                io::Deadline deadline) {
@@ -55,6 +72,7 @@ Result<std::string> Primary::execute(const Order& order) {
     RETURN_IF_ERROR(database_->replace_storage_node(order.leaving, order.joining, io::no_deadline));
     // Where pages are spread, the newcomer has only taken over the log so far.
     if (!database_->page_stores().empty()) {
+      RETURN_IF_ERROR(wait_until_counted(*database_, order.joining));
       RETURN_IF_ERROR(database_->drain_page_store(order.leaving, io::no_deadline));
     }
     return fmt::format("{} has replaced {}", order.joining, order.leaving);
