@@ -38,10 +38,14 @@ give at most 192.
 
 ## Bugs
 
-Both were found by review, before anyone ran into them.
+The first two were found by review, before anyone ran into them.
 
 - The end of the log was taken from the keeper with the highest adopted epoch. In the middle of a failover that can be
   one that is still fetching, so a backup could miss an acknowledged commit. It now chooses as an election does. The
   test came later ([bug 5 of the review](bugs-found-in-review.md)).
 - Tree ids were made from the epoch, which starts again in a restored cluster. Its first new table would have
   overwritten an old one.
+- At first nothing checked that all storage machines had restored the same backup; the operator was to compare the
+  positions that they printed. That was worse than it seemed. The election takes the longest log, so one node with a
+  later backup silently overruled the others, and brought back the very mistake that the restore was meant to undo. A
+  log that has never had a writer now gets one only if all its keepers begin at one position (`62d8da6`).

@@ -78,8 +78,9 @@ may cause. A name in brackets is the test that now guards the fix.
     had returned). Only etcd knew of the removal until the database nodes' next look, and they then refilled it with the
     old node, for good. No data was at stake, but `status` said degraded and `verify` failed. The command now has each
     database node that answers save the removal before it returns. One that is away just then, while etcd is lost too,
-    learns it when the others have refilled etcd. (By reading: if it refills etcd first, it can turn a removed memory
-    node back into a draining one. That is not fixed; repeating `drain-memory` should mend it.)
+    learns it when the others have refilled etcd. Reading then showed that such a node, if it refilled etcd first, could
+    turn a removed memory node back into a draining one. The operator's wish for a node now only moves forward, from
+    serving to draining to removed (`6e9f541`).
     (`test_a_replacement_is_on_every_database_nodes_disk_when_the_command_returns`)
 13. **Without a storage majority, one client waited 7.8 s for its error**, against a limit of 5 (`make chaos` on 8
     cores). A statement waits 3.9 s for storage, with its locks. The next in the queue for such a lock then began its

@@ -46,6 +46,10 @@ The bold cell is what was kept (`8415722`). We do not know why spinning loses in
 gained there too. A worker spins only while its last wait was that short, so an idle node or a standby burns nothing.
 Under load the primary's CPU time now includes the spinning.
 
+Spinning brought a bug. A spin could use up the wake-up that told a worker to stop, without looking at that order, and
+the worker then slept. So on 16 cores or more, a primary that was being stopped often hung until its alarm killed it,
+15 s later. It showed when the README's commands were tried afresh, and was fixed in `2101085`.
+
 ## The price
 
 A worker cannot leave its core. When other programs were tied to five of the workers' cores, the rate fell from 220,000

@@ -63,7 +63,5 @@ and its first line showed the loader's p99; the example of restoring to a time c
 
 ## Left as it is
 
-- Nothing checks that all storage machines restored the same backup. The operator compares the positions that they
-  print.
 - Wrong passwords are counted and logged, but not slowed down.
 - The monitoring port has no login, and commands with `--config` need etcd.
