@@ -53,6 +53,9 @@ struct Draft {
   };
   using Rows = std::pmr::map<Bytes, DraftRow>;
 
+  // Loads come in the order of their keys, and so need not search `rows`.
+  bool ends_before(Bytes stored_key) const { return rows.empty() || rows.rbegin()->first < stored_key; }
+
   Tree* tree;
   Kind kind;
   Step first_step;

@@ -23,8 +23,7 @@ void WriteSet::write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageI
   if (draft == nullptr) draft = &begin_draft(tree, Draft::Kind::changes);
   draft->has_erased |= tag == Tag::erased;
   Draft::Rows& rows = draft->rows;
-  const bool ascends = rows.empty() || rows.rbegin()->first < stored_key;
-  auto place = ascends ? rows.end() : rows.lower_bound(stored_key);
+  auto place = draft->ends_before(stored_key) ? rows.end() : rows.lower_bound(stored_key);
   if (place == rows.end() || place->first != stored_key) {
     place = rows.emplace_hint(place, memory_.copy(stored_key), DraftRow{.leaf_hint = leaf_hint});
   }

@@ -21,7 +21,7 @@ void Stack::add_committed(const Layout& layout, Lsn position) {
 
 Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadline deadline,
                           PastRows* past) const {
-  if (draft_ != nullptr) {
+  if (draft_ != nullptr && !draft_->ends_before(stored_key)) {
     const auto row = draft_->rows.find(stored_key);
     if (const Version* version = row == draft_->rows.end() ? nullptr : row->second.as_of(step_)) {
       stored_value.assign(version->stored_value());

@@ -57,24 +57,29 @@ Stack Writer::latest_stack() const {
   return stack;
 }
 
+Status Writer::read_row(const Stack& stack, std::string& stored_value) {
+  ASSIGN_OR_RETURN(row_.found, stack.find(row_.stored_key, stored_value, context_.deadline()));
+  row_.chunks = row_.found.exists ? chunks_of(stored_value) : ChunkedValue{};
+  return {};
+}
+
 Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, IfAbsent if_absent,
                              LockWait wait) {
+  // Whoever has made or replaced a tree holds all of it.
+  if (!stack.needs_committed()) return read_row(stack, stored_value);
+
   LockManager& locks = context_.engine().locks();
   const RowWatch watch = locks.watch_row(row_.tree->id(), key_of_row(row_.stored_key));
   const bool may_be_in_overlay = !row_.tree->is_settled();
-  ASSIGN_OR_RETURN(row_.found, stack.find(row_.stored_key, stored_value, context_.deadline()));
+  RETURN_IF_ERROR(read_row(stack, stored_value));
+  const bool needs_lock = row_.found.exists || if_absent == IfAbsent::lock || may_be_in_overlay;
+  if (row_.found.is_own || !needs_lock) return {};
 
-  const bool is_mine_already = row_.found.is_own || !stack.needs_committed();
-  if (!is_mine_already && (row_.found.exists || if_absent == IfAbsent::lock || may_be_in_overlay)) {
-    RETURN_IF_ERROR(lock_row(watch.name, wait));
-    if (locks.may_have_changed(watch)) {
-      ASSIGN_OR_RETURN(row_.found, stack.find(row_.stored_key, stored_value, context_.deadline()));
-    }
-    if (uses_one_snapshot()) {
-      ASSIGN_OR_RETURN(row_.changed_since_snapshot, has_changed_since_snapshot());
-    }
+  RETURN_IF_ERROR(lock_row(watch.name, wait));
+  if (locks.may_have_changed(watch)) RETURN_IF_ERROR(read_row(stack, stored_value));
+  if (uses_one_snapshot()) {
+    ASSIGN_OR_RETURN(row_.changed_since_snapshot, has_changed_since_snapshot());
   }
-  row_.chunks = row_.found.exists ? chunks_of(stored_value) : ChunkedValue{};
   return {};
 }
 

@@ -56,6 +56,7 @@ class Writer {
   Status choose_row(TreeId tree, Bytes key, LockWait wait);
   Status lock_for_write(TreeId tree, Bytes key);
   Stack latest_stack() const;
+  Status read_row(const Stack& stack, std::string& stored_value);
   Status read_and_lock(const Stack& stack, std::string& stored_value, IfAbsent if_absent, LockWait wait);
   Status lock_row(RowName name, LockWait wait);
   KeptLeaves keep_leaves();
