@@ -48,4 +48,5 @@ The first two were found by review, before anyone ran into them.
 - At first nothing checked that all storage machines had restored the same backup; the operator was to compare the
   positions that they printed. That was worse than it seemed. The election takes the longest log, so one node with a
   later backup silently overruled the others, and brought back the very mistake that the restore was meant to undo. A
-  log that has never had a writer now gets one only if all its keepers begin at one position (`62d8da6`).
+  log that has never had a writer now gets one only if all its keepers begin at one position (`62d8da6`). Backups of
+  different databases that happen to end at the very same position would still pass.

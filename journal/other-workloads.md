@@ -150,7 +150,11 @@ found by reading.
   statement, to plan its commit, and to pin it. That is why `multi-row-batch` loses to PostgreSQL. Small frames for
   slices would cure it.
 - Loads are slow if the tables have several indexes on random keys: 41 s for 1.2 million accounts with five more rows
-  each. `pgbench --initialize` takes 50 s for 12.5 million rows, and was not profiled.
+  each.
+- `pgbench --initialize` took 50 s for 12.5 million rows. One worker does all of it, and adding the primary key writes
+  every row again. In a profile, a quarter of that worker's time went to searching the transaction's own rows for a key
+  beyond them all, and to a row lock that a private tree never takes. Both are gone (`08b14d2`). On a crowded machine,
+  3 million rows then took 17, 24 and 14 s, alternating with 19, 21 and 24 before, so the gain is within the noise.
 - A correlated subquery, and the second table of a join with one outer row, wait for their misses in turn.
 - Plain reads and updates of a hot leaf's rows under an old snapshot still walk its history once or twice.
 - A client that sends one statement at a time holds the busiest merchant for a round trip. That sets the p99 of the

@@ -68,8 +68,8 @@ def test_a_cluster_is_built_by_hand(packages, tmp_path):
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(ports.release)
 
-        def start(words):
-            process = cleanup.enter_context(subprocess.Popen(words))
+        def start(words, **options):
+            process = cleanup.enter_context(subprocess.Popen(words, **options))
             cleanup.callback(process.kill)
             return process
 
@@ -93,9 +93,14 @@ def test_a_cluster_is_built_by_hand(packages, tmp_path):
         with psycopg.connect(status()["dsn"], password="sesame") as connection:
             assert connection.execute("SELECT id FROM t").fetchall() == [(7,)]
         assert subprocess.run(command("storage", 1, "--create", host(1))).returncode == 1
+        run_spillway("drain-memory", "--config", config, "memory-127.0.1.4")
         for process in databases + others:
             process.terminate()
             assert process.wait() == 0
+
+        with open(tmp_path / "log", "w") as log:
+            start(command("memory", 4), stderr=log)
+        eventually(lambda: "give it another --name" in (tmp_path / "log").read_text())
 
 
 @pytest.mark.parametrize("setting, complaint", [

@@ -32,8 +32,9 @@ Status Target::run(const TargetOptions& options, const std::function<Status(Targ
   io::RealEnvironment environment({.workers = workers, .credentials = credentials});
   Target target(environment, access, std::move(manifest));
   return environment.run([&]() -> Status {
-    if (target.local() != nullptr)
+    if (target.local() != nullptr) {
       RETURN_IF_ERROR(check_no_other_cluster_answers(environment, *target.local()));
+    }
     return command(target);
   });
 }

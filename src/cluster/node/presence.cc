@@ -52,6 +52,7 @@ void Presence::stay_registered() {
   io::Duration interval = min_registration_interval;
   do {
     const Status status = registry_.announce(self_);
+    if (status.ok() && !registered_) warn_if_removed();
     registered_ = status.ok();
     interval =
         registered_ ? max_registration_interval : std::min(interval * 5 / 4, max_registration_interval);
@@ -60,6 +61,14 @@ void Presence::stay_registered() {
       spdlog::warn("{}. Transactions go on, but no node can join until etcd is back", status.message());
     }
   } while (io::sleep_for(interval).ok());
+}
+
+// The others ignore such a node, and its operator would look for the reason in vain.
+void Presence::warn_if_removed() {
+  const Result<Roster> roster = registry_.read_roster();
+  if (!roster.ok() || roster->intent_for(self_.name) != Intent::remove) return;
+  spdlog::warn("{} was removed from the cluster, and is not used. To join again, give it another --name",
+               self_.name);
 }
 
 HttpResponse Presence::answer(std::string_view path) const {

@@ -21,6 +21,7 @@ class Presence {
 
  private:
   void stay_registered();
+  void warn_if_removed();
   HttpResponse answer(std::string_view path) const;
   NodeStatus status() const;
   std::string metrics() const;
