@@ -60,7 +60,8 @@ class TlsSocket final : public Socket {
       return SSL_write_ex(session_.get(), bytes.data(), std::min(bytes.size(), step_bytes), &count);
     };
     while (!bytes.empty()) {
-      RETURN_IF_ERROR(attempt(encrypt, Code::unavailable).status());
+      ASSIGN_OR_RETURN(const bool done, attempt(encrypt, Code::unavailable));
+      if (!done) return error(Code::unavailable, "the TLS handshake with {} was not finished", peer());
       RETURN_IF_ERROR(send_records(deadline));
       bytes.remove_prefix(count);
     }

@@ -140,3 +140,15 @@ def test_tls_with_a_verified_certificate_and_channel_binding(start_cluster):
         startup = struct.pack("!I", 3 << 16) + b"user\0spillway\0\0"
         meddler.sendall(struct.pack("!III", 8, 80877103, len(startup) + 4) + startup)
         assert b"SCRAM" not in meddler.makefile("rb").read()
+
+
+def test_strangers_who_leave_in_the_middle_of_a_tls_handshake_hold_no_worker(start_cluster):
+    cluster = start_cluster(tls="true", standbys=0)
+    login = cluster.login()
+    for _ in range(10):  # More than there are workers.
+        with socket.create_connection((login["host"], login["port"]), timeout=60) as stranger:
+            stranger.sendall(struct.pack("!II", 8, 80877103))
+            assert stranger.recv(1) == b"S"
+            stranger.shutdown(socket.SHUT_WR)
+            assert stranger.recv(1) == b""
+    assert cluster.sql("SELECT 1") == [(1,)]
