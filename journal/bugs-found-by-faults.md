@@ -86,6 +86,11 @@ may cause. A name in brackets is the test that now guards the fix.
     cores). A statement waits 3.9 s for storage, with its locks. The next in the queue for such a lock then began its
     own 3.9 s. That was inferred from the record, and then reproduced in simulation. Once the lease has run out, the
     time behind a lock now counts. No answer was wrong. (`AllWhoQueueForALockHearWithinFiveSecondsThatStorageIsAway`)
+14. **With TLS for clients, a database node stopped for good after a freeze** (separate machines). Clients that had
+    given up in mid-handshake were sent a refusal. OpenSSL answered that it needed more of their bytes, and
+    `TlsSocket::write` took that for progress, so its worker went round for ever. No answer was wrong, but any stranger
+    could have stopped a node that way. The random faults had never used TLS, and the fuzzers stop at the plain socket.
+    Such a write now fails. (`test_strangers_who_leave_in_the_middle_of_a_tls_handshake_hold_no_worker`)
 
 ## Mistakes of the suite's own
 
