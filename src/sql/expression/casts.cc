@@ -164,6 +164,10 @@ bool can_cast(Type from, Type to, Coercion coercion) {
 }
 
 const Expression* make_cast(const Expression* operand, Type to, Coercion coercion, Arena& arena) {
+  // PostgreSQL converts the character's code, not its digits.
+  if ((operand->type.is(single_char) && to.is(int4)) || (operand->type.is(int4) && to.is(single_char))) {
+    unsupported(R"(a cast between "char" and integer)");
+  }
   if (operand->type.unmodified() != to.unmodified() && !(operand->type.is_array && to.is_array)) {
     const Cast cast = find_cast(operand->type, to).value();
     operand = wrap(operand, to.unmodified(), cast.evaluator, cast.stability, arena);

@@ -63,32 +63,31 @@ Value once_if_possible(const Expression& node, EvaluationContext& context) {
   return context.cache->once(node.subquery, [&] { return compute(node, context, results); });
 }
 
-const Expression* make_subquery(const Subquery& subquery, Expressions arguments, Type type,
-                                Evaluator evaluator, const Expression* element, Arena& arena) {
+const Expression* make_subquery(const PlannedSubquery& planned, Type type, Evaluator evaluator,
+                                const Expression* element, Arena& arena) {
+  const bool varies = planned.is_volatile && !planned.arguments.empty();
   return make_node({.kind = ExpressionKind::subquery,
-                    .stability = Stability::stable,
+                    .stability = varies ? Stability::volatile_call : Stability::stable,
                     .type = type,
                     .evaluator = evaluator,
                     .element = element,
-                    .subquery = &subquery},
-                   arguments, arena);
+                    .subquery = planned.subquery},
+                   planned.arguments, arena);
 }
 
 }  // namespace
 
-const Expression* make_exists(const Subquery& subquery, Expressions arguments, Arena& arena) {
-  return make_subquery(subquery, arguments, TypeId::boolean, once_if_possible<find_any_row>, nullptr, arena);
+const Expression* make_exists(const PlannedSubquery& planned, Arena& arena) {
+  return make_subquery(planned, TypeId::boolean, once_if_possible<find_any_row>, nullptr, arena);
 }
 
-const Expression* make_scalar_subquery(const Subquery& subquery, Expressions arguments, Type type,
-                                       Arena& arena) {
-  return make_subquery(subquery, arguments, type, once_if_possible<find_only_row>, nullptr, arena);
+const Expression* make_scalar_subquery(const PlannedSubquery& planned, Arena& arena) {
+  return make_subquery(planned, planned.column_types[0], once_if_possible<find_only_row>, nullptr, arena);
 }
 
-const Expression* make_subquery_set(const Subquery& subquery, Expressions arguments,
-                                    const Expression* conversion, Arena& arena) {
-  return make_subquery(subquery, arguments, conversion->type.array(), once_if_possible<collect_rows>,
-                       conversion, arena);
+const Expression* make_subquery_set(const PlannedSubquery& planned, const Expression* conversion,
+                                    Arena& arena) {
+  return make_subquery(planned, conversion->type.array(), once_if_possible<collect_rows>, conversion, arena);
 }
 
 }  // namespace spillway::sql

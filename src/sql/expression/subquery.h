@@ -2,16 +2,24 @@
 // without any runs at most once for a statement, when its result is first needed.
 #pragma once
 
+#include <vector>
+
 #include "sql/expression/expression.h"
 
 namespace spillway::sql {
 
-const Expression* make_exists(const Subquery& subquery, Expressions arguments, Arena& arena);
+struct PlannedSubquery {
+  const Subquery* subquery;
+  std::vector<Type> column_types;
+  std::vector<const Expression*> arguments = {};  // For Subquery::pass().
+  bool is_volatile = false;
+};
+
+const Expression* make_exists(const PlannedSubquery& planned, Arena& arena);
 // NULL if there is no row; 21000 if there are several.
-const Expression* make_scalar_subquery(const Subquery& subquery, Expressions arguments, Type type,
-                                       Arena& arena);
+const Expression* make_scalar_subquery(const PlannedSubquery& planned, Arena& arena);
 // A sorted array of the results of `conversion`, which reads each row as column 0.
-const Expression* make_subquery_set(const Subquery& subquery, Expressions arguments,
-                                    const Expression* conversion, Arena& arena);
+const Expression* make_subquery_set(const PlannedSubquery& planned, const Expression* conversion,
+                                    Arena& arena);
 
 }  // namespace spillway::sql

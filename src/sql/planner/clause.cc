@@ -46,10 +46,17 @@ void Clause::expand_star(NodeList name, NamedValues& targets) {
   if (name.size() == 1 && names_.empty()) {
     fail(sqlstate::syntax_error, "SELECT * with no tables specified is not valid");
   }
-  for (const NamedValue& column : names_.columns(string_of(*name.front()))) {
+  const std::string_view table = string_of(*name.front());
+  reject(name.size() == 2 && !names_.has_table(table) && is_outer_table(table), "a star of an outer query");
+  for (const NamedValue& column : names_.columns(table)) {
     planner_.mark_used(*column.value);
     targets.push_back(column);
   }
+}
+
+bool Clause::is_outer_table(std::string_view table) const {
+  return std::ranges::any_of(planner_.enclosing_queries(),
+                             [&](const EnclosingQuery& query) { return query.names->has_table(table); });
 }
 
 const Expression* Clause::column(std::string_view table, std::string_view name) {
@@ -66,7 +73,7 @@ const Expression* Clause::column(std::string_view table, std::string_view name) 
     has_table = enclosing[level].names->has_table(table);
   }
   if (table.empty()) {
-    reject(names_.has_table(name), "a reference to a whole row");
+    reject(names_.has_table(name) || is_outer_table(name), "a reference to a whole row");
     fail(sqlstate::undefined_column, R"(column "{}" does not exist)", name);
   }
   if (!has_table) fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", table);
@@ -131,7 +138,7 @@ PlannedSubquery Clause::subquery(const PgQuery__SelectStmt& select) {
   const EnclosingQuery& own = planner_.enclosing_queries().back();
   auto& owned = planner_.plan().subqueries.emplace_back(
       std::make_unique<InnerQuery>(std::move(query.root), query.first, own.argument_slots));
-  PlannedSubquery planned{owned.get(), {}, own.arguments};
+  PlannedSubquery planned{owned.get(), {}, own.arguments, own.has_volatile_subquery};
   for (const ResultColumn& column : query.columns) planned.column_types.push_back(column.type);
   return planned;
 }

@@ -33,6 +33,7 @@ class Clause : public Scope {
  private:
   void expand_star(NodeList name, NamedValues& targets);
   const Expression* pass_inward(const NamedValue& column, size_t level);
+  bool is_outer_table(std::string_view table) const;
   bool has_only_outer_columns(const AggregateCall& call) const;
 
   Planner& planner_;

@@ -185,10 +185,14 @@ NamedValues FromClause::merge_columns(const PgQuery__JoinExpr& join, const Names
     const Expression* left_value = using_column(left, name).value;
     const Expression* right_value = using_column(right, name).value;
     const Expression* unified[] = {left_value, right_value};
-    planner_.binder().unify(unified, "JOIN/USING");
+    const Type type = planner_.binder().unify(unified, "JOIN/USING");
     equalities.push_back(planner_.binder().apply_operator("=", left_value, right_value));
     planner_.mark_used(*equalities.back());
-    columns.push_back({std::string(name), unified[join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT ? 1 : 0]});
+    // An inner join shows the side that needs no conversion: of 1 and 1.00, the numeric.
+    const bool shows_right = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER
+                                 ? left_value->type != type && right_value->type == type
+                                 : join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
+    columns.push_back({std::string(name), unified[shows_right ? 1 : 0]});
   }
   for (const Names* side : {&left, &right}) {
     std::ranges::copy_if(side->columns(), std::back_inserter(columns), [&](const NamedValue& column) {

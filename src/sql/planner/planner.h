@@ -24,6 +24,7 @@ struct EnclosingQuery {
   // What the subquery uses of this query and those around it, and the slots in which it finds those values.
   std::vector<const Expression*> arguments = {};
   std::vector<Slot> argument_slots = {};
+  bool has_volatile_subquery = false;
 };
 
 class Planner {

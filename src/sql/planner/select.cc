@@ -22,6 +22,12 @@ std::string_view bare_name(const Node& node) {
 
 bool is_union(const PgQuery__SelectStmt& select) { return select.op == PG_QUERY__SET_OPERATION__SETOP_UNION; }
 
+// Not counting those inside a subquery, which PostgreSQL does not postpone.
+bool has_volatile_call(const Expression& node) {
+  if (node.stability == Stability::volatile_call && node.kind != ExpressionKind::subquery) return true;
+  return std::ranges::any_of(node.arguments, [](const Expression* one) { return has_volatile_call(*one); });
+}
+
 void reject_unsupported(const PgQuery__SelectStmt& select) {
   reject(select.op != PG_QUERY__SET_OPERATION__SETOP_NONE && !is_union(select), "INTERSECT or EXCEPT");
   limit_list(select.n_sort_clause, "ORDER BY");
@@ -98,12 +104,13 @@ class SelectPlanner {
       if (outputs_.size() < visible_) query.columns.push_back(target.describe());
       outputs_.push_back({query.first + static_cast<Slot>(outputs_.size()), planner_.fold(target.value)});
     }
+    std::vector<Assignment> postponed = postpone_volatile_outputs();
     Joined source = plan_source();
     query.root = with_projection(std::move(source.root), outputs_);
     if (is_distinct_) query.root = with_distinct(std::move(query.root));
     if (!order_.empty() && !source.is_ordered) query.root = with_sort(std::move(query.root));
     if (!locks_.empty()) query.root = with_locks(std::move(query.root));
-    query.root = with_limit(std::move(query.root), window_);
+    query.root = with_limit(with_projection(std::move(query.root), std::move(postponed)), window_);
     return query;
   }
 
@@ -194,6 +201,25 @@ class SelectPlanner {
     return planner_.fold(count);
   }
 
+  // So that nextval numbers the rows in their final order. The columns that it reads are sorted along.
+  std::vector<Assignment> postpone_volatile_outputs() {
+    std::vector<Assignment> postponed;
+    if (order_.empty() || is_distinct_) return postponed;
+    Arena& arena = planner_.arena();
+    const auto carry = [&](const Expression& node) -> const Expression* {
+      if (node.kind != ExpressionKind::column) return nullptr;
+      outputs_.push_back({planner_.add_slots(1), &node});
+      return make_column(outputs_.back().slot, node.type, node.name, arena);
+    };
+    for (size_t i = 0; i < visible_; ++i) {
+      const auto [slot, value] = outputs_[i];
+      if (!has_volatile_call(*value) || std::ranges::count(order_, i, &SortedTarget::target) > 0) continue;
+      postponed.push_back({slot, rewrite(*value, arena, carry)});
+      outputs_[i].value = make_constant(value->type, Value::null(), arena);
+    }
+    return postponed;
+  }
+
   Joined plan_source() {
     if (is_grouped()) {
       return {.root = with_filter(grouping_.plan(), planner_.fold(having_)),
@@ -235,7 +261,9 @@ class SelectPlanner {
     } else if (!varies(window_.count) && !varies(window_.offset)) {
       sort->window = window_;
     }
-    for (size_t i = 0; i < visible_; ++i) sort->slots.push_back(outputs_[i].slot);
+    for (size_t i = 0; i < outputs_.size(); ++i) {
+      if (i < visible_ || i >= targets_.size()) sort->slots.push_back(outputs_[i].slot);
+    }
     return sort;
   }
 
@@ -259,7 +287,7 @@ class SelectPlanner {
   std::vector<SortedTarget> order_;
   RowWindow window_;
   std::vector<RowLock> locks_;
-  std::vector<Assignment> outputs_;
+  std::vector<Assignment> outputs_;  // One for each target, and then what postponed outputs read.
 };
 
 }  // namespace

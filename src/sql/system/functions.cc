@@ -64,6 +64,10 @@ Value constraint_definition(Evaluation& evaluation, Arguments values) {
 Value format_type(Evaluation& evaluation, Arguments values) {
   std::optional<Type> type = type_with_oid(values[0].integer());
   if (!type) return evaluation.text("???");
+  // A bare "character" would be read back as character(1).
+  if (type->id == bpchar && !values[1].is_null() && values[1].integer() < 0) {
+    return evaluation.text(type->is_array ? "bpchar[]" : "bpchar");
+  }
   const bool takes_modifier = type->id == bpchar || type->id == varchar || type->id == numeric ||
                               type->id == timestamp || type->id == timestamp_tz;
   if (takes_modifier && !values[1].is_null() && values[1].integer() >= 0) {

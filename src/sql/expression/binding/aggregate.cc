@@ -79,7 +79,8 @@ Value finish_sum(const AggregateCall& call, const Accumulator& accumulator, Aren
 Value finish_average(const AggregateCall& call, const Accumulator& accumulator, Arena& arena) {
   if (accumulator.count == 0) return Value::null();
   const auto count = static_cast<double>(accumulator.count);
-  if (call.type.is(float8)) return Value::of_floating(accumulator.value.floating() / count);
+  // PostgreSQL's average starts from 0, and so loses the sign of -0.
+  if (call.type.is(float8)) return Value::of_floating((0.0 + accumulator.value.floating()) / count);
   if (call.type.is(interval)) return Value::of_interval(divide(kept(accumulator).interval(), count), arena);
   return Value::of_numeric(divide(Numeric{accumulator.sum, accumulator.scale}, Numeric{accumulator.count}),
                            arena);

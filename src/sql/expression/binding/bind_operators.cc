@@ -235,20 +235,17 @@ const Expression* NodeBinder::bind_subquery(const PgQuery__SubLink& link) {
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK) unsupported("ARRAY(subquery)");
   const PlannedSubquery planned = scope_.subquery(*link.subselect->select_stmt);
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
-    return make_exists(*planned.subquery, planned.arguments, arena_);
+    return make_exists(planned, arena_);
   }
   const Expression* left = link.testexpr == nullptr ? nullptr : bind(*link.testexpr);
   if (planned.column_types.size() != 1) fail(sqlstate::syntax_error, "subquery must return only one column");
-  if (left == nullptr) {
-    return make_scalar_subquery(*planned.subquery, planned.arguments, planned.column_types[0], arena_);
-  }
+  if (left == nullptr) return make_scalar_subquery(planned, arena_);
 
   const std::string_view symbol =
       link.n_oper_name == 0 ? "=" : builtin_name(nodes(link.oper_name, link.n_oper_name));
   const Expression* column = make_column(0, planned.column_types[0], "", arena_);
   const Type type = comparison_type(symbol, left, column);
-  const Expression* set =
-      make_subquery_set(*planned.subquery, planned.arguments, pass_as(column, type, binder_), arena_);
+  const Expression* set = make_subquery_set(planned, pass_as(column, type, binder_), arena_);
   return make_quantified(
       link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK ? ExpressionKind::all : any,
       *comparison_with_symbol(symbol), pass_as(left, type, binder_), set, arena_);

@@ -11,15 +11,10 @@
 #include "sql/expression/binding/aggregate.h"
 #include "sql/expression/casts.h"
 #include "sql/expression/expression.h"
+#include "sql/expression/subquery.h"
 #include "sql/parser/nodes.h"
 
 namespace spillway::sql {
-
-struct PlannedSubquery {
-  const Subquery* subquery;
-  std::vector<Type> column_types;
-  std::vector<const Expression*> arguments = {};  // For Subquery::pass().
-};
 
 // What the names in an expression mean. Each method throws if its construct is not allowed here.
 class Scope {

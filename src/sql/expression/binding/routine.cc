@@ -148,7 +148,7 @@ const Expression* make_call(ExpressionKind kind, const Routine& routine, Express
   }
   return make_node({.kind = kind,
                     .stability = routine.stability,
-                    .is_strict = true,
+                    .is_strict = routine.stability != Stability::volatile_call,
                     .type = routine.result,
                     .evaluator = routine.evaluator,
                     .name = routine.name},

@@ -15,8 +15,8 @@ struct Routine {
   std::string_view name;
   std::vector<TypeId> parameters;
   TypeId result;
-  // Strict. Null for an overload that PostgreSQL has and we lack: it must still take part in the
-  // choice, or a call would quietly mean something else.
+  // Strict, unless volatile. Null for an overload that PostgreSQL has and we lack: it must still take part
+  // in the choice, or a call would quietly mean something else.
   Evaluator evaluator;
   Stability stability = Stability::immutable;
 };

@@ -2,6 +2,7 @@
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
 #include "sql/types/codecs/byte_string.h"
+#include "sql/types/error.h"
 
 namespace spillway::sql {
 namespace {
@@ -24,9 +25,17 @@ Text random_uuid(Call call) {
 }
 
 std::string current_setting(Call call, Text name) { return call.host().setting(name); }
-std::string set_config(Call call, Text name, Text value, bool local) {
-  return call.host().set_setting(name, value, local);
+
+// Not strict: in PostgreSQL a NULL resets the setting, so to do nothing would be wrong.
+Value set_config(const Expression& node, EvaluationContext& context) {
+  const Value name = node.argument(0).evaluate(context);
+  const Value value = node.argument(1).evaluate(context);
+  const Value local = node.argument(2).evaluate(context);
+  if (name.is_null() || value.is_null() || local.is_null()) unsupported("set_config with NULL");
+  const std::string shown = context.host->set_setting(name.bytes(), value.bytes(), local.boolean());
+  return Value::of_bytes(context.arena->copy(shown));
 }
+
 std::string session_user(Call call) { return call.host().setting("session_authorization"); }
 std::string version(Call call) { return "PostgreSQL " + call.host().setting("server_version"); }
 std::string current_database(Call call) { return call.host().database_name(); }
@@ -56,7 +65,7 @@ Routines session_routines() {
       {"pg_is_in_recovery", {}, boolean, strict<is_in_recovery>, stable},
       {"random", {}, float8, strict<random_fraction>, volatile_call},
       {"session_user", {}, TypeId::name, strict<session_user>, stable},
-      {"set_config", {text, text, boolean}, text, strict<set_config>, volatile_call},
+      {"set_config", {text, text, boolean}, text, set_config, volatile_call},
       {"statement_timestamp", {}, timestamp_tz, strict<statement_timestamp>, stable},
       {"transaction_timestamp", {}, timestamp_tz, strict<transaction_timestamp>, stable},
       {"version", {}, text, strict<version>, stable},

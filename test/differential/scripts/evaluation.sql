@@ -1,0 +1,34 @@
+-- When and how often a value is computed, and which of two equal values is shown.
+CREATE TABLE item (id serial PRIMARY KEY, rank int, label text, price numeric)
+INSERT INTO item (rank, label, price) VALUES (3, 'c', 1.0), (1, 'a', 2.00), (2, 'b', NULL), (0, NULL, 3)
+CREATE TABLE ticket (id serial, label text)
+
+-- A sequence numbers the rows in their final order, and only as far as they are wanted.
+SELECT nextval('ticket_id_seq'), label FROM item ORDER BY rank
+SELECT label || nextval('ticket_id_seq') || price FROM item ORDER BY rank DESC LIMIT 2 OFFSET 1
+SELECT nextval('ticket_id_seq') + id, label FROM item ORDER BY rank FOR UPDATE
+SELECT nextval('ticket_id_seq') + count(*), rank FROM item GROUP BY rank ORDER BY rank
+SELECT nextval('ticket_id_seq'), id FROM item ORDER BY 1 DESC
+SELECT (SELECT outside.label || nextval('ticket_id_seq') || label FROM item ORDER BY rank DESC LIMIT 1) FROM item outside ORDER BY rank
+INSERT INTO ticket SELECT nextval('ticket_id_seq'), label FROM item ORDER BY label RETURNING *
+
+-- A correlated subquery is as volatile as what it holds.
+SELECT nullif((SELECT nextval('ticket_id_seq')), 0) FROM item
+SELECT nullif((SELECT nextval('ticket_id_seq') WHERE rank >= 0), 0) FROM item -- 0A000
+SELECT CASE (SELECT nextval('ticket_id_seq') WHERE rank >= 0) WHEN 1 THEN 1 WHEN 2 THEN 2 END FROM item -- 0A000
+
+SELECT rank FROM item JOIN (SELECT price AS rank FROM item) priced USING (rank)
+SELECT rank FROM (SELECT price AS rank FROM item) priced JOIN item USING (rank)
+SELECT rank FROM item LEFT JOIN (SELECT price AS rank FROM item) priced USING (rank)
+SELECT avg(zero), sum(zero) FROM (VALUES ('-0'::float8)) AS given (zero)
+
+SELECT EXISTS (SELECT item.* FROM ticket) FROM item -- 0A000
+SELECT (SELECT item FROM ticket LIMIT 1) FROM item -- 0A000
+SELECT EXISTS (SELECT absent.* FROM ticket) FROM item
+
+SELECT set_config('application_name', 'shop', false), current_setting('application_name')
+SELECT set_config('application_name', NULL, false) -- 0A000
+SELECT set_config('application_name', label, false) FROM item WHERE rank = 0 -- 0A000
+SELECT 65::"char" -- 0A000
+SELECT '7'::"char"::int -- 0A000
+SELECT format_type(1042, -1), format_type(1042, NULL), format_type(1042, 7), format_type(1014, -1)
