@@ -120,7 +120,7 @@ void Connection::finish_round_trip(sql::Failure failed) {
   if (failed) responder_.send_error(std::move(failed));
   if (responder_.has_ended()) return;
   responder_.send_ready();
-  prepared_.close_ended_portals(session_);
+  prepared_.close_ended_portals();
   link_.inbox().shrink();
 }
 

@@ -67,6 +67,38 @@ TEST(ExtendedQuery, APortalResumesUntilItsTransactionEnds) {
   });
 }
 
+TEST(ExtendedQuery, ARollbackEndsThePortalsThatAreNewerThanItsSavepoint) {
+  with_table([](TestServer&, TestClient& client) {
+    const auto answer = [&](const std::string& messages) {
+      client.send(messages + sync);
+      return client.replies();
+    };
+    client.query("BEGIN");
+    answer(parse_message("s", "SELECT id FROM t ORDER BY id") + bind_message("older", "s") +
+           execute_message("older", 1));
+    client.query("SAVEPOINT a; INSERT INTO t (id) VALUES (4); SAVEPOINT b");
+    EXPECT_EQ(answer(bind_message("newer", "s") + execute_message("newer", 3)), "2 D(1) D(2) D(3) s Z(T)");
+    client.query("RELEASE b; ROLLBACK TO a");
+    EXPECT_EQ(answer(execute_message("older")), "D(2) D(3) C(SELECT 2) Z(T)");
+    EXPECT_EQ(answer(execute_message("newer")), "E(ERROR 34000) Z(E)");
+  });
+}
+
+TEST(ExtendedQuery, ASuspendedPortalKeepsItsTableUntilItIsClosed) {
+  with_table([](TestServer&, TestClient& client) {
+    client.query("BEGIN");
+    client.send(parse_message("s", "SELECT id FROM t") + bind_message("p", "s") + execute_message("p", 1) +
+                sync);
+    EXPECT_EQ(client.replies(), "1 2 D(1) s Z(T)");
+    client.query("SAVEPOINT a");
+    EXPECT_EQ(client.query("TRUNCATE t"), "E(ERROR 55006) Z(E)");
+    client.query("ROLLBACK TO a");
+    client.send(frame('C', "Pp\0"sv) + bind_message("", "s") + execute_message("", 1) + sync);
+    EXPECT_EQ(client.replies(), "3 2 D(1) s Z(T)");
+    EXPECT_EQ(client.query("TRUNCATE t"), "C(TRUNCATE TABLE) Z(T)");  // A Query closes the unnamed portal.
+  });
+}
+
 TEST(ExtendedQuery, NamesAreCheckedAndCanBeFreed) {
   with_table([](TestServer&, TestClient& client) {
     const auto answer = [&](const std::string& messages) {

@@ -149,7 +149,7 @@ sql::Failure ExtendedQuery::close(Bytes body) {
 
 BoundPortal* ExtendedQuery::live_portal(std::string_view name) {
   BoundPortal* portal = prepared_.portal(name);
-  return portal != nullptr && session_.is_live(portal->portal) ? portal : nullptr;
+  return portal != nullptr && portal->portal.is_live() ? portal : nullptr;
 }
 
 }  // namespace spillway::pgwire

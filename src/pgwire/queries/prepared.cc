@@ -50,15 +50,15 @@ void Prepared::close_portal(std::string_view name) {
     portals_.erase(name);
   } else if (unnamed_portal_) {
     unnamed_portal_->bound = false;
+    unnamed_portal_->portal.close();
   }
 }
 
-void Prepared::close_ended_portals(const sql::Session& session) {
-  if (unnamed_portal_ && !session.is_live(unnamed_portal_->portal)) unnamed_portal_->portal.close();
+void Prepared::close_ended_portals() {
+  if (unnamed_portal_ && !unnamed_portal_->portal.is_live()) unnamed_portal_->portal.close();
   if (portals_.empty()) return;
-  absl::erase_if(portals_, [&](const auto& entry) {
-    return !entry.second->bound || !session.is_live(entry.second->portal);
-  });
+  absl::erase_if(portals_,
+                 [](const auto& entry) { return !entry.second->bound || !entry.second->portal.is_live(); });
 }
 
 void Prepared::clear() {

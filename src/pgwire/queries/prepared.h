@@ -40,7 +40,7 @@ class Prepared {
   BoundPortal* portal(std::string_view name);
   BoundPortal& portal_to_bind(std::string_view name);
   void close_portal(std::string_view name);
-  void close_ended_portals(const sql::Session& session);
+  void close_ended_portals();
 
   void clear();
 

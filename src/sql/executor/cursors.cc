@@ -38,8 +38,7 @@ void Cursors::close_after(Mark mark) {
 }
 
 bool Cursors::any_reads(TreeId table) const {
-  return std::ranges::any_of(
-      open_, [&](const Open& cursor) { return std::ranges::count(cursor.run->plan().tables, table) > 0; });
+  return std::ranges::any_of(open_, [&](const Open& cursor) { return cursor.run->reads(table); });
 }
 
 }  // namespace spillway::sql

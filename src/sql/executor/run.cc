@@ -99,6 +99,8 @@ uint64_t Run::rewind() {
   return passed;
 }
 
+bool Run::reads(TreeId table) const { return plan_ && std::ranges::count(plan_->tables, table) > 0; }
+
 void Run::close() {
   rows_.reset();
   execution_.finish();

@@ -39,8 +39,9 @@ class Run {
   // Gives the number of rows that lie before the one on which it stood.
   uint64_t rewind();
 
+  // Whether it has been opened on that table.
+  bool reads(TreeId table) const;
   // While it is open.
-  const Plan& plan() const { return *plan_; }
   const ResultColumns& columns() const { return command_->columns(); }
 
  private:

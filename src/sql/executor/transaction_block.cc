@@ -45,7 +45,7 @@ void TransactionBlock::fail() {
 void TransactionBlock::savepoint(std::string_view name) {
   require_explicit("SAVEPOINT");
   marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
-                    settings_.mark(), cursors_.mark(), revoked_users_.size()});
+                    settings_.mark(), cursors_.mark(), portals_.mark(), revoked_users_.size()});
 }
 
 void TransactionBlock::release(std::string_view name) {
@@ -58,6 +58,7 @@ void TransactionBlock::release(std::string_view name) {
 void TransactionBlock::rollback_to(std::string_view name) {
   require_explicit("ROLLBACK TO SAVEPOINT");
   marks_.resize(find_mark(name) + 1);
+  portals_.end_after(marks_.back().portals);
   or_fail(undo_to(marks_.back()));
   state_ = State::explicit_block;
 }
@@ -133,7 +134,7 @@ void TransactionBlock::end() {
   marks_.clear();
   indexes_ahead_of_snapshot_.clear();
   revoked_users_.clear();
-  ++number_;
+  portals_.end_all();
 }
 
 }  // namespace spillway::sql

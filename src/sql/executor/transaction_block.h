@@ -1,7 +1,7 @@
 // TransactionBlock is a session's transaction as PostgreSQL's clients know it: implicit, begun by
 // BEGIN, or failed.
-//   B1. The engine's transaction, the schema, the settings and the cursors begin, end and roll back
-//       to a savepoint together.
+//   B1. The engine's transaction, the schema, the settings, the cursors and the portals begin, end and
+//       roll back to a savepoint together.
 //   B2. An error undoes the work since the last savepoint at once, and so releases its locks,
 //       although the block stays failed until the client ends it.
 #pragma once
@@ -13,6 +13,7 @@
 
 #include "sql/catalog/catalog_view.h"
 #include "sql/executor/cursors.h"
+#include "sql/executor/portals.h"
 #include "sql/settings/settings.h"
 
 namespace spillway::sql {
@@ -27,10 +28,9 @@ class TransactionBlock {
   bool has_failed() const { return state_ == State::failed; }
   // Whether other statements may share the transaction: after BEGIN, or within one simple query.
   bool is_block() const { return is_explicit() || state_ == State::implicit_block; }
-  // Rises when a transaction ends.
-  uint64_t number() const { return number_; }
   int64_t start_time() const { return start_time_; }
   const TransactionOptions& options() const { return options_; }
+  Portals& portals() { return portals_; }
 
   void begin(int64_t now);
   void make_implicit_block();
@@ -67,6 +67,7 @@ class TransactionBlock {
     TableChanges tables;
     Settings::Mark settings;
     Cursors::Mark cursors;
+    Portals::Mark portals;
     size_t revoked_users = 0;
   };
 
@@ -84,8 +85,8 @@ class TransactionBlock {
   State state_ = State::none;
   bool has_queried_ = false;
   TransactionOptions options_;
-  uint64_t number_ = 1;
   int64_t start_time_ = 0;
+  Portals portals_;
   std::vector<Mark> marks_;
   std::vector<TreeId> indexes_ahead_of_snapshot_;
   std::vector<std::string> revoked_users_;

@@ -22,8 +22,9 @@ Portal::Portal() = default;
 Portal::~Portal() = default;
 
 void Portal::close() {
-  transaction_number_ = 0;
-  if (run_) run_->reset();
+  if (!member_) return;
+  member_->end();
+  member_->run.reset();
 }
 
 Session::Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id)
@@ -74,8 +75,8 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
     const bool is_reusable = statement->plan().is_reusable;
     if (is_reusable && !state_->is_current(statement->plan())) statements_.replan(*statement);
 
-    if (!portal.run_) portal.run_ = std::make_unique<Run>(*state_);
-    Run& run = *portal.run_;
+    if (!portal.member_) portal.member_ = std::make_unique<Portals::Member>(*state_);
+    Run& run = portal.member_->run;
     const std::span<const Type> types = statement->parameter_types();
     if (parameters.size() != types.size()) {
       sql::fail(sqlstate::protocol_violation,
@@ -89,18 +90,18 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
     }
     // A FETCH has the columns of its cursor, and other portals must keep those that they were bound with.
     portal.statement_ = is_reusable ? statement : statements_.prepare_again(*statement);
-    portal.transaction_number_ = state_->block.number();
+    state_->block.portals().add(*portal.member_);
   });
 }
 
 Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Completion>& completion) {
   return guarded([&] {
     completion.reset();
-    if (!is_live(portal)) {
-      sql::fail(sqlstate::invalid_cursor_name, "the portal has ended with its transaction");
+    if (!portal.is_live()) {
+      sql::fail(sqlstate::invalid_cursor_name, "the portal has ended with its transaction or savepoint");
     }
     Statement& statement = *portal.statement_;
-    Run& run = *portal.run_;
+    Run& run = portal.member_->run;
     state_->require_runnable(statement.plan());
     state_->begin_statement();
 
@@ -171,10 +172,6 @@ TransactionStatus Session::status() const {
 const ResultColumns* Session::cursor_columns(std::string_view name) const {
   const Run* cursor = state_->cursors.find(name);
   return cursor == nullptr ? nullptr : &cursor->columns();
-}
-
-bool Session::is_live(const Portal& portal) const {
-  return portal.transaction_number_ == state_->block.number();
 }
 
 }  // namespace spillway::sql

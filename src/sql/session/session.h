@@ -19,6 +19,7 @@
 #include "base/status.h"
 #include "sql/executor/client.h"
 #include "sql/executor/command.h"
+#include "sql/executor/portals.h"
 #include "sql/session/engine.h"
 #include "sql/session/recent_statements.h"
 #include "sql/session/simple_query.h"
@@ -48,6 +49,8 @@ class Portal {
 
   // Frees what a suspended run holds, such as the memory of a sort.
   void close();
+  // False once it has been closed, or has ended with its transaction or savepoint.
+  bool is_live() const { return member_ && member_->is_live(); }
 
   // After a successful bind().
   const ResultColumns& columns() const { return statement_->columns(); }
@@ -56,8 +59,7 @@ class Portal {
   friend class Session;
 
   std::shared_ptr<Statement> statement_;
-  std::unique_ptr<Run> run_;
-  uint64_t transaction_number_ = 0;
+  std::unique_ptr<Portals::Member> member_;
 };
 
 class Session {
@@ -76,7 +78,7 @@ class Session {
   [[nodiscard]] Failure bind(const std::shared_ptr<Statement>& statement,
                              std::span<const RawParameter> parameters, Portal& portal);
   // Sends up to `max_rows` rows to the client, or all if it is zero. `completion` is left empty if
-  // the portal is suspended. A portal ends with its transaction (34000).
+  // the portal is suspended. One that is not live fails with 34000.
   [[nodiscard]] Failure execute(Portal& portal, uint64_t max_rows, std::optional<Completion>& completion);
   // Commits the implicit transaction, if there is one.
   [[nodiscard]] Failure sync();
@@ -100,8 +102,6 @@ class Session {
   TransactionStatus status() const;
   // Null if no cursor has been declared with this name.
   const ResultColumns* cursor_columns(std::string_view name) const;
-  // False once the portal's transaction has ended, so that its name is free again.
-  bool is_live(const Portal& portal) const;
 
  private:
   template <typename Action>

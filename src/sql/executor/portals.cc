@@ -1,0 +1,28 @@
+#include "sql/executor/portals.h"
+
+#include <utility>
+
+namespace spillway::sql {
+
+void Portals::Member::end() {
+  if (is_live()) std::exchange(portals_, nullptr)->live_.erase(*this);
+}
+
+void Portals::add(Member& member) {
+  member.portals_ = this;
+  member.mark_ = Mark{++added_};
+  live_.push_back(member);
+}
+
+void Portals::end_after(Mark mark) {
+  while (!live_.empty() && live_.last()->mark_ > mark) live_.last()->end();
+}
+
+bool Portals::any_reads(TreeId table) const {
+  for (const Member* member = live_.first(); member != nullptr; member = member->next) {
+    if (member->run.reads(table)) return true;
+  }
+  return false;
+}
+
+}  // namespace spillway::sql
