@@ -49,7 +49,7 @@ Value next_value(SessionState& session, const Sequence& sequence) {
   }
   const auto value = static_cast<int64_t>(wide);
   session.sequence_values[sequence.counter->id()] = value;
-  session.last_sequence_value = value;
+  session.last_sequence = sequence.counter->id();
   return Value::of_integer(value);
 }
 
@@ -61,7 +61,7 @@ Value current_value(SessionState& session, const Sequence& sequence) {
 }
 
 Value last_value(SessionState& session) {
-  if (session.last_sequence_value) return Value::of_integer(*session.last_sequence_value);
+  if (session.last_sequence) return Value::of_integer(session.sequence_values.at(*session.last_sequence));
   fail(sqlstate::object_not_in_prerequisite_state, "lastval is not yet defined in this session");
 }
 

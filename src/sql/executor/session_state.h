@@ -49,9 +49,9 @@ class SessionState final : public FunctionHost {
   CatalogView catalog;
   Cursors cursors;
   TransactionBlock block;
-  // For currval, by counter, and for lastval.
+  // For currval, by counter. lastval is the currval of the sequence that was last drawn from.
   std::map<ObjectId, int64_t> sequence_values;
-  std::optional<int64_t> last_sequence_value;
+  std::optional<ObjectId> last_sequence;
   std::atomic<bool> is_terminated = false;  // Set from any thread.
 
  private:

@@ -9,7 +9,7 @@ namespace {
 
 void forget_sequence_values(Execution& execution) {
   execution.session().sequence_values.clear();
-  execution.session().last_sequence_value.reset();
+  execution.session().last_sequence.reset();
 }
 
 void discard_all(Execution& execution) {

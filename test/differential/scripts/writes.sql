@@ -82,3 +82,8 @@ CREATE TABLE big (id int PRIMARY KEY, body text)
 INSERT INTO big VALUES (1, repeat('ab', 500000)), (2, repeat('é', 3000))
 UPDATE big SET body = body || 'x' RETURNING id, length(body), md5(body)
 SELECT id, md5(body) FROM big ORDER BY body DESC
+
+-- lastval follows setval, but only on the sequence that was last drawn from.
+CREATE TABLE drawn (a serial, b serial)
+SELECT nextval('drawn_a_seq'), setval('drawn_a_seq', 100), lastval()
+SELECT setval('drawn_b_seq', 7), setval('drawn_a_seq', 200, false), lastval()
