@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/units.h"
+#include "io/tasks/task.h"
 #include "sql/parser/lexer.h"
 #include "sql/parser/messages.h"
 #include "sql/parser/nesting.h"
@@ -24,15 +25,32 @@ constexpr size_t nesting_for_thread = 1000;
 
 constexpr size_t max_statement_bytes = 16 * MiB;
 
-// libpg_query builds two trees of its own, from memory that we cannot watch.
-MemoryShare charge_for_library(std::string_view text) {
-  constexpr size_t uncharged_text_bytes = 4 * KiB;
-  constexpr size_t bytes_per_token = 128;
-  constexpr size_t copies_of_text = 4;
-  if (text.size() <= uncharged_text_bytes) return {};
+// The libraries take some 2 us for a token, and cannot yield. A worker that stood still for seconds would
+// cost the primary its lease.
+constexpr size_t tokens_for_task = 20'000;
+
+// Zero for a text that is too short to matter.
+size_t count_tokens(std::string_view text) {
+  constexpr size_t short_text_bytes = 4 * KiB;
+  if (text.size() <= short_text_bytes) return 0;
   size_t tokens = 0;
   for (Lexer lexer(text); lexer.next().kind != TokenKind::end;) ++tokens;
+  return tokens;
+}
+
+// libpg_query builds two trees of its own, from memory that we cannot watch.
+MemoryShare charge_for_library(std::string_view text, size_t tokens) {
+  constexpr size_t bytes_per_token = 128;
+  constexpr size_t copies_of_text = 4;
+  if (tokens == 0) return {};
   return charge_memory(tokens * bytes_per_token + copies_of_text * text.size());
+}
+
+// Also if the task is cancelled, since the thread uses its memory.
+void let_others_run_until_ready(const std::future<const PgQuery__ParseResult*>& tree) {
+  do {
+    if (!io::sleep_for(std::chrono::milliseconds(1)).ok()) io::yield();
+  } while (tree.wait_for(std::chrono::seconds(0)) != std::future_status::ready);
 }
 
 [[noreturn]] void too_deep() {
@@ -87,12 +105,18 @@ ParseTree::ParseTree(std::string_view text) {
   const size_t nesting = nesting_bound(text, nesting_for_thread);
   if (nesting >= nesting_for_thread) too_deep();
 
-  const MemoryShare library_memory = charge_for_library(text);
+  const size_t tokens = count_tokens(text);
+  const MemoryShare library_memory = charge_for_library(text, tokens);
   char* terminated = arena_.allocate(text.size() + 1);
   *std::ranges::copy(text, terminated).out = '\0';
-  const auto parse_text = [&] { return &parse(terminated, arena_); };
-  const PgQuery__ParseResult* tree =
-      nesting <= nesting_for_task ? parse_text() : std::async(std::launch::async, parse_text).get();
+  const PgQuery__ParseResult* tree = nullptr;
+  if (nesting <= nesting_for_task && tokens <= tokens_for_task) {
+    tree = &parse(terminated, arena_);
+  } else {
+    auto parsed = std::async(std::launch::async, [&] { return &parse(terminated, arena_); });
+    if (tokens > tokens_for_task && io::in_task()) let_others_run_until_ready(parsed);
+    tree = parsed.get();
+  }
 
   for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
     const size_t bytes = statement->stmt_len > 0 ? statement->stmt_len : std::string_view::npos;

@@ -49,5 +49,25 @@ TEST(Concurrency, WritersOnSeveralWorkersKeepEveryIndexRightWhileTheSchemaChange
   });
 }
 
+TEST(Concurrency, ALongQueryDoesNotKeepItsWorkerToItself) {
+  const io::TemporaryDirectory directory;
+  io::RealEnvironment environment({.workers = 1});
+  environment.run([&] {
+    TestEngine engine(environment, {.temporary_directory = directory.path()});
+    TestSession sql(engine);
+    const auto lets_others_run = [&](std::string text, std::string_view part, int times,
+                                     std::string_view answer) {
+      for (int i = 0; i < times; ++i) text += part;
+      bool has_run = false;
+      io::TaskGroup group(environment);
+      group.spawn([&] { has_run = true; });
+      EXPECT_EQ(sql(text), answer);
+      return has_run;
+    };
+    EXPECT_TRUE(lets_others_run("SELECT ", "1, ", 100'000, "42601"));
+    EXPECT_TRUE(lets_others_run("", "SHOW lock_timeout;", 1000, "0"));
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql
