@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "io/tasks/clock.h"
 #include "spillway/transaction.h"
 #include "sql/executor/client.h"
 #include "sql/expression/context.h"
@@ -74,15 +75,15 @@ class Execution {
 
   // Every loop over rows calls this, so that it can be cancelled and lets other tasks run.
   void poll() {
-    if (++steps_ % steps_between_yields == 0) [[unlikely]] {
-      yield();
+    if (++steps_ % steps_between_looks == 0 || is_slow_) [[unlikely]] {
+      yield_if_due();
     }
   }
 
  private:
-  static constexpr uint32_t steps_between_yields = 1024;
+  static constexpr uint32_t steps_between_looks = 8;
 
-  void yield();
+  void yield_if_due();
 
   SessionState& session_;
   Transaction& transaction_;
@@ -96,6 +97,8 @@ class Execution {
   RowBuffers buffers_;
   std::unique_ptr<WrittenRows> written_rows_;
   uint32_t steps_ = 0;
+  std::optional<io::Instant> turn_ends_;
+  bool is_slow_ = false;  // The last turn was ended by the clock, so it looks at every step.
 };
 
 }  // namespace spillway::sql

@@ -66,6 +66,10 @@ TEST(Concurrency, ALongQueryDoesNotKeepItsWorkerToItself) {
     };
     EXPECT_TRUE(lets_others_run("SELECT ", "1, ", 100'000, "42601"));
     EXPECT_TRUE(lets_others_run("", "SHOW lock_timeout;", 1000, "0"));
+    const std::string few_long_rows =
+        "SELECT count(md5(repeat('x', 4000000 + n))) FROM generate_series(1, 200) AS n";
+    EXPECT_TRUE(lets_others_run(few_long_rows, "", 0, "200"));
+    EXPECT_TRUE(lets_others_run("SELECT repeat('a', 9000) LIKE '%' || repeat('a', 900) || 'b'", "", 0, "f"));
   });
 }
 

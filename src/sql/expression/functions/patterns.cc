@@ -1,5 +1,6 @@
 #include <absl/strings/ascii.h>
 
+#include "io/tasks/task.h"
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
 #include "sql/types/error.h"
@@ -30,13 +31,16 @@ char take_literal(Text& pattern) {
 }
 
 // Only the latest % ever needs another try, so this neither recurses nor takes exponential time.
+// It can take quadratic time.
 template <Matching matching>
 bool matches(Text text, Text pattern) {
   const auto fold = [](char byte) {
     return matching == Matching::any_case ? absl::ascii_tolower(byte) : byte;
   };
   std::optional<std::pair<Text, Text>> retry;
-  while (!text.empty()) {
+  constexpr size_t steps_between_yields = 1 << 20;
+  for (size_t step = 1; !text.empty(); ++step) {
+    if (step % steps_between_yields == 0) io::yield();
     if (pattern.starts_with('%')) {
       pattern.remove_prefix(1);
       if (pattern.empty()) return true;
