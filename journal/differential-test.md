@@ -33,6 +33,23 @@ wrong SQLSTATE (`date(true)`, `SET t.n = 1`, punctuation in an interval).
 Before there was a cluster, 510,000 generated expressions went through the evaluator alone. None gave a different value.
 The differences were all about whether there is an error, or which.
 
+## A later pass over sessions
+
+The documents' claims about writes, transactions and the protocol were later checked by hand against both servers, message
+by message.
+
+- **A suspended portal outlived ROLLBACK TO.** It went on returning rows that had been undone, or failed with XX000 if
+  they had spilled. After a TRUNCATE of its table, one with FOR UPDATE ended early without an error. Cursors had both
+  rules, but a portal knew only the number of its transaction. Now the transaction keeps a list of its portals.
+- **`lastval` ignored `setval`.**
+- **One statement could depose the primary.** Sessions share their workers with the tasks that renew the lease. 3.7 MB of
+  short statements held a worker in the parser; so did 60 `md5`s of 10 MB, since a statement yielded only every 1,024
+  rows; and so did one LIKE. Each ended in a failover. Now a text of over 20,000 tokens is parsed on a thread while its
+  task sleeps, a statement also yields after 10 ms, and LIKE yields. Beside an INSERT of 210,000 rows, other sessions
+  then waited 0.07 s at most; beside one of 60,000 they had waited 0.7 s. A single row whose expressions take a second
+  can still do it. Giving the lease a thread of its own would end that, but was only reasoned about: it would also keep
+  a primary in office whose workers are stuck.
+
 ## Differences that remain, and that the test allows
 
 - **Which failing operand is reached.** PostgreSQL computes constants while planning, so `SELECT 1/0 FROM empty` fails.
