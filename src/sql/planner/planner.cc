@@ -54,8 +54,9 @@ void Planner::mark_used(Slot slot) {
 const Expression* Planner::fold(const Expression* expression) {
   if (expression == nullptr) return nullptr;
   const Expression* folded = fold_constants(*expression, arena());
-  for (EnclosingQuery& query : enclosing_queries())
+  for (EnclosingQuery& query : enclosing_queries()) {
     query.has_volatile_subquery |= folded->depends_on.is_volatile;
+  }
   sql::visit(*folded, [&](const Expression& node) {
     if (!node.depends_on.parameters) return false;
     if (!node.depends_on.same_for_all_rows() || node.depends_on.statement) return true;
