@@ -54,13 +54,6 @@ been crossed yet.
 When the host starved these machines, the primary changed again and again. Nothing was lost, but a primary needs its
 cores: that is what the alert `SpillwayPrimaryKeepsChanging` is for.
 
-## A fresh start
-
-On a debootstrapped Debian 12, as an ordinary user with sudo: `make demo`, the README's session, `make package`, and the
-commands of the guides for users, backups, placement and changing a cluster. `bench/main_job/run`, `test/chaos/run` and
-`make fuzz` ran at small sizes only. Mended: the demo fetched 622 MB, a browser and Prometheus among it (now 238 MB),
-and its first line showed the loader's p99; the example of restoring to a time collided with the running cluster's port.
-
 ## Left as it is
 
 - Wrong passwords are counted and logged, but not slowed down.
