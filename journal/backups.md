@@ -50,3 +50,10 @@ The first two were found by review, before anyone ran into them.
   later backup silently overruled the others, and brought back the very mistake that the restore was meant to undo. A
   log that has never had a writer now gets one only if all its keepers begin at one position (`62d8da6`). Backups of
   different databases that happen to end at the very same position would still pass.
+- An archive file was read only as far as its first damaged chunk. One flipped bit in each node's copy, at three
+  different places, made a restore fail though all of the log was there. In the last files it was worse: the restore
+  ended early and succeeded. This was found by damaging a real cluster's archive in every way that `docs/backup.md`
+  names. The reader now looks for the next intact chunk, by the cluster's id and the checksum, and takes one as proof
+  that the log went on. The price: a hole that a power cut leaves in the unsynced end of the longest copy is refused as
+  well, so the error names a time that can still be restored. Stepping over a chunk by its size was only reasoned
+  about; a lost sector takes the sizes with it.

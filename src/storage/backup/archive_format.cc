@@ -33,6 +33,21 @@ std::optional<ArchiveChunk> ArchiveChunk::read(ClusterId cluster, Decoder& in) {
   return ArchiveChunk{stamp.start, io::WallTime(io::Duration(stamp.seen_at_ns)), groups};
 }
 
+std::optional<ArchiveChunk> ArchiveChunk::find(ClusterId cluster, Bytes& unread) {
+  // The sizes may be damaged too, so a chunk is known by the cluster's id, which follows its checksum.
+  constexpr size_t id_offset = sizeof(uint32_t);
+  for (size_t id = unread.find(bytes_of(cluster), id_offset); id != Bytes::npos;
+       id = unread.find(bytes_of(cluster), id + 1)) {
+    Decoder in(unread.substr(id - id_offset));
+    if (const std::optional<ArchiveChunk> chunk = read(cluster, in)) {
+      unread = Bytes(chunk->groups.end(), unread.end());
+      return chunk;
+    }
+  }
+  unread = {};
+  return std::nullopt;
+}
+
 std::string archive_directory_of(const std::string& archive, ClusterId cluster) {
   return fmt::format("{}/{:016x}", archive, raw(cluster));
 }

@@ -23,6 +23,8 @@ struct ArchiveChunk {
   void write(ClusterId cluster, std::string& out) const;
   // Nothing at the end of the file, or where it is torn or damaged.
   static std::optional<ArchiveChunk> read(ClusterId cluster, Decoder& in);
+  // The next intact one, after any damage. It and all before it are removed from `unread`.
+  static std::optional<ArchiveChunk> find(ClusterId cluster, Bytes& unread);
 };
 
 std::string archive_directory_of(const std::string& archive, ClusterId cluster);

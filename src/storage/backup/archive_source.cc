@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/tasks/task.h"
+#include "storage/backup/backup.h"
 
 namespace spillway::storage {
 
@@ -17,8 +18,8 @@ Status ArchiveSource::read(Lsn from, const ShardSet&, RedoBatch& batch, io::Dead
     RETURN_IF_ERROR(io::sleep_until(deadline));
     return error(Code::timed_out, "the archive has ended");
   }
-  Result<std::optional<ArchiveChunk>> chunk = next_chunk_with(from);
-  if (!*chunk || (*chunk)->seen_at > until_) chunk = search_files(from);
+  Result<std::optional<ArchiveChunk>> chunk = next_chunk_past(from);
+  if (!*chunk || (*chunk)->start > from || (*chunk)->seen_at > until_) chunk = search_files(from);
   if (!chunk.ok() || !*chunk) {
     failure_ = chunk.status();
     end_.position = from;
@@ -32,9 +33,9 @@ Status ArchiveSource::read(Lsn from, const ShardSet&, RedoBatch& batch, io::Dead
   return {};
 }
 
-std::optional<ArchiveChunk> ArchiveSource::next_chunk_with(Lsn position) {
-  while (const std::optional<ArchiveChunk> chunk = ArchiveChunk::read(cluster_, chunks_)) {
-    if (chunk->start <= position && position < chunk->end()) return chunk;
+std::optional<ArchiveChunk> ArchiveSource::next_chunk_past(Lsn position) {
+  while (const std::optional<ArchiveChunk> chunk = ArchiveChunk::find(cluster_, unread_)) {
+    if (position < chunk->end()) return chunk;
   }
   return std::nullopt;
 }
@@ -50,20 +51,29 @@ Result<std::optional<ArchiveChunk>> ArchiveSource::search_files(Lsn position) {
     goes_on_later |= later != starts.end();
     if (later == starts.begin()) continue;
     RETURN_IF_ERROR(load(archive_file_of(node_directory, *std::prev(later))));
-    const std::optional<ArchiveChunk> chunk = next_chunk_with(position);
-    if (chunk && chunk->seen_at <= until_) return chunk;
-    is_too_late |= chunk.has_value();
+    const std::optional<ArchiveChunk> chunk = next_chunk_past(position);
+    if (!chunk) continue;
+    if (chunk->start > position) {
+      goes_on_later = true;
+    } else if (chunk->seen_at > until_) {
+      is_too_late = true;
+    } else {
+      return chunk;
+    }
   }
-  if (goes_on_later && !is_too_late) {
-    return error(Code::corrupt, "the archive in {} lacks the log at position {}, or is damaged there",
-                 directory_, position);
-  }
+  if (goes_on_later && !is_too_late) return report_gap(position);
   return std::optional<ArchiveChunk>();
+}
+
+Status ArchiveSource::report_gap(Lsn position) const {
+  return error(Code::corrupt, "the archive in {} lacks the log at position {}, or is damaged there{}",
+               directory_, position,
+               end_.time ? fmt::format("; choose a time before {}", format_time(*end_.time)) : "");
 }
 
 Status ArchiveSource::load(const std::string& path) {
   ASSIGN_OR_RETURN(file_, disk_.read_file(path));
-  chunks_ = Decoder(file_);
+  unread_ = file_;
   return {};
 }
 

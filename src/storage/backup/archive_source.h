@@ -2,7 +2,8 @@
 // the log from whichever node archived it.
 //   V1. It yields nothing that was not yet durable at that time, by some node's clock.
 //   V2. A gap or damage before that time is an error, never taken for the end of the archive, unless
-//       it is in the last file of every node.
+//       no node has anything intact after it.
+//   V3. Damage costs only the chunks that it touches, and any node's copy of those will do.
 #pragma once
 
 #include "io/tasks/sync.h"
@@ -32,8 +33,9 @@ class ArchiveSource final : public RedoSource {
   std::vector<io::Address> keepers() const override { return {}; }
 
  private:
-  std::optional<ArchiveChunk> next_chunk_with(Lsn position);
+  std::optional<ArchiveChunk> next_chunk_past(Lsn position);
   Result<std::optional<ArchiveChunk>> search_files(Lsn position);
+  Status report_gap(Lsn position) const;
   Status load(const std::string& path);
 
   io::Disk& disk_;
@@ -42,7 +44,7 @@ class ArchiveSource final : public RedoSource {
   const io::WallTime until_;
 
   std::string file_;
-  Decoder chunks_{Bytes()};
+  Bytes unread_;
   End end_;
   Status failure_;
   io::Event ended_;

@@ -142,7 +142,8 @@ TEST(Backup, AGapInTheArchiveIsNotTakenForItsEnd) {
 
         io::SimulatedDisk& disk = simulation.environment().disk();
         for (const std::string& path : disk.paths()) {
-          if (path.starts_with("/archive") && path.ends_with("/0000000000000000")) disk.flip_bits(path, 40);
+          if (!path.starts_with("/archive") || !path.ends_with("/0000000000000000")) continue;
+          disk.flip_bits(path, must(disk.read_file(path)).size() - 1);  // The backup ended before this.
         }
         EXPECT_CODE(restore(simulation.environment(), {.archive = "/archive"}), Code::corrupt);
       },
