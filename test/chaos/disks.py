@@ -29,6 +29,11 @@ class Directory:
     def take_copy(self):
         shell("cp", "-a", self.data, self._copy)
 
+    def set_aside(self):
+        """Until it is rolled back, the node has an empty directory."""
+        self.take_copy()
+        self.wipe()
+
     def roll_back(self):
         shutil.rmtree(self.data)
         shell("mv", self._copy, self.data)

@@ -5,13 +5,14 @@ the disks lack something that they once confirmed (docs/log-protocol.md)."""
 import shutil
 import signal
 import string
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
+from pathlib import Path
 
 from .connection import Connection, Lost, Refused
 from .network import CLIENTS
-from .shell import shell
 
 
 @contextmanager
@@ -98,11 +99,12 @@ class Faults:
 
     def cut_primary_from_storage(self):
         """It keeps its clients, its memory nodes and perhaps one storage node, and etcd cannot tell it of a successor."""
-        lost = self._some(self._rig.storage, at_least=2) + [self._rig.etcd] * self._random.randrange(2)
+        lost = self._some(self._rig.storage, at_least=self._rig.majority()) + [self._rig.etcd] * self._random.randrange(2)
         return self._rig.network.parted([self._primary().address], [node.address for node in lost])
 
     def strand_primary_with_minority(self):
-        return cut_off(self._rig, self._primary(), *self._some(self._rig.storage, at_most=1), *self._some(self._rig.memory))
+        return cut_off(self._rig, self._primary(), *self._some(self._rig.storage, at_most=self._rig.majority() - 1),
+                       *self._some(self._rig.memory))
 
     @contextmanager
     def fail_over_while_memory_is_away(self):
@@ -133,7 +135,7 @@ class Faults:
         return killed(*self._rig.memory)
 
     def kill_storage_majority(self):
-        return killed(*self._some(self._rig.storage, at_least=2))
+        return killed(*self._some(self._rig.storage, at_least=self._rig.majority()))
 
     def kill_everything(self):
         return killed(*self._rig.nodes)
@@ -168,18 +170,10 @@ class Faults:
     @contextmanager
     def back_up(self):
         """No fault, but it runs across those that follow. It may fail; if it succeeds, it must be right."""
-        backup, copy = self._trial.directory / "backup", self._trial.directory / "restored"
-        start = time.monotonic()
         with ThreadPoolExecutor() as thread:
-            taking = thread.submit(lambda: (self._rig.operate("backup", "--to", backup), time.monotonic()))
+            taking = thread.submit(self._take_backup)
             yield
-        taken, end = taking.result()
-        self._note(f"exit status {taken.returncode} {taken.stderr.strip()[-200:]}")
-        if taken.returncode == 0:
-            shell(self._rig.spillway, "restore", "--from", backup, "--dir", copy, "--memory-nodes=0", "--standbys=0", "--database-workers=2")
-            self._trial.record_backup(start, end, shell(self._rig.spillway, "up", "--dir", copy).splitlines()[-1])
-            shell(self._rig.spillway, "down", "--dir", copy)
-        shell("rm", "-rf", backup, copy)
+        self._judge_backup(*taking.result())
 
     @contextmanager
     def add_page_store(self):
@@ -188,30 +182,14 @@ class Faults:
             self._rig.page_stores[-1].start()
         yield
 
-    @contextmanager
     def drain_page_store(self):
         """Also across the faults that follow. If they defeat it, the node stays."""
         if not self._rig.page_stores:
-            yield
-            return
-        node = self._some(self._rig.page_stores, at_most=1)[0]
-        with ThreadPoolExecutor() as thread:
-            draining = thread.submit(self._rig.operate, "drain-storage", node.name)
-            yield
-        self._note(f"exit status {draining.result().returncode} {draining.result().stderr.strip()[-200:]}")
-        if draining.result().returncode == 0:
-            self._rig.retire(node)
-            self._rig.page_stores.remove(node)
+            return nullcontext()
+        return self._draining("drain-storage", self._some(self._rig.page_stores, at_most=1)[0], self._rig.page_stores)
 
-    @contextmanager
     def fill_disks(self):
-        nodes = self._some(self._with_disks())
-        for node in nodes:
-            node.disk.fill()
-        self._use_up_the_log()
-        yield
-        for node in nodes:
-            node.disk.make_room()
+        return self._full(self._some(self._with_disks()))
 
     def cut_power_of_one(self):
         return self._without_power(self._some(self._with_disks(), at_most=1))
@@ -273,6 +251,36 @@ class Faults:
             for disk in disks:
                 disk.regain_power()
             yield
+
+    @contextmanager
+    def _full(self, nodes):
+        for node in nodes:
+            node.disk.fill()
+        self._use_up_the_log()
+        yield
+        for node in nodes:
+            node.disk.make_room()
+
+    @contextmanager
+    def _draining(self, command, node, its_kind):
+        with ThreadPoolExecutor() as thread:
+            draining = thread.submit(self._rig.operate, command, node.name)
+            yield
+        self._note(f"exit status {draining.result().returncode} {draining.result().stderr.strip()[-200:]}")
+        if draining.result().returncode == 0:
+            self._rig.retire(node)
+            its_kind.remove(node)
+
+    def _take_backup(self):
+        backup, start = Path(tempfile.mkdtemp(prefix="backup-", dir=self._trial.directory)) / "files", time.monotonic()
+        return self._rig.operate("backup", "--to", backup), backup, start, time.monotonic()
+
+    def _judge_backup(self, taken, backup, start, end):
+        self._note(f"exit status {taken.returncode} {taken.stderr.strip()[-200:]}")
+        if taken.returncode == 0:
+            with self._rig.restored(backup) as dsn:
+                self._trial.record_backup(start, end, dsn)
+        shutil.rmtree(backup.parent)
 
     def _use_up_the_log(self):
         """Writes more than the log may hold, or until it is refused. The other clients alone would take minutes."""

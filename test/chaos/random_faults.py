@@ -3,13 +3,14 @@
 The seed fixes the faults, their victims and their lengths. It cannot fix how real processes interleave."""
 import collections
 import contextlib
-import dataclasses
 import random
 import re
 import time
 
+from .archive import Archive
 from .disks import Directory, Volume
 from .faults import Faults
+from .further_faults import FurtherFaults
 from .network import is_privileged
 from .rig import Rig, Shape
 from .trial import Trial
@@ -23,7 +24,8 @@ _COUNTERS = ("remote_reads_total", "storage_reads_total", "remote_copies_rejecte
 class RandomFaults:
     def __init__(self, rig, trial, seed, names, longest_s):
         self._rig, self._trial, self._random = rig, trial, random.Random(seed)
-        self._faults = Faults(rig, trial, self._random)
+        self._faults = FurtherFaults(rig, trial, self._random)
+        self.episodes = []  # When each began and ended.
         self._names, self._deck, self._longest_s = names, [], longest_s
         self.injected, self.counters, self._last_counters = collections.Counter(), collections.Counter(), {}
 
@@ -33,7 +35,9 @@ class RandomFaults:
         while (time.monotonic() < deadline or len(self.injected) < len(self._names)) and not self._trial.violations:
             time.sleep(self._random.uniform(0.5, 3))
             self._count_reads()
+            start = time.monotonic()
             self._episode(self._draw())
+            self.episodes.append((start, time.monotonic()))
             self._recover()
 
     def verify(self):
@@ -58,7 +62,7 @@ class RandomFaults:
         self._deck = self._deck or self._random.sample(self._names, len(self._names))
         names = [self._deck.pop()]
         for _ in range(self._random.choice([0, 1, 1, 2])):
-            if self._deck and self._deck[-1] not in Faults.DISK_LOSSES:
+            if self._deck and self._deck[-1] not in FurtherFaults.ONLY_WHEN_WHOLE:
                 names.append(self._deck.pop())
         return names
 
@@ -72,7 +76,7 @@ class RandomFaults:
             undoings[-1][1].enter_context(getattr(self._faults, name)())
             time.sleep(self._random.choice([0, 0.1, 1, 2]))
         time.sleep(min(self._longest_s, self._random.choice([0, 1, 3, 3, 6, 6, 20])))
-        for name, undoing in sorted(self._random.sample(undoings, len(undoings)), key=lambda pair: pair[0] in Faults.ERRANDS):
+        for name, undoing in sorted(self._random.sample(undoings, len(undoings)), key=lambda pair: pair[0] in FurtherFaults.ERRANDS):
             undoing.close()
             self._trial.note(f"end {name}")
             time.sleep(self._random.choice([0, 0, 1]))
@@ -104,20 +108,23 @@ class RandomFaults:
                 self._last_counters[node, name] = now
 
 
-def run(spillway, directory, seed, seconds, rate, names, longest_s, page_stores, workloads):
+def run(spillway, directory, seed, seconds, rate, names, longest_s, shape, workloads):
     names = names or [*Faults.ANYWHERE, *Faults.DISK_LOSSES, *Faults.ON_VOLUMES * is_privileged(),
-                      *Faults.ON_PAGE_STORES * bool(page_stores)]
-    shape = dataclasses.replace(SMALL, page_stores=page_stores)
+                      *Faults.ON_PAGE_STORES * bool(shape.page_stores)]
     with Rig(spillway, directory, shape, Volume if is_privileged() else Directory) as rig:
         if missing := rig.wait_until_whole():
             raise RuntimeError(f"the cluster did not start: {missing}")
-        trial = Trial(rig.dsns, SMALL.scale, directory, workloads)
+        trial = Trial(rig.dsns, shape.scale, directory, workloads)
         trial.load()
+        archive = shape.archives and Archive(rig, trial)
         faults, start = RandomFaults(rig, trial, seed, names, longest_s), time.monotonic()
         with trial.recording(seed), trial.ledger.paying(rate):
             faults.run(seconds)
             seconds = round(time.monotonic() - start)
+        if archive:
+            archive.restore(faults.episodes, random.Random(seed))
         trial.judge()
         if not trial.violations:
             faults.verify()
-    return trial, {"seed": seed, "page_stores": page_stores, "seconds": seconds, "faults": faults.injected, **faults.counters}
+    return trial, {"seed": seed, "keepers": shape.keepers, "page_stores": shape.page_stores, "seconds": seconds,
+                   "faults": faults.injected, **faults.counters}

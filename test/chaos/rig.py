@@ -1,4 +1,5 @@
 """A cluster whose nodes are started one by one, each on a host of its own, as docs/operating.md tells."""
+import contextlib
 import dataclasses
 import os
 import re
@@ -24,6 +25,8 @@ class Shape:
     log_limit: str
     database_flags: tuple = ()
     storage_flags: tuple = ()
+    keepers: int = 3
+    archives: bool = False
     page_stores: int = 0  # Storage nodes that keep no log, only a share of the pages.
     cores_for: Callable = lambda role, number: None  # None: any.
 
@@ -74,12 +77,13 @@ class Rig:
         self.spillway, self._directory, self._disk_type = spillway, directory, disk_type
         self._config = directory / "nodes" / "spillway.toml"
         self._config.parent.mkdir()
+        self.archive = self._config.parent / "archive"
         (directory / "logs").mkdir()
         self.etcd = self._add_etcd()
         self._write_config()
-        self.storage = [self.add_storage() for _ in range(3)]
+        self.storage = [self._add_keeper() for _ in range(shape.keepers)]
         self.page_stores = [self.add_page_store() for _ in range(shape.page_stores)]
-        self.memory = [self._add("memory", "--capacity", shape.memory_capacity) for _ in range(shape.memory_nodes)]
+        self.memory = [self.add_memory() for _ in range(shape.memory_nodes)]
         self.databases = [self._add_database() for _ in range(2)]
         self.dsns = [f"host={node.address} port={_CLIENT_PORT} user=spillway password={PASSWORD} dbname=chaos" for node in self.databases]
 
@@ -95,20 +99,15 @@ class Rig:
             self.retire(node)
         self.network.close()
 
-    def add_storage(self):
-        node = self._add("storage", "--log-limit", self.shape.log_limit, *self.shape.storage_flags)
-        node.disk = self._disk_type(self._config.parent / node.name)
-        node.command += ["--dir", node.disk.data]
-        return node
+    def add_memory(self):
+        return self._add("memory", "--capacity", self.shape.memory_capacity)
 
     def add_page_store(self):
-        node = self.add_storage()
-        node.command += ["--keepers", self._keepers()]
-        return node
+        return self._add_storage("--keepers", self._keepers())
 
     def replace_keeper(self, old):
         """Only the machines and their settings. The cluster has yet to be told."""
-        new = self.storage[self.storage.index(old)] = self.add_storage()
+        new = self.storage[self.storage.index(old)] = self._add_keeper()
         self.retire(old)
         for node in self.page_stores:
             node.command[node.command.index("--keepers") + 1] = self._keepers()
@@ -124,6 +123,20 @@ class Rig:
         """An operator's command. Exit status 124 means that it hung."""
         words = ["timeout", "180", self.spillway, command, "--config", self._config, *arguments]
         return subprocess.run(words, capture_output=True, text=True)
+
+    @contextlib.contextmanager
+    def restored(self, backup, *flags):
+        """Yields the connection string of a small cluster of its own."""
+        copy = self._directory / "restored"
+        shell(self.spillway, "restore", "--from", backup, "--dir", copy, "--memory-nodes=0", "--standbys=0", "--database-workers=2", *flags)
+        try:
+            yield shell(self.spillway, "up", "--dir", copy).splitlines()[-1]
+        finally:
+            shell(self.spillway, "down", "--dir", copy)
+        shell("rm", "-rf", copy)
+
+    def majority(self):
+        return len(self.storage) // 2 + 1
 
     def leader(self):
         for node, dsn in zip(self.databases, self.dsns):
@@ -164,6 +177,15 @@ class Rig:
         if cores := self.shape.cores_for(role, int(node.name.removeprefix(f"{role}-"))):
             node.command += ["--cores", ",".join(map(str, cores))]
         return node
+
+    def _add_storage(self, *flags):
+        node = self._add("storage", "--log-limit", self.shape.log_limit, *self.shape.storage_flags, *flags)
+        node.disk = self._disk_type(self._config.parent / node.name)
+        node.command += ["--dir", node.disk.data]
+        return node
+
+    def _add_keeper(self):
+        return self._add_storage(*self.shape.archives * ["--archive", self.archive])
 
     def _add_database(self):
         node = self._add("database", "--local-cache", self.shape.local_cache, *self.shape.database_flags)

@@ -55,6 +55,19 @@ class Trial:
                     self.fail("backup unreadable", audit.to_json())
                 self._backup_audits[name].append(Transaction(start, end, audit.outcome, audit.steps, style="backup"))
 
+    def commits_within(self, seconds):
+        deadline = time.monotonic() + seconds
+        while (left := deadline - time.monotonic()) > 0:
+            with contextlib.suppress(Lost, Refused), contextlib.closing(Connection.to_leader(self._dsns, left)) as connection:
+                connection.run(["CREATE TABLE IF NOT EXISTS pulse (beat int)", "INSERT INTO pulse VALUES (1)"])
+                return True
+            time.sleep(0.1)
+        return False
+
+    def demand_commit(self):
+        if not self.commits_within(seconds=60):
+            self.fail("no commit", "for a minute, although no fault is in force")
+
     def note(self, text):
         """With both clocks: the record goes by the one, and the nodes' logs by the other."""
         with open(self.directory / "diary.txt", "a") as diary:
@@ -67,6 +80,7 @@ class Trial:
     def judge(self):
         """Call it when the recording has ended and the faults are gone."""
         self.history = self.history_so_far() + self._backups
+        self.demand_commit()
         try:
             final_lists = _patiently(lambda: lists.read_lists(self._dsns))
             (self.directory / "final.json").write_text(json.dumps(final_lists))

@@ -1,0 +1,29 @@
+"""Restores to chosen times, from one early backup and the log that the keepers have archived through all the faults."""
+import datetime
+import time
+
+_LAG_S = 0.5  # The most that the archive may be behind while the cluster is whole.
+_RESTORES = 2
+
+
+class Archive:
+    def __init__(self, rig, trial):
+        self._rig, self._trial, self._backup = rig, trial, rig.archive.with_name("first-backup")
+        if (taken := rig.operate("backup", "--to", self._backup)).returncode:
+            raise RuntimeError(taken.stderr)
+
+    def restore(self, episodes, random):
+        """To moments amid faults, which must have nothing later and all from before those faults. Then to the very end."""
+        for start, end in random.sample(episodes, min(_RESTORES, len(episodes))):
+            moment = random.uniform(start, end)
+            until = datetime.datetime.now(datetime.UTC) - datetime.timedelta(seconds=time.monotonic() - moment)
+            self._restore(start - _LAG_S, moment, "--until", until.isoformat(" "))
+        self._restore(time.monotonic() - _LAG_S, time.monotonic())
+
+    def _restore(self, earliest, latest, *flags):
+        self._trial.note(f"restore to {latest:.3f}")
+        try:
+            with self._rig.restored(self._backup, "--from-archive", self._rig.archive, *flags) as dsn:
+                self._trial.record_backup(earliest, latest, dsn)
+        except RuntimeError as failure:
+            self._trial.fail("restore failed", str(failure))

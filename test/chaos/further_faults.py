@@ -1,0 +1,88 @@
+"""Faults that are drawn only when they are named, so that a seed without them keeps its meaning.
+
+Most of them demand something of the cluster while they last. Those begin an episode, since no other fault may be in the way."""
+import shutil
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+from . import lists
+from .connection import Lost, Refused
+from .faults import Faults, killed
+
+
+class FurtherFaults(Faults):
+    ERRANDS = (*Faults.ERRANDS, "swap_memory_node")
+    ONLY_WHEN_WHOLE = (*Faults.DISK_LOSSES, "demand_commit", "lose_most_disks", "read_with_full_disks", "back_up_across_a_kill")
+
+    @contextmanager
+    def stop(self):
+        """As for an upgrade. One that another fault keeps from stopping is killed, as systemd would."""
+        node = self._random.choice([self._any_node, self._primary])()
+        if node.process:
+            node.signal(signal.SIGTERM)
+            with suppress(subprocess.TimeoutExpired):
+                node.process.wait(timeout=10)
+        with killed(node):
+            yield
+
+    @contextmanager
+    def wipe_database_node(self):
+        node = self._some(self._rig.databases, at_most=1)[0]
+        with killed(node):
+            shutil.rmtree(node.command[node.command.index("--dir") + 1], ignore_errors=True)
+        yield
+
+    @contextmanager
+    def swap_memory_node(self):
+        """One joins while another is drained, across the faults that follow. If they defeat that, the old one stays."""
+        old = self._some(self._rig.memory, at_most=1)[0]
+        if len(self._rig.memory) < 5:
+            self._rig.memory += self._chosen([self._rig.add_memory()])
+            self._rig.memory[-1].start()
+        with self._draining("drain-memory", old, self._rig.memory):
+            yield
+
+    @contextmanager
+    def demand_commit(self):
+        """No fault. A cluster whose nodes all call themselves healthy could still refuse every write."""
+        self._trial.demand_commit()
+        yield
+
+    @contextmanager
+    def lose_most_disks(self):
+        """Beyond what the protocol can mend, so it must refuse until the disks are back."""
+        nodes = self._some(self._rig.storage, at_least=self._rig.majority())
+        with killed(*nodes, *self._random.choice([[], self._rig.databases])):
+            for node in nodes:
+                node.disk.set_aside()
+        if self._trial.commits_within(seconds=5):
+            self._trial.fail("served without its disks", " ".join(node.name for node in nodes))
+        with killed(*nodes):
+            for node in nodes:
+                node.disk.roll_back()
+        yield
+
+    @contextmanager
+    def read_with_full_disks(self):
+        with self._full(self._with_disks()):
+            try:
+                lists.read_lists(self._rig.dsns)
+            except (Lost, Refused) as failure:
+                self._trial.fail("no read on full disks", str(failure))
+            yield
+
+    @contextmanager
+    def back_up_across_a_kill(self):
+        victim = self._random.choice([self._primary, lambda: self._disk_victim(self._with_disks())])()
+        with ThreadPoolExecutor() as thread:
+            taking = thread.submit(self._take_backup)
+            time.sleep(self._random.uniform(0, 1))
+            with killed(victim):
+                taken, *details = taking.result()
+        if taken.returncode:
+            self._trial.fail("backup failed", taken.stderr)
+        self._judge_backup(taken, *details)
+        yield
