@@ -3,14 +3,29 @@
 Most of them demand something of the cluster while they last. Those begin an episode, since no other fault may be in the way."""
 import shutil
 import signal
+import socket
+import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 from . import lists
 from .connection import Lost, Refused
 from .faults import Faults, killed
+from .rig import CLIENT_PORT, MONITOR_PORT, NODE_PORT
+
+_TLS_REQUEST, _HALF_A_HELLO = struct.pack("!II", 8, 80877103), bytes.fromhex("160301020001")
+
+
+def _begin_to_call(line, port):
+    """As far as where TLS would begin."""
+    if port == NODE_PORT:
+        greeting = line.recv(40)  # It will do as an answer, once it names a service.
+        line.sendall(greeting[:10] + struct.pack("<H", 1) + greeting[12:])
+    elif port == CLIENT_PORT:
+        line.sendall(_TLS_REQUEST)
+        line.recv(1)
 
 
 class FurtherFaults(Faults):
@@ -43,6 +58,21 @@ class FurtherFaults(Faults):
             self._rig.memory += self._chosen([self._rig.add_memory()])
             self._rig.memory[-1].start()
         with self._draining("drain-memory", old, self._rig.memory):
+            yield
+
+    @contextmanager
+    def break_off_calls(self):
+        """At every port, strangers begin to call, and then hang up or fall silent."""
+        with ExitStack() as lines:
+            for node in self._some(self._rig.databases) + [self._any_node()]:
+                for port in 3 * (NODE_PORT, MONITOR_PORT, CLIENT_PORT):
+                    noise, hangs_up = self._random.choice([b"", _HALF_A_HELLO, self._random.randbytes(100)]), self._random.random() < 0.5
+                    with suppress(OSError):
+                        line = lines.enter_context(socket.create_connection((node.address, port), timeout=0.1))
+                        _begin_to_call(line, port)
+                        line.sendall(noise)
+                        if hangs_up:
+                            line.close()
             yield
 
     @contextmanager

@@ -8,7 +8,8 @@ from pathlib import Path
 
 from .shell import shell
 
-CLIENTS = "10.9.0.1"
+ADDRESSES = [f"10.9.0.{number}" for number in range(1, 255)]
+CLIENTS = ADDRESSES[0]
 _INSIDE, _PRIVILEGED = "SPILLWAY_CHAOS_SANDBOX", "privileged"
 
 

@@ -9,11 +9,11 @@ import urllib.request
 from typing import Callable
 
 from .connection import Connection, Lost
-from .network import Network
+from .network import ADDRESSES, Network
 from .shell import shell
 
 PASSWORD = os.urandom(16).hex()
-_NODE_PORT, _MONITOR_PORT, _CLIENT_PORT, _ETCD_PORT = 7000, 7001, 5433, 2379
+NODE_PORT, MONITOR_PORT, CLIENT_PORT, _ETCD_PORT = 7000, 7001, 5433, 2379
 
 
 @dataclasses.dataclass(frozen=True)
@@ -27,6 +27,7 @@ class Shape:
     storage_flags: tuple = ()
     keepers: int = 3
     archives: bool = False
+    uses_tls: bool = False  # Between nodes, to etcd, and for clients.
     page_stores: int = 0  # Storage nodes that keep no log, only a share of the pages.
     cores_for: Callable = lambda role, number: None  # None: any.
 
@@ -58,7 +59,7 @@ class Node:
     def fetch(self, path, timeout_s=2):
         try:
             with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-                    f"http://{self.address}:{_MONITOR_PORT}{path}", timeout=timeout_s) as page:
+                    f"http://{self.address}:{MONITOR_PORT}{path}", timeout=timeout_s) as page:
                 return page.read().decode()
         except OSError:
             return None
@@ -79,13 +80,16 @@ class Rig:
         self._config.parent.mkdir()
         self.archive = self._config.parent / "archive"
         (directory / "logs").mkdir()
+        self._certificate, self._key = self._make_certificate() if shape.uses_tls else (None, None)
         self.etcd = self._add_etcd()
         self._write_config()
         self.storage = [self._add_keeper() for _ in range(shape.keepers)]
         self.page_stores = [self.add_page_store() for _ in range(shape.page_stores)]
         self.memory = [self.add_memory() for _ in range(shape.memory_nodes)]
         self.databases = [self._add_database() for _ in range(2)]
-        self.dsns = [f"host={node.address} port={_CLIENT_PORT} user=spillway password={PASSWORD} dbname=chaos" for node in self.databases]
+        self.dsns = [f"host={node.address} port={CLIENT_PORT} user=spillway password={PASSWORD} dbname=chaos" for node in self.databases]
+        if shape.uses_tls:
+            self.dsns = [f"{dsn} sslmode=verify-full sslrootcert={self._certificate}" for dsn in self.dsns]
 
     def __enter__(self):
         for node in self.storage:
@@ -161,7 +165,7 @@ class Rig:
         return missing
 
     def _keepers(self):
-        return ",".join(f"{node.address}:{_NODE_PORT}" for node in self.storage)
+        return ",".join(f"{node.address}:{NODE_PORT}" for node in self.storage)
 
     def _new_node(self, role):
         number = len(list(self._directory.glob(f"logs/{role}-*")))
@@ -173,7 +177,7 @@ class Rig:
     def _add(self, role, *flags):
         node = self._new_node(role)
         node.command = [self.spillway, role, "--config", self._config, "--name", node.name,
-                        "--listen", f"{node.address}:{_NODE_PORT}", *flags]
+                        "--listen", f"{node.address}:{NODE_PORT}", *flags]
         if cores := self.shape.cores_for(role, int(node.name.removeprefix(f"{role}-"))):
             node.command += ["--cores", ",".join(map(str, cores))]
         return node
@@ -189,20 +193,34 @@ class Rig:
 
     def _add_database(self):
         node = self._add("database", "--local-cache", self.shape.local_cache, *self.shape.database_flags)
-        node.command += ["--clients", f"{node.address}:{_CLIENT_PORT}", "--dir", self._config.parent / node.name,
+        node.command += ["--clients", f"{node.address}:{CLIENT_PORT}", "--dir", self._config.parent / node.name,
                          "--password-file", self._write_secret("password", PASSWORD)]
+        if self.shape.uses_tls:
+            node.command += ["--client-tls-certificate", self._certificate, "--client-tls-key", self._key]
         return node
 
     def _add_etcd(self):
         node = self._new_node("etcd")
-        self.etcd_directory, url = self._config.parent / node.name, f"http://{node.address}:{_ETCD_PORT}"
+        self.etcd_directory = self._config.parent / node.name
+        url = f"{'https' if self.shape.uses_tls else 'http'}://{node.address}:{_ETCD_PORT}"
         node.command = ["etcd", "--data-dir", self.etcd_directory, "--logger=zap", "--log-level=error",
                         "--listen-client-urls", url, "--advertise-client-urls", url]
+        if self.shape.uses_tls:
+            node.command += ["--client-cert-auth", "--cert-file", self._certificate, "--key-file", self._key,
+                             "--trusted-ca-file", self._certificate]
         return node
 
+    def _make_certificate(self):
+        """One for all. It is its own authority, and names every host that there may be."""
+        certificate, key = self._config.with_name("node.pem"), self._config.with_name("node.key")
+        shell("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc", "-out", certificate, "-keyout", key,
+              "-subj", "/CN=chaos", "-addext", "subjectAltName=" + ",".join(f"IP:{address}" for address in ADDRESSES))
+        return certificate, key
+
     def _write_config(self):
+        tls = self.shape.uses_tls * f'tls-certificate = "{self._certificate}"\ntls-key = "{self._key}"\ntls-authority = "{self._certificate}"\n'
         self._config.write_text(f'cluster = "{os.urandom(8).hex()}"\netcd = "{self.etcd.address}:{_ETCD_PORT}"\n'
-                                f'secret-file = "{self._write_secret("secret", os.urandom(32).hex())}"\n')
+                                f'secret-file = "{self._write_secret("secret", os.urandom(32).hex())}"\n{tls}')
 
     def _write_secret(self, name, text):
         path = self._config.parent / name
