@@ -21,6 +21,8 @@ chaos: all-packages all
 	test/chaos/run random --seeds $$(seq 14) --seconds 180 $(RANDOM_FLAGS) || status=1; \
 	test/chaos/run random --seeds $$(seq 15 20) --seconds 180 --page-stores 3 $(RANDOM_FLAGS) || status=1; \
 	test/chaos/run random --seeds $$(seq 21 24) --seconds 180 --workloads accounts cargo users $(RANDOM_FLAGS) || status=1; \
+	test/chaos/run random --seeds 25 26 --seconds 180 --tls --keepers 5 --standbys 2 $(RANDOM_FLAGS) || status=1; \
+	test/chaos/run random --seeds 27 28 --seconds 180 --tls --archive --further $(RANDOM_FLAGS) || status=1; \
 	test/chaos/planted_bugs/run $(PLANTED_BUGS) || status=1; \
 	test/chaos/run limits $(LIMITS_FLAGS) || status=1; \
 	exit $$status

@@ -1,6 +1,6 @@
-"""Faults that are drawn only when they are named, so that a seed without them keeps its meaning.
+"""Faults that are drawn only on request, so that a seed without them keeps its meaning.
 
-Most of them demand something of the cluster while they last. Those begin an episode, since no other fault may be in the way."""
+Half of them demand something of the cluster while they last. Those begin an episode, since no other fault may be in the way."""
 import shutil
 import signal
 import socket
@@ -29,8 +29,10 @@ def _begin_to_call(line, port):
 
 
 class FurtherFaults(Faults):
+    FURTHER = ("stop", "wipe_database_node", "swap_memory_node", "break_off_calls", "demand_commit", "lose_most_disks", "back_up_across_a_kill")
+    FURTHER_ON_VOLUMES = ("read_with_full_disks",)
     ERRANDS = (*Faults.ERRANDS, "swap_memory_node")
-    ONLY_WHEN_WHOLE = (*Faults.DISK_LOSSES, "demand_commit", "lose_most_disks", "read_with_full_disks", "back_up_across_a_kill")
+    ONLY_WHEN_WHOLE = (*Faults.DISK_LOSSES, "demand_commit", "lose_most_disks", "back_up_across_a_kill", "read_with_full_disks")
 
     @contextmanager
     def stop(self):

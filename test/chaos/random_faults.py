@@ -108,9 +108,12 @@ class RandomFaults:
                 self._last_counters[node, name] = now
 
 
+def possible_faults(shape, further):
+    names = [*Faults.ANYWHERE, *Faults.DISK_LOSSES, *Faults.ON_VOLUMES * is_privileged(), *Faults.ON_PAGE_STORES * bool(shape.page_stores)]
+    return names + further * [*FurtherFaults.FURTHER, *FurtherFaults.FURTHER_ON_VOLUMES * is_privileged()]
+
+
 def run(spillway, directory, seed, seconds, rate, names, longest_s, shape, workloads):
-    names = names or [*Faults.ANYWHERE, *Faults.DISK_LOSSES, *Faults.ON_VOLUMES * is_privileged(),
-                      *Faults.ON_PAGE_STORES * bool(shape.page_stores)]
     with Rig(spillway, directory, shape, Volume if is_privileged() else Directory) as rig:
         if missing := rig.wait_until_whole():
             raise RuntimeError(f"the cluster did not start: {missing}")

@@ -25,6 +25,7 @@ class Shape:
     log_limit: str
     database_flags: tuple = ()
     storage_flags: tuple = ()
+    standbys: int = 1
     keepers: int = 3
     archives: bool = False
     uses_tls: bool = False  # Between nodes, to etcd, and for clients.
@@ -86,7 +87,7 @@ class Rig:
         self.storage = [self._add_keeper() for _ in range(shape.keepers)]
         self.page_stores = [self.add_page_store() for _ in range(shape.page_stores)]
         self.memory = [self.add_memory() for _ in range(shape.memory_nodes)]
-        self.databases = [self._add_database() for _ in range(2)]
+        self.databases = [self._add_database() for _ in range(1 + shape.standbys)]
         self.dsns = [f"host={node.address} port={CLIENT_PORT} user=spillway password={PASSWORD} dbname=chaos" for node in self.databases]
         if shape.uses_tls:
             self.dsns = [f"{dsn} sslmode=verify-full sslrootcert={self._certificate}" for dsn in self.dsns]

@@ -33,3 +33,7 @@ def test_every_promise_holds_under_faults(family, tmp_path):
 def test_indexes_snapshots_bulk_loads_and_users_hold_too(tmp_path):
     summary = run_faults(tmp_path, ["kill_primary", "kill_all_memory"], "--workloads", *WORKLOADS)
     assert all(summary[name] for name in WORKLOADS)
+
+
+def test_they_hold_with_tls_too_whoever_breaks_off_a_call(tmp_path):
+    run_faults(tmp_path, ["break_off_calls", "freeze_primary", "stop", "lose_most_disks"], "--tls")
