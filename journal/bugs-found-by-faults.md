@@ -91,6 +91,12 @@ may cause. A name in brackets is the test that now guards the fix.
     `TlsSocket::write` took that for progress, so its worker went round for ever. No answer was wrong, but any stranger
     could have stopped a node that way. The random faults had never used TLS, and the fuzzers stop at the plain socket.
     Such a write now fails. (`test_strangers_who_leave_in_the_middle_of_a_tls_handshake_hold_no_worker`)
+15. **Over TLS, a client sometimes waited for ever for the end of a result** (seed 51001). It showed as a read that got no
+    answer while all disks were full, and our first guesses were the disks and the history of hot leaves. It needed no
+    fault at all. We sent TLS records of 16 KiB. libpq's asynchronous calls take as little as 8 KiB of one, leave the rest
+    inside OpenSSL, and then wait for the socket. PostgreSQL never sends more than 8 KiB, so it does not show there. With
+    stock psycopg 3, 239 of 1,168 sizes of result near a multiple of 16 KiB hung. Our records now have at most 8 KiB.
+    (`test_over_tls_libpq_gets_the_end_of_a_result_of_any_size`)
 
 ## Mistakes of the suite's own
 

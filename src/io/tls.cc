@@ -133,6 +133,8 @@ Result<TlsContext> TlsContext::load(const TlsFiles& files) {
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  // As PostgreSQL's own. libpq may take only 8 KiB of a record, and then waits for the socket for ever.
+  SSL_CTX_set_max_send_fragment(context, 8 * KiB);
   // Neither nodes nor database clients resume sessions.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);

@@ -1,4 +1,5 @@
 """Nobody gets in who does not belong, and nobody does more than they may."""
+import contextlib
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ import pytest
 from psycopg import errors
 from psycopg.conninfo import make_conninfo
 
+from chaos.connection import Connection
 from harness import eventually
 
 from .tools import parts
@@ -140,6 +142,15 @@ def test_tls_with_a_verified_certificate_and_channel_binding(start_cluster):
         startup = struct.pack("!I", 3 << 16) + b"user\0spillway\0\0"
         meddler.sendall(struct.pack("!III", 8, 80877103, len(startup) + 4) + startup)
         assert b"SCRAM" not in meddler.makefile("rb").read()
+
+
+def test_over_tls_libpq_gets_the_end_of_a_result_of_any_size(start_cluster):
+    """It would hang on those that end in the second half of a large record."""
+    cluster = start_cluster(tls="true", standbys=0)
+    cluster.sql("SELECT 1")
+    for rows, width in [(45, 714), (41, 783), (35, 921)] + [(40, width) for width in range(300, 1300, 10)]:
+        with contextlib.closing(Connection(cluster.dsn)) as connection:
+            assert connection.run([f"SELECT repeat('x', {width}) FROM generate_series(1, {rows})"]) == [rows * [[width * "x"]]]
 
 
 def test_strangers_who_leave_in_the_middle_of_a_tls_handshake_hold_no_worker(start_cluster):
