@@ -131,6 +131,14 @@ may cause. A name in brackets is the test that now guards the fix.
   of the promises, drawn from the documents after the speed work, showed that indexes, the weaker isolation levels,
   COPY, DDL, sequences and users had never been checked under faults. The three workloads that were added for them found
   their planted bugs, and no real one.
+- It took a cluster for recovered once every node called itself healthy, so one that refused all writes would have
+  passed. Each run now ends with a commit, and `demand_commit` asks for one between faults. Making every recovery wait
+  for a commit was rejected by reasoning: the next fault would no longer meet a log that is still full.
+- It never used TLS, five keepers, two standbys or an archive. Of those, TLS hid bugs 14 and 15. The new faults are
+  drawn only on request, so that the old seeds still mean what they did.
+- Two pauses on separate machines stood as unexplained, because it counted only the lists' commits. With the primary's
+  metrics beside them, such pauses turned out to be its own clients queueing for a row
+  ([the results](../docs/fault-results.md#separate-machines)).
 
 ## What cannot be made much shorter
 
