@@ -16,6 +16,9 @@ to scale 16384, so they show only that the commands work.
 | `make demo` | 244 MB | 113 |
 | `make test`, after that | 409 MB | 859 |
 
+On the final code (`8e3026a`), a new copy of that system with 32 idle Xeon cores took 95 s for `make demo`, and passed
+`make test` three times in a row, in 589, 428 and 429 s. A machine with 2 cores passed it from a clean clone in 47 minutes.
+
 An earlier, shorter pass had found that the demo fetched 622 MB, a browser and Prometheus among it, and that its first
 line showed the loader's p99.
 

@@ -17,13 +17,14 @@ host's, but did not run the versions alternately. The peak moves in steps of a t
 | `00f4f3a` | `make bench`, stopped for a bug fix | 223; 249 | 208; 298 | | 110 | 148 |
 | `8e3026a` | `make bench` | 227; 284 | 239; 267 | 200; 251 | 140 | 180 |
 
-`uniform` at a steady 192,700 a second, with 32 GiB of remote memory:
+`uniform` at a steady rate, with 32 GiB of remote memory:
 
-| Code | Seconds | p99, ms | p99.9, ms | Worst second | |
-|---|---|---|---|---|---|
-| `d26fe4c` | 600 | 14 | 87 | 95% | A build may have overlapped its end |
-| `d26fe4c` | 270 | 6.5 | 30 | | |
-| `8e3026a` | 600 | 10 | 123 | 82% | |
+| Code | Rate | Seconds | p99, ms | p99.9, ms | Worst second | |
+|---|---|---|---|---|---|---|
+| `d26fe4c` | 193 | 600 | 14 | 87 | 95% | A build may have overlapped its end |
+| `d26fe4c` | 193 | 270 | 6.5 | 30 | | |
+| `8e3026a` | 193 | 600 | 10 | 123 | 82% | 85% of its own peak |
+| `8e3026a` | 181 | 600 | 6.2 | 13 | 99% | 80% of its own peak |
 
 ## Against the first version
 
