@@ -4,7 +4,7 @@ from .cluster import ROOT, SPILLWAY, Cluster, run_spillway
 from .ports import PortBlock
 from .processes import allow_many_connections, peak_resident_bytes, resident_bytes
 from .waiting import eventually, run_once_it_leads
-from .writers import Writers, load_cold_table
+from .writers import Writers, ids_in, load_cold_table
 
 __all__ = ["ROOT", "SPILLWAY", "Background", "Cluster", "PortBlock", "Writers", "allow_many_connections", "eventually",
-           "load_cold_table", "peak_resident_bytes", "resident_bytes", "run_once_it_leads", "run_spillway"]
+           "ids_in", "load_cold_table", "peak_resident_bytes", "resident_bytes", "run_once_it_leads", "run_spillway"]

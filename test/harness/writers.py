@@ -14,6 +14,11 @@ def load_cold_table(cluster, rows):
         copy.write("".join(f"{id}\t{'x' * 1000}\n" for id in range(rows)))
 
 
+def ids_in(cluster):
+    """Those in the table `entry`, which Writers fill."""
+    return {id for id, in cluster.sql("SELECT id FROM entry")}
+
+
 class Writers(Background):
     """`with Writers(cluster) as writers:` ends by checking that the table holds exactly the rows that
     were acknowledged, give or take those whose answer never came."""
@@ -33,7 +38,7 @@ class Writers(Background):
     def __exit__(self, failure, *_):
         super().__exit__()
         if failure is None:
-            stored = {id for id, in self._cluster.sql("SELECT id FROM entry")}
+            stored = ids_in(self._cluster)
             assert self.acknowledged - stored == set(), "acknowledged rows were lost"
             assert stored - self.acknowledged - self.unknown == set(), "refused rows are visible"
 

@@ -4,7 +4,7 @@ import shutil
 import signal
 import time
 
-from harness import Cluster, Writers, eventually, run_spillway
+from harness import Cluster, Writers, eventually, ids_in, run_spillway
 
 
 class TimedWriters(Writers):
@@ -25,10 +25,6 @@ class TimedWriters(Writers):
         newest = max(self.sent_at[id] for id in ids)
         assert newest < moment, "a later commit was restored"
         assert {id for id, answered in self.answered_at.items() if answered < newest} <= ids, "there is a hole"
-
-
-def ids_in(cluster):
-    return {id for id, in cluster.sql("SELECT id FROM entry")}
 
 
 def restore(copy, backup, archive, *flags, check=True):

@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from harness import SPILLWAY, Cluster, Writers, eventually, run_spillway
+from harness import SPILLWAY, Cluster, Writers, eventually, ids_in, run_spillway
 
 
 @contextlib.contextmanager
@@ -15,10 +15,6 @@ def restored(backup, *flags):
     run_spillway("restore", "--from", backup, "--dir", cluster.directory, *cluster.flags(), *flags)
     with cluster:
         yield cluster
-
-
-def ids_in(cluster):
-    return {id for id, in cluster.sql("SELECT id FROM entry")}
 
 
 @pytest.mark.parametrize("storage_nodes", [3, 6])
