@@ -13,5 +13,5 @@ if(SPILLWAY_SANITIZER STREQUAL "")
   target_link_libraries(spillway PRIVATE mimalloc)
 else()
   # No test runs it there. For a cluster under a sanitizer: ninja -C build-address spillway
-  set_target_properties(spillway spillway_cli PROPERTIES EXCLUDE_FROM_ALL TRUE)
+  set_target_properties(spillway PROPERTIES EXCLUDE_FROM_ALL TRUE)
 endif()

@@ -17,6 +17,11 @@
 
 namespace spillway::io {
 
+struct ProcessFigures {
+  int id = 0;
+  uint64_t resident_bytes = 0;
+};
+
 class Environment : public WorkerSet {
  public:
   virtual Network& network() = 0;
@@ -25,6 +30,9 @@ class Environment : public WorkerSet {
 
   // Unpredictable on a real machine, at the price of a system call. Hot paths seed an io::Random.
   virtual uint64_t random() = 0;
+
+  // For people to read. Zeros on a simulated machine, so that its messages are the same in every run.
+  virtual ProcessFigures process() const = 0;
 
   // Stops the node at once. A real process exits. A simulated machine crashes, and the call returns
   // so that the caller can unwind.

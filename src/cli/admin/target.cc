@@ -39,6 +39,12 @@ Status Target::run(const TargetOptions& options, const std::function<Status(Targ
   });
 }
 
+Status Target::run_on(io::Environment& environment, const Access& access,
+                      const std::function<Status(Target&)>& command) {
+  Target target(environment, access, std::nullopt);
+  return command(target);
+}
+
 Result<cluster::Survey> Target::survey(io::Duration patience) {
   ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes(patience));
   return cluster::take_survey(environment_, all, io::after(survey_time_limit));

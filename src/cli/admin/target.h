@@ -26,6 +26,9 @@ class Target {
 
   // Runs `command` as a task.
   static Status run(const TargetOptions& options, const std::function<Status(Target&)>& command);
+  // The same in the calling task, for a cluster on separate machines, which may be simulated ones.
+  static Status run_on(io::Environment& environment, const Access& access,
+                       const std::function<Status(Target&)>& command);
 
   io::Environment& environment() { return environment_; }
   ClusterId cluster_id() const { return cluster_; }

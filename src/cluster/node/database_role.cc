@@ -82,8 +82,10 @@ class DatabaseRole final : public Role {
                                   .storage_nodes = election_.storage_nodes(),
                                   .memory_nodes = watcher_.roster().memory_members(),
                                   .local_cache_bytes = settings_.local_cache_bytes,
+                                  .log_tail_bytes = settings_.log_tail_bytes,
                                   .temporary_directory = settings_.directory};
-    ASSIGN_OR_RETURN(primary_, Primary::open(environment_, options, start + take_over_time_limit));
+    ASSIGN_OR_RETURN(primary_,
+                     Primary::open(environment_, options, settings_.limits, start + take_over_time_limit));
     clients_->lead(primary_->engine());
     watcher_.advertise(node_.self.name, primary_->database().epoch());
     ++takeovers_;
@@ -96,6 +98,8 @@ class DatabaseRole final : public Role {
   // Returns why it should stop.
   Status lead() {
     Database& database = primary_->database();
+    io::TaskGroup embedded(environment_);
+    if (settings_.embedded_client) embedded.spawn([&] { settings_.embedded_client(database); });
     while (true) {
       const Status deposed = database.wait_until_deposed(io::after(check_interval));
       if (io::is_cancelled()) return {Code::cancelled, "it was asked to hand over, or to stop"};

@@ -3,12 +3,15 @@
 // It keeps nothing on disk that matters: its directory holds temporary files and the roster.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "cluster/node/role.h"
 #include "pgwire/wire/options.h"
+#include "spillway/database.h"
+#include "txn/common/limits.h"
 
 namespace spillway::cluster {
 
@@ -17,6 +20,13 @@ struct DatabaseSettings {
   uint64_t local_cache_bytes = 0;
   std::vector<io::Address> storage_nodes;
   pgwire::ServerOptions clients;
+
+  // The simulation makes these small, to reach in milliseconds what otherwise takes gigabytes.
+  uint64_t log_tail_bytes = DatabaseOptions().log_tail_bytes;
+  txn::Limits limits;
+  // A client in the node's own process, such as the simulation's bank. It runs as a task in each term, and
+  // is cancelled along with the other clients.
+  std::function<void(Database&)> embedded_client;
 };
 
 Result<std::unique_ptr<Role>> start_database_role(io::Environment& environment, const NodeSettings& node,

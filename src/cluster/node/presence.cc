@@ -1,9 +1,6 @@
 #include "cluster/node/presence.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
-
-#include <fstream>
 
 #include "cluster/monitor/prometheus.h"
 #include "cluster/monitor/survey.h"
@@ -21,13 +18,6 @@ constexpr std::string_view status_page =
 constexpr io::Duration min_registration_interval = 50ms;
 constexpr io::Duration max_registration_interval = 3s;
 constexpr io::Duration survey_time_limit = 600ms;
-
-uint64_t resident_bytes() {
-  uint64_t mapped_pages = 0;
-  uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  return resident_pages * getpagesize();
-}
 
 HttpResponse json_response(const Json& json) {
   return {.content_type = "application/json", .body = to_text(json)};
@@ -91,9 +81,10 @@ NodeStatus Presence::status() const {
   NodeStatus status = role_.status();
   status.name = self_.name;
   status.version = version;
-  status.pid = getpid();
+  const io::ProcessFigures process = environment_.process();
+  status.pid = process.id;
   status.uptime_s = static_cast<uint64_t>(io::to_seconds(io::now() - started_));
-  status.resident_bytes = resident_bytes();
+  status.resident_bytes = process.resident_bytes;
   return status;
 }
 
@@ -106,7 +97,7 @@ std::string Presence::metrics() const {
   visitor.gauge("node_info", "Always 1", 1, {{"version", version}});
   visitor.gauge("node_uptime_seconds", "Since the process started", io::to_seconds(io::now() - started_));
   visitor.gauge("node_resident_bytes", "Memory that the process holds",
-                static_cast<double>(resident_bytes()));
+                static_cast<double>(environment_.process().resident_bytes));
   visitor.gauge("etcd_reachable", "1 if the last attempt to register succeeded", registered_);
   role_.report(visitor);
   return text.text();

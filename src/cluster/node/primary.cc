@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/readings.h"
+#include "txn/api/database_parts.h"
 
 namespace spillway::cluster {
 namespace {
@@ -27,8 +28,9 @@ Status wait_until_counted(const Database& database, const io::Address& keeper) {
 }  // namespace
 
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
-                                               io::Deadline deadline) {
-  ASSIGN_OR_RETURN(std::unique_ptr<Database> database, Database::open(environment, options, deadline));
+                                               const txn::Limits& limits, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(std::unique_ptr<Database> database,
+                   txn::DatabaseParts::open(environment, options, limits, deadline));
   ASSIGN_OR_RETURN(
       std::unique_ptr<sql::Engine> engine,
       sql::Engine::open(environment, *database, {.temporary_directory = options.temporary_directory}));

@@ -11,13 +11,14 @@
 #include "memory/member.h"
 #include "spillway/database.h"
 #include "sql/session/engine.h"
+#include "txn/common/limits.h"
 
 namespace spillway::cluster {
 
 class Primary {
  public:
   static Result<std::unique_ptr<Primary>> open(io::Environment& environment, const DatabaseOptions& options,
-                                               io::Deadline deadline);
+                                               const txn::Limits& limits, io::Deadline deadline);
 
   Primary(io::Environment& environment, std::unique_ptr<Database> database,
           std::unique_ptr<sql::Engine> engine, std::vector<memory::Member> memory_nodes);

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <cstdlib>
+#include <fstream>
 
 #include "base/check.h"
 #include "io/real/disk.h"
@@ -44,6 +46,13 @@ uint64_t RealEnvironment::random() {
   uint64_t value = 0;
   CHECK(getentropy(&value, sizeof value) == 0);
   return value;
+}
+
+ProcessFigures RealEnvironment::process() const {
+  uint64_t mapped_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return {.id = getpid(), .resident_bytes = resident_pages * getpagesize()};
 }
 
 Worker& RealEnvironment::worker(size_t index) { return threads_[index]->worker(); }

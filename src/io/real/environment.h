@@ -40,6 +40,7 @@ class RealEnvironment final : public Environment {
   Disk& disk() override { return *disk_; }
   const Credentials& credentials() const override { return credentials_; }
   uint64_t random() override;
+  ProcessFigures process() const override;
   size_t worker_count() const override { return threads_.size(); }
   Worker& worker(size_t index) override;
   void halt(const Status& reason) override;

@@ -1,4 +1,4 @@
-// The state that the two ends of a simulated connection share.
+// The state that the two ends of a simulated connection share. Its times are the timeline's.
 #pragma once
 
 #include <array>

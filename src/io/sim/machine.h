@@ -46,12 +46,17 @@ class Machine final : public Environment {
   void resume() { paused_ = false; }
   bool is_paused() const { return paused_; }
 
+  // Its clock runs so many millionths fast from now on, or slow if that is negative.
+  void set_clock_drift(int64_t parts_per_million) { clock_.set_drift(timeline_.time(), parts_per_million); }
+  const MachineClock& clock() const { return clock_; }
+
   void set_credentials(Credentials credentials) { credentials_ = std::move(credentials); }
 
   Network& network() override { return card_; }
   SimulatedDisk& disk() override { return disk_; }
   const Credentials& credentials() const override { return credentials_; }
   uint64_t random() override { return timeline_.random().next(); }
+  ProcessFigures process() const override { return {}; }
   size_t worker_count() const override { return workers_.size(); }
   Worker& worker(size_t index) override { return *workers_[index]; }
   void halt(const Status& reason) override;
@@ -61,6 +66,7 @@ class Machine final : public Environment {
 
   Timeline& timeline_;
   const std::string name_;
+  MachineClock clock_;
   NetworkCard card_;
   SimulatedDisk disk_;
   Credentials credentials_;

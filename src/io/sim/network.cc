@@ -71,7 +71,7 @@ void SimulatedNetwork::power_off(const std::string& host) {
       if (dying.address.host != host || dying.closed) continue;
       dying.closed = true;
       peer.incoming.resize(timeline_.random().below(peer.incoming.size() + 1));
-      peer.hangup_arrival = after(draw_delay(host, peer.address.host));
+      peer.hangup_arrival = timeline_.time() + draw_delay(host, peer.address.host);
       dying.changed.notify();
       peer.changed.notify();
     }

@@ -32,8 +32,8 @@ class SimulatedSocket final : public Socket {
 
   Result<size_t> read_some(std::span<char> buffer, Deadline deadline) override {
     if (is_cancelled()) return cancelled();
-    while (!ours_.closed && next_arrival() > now()) {
-      RETURN_IF_ERROR(wait_for(ours_.changed, next_arrival(), deadline));
+    while (!ours_.closed && next_arrival() > time()) {
+      RETURN_IF_ERROR(wait_for_change(next_arrival(), deadline));
     }
     if (ours_.closed || ours_.incoming.empty()) return closed();
 
@@ -51,9 +51,9 @@ class SimulatedSocket final : public Socket {
     yield();
     while (!bytes.empty()) {
       const Instant hangup = hears_peer() ? ours_.hangup_arrival.value_or(no_deadline) : no_deadline;
-      if (ours_.closed || hangup <= now()) return closed();
+      if (ours_.closed || hangup <= time()) return closed();
       if (theirs_.incoming_bytes >= window_bytes) {
-        RETURN_IF_ERROR(wait_for(ours_.changed, hangup, deadline));
+        RETURN_IF_ERROR(wait_for_change(hangup, deadline));
         continue;
       }
       const Bytes part = bytes.substr(0, window_bytes - theirs_.incoming_bytes);
@@ -75,8 +75,14 @@ class SimulatedSocket final : public Socket {
   Address peer() const override { return theirs_.address; }
 
  private:
+  Instant time() const { return network_.timeline_.time(); }
+  // A slow clock shows the same for two times that lie a nanosecond apart, and the wait must not end at once.
+  Status wait_for_change(Instant due, Deadline deadline) {
+    return wait_for(ours_.changed, std::max(network_.timeline_.reading_at(due), after(Duration(1))),
+                    deadline);
+  }
   bool hears_peer() const { return network_.carries(theirs_.address.host, ours_.address.host); }
-  Instant draw_arrival() { return after(network_.draw_delay(ours_.address.host, theirs_.address.host)); }
+  Instant draw_arrival() { return time() + network_.draw_delay(ours_.address.host, theirs_.address.host); }
   Status closed() const { return error(Code::unavailable, "the connection with {} was closed", peer()); }
 
   Instant next_arrival() const {
@@ -87,7 +93,7 @@ class SimulatedSocket final : public Socket {
 
   size_t take_arrived_bytes(std::span<char> buffer) {
     size_t count = 0;
-    while (count < buffer.size() && !ours_.incoming.empty() && ours_.incoming.front().arrival <= now()) {
+    while (count < buffer.size() && !ours_.incoming.empty() && ours_.incoming.front().arrival <= time()) {
       std::string& bytes = ours_.incoming.front().bytes;
       const size_t copied = bytes.copy(buffer.data() + count, buffer.size() - count);
       count += copied;

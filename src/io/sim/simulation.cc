@@ -34,22 +34,26 @@ Machine& Simulation::add_machine(const std::string& name, size_t workers) {
 
 // Gives a turn to a random worker that can use one. If there is none, skips to when there will be.
 void Simulation::step() {
-  const Instant time = now();
+  const Instant time = timeline_.time();
   Instant next_event = timeline_.next_event();
   runnable_.clear();
   for (const auto& machine : machines_) {
     if (machine->is_paused()) continue;
+    Instant next_timer = no_deadline;
+    const Instant reading = machine->clock().reading_at(time);
     for (size_t index = 0; index < machine->worker_count(); ++index) {
       Worker& worker = machine->worker(index);
-      if (worker.has_work() || worker.next_timer() <= time) runnable_.push_back(&worker);
-      next_event = std::min(next_event, worker.next_timer());
+      if (worker.has_work() || worker.next_timer() <= reading) runnable_.emplace_back(machine.get(), &worker);
+      next_timer = std::min(next_timer, worker.next_timer());
     }
+    if (runnable_.empty()) next_event = std::min(next_event, machine->clock().time_of(next_timer));
   }
   if (runnable_.empty()) {
     CHECK(next_event != no_deadline && "every task of the simulation waits for ever");
     return timeline_.advance_to(next_event);
   }
-  Worker* worker = runnable_[random().below(runnable_.size())];
+  const auto [machine, worker] = runnable_[random().below(runnable_.size())];
+  timeline_.use_clock(machine->clock());
   Worker::set_current(worker);
   worker->run_turn();
   Worker::set_current(nullptr);

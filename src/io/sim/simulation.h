@@ -17,6 +17,7 @@
 
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "io/random.h"
@@ -49,7 +50,7 @@ class Simulation {
   Timeline timeline_;
   SimulatedNetwork network_;
   std::vector<std::unique_ptr<Machine>> machines_;
-  std::vector<Worker*> runnable_;
+  std::vector<std::pair<Machine*, Worker*>> runnable_;
 };
 
 }  // namespace spillway::io

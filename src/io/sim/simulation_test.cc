@@ -94,6 +94,22 @@ TEST(Simulation, APausedMachineFindsThatTimeHasPassed) {
   });
 }
 
+TEST(Simulation, AMachineSleepsByItsOwnClock) {
+  Simulation simulation(1);
+  simulation.run([&] {
+    Machine& machine = simulation.add_machine("machine");
+    machine.set_clock_drift(250'000);
+    const Instant start = now();
+    const Duration slept = machine.run([] {
+      const Instant own_start = now();
+      sleep_for(10s).ignore();
+      return now() - own_start;
+    });
+    EXPECT_NEAR(to_seconds(slept), 10, 0.001);
+    EXPECT_NEAR(to_seconds(now() - start), 8, 0.001);
+  });
+}
+
 TEST(Simulation, ACrashKeepsSyncedSectorsAndAnyMixtureOfTheOthers) {
   std::set<std::string> outcomes;
   for (uint64_t seed = 0; seed < 100; ++seed) {

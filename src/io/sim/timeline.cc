@@ -9,7 +9,7 @@ namespace spillway::io {
 
 Timeline::Timeline(uint64_t seed) : random_(seed) {
   CHECK(!clock_is_virtual() && "a thread runs one simulation at a time");
-  use_virtual_clock(&time_);
+  use_virtual_clock(&reading_);
 }
 
 Timeline::~Timeline() { use_virtual_clock(nullptr); }
@@ -20,8 +20,14 @@ void Timeline::spend(Duration duration) {
   elapsed.wait_ignoring_cancellation();
 }
 
+void Timeline::use_clock(const MachineClock& clock) {
+  clock_ = &clock;
+  reading_ = clock.reading_at(time_);
+}
+
 void Timeline::advance_to(Instant time) {
   time_ = std::max(time_, time);
+  use_clock(true_clock_);
   while (next_event() <= time_) events_.extract(events_.begin()).mapped()->wake();
 }
 
