@@ -12,7 +12,7 @@ using page::Page;
 namespace {
 
 bool keeps_size(const page::Edit& edit) {
-  return edit.kind == page::EditKind::patch && edit.before.size() == edit.after.size();
+  return page::shape_of(edit.kind).is_patch() && edit.before.size() == edit.after.size();
 }
 
 }  // namespace
@@ -33,8 +33,7 @@ bool CheckedPage::format(const page::Record& record) {
 bool CheckedPage::apply(const page::Record& record) {
   const Blocks skeleton = check_skeleton();
   if (skeleton == 0) return false;
-  const Blocks others =
-      record.kind == page::RecordKind::change ? blocks_of_change(record.payload) : all_blocks;
+  const Blocks others = page::holds_edits(record.kind) ? blocks_of_change(record.payload) : all_blocks;
   if (!is_intact(others & ~skeleton) || !page::apply(record, page_).ok()) return false;
   update_checksums(skeleton | others);
   return true;
@@ -117,7 +116,7 @@ CheckedPage::Blocks CheckedPage::blocks_of_change(Bytes payload) const {
   if (!edit) return all_blocks;
   const auto [index, found] = page_.search(edit->key);
   const Blocks nearby = blocks_around(index, found ? index + 1 : index);
-  if (edit->kind == page::EditKind::erase) return nearby;
+  if (!page::shape_of(edit->kind).key_remains) return nearby;
   if (keeps_size(*edit)) return nearby;
 
   const size_t cell_bytes = edit->key.size() + edit->after.size() + (found ? page_.value(index).size() : 0);

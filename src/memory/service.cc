@@ -11,7 +11,7 @@ std::optional<page::KeySpan> keys_of(const Operation& operation) {
   if (operation.action != Action::apply) return std::nullopt;
   Decoder body(operation.body);
   const std::optional<page::Record> record = page::read_record(body, operation.version);
-  if (!record || record->kind != page::RecordKind::change) return std::nullopt;
+  if (!record || !page::holds_edits(record->kind)) return std::nullopt;
   Decoder edits(record->payload);
   const std::optional<page::Edit> edit = page::read_edit(edits);
   return edit ? std::optional(page::KeySpan{edit->key, edit->key}) : std::nullopt;
@@ -117,7 +117,7 @@ Outcome Service::apply(CheckedPage* copy, const Operation& operation) {
   Decoder in(operation.body);
   const std::optional<page::Record> record = page::read_record(in, operation.version);
   if (!record || record->page != operation.page) return Outcome::damaged;
-  if (record->kind == page::RecordKind::format) {
+  if (page::replaces_page(record->kind)) {
     return done_if(cache_.find_or_insert(operation.page).format(*record));
   }
   return copy != nullptr ? done_if(copy->apply(*record)) : Outcome::absent;

@@ -5,23 +5,38 @@
 namespace spillway::page {
 namespace {
 
-bool apply_edit(const Edit& edit, Page& page) {
+bool apply_insert(const Edit& edit, Page& page) {
   // A load appends in order, so that is worth a look before a search.
-  const bool appends =
-      edit.kind == EditKind::insert && page.size() > 0 && page.key(page.size() - 1) < edit.key;
+  const bool appends = page.size() > 0 && page.key(page.size() - 1) < edit.key;
   const auto [index, found] = appends ? Page::Position{page.size(), false} : page.search(edit.key);
-  PageEditor editor(page);
-  if (edit.kind == EditKind::insert) {
-    return !found && page.fences().contains(edit.key) && editor.insert(index, {edit.key, edit.after});
-  }
+  return !found && page.fences().contains(edit.key) && PageEditor(page).insert(index, {edit.key, edit.after});
+}
+
+bool apply_erase(const Edit& edit, Page& page) {
+  const auto [index, found] = page.search(edit.key);
+  if (!found || page.value(index) != edit.before) return false;
+  PageEditor(page).erase(index);
+  return true;
+}
+
+bool apply_patch(const Edit& edit, Page& page) {
+  const auto [index, found] = page.search(edit.key);
   if (!found) return false;
   const Bytes value = page.value(index);
-  if (edit.kind == EditKind::erase) {
-    editor.erase(index);
-    return value == edit.before;
-  }
   return edit.offset <= value.size() && value.substr(edit.offset).starts_with(edit.before) &&
-         editor.splice(index, edit.offset, edit.before.size(), edit.after);
+         PageEditor(page).splice(index, edit.offset, edit.before.size(), edit.after);
+}
+
+bool apply_edit(const Edit& edit, Page& page) {
+  switch (edit.kind) {
+    case EditKind::insert:
+      return apply_insert(edit, page);
+    case EditKind::erase:
+      return apply_erase(edit, page);
+    case EditKind::patch:
+      return apply_patch(edit, page);
+  }
+  UNREACHABLE();
 }
 
 bool apply_payload(const Record& record, Page& page) {
@@ -38,13 +53,13 @@ bool apply_payload(const Record& record, Page& page) {
     case RecordKind::truncate:
       return PageEditor(page).truncate(record.payload);
   }
-  return false;
+  UNREACHABLE();
 }
 
 }  // namespace
 
 Status apply(const Record& record, Page& page) {
-  if (record.kind != RecordKind::format &&
+  if (!replaces_page(record.kind) &&
       (page.kind() == Kind::blank || page.id() != record.page || page.lsn() != record.previous)) {
     return error(Code::corrupt, "the record at {} follows page {} at {}, but met page {} at {}", record.lsn,
                  record.page, record.previous, page.id(), page.lsn());

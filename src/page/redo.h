@@ -14,6 +14,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "page/record_kind.h"
 
 namespace spillway::page {
 
@@ -23,12 +24,6 @@ inline constexpr size_t max_record_bytes = 64 * KiB;
 struct GroupHeader {
   uint32_t checksum;  // Of the rest of the group.
   uint32_t size;      // Of the whole group.
-};
-
-enum class RecordKind : uint8_t {
-  format = 1,  // Ancestry, then the page's whole content. It needs no earlier version of the page.
-  change,      // Edits, in the order of their keys.
-  truncate,    // A new upper fence.
 };
 
 struct RecordHeader {
@@ -57,7 +52,7 @@ struct Record {
 inline std::optional<Record> read_record(Decoder& in, Lsn lsn) {
   const auto header = in.get<RecordHeader>();
   const Bytes payload = in.get_raw(header.payload_size);
-  if (header.kind < RecordKind::format || header.kind > RecordKind::truncate) in.fail();
+  if (!is_known(header.kind)) in.fail();
   if (!in.ok()) return std::nullopt;
   return Record{header.page, lsn, header.previous, header.root, header.kind, payload};
 }
@@ -92,8 +87,6 @@ class RecordReader {
   Lsn end_of_group_;
 };
 
-enum class EditKind : uint8_t { insert = 1, erase, patch };
-
 // At `offset` in the value of `key`, `before` became `after`. An insert has only an `after` and an
 // erase only a `before`: the whole value.
 struct Edit {
@@ -109,10 +102,11 @@ inline std::optional<Edit> read_edit(Decoder& in) {
   if (in.at_end()) return std::nullopt;
   Edit edit{.kind = in.get<EditKind>()};
   edit.key = in.get_raw(in.get<uint16_t>());
-  if (edit.kind < EditKind::insert || edit.kind > EditKind::patch) in.fail();
-  if (edit.kind == EditKind::patch) edit.offset = in.get<uint16_t>();
-  if (edit.kind != EditKind::insert) edit.before = in.get_raw(in.get<uint16_t>());
-  if (edit.kind != EditKind::erase) edit.after = in.get_raw(in.get<uint16_t>());
+  const EditShape shape = shape_of(edit.kind);
+  if (!shape.is_known()) in.fail();
+  if (shape.is_patch()) edit.offset = in.get<uint16_t>();
+  if (shape.key_existed) edit.before = in.get_raw(in.get<uint16_t>());
+  if (shape.key_remains) edit.after = in.get_raw(in.get<uint16_t>());
   return in.ok() ? std::optional(edit) : std::nullopt;
 }
 

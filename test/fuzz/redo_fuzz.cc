@@ -10,7 +10,7 @@ namespace {
 
 void apply_and_check(page::Record record, page::Page& page) {
   record.page = PageId{1};
-  record.previous = record.kind == page::RecordKind::format ? no_lsn : page.lsn();
+  record.previous = page::replaces_page(record.kind) ? no_lsn : page.lsn();
   record.lsn = Lsn{raw(page.lsn()) + 1};
   if (!page::apply(record, page).ok() && page.kind() == page::Kind::blank) return;
   page.seal();

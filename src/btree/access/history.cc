@@ -22,12 +22,15 @@ constexpr size_t usual_record_bytes = 160;
 constexpr size_t records_between_yields = 256;
 constexpr size_t scanned_bytes_per_read = 64 * KiB;
 
+Status damaged_history(Lsn lsn) { return error(Code::corrupt, "the history is damaged at {}", lsn); }
+
 // The log is known to reach `known_end`. If that is far enough, a small record takes one read.
 Result<page::Record> read_record(History& history, Lsn lsn, Lsn known_end, Buffer& buffer) {
   constexpr size_t header_bytes = sizeof(page::RecordHeader);
   const size_t first_bytes = std::clamp<size_t>(known_end - lsn, header_bytes, usual_record_bytes);
   RETURN_IF_ERROR(history.read(lsn, {buffer.data(), first_bytes}));
   const auto header = load<page::RecordHeader>(buffer.data());
+  if (!page::is_known(header.kind)) return damaged_history(lsn);
   if (const size_t size = header_bytes + header.payload_size; size > first_bytes) {
     if (buffer.size() < size) buffer.resize(size);
     RETURN_IF_ERROR(history.read(lsn + first_bytes, {buffer.data() + first_bytes, size - first_bytes}));
@@ -75,12 +78,22 @@ class Walk {
       ASSIGN_OR_RETURN(const page::Record record, read_record(history_, lsn, head, buffer_));
       Decoder payload(record.payload);
       page::Ancestry before = page::Ancestry::of(record.previous);
-      if (record.kind == page::RecordKind::format) before = page::read_ancestry(payload);
-      if (record.kind == page::RecordKind::change) visit_edits(payload, span);
-      if (!payload.ok() || before.above >= lsn || (!before.boundary.empty() && before.below >= lsn)) {
-        return error(Code::corrupt, "the history is damaged at {}", lsn);
+      bool moves_keys = true;
+      switch (record.kind) {
+        case page::RecordKind::change:
+          visit_edits(payload, span);
+          moves_keys = false;
+          break;
+        case page::RecordKind::format:
+          before = page::read_ancestry(payload);
+          break;
+        case page::RecordKind::truncate:
+          break;
       }
-      if (record.kind != page::RecordKind::change) {
+      if (!payload.ok() || before.above >= lsn || (!before.boundary.empty() && before.below >= lsn)) {
+        return damaged_history(lsn);
+      }
+      if (moves_keys) {
         add_branches(before, span);
         break;
       }
@@ -161,11 +174,12 @@ Result<size_t> for_each_edit_since(History& history, Lsn position, Lsn version, 
 }
 
 void undo(const page::Edit& edit, bool& exists, std::string& value) {
-  CHECK(exists == (edit.kind != page::EditKind::erase));
+  const page::EditShape shape = page::shape_of(edit.kind);
+  CHECK(exists == shape.key_remains);
   if (!exists) value.clear();
   CHECK(edit.offset + edit.after.size() <= value.size());
   value.replace(edit.offset, edit.after.size(), edit.before);
-  exists = edit.kind != page::EditKind::insert;
+  exists = shape.key_existed;
 }
 
 Status for_each_changed_key(History& history, Lsn from, Lsn to,
@@ -176,7 +190,7 @@ Status for_each_changed_key(History& history, Lsn from, Lsn to,
     RETURN_IF_ERROR(log::read_whole_groups(read, from, to, scanned_bytes_per_read, groups));
     page::RecordReader reader(groups, from);
     while (const std::optional<page::Record> record = reader.next()) {
-      if (record->kind != page::RecordKind::change || record->root == no_root) continue;
+      if (!page::holds_edits(record->kind) || record->root == no_root) continue;
       Decoder payload(record->payload);
       while (const std::optional<page::Edit> edit = page::read_edit(payload)) {
         RETURN_IF_ERROR(visit(record->root, edit->key));

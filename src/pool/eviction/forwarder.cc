@@ -72,7 +72,7 @@ void Forwarder::forward(const page::Record& record) {
   if (raw(record.page) >= Directory::max_pages) return;  // A note for storage, not a page of ours.
   std::atomic<Holder>& believed = directory_[record.page].holder;
   Holder holder = believed.load(std::memory_order_relaxed);
-  if (record.kind == page::RecordKind::format) {
+  if (page::replaces_page(record.kind)) {
     const Holder home = remote_.home_of(record.page);
     if (holder != home) remote_.submit(holder, {memory::Action::drop, record.page, record.lsn});
     believed = holder = home;

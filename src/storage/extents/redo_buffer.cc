@@ -20,7 +20,7 @@ void RedoBuffer::add(Slot slot, const page::Record& record, Lsn version) {
     // As redo it will fail again when the page is next built, and so get the page repaired.
     forget(slot);
   }
-  if (record.kind == page::RecordKind::format) chain = {.kind = FragmentKind::formatted_redo};
+  if (page::replaces_page(record.kind)) chain = {.kind = FragmentKind::formatted_redo};
 
   const RecordPrefix prefix(record, chain.bytes == 0 ? std::nullopt : std::optional(version));
   const Link link{chain.last, static_cast<uint32_t>(prefix.bytes().size() + record.payload.size())};

@@ -13,6 +13,7 @@ constexpr uint8_t more_groups = 1U << group_bits;
 }  // namespace
 
 RecordPrefix::RecordPrefix(const page::Record& record, std::optional<Lsn> version) {
+  CHECK(raw(record.kind) < 1U << kind_bits);
   if (version != record.previous) {
     put(anchor);
     put(raw(record.previous));
@@ -42,6 +43,7 @@ std::optional<page::Record> FragmentReader::next() {
                               .kind = static_cast<page::RecordKind>(tag % (1U << kind_bits)),
                               .payload = in_.get_raw(tag >> kind_bits)};
     version_ = record.lsn;
+    if (!page::is_known(record.kind)) in_.fail();
     if (in_.ok()) return record;
   }
   return std::nullopt;
