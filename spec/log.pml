@@ -24,15 +24,8 @@
 #endif
 #define KEEPERS 3
 
-/* A log is a number, with up to three entries, one in every three bits. */
-#define PREFIX(log, n)  ((log) & ((1 << (3 * (n))) - 1))
-#define SIZE(log)       (((log) > 0) + ((log) > 7) + ((log) > 63))
-#define LAST(log)       ((log) > 63 -> (log) >> 6 : ((log) > 7 -> (log) >> 3 : (log)))
-#define EXTENDS(log, p) (PREFIX(log, SIZE(p)) == (p))
+#include "logs.pml"
 
-/* A set of keepers is a number, with a bit for each. */
-#define ONLY(k)       (1 << (k))
-#define HAS(set, k)   (((set) >> (k)) & 1)
 #define MAJORITY(set) ((set) == 3 || (set) >= 5)
 #define EVERYONE      7
 
@@ -40,9 +33,6 @@
  * is needed. */
 #ifndef FOLLOWS
 #define FOLLOWS(k) (promised[k] <= epoch)
-#endif
-#ifndef TIP
-#define TIP(log) (8 * LAST(log) + SIZE(log))
 #endif
 #ifndef PAST_MARKER
 #define PAST_MARKER(size) (LAST(PREFIX(mine, size)) == epoch)
@@ -72,14 +62,8 @@ short committed; /* The longest log that any client has been told is durable. */
 byte known[EPOCHS];            /* Heard at least once. */
 byte cleared[EPOCHS];          /* Not admitted, and a proof has been gathered since it was first heard. */
 byte owes[EPOCHS * KEEPERS];   /* Not admitted, and this much had been sent when it was first heard. */
-#define OWES(epoch, k) owes[(epoch - 1) * KEEPERS + k]
 
 hidden byte each, size;
-
-inline commit(entries) {
-  assert(EXTENDS(entries, committed) || EXTENDS(committed, entries));
-  committed = (SIZE(entries) > SIZE(committed) -> entries : committed)
-}
 
 /* An incarnation that had not been heard before begins a new round: earlier answers no longer count. */
 inline hear(k) {
@@ -96,18 +80,11 @@ inline ask_for_promise(k) {
   mine = (heard == 0 -> 0 : (TIP(log[k]) > TIP(mine) -> log[k] : mine))
 }
 
-/* The keeper cuts its log where it diverges, or else takes one more entry, and reports. */
+/* The keeper follows the writer, and reports. */
 inline replicate(k) {
   FOLLOWS(k) ->
   promised[k] = (promised[k] > epoch -> promised[k] : epoch);
-  if
-  :: EXTENDS(mine, log[k]) -> log[k] = PREFIX(mine, SIZE(log[k]) + 1)
-  :: else ->
-     do
-     :: EXTENDS(mine, log[k]) -> break
-     :: else -> log[k] = PREFIX(log[k], SIZE(log[k]) - 1)
-     od
-  fi;
+  follow(k);
   OWES(epoch, k) = (HAS(known[epoch - 1] | admitted, k) -> OWES(epoch, k) : SIZE(mine));
   hear(k);
   cleared[epoch - 1] = (PROOF(heard, voting) -> known[epoch - 1] & ~admitted : cleared[epoch - 1]);
@@ -130,13 +107,6 @@ inline advance_durable() {
   commit(PREFIX(mine, size))
 }
 
-inline forget_debts(k) {
-  for (each : 1 .. EPOCHS) {
-    cleared[each - 1] = cleared[each - 1] & ~ONLY(k);
-    OWES(each, k) = 0
-  }
-}
-
 inline admit(k) {
   HAS(known[epoch - 1] & ~admitted, k) && promised[k] == epoch && CLEARED(k) && CAUGHT_UP(k) ->
   admitted = admitted | ONLY(k);
@@ -144,8 +114,6 @@ inline admit(k) {
   forget_debts(k);
   skip
 }
-
-#define APPEND (mine | epoch << (3 * SIZE(mine)))
 
 proctype writer(byte epoch) {
   short mine;   /* The best log so far, and then the writer's own. */

@@ -39,7 +39,7 @@ class Poll {
       answers_[node] = !ballot.ok() ? Answer::none : ballot->has_writer ? Answer::led : Answer::vacant;
       if (ballot.ok() && ballot->membership.is_newer_than(membership_)) {
         membership_ = ballot->membership;
-        for (const io::Address& member : membership_.everyone()) ask(member);
+        for (const io::Address& member : membership_.voting_members()) ask(member);
       }
       answered_.notify();
     });

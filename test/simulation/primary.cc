@@ -161,6 +161,7 @@ void Primary::administer(log::Writer& writer, storage::PageClient& pages) {
     if (draining_) balancer_->drain(*std::exchange(draining_, std::nullopt), io::now()).ignore();
     if (!replacement_) continue;
     const auto [leaving, joining] = *replacement_;
+    if (!balancer_) writer.permit_removal(leaving);
     if (writer.replace_node(leaving, joining, io::after(1s)).ok()) replacement_.reset();
   }
 }

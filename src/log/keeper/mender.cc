@@ -48,7 +48,8 @@ void Mender::run() {
 
 PeerClient::Answer Mender::fetch(Lsn from, Lsn until) {
   const Acceptor& acceptor = replica_.acceptor();
-  return peers_.fetch(acceptor.peers(), {acceptor.adopted(), replica_.guidance().durable, from, until});
+  return peers_.fetch(acceptor.voting_peers(),
+                      {acceptor.adopted(), replica_.guidance().durable, from, until});
 }
 
 Status Mender::catch_up() {
@@ -88,7 +89,8 @@ Status Mender::repair(Lsn suspect) {
     repairs_.add();
     return replica_.patch(adopted, damaged, answer.bytes);
   }
-  if (answer.all_absent && damaged >= replica_.guidance().durable && !replica_.acceptor().peers().empty()) {
+  if (answer.all_absent && damaged >= replica_.guidance().durable &&
+      !replica_.acceptor().voting_peers().empty()) {
     spdlog::warn("the log is damaged at position {}, which no peer has reached: it was never committed",
                  damaged);
     return replica_.abandon_tail();
@@ -101,7 +103,7 @@ Status Mender::do_without(Lsn position, const PeerClient::Answer& answer) {
   const Lsn checkpoint = replica_.guidance().checkpoint;
   if (position >= checkpoint || (!answer.some_freed && !answer.all_answered)) {
     return error(Code::unavailable, "none of {} has sent the log at position {}",
-                 fmt::join(replica_.acceptor().peers(), ", "), position);
+                 fmt::join(replica_.acceptor().voting_peers(), ", "), position);
   }
   spdlog::info("no peer has the log at {} any more: going on from {}, with their pages", position,
                checkpoint);

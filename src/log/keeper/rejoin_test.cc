@@ -167,6 +167,7 @@ TEST_F(Replacement, MakesTheNewNodeCountAndTheOldOneNot) {
     ASSERT_OK(primary.commit("before"));
     const size_t joining = keepers.add_node();
     keepers.start(joining);
+    primary.writer().permit_removal(keepers.node(0).address);
     ASSERT_OK(
         primary.writer().replace_node(keepers.node(0).address, keepers.node(joining).address, io::after(5s)));
 
@@ -190,7 +191,10 @@ TEST_F(Replacement, IsFinishedByTheNextWriter) {
     ASSERT_OK(first.commit("meanwhile"));
     first.crash();
     keepers.start(joining);
-    EXPECT_THAT(keepers.elect().writer().nodes(), testing::Contains(address));
+    Writer& next = keepers.elect().writer();
+    next.permit_removal(keepers.node(0).address);
+    pass(400ms);
+    EXPECT_THAT(next.nodes(), testing::Contains(address));
   });
 }
 
@@ -201,22 +205,110 @@ TEST_F(Replacement, ByANodeThatNeverComesCanBeSuperseded) {
     EXPECT_CODE(writer.replace_node(leaving, {"mistyped", 7000}, io::after(1s)), Code::timed_out);
     const size_t joining = keepers.add_node();
     keepers.start(joining);
+    writer.permit_removal(leaving);
     ASSERT_OK(writer.replace_node(leaving, keepers.node(joining).address, io::after(5s)));
     EXPECT_THAT(writer.nodes(),
                 ElementsAre(keepers.node(joining).address, keepers.node(1).address, keepers.node(2).address));
   });
 }
 
-TEST_F(Replacement, IsRefusedIfItIsSenselessOrWouldStopCommits) {
+TEST_F(Replacement, IsRefusedIfItIsSenseless) {
   run([&](SimulatedKeepers& keepers) {
     Writer& writer = keepers.elect().writer();
     const io::Address fresh{"fresh", 7000};
     EXPECT_CODE(writer.replace_node({"stranger", 1}, fresh, io::after(1s)), Code::not_found);
     EXPECT_CODE(writer.replace_node(keepers.node(0).address, keepers.node(1).address, io::after(1s)),
                 Code::already_exists);
-    keepers.crash(1);
+  });
+}
+
+// The third keeper is being replaced, by a node that gets the log but cannot fetch its beginning.
+size_t begin_slow_replacement(SimulatedKeepers& keepers, SimulatedPrimary& primary,
+                              io::SimulatedNetwork& network) {
+  CHECK_OK(primary.commit_bytes(256 * KiB));
+  const size_t joining = keepers.add_node();
+  for (size_t peer = 0; peer < 3; ++peer)
+    network.cut(keepers.node(joining).machine.name(), keepers.node(peer).machine.name());
+  keepers.start(joining);
+  primary.writer().permit_removal(keepers.node(2).address);
+  EXPECT_CODE(
+      primary.writer().replace_node(keepers.node(2).address, keepers.node(joining).address, io::after(1s)),
+      Code::timed_out);
+  return joining;
+}
+
+TEST_F(Replacement, CommitsGoOnIfAnotherKeeperDiesWhileTheNewcomerLearns) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    begin_slow_replacement(keepers, primary, network());
+    keepers.crash(0);
     pass(3s);
-    EXPECT_CODE(writer.replace_node(keepers.node(0).address, fresh, io::after(1s)), Code::unavailable);
+    EXPECT_OK(primary.commit("paid"));
+    primary.crash();
+    EXPECT_OK(keepers.add_primary().take_over());
+  });
+}
+
+TEST_F(Replacement, AWriterIsElectedIfAnotherDiskIsLostWhileTheNewcomerLearns) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    const size_t joining = begin_slow_replacement(keepers, primary, network());
+    primary.crash();
+    keepers.crash(0);
+    keepers.wipe(0);
+    keepers.start(0);
+    SimulatedPrimary& successor = keepers.add_primary();
+    ASSERT_OK(successor.take_over());
+    EXPECT_OK(successor.commit("paid"));
+
+    network().heal();
+    successor.writer().permit_removal(keepers.node(2).address);
+    pass(10s);
+    EXPECT_THAT(successor.writer().nodes(), testing::Contains(keepers.node(joining).address));
+  });
+}
+
+TEST_F(Replacement, MayBeginWhileAnotherKeeperIsDown) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.crash(0);
+    const size_t joining = begin_slow_replacement(keepers, primary, network());
+    EXPECT_OK(primary.commit("while it learns"));
+    network().heal();
+    EXPECT_OK(primary.writer().replace_node(keepers.node(2).address, keepers.node(joining).address,
+                                            io::after(10s)));
+    EXPECT_OK(primary.commit("once it votes"));
+  });
+}
+
+TEST_F(Replacement, GivesNoVoteToALearnerThatHasCaughtUpAndThenFallenSilent) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    const size_t joining = keepers.add_node();
+    keepers.start(joining);
+    EXPECT_CODE(
+        primary.writer().replace_node(keepers.node(2).address, keepers.node(joining).address, io::after(1s)),
+        Code::timed_out);
+    ASSERT_TRUE(keepers.is_admitted(joining));
+    keepers.cut(primary, {joining});
+    pass(500ms);
+    primary.writer().permit_removal(keepers.node(2).address);
+    pass(500ms);
+    keepers.crash(0);
+    EXPECT_OK(primary.commit("paid"));
+  });
+}
+
+TEST_F(Replacement, CanBeCalledOff) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    const Members before = primary.writer().nodes();
+    begin_slow_replacement(keepers, primary, network());
+    primary.writer().cancel_replacement();
+    network().heal();
+    pass(10s);
+    EXPECT_EQ(primary.writer().nodes(), before);
+    EXPECT_EQ(keepers.survey(0).membership.everyone(), before);
   });
 }
 

@@ -13,11 +13,10 @@ Standing Acceptor::standing() const {
   return state_.incomplete ? Standing::incomplete : Standing::restarted;
 }
 
-Members Acceptor::peers() const {
+Members Acceptor::without_self(Members members) const {
   if (adopted() == Epoch{}) return {};
-  Members peers = state_.membership.everyone();
-  std::erase(peers, state_.self);
-  return peers;
+  std::erase(members, state_.self);
+  return members;
 }
 
 void Acceptor::promise(Epoch epoch, WriterId writer, io::Instant now) {

@@ -40,7 +40,8 @@ class Acceptor {
   bool follows(Epoch epoch) const {
     return epoch != Epoch{} && state_.promised == epoch && adopted() == epoch;
   }
-  Members peers() const;
+  Members peers() const { return without_self(state_.membership.everyone()); }
+  Members voting_peers() const { return without_self(state_.membership.voting_members()); }
 
   void promise(Epoch epoch, WriterId writer, io::Instant now);
   bool has_writer(io::Instant now) const { return now < writer_heard_until_; }
@@ -61,6 +62,8 @@ class Acceptor {
   io::Duration lease_remaining(io::Instant now) const { return std::max(lease_end_, now) - now; }
 
  private:
+  Members without_self(Members members) const;
+
   AcceptorState state_;
   Incarnation incarnation_;
   bool admitted_ = false;

@@ -21,7 +21,8 @@ CommitTracker::CommitTracker(const Mandate& mandate, Lsn marker_end, io::Instant
       durable_(mandate.durable),
       round_starts_{now},
       membership_(mandate.membership),
-      released_before_membership_(marker_end) {}
+      released_before_membership_(marker_end),
+      wanted_(membership_.is_joint() ? membership_.incoming : membership_.proposed) {}
 
 const CommitTracker::Keeper& CommitTracker::keeper(const io::Address& node) const {
   static const Keeper unknown;
@@ -60,7 +61,7 @@ Status CommitTracker::on_report(const io::Address& node, const Report& report, i
   durable_ = std::max(durable_, report.durable);
   checkpoint_ = std::max(checkpoint_, report.start);
   draw_conclusions();
-  step_membership();
+  step_membership(now);
   return {};
 }
 
@@ -102,7 +103,7 @@ std::optional<Incarnation> CommitTracker::admission_due(const io::Address& node)
 
 Lsn CommitTracker::slowest() const {
   Lsn slowest = max_lsn;
-  for (const Members* members : {&membership_.voters, &membership_.incoming}) {
+  for (const Members* members : {&membership_.voters, &membership_.proposed, &membership_.incoming}) {
     for (const io::Address& node : *members) slowest = std::min(slowest, report_of(node).synced);
   }
   return slowest;
@@ -121,7 +122,7 @@ CommitTracker::Space CommitTracker::space() const {
 }
 
 bool CommitTracker::has_lost_inheritance() const {
-  return std::ranges::none_of(membership_.everyone(), [&](const io::Address& node) {
+  return std::ranges::none_of(membership_.voting_members(), [&](const io::Address& node) {
     const Keeper& holder = keeper(node);
     return holder.contact == Contact::not_yet ||
            (holder.contact == Contact::connected && holder.report.synced >= inherited_end_);
@@ -129,11 +130,8 @@ bool CommitTracker::has_lost_inheritance() const {
 }
 
 std::string CommitTracker::obstacle() const {
-  const auto is_connected = [&](const io::Address& node) {
-    return keeper(node).contact == Contact::connected;
-  };
   std::vector<std::string> reasons;
-  for (const io::Address& node : membership_.everyone()) {
+  for (const io::Address& node : membership_.voting_members()) {
     const Keeper& member = keeper(node);
     if (!is_connected(node) || (member.votes() && member.report.round < Round{raw(round()) - 1})) {
       reasons.push_back(fmt::format("waiting for storage node {}", node));

@@ -7,6 +7,9 @@
 //       log together hold everything.
 //   K4. The membership changes one step at a time. A step is committed when a majority of the new
 //       version know it, and have synced all that was sent before it.
+//   K5. A newcomer is a learner until it is admitted, answers, and has the log and the pages, and until
+//       the keeper that it replaces may go. Only then is the configuration joint. So a replacement never
+//       lowers the number of faults that the log survives.
 #pragma once
 
 #include <deque>
@@ -50,17 +53,21 @@ class CommitTracker {
   std::optional<Incarnation> admission_due(const io::Address& node) const;
   // Whether no keeper that can still be reached holds the inherited log.
   bool has_lost_inheritance() const;
-  bool is_voting(const io::Address& node) const {
-    return keeper(node).contact == Contact::connected && keeper(node).votes();
-  }
+  bool is_connected(const io::Address& node) const { return keeper(node).contact == Contact::connected; }
+  bool is_voting(const io::Address& node) const { return is_connected(node) && keeper(node).votes(); }
   // The last report of `node`, or an empty one.
   const Report& report_of(const io::Address& node) const { return keeper(node).report; }
   // For people: why there is no majority.
   std::string obstacle() const;
 
+  // These take effect with the next report. A replacement supersedes one that is under way.
   Status begin_replacement(const io::Address& leaving, const io::Address& joining);
+  void cancel_replacement() { wanted_.clear(); }
+  // Names the one keeper whose node is not needed for its pages.
+  void permit_removal(std::optional<io::Address> keeper) { removable_ = std::move(keeper); }
+  bool is_fit_to_vote(const io::Address& node, io::Instant now) const;
   bool is_membership_settled() const {
-    return !membership_.is_joint() && !wanted_ && is_membership_committed();
+    return !membership_.is_changing() && wanted_.empty() && is_membership_committed();
   }
 
  private:
@@ -80,8 +87,8 @@ class CommitTracker {
   void note_round(Keeper& keeper, const Report& report);
   void draw_conclusions();
   bool is_membership_committed() const;
-  void step_membership();
-  void set_membership(Members voters, Members incoming);
+  void step_membership(io::Instant now);
+  void set_membership(Membership next);
 
   const Epoch epoch_;
   const Lsn inherited_end_;
@@ -97,7 +104,8 @@ class CommitTracker {
 
   Membership membership_;
   Lsn released_before_membership_;
-  std::optional<Members> wanted_;
+  Members wanted_;  // The voters to be. Empty if the present ones are to stay.
+  std::optional<io::Address> removable_;
 };
 
 }  // namespace spillway::log

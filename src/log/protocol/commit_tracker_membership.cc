@@ -1,7 +1,15 @@
-// The part of CommitTracker that replaces a member (K4).
+// The part of CommitTracker that replaces a member (K4, K5).
+#include "base/check.h"
+#include "base/units.h"
 #include "log/protocol/commit_tracker.h"
 
 namespace spillway::log {
+namespace {
+
+// A keeper that lacks no more than this takes the log as fast as it can, and so is there in moments.
+constexpr uint64_t max_newcomer_lag_bytes = 8 * MiB;
+
+}  // namespace
 
 Status CommitTracker::begin_replacement(const io::Address& leaving, const io::Address& joining) {
   Members wanted = membership_.voters;
@@ -14,14 +22,7 @@ Status CommitTracker::begin_replacement(const io::Address& leaving, const io::Ad
                  joining);
   }
   std::ranges::replace(wanted, leaving, joining);
-  const bool others_suffice =
-      Membership{.voters = wanted}.majority([&](const io::Address& node) { return is_voting(node); });
-  if (!others_suffice) {
-    return error(Code::unavailable, "without {}, too few storage nodes are up to go on while {} catches up",
-                 leaving, joining);
-  }
   wanted_ = std::move(wanted);
-  step_membership();
   return {};
 }
 
@@ -33,24 +34,41 @@ bool CommitTracker::is_membership_committed() const {
   });
 }
 
-void CommitTracker::step_membership() {
-  if ((!wanted_ && !membership_.is_joint()) || !is_membership_committed()) return;
-  if (!membership_.is_joint()) {
-    set_membership(membership_.voters, *wanted_);
-  } else if (wanted_ && *wanted_ != membership_.incoming) {
-    // An earlier newcomer never arrived. Going back is one step, like any other.
-    set_membership(membership_.voters, {});
-  } else if (std::ranges::all_of(membership_.incoming, [&](const io::Address& node) {
-               return includes(membership_.voters, node) || keeper(node).votes();
-             })) {
-    wanted_.reset();
-    set_membership(membership_.incoming, {});
+// Admission alone is not enough: a newcomer may have been admitted an hour ago, and have frozen since,
+// or have fallen so far behind that it is copying its pages again.
+bool CommitTracker::is_fit_to_vote(const io::Address& node, io::Instant now) const {
+  const Report& report = report_of(node);
+  return is_voting(node) && now < keeper(node).lease_end && report.checkpoint >= report.start &&
+         report.synced + max_newcomer_lag_bytes >= durable_;
+}
+
+void CommitTracker::step_membership(io::Instant now) {
+  if ((wanted_.empty() && !membership_.is_changing()) || !is_membership_committed()) return;
+  const Members& voters = membership_.voters;
+  const auto is_ready = [&](const io::Address& node) {
+    return includes(voters, node) || is_fit_to_vote(node, now);
+  };
+  const auto may_go = [&](const io::Address& node) { return includes(wanted_, node) || node == removable_; };
+  const bool newcomers_are_ready = std::ranges::all_of(wanted_, is_ready);
+
+  if (membership_.is_joint() && membership_.incoming == wanted_ && newcomers_are_ready) {
+    set_membership({.voters = std::exchange(wanted_, {})});
+  } else if (membership_.is_joint() || membership_.proposed != wanted_) {
+    // Going back is one step, like any other. So a newcomer that fails is soon a learner again.
+    set_membership({.voters = voters, .proposed = wanted_});
+  } else if (newcomers_are_ready && std::ranges::all_of(voters, may_go)) {
+    set_membership({.voters = voters, .incoming = wanted_});
   }
 }
 
-void CommitTracker::set_membership(Members voters, Members incoming) {
-  const Members before = membership_.everyone();
-  membership_ = {epoch_, membership_.version + 1, std::move(voters), std::move(incoming)};
+void CommitTracker::set_membership(Membership next) {
+  CHECK(next.is_valid() && !next.voters.empty());
+  CHECK(is_membership_committed());                                                 // M2.
+  CHECK(next.voters == membership_.voters || next.voters == membership_.incoming);  // M1.
+  CHECK(!next.is_joint() || next.incoming == membership_.proposed);                 // K5.
+  next.epoch = epoch_;
+  next.version = membership_.version + 1;
+  const Members before = std::exchange(membership_, std::move(next)).everyone();
   released_before_membership_ = released_;
   for (const io::Address& node : before) {
     if (membership_.contains(node)) continue;

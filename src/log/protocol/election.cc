@@ -13,7 +13,7 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
   if (mandate_ || is_lost_) return;
   if (ballot.membership.is_newer_than(membership_)) membership_ = ballot.membership;
   const Report& report = ballot.report;
-  if (!membership_.contains(node) || roll_.is_alias(node, report)) return;
+  if (!membership_.has_vote(node) || roll_.is_alias(node, report)) return;
 
   if (!is_surveying()) {
     if (report.promised < epoch_) return;  // It answers the survey.

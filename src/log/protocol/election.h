@@ -33,7 +33,7 @@ class Election {
  public:
   Election(WriterId writer, Members seeds) : writer_(writer), seeds_(std::move(seeds)) {}
 
-  Members nodes() const { return membership_.voters.empty() ? seeds_ : membership_.everyone(); }
+  Members nodes() const { return membership_.voters.empty() ? seeds_ : membership_.voting_members(); }
   Vote request() const { return {epoch_, writer_, roll_.round()}; }
 
   void on_ballot(const io::Address& node, Ballot ballot, io::Instant now);

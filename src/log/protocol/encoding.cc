@@ -8,13 +8,16 @@ constexpr uint64_t greatest_number = uint64_t{1} << 59;
 constexpr io::Duration longest_duration = std::chrono::hours(1);
 constexpr size_t longest_host_name = 255;
 
-void write_members(Encoder& out, const Members& members) {
-  out.put(static_cast<uint8_t>(members.size()));
+// In the size of a membership's second list, it says that the list is `proposed` and not `incoming`.
+constexpr uint8_t proposed_flag = 0x80;
+
+void write_members(Encoder& out, const Members& members, uint8_t flags = 0) {
+  out.put(static_cast<uint8_t>(members.size() | flags));
   for (const io::Address& member : members) write(out, member);
 }
 
-void read_members(Decoder& in, Members& members) {
-  members.resize(in.get<uint8_t>());
+void read_members(Decoder& in, size_t size, Members& members) {
+  members.resize(size);
   for (io::Address& member : members) read(in, member);
 }
 
@@ -28,7 +31,11 @@ void write(Encoder& out, const EpochHistory& value) { out.put_vector(value.entri
 void write(Encoder& out, const Membership& value) {
   out.put(value.epoch).put(value.version);
   write_members(out, value.voters);
-  write_members(out, value.incoming);
+  if (value.proposed.empty()) {
+    write_members(out, value.incoming);
+  } else {
+    write_members(out, value.proposed, proposed_flag);
+  }
 }
 
 void read(Decoder& in, bool& value) { value = in.get<uint8_t>() != 0; }
@@ -52,8 +59,9 @@ void read(Decoder& in, EpochHistory& value) {
 void read(Decoder& in, Membership& value) {
   read(in, value.epoch);
   value.version = in.get<uint64_t>();
-  read_members(in, value.voters);
-  read_members(in, value.incoming);
+  read_members(in, in.get<uint8_t>(), value.voters);
+  const auto size = in.get<uint8_t>();
+  read_members(in, size & ~proposed_flag, (size & proposed_flag) != 0 ? value.proposed : value.incoming);
   if (!value.is_valid()) in.fail();
 }
 

@@ -3,12 +3,15 @@
 //       `voters` and a majority of `incoming`. So the quorums of consecutive versions overlap.
 //   M2. Only an elected writer makes a new version, and only when the last one is committed. Of two
 //       memberships, the one with the greater (epoch, version) counts.
+//   M3. A node that is only in `proposed` is a learner. It gets the log and copies the pages, but no
+//       majority, proof or election counts it or waits for it.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -24,16 +27,32 @@ inline bool includes(const Members& members, const io::Address& node) {
   return std::ranges::find(members, node) != members.end();
 }
 
+// One keeper in the place of another.
+struct KeeperChange {
+  io::Address leaving;
+  io::Address joining;
+
+  bool operator==(const KeeperChange&) const = default;
+};
+
 struct Membership {
   Epoch epoch{};
   uint64_t version = 0;
   Members voters;  // Empty on a keeper that has lost its disk.
+  // The voters to be. A change first has them in `proposed` and then in `incoming`, never in both.
+  Members proposed;
   Members incoming;
 
   bool is_valid() const;
   bool is_joint() const { return !incoming.empty(); }
+  bool is_changing() const { return is_joint() || !proposed.empty(); }
+  std::optional<KeeperChange> change() const;
   bool is_newer_than(const Membership& other) const;
-  bool contains(const io::Address& node) const { return includes(voters, node) || includes(incoming, node); }
+
+  bool has_vote(const io::Address& node) const { return includes(voters, node) || includes(incoming, node); }
+  Members voting_members() const;
+  // These two include the learners.
+  bool contains(const io::Address& node) const { return has_vote(node) || includes(proposed, node); }
   Members everyone() const;
 
   // The greatest value that a majority has reached. With booleans: whether a majority says yes.

@@ -49,7 +49,7 @@ std::string RollCall::explain(const Membership& membership) const {
   Members silent;
   Members restarted;
   Members incomplete;
-  for (const io::Address& node : membership.everyone()) {
+  for (const io::Address& node : membership.voting_members()) {
     const Answer* answer = find(node);
     if (answer == nullptr) {
       silent.push_back(node);

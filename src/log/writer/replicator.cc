@@ -178,7 +178,8 @@ Status Replicator::replace_node(const io::Address& leaving, const io::Address& j
                                 io::Deadline deadline) {
   RETURN_IF_ERROR(tail_.failure());
   RETURN_IF_ERROR(tracker_.begin_replacement(leaving, joining));
-  spdlog::info("replacing storage node {} with {}", leaving, joining);
+  if (!tracker_.membership().contains(joining))
+    spdlog::info("replacing storage node {} with {}", leaving, joining);
   const Status waited =
       reported_.wait_until(deadline, [&] { return tracker_.is_membership_settled() || fenced_.is_set(); });
   RETURN_IF_ERROR(tail_.failure());
@@ -189,7 +190,7 @@ Status Replicator::replace_node(const io::Address& leaving, const io::Address& j
   RETURN_IF_ERROR(waited);
   summarise();
   if (tracker_.membership().contains(joining)) return {};
-  return error(Code::conflict, "another replacement was made instead");
+  return error(Code::conflict, "the replacement was called off, or another was made instead");
 }
 
 Status Replicator::wait_until_fenced(io::Deadline deadline) {
@@ -201,9 +202,16 @@ void Replicator::summarise() {
   Summary summary{.voters = tracker_.membership().voters, .checkpoint = tracker_.checkpoint()};
   for (const io::Address& node : tracker_.membership().everyone()) {
     const Report& report = tracker_.report_of(node);
-    const bool votes = tracker_.is_voting(node);
+    const bool votes = tracker_.is_voting(node) && tracker_.membership().has_vote(node);
     summary.nodes.push_back({node, votes, report.synced});
     if (votes) summary.kept_bytes = std::max(summary.kept_bytes, report.synced - report.start);
+  }
+  if (const std::optional<KeeperChange> change = tracker_.membership().change()) {
+    const Lsn synced = std::min(tracker_.report_of(change->joining).synced, tracker_.durable());
+    summary.replacement = {.change = *change,
+                           .is_connected = tracker_.is_connected(change->joining),
+                           .has_caught_up = tracker_.is_fit_to_vote(change->joining, io::now()),
+                           .lag_bytes = tracker_.durable() - synced};
   }
   const std::lock_guard guard(summary_latch_);
   std::swap(summary_, summary);
@@ -212,6 +220,11 @@ void Replicator::summarise() {
 Members Replicator::nodes() const {
   const std::lock_guard guard(summary_latch_);
   return summary_.voters;
+}
+
+std::optional<ReplacementProgress> Replicator::replacement() const {
+  const std::lock_guard guard(summary_latch_);
+  return summary_.replacement;
 }
 
 Lsn Replicator::checkpoint() const {

@@ -22,12 +22,15 @@ class Replicator {
   // longer be had: a new election will then choose another.
   Status settle(io::Deadline deadline);
   Status replace_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
+  void permit_removal(const std::optional<io::Address>& keeper) { tracker_.permit_removal(keeper); }
+  void cancel_replacement() { tracker_.cancel_replacement(); }
 
   // Any thread may call the rest.
   Epoch epoch() const { return mandate_.epoch(); }
   Tail& tail() { return tail_; }
   Status wait_until_fenced(io::Deadline deadline);
   Members nodes() const;
+  std::optional<ReplacementProgress> replacement() const;
   Lsn checkpoint() const;
   uint64_t kept_bytes() const;
   void report(MetricsVisitor& visitor) const;
@@ -47,6 +50,7 @@ class Replicator {
   // For other threads.
   struct Summary {
     Members voters;
+    std::optional<ReplacementProgress> replacement;
     std::vector<NodeSummary> nodes;
     Lsn checkpoint{};
     uint64_t kept_bytes = 0;

@@ -54,4 +54,14 @@ Status Writer::replace_node(const io::Address& leaving, const io::Address& joini
                       [&] { return replicator_->replace_node(leaving, joining, deadline); });
 }
 
+void Writer::permit_removal(const std::optional<io::Address>& keeper) {
+  io::run_task(environment_, worker_, [&] { replicator_->permit_removal(keeper); });
+}
+
+void Writer::cancel_replacement() {
+  io::run_task(environment_, worker_, [&] { replicator_->cancel_replacement(); });
+}
+
+std::optional<ReplacementProgress> Writer::replacement() const { return replicator_->replacement(); }
+
 }  // namespace spillway::log

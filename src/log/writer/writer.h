@@ -10,10 +10,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/metrics.h"
 #include "io/environment.h"
+#include "log/protocol/membership.h"
 #include "log/protocol/timing.h"
 #include "log/tail.h"
 
@@ -28,6 +30,14 @@ struct WriterOptions {
   size_t worker = 0;
   size_t tail_bytes = Tail::default_capacity_bytes;
   Timing timing;
+};
+
+// A replacement that is under way.
+struct ReplacementProgress {
+  KeeperChange change;
+  bool is_connected = false;  // The newcomer, as are the next two.
+  bool has_caught_up = false;
+  uint64_t lag_bytes = 0;
 };
 
 class Writer {
@@ -46,11 +56,18 @@ class Writer {
   // Returns why this writer was fenced, or else fails as timed out or cancelled.
   Status wait_until_fenced(io::Deadline deadline);
 
-  // The storage nodes, which a replacement changes.
+  // The storage nodes that vote, which a replacement changes.
   std::vector<io::Address> nodes() const;
-  // Makes `joining`, a running node with an empty directory, a member instead of `leaving`. Returns
-  // once it has caught up. After a timeout the change goes on, and the call may be repeated.
+  // Makes `joining`, a running node with an empty directory, a member instead of `leaving`. It learns
+  // without a vote until it has caught up and the removal is permitted. After a timeout the change goes
+  // on, also under the next writer, and the call may be repeated.
   Status replace_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
+  // The word of whoever knows where the pages are, that this keeper's node is not needed for them.
+  void permit_removal(const std::optional<io::Address>& keeper);
+  // Keeps the present voters, unless the newcomer has already become one.
+  void cancel_replacement();
+  // Both this and nodes() are from the last heartbeat, and may be from different ones.
+  std::optional<ReplacementProgress> replacement() const;
 
   // A majority of the page stores have checkpointed this far.
   Lsn checkpoint() const;

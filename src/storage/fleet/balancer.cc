@@ -35,9 +35,7 @@ Balancer::Balancer(io::Environment& environment, const BalancerOptions& options,
 void Balancer::run() {
   io::LogThrottle complaints(complaint_interval);
   while (!io::is_cancelled()) {
-    // A replacement may have been begun by an earlier primary, so the writer is asked each time.
-    roll_.set_keepers(writer_.nodes());
-    pages_.set_nodes(writer_.nodes());
+    learn_keepers();
     if (!placement_) {
       roll_.wait_for_answer(io::after(options_.interval)).ignore();
       learn_placement();
@@ -51,6 +49,44 @@ void Balancer::run() {
   roll_.set_keepers({});
 }
 
+// A replacement may have been begun by an earlier primary, so the writer is asked each time. The change is
+// read first: if it ends in between, both of its nodes count as keepers for one more step.
+void Balancer::learn_keepers() {
+  const std::optional<log::ReplacementProgress> replacement = writer_.replacement();
+  change_ = replacement ? std::optional(replacement->change) : std::nullopt;
+  keepers_ = writer_.nodes();
+  pages_.set_nodes(keepers_);
+  if (change_ && !log::includes(keepers_, change_->joining)) keepers_.push_back(change_->joining);
+  roll_.set_keepers(keepers_);
+
+  const std::lock_guard lock(latch_);
+  is_cancelling_change_ = change_ && unwanted_learner_ == change_->joining;
+}
+
+// B3. Until the pages are spread every keeper's node holds them all, and the writer sees to the newcomer's.
+void Balancer::steer_replacement() {
+  if (!change_) return writer_.permit_removal(std::nullopt);
+  const auto holds_shards = [&](const io::Address& store) {
+    const std::optional<size_t> index = placement_->index_of(store);
+    return index && !placement_->shards_of(placement_->stores[*index].identity).empty();
+  };
+  const auto& [leaving, joining] = *change_;
+  const bool may_go = !holds_shards(leaving) || health_of(leaving) == Health::lost;
+  writer_.permit_removal(may_go && !is_cancelling_change_ ? std::optional(leaving) : std::nullopt);
+  if (is_cancelling_change_ && (!holds_shards(joining) || health_of(joining) != Health::up)) {
+    writer_.cancel_replacement();
+  }
+}
+
+bool Balancer::is_leaving(const Placement& placement, const StoreIdentity& store) const {
+  if (store.role != StoreRole::beside_keeper) return false;
+  if (!log::includes(keepers_, store.address)) return true;  // It gets no more redo.
+  if (!change_) return false;
+  if (is_cancelling_change_) return store.address == change_->joining;
+  // Before the newcomer is there, the shards would go to other stores, only to move again.
+  return store.address == change_->leaving && placement.index_of(change_->joining).has_value();
+}
+
 void Balancer::learn_placement() {
   for (const auto& [keeper, view] : roll_.views()) {
     if (view.placement && view.own.applied >= writer_.tail().start()) return adopt(view.placement);
@@ -60,26 +96,28 @@ void Balancer::learn_placement() {
 Status Balancer::step() {
   if (placement_->version > writer_.tail().durable()) return {};
   publish_status();
-  const std::vector<io::Address> keepers = writer_.nodes();
+  steer_replacement();
   Placement next = *placement_;
   if (!next.is_spread()) {
     const auto is_newcomer = [this](const auto& entry) {
       return entry.second.report.store.role == StoreRole::pages_only && health_of(entry.first) == Health::up;
     };
     if (std::ranges::none_of(roll_.stores(), is_newcomer)) return {};
-    ASSIGN_OR_RETURN(next, first_placement(keepers));
+    // The removal has been permitted on the grounds that the newcomer copies every page.
+    if (change_) return error(Code::unavailable, "{} is being replaced", change_->leaving);
+    ASSIGN_OR_RETURN(next, first_placement());
   }
-  admit_stores(next, keepers);
-  retire_stores(next, keepers);
+  admit_stores(next);
+  retire_stores(next);
   const std::vector<StoreState> states = states_of(next);
   next = plan_moves(std::move(next), states);
   return next == *placement_ ? Status() : write(next);
 }
 
-Result<Placement> Balancer::first_placement(const std::vector<io::Address>& keepers) const {
+Result<Placement> Balancer::first_placement() const {
   Placement placement;
   StoreSet all;
-  for (const io::Address& keeper : keepers) {
+  for (const io::Address& keeper : keepers_) {
     const auto found = roll_.views().find(keeper);
     if (found == roll_.views().end()) return error(Code::unavailable, "{} has not answered", keeper);
     // A store that did not find itself in the placement would drop its pages.
@@ -96,13 +134,13 @@ Result<Placement> Balancer::first_placement(const std::vector<io::Address>& keep
   return placement;
 }
 
-void Balancer::admit_stores(Placement& placement, const std::vector<io::Address>& keepers) const {
+void Balancer::admit_stores(Placement& placement) const {
   for (const auto& [address, entry] : roll_.stores()) {
     const StoreIdentity& identity = entry.report.store;
     if (health_of(address) != Health::up || !fits(identity)) continue;
     if (const std::optional<size_t> index = placement.index_of(address)) {
       placement.stores[*index].identity = identity;
-    } else if (identity.role == StoreRole::pages_only || log::includes(keepers, address)) {
+    } else if (identity.role == StoreRole::pages_only || log::includes(keepers_, address)) {
       const auto vacant = std::ranges::find_if(placement.stores, &Placement::Store::is_vacant);
       if (vacant != placement.stores.end()) {
         *vacant = {identity};
@@ -113,17 +151,15 @@ void Balancer::admit_stores(Placement& placement, const std::vector<io::Address>
   }
 }
 
-void Balancer::retire_stores(Placement& placement, const std::vector<io::Address>& keepers) {
+void Balancer::retire_stores(Placement& placement) {
   const std::lock_guard lock(latch_);
   for (Placement::Store& store : placement.stores) {
     if (store.is_vacant()) continue;
     const io::Address address = store.identity.address;
-    const bool is_keeper = log::includes(keepers, address);
-    // A keeper that has been replaced gets no more redo.
-    store.is_draining |=
-        to_drain_.contains(address) || (store.identity.role == StoreRole::beside_keeper && !is_keeper);
+    const bool is_keeper = log::includes(keepers_, address);
+    if (const auto word = drains_.find(address); word != drains_.end()) store.is_draining = word->second;
     if (!is_keeper && health_of(address) == Health::lost && placement.shards_of(store.identity).empty()) {
-      to_drain_.erase(address);
+      drains_.erase(address);
       store = {};
     }
   }
@@ -143,7 +179,8 @@ std::vector<StoreState> Balancer::states_of(const Placement& placement) const {
   for (const Placement::Store& store : placement.stores) {
     const auto found = roll_.stores().find(store.identity.address);
     states.push_back({health_of(store.identity.address),
-                      found == roll_.stores().end() ? StoreReport() : found->second.report});
+                      found == roll_.stores().end() ? StoreReport() : found->second.report,
+                      is_leaving(placement, store.identity)});
   }
   return states;
 }
@@ -168,7 +205,8 @@ void Balancer::publish_status() {
   for (size_t index = 0; index < placement_->stores.size(); ++index) {
     const Placement::Store& store = placement_->stores[index];
     if (store.is_vacant()) continue;
-    StoreStatus status{store.identity, health_of(store.identity.address), store.is_draining};
+    StoreStatus status{store.identity, health_of(store.identity.address),
+                       store.is_draining || is_leaving(*placement_, store.identity)};
     for (const Placement::Holders& holders : placement_->shards) {
       status.shards += holders.current.contains(index);
       status.incoming_shards += (holders.next - holders.current).contains(index);
@@ -183,14 +221,15 @@ void Balancer::publish_status() {
 Status Balancer::begin_drain(const io::Address& store) {
   const std::lock_guard lock(latch_);
   const auto remains = [&](const StoreStatus& other) {
-    return other.identity.address != store && other.health != Health::lost && !other.is_draining &&
-           !to_drain_.contains(other.identity.address);
+    const auto word = drains_.find(other.identity.address);
+    const bool is_draining = word != drains_.end() ? word->second : other.is_draining;
+    return other.identity.address != store && other.health != Health::lost && !is_draining;
   };
   if (std::ranges::count_if(stores_, remains) < static_cast<ptrdiff_t>(copies_per_shard)) {
     return error(Code::not_permitted, "each page needs {} storage nodes; add one before draining {}",
                  copies_per_shard, store);
   }
-  if (placement_->index_of(store)) to_drain_.insert(store);
+  if (placement_->index_of(store)) drains_[store] = true;
   return {};
 }
 
@@ -205,6 +244,25 @@ Status Balancer::drain(const io::Address& store, io::Deadline deadline) {
     RETURN_IF_ERROR(io::sleep_for(options_.interval));
   }
   return {};
+}
+
+void Balancer::cancel_drain(const io::Address& store) {
+  const std::lock_guard lock(latch_);
+  drains_[store] = false;
+}
+
+Status Balancer::replace_keeper(const io::Address& leaving, const io::Address& joining,
+                                io::Deadline deadline) {
+  {
+    const std::lock_guard lock(latch_);
+    unwanted_learner_.reset();
+  }
+  return writer_.replace_node(leaving, joining, deadline);
+}
+
+void Balancer::cancel_replacement(const io::Address& joining) {
+  const std::lock_guard lock(latch_);
+  unwanted_learner_ = joining;
 }
 
 std::vector<StoreStatus> Balancer::stores() const {

@@ -3,11 +3,14 @@
 //   B1. It starts from the placement as of the settled end of the log, so it goes on with whatever an
 //       earlier primary began. Until it has that, the page client asks the keepers' nodes.
 //   B2. A store joins by reporting to the keepers. Nothing is written before the first one does.
+//   B3. A keeper is replaced only once its node holds no shard or is lost, and a learner is sent away
+//       only once it holds none or is silent. A node that has left the log gets no more redo, so each
+//       shard that it still held would be one copy short until that was made again.
 // It is made and destroyed in a task. Any task may call it.
 #pragma once
 
 #include <map>
-#include <set>
+#include <optional>
 
 #include "log/writer/writer.h"
 #include "storage/client/page_client.h"
@@ -33,6 +36,14 @@ class Balancer {
   // keeps no log is forgotten once it has been drained and stopped.
   Status drain(const io::Address& store, io::Deadline deadline);
 
+  // Stops a drain. The store then gets its share of the pages again.
+  void cancel_drain(const io::Address& store);
+  // See Writer::replace_node, and B3.
+  Status replace_keeper(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
+  // Moves the pages back from the newcomer `joining`, and then has the writer send it away. A new
+  // primary must be told again.
+  void cancel_replacement(const io::Address& joining);
+
   // Empty until the pages are spread.
   std::vector<StoreStatus> stores() const;
   SharedPlacement placement() const;
@@ -40,11 +51,14 @@ class Balancer {
 
  private:
   void run();
+  void learn_keepers();
+  void steer_replacement();
+  bool is_leaving(const Placement& placement, const StoreIdentity& store) const;
   void learn_placement();
   Status step();
-  Result<Placement> first_placement(const std::vector<io::Address>& keepers) const;
-  void admit_stores(Placement& placement, const std::vector<io::Address>& keepers) const;
-  void retire_stores(Placement& placement, const std::vector<io::Address>& keepers);
+  Result<Placement> first_placement() const;
+  void admit_stores(Placement& placement) const;
+  void retire_stores(Placement& placement);
   Health health_of(const io::Address& store) const;
   std::vector<StoreState> states_of(const Placement& placement) const;
   Status write(const Placement& placement);
@@ -57,11 +71,15 @@ class Balancer {
   PageClient& pages_;
   Roll roll_;
   const io::Instant started_at_ = io::now();
+  std::vector<io::Address> keepers_;  // With the learner.
+  std::optional<log::KeeperChange> change_;
+  bool is_cancelling_change_ = false;
 
   mutable Latch latch_;
   SharedPlacement placement_;  // Null until it has been learnt.
   std::vector<StoreStatus> stores_;
-  std::set<io::Address> to_drain_;
+  std::map<io::Address, bool> drains_;  // Whether each store should be draining, by the last word on it.
+  std::optional<io::Address> unwanted_learner_;
 
   io::TaskGroup task_;
 };

@@ -92,6 +92,52 @@ TEST(Spreading, ADrainedKeeperKeepsTheLogButNoPages) {
   });
 }
 
+size_t shards_on(SimulatedFleet& fleet, size_t node) {
+  const Placement& placement = *fleet.balancer().placement();
+  const std::optional<size_t> index = placement.index_of(fleet.address(node));
+  return index ? placement.shards_of(placement.stores[*index].identity).size() : 0;
+}
+
+// Returns the newcomer, once some shards are on their way to it.
+size_t begin_to_replace_first_keeper(SimulatedFleet& fleet) {
+  const size_t joining = fleet.add_keeper();
+  EXPECT_CODE(fleet.balancer().replace_keeper(fleet.address(0), fleet.address(joining), io::now()),
+              Code::timed_out);
+  EXPECT_TRUE(fleet.write_until([&] { return shards_on(fleet, joining) > 0; }));
+  return joining;
+}
+
+TEST(Spreading, AKeeperLeavesTheLogOnlyAfterItsShardsHaveMovedAlsoAcrossAFailover) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    const size_t joining = begin_to_replace_first_keeper(fleet);
+    fleet.fail_over();
+    ASSERT_TRUE(
+        fleet.write_until([&] { return log::includes(fleet.writer().nodes(), fleet.address(joining)); }));
+    EXPECT_EQ(shards_on(fleet, 0), 0);
+
+    fleet.crash(0);
+    fleet.crash(1);
+    const Lsn before = fleet.writer().tail().end();
+    EXPECT_TRUE(fleet.write_until([&] { return fleet.writer().checkpoint() > before; }));
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
+TEST(Spreading, ALearnerIsSentAwayOnlyAfterItsShardsHaveMovedBack) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    const size_t joining = begin_to_replace_first_keeper(fleet);
+    ASSERT_TRUE(fleet.write_until([&] { return shards_on(fleet, 0) < 100; }));
+    fleet.balancer().cancel_replacement(fleet.address(joining));
+    ASSERT_TRUE(fleet.write_until([&] { return !fleet.writer().replacement(); }));
+    EXPECT_EQ(shards_on(fleet, joining), 0);
+    EXPECT_EQ(fleet.writer().nodes(), fleet.keepers());
+    EXPECT_TRUE(fleet.settle_on(6));
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
 TEST(Spreading, TheLogIsNotFreedWhileTwoHoldersOfAShardCannotFlush) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);

@@ -28,7 +28,8 @@ class Planner {
       const Placement::Store& listed = placement.stores[store];
       if (listed.is_vacant()) continue;
       if (states[store].health == Health::up) up_.insert(store);
-      if (states[store].health != Health::lost && !listed.is_draining) staying_.insert(store);
+      const bool is_going = listed.is_draining || states[store].is_leaving;
+      if (states[store].health != Health::lost && !is_going) staying_.insert(store);
     }
   }
 

@@ -16,6 +16,7 @@ namespace spillway::storage {
 struct StoreState {
   Health health = Health::away;
   StoreReport report;
+  bool is_leaving = false;  // With its keeper. It is drained for as long as this holds.
 };
 
 // `states` has one entry for each of the placement's stores.

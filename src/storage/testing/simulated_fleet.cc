@@ -50,6 +50,12 @@ size_t SimulatedFleet::add_store() {
   return nodes_.size() - 1;
 }
 
+size_t SimulatedFleet::add_keeper() {
+  add_member();
+  CHECK_OK(start(nodes_.size() - 1));
+  return nodes_.size() - 1;
+}
+
 Status SimulatedFleet::start(size_t node) {
   Member& member = nodes_[node];
   if (!member.machine->is_up()) member.machine->restart();

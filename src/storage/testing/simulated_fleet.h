@@ -30,6 +30,8 @@ class SimulatedFleet {
 
   // Starts a node without a log, and returns its number.
   size_t add_store();
+  // Starts a node with a keeper and an empty directory, which is no member yet.
+  size_t add_keeper();
   Status start(size_t node);
   void crash(size_t node);
   // Crashes the primary once its log is durable, and starts another.

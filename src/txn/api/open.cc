@@ -31,7 +31,7 @@ class StorageNodes final : public txn::Backend {
   std::vector<io::Address> nodes() const override { return writer_->nodes(); }
   Status replace_node(const io::Address& leaving, const io::Address& joining,
                       io::Deadline deadline) override {
-    return writer_->replace_node(leaving, joining, deadline);
+    return balancer_.replace_keeper(leaving, joining, deadline);
   }
   std::vector<storage::StoreStatus> page_stores() const override { return balancer_.stores(); }
   Status drain_page_store(const io::Address& store, io::Deadline deadline) override {
