@@ -1,19 +1,27 @@
-"""Checks spec/log.pml with SPIN: exhaustively as it is, and with each of its rules broken in turn."""
+"""Checks the models in spec/ with SPIN: exhaustively as they are, and with each of their rules broken in turn."""
 import re
 import subprocess
 from pathlib import Path
 
 import pytest
 
-MODEL = Path(__file__).resolve().parents[1] / "spec" / "log.pml"
+SPEC = Path(__file__).resolve().parents[1] / "spec"
 
-SIZES = {
+LOG_SIZES = {
     "a restart or a lost disk": dict(EPOCHS=2, RESTARTS=1, LENGTH=3),
     "two of them": dict(EPOCHS=2, RESTARTS=2, LENGTH=2),
     "after a power cut to all": dict(EPOCHS=2, RESTARTS=1, LENGTH=3, FIRST_ADMITTED=0),
     "three writers": dict(EPOCHS=3, RESTARTS=0, LENGTH=3),
     "four writers": dict(EPOCHS=4, RESTARTS=0, LENGTH=2),
 }
+
+REPLACEMENT_SIZES = {
+    "a replacement and a lost disk": dict(EPOCHS=1, RESTARTS=1, LENGTH=3, VERSIONS=6),
+    "a replacement and a rival": dict(EPOCHS=2, RESTARTS=0, LENGTH=2, VERSIONS=4),
+    "a learner, a rival and a lost disk": dict(EPOCHS=2, RESTARTS=1, LENGTH=2, VERSIONS=2),
+}
+
+SIZES = LOG_SIZES | REPLACEMENT_SIZES
 
 BROKEN_RULES = {
     "no fencing": ("a restart or a lost disk", "FOLLOWS(k)=true"),
@@ -23,13 +31,18 @@ BROKEN_RULES = {
     "one round of votes": ("a restart or a lost disk", "AFTER_NEWCOMER(k)=(heard|ONLY(k))"),
     "admission without a proof": ("a restart or a lost disk", "CLEARED(k)=true"),
     "admission without catching up": ("a restart or a lost disk", "CAUGHT_UP(k)=true"),
+    "an empty newcomer votes": ("a replacement and a lost disk", "MAY_VOTE=true"),
+    "no joint stage": ("a replacement and a rival", "QUORUM(stage,set)=((stage)<JOINT->OF_OLD(set):OF_NEW(set))"),
+    "a step before the last is committed": ("a replacement and a rival", "IS_COMMITTED=true"),
+    "a candidate ignores newer memberships": ("a replacement and a rival", "NEWEST(k)=view"),
 }
 
 
 def explore(directory, size, *definitions):
+    model = SPEC / ("log.pml" if size in LOG_SIZES else "replacement.pml")
     flags = [f"-D{name}={value}" for name, value in SIZES[size].items()] + [f"-D{text}" for text in definitions]
     # SPIN hands its own -D flags to a shell, which would trip over the brackets.
-    subprocess.run(["clang-19", "-E", "-P", "-x", "c", *flags, MODEL, "-o", "model.pml"], cwd=directory, check=True)
+    subprocess.run(["clang-19", "-E", "-P", "-x", "c", *flags, model, "-o", "model.pml"], cwd=directory, check=True)
     subprocess.run(["spin", "-a", "model.pml"], cwd=directory, check=True)
     subprocess.run(["clang-19", "-O2", "-w", "-DSAFETY", "pan.c", "-o", "pan"], cwd=directory, check=True)
     # -E: a writer that has been fenced is stuck, and that is no error.

@@ -93,7 +93,8 @@ TEST(Spreading, ADrainedKeeperKeepsTheLogButNoPages) {
 }
 
 size_t shards_on(SimulatedFleet& fleet, size_t node) {
-  const Placement& placement = *fleet.balancer().placement();
+  EXPECT_TRUE(fleet.write_until([&] { return fleet.balancer().placement() != nullptr; }));
+  const Placement placement = *fleet.balancer().placement();
   const std::optional<size_t> index = placement.index_of(fleet.address(node));
   return index ? placement.shards_of(placement.stores[*index].identity).size() : 0;
 }
