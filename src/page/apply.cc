@@ -52,6 +52,8 @@ bool apply_payload(const Record& record, Page& page) {
       return in.ok();
     case RecordKind::truncate:
       return PageEditor(page).truncate(record.payload);
+    case RecordKind::free:
+      return record.payload.empty() && PageEditor(page).reset(record.page, {.kind = Kind::free});
   }
   UNREACHABLE();
 }

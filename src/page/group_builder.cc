@@ -106,6 +106,8 @@ void GroupBuilder::truncate(const Page& page, Bytes new_upper_fence) {
   bytes_.append(new_upper_fence);
 }
 
+void GroupBuilder::free(PageId page) { begin_record(page, no_lsn, no_root, RecordKind::free); }
+
 Bytes GroupBuilder::finish() {
   end_record();
   CHECK(bytes_.size() <= max_group_bytes);

@@ -32,6 +32,7 @@ class GroupBuilder {
   void update(Bytes key, Bytes old_value, Bytes new_value);
 
   void truncate(const Page& page, Bytes new_upper_fence);
+  void free(PageId page);
 
   size_t size() const { return bytes_.size(); }
   bool is_empty() const { return size() == sizeof(GroupHeader); }

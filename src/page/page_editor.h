@@ -11,6 +11,8 @@ class PageEditor {
  public:
   explicit PageEditor(Page& page) : page_(page), header_(page.header_) {}
 
+  // Leaves the page with no entries.
+  [[nodiscard]] bool reset(PageId id, const Shape& shape);
   // Replaces everything with the content that write_shape() and write_entry() encoded.
   [[nodiscard]] bool load_content(PageId id, Bytes content);
   [[nodiscard]] bool mark_as_slice(size_t absent_bytes);
@@ -25,7 +27,6 @@ class PageEditor {
   void set_lsn(Lsn lsn) { header_.lsn = lsn; }
 
  private:
-  bool reset(PageId id, const Shape& shape);
   bool refill(const Page& source, KeySpan fences, size_t count);
   void compact();
   size_t gap_bytes() const {

@@ -29,6 +29,16 @@ class PageTest : public testing::Test {
   Page page{};
 };
 
+TEST_F(PageTest, AFreedPageKeepsNothingButItsVersion) {
+  const Lsn before = page.lsn();
+  redo.free(id);
+  EXPECT_EQ(redo.size(), sizeof(GroupHeader) + sizeof(RecordHeader));
+  story.apply_to(page);
+  EXPECT_EQ(page.kind(), Kind::free);
+  EXPECT_EQ(page.size(), 0);
+  EXPECT_GT(page.lsn(), before);
+}
+
 TEST_F(PageTest, RandomEditsAgreeWithAMap) {
   io::Random random(1);
   Model model = contents(page);

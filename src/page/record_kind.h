@@ -13,6 +13,7 @@ enum class RecordKind : uint8_t {
   format = 1,  // Ancestry, then the page's whole content.
   change,      // Edits, in the order of their keys.
   truncate,    // A new upper fence.
+  free,        // Nothing. The page is unused, and every tier may forget it.
 };
 
 enum class EditKind : uint8_t { insert = 1, erase, patch };
@@ -30,6 +31,7 @@ inline bool is_known(RecordKind kind) {
     case RecordKind::format:
     case RecordKind::change:
     case RecordKind::truncate:
+    case RecordKind::free:
       return true;
   }
   return false;
@@ -39,6 +41,7 @@ inline bool is_known(RecordKind kind) {
 inline bool replaces_page(RecordKind kind) {
   switch (kind) {
     case RecordKind::format:
+    case RecordKind::free:
       return true;
     case RecordKind::change:
     case RecordKind::truncate:
@@ -53,6 +56,20 @@ inline bool holds_edits(RecordKind kind) {
     case RecordKind::change:
       return true;
     case RecordKind::format:
+    case RecordKind::truncate:
+    case RecordKind::free:
+      return false;
+  }
+  UNREACHABLE();
+}
+
+// Whether the page is unused after the record, until a format gives it a new use.
+inline bool frees_page(RecordKind kind) {
+  switch (kind) {
+    case RecordKind::free:
+      return true;
+    case RecordKind::format:
+    case RecordKind::change:
     case RecordKind::truncate:
       return false;
   }

@@ -24,7 +24,7 @@ void fuzz(Bytes input) {
   const auto page = std::make_unique<page::Page>();
   page->make_blank(PageId{1});
   for (Decoder in(input); !in.at_end();) {
-    const auto kind = static_cast<page::RecordKind>(in.get<uint8_t>() % 3 + 1);
+    const auto kind = static_cast<page::RecordKind>(in.get<uint8_t>() % 4 + 1);
     apply_and_check({.kind = kind, .payload = in.get_raw(in.get<uint16_t>())}, *page);
   }
 

@@ -88,6 +88,7 @@ class Walk {
           before = page::read_ancestry(payload);
           break;
         case page::RecordKind::truncate:
+        case page::RecordKind::free:
           break;
       }
       if (!payload.ok() || before.above >= lsn || (!before.boundary.empty() && before.below >= lsn)) {

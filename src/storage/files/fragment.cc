@@ -6,7 +6,7 @@ namespace {
 // Each item is two numbers, in groups of seven bits. For a record they are its payload's size with
 // its kind, and its distance from the page's previous version. An anchor says what that version is.
 constexpr uint64_t anchor = 0;
-constexpr unsigned kind_bits = 2;
+constexpr unsigned kind_bits = 3;
 constexpr unsigned group_bits = 7;
 constexpr uint8_t more_groups = 1U << group_bits;
 

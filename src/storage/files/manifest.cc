@@ -9,7 +9,7 @@ namespace spillway::storage {
 namespace {
 
 constexpr Bytes magic = "SPILLMAN";
-constexpr uint32_t format_version = 1;
+constexpr uint32_t format_version = 2;
 
 void encode_extent(Encoder out, const Manifest::Extent& extent) {
   out.put(extent.id).put<uint8_t>(extent.is_missing).put(static_cast<uint8_t>(extent.runs.size()));
