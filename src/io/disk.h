@@ -66,6 +66,8 @@ class Disk {
 
   // With any missing parents, and durably. It is no error if it exists.
   virtual Status create_directories(const std::string& directory) = 0;
+  // It must be empty.
+  virtual Status remove_directory(const std::string& directory) = 0;
   virtual Status sync_directory(const std::string& directory) = 0;
   // Names without the directory, sorted.
   virtual Result<std::vector<std::string>> list(const std::string& directory) = 0;

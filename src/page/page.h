@@ -47,6 +47,17 @@ struct Entry {
   bool operator==(const Entry&) const = default;
 };
 
+struct ImageHeader {
+  uint32_t checksum;  // Of the rest of the image.
+  uint16_t is_slice;
+  uint16_t absent_bytes;
+  PageId id;
+  Lsn lsn;
+};
+
+// For those who pass an image on without opening it. It checks nothing.
+inline ImageHeader header_of_image(Bytes image) { return Decoder(image).get<ImageHeader>(); }
+
 class alignas(8) Page {
  public:
   struct Position {

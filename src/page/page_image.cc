@@ -6,14 +6,6 @@
 namespace spillway::page {
 namespace {
 
-struct ImageHeader {
-  uint32_t checksum;  // Of the rest of the image.
-  uint16_t is_slice;
-  uint16_t absent_bytes;
-  PageId id;
-  Lsn lsn;
-};
-
 constexpr size_t checksum_bytes = sizeof(ImageHeader::checksum);
 
 }  // namespace

@@ -175,6 +175,13 @@ class FileSystemDisk final : public Disk {
     return sync_directory(parent);
   }
 
+  Status remove_directory(const std::string& directory) override {
+    const auto prepare = [&](io_uring_sqe* entry) {
+      io_uring_prep_unlink(entry, directory.c_str(), AT_REMOVEDIR);
+    };
+    return check(perform(prepare), "removing", directory);
+  }
+
   Status sync_directory(const std::string& directory) override {
     ASSIGN_OR_RETURN(const Descriptor opened, open_path(directory, O_RDONLY | O_DIRECTORY));
     const auto prepare = [&](io_uring_sqe* entry) { io_uring_prep_fsync(entry, opened.number(), 0); };

@@ -59,6 +59,14 @@ Status SimulatedDisk::create_directories(const std::string& directory) {
   return {};
 }
 
+Status SimulatedDisk::remove_directory(const std::string& directory) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, list(directory));
+  if (!names.empty()) return error(Code::io_error, "{} is not empty", directory);
+  RETURN_IF_ERROR(sync_directory(directory));  // A crash must not bring a file back without its directory.
+  directories_.erase(canonical(directory));
+  return {};
+}
+
 Status SimulatedDisk::sync_directory(const std::string& directory) {
   RETURN_IF_ERROR(operate(boot_));
   const std::string name = canonical(directory);

@@ -30,6 +30,7 @@ class SimulatedDisk final : public Disk {
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& path) override;
   Status create_directories(const std::string& directory) override;
+  Status remove_directory(const std::string& directory) override;
   Status sync_directory(const std::string& directory) override;
   Result<std::vector<std::string>> list(const std::string& directory) override;
   Result<uint64_t> free_bytes(const std::string& directory) override;

@@ -4,7 +4,9 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration time_to_connect = std::chrono::seconds(1);
-constexpr io::Duration time_to_answer = std::chrono::seconds(3);
+constexpr io::Duration time_to_send = std::chrono::seconds(3);
+// The store reads the whole extent first, and shares its pace with any backup that is running.
+constexpr io::Duration time_to_digest = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -33,6 +35,34 @@ Result<ExtentList> PeerLink::list_extents(Lsn position) {
 Status PeerLink::copy_extent(ExtentId extent, Lsn position, Haste haste, const Layout& layout,
                              TakePage take) {
   RETURN_IF_ERROR(send(MessageKind::copy_extent, bytes_of(ExtentRequest{extent, position, haste})));
+  return receive_pages(extent, layout, take);
+}
+
+Result<std::vector<Lsn>> PeerLink::copy_changes(const ChangesRequest& request, const Layout& layout,
+                                                TakePage take) {
+  RETURN_IF_ERROR(send(MessageKind::copy_changes, bytes_of(request)));
+  ASSIGN_OR_RETURN(const Reply reply, receive());
+  Decoder in(reply.content);
+  std::vector<Lsn> versions(layout.extent_pages);
+  for (Lsn& version : versions) version = in.get<Lsn>();
+  RETURN_IF_ERROR(in.finish("list of versions"));
+  RETURN_IF_ERROR(receive_pages(request.extent, layout, take));
+  return versions;
+}
+
+Result<std::vector<PageDigest>> PeerLink::digest_extent(ExtentId extent, Lsn position, const Layout& layout) {
+  RETURN_IF_ERROR(send(MessageKind::digest_extent, bytes_of(ExtentRequest{extent, position})));
+  ASSIGN_OR_RETURN(const Reply reply, receive(time_to_digest));
+  Decoder in(reply.content);
+  std::vector<PageDigest> digests;
+  while (!in.at_end()) {
+    if (digests.emplace_back(in.get<PageDigest>()).slot >= layout.extent_pages) in.fail();
+  }
+  RETURN_IF_ERROR(in.finish("digest of an extent"));
+  return digests;
+}
+
+Status PeerLink::receive_pages(ExtentId extent, const Layout& layout, TakePage take) {
   const auto page = std::make_unique<page::Page>();
   for (PageId least = layout.first_page(extent);; least = page->id() + 1) {
     ASSIGN_OR_RETURN(const Reply reply, receive());
@@ -54,11 +84,11 @@ Status PeerLink::read_latest_page(PageId id, Lsn at_least, page::Page& out) {
 
 Status PeerLink::send(MessageKind kind, Bytes request) {
   request_ = RequestId{raw(request_) + 1};
-  return channel_->send({io::type_of(kind), encode_request(request_, request)}, io::after(time_to_answer));
+  return channel_->send({io::type_of(kind), encode_request(request_, request)}, io::after(time_to_send));
 }
 
-Result<Reply> PeerLink::receive() {
-  ASSIGN_OR_RETURN(const io::Message message, channel_->receive(io::after(time_to_answer)));
+Result<Reply> PeerLink::receive(io::Duration patience) {
+  ASSIGN_OR_RETURN(const io::Message message, channel_->receive(io::after(patience)));
   ASSIGN_OR_RETURN(Reply reply, Reply::parse(message));
   if (reply.id != request_) return error(Code::invalid_argument, "a page store answered another request");
   RETURN_IF_ERROR(reply.refusal);

@@ -20,11 +20,15 @@ class PeerLink {
   static Result<PeerLink> connect(io::Environment& environment, const io::Address& address,
                                   ClusterId cluster);
 
-  // These three tell the state at `position`, or at any later time.
+  // These tell the state at `position`, or at any later time.
   Result<Placement> read_placement(Lsn position);
   Result<ExtentList> list_extents(Lsn position);
   // Passes on each page, verified and in order.
   Status copy_extent(ExtentId extent, Lsn position, Haste haste, const Layout& layout, TakePage take);
+  // The same for the pages whose version is `since` or later. Returns the versions that all pages had at
+  // some time before they were read, and after `position`.
+  Result<std::vector<Lsn>> copy_changes(const ChangesRequest& request, const Layout& layout, TakePage take);
+  Result<std::vector<PageDigest>> digest_extent(ExtentId extent, Lsn position, const Layout& layout);
 
   Status read_latest_page(PageId id, Lsn at_least, page::Page& out);
 
@@ -32,7 +36,8 @@ class PeerLink {
   explicit PeerLink(std::unique_ptr<io::Channel> channel) : channel_(std::move(channel)) {}
 
   Status send(MessageKind kind, Bytes request);
-  Result<Reply> receive();
+  Result<Reply> receive(io::Duration patience = std::chrono::seconds(3));
+  Status receive_pages(ExtentId extent, const Layout& layout, TakePage take);
 
   std::unique_ptr<io::Channel> channel_;
   RequestId request_{};

@@ -71,7 +71,7 @@ Result<ExtentList> PageReader::list_extents(Lsn position, io::Deadline deadline)
   return list;
 }
 
-Status PageReader::scan_extent(ExtentId id, Lsn position, io::Deadline deadline,
+Status PageReader::scan_extent(ExtentId id, Lsn position, Lsn since, io::Deadline deadline,
                                absl::FunctionRef<Status(Bytes)> take) {
   RETURN_IF_ERROR(wait_for_position(position, deadline));
   ASSIGN_OR_RETURN(const std::shared_ptr<Extent> extent, table_.find(id));
@@ -80,6 +80,7 @@ Status PageReader::scan_extent(ExtentId id, Lsn position, io::Deadline deadline,
   ExtentScanner scanner(file_, table_.layout(), view, 0);
   Status failure;
   for (Slot slot = 0; slot < table_.layout().extent_pages; ++slot) {
+    if (extent->version(slot) < since) continue;
     const Result<std::optional<Fragment>> image = scanner.merge(slot);
     if (!image.ok()) {
       // Go on, so that all the damage is repaired before the next try.

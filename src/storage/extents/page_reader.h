@@ -26,8 +26,8 @@ class PageReader {
   Result<std::vector<Lsn>> read_versions(PageId first, size_t count, Lsn position, io::Deadline deadline);
   Result<SharedPlacement> read_placement(Lsn position, io::Deadline deadline);
   Result<ExtentList> list_extents(Lsn position, io::Deadline deadline);
-  // Passes on an image of each page, in order.
-  Status scan_extent(ExtentId id, Lsn position, io::Deadline deadline,
+  // Passes on an image of each page whose version is `since` or later, in order.
+  Status scan_extent(ExtentId id, Lsn position, Lsn since, io::Deadline deadline,
                      absl::FunctionRef<Status(Bytes image)> take);
 
   void report(MetricsVisitor& visitor) const;

@@ -62,14 +62,15 @@ Lsn Placement::latest_joint_state() const {
 std::string Placement::encode() const {
   std::string bytes;
   Encoder out(bytes);
-  out.put(version).put(extent_pages).put_vector(shards);
+  out.put(version).put(restored_at).put(extent_pages).put_vector(shards);
   for (const Store& store : stores) log::encoding::write(out, store);
   return bytes;
 }
 
 Result<Placement> Placement::decode(Bytes bytes) {
   Decoder in(bytes);
-  Placement placement{.version = in.get<Lsn>(), .extent_pages = in.get<uint32_t>()};
+  Placement placement{
+      .version = in.get<Lsn>(), .restored_at = in.get<Lsn>(), .extent_pages = in.get<uint32_t>()};
   placement.shards = in.get_vector<Holders>();
   while (!in.at_end() && placement.stores.size() < max_stores) {
     log::encoding::read(in, placement.stores.emplace_back());

@@ -67,6 +67,7 @@ struct Placement {
   };
 
   Lsn version = no_lsn;
+  Lsn restored_at = no_lsn;  // Where the log began, if the cluster was restored with its pages spread.
   uint32_t extent_pages = 0;
   std::vector<Store> stores;
   std::vector<Holders> shards;  // Empty until the pages are spread (L2).

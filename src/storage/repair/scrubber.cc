@@ -38,7 +38,7 @@ void scrub_continually(ExtentTable& table, PageReader& reader, uint64_t seed) {
     for (const ExtentId id : ids) {
       if (!io::sleep_for(std::max(shortest_pause, round_time / std::ssize(ids))).ok()) return;
       // The reader reports what it finds.
-      reader.scan_extent(id, Lsn{}, io::now(), [](Bytes) { return io::sleep_for(100us); }).ignore();
+      reader.scan_extent(id, Lsn{}, no_lsn, io::now(), [](Bytes) { return io::sleep_for(100us); }).ignore();
       check_indexes(table, id);
     }
   }

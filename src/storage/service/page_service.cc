@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "base/checksum.h"
+
 namespace spillway::storage {
 namespace {
 
@@ -80,6 +84,10 @@ Status PageService::answer_peer(const Request& request) {
       return list_extents(request);
     case MessageKind::copy_extent:
       return copy_extent(request);
+    case MessageKind::copy_changes:
+      return copy_changes(request);
+    case MessageKind::digest_extent:
+      return digest_extent(request);
     default:
       return error(Code::invalid_argument, "unknown request {} from a page store", raw(request.kind));
   }
@@ -147,8 +155,48 @@ Status PageService::copy_extent(const Request& request) {
     }
     return send_page(request.channel, request.id, image, io::after(longest_send));
   };
-  RETURN_IF_ERROR(reader_.scan_extent(wanted.extent, wanted.position, io::after(peer_patience), send));
+  RETURN_IF_ERROR(
+      reader_.scan_extent(wanted.extent, wanted.position, no_lsn, io::after(peer_patience), send));
   return send_data(request.channel, request.id, {}, io::after(longest_send));
+}
+
+Status PageService::copy_changes(const Request& request) {
+  ASSIGN_OR_RETURN(const auto wanted, parse<ChangesRequest>(request.body));
+  const Layout& layout = table_.layout();
+  ASSIGN_OR_RETURN(const auto versions,
+                   reader_.read_versions(layout.first_page(wanted.extent), layout.extent_pages,
+                                         wanted.position, io::after(peer_patience)));
+  RETURN_IF_ERROR(send_data(request.channel, request.id, bytes_of_all(versions), io::after(longest_send)));
+  if (std::ranges::max(versions) >= wanted.since) {
+    RETURN_IF_ERROR(scan_beside_commits(wanted.extent, wanted.position, wanted.since, [&](Bytes image) {
+      return send_page(request.channel, request.id, image, io::after(longest_send));
+    }));
+  }
+  return send_data(request.channel, request.id, {}, io::after(longest_send));
+}
+
+Status PageService::digest_extent(const Request& request) {
+  ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
+  std::vector<PageDigest> digests;
+  RETURN_IF_ERROR(scan_beside_commits(wanted.extent, wanted.position, no_lsn, [&](Bytes image) {
+    const page::ImageHeader header = page::header_of_image(image);
+    digests.push_back({header.lsn, table_.layout().slot_of(header.id), crc32c(image.substr(sizeof header))});
+    return Status();
+  }));
+  return send_data(request.channel, request.id, bytes_of_all(digests), io::after(longest_send));
+}
+
+Status PageService::scan_beside_commits(ExtentId extent, Lsn position, Lsn since,
+                                        absl::FunctionRef<Status(Bytes)> take) {
+  size_t unpaced_bytes = 0;
+  return reader_.scan_extent(extent, position, since, io::after(peer_patience), [&](Bytes image) -> Status {
+    io::yield();
+    unpaced_bytes += image.size();
+    if (unpaced_bytes >= paced_piece_bytes) {
+      RETURN_IF_ERROR(backups_and_checks_.pace(std::exchange(unpaced_bytes, 0)));
+    }
+    return take(image);
+  });
 }
 
 void PageService::report(MetricsVisitor& visitor) const {

@@ -51,6 +51,9 @@ class PageService {
   Status read_placement(const Request& request);
   Status list_extents(const Request& request);
   Status copy_extent(const Request& request);
+  Status copy_changes(const Request& request);
+  Status digest_extent(const Request& request);
+  Status scan_beside_commits(ExtentId extent, Lsn position, Lsn since, absl::FunctionRef<Status(Bytes)> take);
 
   io::Environment& environment_;
   const ExtentTable& table_;
@@ -59,6 +62,8 @@ class PageService {
   SlowStorage slow_storage_;
   // One for all who copy from this store, since its link and its disk also carry commits.
   Pacer unhurried_copies_{64 * MiB};
+  // Likewise for backups and checks. Three stores together must give a backup 400 MiB a second.
+  Pacer backups_and_checks_{160 * MiB};
 
   Counter pages_sent_;
   Counter refusals_;

@@ -20,6 +20,9 @@ enum class MessageKind : io::MessageType {
   read_placement,    // ExtentRequest without an extent; answered by `data`.
   list_extents,      // ExtentRequest without an extent; answered by `data`.
   copy_extent,       // ExtentRequest; answered by a `page` for each, and an empty `data`.
+  // From a backup, or from `verify`.
+  copy_changes = 32,  // ChangesRequest; answered by the versions as `data`, and then like copy_extent.
+  digest_extent,      // ExtentRequest; answered by `data`, which has a PageDigest for each page.
 
   page = 64,  // With the image as the attachment.
   data,       // With the answer after the number.
@@ -50,6 +53,19 @@ struct ExtentRequest {
   ExtentId extent;
   Lsn position;
   Haste haste;
+};
+
+struct ChangesRequest {
+  ExtentId extent;
+  Lsn position;
+  Lsn since;  // Only the pages with this version or a later one are sent.
+};
+
+// Two copies of a page that have the same version must have the same image.
+struct PageDigest {
+  Lsn version;
+  Slot slot;
+  uint32_t checksum;
 };
 
 inline constexpr io::ChannelLimits page_channel_limits{.message_bytes = 4 * MiB, .send_queue_bytes = 2 * MiB};
