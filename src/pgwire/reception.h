@@ -25,7 +25,6 @@ class Reception {
 
   // Makes room for a new socket, if any client has yet to log in.
   bool evict_a_stranger() { return lobby_.evict_oldest(); }
-  void cancel_all_statements() { sessions_.cancel_all(); }
   void report(MetricsVisitor& visitor) const;
 
  private:

@@ -104,12 +104,7 @@ void Server::lead(sql::Engine& engine) {
 }
 
 void Server::stand_by() {
-  const std::unique_ptr<Term> ended = parts_->replace_term(nullptr);
-  if (!ended) return;
-  ended->clients.cancel();
-  // A statement that is computing rather than waiting notices only this.
-  parts_->reception.cancel_all_statements();
-  ended->clients.join();
+  if (const std::unique_ptr<Term> ended = parts_->replace_term(nullptr)) ended->clients.cancel_and_join();
 }
 
 io::Address Server::address() const { return parts_->listener->address(); }

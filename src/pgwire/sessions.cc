@@ -36,13 +36,6 @@ void Sessions::cancel(CancelKey key) {
   if (found->second.connection != nullptr) found->second.connection->cancel_statement();
 }
 
-void Sessions::cancel_all() {
-  const std::scoped_lock lock(mutex_);
-  for (const auto& [id, entry] : entries_) {
-    if (entry.connection != nullptr) entry.connection->cancel_statement();
-  }
-}
-
 size_t Sessions::size() const {
   const std::scoped_lock lock(mutex_);
   return entries_.size();

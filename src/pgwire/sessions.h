@@ -23,7 +23,6 @@ class Sessions {
 
   // Does nothing unless the key is right.
   void cancel(CancelKey key);
-  void cancel_all();
 
   size_t size() const;
 

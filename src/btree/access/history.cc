@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "io/tasks/task.h"
+#include "io/tasks/preemption.h"
 #include "log/groups.h"
 
 namespace spillway::btree {
@@ -19,7 +19,7 @@ using Visitor = absl::FunctionRef<void(const page::Edit&)>;
 using Buffer = absl::InlinedVector<char, 512>;
 
 constexpr size_t usual_record_bytes = 160;
-constexpr size_t records_between_yields = 256;
+constexpr int32_t steps_for_a_record = 4;
 constexpr size_t scanned_bytes_per_read = 64 * KiB;
 
 Status damaged_history(Lsn lsn) { return error(Code::corrupt, "the history is damaged at {}", lsn); }
@@ -74,7 +74,8 @@ class Walk {
     const Lsn head = lsn;
     while (lsn > position_) {
       // Behind a hot leaf, an old snapshot finds millions of records.
-      if (++records_ % records_between_yields == 0) io::yield();
+      RETURN_IF_ERROR(io::preemption_point(steps_for_a_record));
+      ++records_;
       ASSIGN_OR_RETURN(const page::Record record, read_record(history_, lsn, head, buffer_));
       Decoder payload(record.payload);
       page::Ancestry before = page::Ancestry::of(record.previous);

@@ -21,6 +21,9 @@ using namespace std::chrono_literals;
 constexpr io::Duration predecessor_time_limit = 3s;
 // Dying is always safe, so a clean stop that drags on is cut short.
 constexpr unsigned stop_time_limit_s = 15;
+// Far more than any work takes between two yields. Under a sanitizer all work takes up to 20 times as long.
+constexpr bool is_sanitized = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
+constexpr io::Duration watchdog_limit = is_sanitized ? 200s : 10s;
 
 Status check_settings(const NodeProcess& process) {
   const io::Address& address = process.self.address;
@@ -105,10 +108,12 @@ void log_to_standard_error(const std::string& name) {
 io::RealOptions options_for(const NodeProcess& process, const io::Credentials& credentials) {
   io::RealOptions options{
       .workers = process.workers, .thread_name = to_string(process.self.kind), .credentials = credentials};
+  const bool is_database = process.self.kind == cluster::NodeKind::database;
+  if (is_database) options.watchdog_limit = watchdog_limit;
   if (process.cores.size() != process.workers) return options;
   options.worker_cores = process.cores;
   // Other nodes need far less than a core, so several of them may have been given the same one.
-  if (process.self.kind == cluster::NodeKind::database) options.longest_spin = std::chrono::microseconds(300);
+  if (is_database) options.longest_spin = std::chrono::microseconds(300);
   return options;
 }
 

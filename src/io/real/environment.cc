@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "io/real/disk.h"
 #include "io/real/network.h"
+#include "io/real/watchdog.h"
 #include "io/real/worker_thread.h"
 
 namespace spillway::io {
@@ -24,21 +25,39 @@ void allow_many_open_files() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+Seat seat_of(size_t thread, const RealOptions& options) {
+  if (thread >= options.worker_cores.size()) return {};
+  return {.core = options.worker_cores[thread], .longest_spin = options.longest_spin};
+}
+
 }  // namespace
 
 RealEnvironment::RealEnvironment(const RealOptions& options)
-    : credentials_(options.credentials), network_(make_tcp_network()), disk_(make_file_system_disk()) {
+    : credentials_(options.credentials),
+      network_(make_tcp_network()),
+      disk_(make_file_system_disk()),
+      worker_count_(options.workers) {
   CHECK(options.workers > 0);
   allow_many_open_files();
-  for (size_t index = 0; index < options.workers; ++index) {
-    Seat seat{.longest_spin = options.longest_spin};
-    if (index < options.worker_cores.size()) seat.core = options.worker_cores[index];
-    threads_.push_back(std::make_unique<WorkerThread>(*this, index, options.thread_name, seat));
+  for (size_t index = 0; index < worker_count_; ++index) {
+    threads_.push_back(std::make_unique<WorkerThread>(
+        *this, index, fmt::format("{:.11}-{}", options.thread_name, index), seat_of(index, options)));
   }
+  if (options.has_reserved_worker) {
+    threads_.push_back(std::make_unique<WorkerThread>(*this, reserved_worker_index, "reserved",
+                                                      seat_of(worker_count_, options)));
+  }
+  if (options.watchdog_limit == Duration::zero()) return;
+  std::vector<Watchdog::Subject> subjects;
+  for (const auto& thread : threads_)
+    subjects.push_back({thread->name(), &thread->worker(), thread->cpu_clock()});
+  watchdog_ = std::make_unique<Watchdog>(subjects, options.watchdog_limit,
+                                         [this](const Status& reason) { halt(reason); });
 }
 
 // All stop before any is destroyed, since one may still be ringing another's doorbell.
 RealEnvironment::~RealEnvironment() {
+  watchdog_.reset();
   for (const auto& thread : threads_) thread->stop();
 }
 
@@ -56,6 +75,10 @@ ProcessFigures RealEnvironment::process() const {
 }
 
 Worker& RealEnvironment::worker(size_t index) { return threads_[index]->worker(); }
+
+Worker& RealEnvironment::reserved_worker() {
+  return worker(threads_.size() > worker_count_ ? worker_count_ : 0);
+}
 
 void RealEnvironment::halt(const Status& reason) {
   spdlog::critical("stopping at once: {}", reason);

@@ -15,12 +15,18 @@
 
 namespace spillway::io {
 
+class Watchdog;
 class WorkerThread;
 
 struct RealOptions {
   size_t workers = 1;
-  Cores worker_cores;       // One for each worker to keep to. With none, the kernel moves them about.
+  bool has_reserved_worker = false;  // A thread beyond `workers`.
+  // One for each worker to keep to, and then one for the reserved worker. The kernel moves those
+  // without a core about.
+  Cores worker_cores;
   Duration longest_spin{};  // Of a busy worker, before it sleeps. Only for cores that nothing else needs.
+  // A worker that uses this much CPU time without yielding ends the process. Zero means no Watchdog.
+  Duration watchdog_limit{};
   std::string thread_name = "worker";
   Credentials credentials;
 };
@@ -41,15 +47,18 @@ class RealEnvironment final : public Environment {
   const Credentials& credentials() const override { return credentials_; }
   uint64_t random() override;
   ProcessFigures process() const override;
-  size_t worker_count() const override { return threads_.size(); }
+  size_t worker_count() const override { return worker_count_; }
   Worker& worker(size_t index) override;
+  Worker& reserved_worker() override;
   void halt(const Status& reason) override;
 
  private:
   const Credentials credentials_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
-  std::vector<std::unique_ptr<WorkerThread>> threads_;
+  const size_t worker_count_;
+  std::vector<std::unique_ptr<WorkerThread>> threads_;  // That of the reserved worker comes last.
+  std::unique_ptr<Watchdog> watchdog_;
 };
 
 }  // namespace spillway::io

@@ -1,6 +1,5 @@
 #include "io/real/worker_thread.h"
 
-#include <fmt/core.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
@@ -13,12 +12,19 @@
 namespace spillway::io {
 
 WorkerThread::WorkerThread(const WorkerSet& set, size_t index, const std::string& name, Seat seat)
-    : seat_(seat),
+    : name_(name),
+      seat_(seat),
       doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       worker_(set, index, [this] { ring_doorbell(); }),
       thread_([this] { run(); }) {
   CHECK(doorbell_.is_valid());
-  pthread_setname_np(thread_.native_handle(), fmt::format("{:.11}-{}", name, index).c_str());
+  pthread_setname_np(thread_.native_handle(), name.c_str());
+}
+
+clockid_t WorkerThread::cpu_clock() {
+  clockid_t clock{};
+  CHECK(pthread_getcpuclockid(thread_.native_handle(), &clock) == 0);
+  return clock;
 }
 
 void WorkerThread::stop() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <ctime>
 #include <optional>
 #include <string>
 #include <thread>
@@ -25,6 +26,8 @@ class WorkerThread {
 
   void stop();
   Worker& worker() { return worker_; }
+  const std::string& name() const { return name_; }
+  clockid_t cpu_clock();
 
  private:
   void run();
@@ -32,6 +35,7 @@ class WorkerThread {
   bool spin(Ring& ring, Instant until);
   void ring_doorbell();
 
+  const std::string name_;
   const Seat seat_;
   Duration last_wait_ = Duration::max();
   const Descriptor doorbell_;

@@ -36,10 +36,10 @@ using TaskFunction = absl::AnyInvocable<void()>;
 bool in_task();
 bool is_cancelled();
 
-// Below WorkerSet::worker_count(). Zero on an ordinary thread.
+// Below WorkerSet::worker_count(), or else reserved_worker_index. Zero on an ordinary thread.
 size_t worker_index();
 
-// Lets other tasks and I/O proceed. A long computation should call it every 100 us or so.
+// Lets other tasks and I/O proceed. A long computation uses io/tasks/preemption.h instead.
 void yield();
 
 // Resumes when the worker has nothing else to run, just before it submits its I/O. A sender calls
@@ -62,7 +62,8 @@ class TaskGroup {
   // On the caller's worker, or on worker 0 if the caller is not a task of this machine.
   // Spawning never suspends. In a cancelled group the task still runs, already cancelled.
   void spawn(TaskFunction function, StackSize stack = StackSize::small);
-  // `worker` is taken modulo the number of workers, so a counter spreads tasks evenly.
+  // `worker` is taken modulo the number of workers, so a counter spreads tasks evenly. It may also be
+  // reserved_worker_index.
   void spawn_on(size_t worker, TaskFunction function, StackSize stack = StackSize::small);
 
   void cancel();

@@ -13,6 +13,7 @@
 
 namespace spillway::io {
 
+class InterruptScope;
 class Worker;
 
 struct GroupMembership : ListLinks<GroupMembership> {};
@@ -33,6 +34,7 @@ struct Task : GroupMembership {
 
   // Belong to the worker.
   Wakeup* interruptible_wait = nullptr;
+  const InterruptScope* interrupt_scope = nullptr;
   Deadline deadline = no_deadline;
   size_t timer_slot = no_timer;
   Fiber fiber;

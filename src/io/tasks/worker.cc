@@ -2,6 +2,9 @@
 
 #include <mutex>
 
+#include "io/tasks/preemption.h"
+#include "io/tasks/virtual_clock.h"
+
 namespace spillway::io {
 namespace {
 
@@ -9,12 +12,21 @@ namespace {
 constexpr Duration longest_turn = std::chrono::microseconds(200);
 constexpr size_t max_tasks_per_turn = 256;
 
+// Ten times what a payment needs, and long enough that the switches cost a report about 1%.
+constexpr Duration time_slice = std::chrono::microseconds(250);
+constexpr uint32_t looks_in_simulated_slice = 16;
+
 constinit thread_local Worker* current_worker = nullptr;
 
 }  // namespace
 
 Worker* Worker::current() { return current_worker; }
-void Worker::set_current(Worker* worker) { current_worker = worker; }
+
+void Worker::set_current(Worker* worker) {
+  current_worker = worker;
+  if (worker != nullptr)
+    worker->steps_left_.store(&preemption_internal::steps_left, std::memory_order_release);
+}
 
 void Worker::run_turn() {
   const Instant start = now();
@@ -74,6 +86,22 @@ void Worker::yield_until_end_of_turn() {
   running_->fiber.suspend();
 }
 
+void Worker::yield_if_slice_has_ended() {
+  const Instant time = now();
+  if (looks_in_slice_++ == 0) slice_start_ = time;
+  if (clock_is_virtual() ? looks_in_slice_ <= looks_in_simulated_slice : time - slice_start_ < time_slice)
+    return;
+  yield();
+  // The next step may be a dear one, and must count towards the new slice.
+  looks_in_slice_ = 1;
+  slice_start_ = now();
+}
+
+void Worker::prompt_look_at_clock() {
+  if (auto* steps_left = steps_left_.load(std::memory_order_acquire))
+    steps_left->store(0, std::memory_order_relaxed);
+}
+
 void Worker::make_ready(Task& task, Urgency urgency) {
   task.urgency = urgency;
   if (current_worker == this) return enqueue(task);
@@ -103,6 +131,9 @@ void Worker::enqueue(Task& task) {
 
 void Worker::run(Task& task) {
   running_ = &task;
+  runs_.store(runs() + 1, std::memory_order_relaxed);
+  looks_in_slice_ = 0;
+  preemption_internal::steps_left.store(0, std::memory_order_relaxed);  // Y2.
   task.fiber.resume();
   running_ = nullptr;
   if (task.fiber.finished()) retire(task);

@@ -1,7 +1,7 @@
 // Worker schedules the tasks of one thread. It does no I/O and never sleeps itself: a WorkerThread
 // or a Simulation drives it, turn by turn. Private to this layer.
 //   K5. A suspended task is made ready exactly once: by whoever takes its address out of the Wakeup.
-//   K6. Other threads touch only the inbox and the list of cancelled tasks. They ring the doorbell
+//   K6. Other threads pass work only by the inbox and the list of cancelled tasks. They ring the doorbell
 //       if the worker has said that it is going to sleep, and then only the first of them does.
 //   K7. A turn is bounded, so tasks that keep waking each other cannot starve I/O or timers.
 #pragma once
@@ -41,10 +41,17 @@ class Worker {
   void wait_for(Wakeup& wakeup, Deadline deadline, bool cancellable);
   void yield();
   void yield_until_end_of_turn();
+  void yield_if_slice_has_ended();
 
   // For any thread.
   void make_ready(Task& task, Urgency urgency);
   void cancel(Task& task);
+
+  // For the Watchdog.
+  uint64_t runs() const { return runs_.load(std::memory_order_relaxed); }
+  bool is_sleeping() const { return sleeping_.load(std::memory_order_relaxed); }
+  // Makes the running task look at the clock at its next preemption point.
+  void prompt_look_at_clock();
 
  private:
   void enqueue(Task& task);
@@ -62,6 +69,12 @@ class Worker {
   TaskQueue end_of_turn_;
   TaskQueue next_turn_;
   Timers timers_;
+
+  // The running task's time slice begins at its first preemption point, so others read no clock.
+  Instant slice_start_;
+  uint32_t looks_in_slice_ = 0;
+  std::atomic<uint64_t> runs_ = 0;
+  std::atomic<std::atomic<int32_t>*> steps_left_ = nullptr;  // That of the worker's thread.
 
   alignas(cache_line_bytes) std::atomic<Task*> inbox_ = nullptr;  // Newest first.
   std::atomic<bool> sleeping_ = false;

@@ -1,5 +1,7 @@
 #include "pgwire/queries/responder.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "io/tasks/task.h"
 #include "pgwire/wire/failures.h"
 #include "sql/types/memory_charge.h"
@@ -135,7 +137,10 @@ void Responder::describe(std::span<const sql::ResultColumn> columns) {
 void Responder::row(std::span<const sql::Value> values) {
   CHECK(values.size() == row_types_.size());
   const size_t start = replies_.bytes().size();
+  // Converting a value can be interrupted, and the error must not follow half a row.
+  absl::Cleanup drop_partial_row = [&] { replies_.cut_back_to(start); };
   replies_.data_row(values, row_types_, *row_formats_, settings_.time_zone());
+  std::move(drop_partial_row).Cancel();
   if (is_full()) flush_rows(start);
 }
 

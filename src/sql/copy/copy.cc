@@ -9,6 +9,7 @@
 #include "sql/planner/row_inserter.h"
 #include "sql/planner/select.h"
 #include "sql/types/codecs/codec.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -29,7 +30,7 @@ class CopyFrom final : public Command {
               .values = std::vector<Value>(types_.size()),
               .column = types_.size()};
     while (const std::optional<Bytes> piece = execution.client().read_copy_data()) {
-      or_fail(execution.transaction().check_interrupt());
+      check_for_interrupts();
       load.decoder->append(*piece);
       saying_where(load, [&] { insert_whole_rows(load); });
     }

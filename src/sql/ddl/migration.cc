@@ -7,6 +7,7 @@
 #include "sql/executor/session_state.h"
 #include "sql/planner/table_rules.h"
 #include "sql/rows/index_format.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -19,7 +20,7 @@ void for_each_row(Execution& execution, const Table& table, size_t width, RowVis
   std::vector<Value> row(width);
   Cursor cursor = or_fail(execution.transaction().scan_for_update(table.tree));
   while (or_fail(cursor.next())) {
-    execution.poll();
+    check_for_interrupts();
     reader.read(cursor.key(), cursor.value(), row.data());
     visit_row(cursor.key(), row.data());
   }
@@ -47,7 +48,7 @@ bool snapshot_shows_latest_rows(Execution& execution, const Table& table) {
   Cursor latest = or_fail(execution.transaction().scan_for_update(table.tree));
   Cursor seen = or_fail(execution.transaction().scan(table.tree));
   while (true) {
-    execution.poll();
+    check_for_interrupts();
     const bool has_row = or_fail(latest.next());
     Result<bool> sees_row = seen.next();
     if (sees_row.status().is(Code::conflict) || or_fail(std::move(sees_row)) != has_row) return false;

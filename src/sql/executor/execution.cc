@@ -1,7 +1,6 @@
 #include "sql/executor/execution.h"
 
 #include "base/units.h"
-#include "io/tasks/task.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
@@ -26,8 +25,6 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters) {
   parameters_ = parameters;
   if (frame_.size() < plan.slots) frame_.resize(plan.slots);
   time_ = session_.time();
-  is_slow_ = false;
-  turn_ends_.reset();
 
   if (!plan.writes_as.empty()) session_.block.require_writable(plan.writes_as);
   if (plan.is_query) session_.block.note_query();
@@ -55,21 +52,5 @@ Client& Execution::client() const { return session_.client; }
 Settings& Execution::settings() const { return session_.settings; }
 const Schema& Execution::schema() const { return *session_.catalog.schema(); }
 Workspace& Execution::workspace() const { return session_.workspace; }
-
-// Counting is not enough: a thousand rows of a megabyte can take longer than the primary's lease.
-void Execution::yield_if_due() {
-  constexpr uint32_t steps_between_yields = 1024;
-  constexpr auto longest_turn = std::chrono::milliseconds(10);
-  const bool is_due_by_count = steps_ % steps_between_yields == 0;
-  if (!is_due_by_count) {
-    const io::Instant now = io::now();
-    if (!turn_ends_) turn_ends_ = now + longest_turn;
-    if (now < *turn_ends_) return;
-  }
-  is_slow_ = !is_due_by_count;
-  turn_ends_.reset();
-  io::yield();
-  or_fail(transaction_.check_interrupt());
-}
 
 }  // namespace spillway::sql

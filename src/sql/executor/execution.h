@@ -10,7 +10,6 @@
 #include <string>
 #include <vector>
 
-#include "io/tasks/clock.h"
 #include "spillway/transaction.h"
 #include "sql/executor/client.h"
 #include "sql/expression/context.h"
@@ -73,18 +72,7 @@ class Execution {
   }
   static Execution& of(EvaluationContext& context) { return *static_cast<Execution*>(context.execution); }
 
-  // Every loop over rows calls this, so that it can be cancelled and lets other tasks run.
-  void poll() {
-    if (++steps_ % steps_between_looks == 0 || is_slow_) [[unlikely]] {
-      yield_if_due();
-    }
-  }
-
  private:
-  static constexpr uint32_t steps_between_looks = 8;
-
-  void yield_if_due();
-
   SessionState& session_;
   Transaction& transaction_;
   FunctionHost* host_;
@@ -96,9 +84,6 @@ class Execution {
   StatementCache cache_;
   RowBuffers buffers_;
   std::unique_ptr<WrittenRows> written_rows_;
-  uint32_t steps_ = 0;
-  std::optional<io::Instant> turn_ends_;
-  bool is_slow_ = false;  // The last turn was ended by the clock, so it looks at every step.
 };
 
 }  // namespace spillway::sql

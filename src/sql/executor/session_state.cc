@@ -17,9 +17,13 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, Workspac
       block(transaction, catalog, settings, cursors),
       backend_id_(backend_id) {}
 
+void SessionState::fail_if_cancelled() const {
+  if (const Status status = transaction.check_interrupt(); status.is(Code::cancelled)) fail(status);
+}
+
 void SessionState::begin_statement() {
   statement_start_ = clock_timestamp();
-  transaction.begin_statement(settings.limits());
+  start_timer();
   if (is_terminated) [[unlikely]] {
     fail(sqlstate::admin_shutdown, "the session has been terminated");
   }

@@ -20,7 +20,11 @@ class SessionState final : public FunctionHost {
   SessionState(Database& database, Catalog& shared_catalog, Workspace& shared_workspace, Client& its_client,
                Settings& its_settings, int32_t backend_id);
 
-  // Notes the time, and begins a transaction unless one is open.
+  // The statement's timeout counts from here, and earlier cancel requests are forgotten.
+  void start_timer() { transaction.begin_statement(settings.limits()); }
+  // For the gap between two statements of one query, where a cancel request must not be forgotten.
+  void fail_if_cancelled() const;
+  // Starts the timer, notes the time, and begins a transaction unless one is open.
   void begin_statement();
   TimeContext time() const { return {settings.time_zone(), block.start_time(), statement_start_}; }
 

@@ -4,8 +4,8 @@
 
 #include "io/tasks/task.h"
 #include "sql/catalog/engine_errors.h"
-#include "sql/executor/execution.h"
 #include "sql/expression/expression.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 
@@ -18,7 +18,7 @@ class Sleep final : public External {
     const io::Instant start = io::now();
     while (io::to_seconds(io::now() - start) < seconds.floating()) {
       or_fail(io::sleep_for(std::chrono::milliseconds(seconds.floating() < 0.1 ? 1 : 10)));
-      or_fail(Execution::of(context).transaction().check_interrupt());
+      check_for_interrupts();
     }
     return Value::of_bytes("");
   }

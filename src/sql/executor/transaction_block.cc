@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/tasks/preemption.h"
 #include "sql/catalog/engine_errors.h"
 
 namespace spillway::sql {
@@ -19,6 +20,8 @@ void TransactionBlock::make_implicit_block() {
 }
 
 void TransactionBlock::commit() {
+  // A commit that has happened must not be reported as cancelled.
+  const auto finish = io::InterruptScope::uninterruptible();
   cursors_.close_all();
   const Status committed = catalog_.commit();
   if (committed.ok()) {

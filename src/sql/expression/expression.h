@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "sql/expression/context.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/type.h"
 #include "sql/types/value.h"
 
@@ -74,7 +75,10 @@ struct Expression {
     if (kind == ExpressionKind::column) return context.row[index];
     if (kind == ExpressionKind::constant) return constant;
     if (kind == ExpressionKind::parameter) return context.parameters[index];
-    return evaluator(*this, context);
+    // Afterwards, since nested calls do their work on the way back.
+    const Value result = evaluator(*this, context);
+    check_for_interrupts();
+    return result;
   }
 
   // As a WHERE clause judges it.

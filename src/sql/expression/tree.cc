@@ -4,6 +4,7 @@
 
 #include "sql/expression/comparison.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -24,6 +25,7 @@ bool identical(Type type, Value left, Value right) {
 }  // namespace
 
 const Expression* make_node(Expression node, Expressions arguments, Arena& arena) {
+  check_for_interrupts();
   node.arguments = arena.copy(arguments);
   node.weight = 1;
   node.depends_on = {.columns = node.kind == column,
@@ -69,6 +71,7 @@ std::vector<const Expression*> conjuncts_of(const Expression& condition) {
 }
 
 bool equivalent(const Expression& left, const Expression& right) {
+  check_for_interrupts();
   if (left.kind != right.kind || left.type != right.type) return false;
   if (left.kind == column || left.kind == parameter) return left.index == right.index;
   if (left.kind == constant) return identical(left.type, left.constant, right.constant);
@@ -80,12 +83,14 @@ bool equivalent(const Expression& left, const Expression& right) {
 }
 
 void visit(const Expression& root, absl::FunctionRef<bool(const Expression&)> visitor) {
+  check_for_interrupts();
   if (!visitor(root)) return;
   for (const Expression* argument : root.arguments) sql::visit(*argument, visitor);
 }
 
 const Expression* rewrite(const Expression& root, Arena& arena,
                           absl::FunctionRef<const Expression*(const Expression&)> replacement) {
+  check_for_interrupts();
   if (const Expression* replaced = replacement(root)) return replaced;
   std::vector<const Expression*> arguments;
   for (const Expression* argument : root.arguments) {

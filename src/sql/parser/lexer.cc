@@ -1,5 +1,8 @@
 #include "sql/parser/lexer.h"
 
+#include "sql/types/interrupts.h"
+#include "sql/types/text_search.h"
+
 namespace spillway::sql {
 namespace {
 
@@ -13,6 +16,7 @@ constexpr auto continues_line = [](char next) { return next != '\n' && next != '
 }  // namespace
 
 Token Lexer::next() {
+  check_for_interrupts();
   skip_spaces_and_comments();
   const char* start = scanner_.rest().data();
   const TokenKind kind = scan();
@@ -113,7 +117,7 @@ TokenKind Lexer::scan_after_dollar() {
   ahead.take_while(continues_tag);
   if (!ahead.skip('$')) return symbol;
   const std::string_view quote(dollar, ahead.rest().data());
-  ahead.take(ahead.rest().find(quote));
+  ahead.take(find_bytes(ahead.rest(), quote));
   ahead.take(quote.size());
   scanner_ = ahead;
   return other_string;

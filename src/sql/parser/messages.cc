@@ -6,6 +6,7 @@
 #include <span>
 
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -61,6 +62,7 @@ ProtobufCMessage* unpack(const ProtobufCMessageDescriptor& descriptor, std::stri
 }
 
 void for_each_child(const ProtobufCMessage& message, absl::FunctionRef<void(ProtobufCMessage&)> visit) {
+  check_for_interrupts();
   for (const ProtobufCFieldDescriptor& field : fields_of(message)) {
     for (ProtobufCMessage* child : children_in(message, field)) {
       if (child != nullptr) visit(*child);

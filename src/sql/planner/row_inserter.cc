@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/planner/table_rules.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 
@@ -18,7 +19,7 @@ RowInserter::RowInserter(Planner& planner, const Table& table, std::vector<size_
 
 void RowInserter::insert(EntryQueue& entries, std::span<const Value> values) const {
   Execution& execution = entries.execution();
-  execution.poll();
+  check_for_interrupts();
   Value* row = execution.frame() + row_;
   for (size_t i = 0; i < columns_.size(); ++i) row[columns_[i]] = values[i];
   Evaluation evaluation(execution);

@@ -6,6 +6,7 @@
 #include "sql/executor/run.h"
 #include "sql/executor/session_state.h"
 #include "sql/types/codecs/codec.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -39,10 +40,14 @@ template <typename Action>
 Failure Session::guarded(Action action) {
   Failure failure;
   try {
+    const auto check = [this] { return state_->transaction.check_interrupt(); };
+    const io::InterruptScope interruptible(check);
     action();
     return nullptr;
   } catch (SqlError& error) {
     failure = std::make_unique<SqlError>(std::move(error));
+  } catch (const Interrupted& interrupted) {
+    failure = std::make_unique<SqlError>(to_sql_error(interrupted.reason));
   } catch (const std::bad_alloc&) {
     failure = std::make_unique<SqlError>(sqlstate::out_of_memory, "out of memory");
   }
@@ -59,6 +64,7 @@ Failure Session::query(std::string_view text) {
 Failure Session::prepare(std::string_view text, std::span<const Type> parameter_types,
                          std::shared_ptr<Statement>& statement) {
   return guarded([&] {
+    state_->start_timer();
     state_->catalog.refresh();
     statement = statements_.prepare(text, parameter_types);
     state_->require_runnable(statement->plan());
@@ -69,7 +75,11 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
                       Portal& portal) {
   return guarded([&] {
     portal.close();
-    if (!state_->block.is_open()) state_->begin_statement();
+    if (state_->block.is_open()) {
+      state_->start_timer();
+    } else {
+      state_->begin_statement();
+    }
     state_->require_runnable(statement->plan());
     state_->catalog.refresh();
     const bool is_reusable = statement->plan().is_reusable;
@@ -122,7 +132,7 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
 Failure Session::sync() {
   if (!state_->block.is_open() || state_->block.is_explicit()) return nullptr;
   return guarded([&] {
-    state_->transaction.begin_statement(state_->settings.limits());
+    state_->start_timer();
     state_->block.commit();
   });
 }

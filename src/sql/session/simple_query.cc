@@ -1,10 +1,10 @@
 #include "sql/session/simple_query.h"
 
-#include "io/tasks/task.h"
 #include "sql/executor/session_state.h"
 #include "sql/parser/lexer.h"
 #include "sql/session/plan_cache.h"
 #include "sql/types/codecs/codec.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
@@ -13,15 +13,10 @@ namespace {
 // An idle session may keep a buffer of this size.
 constexpr size_t max_normalized_bytes = 32 * KiB;
 
-// Statements that touch no table would otherwise keep the worker for as long as the query lasts.
-void yield_now_and_then(size_t statement) {
-  constexpr size_t statements_between_yields = 256;
-  if ((statement + 1) % statements_between_yields == 0) io::yield();
-}
-
 }  // namespace
 
 void SimpleQuery::run(std::string_view text) {
+  session_.start_timer();
   split(text);
   if (pieces_.size() <= 1) return run_statement(text, true);
 
@@ -31,7 +26,7 @@ void SimpleQuery::run(std::string_view text) {
     if (checked.statements().size() != pieces_.size()) unsupported("a statement that contains statements");
   }
   for (size_t i = 0; i < pieces_.size(); ++i) {
-    yield_now_and_then(i);
+    if (i > 0) session_.fail_if_cancelled();
     const std::string_view piece = pieces_[i];
     if (i > 0 && i % statements_ahead == 0) {
       prefetch_if_cached(std::span(pieces_).subspan(i, std::min(statements_ahead, pieces_.size() - i)));
@@ -69,7 +64,7 @@ void SimpleQuery::split(std::string_view text) {
 bool SimpleQuery::prefetch_if_cached(std::span<const std::string_view> pieces) {
   session_.catalog.refresh();
   for (size_t i = 0; i < pieces.size(); ++i) {
-    yield_now_and_then(i);
+    check_for_interrupts();
     const Plan* plan = find_plan(pieces[i], IfMissing::give_up);
     if (plan == nullptr) return false;
     if (i == 0 || i >= statements_ahead || plan->hints.empty()) continue;

@@ -1,6 +1,7 @@
 #include "sql/system/evaluation.h"
 
 #include "base/units.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql::system {
 namespace {
@@ -35,11 +36,12 @@ void Evaluation::for_each_in_group(absl::FunctionRef<void()> visit) {
 }
 
 void Evaluation::poll() {
-  execution_.poll();
+  check_for_interrupts();
   check_size(arena_.reserved_bytes());
 }
 
 void Evaluation::add(Rows& rows, Row row) {
+  check_for_interrupts();
   check_size(rows.size() * (sizeof(Row) + row.size() * sizeof(Value)));
   rows.push_back(std::move(row));
 }

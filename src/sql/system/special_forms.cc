@@ -32,13 +32,24 @@ Value only_value(const Rows& rows) {
   return rows.empty() ? Value::null() : rows.front().front();
 }
 
-// RE2 takes linear time and a bounded stack, whatever pattern a client sends.
+// RE2 cannot be interrupted. At worst it takes a step of some 20 ns for each byte of the text and each
+// instruction of the pattern's program, so what could take it more than a moment is refused.
 bool matches(std::string_view text, std::string_view pattern, bool case_sensitive) {
+  constexpr size_t max_pattern_bytes = 4 * KiB;
+  constexpr size_t max_steps = 10'000'000;
+  if (pattern.size() > max_pattern_bytes) {
+    fail(sqlstate::program_limit_exceeded, "regular expression is longer than {} bytes", max_pattern_bytes);
+  }
   RE2::Options options(RE2::Quiet);
   options.set_case_sensitive(case_sensitive);
   options.set_dot_nl(true);
+  options.set_max_mem(1 * MiB);
   const RE2 expression({pattern.data(), pattern.size()}, options);
   if (!expression.ok()) unsupported(fmt::format("this regular expression ({})", expression.error()));
+  if (text.size() * expression.ProgramSize() > max_steps) {
+    fail(sqlstate::program_limit_exceeded, "regular expression is too complex for a text of {} bytes",
+         text.size());
+  }
   return RE2::PartialMatch({text.data(), text.size()}, expression);
 }
 

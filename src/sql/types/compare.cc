@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "sql/types/array.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
@@ -31,6 +32,7 @@ int compare_arrays(Type element, Array left, Array right) {
 }  // namespace
 
 int compare(Type type, Value left, Value right) {
+  check_for_interrupts();
   if (left.is_null() || right.is_null()) return order(left.is_null(), right.is_null());
   if (is_ordered_as_integer(type)) return order(left.integer(), right.integer());
   if (type.is_array) return compare_arrays(type.element(), Array(left), Array(right));

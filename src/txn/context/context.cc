@@ -1,9 +1,11 @@
 #include "txn/context/context.h"
 
+#include "io/tasks/preemption.h"
+
 namespace spillway::txn {
 namespace {
 
-constexpr uint32_t calls_between_yields = 128;
+constexpr int32_t steps_for_a_call = 8;
 constexpr size_t trees_kept_between_transactions = 64;
 
 Status no_such_tree(TreeId id) { return error(Code::not_found, "tree {} does not exist", raw(id)); }
@@ -22,7 +24,6 @@ void Context::open(const TransactionOptions& options) {
   options_ = options;
   is_open_ = true;
   has_locked_ = false;
-  calls_ = 0;
 }
 
 void Context::close() {
@@ -35,9 +36,7 @@ void Context::close() {
 
 Status Context::enter() {
   RETURN_IF_ERROR(check_open());
-  if (++calls_ % calls_between_yields == 0) [[unlikely]] {
-    io::yield();
-  }
+  RETURN_IF_ERROR(io::preemption_point(steps_for_a_call));
   return interrupt_.check();
 }
 

@@ -67,7 +67,6 @@ class Context {
   TransactionOptions options_;
   bool is_open_ = false;
   bool has_locked_ = false;
-  uint32_t calls_ = 0;
   Gate gate_;
   Interrupt interrupt_;
   absl::flat_hash_map<TreeId, TreeHandle> trees_;  // Spares the hot path the catalog's latch.

@@ -1,5 +1,7 @@
 #include "txn/reads/scan.h"
 
+#include "io/tasks/preemption.h"
+
 namespace spillway::txn {
 namespace {
 
@@ -7,7 +9,7 @@ namespace {
 constexpr size_t first_batch_rows = 16;
 constexpr size_t small_batch_rows = 64;
 constexpr size_t largest_batch_rows = 1024;
-constexpr size_t batches_between_yields = 32;
+constexpr int32_t steps_for_a_batch = 32;
 constexpr size_t most_long_values_ahead = 32;
 
 }  // namespace
@@ -19,7 +21,6 @@ void Scan::start(ReadView& view, TreeId tree, const KeyRange& range, Direction d
   is_finished_ = make_row_span(range, lower_, upper_).is_empty();
   long_values_read_ = 0;
   wanted_ = first_batch_rows;
-  batches_ = 0;
   row_count_ = 0;
   merger_spill_count_.reset();
 }
@@ -37,7 +38,7 @@ Result<std::span<const Cursor::Row>> Scan::next_batch() {
 Status Scan::advance() {
   Reader& reader = view_->reader();
   Context& context = reader.context();
-  if (++batches_ % batches_between_yields == 0) io::yield();
+  RETURN_IF_ERROR(io::preemption_point(steps_for_a_batch));
   ASSIGN_OR_RETURN(const Tree* const tree, reader.enter(*view_, tree_));
   ASSIGN_OR_RETURN(const Stack stack, reader.stack_of(*view_, *tree));
   const uint64_t spill_count = stack.draft() == nullptr ? 0 : context.writes().spill_count();

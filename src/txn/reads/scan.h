@@ -39,7 +39,6 @@ class Scan {
   std::string upper_;
   bool is_finished_ = true;
   size_t wanted_ = 0;
-  size_t batches_ = 0;
 
   Merger merger_;
   std::optional<uint64_t> merger_spill_count_;  // Empty if the merger must start again.

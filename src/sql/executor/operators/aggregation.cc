@@ -7,6 +7,7 @@
 #include "sql/executor/explanation.h"
 #include "sql/executor/operators/sorter.h"
 #include "sql/rows/key_format.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -132,7 +133,7 @@ class Groups {
   }
 
   bool next() {
-    execution_.poll();
+    check_for_interrupts();
     evaluation_.reset();
     if (emitted_ < packed_keys_.size()) {
       emit(emitted_, packed_keys_[emitted_]);

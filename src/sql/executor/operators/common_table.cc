@@ -2,6 +2,7 @@
 
 #include "sql/executor/explanation.h"
 #include "sql/types/array.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -30,7 +31,7 @@ struct CommonTableScan final : Operator {
       if (!values) values = scan.table.values(execution);
       const Array array(*values);
       if (position == array.size()) return false;
-      execution.poll();
+      check_for_interrupts();
       for (Slot i = 0; i < scan.table.columns->size(); ++i) {
         execution.frame()[scan.first + i] = array[position++];
       }

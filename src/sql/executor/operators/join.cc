@@ -4,6 +4,7 @@
 
 #include "sql/executor/explanation.h"
 #include "sql/executor/workspace.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -56,7 +57,7 @@ class HashLookupRows final : public Rows {
 
   bool next() override {
     if (next_ == nullptr) return false;
-    execution_.poll();
+    check_for_interrupts();
     unpack_slots(next_->packed, lookup_.slots, execution_.frame());
     next_ = next_->next;
     return true;

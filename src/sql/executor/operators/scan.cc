@@ -7,6 +7,7 @@
 #include "sql/executor/operators/lookahead.h"
 #include "sql/executor/session_state.h"
 #include "sql/rows/index_format.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -52,7 +53,7 @@ class Entries {
 
   // True if the range is a single key, and that was found.
   bool open_next_range() {
-    execution_.poll();
+    check_for_interrupts();
     for (; prefetched_ < std::min(ranges_.size(), opened_ + lookahead); ++prefetched_) {
       prefetch(in_scan_order(prefetched_));
     }
@@ -151,7 +152,7 @@ class ScanRows final : public Rows {
 
   bool next() override {
     while (source_.next()) {
-      execution_.poll();
+      check_for_interrupts();
       stored_[0] = Value::of_bytes(source_.key());
       stored_[1] = Value::of_bytes(source_.value());
       scan_.reader.read(source_.key(), source_.value(), row_);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -43,11 +44,8 @@ bool Sorter::keep(const Record& record) {
 }
 
 void Sorter::sort_entries() {
-  // A large sort takes milliseconds, for which the other clients of this worker must not wait.
-  constexpr uint32_t comparisons_per_poll = 8;
-  uint32_t comparisons = 0;
   std::sort(entries_.begin(), entries_.end(), [&](const Entry& left, const Entry& right) {
-    if (++comparisons % comparisons_per_poll == 0) execution_.poll();
+    check_for_interrupts();
     if (left.key_start != right.key_start) return left.key_start < right.key_start;
     return left.record().key < right.record().key;
   });
@@ -86,7 +84,7 @@ void Sorter::finish() {
 bool Sorter::next() {
   if (file_) return next_merged();
   if (position_ == entries_.size()) return false;
-  execution_.poll();
+  check_for_interrupts();
   record_ = entries_[position_++].record();
   return true;
 }
@@ -102,7 +100,7 @@ void Sorter::begin_merge(size_t runs) {
 }
 
 bool Sorter::next_merged() {
-  execution_.poll();
+  check_for_interrupts();
   if (SpillFile::Reader* last = std::exchange(current_, nullptr); last != nullptr && last->next()) {
     heap_.push_back(last);
     std::ranges::push_heap(heap_, comes_later);

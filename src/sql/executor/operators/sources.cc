@@ -3,20 +3,20 @@
 #include "sql/executor/explanation.h"
 #include "sql/types/array.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
 
 class ValuesRows final : public Rows {
  public:
-  ValuesRows(const Values& values, Execution& execution)
-      : values_(values), execution_(execution), evaluation_(execution) {}
+  ValuesRows(const Values& values, Execution& execution) : values_(values), evaluation_(execution) {}
 
   void start() override { position_ = 0; }
 
   bool next() override {
     if (position_ == values_.rows.size()) return false;
-    execution_.poll();
+    check_for_interrupts();
     evaluation_.reset();
     evaluation_.assign(values_.rows[position_++]);
     return true;
@@ -24,7 +24,6 @@ class ValuesRows final : public Rows {
 
  private:
   const Values& values_;
-  Execution& execution_;
   Evaluation evaluation_;
   size_t position_ = 0;
 };
@@ -47,7 +46,7 @@ class SeriesRows final : public Rows {
 
   bool next() override {
     if (is_empty_ || (step_ > 0 ? next_ > last_ : next_ < last_)) return false;
-    execution_.poll();
+    check_for_interrupts();
     execution_.frame()[series_.slot] = Value::of_integer(static_cast<int64_t>(next_));
     next_ += step_;
     return true;
@@ -75,7 +74,7 @@ class UnnestRows final : public Rows {
   }
 
   bool next() override {
-    execution_.poll();
+    check_for_interrupts();
     bool has_row = false;
     for (size_t i = 0; i < arrays_.size(); ++i) {
       const bool has_element = !arrays_[i].is_null() && position_ < Array(arrays_[i]).size();

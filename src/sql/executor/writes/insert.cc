@@ -8,6 +8,7 @@
 #include "sql/executor/session_state.h"
 #include "sql/executor/written_rows.h"
 #include "sql/rows/index_format.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -32,7 +33,7 @@ class Upserter {
       entries_.flush();
       // The row in the way may be deleted or changed before we have locked it.
       if (lock_conflicting_row(*taken)) return update_locked_row();
-      execution_.poll();
+      check_for_interrupts();
     }
     remember_written_row();
     return true;
@@ -100,7 +101,7 @@ Completion Insertion::run(Execution& execution, RowSink& sink) const {
   };
   uint64_t count = 0;
   const auto insert = [&](std::span<const Assignment> row) {
-    execution.poll();
+    check_for_interrupts();
     evaluation.reset();
     evaluation.assign(row);
     if (!store(execution.frame() + parts_.row)) return;

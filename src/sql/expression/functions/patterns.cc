@@ -1,9 +1,10 @@
 #include <absl/strings/ascii.h>
 
-#include "io/tasks/task.h"
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
+#include "sql/types/text_search.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
@@ -12,11 +13,12 @@ namespace {
 using enum TypeId;
 using Text = std::string_view;
 
-enum class Matching : uint8_t { exact_case, any_case, bytes };
+// What a _ stands for.
+enum class Unit : uint8_t { character, byte };
 
-template <Matching matching>
+template <Unit unit>
 Text after_one(Text text) {
-  return text.substr(matching == Matching::bytes ? 1 : first_characters(text, 1).size());
+  return text.substr(unit == Unit::byte ? 1 : first_characters(text, 1).size());
 }
 
 // Takes the pattern's next literal byte, which may be escaped.
@@ -30,46 +32,88 @@ char take_literal(Text& pattern) {
   return literal;
 }
 
-// Only the latest % ever needs another try, so this neither recurses nor takes exponential time.
-// It can take quadratic time.
-template <Matching matching>
+// Takes the literal bytes up to the next wildcard, or up to an escape that ends the pattern.
+Text take_literals(Text& pattern, std::string& buffer) {
+  size_t end = 0;
+  size_t escapes = 0;
+  for (; end < pattern.size() && pattern[end] != '%' && pattern[end] != '_'; ++end) {
+    if (pattern[end] != '\\') continue;
+    if (end + 1 == pattern.size()) break;
+    ++end;
+    ++escapes;
+  }
+  Text literals = pattern.substr(0, end);
+  pattern.remove_prefix(end);
+  if (escapes == 0) return literals;
+  buffer.clear();
+  while (!literals.empty()) buffer += take_literal(literals);
+  return buffer;
+}
+
+// Only the latest % ever needs another try, so this neither recurses nor takes exponential time. A try
+// begins where the literals after that % are next found. That makes it linear, unless a _ follows
+// them before the next % does, as in '%aaa_b'. No simple algorithm is linear for those.
+template <Unit unit>
 bool matches(Text text, Text pattern) {
-  const auto fold = [](char byte) {
-    return matching == Matching::any_case ? absl::ascii_tolower(byte) : byte;
-  };
-  std::optional<std::pair<Text, Text>> retry;
-  constexpr size_t steps_between_yields = 1 << 20;
-  for (size_t step = 1; !text.empty(); ++step) {
-    if (step % steps_between_yields == 0) io::yield();
+  std::string buffer;
+  Text literals;
+  std::optional<std::pair<Text, Text>> retry;  // The text from the literals on, and the pattern after them.
+  while (!text.empty()) {
+    check_for_interrupts();
     if (pattern.starts_with('%')) {
-      pattern.remove_prefix(1);
-      if (pattern.empty()) return true;
+      // '%_' means the same as '_%'.
+      for (; pattern.starts_with('%') || pattern.starts_with('_'); pattern.remove_prefix(1)) {
+        check_for_interrupts();
+        if (pattern[0] == '%') continue;
+        if (text.empty()) return false;
+        text = after_one<unit>(text);
+      }
+      literals = take_literals(pattern, buffer);
+      if (pattern.empty()) return text.ends_with(literals);
       retry = {text, pattern};
     } else if (pattern.starts_with('_')) {
       pattern.remove_prefix(1);
-      text = after_one<matching>(text);
-    } else if (!pattern.empty() && fold(take_literal(pattern)) == fold(text[0])) {
+      text = after_one<unit>(text);
+      continue;
+    } else if (!pattern.empty() && take_literal(pattern) == text[0]) {
       text.remove_prefix(1);
+      continue;
     } else if (retry) {
-      retry->first = after_one<matching>(retry->first);
-      std::tie(text, pattern) = *retry;
+      retry->first = after_one<unit>(retry->first);
     } else {
       return false;
     }
+    const size_t found = find_bytes(retry->first, literals);
+    if (found == Text::npos) return false;
+    retry->first.remove_prefix(found);
+    text = retry->first.substr(literals.size());
+    pattern = retry->second;
   }
   return pattern.find_first_not_of('%') == Text::npos;
 }
 
-template <Matching matching>
-bool differs(Text text, Text pattern) {
-  return !matches<matching>(text, pattern);
+// The C locale knows no letters beyond ASCII.
+bool matches_any_case(Call call, Text text, Text pattern) {
+  const auto lowered = [&](Text original) {
+    char* copy = call.arena().allocate(original.size());
+    return Text(copy, std::ranges::transform(original, copy, absl::ascii_tolower).out);
+  };
+  return matches<Unit::character>(lowered(text), lowered(pattern));
 }
+
+template <Unit unit>
+bool differs(Text text, Text pattern) {
+  return !matches<unit>(text, pattern);
+}
+
+bool differs_any_case(Call call, Text text, Text pattern) { return !matches_any_case(call, text, pattern); }
 
 // The parser turns an ESCAPE clause into this call, which rewrites the pattern to use backslashes.
 std::string like_escape(Text pattern, Text escape) {
   if (character_count(escape) > 1) fail(sqlstate::invalid_escape_sequence, "invalid escape string");
   std::string rewritten;
   for (bool escaped = false; !pattern.empty();) {
+    check_for_interrupts();
     const Text character = first_characters(pattern, 1);
     pattern.remove_prefix(character.size());
     const bool escapes = !escaped && character == escape;
@@ -83,19 +127,18 @@ std::string like_escape(Text pattern, Text escape) {
 }  // namespace
 
 Routines pattern_routines() {
-  using enum Matching;
   Routines all = {
-      {"~~", {bytea, bytea}, boolean, strict<matches<bytes>>},
-      {"!~~", {bytea, bytea}, boolean, strict<differs<bytes>>},
+      {"~~", {bytea, bytea}, boolean, strict<matches<Unit::byte>>},
+      {"!~~", {bytea, bytea}, boolean, strict<differs<Unit::byte>>},
       {"like_escape", {TypeId::text, TypeId::text}, TypeId::text, strict<like_escape>},
       {"like_escape", {bytea, bytea}, bytea, nullptr},
   };
   // Here alone the padding of a char(n) counts.
   for (const TypeId subject : {TypeId::text, bpchar, name}) {
-    all.push_back({"~~", {subject, TypeId::text}, boolean, strict<matches<exact_case>>});
-    all.push_back({"!~~", {subject, TypeId::text}, boolean, strict<differs<exact_case>>});
-    all.push_back({"~~*", {subject, TypeId::text}, boolean, strict<matches<any_case>>});
-    all.push_back({"!~~*", {subject, TypeId::text}, boolean, strict<differs<any_case>>});
+    all.push_back({"~~", {subject, TypeId::text}, boolean, strict<matches<Unit::character>>});
+    all.push_back({"!~~", {subject, TypeId::text}, boolean, strict<differs<Unit::character>>});
+    all.push_back({"~~*", {subject, TypeId::text}, boolean, strict<matches_any_case>});
+    all.push_back({"!~~*", {subject, TypeId::text}, boolean, strict<differs_any_case>});
   }
   return all;
 }

@@ -5,6 +5,8 @@
 #include "sql/expression/strict.h"
 #include "sql/types/codecs/byte_string.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
+#include "sql/types/text_search.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
@@ -69,19 +71,61 @@ Text last_character(Text text) {
   return text.substr(start);
 }
 
-std::string reverse(Text text) {
-  std::string reversed;
-  for (; !text.empty(); text.remove_suffix(last_character(text).size())) reversed += last_character(text);
-  return reversed;
+Text reverse(Call call, Text text) {
+  char* const start = call.arena().allocate(text.size());
+  char* end = start;
+  while (!text.empty()) {
+    check_for_interrupts();
+    const Text character = last_character(text);
+    end = std::ranges::copy(character, end).out;
+    text.remove_suffix(character.size());
+  }
+  return {start, end};
 }
 
+// Tells in constant time whether a character occurs in a text.
+class CharacterSet {
+ public:
+  explicit CharacterSet(Text characters) {
+    constexpr size_t most_to_scan_bytes = 256;
+    if (characters.size() <= most_to_scan_bytes) {
+      few_ = characters;
+      return;
+    }
+    many_.resize(code_points);
+    for (; !characters.empty(); characters = after_first(characters, 1)) {
+      check_for_interrupts();
+      many_[code_point(first(characters, 1))] = true;
+    }
+  }
+
+  bool contains(Text character) const {
+    check_for_interrupts();
+    return many_.empty() ? few_.find(character) != Text::npos : many_[code_point(character)];
+  }
+
+ private:
+  static constexpr size_t code_points = 1 << 21;
+
+  static uint32_t code_point(Text character) {
+    uint32_t point = character[0] & (character.size() == 1 ? 0x7f : 0x7f >> character.size());
+    for (const char byte : character.substr(1, 3)) point = point << 6 | (byte & 0x3f);
+    return point;
+  }
+
+  Text few_;
+  std::vector<bool> many_;
+};
+
 Text trim_left(Text text, Text characters) {
-  while (!text.empty() && characters.find(first(text, 1)) != Text::npos) text = after_first(text, 1);
+  const CharacterSet unwanted(characters);
+  while (!text.empty() && unwanted.contains(first(text, 1))) text = after_first(text, 1);
   return text;
 }
 
 Text trim_right(Text text, Text characters) {
-  while (!text.empty() && characters.find(last_character(text)) != Text::npos) {
+  const CharacterSet unwanted(characters);
+  while (!text.empty() && unwanted.contains(last_character(text))) {
     text.remove_suffix(last_character(text).size());
   }
   return text;
@@ -108,7 +152,7 @@ Text pad_with_spaces(Call call, Text text, int64_t width) {
 }
 
 int64_t position(Text text, Text sought) {
-  const size_t found = text.find(sought);
+  const size_t found = find_bytes(text, sought);
   return found == Text::npos ? 0 : length(text.substr(0, found)) + 1;
 }
 
@@ -116,7 +160,7 @@ bool starts_with(Text text, Text prefix) { return text.starts_with(prefix); }
 
 std::string replace(Text text, Text sought, Text replacement) {
   std::string replaced;
-  for (size_t found = 0; !sought.empty() && (found = text.find(sought)) != Text::npos;) {
+  for (size_t found = 0; !sought.empty() && (found = find_bytes(text, sought)) != Text::npos;) {
     replaced.append(text.substr(0, found)).append(replacement);
     text.remove_prefix(found + sought.size());
     check_value_size(replaced.size());
@@ -126,7 +170,9 @@ std::string replace(Text text, Text sought, Text replacement) {
 
 Text split_part(Text text, Text separator, int64_t field) {
   if (field == 0) fail(sqlstate::invalid_parameter_value, "field position must not be zero");
-  const auto end_of_field = [&](Text rest) { return separator.empty() ? Text::npos : rest.find(separator); };
+  const auto end_of_field = [&](Text rest) {
+    return separator.empty() ? Text::npos : find_bytes(rest, separator);
+  };
   const auto skip_field = [&](Text& rest) {
     const size_t end = end_of_field(rest);
     rest = end == Text::npos ? "" : rest.substr(end + separator.size());

@@ -5,6 +5,7 @@
 
 #include "sql/types/codecs/big_endian.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/text_scanner.h"
 
 namespace spillway::sql {
@@ -20,6 +21,7 @@ constexpr size_t max_elements = max_value_bytes / sizeof(Value);
 }
 
 void push(Value element, std::vector<Value>& elements) {
+  check_for_interrupts();
   if (elements.size() == max_elements) fail(sqlstate::program_limit_exceeded, "array has too many elements");
   elements.push_back(element);
 }
@@ -34,6 +36,7 @@ std::optional<std::string> read_element(TextScanner& scanner, std::string_view l
   size_t escaped_end = 0;
   while (!scanner.done() && stops.find(scanner.peek()) == std::string_view::npos) {
     if (scanner.skip('\\')) escaped_end = text.size() + 1;
+    check_for_interrupts();
     text += scanner.take(1);
   }
   if (quoted ? !scanner.skip('"') : text.empty()) reject_literal(literal);
@@ -52,6 +55,7 @@ void append_element(std::string_view text, std::string& out) {
   }
   out += '"';
   for (const char character : text) {
+    check_for_interrupts();
     if (character == '"' || character == '\\') out += '\\';
     out += character;
   }
@@ -124,6 +128,7 @@ void append_binary_array(Type element, Array array, std::string& out) {
   std::string bytes;
   for (size_t index = 0; index < array.size(); ++index) {
     bytes.clear();
+    check_for_interrupts();
     if (!array[index].is_null()) append_binary(element, array[index], bytes);
     append_big_endian<int32_t>(out, array[index].is_null() ? -1 : static_cast<int32_t>(bytes.size()));
     out += bytes;

@@ -1,6 +1,7 @@
 #include "sql/types/codecs/byte_string.h"
 
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/text_scanner.h"
 
 namespace spillway::sql {
@@ -22,6 +23,7 @@ std::string_view parse_hex(std::string_view text, Arena& arena) {
   size_t size = 0;
   TextScanner scanner(text);
   while (scanner.skip_spaces(), !scanner.done()) {
+    check_for_interrupts();
     const std::optional<char> byte = take_byte(scanner, 2, 16);
     if (!byte) fail(sqlstate::invalid_parameter_value, "invalid hexadecimal data");
     bytes[size++] = *byte;
@@ -32,6 +34,7 @@ std::string_view parse_hex(std::string_view text, Arena& arena) {
 void append_hex(std::string_view bytes, std::string& out) {
   constexpr std::string_view hex_digits = "0123456789abcdef";
   for (const char byte : bytes) {
+    check_for_interrupts();
     out += hex_digits[(byte >> 4) & 0xf];
     out += hex_digits[byte & 0xf];
   }
@@ -42,6 +45,7 @@ std::string_view parse_bytea(std::string_view text, Arena& arena) {
   char* bytes = arena.allocate(text.size());
   size_t size = 0;
   for (TextScanner scanner(text); !scanner.done();) {
+    check_for_interrupts();
     const bool octal = scanner.skip('\\') && scanner.peek() != '\\';
     const std::optional<char> byte = octal ? take_byte(scanner, 3, 8) : scanner.take(1).front();
     if (!byte) fail(sqlstate::invalid_text_representation, "invalid input syntax for type bytea");

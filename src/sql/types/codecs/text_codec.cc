@@ -7,6 +7,7 @@
 #include "sql/types/codecs/codec.h"
 #include "sql/types/datetime.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/modifier.h"
 #include "sql/types/text_scanner.h"
 #include "sql/types/utf8.h"
@@ -129,6 +130,7 @@ void append_floating(double number, std::string& out) {
 }  // namespace
 
 Value parse_text(Type type, std::string_view text, const TimeContext& time, Arena& arena) {
+  check_for_interrupts();
   // Integers are the commonest parameters, and one that parses is plain ASCII.
   if (is_integer(type)) return Value::of_integer(parse_integer(type.id, text));
   check_utf8(text);
@@ -137,6 +139,7 @@ Value parse_text(Type type, std::string_view text, const TimeContext& time, Aren
 }
 
 void append_text(Type type, Value value, const TimeZone& zone, std::string& out) {
+  check_for_interrupts();
   if (type.is_array) return append_text_array(type.element(), Array(value), zone, out);
   switch (type.id) {
     case int2:

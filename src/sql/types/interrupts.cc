@@ -1,0 +1,7 @@
+#include "sql/types/interrupts.h"
+
+namespace spillway::sql {
+
+void throw_interrupted(const Status& reason) { throw Interrupted{reason}; }
+
+}  // namespace spillway::sql
