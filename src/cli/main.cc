@@ -48,6 +48,7 @@ int main(int argc, char** argv) {
   cli::add_operator_commands(commands);
   cli::add_backup_commands(commands);
   cli::add_node_commands(commands);
+  cli::add_credentials_command(commands);
 
   Result<std::vector<std::string>> arguments = cli::expand_config_file({argv + 1, argv + argc});
   if (!arguments.ok()) return complain(arguments.status().message(), exit_bad_usage);

@@ -2,15 +2,16 @@
 #pragma once
 
 #include <optional>
-#include <string>
 
+#include "io/keyring.h"
 #include "io/tls.h"
 
 namespace spillway::io {
 
 struct Credentials {
-  std::string secret;  // Shared by all nodes. Empty is a secret like any other, and protects nothing.
-  std::optional<TlsContext> tls;  // With an authority, so that both ends show certificates.
+  std::optional<Keyring> keyring;  // None in a cluster without a secret, where nothing is protected.
+  std::optional<TlsContext> tls;   // With an authority, so that both ends show certificates.
+  bool encrypts_on_loopback = false;
 };
 
 }  // namespace spillway::io

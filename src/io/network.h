@@ -65,6 +65,8 @@ class Network {
   // Does not suspend, so an ordinary thread may call it too.
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
   virtual Result<std::unique_ptr<Socket>> connect(const Address& address, Deadline deadline) = 0;
+  // With a number for its host. Where machines have only names, the address itself.
+  virtual Result<Address> look_up(const Address& address, Deadline /*deadline*/) { return address; }
 };
 
 }  // namespace spillway::io

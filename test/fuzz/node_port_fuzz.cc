@@ -29,7 +29,7 @@ void call_and_say(io::Machine& machine, Bytes words) {
 }
 
 void as_handshake(io::Machine& machine, Bytes input) {
-  machine.set_credentials({.secret = "not in the input"});
+  machine.set_credentials({.keyring = io::Keyring::derive("not in the input", io::Principal::storage)});
   const auto server = *io::ChannelServer::listen(machine, address, cluster_id);
   server->serve(io::Service::log, [](io::Channel&) { UNREACHABLE(); });
   call_and_say(machine, input);

@@ -99,7 +99,12 @@ void add_access_flags(CLI::App& command, Access& access) {
       ->type_name("HEX")
       ->group(group);
   add_addresses(command, "--etcd", access.etcd, "Where nodes register and find each other")->group(group);
-  add_file("--secret-file", access.secret_file, "The secret that all nodes share");
+  add_file("--secret-file", access.secret_file,
+           "This role's file from `spillway credentials`, or the master secret");
+  command
+      .add_flag("--encrypt-loopback", access.encrypts_on_loopback,
+                "Encrypt also what never leaves the machine")
+      ->group(group);
   CLI::Option* certificate =
       add_file("--tls-certificate", access.tls.certificate, "Turns on mutual TLS between nodes and to etcd");
   CLI::Option* key = add_file("--tls-key", access.tls.key, "That certificate's key");

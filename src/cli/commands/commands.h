@@ -42,6 +42,7 @@ void add_local_commands(Commands& commands);
 void add_operator_commands(Commands& commands);
 void add_backup_commands(Commands& commands);
 void add_node_commands(Commands& commands);
+void add_credentials_command(Commands& commands);
 
 // Flags whose values are checked as they are read.
 CLI::Option* add_size(CLI::App& command, const std::string& flag, uint64_t& bytes, const std::string& help);

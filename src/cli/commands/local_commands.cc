@@ -66,6 +66,8 @@ void add_cluster_settings(CLI::App& command, LocalSettings& settings) {
   command.add_flag("--slow-storage", settings.slow_storage,
                    "Make pages from storage 3 ms late, and 30,000 a second at most");
   command.add_flag("--tls", settings.tls, "Use TLS between nodes, to etcd and to clients");
+  command.add_flag("--encrypt-loopback", settings.encrypts_on_loopback,
+                   "Encrypt between nodes, as on separate machines");
   add_count(
       command, "--database-workers", settings.database_workers, 1, 256,
       "Threads of a database node; by default 3/8 of the cores, and then the nodes keep to their own cores");

@@ -58,7 +58,8 @@ CommandLine node_command(const Manifest& manifest, const NodeRecord& node) {
   command.add("name", node.name).add("listen", node.address).add("monitor", node.monitor);
   command.add("cluster", fmt::format("{:016x}", raw(access.cluster)))
       .add("etcd", fmt::to_string(fmt::join(access.etcd, ",")));
-  command.add("secret-file", access.secret_file);
+  command.add("secret-file", role_file(manifest.path("credentials"), principal_of(node.kind)));
+  if (access.encrypts_on_loopback) command.add("encrypt-loopback", true);
   if (const io::Cores cores = cores_for(manifest, node); !cores.empty()) {
     command.add("cores", fmt::to_string(fmt::join(cores, ",")));
   }

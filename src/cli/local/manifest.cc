@@ -15,8 +15,8 @@ using cluster::NodeRecord;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, scale, port, memory_nodes, storage_nodes,
                                                 standbys, local_cache_bytes, remote_memory_bytes,
-                                                log_limit_bytes, slow_storage, tls, database_workers, etcd,
-                                                archive)
+                                                log_limit_bytes, slow_storage, tls, encrypts_on_loopback,
+                                                database_workers, etcd, archive)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest::Contents, format, cluster, settings, nodes, names_given,
                                    ports_given)
 
@@ -129,7 +129,10 @@ uint64_t Manifest::memory_node_bytes() const {
 }
 
 Access Manifest::access() const {
-  Access access{.cluster = contents_.cluster, .etcd = settings().etcd, .secret_file = path("secret")};
+  Access access{.cluster = contents_.cluster,
+                .etcd = settings().etcd,
+                .secret_file = path("secret"),
+                .encrypts_on_loopback = settings().encrypts_on_loopback};
   for (const NodeRecord& node : nodes(NodeKind::etcd)) access.etcd.push_back(node.monitor);
   if (settings().tls) access.tls = {path("tls/node.pem"), path("tls/node.key"), path("tls/authority.pem")};
   return access;

@@ -1,6 +1,6 @@
 // A cluster on one machine, as DIR/cluster.json records it. The rest of DIR:
 //   <node>/          a node's data, and nothing else, so that it can be wiped or rolled back
-//   logs/<node>.log  run/<node>.pid  password  secret  tls/
+//   logs/<node>.log  run/<node>.pid  password  secret  credentials/<role>.key  tls/
 #pragma once
 
 #include <cstdint>
@@ -27,6 +27,7 @@ struct LocalSettings {
   std::string archive;  // None: the log is not archived.
   bool slow_storage = false;
   bool tls = false;
+  bool encrypts_on_loopback = false;
   size_t database_workers = 0;    // Zero: as suits the machine.
   std::vector<io::Address> etcd;  // None: it starts its own.
 
@@ -54,7 +55,7 @@ class Manifest {
 
   uint64_t local_cache_bytes() const;
   uint64_t memory_node_bytes() const;
-  Access access() const;
+  Access access() const;  // With the master secret.
   Result<std::string> connection_string() const;
 
   // Names and ports are never used twice.

@@ -54,6 +54,8 @@ Status start_new(io::Environment& environment, const Manifest& manifest, Launche
 
 Status start(io::Environment& environment, const Manifest& manifest, bool is_new, io::Duration time_limit) {
   RETURN_IF_ERROR(check_no_other_cluster_answers(environment, manifest));
+  RETURN_IF_ERROR(
+      write_role_files(environment.disk(), manifest.access().secret_file, manifest.path("credentials")));
   Launcher launcher(environment, manifest);
   if (is_new) {
     if (Status status = start_new(environment, manifest, launcher); !status.ok()) {

@@ -1,27 +1,83 @@
 #include "cli/node/access.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cstring>
 #include <filesystem>
 #include <fstream>
 
 namespace spillway::cli {
+namespace {
 
-constexpr size_t shortest_cluster_secret = 16;
+constexpr size_t shortest_master_secret = 16;
 
-Result<io::Credentials> load_credentials(const Access& access) {
-  io::Credentials credentials;
+Result<io::Keyring> derive_keyring(const std::string& path, const std::string& secret,
+                                   io::Principal principal) {
+  if (secret.size() >= shortest_master_secret) return io::Keyring::derive(secret, principal);
+  return error(Code::invalid_argument,
+               "{}: expected a file from `spillway credentials`, or at least {} characters", path,
+               shortest_master_secret);
+}
+
+Result<io::Keyring> load_keyring(const std::string& path, io::Principal if_master) {
+  ASSIGN_OR_RETURN(const std::string secret, read_secret(path));
+  if (io::Keyring::is_meant_by(secret)) {
+    Result<io::Keyring> keyring = io::Keyring::parse(secret);
+    return keyring.ok() ? keyring : keyring.status().with_context(path);
+  }
+  ASSIGN_OR_RETURN(io::Keyring keyring, derive_keyring(path, secret, if_master));
+  if (if_master != io::Principal::administrator) {
+    spdlog::warn(
+        "{} is the cluster's master secret, so whoever takes over this machine has every role. Give the node "
+        "only {}.key, from `spillway credentials`",
+        path, io::name_of(if_master));
+  }
+  return keyring;
+}
+
+Result<io::Credentials> load(const Access& access, io::Principal if_master) {
+  io::Credentials credentials{.encrypts_on_loopback = access.encrypts_on_loopback};
   if (!access.secret_file.empty()) {
-    ASSIGN_OR_RETURN(credentials.secret, read_secret(access.secret_file));
-    if (credentials.secret.size() < shortest_cluster_secret) {
-      return error(Code::invalid_argument,
-                   "{}: expected at least {} characters, as from `openssl rand -hex 32`", access.secret_file,
-                   shortest_cluster_secret);
-    }
+    ASSIGN_OR_RETURN(credentials.keyring, load_keyring(access.secret_file, if_master));
   }
   if (!access.tls.certificate.empty()) {
     ASSIGN_OR_RETURN(credentials.tls, io::TlsContext::load(access.tls));
   }
   return credentials;
+}
+
+}  // namespace
+
+Result<io::Credentials> load_credentials(const Access& access) {
+  return load(access, io::Principal::administrator);
+}
+
+Result<io::Credentials> load_node_credentials(const Access& access, io::Principal principal) {
+  ASSIGN_OR_RETURN(io::Credentials credentials, load(access, principal));
+  if (!credentials.keyring || credentials.keyring->principal() == principal) return credentials;
+  return error(Code::not_permitted, "{0} holds {1} credentials, but a {2} node needs {2}.key",
+               access.secret_file, io::name_of(credentials.keyring->principal()), io::name_of(principal));
+}
+
+Status write_role_files(io::Disk& disk, const std::string& master_secret_file, const std::string& directory) {
+  ASSIGN_OR_RETURN(const std::string secret, read_secret(master_secret_file));
+  if (io::Keyring::is_meant_by(secret)) {
+    return error(Code::invalid_argument, "{} is a role's file; expected the master secret",
+                 master_secret_file);
+  }
+  RETURN_IF_ERROR(disk.create_directories(directory));
+  for (const io::Principal principal : io::all_principals) {
+    ASSIGN_OR_RETURN(const io::Keyring keyring, derive_keyring(master_secret_file, secret, principal));
+    const std::string path = role_file(directory, principal);
+    const std::string text = keyring.to_text() + "\n";
+    const Result<std::string> present = disk.read_file(path);
+    if (!present.ok() || *present != text) RETURN_IF_ERROR(disk.replace_file(path, text));
+  }
+  return {};
+}
+
+std::string role_file(const std::string& directory, io::Principal principal) {
+  return fmt::format("{}/{}.key", directory, io::name_of(principal));
 }
 
 Result<std::string> read_secret(const std::string& path) {

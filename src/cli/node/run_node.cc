@@ -162,8 +162,11 @@ bool is_told_to_stop_within_a_second() {
 
 Status run_node(const NodeProcess& process, const StartRole& start_role) {
   RETURN_IF_ERROR(check_settings(process));
-  ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(process.access));
   log_to_standard_error(process.self.name);
+  ASSIGN_OR_RETURN(io::Credentials credentials,
+                   load_node_credentials(process.access, principal_of(process.self.kind)));
+  // On such a node's machine, a port on loopback may well be the mouth of a tunnel.
+  if (!process.self.address.is_loopback()) credentials.encrypts_on_loopback = true;
   const sigset_t signals = block_signals();
   if (!process.cores.empty()) RETURN_IF_ERROR(io::confine_this_thread(process.cores));
   io::RealEnvironment environment(options_for(process, credentials));

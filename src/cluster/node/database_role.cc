@@ -6,7 +6,6 @@
 #include "cluster/node/control.h"
 #include "cluster/node/primary.h"
 #include "io/channel/channel_server.h"
-#include "io/crypto.h"
 #include "io/tasks/signal.h"
 #include "pgwire/server.h"
 
@@ -171,10 +170,10 @@ class DatabaseRole final : public Role {
   io::TaskGroup tasks_;
 };
 
-// Strangers see what is made from it, so it must not be the cluster's secret itself.
+// Strangers see what is made from it, so it must be a secret that serves nothing else.
 pgwire::ServerOptions with_decoy_secret(pgwire::ServerOptions options, const io::Credentials& credentials) {
-  if (credentials.secret.empty()) return options;
-  const io::Digest derived = io::hmac_sha256(credentials.secret, "decoy salts");
+  if (!credentials.keyring) return options;
+  const io::Digest derived = credentials.keyring->secret_for("decoy salts");
   options.decoy_secret.assign(derived.data(), derived.size());
   return options;
 }

@@ -2,7 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
+
 namespace spillway::cluster {
+
+io::Principal principal_of(NodeKind kind) {
+  const std::optional<io::Principal> principal = io::principal_named(to_string(kind));
+  CHECK(principal.has_value());
+  return *principal;
+}
 
 std::string connection_string(const std::vector<NodeRecord>& databases) {
   std::vector<std::string> hosts;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/json.h"
+#include "io/rights.h"
 
 namespace spillway::cluster {
 
@@ -18,6 +19,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(NodeKind, {{NodeKind::unknown, "unknown"},
                                         {NodeKind::database, "database"}})
 
 inline std::string to_string(NodeKind kind) { return Json(kind); }
+
+// Of a storage, memory or database node.
+io::Principal principal_of(NodeKind kind);
 
 struct NodeRecord {
   std::string name;

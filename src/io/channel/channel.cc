@@ -41,13 +41,18 @@ Result<std::unique_ptr<Channel>> Channel::connect(Environment& environment, cons
                                                   ClusterId cluster, Service service, Deadline deadline,
                                                   ChannelLimits limits) {
   ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, environment.network().connect(address, deadline));
-  RETURN_IF_ERROR(
-      request_service(environment, socket, cluster, service, deadline).with_context(address.to_string()));
+  RETURN_IF_ERROR(request_service(environment, socket, address, cluster, service, deadline)
+                      .with_context(address.to_string()));
   return std::make_unique<Channel>(environment, std::move(socket), limits);
 }
 
-Channel::Channel(Environment& environment, std::unique_ptr<Socket> socket, ChannelLimits limits)
-    : socket_(std::move(socket)), peer_(socket_->peer()), limits_(limits), writer_(environment) {
+Channel::Channel(Environment& environment, std::unique_ptr<Socket> socket, ChannelLimits limits,
+                 std::optional<Principal> caller)
+    : socket_(std::move(socket)),
+      peer_(socket_->peer()),
+      caller_(caller),
+      limits_(limits),
+      writer_(environment) {
   writer_.spawn([this] { write_queued_messages(); });
 }
 

@@ -1,6 +1,7 @@
 // Channel carries messages between two nodes of one cluster, in order. docs/channel.md has the
 // format.
-//   H1. Both ends have shown that they belong to the same cluster before any message passes.
+//   H1. Both ends have shown that they belong to the same cluster, and in which roles, before any
+//       message passes. Beyond loopback, nobody else can read or alter a message.
 //   H2. A payload arrives intact or the channel fails. An attachment is not checked: it is for
 //       pages and redo, which carry checksums of their own.
 //   H3. Everything sent during one turn of a worker leaves in one write.
@@ -13,6 +14,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/bytes.h"
@@ -22,20 +24,10 @@
 #include "base/units.h"
 #include "io/byte_queue.h"
 #include "io/environment.h"
+#include "io/rights.h"
 #include "io/tasks/wait_queue.h"
 
 namespace spillway::io {
-
-// What the caller wants from the node, so that one port can serve them all.
-enum class Service : uint16_t {
-  log = 1,
-  pages = 2,
-  memory = 3,
-  control = 4,
-  log_peer = 5,
-  page_peer = 6,
-  fleet = 7,
-};
 
 struct ChannelLimits {
   size_t message_bytes = 32 * MiB;
@@ -63,7 +55,8 @@ class Channel {
                                                   ChannelLimits limits = {});
 
   // Takes over a socket whose handshake is done. Servers get their channels from a ChannelServer.
-  Channel(Environment& environment, std::unique_ptr<Socket> socket, ChannelLimits limits);
+  Channel(Environment& environment, std::unique_ptr<Socket> socket, ChannelLimits limits,
+          std::optional<Principal> caller = std::nullopt);
   // Drops what is still queued; flush() first if that matters.
   ~Channel();
 
@@ -85,6 +78,12 @@ class Channel {
   bool is_open() const { return open_.load(std::memory_order_acquire); }
   const Address& peer() const { return peer_; }
 
+  // For a server: the role that the caller has proved.
+  std::optional<Principal> caller() const { return caller_; }
+  // For a server, before a request that not every caller of its service may make. In a cluster without a
+  // secret nobody proves a role, and everybody has every right.
+  Status require(Right right) const { return check_right(caller_, right); }
+
  private:
   void write_queued_messages();
   Status read_until_buffered(size_t bytes, Deadline deadline);
@@ -94,6 +93,7 @@ class Channel {
 
   const std::unique_ptr<Socket> socket_;
   const Address peer_;
+  const std::optional<Principal> caller_;
   const ChannelLimits limits_;
   ByteQueue incoming_;
   size_t read_ahead_bytes_ = 0;

@@ -4,7 +4,6 @@
 
 #include <mutex>
 
-#include "io/channel/handshake.h"
 #include "io/tasks/run_task.h"
 
 namespace spillway::io {
@@ -59,19 +58,19 @@ void ChannelServer::accept_connections() {
 }
 
 Status ChannelServer::serve_connection(std::unique_ptr<Socket> socket) {
-  ASSIGN_OR_RETURN(const Service service, shake_hands(socket));
-  const Offer& offer = *find_offer(service);
+  ASSIGN_OR_RETURN(const Caller caller, shake_hands(socket));
+  const Offer& offer = *find_offer(caller.service);
   return run_task(environment_, offer.worker.value_or(worker_index()), [&] {
-    Channel channel(environment_, std::move(socket), offer.limits);
+    Channel channel(environment_, std::move(socket), offer.limits, caller.principal);
     offer.handler(channel);
     return channel.flush(after(farewell_time_limit));
   });
 }
 
-Result<Service> ChannelServer::shake_hands(std::unique_ptr<Socket>& socket) {
+Result<Caller> ChannelServer::shake_hands(std::unique_ptr<Socket>& socket) {
   const Lobby::Stay stay(lobby_, *socket);
   const auto is_offered = [this](Service service) { return find_offer(service) != nullptr; };
-  return grant_service(environment_, socket, cluster_, is_offered, after(handshake_time_limit));
+  return grant_service(environment_, socket, address(), cluster_, is_offered, after(handshake_time_limit));
 }
 
 void ChannelServer::log_refusal(const Address& peer, const Status& reason) {

@@ -1,6 +1,6 @@
 // ChannelServer accepts channels on one port, and gives each to the handler of the service that it
 // asked for, in a task of its own. Connections are spread over the workers in turn.
-//   S1. A handler sees only peers that have passed the handshake.
+//   S1. A handler sees only peers that have passed the handshake, and whose role may use its service.
 //   S2. Stopping or destroying the server cancels the handlers and waits for them. Declare it after
 //       whatever they use.
 #pragma once
@@ -12,6 +12,7 @@
 
 #include "base/ids.h"
 #include "io/channel/channel.h"
+#include "io/channel/handshake.h"
 #include "io/environment.h"
 #include "io/lobby.h"
 #include "io/log_throttle.h"
@@ -46,7 +47,7 @@ class ChannelServer {
   void add_offer(Service service, Offer offer);
   void accept_connections();
   Status serve_connection(std::unique_ptr<Socket> socket);
-  Result<Service> shake_hands(std::unique_ptr<Socket>& socket);
+  Result<Caller> shake_hands(std::unique_ptr<Socket>& socket);
   void log_refusal(const Address& peer, const Status& reason);
   const Offer* find_offer(Service service);
 

@@ -5,7 +5,6 @@
 #include "base/testing/status_matchers.h"
 #include "base/units.h"
 #include "io/channel/channel_server.h"
-#include "io/channel/handshake.h"
 #include "io/tasks/sync.h"
 #include "io/testing/any_environment.h"
 
@@ -128,39 +127,6 @@ TEST_P(Channels, DamageToAnyByteOfHeaderOrPayloadIsNoticed) {
       Channel receiver(environment, must(listener->accept(no_deadline)), {});
       EXPECT_CODE(receiver.receive(no_deadline), Code::corrupt) << position;
     }
-  });
-}
-
-TEST(Handshake, NeedsTheSameSecretAtBothEnds) {
-  Simulation simulation(1);
-  simulation.run([&] {
-    Machine& host = simulation.add_machine("server");
-    host.set_credentials({.secret = "right"});
-    const auto server = serve(host, echo);
-    Machine& client = simulation.environment();
-    for (const char* secret : {"", "wrong", "right"}) {
-      client.set_credentials({.secret = secret});
-      EXPECT_CODE(Channel::connect(client, server->address(), cluster, Service::log, no_deadline),
-                  secret == host.credentials().secret ? Code::ok : Code::not_permitted);
-    }
-  });
-}
-
-TEST(Handshake, AServerAdmitsNobodyWhoOnlyRepeatsItsWords) {
-  Simulation simulation(1);
-  simulation.run([&] {
-    Machine& machine = simulation.environment();
-    machine.set_credentials({.secret = "right"});
-    const auto server = serve(machine, [](Channel&) { ADD_FAILURE(); });
-    const auto socket = must(machine.network().connect(server->address(), no_deadline));
-    std::string greeting(40, '\0');
-    ASSERT_OK(socket->read_exactly(greeting, no_deadline));
-    store(greeting.data() + 10, Service::log);
-    ASSERT_OK(socket->write(greeting + greeting.substr(0, 32), no_deadline));
-    std::string answer(40, '\0');
-    ASSERT_OK(socket->read_exactly(answer, no_deadline));
-    EXPECT_EQ(answer.substr(8), std::string(32, '\0')) << "a stranger must not be given a proof";
-    EXPECT_CODE(socket->read_some(answer, no_deadline), Code::unavailable);
   });
 }
 

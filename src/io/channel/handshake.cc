@@ -1,49 +1,49 @@
 #include "io/channel/handshake.h"
 
-#include <openssl/crypto.h>
-
 #include <array>
 
-#include "io/crypto.h"
+#include "io/channel/encrypted_socket.h"
+#include "io/channel/noise.h"
 
 namespace spillway::io {
 namespace {
 
-constexpr std::array<char, 8> magic = {'S', 'P', 'I', 'L', 'L', 'W', 'A', 'Y'};
-constexpr uint16_t format_version = 1;
+using Side = noise::HandshakeState::Side;
 
-using Proof = Digest;
+constexpr std::array<char, 8> magic = {'S', 'P', 'I', 'L', 'L', 'W', 'A', 'Y'};
+constexpr uint16_t format_version = 2;
+constexpr size_t max_step_bytes = 512;
 
 struct Greeting {
   std::array<char, 8> magic;
   uint16_t version;
   Service service;
-  uint32_t uses_tls;
+  uint8_t uses_tls;
+  uint8_t has_secret;
+  Principal principal;
+  uint8_t wants_encryption;
   ClusterId cluster;
   std::array<uint64_t, 2> nonce;
 };
 static_assert(sizeof(Greeting) == 40 && Plain<Greeting>);
 
-enum class Verdict : uint64_t { accepted = 1, wrong_secret = 2, service_not_offered = 3 };
-
-struct Answer {
-  Verdict verdict;
-  Proof proof;
-};
-static_assert(sizeof(Answer) == 40 && Plain<Answer>);
-
-// What a proof signs. Naming the prover keeps one end's proof from being played back as the other's.
-struct Transcript {
-  enum class Prover : uint64_t { client = 1, server = 2 } prover;
-  Greeting client;
+struct Greetings {
+  Greeting caller;
   Greeting server;
 };
 
-Greeting make_greeting(Environment& environment, ClusterId cluster, Service service) {
+enum class Verdict : uint8_t { accepted = 1, service_not_offered, no_right, wrong_address };
+
+// `server` is the address of the listening end, as this end knows it.
+Greeting make_greeting(Environment& environment, ClusterId cluster, Service service, const Address& server) {
+  const Credentials& credentials = environment.credentials();
   return {.magic = magic,
           .version = format_version,
           .service = service,
-          .uses_tls = environment.credentials().tls.has_value(),
+          .uses_tls = credentials.tls.has_value(),
+          .has_secret = credentials.keyring.has_value(),
+          .principal = credentials.keyring ? credentials.keyring->principal() : Principal{},
+          .wants_encryption = credentials.encrypts_on_loopback || !server.is_loopback(),
           .cluster = cluster,
           .nonce = {environment.random(), environment.random()}};
 }
@@ -72,59 +72,166 @@ Result<Greeting> exchange_greetings(Socket& socket, const Greeting& ours, Deadli
     return error(Code::not_permitted, "only {} is set up for TLS",
                  ours.uses_tls != 0 ? "this node" : "the peer");
   }
+  if (theirs.has_secret != ours.has_secret) {
+    return error(Code::not_permitted, "only {} has a --secret-file",
+                 ours.has_secret != 0 ? "this node" : "the peer");
+  }
+  if (raw(theirs.principal) >= all_principals.size()) {
+    return error(Code::not_permitted, "the peer has a role that this version does not know");
+  }
   return theirs;
 }
 
-Proof sign(Environment& environment, const Transcript& transcript) {
-  return hmac_sha256(environment.credentials().secret, bytes_of(transcript));
+Status send_step(Socket& socket, Bytes step, Deadline deadline) {
+  return socket.write(std::string(bytes_of(static_cast<uint16_t>(step.size()))).append(step), deadline);
 }
 
-bool is_signed(Environment& environment, const Transcript& transcript, const Proof& proof) {
-  return CRYPTO_memcmp(sign(environment, transcript).data(), proof.data(), proof.size()) == 0;
+Result<std::string> receive_step(Socket& socket, Deadline deadline) {
+  ASSIGN_OR_RETURN(const uint16_t size, receive<uint16_t>(socket, deadline));
+  if (size > max_step_bytes) return error(Code::invalid_argument, "the peer's handshake is malformed");
+  std::string step(size, '\0');
+  RETURN_IF_ERROR(socket.read_exactly(step, deadline));
+  return step;
 }
 
 Status secrets_differ() {
   return {Code::not_permitted, "the peer and this node have different cluster secrets"};
 }
 
-Status not_offered(Service service) {
-  return error(Code::unavailable, "service {} is not running", raw(service));
+// One end of the steps after the greetings: the address that was called, the verdict, and the confirmation.
+class Exchange {
+ public:
+  Exchange(const Credentials& credentials, Side side, const Greetings& greetings,
+           std::unique_ptr<Socket>& socket, Deadline deadline)
+      : side_(side),
+        encrypts_(greetings.caller.wants_encryption != 0 || greetings.server.wants_encryption != 0),
+        socket_(socket),
+        deadline_(deadline) {
+    if (!credentials.keyring) return;
+    const Principal peer = (side == Side::initiator ? greetings.server : greetings.caller).principal;
+    noise_.emplace(side, bytes_of(greetings), credentials.keyring->agreement_key(),
+                   credentials.keyring->agreement_key_of(peer));
+  }
+
+  Status send(Bytes payload) {
+    const std::optional<std::string> step = noise_ ? noise_->write_message(payload) : std::string(payload);
+    return step ? send_step(*socket_, *step, deadline_) : secrets_differ();
+  }
+
+  Result<std::string> receive() {
+    ASSIGN_OR_RETURN(const std::string step, receive_step(*socket_, deadline_));
+    if (!noise_) return step;
+    if (std::optional<std::string> payload = noise_->read_message(step)) return *std::move(payload);
+    // An empty step lets the caller say what is wrong, and gives a stranger nothing to work on.
+    if (side_ == Side::responder) send_step(*socket_, {}, deadline_).ignore();
+    return secrets_differ();
+  }
+
+  // The caller sends an empty transport message. Only that proves it (see noise.h), and on loopback no other
+  // follows.
+  Status confirm() {
+    if (!noise_) return {};
+    noise::Session session = noise_->split();
+    std::array<char, noise::tag_bytes> tag{};
+    if (side_ == Side::initiator) {
+      session.sending.seal({}, tag.data());
+      RETURN_IF_ERROR(send_step(*socket_, bytes_of(tag), deadline_));
+    } else {
+      ASSIGN_OR_RETURN(const std::string step, receive_step(*socket_, deadline_));
+      if (step.size() != tag.size() || !session.receiving.open(step, tag.data())) return secrets_differ();
+    }
+    if (encrypts_) socket_ = make_encrypted_socket(std::move(socket_), std::move(session));
+    return {};
+  }
+
+ private:
+  const Side side_;
+  const bool encrypts_;
+  std::unique_ptr<Socket>& socket_;
+  const Deadline deadline_;
+  std::optional<noise::HandshakeState> noise_;
+};
+
+std::optional<Principal> principal_in(const Greeting& greeting) {
+  return greeting.has_secret != 0 ? std::optional(greeting.principal) : std::nullopt;
+}
+
+// One end may have been given a name, and the other its number.
+bool is_same_place(Network& network, const std::string& called, const Address& listening, Deadline deadline) {
+  const Result<Address> address = Address::parse(called);
+  if (!address.ok() || address->port != listening.port) return false;
+  if (*address == listening) return true;
+  const Result<Address> theirs = network.look_up(*address, deadline);
+  const Result<Address> ours = network.look_up(listening, deadline);
+  return theirs.ok() && ours.ok() && *theirs == *ours;
+}
+
+// Both ends put a verdict into the same words.
+Status explain(Verdict verdict, const Greeting& caller) {
+  const std::optional<ServiceRule> rule = rule_for(caller.service);
+  switch (verdict) {
+    case Verdict::accepted:
+      return {};
+    case Verdict::service_not_offered:
+      return error(Code::unavailable, "service {} is not running", raw(caller.service));
+    case Verdict::wrong_address:
+      return {Code::not_permitted,
+              "the node listens at another address than was called, so something relays the connection"};
+    case Verdict::no_right:
+      if (rule) RETURN_IF_ERROR(check_right(principal_in(caller), rule->opened_by));
+      break;
+  }
+  return {Code::not_permitted, "the node refuses these credentials"};
 }
 
 }  // namespace
 
-Status request_service(Environment& environment, std::unique_ptr<Socket>& socket, ClusterId cluster,
-                       Service service, Deadline deadline) {
-  const Greeting client = make_greeting(environment, cluster, service);
-  ASSIGN_OR_RETURN(const Greeting server, exchange_greetings(*socket, client, deadline));
-  if (const auto& tls = environment.credentials().tls) {
-    RETURN_IF_ERROR(tls->connect(socket, socket->peer().host, deadline));
+Status request_service(Environment& environment, std::unique_ptr<Socket>& socket, const Address& called,
+                       ClusterId cluster, Service service, Deadline deadline) {
+  Greetings greetings{.caller = make_greeting(environment, cluster, service, called)};
+  ASSIGN_OR_RETURN(greetings.server, exchange_greetings(*socket, greetings.caller, deadline));
+  if (const auto& tls = environment.credentials().tls)
+    RETURN_IF_ERROR(tls->connect(socket, called.host, deadline));
+  Exchange exchange(environment.credentials(), Side::initiator, greetings, socket, deadline);
+  RETURN_IF_ERROR(exchange.send(called.to_string()));
+  ASSIGN_OR_RETURN(const std::string verdict, exchange.receive());
+  if (verdict.size() != sizeof(Verdict))
+    return error(Code::invalid_argument, "the peer's handshake is malformed");
+  RETURN_IF_ERROR(explain(load<Verdict>(verdict.data()), greetings.caller));
+
+  // A memory node that was taken over would gladly play a keeper, and be sent the log.
+  const std::optional<ServiceRule> rule = rule_for(service);
+  const std::optional<Principal> server = principal_in(greetings.server);
+  if (server && (!rule || *server != rule->server)) {
+    return error(Code::not_permitted, "{} credentials give no right to offer service {}", name_of(*server),
+                 raw(service));
   }
-  RETURN_IF_ERROR(
-      socket->write(bytes_of(sign(environment, {Transcript::Prover::client, client, server})), deadline));
-  ASSIGN_OR_RETURN(const Answer answer, receive<Answer>(*socket, deadline));
-  if (!is_signed(environment, {Transcript::Prover::server, client, server}, answer.proof)) {
-    return secrets_differ();
-  }
-  return answer.verdict == Verdict::accepted ? Status() : not_offered(service);
+  return exchange.confirm();
 }
 
-Result<Service> grant_service(Environment& environment, std::unique_ptr<Socket>& socket, ClusterId cluster,
-                              absl::FunctionRef<bool(Service)> is_offered, Deadline deadline) {
-  const Greeting server = make_greeting(environment, cluster, Service{});
-  ASSIGN_OR_RETURN(const Greeting client, exchange_greetings(*socket, server, deadline));
+Result<Caller> grant_service(Environment& environment, std::unique_ptr<Socket>& socket,
+                             const Address& listening, ClusterId cluster,
+                             absl::FunctionRef<bool(Service)> is_offered, Deadline deadline) {
+  Greetings greetings{.server = make_greeting(environment, cluster, Service{}, listening)};
+  ASSIGN_OR_RETURN(greetings.caller, exchange_greetings(*socket, greetings.server, deadline));
   if (const auto& tls = environment.credentials().tls) RETURN_IF_ERROR(tls->accept(socket, deadline));
-  ASSIGN_OR_RETURN(const Proof proof, receive<Proof>(*socket, deadline));
-  if (!is_signed(environment, {Transcript::Prover::client, client, server}, proof)) {
-    socket->write(bytes_of(Answer{.verdict = Verdict::wrong_secret}), deadline).ignore();
-    return secrets_differ();
+  Exchange exchange(environment.credentials(), Side::responder, greetings, socket, deadline);
+  ASSIGN_OR_RETURN(const std::string called, exchange.receive());
+
+  const Caller caller{greetings.caller.service, principal_in(greetings.caller)};
+  const std::optional<ServiceRule> rule = rule_for(caller.service);
+  Verdict verdict = Verdict::accepted;
+  if (!rule || !is_offered(caller.service)) {
+    verdict = Verdict::service_not_offered;
+  } else if (!check_right(caller.principal, rule->opened_by).ok()) {
+    verdict = Verdict::no_right;
+  } else if (caller.principal && !is_same_place(environment.network(), called, listening, deadline)) {
+    verdict = Verdict::wrong_address;
   }
-  const Answer answer{
-      .verdict = is_offered(client.service) ? Verdict::accepted : Verdict::service_not_offered,
-      .proof = sign(environment, {Transcript::Prover::server, client, server})};
-  RETURN_IF_ERROR(socket->write(bytes_of(answer), deadline));
-  if (answer.verdict != Verdict::accepted) return not_offered(client.service);
-  return client.service;
+  RETURN_IF_ERROR(exchange.send(bytes_of(verdict)));
+  RETURN_IF_ERROR(explain(verdict, greetings.caller));
+  RETURN_IF_ERROR(exchange.confirm());
+  return caller;
 }
 
 }  // namespace spillway::io

@@ -1,21 +1,37 @@
 // The exchange that opens a channel (docs/channel.md). Private to this layer.
-//   A1. It succeeds only between nodes with the same format version and cluster id.
-//   A2. Each end proves that it knows the cluster's secret, without revealing it, over numbers that
-//       both have just chosen. So a recorded exchange is of no use, to a false client or server.
+//   HS1. It succeeds only between nodes with the same format version and cluster id.
+//   HS2. Each end proves its role. The caller's has the right to the service, and the server's is the one
+//   that
+//        offers it (io/rights.h). A recorded exchange is of no use, to a false caller or server.
+//   HS3. The server is the one that listens at the address which was called. So a relay can neither stand in
+//   for
+//        a node nor lead a caller to another one.
+//   HS4. All that follows is encrypted, unless both ends are on loopback. The proofs cover the greetings, so
+//        nobody in between can talk the ends out of it.
+// In a cluster without a secret only HS1 holds, and no cryptography runs. That is how simulations stay fast.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <optional>
 
-#include "io/channel/channel.h"
+#include "base/ids.h"
+#include "io/environment.h"
+#include "io/rights.h"
 
 namespace spillway::io {
 
+struct Caller {
+  Service service{};
+  std::optional<Principal> principal;  // None in a cluster without a secret.
+};
+
 // Both may replace `socket` with one that encrypts.
-Status request_service(Environment& environment, std::unique_ptr<Socket>& socket, ClusterId cluster,
-                       Service service, Deadline deadline);
-Result<Service> grant_service(Environment& environment, std::unique_ptr<Socket>& socket, ClusterId cluster,
-                              absl::FunctionRef<bool(Service)> is_offered, Deadline deadline);
+Status request_service(Environment& environment, std::unique_ptr<Socket>& socket, const Address& called,
+                       ClusterId cluster, Service service, Deadline deadline);
+Result<Caller> grant_service(Environment& environment, std::unique_ptr<Socket>& socket,
+                             const Address& listening, ClusterId cluster,
+                             absl::FunctionRef<bool(Service)> is_offered, Deadline deadline);
 
 }  // namespace spillway::io

@@ -137,6 +137,11 @@ class TcpNetwork final : public Network {
     return std::make_unique<TcpSocket>(std::move(socket), address);
   }
 
+  Result<Address> look_up(const Address& address, Deadline deadline) override {
+    ASSIGN_OR_RETURN(const SocketAddress found, resolve(address, deadline));
+    return found.to_address();
+  }
+
  private:
   static constexpr int backlog = 8192;  // Every client reconnects at once after a failover.
 };

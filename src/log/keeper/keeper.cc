@@ -103,6 +103,9 @@ void Keeper::serve_writer(io::Channel& channel) {
 }
 
 Status Keeper::dispatch(Session& session, const io::Message& message) {
+  // Whether a vote is only a question depends on its epoch.
+  if (message.type != io::type_of(MessageKind::vote))
+    RETURN_IF_ERROR(session.channel.require(io::Right::write_log));
   switch (static_cast<MessageKind>(message.type)) {
     case MessageKind::vote: {
       ASSIGN_OR_RETURN(const Vote vote, decode_message<Vote>(message));
@@ -131,6 +134,7 @@ Status Keeper::dispatch(Session& session, const io::Message& message) {
 }
 
 Status Keeper::on_vote(Session& session, const Vote& vote) {
+  if (vote.epoch != Epoch{}) RETURN_IF_ERROR(session.channel.require(io::Right::write_log));
   RETURN_IF_ERROR(replica_->promise(vote));
   const Acceptor& acceptor = replica_->acceptor();
   const AcceptorState& state = acceptor.state();

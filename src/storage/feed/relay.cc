@@ -57,11 +57,11 @@ void Relay::tell_keeper() {
 
 Status Relay::answer_next(io::Channel& channel) {
   ASSIGN_OR_RETURN(const io::Message request, channel.receive(io::no_deadline));
-  ASSIGN_OR_RETURN(const std::string reply, answer(request));
+  ASSIGN_OR_RETURN(const std::string reply, answer(channel, request));
   return channel.send({request.type, reply}, io::after(longest_send));
 }
 
-Result<std::string> Relay::answer(const io::Message& request) {
+Result<std::string> Relay::answer(const io::Channel& channel, const io::Message& request) {
   switch (static_cast<FleetMessage>(request.type)) {
     case FleetMessage::fetch_redo: {
       ASSIGN_OR_RETURN(const auto wanted, log::decode<RedoRequest>(request.payload, "request for redo"));
@@ -72,6 +72,9 @@ Result<std::string> Relay::answer(const io::Message& request) {
     case FleetMessage::report: {
       ASSIGN_OR_RETURN(const auto report,
                        log::decode<StoreReport>(request.payload, "report of a page store"));
+      // A store's report lets log be freed. That of a backup only has it kept.
+      if (report.store.role != StoreRole::backup)
+        RETURN_IF_ERROR(channel.require(io::Right::report_as_store));
       tracker_.on_report(report, io::now());
       tell_keeper();
       return KeeperList{feed_.peers()}.encode();

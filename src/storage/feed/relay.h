@@ -26,7 +26,7 @@ class Relay final : public RedoSource {
 
  private:
   Status answer_next(io::Channel& channel);
-  Result<std::string> answer(const io::Message& request);
+  Result<std::string> answer(const io::Channel& channel, const io::Message& request);
   RedoReply fetch_redo(const RedoRequest& request);
   void tell_keeper();
 

@@ -59,9 +59,9 @@ void FleetTracker::add_holders(log::StoreProgress& progress) const {
   for (const Placement::Store& store : placement_->stores) {
     const io::Address& address = store.identity.address;
     const auto heard = others_.find(address);
-    reports.push_back(address == own_.store.address ? &own_
-                      : heard != others_.end()      ? &heard->second.report
-                                                    : &unheard_of);
+    // Whoever may take a backup must not be able to speak for a store by giving its address.
+    const bool is_heard = heard != others_.end() && heard->second.report.store.role != StoreRole::backup;
+    reports.push_back(address == own_.store.address ? &own_ : is_heard ? &heard->second.report : &unheard_of);
   }
 
   progress.checkpoint = own_.applied;  // K2.

@@ -1,0 +1,94 @@
+#include "io/rights.h"
+
+#include <initializer_list>
+
+#include "base/check.h"
+#include "base/ids.h"
+
+namespace spillway::io {
+namespace {
+
+using enum Principal;
+
+struct Grant {
+  constexpr Grant(std::string_view description, std::initializer_list<Principal> principals)
+      : description(description) {
+    for (const Principal principal : principals) holders |= 1U << raw(principal);
+  }
+
+  std::string_view description;
+  unsigned holders = 0;
+};
+
+constexpr Grant grant_of(Right right) {
+  switch (right) {
+    case Right::survey_log:
+      return {"ask a keeper how its log stands", {database, administrator, backup}};
+    case Right::write_log:
+      return {"vote or write to the log", {database}};
+    case Right::read_log:
+      return {"copy the log", {storage, administrator, backup}};
+    case Right::read_pages:
+      return {"read pages as a primary", {database}};
+    case Right::copy_pages:
+      return {"copy pages", {storage, administrator, backup}};
+    case Right::survey_stores:
+      return {"follow the page stores and their redo", {database, storage, administrator, backup}};
+    case Right::report_as_store:
+      return {"report as a page store", {storage}};
+    case Right::use_memory:
+      return {"use a memory node", {database}};
+    case Right::call_database:
+      return {"call a database node", {database, administrator}};
+    case Right::give_orders:
+      return {"give orders", {administrator}};
+  }
+  UNREACHABLE();
+}
+
+}  // namespace
+
+std::optional<ServiceRule> rule_for(Service service) {
+  switch (service) {
+    case Service::log:
+      return {{storage, Right::survey_log}};
+    case Service::log_peer:
+      return {{storage, Right::read_log}};
+    case Service::pages:
+      return {{storage, Right::read_pages}};
+    case Service::page_peer:
+      return {{storage, Right::copy_pages}};
+    case Service::fleet:
+      return {{storage, Right::survey_stores}};
+    case Service::memory:
+      return {{memory, Right::use_memory}};
+    case Service::control:
+      return {{database, Right::call_database}};
+  }
+  return std::nullopt;
+}
+
+bool has_right(Principal principal, Right right) {
+  return (grant_of(right).holders >> raw(principal) & 1U) != 0;
+}
+
+Status check_right(std::optional<Principal> principal, Right right) {
+  if (!principal || has_right(*principal, right)) return {};
+  return error(Code::not_permitted, "{} credentials give no right to {}", name_of(*principal),
+               grant_of(right).description);
+}
+
+std::string_view name_of(Principal principal) {
+  constexpr std::array<std::string_view, all_principals.size()> names = {"database", "storage", "memory",
+                                                                         "administrator", "backup"};
+  return names.at(raw(principal));
+}
+
+std::optional<Principal> principal_named(std::string_view name) {
+  for (const Principal principal : all_principals) {
+    if (name_of(principal) == name) return principal;
+  }
+  return std::nullopt;
+}
+
+}  // namespace spillway::io

@@ -1,0 +1,60 @@
+// Who may ask what of whom (R12). The tables in rights.cc are the only place that says so.
+// docs/security.md has the threat model behind them.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace spillway::io {
+
+// The role that a process proves with its credentials. All processes of one role share them.
+enum class Principal : uint8_t { database, storage, memory, administrator, backup };
+
+inline constexpr std::array all_principals = {Principal::database, Principal::storage, Principal::memory,
+                                              Principal::administrator, Principal::backup};
+
+// What the caller wants from the node, so that one port can serve them all.
+enum class Service : uint16_t {
+  log = 1,
+  pages = 2,
+  memory = 3,
+  control = 4,
+  log_peer = 5,
+  page_peer = 6,
+  fleet = 7,
+};
+
+// Each service is opened by one right. A kind of request that needs more has a right of its own, which
+// its handler asks for with Channel::require().
+enum class Right : uint8_t {
+  survey_log,
+  write_log,
+  read_log,
+  read_pages,
+  copy_pages,
+  survey_stores,
+  report_as_store,
+  use_memory,
+  call_database,
+  give_orders,
+};
+
+struct ServiceRule {
+  Principal server;  // A caller accepts nobody else at the other end.
+  Right opened_by;
+};
+
+// None if there is no such service.
+std::optional<ServiceRule> rule_for(Service service);
+bool has_right(Principal principal, Right right);
+// Without a principal it succeeds: that is a cluster without a secret.
+Status check_right(std::optional<Principal> principal, Right right);
+
+std::string_view name_of(Principal principal);
+std::optional<Principal> principal_named(std::string_view name);
+
+}  // namespace spillway::io
