@@ -71,6 +71,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has read damaged data from its disk."}
 
+      - alert: SpillwayPageQuarantined
+        expr: spillway_store_quarantined_pages > 0
+        labels: {severity: page}
+        annotations: {summary: "The log holds redo that does not apply to a page on {{ $labels.instance }}."}
+
       - alert: SpillwayFlushesFail
         expr: increase(spillway_store_flush_failures_total[5m]) > 0
         labels: {severity: page}

@@ -74,4 +74,24 @@ Status apply(const Record& record, Page& page) {
   return {};
 }
 
+Status apply_or_quarantine(const Record& record, Page& page) {
+  const Page before = page;
+  Status status = apply(record, page);
+  if (status.ok()) return status;
+
+  PageEditor editor(page);
+  if (replaces_page(record.kind) || before.kind() == Kind::blank) {
+    std::string empty_leaf;
+    write_shape(Encoder(empty_leaf), {});
+    CHECK(editor.load_content(record.page, empty_leaf));
+  } else {
+    // After a gap the record itself may be good. Its edits name what they overwrite, so that is safe to try.
+    page = before;
+    if (!apply_payload(record, page)) page = before;
+  }
+  editor.set_lsn(record.lsn);
+  editor.quarantine();
+  return status;
+}
+
 }  // namespace spillway::page

@@ -92,8 +92,15 @@ Status Page::verify(PageId id, Lsn version) const {
   return expect(id, version);
 }
 
+Status quarantine_error(PageId id) {
+  return error(Code::corrupt,
+               "page {0} is quarantined, because the log holds redo that does not apply to it. No disk is at "
+               "fault. See `spillway release-page --help`",
+               id);
+}
+
 Status Page::expect(PageId expected_id, Lsn version) const {
-  if (id() == expected_id && lsn() == version) return {};
+  if (id() == expected_id && lsn() == version) return is_quarantined() ? quarantine_error(id()) : Status();
   return error(Code::corrupt, "expected page {} at {}, found page {} at {}", expected_id, version, id(),
                lsn());
 }

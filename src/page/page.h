@@ -6,6 +6,8 @@
 //   G3. A slice is a leaf cut down to narrower fences. It has the leaf's id, version and free space,
 //       so a change inside its fences applies to it exactly when it applies to the whole leaf.
 //   G4. After verify() or read_image() succeeds, no accessor reads outside the page.
+//   G5. A page that lacks a record of its log, since that did not apply, is quarantined until it is
+//       formatted anew. The mark travels with every copy, and expect() refuses such a page.
 #pragma once
 
 #include <array>
@@ -49,7 +51,8 @@ struct Entry {
 
 struct ImageHeader {
   uint32_t checksum;  // Of the rest of the image.
-  uint16_t is_slice;
+  uint8_t is_slice;
+  uint8_t is_quarantined;
   uint16_t absent_bytes;
   PageId id;
   Lsn lsn;
@@ -87,6 +90,7 @@ class alignas(8) Page {
   RootId root() const { return header_.root; }
   bool is_leaf() const { return kind() == Kind::node && level() == 0; }
   bool is_slice() const { return header_.is_slice != 0; }
+  bool is_quarantined() const { return header_.is_quarantined != 0; }
   KeySpan fences() const {
     const char* const upper = data() + page_bytes - header_.upper_size;
     return {{upper - header_.lower_size, header_.lower_size}, {upper, header_.upper_size}};
@@ -156,7 +160,8 @@ class alignas(8) Page {
     uint16_t lower_size;
     uint16_t upper_size;
     uint16_t prefix_size;  // What the fences, and therefore all keys, have in common.
-    std::array<uint16_t, 3> reserved;
+    uint8_t is_quarantined;
+    std::array<uint8_t, 5> reserved;
   };
   struct Slot {
     uint16_t head;  // The two key bytes after the prefix, so most comparisons stay in the slots.
@@ -177,6 +182,9 @@ class alignas(8) Page {
   Header header_;
   std::array<Slot, capacity_bytes / slot_bytes> slots_;  // Only the first `count`; the heap shares the rest.
 };
+
+// What is told to whoever wants to use a quarantined page.
+Status quarantine_error(PageId id);
 
 static_assert(sizeof(Page) == page_bytes && std::is_trivial_v<Page>);
 

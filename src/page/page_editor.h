@@ -25,6 +25,7 @@ class PageEditor {
   [[nodiscard]] bool truncate(Bytes upper);
 
   void set_lsn(Lsn lsn) { header_.lsn = lsn; }
+  void quarantine() { header_.is_quarantined = 1; }
 
  private:
   bool refill(const Page& source, KeySpan fences, size_t count);

@@ -14,7 +14,7 @@ void Page::write_image(KeySpan fences, size_t first, size_t end, size_t absent_b
                        std::string& out) const {
   const size_t start = out.size();
   Encoder encoder(out);
-  encoder.put(ImageHeader{0, slice, static_cast<uint16_t>(absent_bytes), id(), lsn()});
+  encoder.put(ImageHeader{0, slice, is_quarantined(), static_cast<uint16_t>(absent_bytes), id(), lsn()});
   write_shape(encoder, {kind(), level(), root(), fences});
   for (size_t i = first; i < end; ++i) write_entry(encoder, entry(i));
   store(out.data() + start, crc32c(Bytes(out).substr(start + checksum_bytes)));
@@ -50,6 +50,7 @@ Status Page::read_image(Bytes image) {
     return error(Code::corrupt, "the image of page {} is damaged", header.id);
   }
   editor.set_lsn(header.lsn);
+  if (header.is_quarantined != 0) editor.quarantine();
   return {};
 }
 

@@ -1,4 +1,5 @@
 #include "cli/admin/backup.h"
+#include "cli/admin/release_page.h"
 #include "cli/commands/commands.h"
 
 namespace spillway::cli {
@@ -15,6 +16,19 @@ void add_backup(Commands& commands) {
                                {"spillway backup --dir /var/tmp/ledger --to /backups/monday"}},
                               [directory](Target& target) { return back_up(target, *directory); });
   command.add_option("--to", *directory, "A new or empty directory")->required()->type_name("PATH");
+}
+
+void add_release_page(Commands& commands) {
+  const auto page = std::make_shared<uint64_t>();
+  CLI::App& command = commands.add_for_target(
+      {backup_group,
+       "release-page",
+       "Put a quarantined page back in use, without the redo that did not apply to it",
+       {"spillway release-page --dir /var/tmp/ledger --page 4711"}},
+      [page](Target& target) { return release_page(target, PageId{*page}); });
+  command.add_option("--page", *page, "As `spillway status` names it. Clients feel this as one failover")
+      ->required()
+      ->type_name("N");
 }
 
 void add_restore(Commands& commands) {
@@ -59,6 +73,7 @@ void add_backup_commands(Commands& commands) {
   commands.add_for_target(
       {backup_group, "verify", "Check every page, tree and copy", {"spillway verify --dir /var/tmp/ledger"}},
       verify);
+  add_release_page(commands);
 }
 
 }  // namespace spillway::cli

@@ -23,6 +23,13 @@ class MemoryRole final : public Role {
 
 // A node votes as soon as it has the log. Whoever is about to stop another must know if it lacks pages.
 std::string trouble_of(const storage::StoreFigures& store) {
+  if (store.quarantined_pages != 0) {
+    return fmt::format(
+        "has quarantined page {}{}, since the log holds redo that does not apply; see `spillway "
+        "release-page`",
+        store.first_quarantined_page,
+        store.quarantined_pages == 1 ? "" : fmt::format(" and {} more", store.quarantined_pages - 1));
+  }
   if (store.damaged_pages != 0) return fmt::format("has {} damaged pages to repair", store.damaged_pages);
   return store.unsound_shards == 0 ? "" : "is still copying pages from the others";
 }

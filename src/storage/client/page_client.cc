@@ -156,9 +156,9 @@ Status PageClient::await_answer(Call& call, std::unique_lock<Latch>& lock, io::D
       const Status accepted = accept(answer);
       lock.lock();
       if (accepted.ok()) return {};
-      call.failure = accepted;
+      call.failure = Status(Code::unavailable, std::string(accepted.message()));  // Another may do better.
     }
-    if (call.failure.is(Code::conflict)) return call.failure;
+    if (call.failure.is(Code::conflict) || call.failure.is(Code::corrupt)) return call.failure;
     if (waited.is(Code::cancelled)) return waited;
     if (io::now() - std::max(call.start, last_reply_at_) > longest_outage) {
       return error(Code::unavailable, "no storage node can be reached");

@@ -79,7 +79,9 @@ Status PeerLink::read_latest_page(PageId id, Lsn at_least, page::Page& out) {
   RETURN_IF_ERROR(send(MessageKind::read_latest_page, bytes_of(PageRequest{id, at_least})));
   ASSIGN_OR_RETURN(const Reply reply, receive());
   RETURN_IF_ERROR(out.read_image(reply.content));
-  return out.expect(id, std::max(at_least, out.lsn()));
+  if (out.id() == id && out.lsn() >= at_least) return {};
+  return error(Code::corrupt, "asked for page {} at {}, got page {} at {}", id, at_least, out.id(),
+               out.lsn());
 }
 
 Status PeerLink::send(MessageKind kind, Bytes request) {

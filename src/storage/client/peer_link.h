@@ -30,6 +30,7 @@ class PeerLink {
   Result<std::vector<Lsn>> copy_changes(const ChangesRequest& request, const Layout& layout, TakePage take);
   Result<std::vector<PageDigest>> digest_extent(ExtentId extent, Lsn position, const Layout& layout);
 
+  // The page may be a quarantined one.
   Status read_latest_page(PageId id, Lsn at_least, page::Page& out);
 
  private:

@@ -18,10 +18,16 @@ ExtentView Extent::view() const {
   return view;
 }
 
+ExtentView Extent::indexed_view() {
+  if (active_) active_->build_index();
+  return view();
+}
+
 void Extent::add(Slot slot, const page::Record& record, Lsn applied) {
   if (state_ == State::missing || record.lsn <= versions_[slot]) return;
   active_buffer(applied).add(slot, record, versions_[slot]);
   set_version(slot, record.lsn);
+  if (page::replaces_page(record.kind)) lift_quarantine(slot);
 }
 
 bool Extent::has_long_chain(Slot slot) const {
@@ -38,7 +44,12 @@ Status Extent::adopt(Slot slot, std::unique_ptr<page::Page> page, Lsn applied) {
   }
   if (page->lsn() < versions_[slot]) return error(Code::unavailable, "page {} has changed again", page->id());
   set_version(slot, page->lsn());
-  active_buffer(applied).set_image(slot, std::move(page));
+  if (page->is_quarantined()) {
+    quarantined_.insert(slot);
+  } else {
+    lift_quarantine(slot);
+  }
+  active_buffer(applied).set_image(slot, *page);
   return {};
 }
 
@@ -47,7 +58,10 @@ Extent::Frozen Extent::begin_flush() {
   is_flushing_ = true;
   // A flush that failed is tried again as it was, unless it needs the repairs that came after it.
   if (frozen_.empty() || active_holds_repairs_) {
-    if (active_) frozen_.push_back(std::exchange(active_, nullptr));
+    if (active_) {
+      active_->build_index();
+      frozen_.push_back(std::exchange(active_, nullptr));
+    }
     frozen_holds_repairs_ |= std::exchange(active_holds_repairs_, false);
     frozen_versions_ = versions_;
   }
@@ -95,9 +109,17 @@ void Extent::mark_repaired(Slot slot) {
   active_holds_repairs_ = true;
 }
 
+void Extent::mark_quarantined(Slot slot) {
+  if (quarantined_.insert(slot).second) suspects_.insert(slot);
+}
+
+void Extent::lift_quarantine(Slot slot) {
+  if (quarantined_.erase(slot) > 0) suspects_.erase(slot);
+}
+
 bool Extent::is_sound() const {
-  return state_ == State::present && damaged_.empty() && !needs_fold_ && !active_holds_repairs_ &&
-         !frozen_holds_repairs_;
+  return state_ == State::present && damaged_.empty() && suspects_.empty() && !needs_fold_ &&
+         !active_holds_repairs_ && !frozen_holds_repairs_;
 }
 
 uint64_t Extent::memory_bytes() const {

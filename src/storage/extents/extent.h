@@ -40,6 +40,8 @@ class Extent {
   Lsn latest_version() const { return std::ranges::max(versions_); }
   const Runs& runs() const { return runs_; }
   ExtentView view() const;
+  // For collecting many pages.
+  ExtentView indexed_view();
 
   // `applied` is a position in the log before the record.
   void add(Slot slot, const page::Record& record, Lsn applied);
@@ -64,6 +66,13 @@ class Extent {
   // Once the page has been adopted.
   void mark_repaired(Slot slot);
   const std::set<Slot>& damaged() const { return damaged_; }
+  // Pages whose redo does not apply. Each is a suspect until a peer has confirmed that, since the fault
+  // might be in this node's memory.
+  void mark_quarantined(Slot slot);
+  // Once the page has been adopted.
+  void confirm_quarantine(Slot slot) { suspects_.erase(slot); }
+  const std::set<Slot>& quarantined() const { return quarantined_; }
+  const std::set<Slot>& suspects() const { return suspects_; }
   // The index in memory is still good, so a fold mends it.
   void mark_index_damaged() { needs_fold_ = true; }
   bool needs_fold() const { return needs_fold_; }
@@ -83,6 +92,7 @@ class Extent {
  private:
   RedoBuffer& active_buffer(Lsn applied);
   void set_version(Slot slot, Lsn version);
+  void lift_quarantine(Slot slot);
 
   const ExtentId id_;
   const Layout layout_;
@@ -99,6 +109,8 @@ class Extent {
   uint64_t scattered_reads_ = 0;
 
   std::set<Slot> damaged_;
+  std::set<Slot> quarantined_;
+  std::set<Slot> suspects_;
   bool needs_fold_ = false;
   bool active_holds_repairs_ = false;
   bool frozen_holds_repairs_ = false;

@@ -39,8 +39,13 @@ Status ExtentTable::apply(const RedoBatch& batch) {
 
 Status ExtentTable::apply(const page::Record& record) {
   if (record.page == Placement::page_id) [[unlikely]] {
-    ASSIGN_OR_RETURN(Placement placement, Placement::from_record(record));
-    learn_placement(std::move(placement));
+    // Every store and every primary then keeps the placement that it has, so the log can go on.
+    Result<Placement> placement = Placement::from_record(record);
+    if (placement.ok()) {
+      learn_placement(*std::move(placement));
+    } else {
+      spdlog::error("skipping the record at {}, which is no placement: {}", record.lsn, placement.status());
+    }
     return {};
   }
   const ExtentId id = layout_.extent_of(record.page);
@@ -92,6 +97,11 @@ void ExtentTable::report_damage(Extent& extent, Slot slot, const Status& reason)
   }
   extent.mark_damaged(slot);
   repair_needed.notify();
+}
+
+void ExtentTable::report_quarantined(Extent& extent, Slot slot) {
+  extent.mark_quarantined(slot);
+  if (!extent.suspects().empty()) repair_needed.notify();
 }
 
 void ExtentTable::note_change() {

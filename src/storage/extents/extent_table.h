@@ -36,6 +36,7 @@ class ExtentTable {
   void learn_extents(const ExtentList& list);
 
   void report_damage(Extent& extent, Slot slot, const Status& reason);
+  void report_quarantined(Extent& extent, Slot slot);
   // Says that the manifest is out of date.
   void note_change();
 

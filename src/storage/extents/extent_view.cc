@@ -43,7 +43,8 @@ Result<std::optional<Fragment>> ExtentScanner::merge(Slot slot) {
   if (history_.is_empty()) return std::optional<Fragment>();
   if (first_run_ == 0 || history_.size_bytes() > layout_.chain_bytes) {
     RETURN_IF_ERROR(view_.collect_stored(file_, slot, first_run_, history_).status());
-    if (!history_.is_complete()) return error(Code::corrupt, "page {} has no image", history_.page());
+    ASSIGN_OR_RETURN(const Fragment image, history_.to_image(*scratch_, merged_));
+    return std::optional(image);
   }
   ASSIGN_OR_RETURN(const Fragment fragment, history_.condense(*scratch_, merged_));
   return std::optional(fragment);

@@ -1,8 +1,24 @@
 #include "storage/extents/page_history.h"
 
+#include <spdlog/spdlog.h>
+
 #include "page/apply.h"
 
 namespace spillway::storage {
+namespace {
+
+// The fragments have passed their checksums, so the disk gave back what was written to it.
+Status apply_leniently(const page::Record& record, page::Page& page) {
+  const bool was_quarantined = page.is_quarantined();
+  const Status status = page::apply_or_quarantine(record, page);
+  if (!status.ok() && !was_quarantined) {
+    spdlog::error("quarantining page {}; the fault is in the redo, not in this disk: {}", record.page,
+                  status.message());
+  }
+  return {};
+}
+
+}  // namespace
 
 void PageHistory::start(PageId page) {
   page_ = page;
@@ -23,42 +39,46 @@ Bytes PageHistory::body_of(size_t part) const {
 }
 
 Status PageHistory::build(Lsn limit, page::Page& page) const {
-  if (!is_complete()) return error(Code::corrupt, "page {} has no image", page_);
   page.make_blank(page_);
-  return apply_parts(limit, page);
+  if (apply_parts(page::apply, limit, page).ok()) return {};
+  page.make_blank(page_);
+  return apply_parts(apply_leniently, limit, page);
 }
 
-Status PageHistory::roll_forward(page::Page& page) const { return apply_parts(max_lsn, page); }
+Status PageHistory::roll_forward(page::Page& page) const { return apply_parts(page::apply, max_lsn, page); }
 
-Status PageHistory::apply_parts(Lsn limit, page::Page& page) const {
+Status PageHistory::apply_parts(Apply apply, Lsn limit, page::Page& page) const {
   for (size_t part = parts_.size(); part-- > 0;) {
     const Bytes body = body_of(part);
     RETURN_IF_ERROR(parts_[part].kind == FragmentKind::image ? page.read_image(body)
-                                                             : apply_redo(body, limit, page));
+                                                             : apply_redo(apply, body, limit, page));
   }
   if (page.kind() == page::Kind::blank) return error(Code::corrupt, "page {} is never formatted", page_);
-  return page.expect(page_, page.lsn());
+  if (page.id() != page_) return error(Code::corrupt, "page {} has the image of page {}", page_, page.id());
+  return {};
 }
 
-Status PageHistory::apply_redo(Bytes body, Lsn limit, page::Page& page) const {
+Status PageHistory::apply_redo(Apply apply, Bytes body, Lsn limit, page::Page& page) const {
   FragmentReader records(page_, body);
   while (const std::optional<page::Record> record = records.next()) {
     if (record->lsn <= page.lsn()) continue;  // An image from a peer may overlap the redo after it.
     if (record->lsn > limit && page.kind() != page::Kind::blank) return {};
-    RETURN_IF_ERROR(page::apply(*record, page));
+    RETURN_IF_ERROR(apply(*record, page));
   }
   return records.ok() ? Status() : error(Code::corrupt, "the redo of page {} is malformed", page_);
 }
 
 Result<Fragment> PageHistory::condense(page::Page& scratch, std::string& out) const {
-  if (parts_.size() == 1 && parts_[0].kind != FragmentKind::formatted_redo) {
-    return Fragment{parts_[0].kind, bodies_};
-  }
+  if (is_complete()) return to_image(scratch, out);
   out.clear();
-  if (!is_complete()) {
-    for (size_t part = parts_.size(); part-- > 0;) out.append(body_of(part));
-    return Fragment{FragmentKind::redo, out};
-  }
+  for (size_t part = parts_.size(); part-- > 0;) out.append(body_of(part));
+  return Fragment{FragmentKind::redo, out};
+}
+
+Result<Fragment> PageHistory::to_image(page::Page& scratch, std::string& out) const {
+  if (parts_.size() == 1 && parts_[0].kind == FragmentKind::image)
+    return Fragment{FragmentKind::image, bodies_};
+  out.clear();
   RETURN_IF_ERROR(build(max_lsn, scratch));
   scratch.write_image(out);
   return Fragment{FragmentKind::image, out};

@@ -24,14 +24,17 @@ class PageHistory {
   size_t size_bytes() const { return bodies_.size(); }
 
   // Makes the page's newest version that is not after `limit`, or else the oldest that it can.
-  // Fails as corrupt if a fragment is malformed or missing.
+  // Fails as corrupt if a fragment is malformed. Redo that does not apply is no failure: it quarantines
+  // the page. So does redo that has nothing before it.
   Status build(Lsn limit, page::Page& page) const;
 
-  // Goes on from a version of the page that came from elsewhere.
+  // Goes on from a version of the page that came from elsewhere. Fails if the redo does not apply.
   Status roll_forward(page::Page& page) const;
 
   // One fragment that stands for all: an image if the history is complete. `out` holds its body.
   Result<Fragment> condense(page::Page& scratch, std::string& out) const;
+  // The same, but always an image, for a history to which nothing older can be added.
+  Result<Fragment> to_image(page::Page& scratch, std::string& out) const;
 
  private:
   struct Part {
@@ -39,9 +42,11 @@ class PageHistory {
     size_t offset;
   };
 
+  using Apply = Status (*)(const page::Record&, page::Page&);
+
   Bytes body_of(size_t part) const;
-  Status apply_parts(Lsn limit, page::Page& page) const;
-  Status apply_redo(Bytes body, Lsn limit, page::Page& page) const;
+  Status apply_parts(Apply apply, Lsn limit, page::Page& page) const;
+  Status apply_redo(Apply apply, Bytes body, Lsn limit, page::Page& page) const;
 
   PageId page_{};
   std::vector<Part> parts_;  // Newest first.

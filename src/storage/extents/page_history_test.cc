@@ -41,13 +41,15 @@ TEST_F(PageHistoryTest, AFragmentThatIsLeftOutIsNoticed) {
   EXPECT_OK(build_from({2, 1, 0}));
   EXPECT_EQ(page_.lsn(), model_.version(id));
 
-  EXPECT_CODE(build_from({2, 0}), Code::corrupt);
-  EXPECT_CODE(build_from({2, 1}), Code::corrupt);
+  for (const size_t older : {0, 1}) {
+    ASSERT_OK(build_from({2, older}));
+    EXPECT_CODE(page_.expect(id, model_.version(id)), Code::corrupt);
+  }
 }
 
 TEST_F(PageHistoryTest, BuffersGiveBackAllTheMemoryThatTheyCounted) {
   add_buffer(2000);
-  buffers_[0]->set_image(raw(id), std::make_unique<page::Page>(model_.pages().at(id)));
+  buffers_[0]->set_image(raw(id), model_.pages().at(id));
   EXPECT_GT(memory_, 2 * page::page_bytes);
   buffers_.clear();
   EXPECT_EQ(memory_, 0);

@@ -7,12 +7,27 @@ Status PageReader::read_exactly(PageId id, Lsn version, page::Page& out, io::Dea
   if (out.lsn() > version) {
     return error(Code::conflict, "page {} has been folded past version {}, up to {}", id, version, out.lsn());
   }
-  return out.lsn() == version ? Status()
+  return out.lsn() == version ? refuse_if_quarantined(out)
                               : error(Code::not_found, "page {} never had version {}", id, version);
 }
 
 Status PageReader::read_latest(PageId id, Lsn at_least, page::Page& out, io::Deadline deadline) {
+  RETURN_IF_ERROR(copy_latest(id, at_least, out, deadline));
+  return refuse_if_quarantined(out);
+}
+
+Status PageReader::copy_latest(PageId id, Lsn at_least, page::Page& out, io::Deadline deadline) {
   return read(id, at_least, max_lsn, out, deadline);
+}
+
+Status PageReader::refuse_if_quarantined(const page::Page& page) const {
+  if (!page.is_quarantined()) return {};
+  ASSIGN_OR_RETURN(const std::shared_ptr<Extent> extent, table_.find(table_.layout().extent_of(page.id())));
+  if (extent && extent->suspects().contains(table_.layout().slot_of(page.id()))) {
+    return error(Code::unavailable, "the redo of page {} does not apply here; asking the other stores",
+                 page.id());
+  }
+  return page::quarantine_error(page.id());
 }
 
 Status PageReader::read(PageId id, Lsn at_least, Lsn limit, page::Page& out, io::Deadline deadline) {
@@ -22,9 +37,12 @@ Status PageReader::read(PageId id, Lsn at_least, Lsn limit, page::Page& out, io:
   const Status status = build(*extent, slot, limit, out);
   rebuilds_.add();
   rebuild_time_.record(io::now() - start);
-  if (status.ok()) return {};
+  if (status.ok()) {
+    if (out.is_quarantined()) table_.report_quarantined(*extent, slot);
+    return {};
+  }
   table_.report_damage(*extent, slot, status);
-  return error(Code::corrupt, "page {} is damaged here: {}", id, status.message());
+  return error(Code::io_error, "page {} is damaged here: {}", id, status.message());
 }
 
 Status PageReader::build(Extent& extent, Slot slot, Lsn limit, page::Page& out) {
@@ -37,7 +55,8 @@ Status PageReader::build(Extent& extent, Slot slot, Lsn limit, page::Page& out) 
   rebuild_disk_reads_.add(disk_reads);
   rebuild_bytes_.add(history.size_bytes());
   RETURN_IF_ERROR(history.build(limit, out));
-  return limit < latest ? Status() : out.expect(history.page(), latest);
+  if (limit < latest || out.lsn() == latest) return {};
+  return error(Code::corrupt, "its fragments end at version {}, not {}", out.lsn(), latest);
 }
 
 Result<std::vector<Lsn>> PageReader::read_versions(PageId first, size_t count, Lsn position,
@@ -76,7 +95,7 @@ Status PageReader::scan_extent(ExtentId id, Lsn position, Lsn since, io::Deadlin
   RETURN_IF_ERROR(wait_for_position(position, deadline));
   ASSIGN_OR_RETURN(const std::shared_ptr<Extent> extent, table_.find(id));
   if (!extent) return {};
-  const ExtentView view = extent->view();
+  const ExtentView view = extent->indexed_view();
   ExtentScanner scanner(file_, table_.layout(), view, 0);
   Status failure;
   for (Slot slot = 0; slot < table_.layout().extent_pages; ++slot) {
@@ -84,9 +103,10 @@ Status PageReader::scan_extent(ExtentId id, Lsn position, Lsn since, io::Deadlin
     const Result<std::optional<Fragment>> image = scanner.merge(slot);
     if (!image.ok()) {
       // Go on, so that all the damage is repaired before the next try.
-      failure = image.status();
-      table_.report_damage(*extent, slot, failure);
+      failure = Status(Code::io_error, std::string(image.status().message()));
+      table_.report_damage(*extent, slot, image.status());
     } else if (*image && failure.ok()) {
+      if ((*image)->is_quarantined()) table_.report_quarantined(*extent, slot);
       RETURN_IF_ERROR(take((*image)->body));
     }
   }

@@ -17,9 +17,12 @@ class PageReader {
  public:
   PageReader(ExtentTable& table, BlockFile& file) : table_(table), file_(file) {}
 
-  // Fails as conflict if an image of a later version has replaced that one.
+  // These two fail as corrupt if the page is quarantined on all stores, so that it is of no use to ask
+  // another. The first fails as conflict if an image of a later version has replaced that one.
   Status read_exactly(PageId id, Lsn version, page::Page& out, io::Deadline deadline);
   Status read_latest(PageId id, Lsn at_least, page::Page& out, io::Deadline deadline);
+  // For those who copy the page rather than use it, and so take it even if it is quarantined.
+  Status copy_latest(PageId id, Lsn at_least, page::Page& out, io::Deadline deadline);
 
   // These tell the state at `position`, or at any later time. The versions end early at an extent
   // that is not here, unless that is the first.
@@ -34,6 +37,7 @@ class PageReader {
 
  private:
   Status read(PageId id, Lsn at_least, Lsn limit, page::Page& out, io::Deadline deadline);
+  Status refuse_if_quarantined(const page::Page& page) const;
   Status build(Extent& extent, Slot slot, Lsn limit, page::Page& out);
   Result<std::shared_ptr<Extent>> wait_for_version(PageId id, Lsn version, io::Deadline deadline);
   Status wait_for_position(Lsn position, io::Deadline deadline);

@@ -4,63 +4,130 @@
 
 #include "base/check.h"
 #include "base/latch.h"
-#include "page/apply.h"
 
 namespace spillway::storage {
+namespace {
+
+// The index is built when the stream is so many times its size.
+constexpr size_t stream_bytes_per_index_byte = 3;
+// A hot page's redo is applied when it has reached this fraction of the longest chain.
+constexpr size_t hot_redo_divisor = 4;
+
+}  // namespace
 
 RedoBuffer::RedoBuffer(const Layout& layout, Lsn since, uint64_t& total_bytes)
-    : since_(since), total_bytes_(total_bytes), chains_(layout.extent_pages) {
-  count(static_cast<int64_t>(chains_.size() * sizeof(Chain)));
+    : layout_(layout), since_(since), total_bytes_(total_bytes) {
+  count(sizeof *this);
 }
 
 void RedoBuffer::add(Slot slot, const page::Record& record, Lsn version) {
-  Chain& chain = chains_[slot];
-  if (has_image(slot)) {
-    if (page::apply(record, *images_[chain.last]).ok()) return;
-    // As redo it will fail again when the page is next built, and so get the page repaired.
-    forget(slot);
-  }
-  if (page::replaces_page(record.kind)) chain = {.kind = FragmentKind::formatted_redo};
-
-  const RecordPrefix prefix(record, chain.bytes == 0 ? std::nullopt : std::optional(version));
-  const Link link{chain.last, static_cast<uint32_t>(prefix.bytes().size() + record.payload.size())};
+  if (has_image(slot)) return add_to_hot_page(hot_pages_[chains_[slot].last], record, version);
+  const bool replaces_page = page::replaces_page(record.kind);
+  const bool continues = chain_bytes(slot) > 0 && !replaces_page;
+  const RecordPrefix prefix(record, continues ? std::optional(version) : std::nullopt);
+  Link link{.slot = slot,
+            .size = static_cast<uint32_t>(prefix.bytes().size() + record.payload.size()),
+            .replaces_page = replaces_page};
+  if (!chains_.empty()) extend(chains_[slot], link, stream_bytes_);
+  append(bytes_of(link));
   append(prefix.bytes());
   append(record.payload);
-  chain.last = stream_bytes_;
-  chain.bytes += link.size;
-  append(bytes_of(link));
+  if (stream_bytes_ > stream_bytes_per_index_byte * sizeof(Chain) * layout_.extent_pages) build_index();
 }
 
-void RedoBuffer::set_image(Slot slot, std::unique_ptr<page::Page> image) {
+void RedoBuffer::add_to_hot_page(HotPage& hot, const page::Record& record, Lsn version) {
+  const size_t memory_before = hot.memory_bytes();
+  const RecordPrefix prefix(record, hot.redo.empty() ? std::nullopt : std::optional(version));
+  hot.redo.append(prefix.bytes()).append(record.payload);
+  if (hot.redo.size() > layout_.chain_bytes / hot_redo_divisor) {
+    PageHistory history;
+    history.start(record.page);
+    history.add_older({FragmentKind::redo, hot.redo});
+    history.add_older({FragmentKind::image, hot.image});
+    const auto scratch = std::make_unique_for_overwrite<page::Page>();
+    std::string image;
+    // Only a fault of this machine's memory fails here. The next read then meets it, and has it repaired.
+    if (history.to_image(*scratch, image).ok()) {
+      hot.image = image;
+      hot.redo.clear();
+    }
+  }
+  count(static_cast<int64_t>(hot.memory_bytes() - memory_before));
+}
+
+void RedoBuffer::extend(Chain& chain, Link& link, uint32_t offset) {
+  if (link.replaces_page) chain = {.kind = FragmentKind::formatted_redo};
+  link.previous = std::exchange(chain.last, offset);
+  chain.bytes += link.size;
+}
+
+void RedoBuffer::set_image(Slot slot, const page::Page& page) {
   forget(slot);
-  chains_[slot] = {.last = static_cast<uint32_t>(images_.size()), .kind = FragmentKind::image};
-  images_.push_back(std::move(image));
-  count(page::page_bytes);
+  chains_[slot] = {.last = static_cast<uint32_t>(hot_pages_.size()), .kind = FragmentKind::image};
+  std::string image;
+  page.write_image(image);
+  count(static_cast<int64_t>(hot_pages_.emplace_back(HotPage{.image = image}).memory_bytes()));
 }
 
 void RedoBuffer::forget(Slot slot) {
+  build_index();
   if (has_image(slot)) {
-    images_[chains_[slot].last].reset();
-    count(-static_cast<int64_t>(page::page_bytes));
+    const HotPage dropped = std::move(hot_pages_[chains_[slot].last]);
+    count(-static_cast<int64_t>(dropped.memory_bytes()));
   }
   chains_[slot] = {};
 }
 
+void RedoBuffer::build_index() {
+  if (!chains_.empty()) return;
+  chains_.resize(layout_.extent_pages);
+  count(static_cast<int64_t>(chains_.size() * sizeof(Chain)));
+  for (uint32_t offset = 0; offset < stream_bytes_;) {
+    Link link = link_at(offset);
+    extend(chains_[link.slot], link, offset);
+    copy_in(offset, bytes_of(link));
+    offset += sizeof link + link.size;
+  }
+}
+
 void RedoBuffer::collect(Slot slot, PageHistory& history) const {
+  if (chains_.empty()) return collect_without_index(slot, history);
   const Chain& chain = chains_[slot];
-  if (has_image(slot)) return images_[chain.last]->write_image(history.add_older(chain.kind));
+  if (has_image(slot)) {
+    const HotPage& hot = hot_pages_[chain.last];
+    if (!hot.redo.empty()) history.add_older({FragmentKind::redo, hot.redo});
+    return history.add_older({FragmentKind::image, hot.image});
+  }
   if (chain.bytes == 0) return;
 
   std::string& out = history.add_older(chain.kind);
   const size_t start = out.size();
   out.resize(start + chain.bytes);
-  Link link{.previous = chain.last};
-  for (size_t left = chain.bytes; left > 0;) {
-    const size_t offset = link.previous;
-    copy_out(offset, sizeof link, reinterpret_cast<char*>(&link));
+  for (size_t left = chain.bytes, offset = chain.last; left > 0;) {
+    const Link link = link_at(offset);
     left -= link.size;
-    copy_out(offset - link.size, link.size, &out[start + left]);
+    copy_out(offset + sizeof link, link.size, &out[start + left]);
+    offset = link.previous;
   }
+}
+
+void RedoBuffer::collect_without_index(Slot slot, PageHistory& history) const {
+  std::string redo;
+  FragmentKind kind = FragmentKind::redo;
+  for (size_t offset = 0; offset < stream_bytes_;) {
+    const Link link = link_at(offset);
+    offset += sizeof link;
+    if (link.slot == slot) {
+      if (link.replaces_page) {
+        kind = FragmentKind::formatted_redo;
+        redo.clear();
+      }
+      redo.resize(redo.size() + link.size);
+      copy_out(offset, link.size, &redo[redo.size() - link.size]);
+    }
+    offset += link.size;
+  }
+  if (!redo.empty()) history.add_older({kind, redo});
 }
 
 void RedoBuffer::prefetch_all() const {
@@ -71,17 +138,27 @@ void RedoBuffer::prefetch_all() const {
   }
 }
 
+RedoBuffer::Link RedoBuffer::link_at(size_t offset) const {
+  Link link;
+  copy_out(offset, sizeof link, reinterpret_cast<char*>(&link));
+  return link;
+}
+
 void RedoBuffer::append(Bytes bytes) {
   CHECK(stream_bytes_ + bytes.size() <= UINT32_MAX);
+  while (chunks_.size() * chunk_bytes < stream_bytes_ + bytes.size()) {
+    chunks_.push_back(std::make_unique_for_overwrite<Chunk>());
+    count(chunk_bytes + sizeof chunks_.back());
+  }
+  copy_in(stream_bytes_, bytes);
+  stream_bytes_ += bytes.size();
+}
+
+void RedoBuffer::copy_in(size_t offset, Bytes bytes) {
   while (!bytes.empty()) {
-    const size_t used = stream_bytes_ % chunk_bytes;
-    if (used == 0) {
-      chunks_.push_back(std::make_unique_for_overwrite<Chunk>());
-      count(chunk_bytes);
-    }
-    const Bytes part = bytes.substr(0, chunk_bytes - used);
-    copy_bytes(chunks_.back()->data() + used, part);
-    stream_bytes_ += part.size();
+    const Bytes part = bytes.substr(0, chunk_bytes - offset % chunk_bytes);
+    copy_bytes(chunks_[offset / chunk_bytes]->data() + offset % chunk_bytes, part);
+    offset += part.size();
     bytes.remove_prefix(part.size());
   }
 }

@@ -1,11 +1,13 @@
-// RedoBuffer holds the changes to one extent that are in no run yet. Records go to the end of one
-// stream in order of arrival, each linked to the one before it for the same page. A page that
-// changes often is kept as an image instead, and changed in place.
+// RedoBuffer holds the changes to one extent that are in no run yet. Records go to the end of one stream
+// in order of arrival. In a large store a buffer has only some 10 KiB, so it starts with no index, and a
+// page's records are found by reading through it. Once an index is small beside the stream, each record is
+// linked to the one before it for the same page. A page that changes often is kept as an image instead.
 // It belongs to the store's worker; once frozen it no longer changes, and any worker may read it.
 #pragma once
 
 #include <array>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "io/tasks/clock.h"
@@ -24,46 +26,65 @@ class RedoBuffer {
   // `version` is that of the page before the record.
   void add(Slot slot, const page::Record& record, Lsn version);
   // Stands for all that it holds of the page, and all before.
-  void set_image(Slot slot, std::unique_ptr<page::Page> image);
+  void set_image(Slot slot, const page::Page& page);
   void forget(Slot slot);
+  // Before collecting every page, which would otherwise read through the stream once for each.
+  void build_index();
 
   void collect(Slot slot, PageHistory& history) const;
-  // Before collecting every page: reading the stream in order is far cheaper than missing on each link.
+  // Reading the stream in order is far cheaper than missing on each link.
   void prefetch_all() const;
-  size_t chain_bytes(Slot slot) const { return chains_[slot].bytes; }
-  bool has_image(Slot slot) const { return chains_[slot].kind == FragmentKind::image; }
+  // These two know nothing while there is no index.
+  size_t chain_bytes(Slot slot) const { return chains_.empty() ? 0 : chains_[slot].bytes; }
+  bool has_image(Slot slot) const { return !chains_.empty() && chains_[slot].kind == FragmentKind::image; }
 
   Lsn since() const { return since_; }
   io::Instant created() const { return created_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
 
  private:
-  static constexpr size_t chunk_bytes = 16 * KiB;
+  // On average half of one is wasted for each extent that has changed.
+  static constexpr size_t chunk_bytes = 1 * KiB;
   using Chunk = std::array<char, chunk_bytes>;
 
-  // Follows each record in the stream.
+  // Goes before each record in the stream.
   struct Link {
     uint32_t previous;  // The offset of the link of the page's record before this one.
-    uint32_t size;
+    uint32_t slot : 14;
+    uint32_t size : 17;
+    uint32_t replaces_page : 1;
   };
   struct Chain {
-    uint32_t last = 0;  // The offset of the last link, or the index of the image.
+    uint32_t last = 0;  // The offset of the last link, or the index of the hot page.
     uint32_t bytes = 0;
     FragmentKind kind = FragmentKind::redo;
   };
+  // Its redo is applied a few KiB at a time. A record that is applied in place and fails leaves no page.
+  struct HotPage {
+    std::string image;
+    std::string redo;
 
+    size_t memory_bytes() const { return image.capacity() + redo.capacity(); }
+  };
+
+  void add_to_hot_page(HotPage& hot, const page::Record& record, Lsn version);
+  static void extend(Chain& chain, Link& link, uint32_t offset);
+  void collect_without_index(Slot slot, PageHistory& history) const;
+  Link link_at(size_t offset) const;
   void append(Bytes bytes);
+  void copy_in(size_t offset, Bytes bytes);
   void copy_out(size_t offset, size_t size, char* to) const;
   void count(int64_t bytes);
 
+  const Layout layout_;
   const Lsn since_;
   const io::Instant created_ = io::now();
   uint64_t& total_bytes_;
   uint64_t memory_bytes_ = 0;
-  std::vector<Chain> chains_;
-  std::vector<std::unique_ptr<Chunk>> chunks_;
   uint32_t stream_bytes_ = 0;
-  std::vector<std::unique_ptr<page::Page>> images_;
+  std::vector<std::unique_ptr<Chunk>> chunks_;
+  std::vector<Chain> chains_;  // The index: one for each page, or none.
+  std::vector<HotPage> hot_pages_;
 };
 
 }  // namespace spillway::storage

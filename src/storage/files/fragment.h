@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/codec.h"
+#include "page/page.h"
 #include "page/redo.h"
 
 namespace spillway::storage {
@@ -20,6 +21,10 @@ enum class FragmentKind : uint8_t {
 struct Fragment {
   FragmentKind kind{};
   Bytes body;
+
+  bool is_quarantined() const {
+    return kind == FragmentKind::image && page::header_of_image(body).is_quarantined != 0;
+  }
 };
 
 // What goes before a record's payload in a fragment: about 6 bytes, where the log has 24.

@@ -102,10 +102,11 @@ void Flusher::start_flush(ExtentId id, bool fold, io::TaskGroup& flushes) {
 }
 
 Status Flusher::flush(Extent& extent, const Extent::Frozen& frozen, size_t kept_runs) {
-  std::vector<Damage> damage;
-  Result<std::shared_ptr<const Run>> run = io::run_task(environment_, options_.first_worker + 1,
-                                                        [&] { return write_run(frozen, kept_runs, damage); });
-  for (const auto& [slot, reason] : damage) table_.report_damage(extent, slot, reason);
+  Findings findings;
+  Result<std::shared_ptr<const Run>> run = io::run_task(
+      environment_, options_.first_worker + 1, [&] { return write_run(frozen, kept_runs, findings); });
+  for (const auto& [slot, reason] : findings.damage) table_.report_damage(extent, slot, reason);
+  for (const Slot slot : findings.quarantined) table_.report_quarantined(extent, slot);
   if (!run.ok()) {
     extent.abandon_flush();
     return run.status().with_context(fmt::format("extent {}", extent.id()));
@@ -117,7 +118,8 @@ Status Flusher::flush(Extent& extent, const Extent::Frozen& frozen, size_t kept_
 }
 
 Result<std::shared_ptr<const Run>> Flusher::write_run(const Extent::Frozen& frozen, size_t kept_runs,
-                                                      std::vector<Damage>& damage) {
+                                                      Findings& findings) {
+  std::vector<Damage>& damage = findings.damage;
   for (const auto& buffer : frozen.view.buffers) buffer->prefetch_all();
   ExtentScanner scanner(file_, options_.layout, frozen.view, kept_runs);
   RunWriter writer(file_, pacer_, environment_.random());
@@ -126,6 +128,7 @@ Result<std::shared_ptr<const Run>> Flusher::write_run(const Extent::Frozen& froz
     if (!fragment.ok()) {
       damage.push_back({slot, fragment.status()});  // Go on, to have it all repaired in one round.
     } else if (*fragment && damage.empty()) {
+      if ((*fragment)->is_quarantined()) findings.quarantined.push_back(slot);
       RETURN_IF_ERROR(writer.add(slot, **fragment));
     }
   }

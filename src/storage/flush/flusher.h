@@ -32,12 +32,17 @@ class Flusher {
     Status reason;
   };
 
+  struct Findings {
+    std::vector<Damage> damage;
+    std::vector<Slot> quarantined;
+  };
+
   FlushPlan make_plan() const;
   std::vector<ExtentSurvey> survey() const;
   void start_flush(ExtentId id, bool fold, io::TaskGroup& flushes);
   Status flush(Extent& extent, const Extent::Frozen& frozen, size_t kept_runs);
   Result<std::shared_ptr<const Run>> write_run(const Extent::Frozen& frozen, size_t kept_runs,
-                                               std::vector<Damage>& damage);
+                                               Findings& findings);
 
   io::Environment& environment_;
   const StoreOptions& options_;

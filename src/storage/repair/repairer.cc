@@ -45,7 +45,8 @@ void Repairer::run() {
 
 bool Repairer::has_work() const {
   const auto needs_repair = [](const auto& entry) {
-    return entry.second->state() == Extent::State::missing || !entry.second->damaged().empty();
+    return entry.second->state() == Extent::State::missing || !entry.second->damaged().empty() ||
+           !entry.second->suspects().empty();
   };
   return !table_.placement() || table_.listed() != table_.held() ||
          std::ranges::any_of(table_.extents(), needs_repair);
@@ -130,14 +131,46 @@ Status Repairer::repair_pages(Extent& extent) {
   for (const Slot slot : std::vector(extent.damaged().begin(), extent.damaged().end())) {
     if (const Status status = repair_page(extent, slot); !status.ok()) failure = status;
   }
+  for (const Slot slot : std::vector(extent.suspects().begin(), extent.suspects().end())) {
+    if (const Status status = examine_suspect(extent, slot); !status.ok()) failure = status;
+  }
   return failure;
+}
+
+// If the log is at fault, every holder has quarantined the page. If one has not, the fault was here.
+Status Repairer::examine_suspect(Extent& extent, Slot slot) {
+  const PageId id = options_.layout.first_page(extent.id()) + slot;
+  auto page = std::make_unique<page::Page>();
+  RETURN_IF_ERROR(reader_.copy_latest(id, no_lsn, *page, io::now()));
+  const bool was_quarantined = page->is_quarantined();  // Or it has been formatted since.
+  const std::vector<io::Address> holders = was_quarantined ? holders_of(extent) : std::vector<io::Address>();
+  Status outcome;
+  bool has_answer = holders.empty();
+  for (size_t next = 0; next < holders.size() && page->is_quarantined(); ++next) {
+    auto theirs = std::make_unique<page::Page>();
+    outcome = peers_.ask(holders[next],
+                         [&](PeerLink& link) { return link.read_latest_page(id, page->lsn(), *theirs); });
+    has_answer |= outcome.ok();
+    if (outcome.ok()) page = std::move(theirs);
+  }
+  if (!has_answer) return outcome;
+
+  const bool is_mended = was_quarantined && !page->is_quarantined();
+  RETURN_IF_ERROR(extent.adopt(slot, std::move(page), table_.applied()));
+  extent.confirm_quarantine(slot);
+  if (is_mended) {
+    spdlog::error("page {} is sound on another storage node, and has been copied; check this machine", id);
+    extent.mark_repaired(slot);
+    repaired_pages_.add();
+  }
+  return {};
 }
 
 Status Repairer::repair_page(Extent& extent, Slot slot) {
   const PageId id = options_.layout.first_page(extent.id()) + slot;
   auto page = std::make_unique<page::Page>();
   // The error may have passed, or the page may have been formatted anew.
-  if (!reader_.read_latest(id, no_lsn, *page, io::now()).ok()) {
+  if (!reader_.copy_latest(id, no_lsn, *page, io::now()).ok()) {
     RETURN_IF_ERROR(peers_.ask_any(holders_of(extent), [&](PeerLink& link) {
       return link.read_latest_page(id, extent.version(slot), *page);
     }));

@@ -34,6 +34,7 @@ class Repairer {
   Status rest_after(io::Duration write);
   Status repair_pages(Extent& extent);
   Status repair_page(Extent& extent, Slot slot);
+  Status examine_suspect(Extent& extent, Slot slot);
 
   Haste haste_for(ExtentId extent) const;
   std::vector<io::Address> holders_of(const ShardSet& shards) const;

@@ -123,7 +123,7 @@ Status PageService::read_versions(const Request& request) {
 Status PageService::read_latest_page(const Request& request) {
   ASSIGN_OR_RETURN(const auto wanted, parse<PageRequest>(request.body));
   page::Page page;
-  RETURN_IF_ERROR(reader_.read_latest(wanted.page, wanted.version, page, io::after(peer_patience)));
+  RETURN_IF_ERROR(reader_.copy_latest(wanted.page, wanted.version, page, io::after(peer_patience)));
   std::string image;
   page.write_image(image);
   return send_page(request.channel, request.id, image, io::after(longest_send));

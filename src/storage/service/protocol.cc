@@ -13,8 +13,9 @@ Result<Reply> Reply::parse(const io::Message& message) {
       reply.content = in.get_raw(in.rest().size());
       break;
     case MessageKind::refusal: {
-      // Only a conflict tells the caller something about the page. All else is about this node.
-      const Code code = in.get<Code>() == Code::conflict ? Code::conflict : Code::unavailable;
+      // A conflict and a quarantine tell the caller something about the page. All else is about this node.
+      const auto given = in.get<Code>();
+      const Code code = given == Code::conflict || given == Code::corrupt ? given : Code::unavailable;
       reply.refusal = Status(code, std::string(in.get_sized()));
       break;
     }

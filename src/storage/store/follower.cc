@@ -69,7 +69,7 @@ Status Follower::condense(PageId id) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Extent> extent, table_.find(table_.layout().extent_of(id)));
   if (!extent || !extent->has_long_chain(slot) || table_.buffered_bytes() > buffer_bytes_) return {};
   auto page = std::make_unique<page::Page>();
-  RETURN_IF_ERROR(reader_.read_latest(id, no_lsn, *page, io::now()));
+  RETURN_IF_ERROR(reader_.copy_latest(id, no_lsn, *page, io::now()));
   return extent->adopt(slot, std::move(page), table_.applied());
 }
 

@@ -113,6 +113,12 @@ StoreFigures PageStore::take_figures() const {
     figures.most_runs = std::max<uint64_t>(figures.most_runs, extent->runs().size());
     figures.missing_extents += extent->state() != Extent::State::present;
     figures.damaged_pages += extent->damaged().size();
+    if (extent->quarantined().empty()) continue;
+    const PageId first = options_.layout.first_page(id) + *extent->quarantined().begin();
+    if (figures.quarantined_pages == 0 || first < figures.first_quarantined_page) {
+      figures.first_quarantined_page = first;
+    }
+    figures.quarantined_pages += extent->quarantined().size();
   }
   return figures;
 }
@@ -147,6 +153,8 @@ void PageStore::report(MetricsVisitor& visitor) const {
         figures.unsound_shards);
   gauge("store_missing_extents", "Extents still to be copied from other nodes.", figures.missing_extents);
   gauge("store_damaged_pages", "Damaged pages that are not repaired yet.", figures.damaged_pages);
+  gauge("store_quarantined_pages", "Pages for which the log holds redo that does not apply.",
+        figures.quarantined_pages);
   file_->report(visitor);
   reader_.report(visitor);
   flusher_.report(visitor);

@@ -18,6 +18,8 @@ struct StoreFigures {
   uint64_t most_runs = 0;
   uint64_t missing_extents = 0;
   uint64_t damaged_pages = 0;
+  uint64_t quarantined_pages = 0;
+  PageId first_quarantined_page{};
 };
 
 }  // namespace spillway::storage

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "page/apply.h"
+#include "page/page_editor.h"
 
 namespace spillway::storage {
 namespace {
@@ -24,6 +25,16 @@ std::string PageModel::change(PageId id) {
 std::string PageModel::format(PageId id, size_t rows) {
   add_format(id, rows);
   return finish_group();
+}
+
+std::string PageModel::change_that_does_not_apply(PageId id) {
+  page::GroupBuilder group;
+  group.begin_change(pages_.at(id));
+  group.erase("no such row", "");
+  const std::string bytes(group.finish());
+  page::PageEditor(pages_.at(id)).set_lsn(end_ + sizeof(page::GroupHeader));
+  end_ += bytes.size();
+  return bytes;
 }
 
 std::string PageModel::change_at_random(uint64_t page_count) {

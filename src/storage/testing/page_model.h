@@ -20,6 +20,11 @@ class PageModel {
   // A few pages below `page_count`. Page 0 is hot, and now and then a page is formatted anew.
   std::string change_at_random(uint64_t page_count);
 
+  // A change to a row that the page does not have. The model's page takes its version and nothing else.
+  std::string change_that_does_not_apply(PageId id);
+  // For a change that came from elsewhere.
+  void replace(const page::Page& page) { pages_[page.id()] = page; }
+
   // For a log that also has groups from elsewhere.
   void skip_to(Lsn position) { end_ = position; }
 

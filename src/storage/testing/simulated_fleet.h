@@ -50,6 +50,7 @@ class SimulatedFleet {
   NodeOptions& options(size_t node) { return nodes_[node].options; }
   const io::Address& address(size_t node) const { return nodes_[node].options.listen; }
   std::vector<io::Address> keepers() const { return {address(0), address(1), address(2)}; }
+  PageClient& pages() { return *pages_; }
   log::Writer& writer() { return *writer_; }
   Balancer& balancer() { return *balancer_; }
   PageModel& model() { return model_; }

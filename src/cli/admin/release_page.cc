@@ -1,0 +1,19 @@
+#include "cli/admin/release_page.h"
+
+#include "storage/repair/release_page.h"
+
+namespace spillway::cli {
+
+Status release_page(Target& target, PageId id) {
+  ASSIGN_OR_RETURN(const std::vector<io::Address> keepers, target.keepers());
+  ASSIGN_OR_RETURN(const std::unique_ptr<page::Page> page,
+                   storage::release_quarantined_page(target.environment(),
+                                                     {.cluster = target.cluster_id(), .nodes = keepers}, id));
+  fmt::print(
+      "Page {} is in use again, with {} entries of the tree whose root is page {}. It lacks the changes that "
+      "did not apply, so run `spillway verify` and audit the data.\n",
+      id, page->size(), page->root());
+  return {};
+}
+
+}  // namespace spillway::cli

@@ -1,0 +1,43 @@
+// For test_bad_redo.py: takes the log of a running cluster, and appends a record that does not apply to
+// the page that holds a given text. It prints that page's id.
+#include "cli/admin/target.h"
+#include "log/writer/writer.h"
+#include "page/group_builder.h"
+#include "storage/client/peer_link.h"
+
+namespace spillway {
+namespace {
+
+Status append_bad_redo(cli::Target& target, Bytes text) {
+  const io::Deadline deadline = io::after(std::chrono::seconds(60));
+  ASSIGN_OR_RETURN(const std::vector<io::Address> keepers, target.keepers());
+  ASSIGN_OR_RETURN(const auto writer,
+                   log::Writer::take_over(target.environment(),
+                                          {.cluster = target.cluster_id(), .nodes = keepers}, deadline));
+  log::Tail& tail = writer->tail();
+  ASSIGN_OR_RETURN(auto link,
+                   storage::PeerLink::connect(target.environment(), keepers[0], target.cluster_id()));
+  page::GroupBuilder group;
+  RETURN_IF_ERROR(link.copy_extent({}, tail.start(), {}, {}, [&](const page::Page& page, Bytes image) {
+    if (image.find(text) == Bytes::npos) return Status();
+    group.begin_change(page);
+    group.erase("no such row", "");
+    fmt::print("{}\n", page.id());
+    return Status();
+  }));
+  {
+    ASSIGN_OR_RETURN(auto reservation, tail.reserve(group.size(), deadline));
+    tail.append(reservation, group.finish());
+  }
+  return tail.wait_durable(tail.end(), deadline);
+}
+
+}  // namespace
+}  // namespace spillway
+
+int main(int argc, char** argv) {
+  using namespace spillway;
+  CHECK(argc == 3);
+  CHECK_OK(cli::Target::run({.directory = argv[1]},
+                            [&](cli::Target& target) { return append_bad_redo(target, argv[2]); }));
+}

@@ -1,0 +1,31 @@
+"""A durable record that does not apply to its page, as a bug in the primary would leave."""
+import subprocess
+
+import psycopg
+import pytest
+from harness import SPILLWAY, Writers, eventually
+
+
+def test_bad_redo_is_named_harms_only_its_page_and_is_repaired(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cluster.sql("CREATE TABLE victim (id int PRIMARY KEY, memo text)")
+    cluster.sql("INSERT INTO victim VALUES (1, 'the row to look for')")
+    *_, page = subprocess.run([SPILLWAY.parent / "append_bad_redo", cluster.directory, "the row to look for"],
+                              check=True, capture_output=True, text=True).stdout.split()
+
+    with pytest.raises(psycopg.errors.DataCorrupted, match=f"page {page} is quarantined.*redo that does not apply"):
+        cluster.sql("SELECT * FROM victim")
+    with Writers(cluster) as writers:
+        writers.make_progress(2000)
+        assert writers.errors == []
+    eventually(lambda: cluster.counters()["checkpoint_lag_bytes"] < 4096)
+    cluster.run("backup", "--to", tmp_path / "backup")
+
+    eventually(lambda: f"has quarantined page {page}," in cluster.run("status", check=False).stdout)
+    assert "check this disk" not in cluster.logs()
+    assert "not quarantined" in cluster.run("release-page", "--page", "0", check=False).stderr
+
+    cluster.run("release-page", "--page", page)
+    assert cluster.sql("SELECT * FROM victim") == [(1, "the row to look for")]
+    cluster.run("verify")
+    eventually(lambda: cluster.run("status", check=False).stdout.startswith("Healthy"))
