@@ -9,12 +9,14 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/metrics.h"
 #include "io/environment.h"
+#include "log/replacement_progress.h"
 #include "memory/member.h"
 #include "spillway/status.h"
 #include "spillway/transaction.h"
@@ -76,11 +78,17 @@ class Database {
   // Makes `joining`, a running node with an empty directory, a member instead of `leaving`. After a
   // timeout the change goes on, and the call may be repeated.
   Status replace_storage_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
+  std::optional<log::ReplacementProgress> storage_replacement() const;
+  // Begins to undo a replacement, unless `joining` has its vote already. A new primary must be told again.
+  void cancel_storage_replacement(const io::Address& joining);
 
+  // False for a moment after open(). Until then, page_stores() is empty whatever the truth.
+  bool knows_page_stores() const;
   // Empty while each of storage_nodes() holds every page. A node without a log joins by being started.
   std::vector<storage::StoreStatus> page_stores() const;
   // Moves its pages to the others. After a timeout the move goes on, and the call may be repeated.
   Status drain_page_store(const io::Address& store, io::Deadline deadline);
+  void cancel_page_store_drain(const io::Address& store);
 
   // Walks every tree and checks every page. Fails as corrupt, naming the first damaged one.
   Result<VerifyReport> verify();

@@ -45,7 +45,7 @@ Result<std::string> walk_trees(Target& target) {
         } while (io::sleep_for(std::chrono::seconds(1)).ok());
       },
       io::StackSize::large);
-  return target.order_primary({.kind = cluster::OrderKind::verify});
+  return target.ask_primary({.kind = cluster::ControlKind::verify}, io::no_deadline);
 }
 
 // It held nothing else before.

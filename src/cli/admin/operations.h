@@ -1,4 +1,4 @@
-// Changes to a running cluster. Each shows its progress, and may be interrupted and repeated.
+// Changes to a running cluster's primary and memory nodes.
 #pragma once
 
 #include <string>
@@ -13,8 +13,5 @@ Status switch_over(Target& target, const std::string& successor);
 // On separate machines, a memory node is added by starting it.
 Status add_memory_node(Target& target, uint64_t capacity_bytes);
 Status drain_memory_node(Target& target, const std::string& name);
-
-// `joining` names a running storage node with an empty directory. A local cluster can start its own.
-Status replace_storage_node(Target& target, const std::string& leaving, const std::string& joining);
 
 }  // namespace spillway::cli

@@ -54,7 +54,13 @@ std::string format_verdict(const Survey& survey, bool in_colour) {
   const std::string leader =
       fmt::format("{} leads in epoch {}", survey.primary()->record.name, survey.primary()->status.epoch);
   const auto troubled = std::ranges::count_if(survey.nodes, std::not_fn(&Finding::is_well));
-  if (troubled == 0) return fmt::format("{}: {}.\n", paint("Healthy", NodeState::up, in_colour), leader);
+  if (survey.health() == cluster::ClusterHealth::healthy) {
+    return fmt::format("{}: {}.\n", paint("Healthy", NodeState::up, in_colour), leader);
+  }
+  if (troubled == 0) {
+    return fmt::format("{}: {}, and work is outstanding.\n",
+                       paint("Degraded", NodeState::catching_up, in_colour), leader);
+  }
   return fmt::format("{}: {}, and {} of {} nodes {} not well.\n",
                      paint("Degraded", NodeState::catching_up, in_colour), leader, troubled,
                      survey.nodes.size(), troubled == 1 ? "is" : "are");
@@ -67,6 +73,7 @@ std::string format_troubles(const Survey& survey, bool in_colour) {
     lines += fmt::format("  {} {}.\n", paint(node.record.name, NodeState::catching_up, in_colour),
                          node.status.trouble);
   }
+  for (const std::string& work : survey.outstanding_work()) lines += fmt::format("  {}.\n", work);
   return lines;
 }
 

@@ -1,29 +1,50 @@
 #include "cli/admin/storage_operations.h"
 
-#include <algorithm>
-
-#include "cli/admin/progress.h"
+#include "cli/admin/orders.h"
 
 namespace spillway::cli {
 namespace {
 
 using cluster::NodeKind;
 using cluster::NodeRecord;
-using cluster::StoreLink;
+using cluster::Order;
+using cluster::OrderKind;
 
-// Nothing while there is no primary, or it has not heard of the node.
-std::optional<StoreLink> link_to(Target& target, const NodeRecord& node) {
-  const Result<cluster::Survey> survey = target.survey();
-  if (!survey.ok() || survey->primary() == nullptr) return std::nullopt;
-  const std::vector<StoreLink>& links = survey->primary()->status.store_links;
-  const auto link = std::ranges::find(links, node.address, &StoreLink::address);
-  return link == links.end() ? std::nullopt : std::optional(*link);
+// The primary checks a newcomer by asking it, so it is started first.
+Result<Order> order_replacement_by_new_node(Target& target, const NodeRecord& leaving) {
+  ASSIGN_OR_RETURN(const cluster::Survey survey, target.survey());
+  for (const Order& order : survey.orders()) {
+    // The command is being repeated, and has started a node before.
+    if (order.kind == OrderKind::replace_storage && order.node.name == leaving.name) return order;
+  }
+  if (survey.primary() != nullptr && survey.find(leaving.name) == nullptr) {
+    RETURN_IF_ERROR(target.dismiss_node(leaving.name));
+    return error(Code::not_found, "{} has left the cluster already", leaving.name);
+  }
+  ASSIGN_OR_RETURN(const NodeRecord joining, target.plan_local_node({.kind = NodeKind::storage}));
+  RETURN_IF_ERROR(target.start_local_node(joining));
+  Result<Order> order = give_order(
+      target,
+      {.kind = OrderKind::replace_storage, .node = as_ordered(leaving), .successor = as_ordered(joining)});
+  if (order.status().is(Code::invalid_argument)) {
+    RETURN_IF_ERROR(target.dismiss_node(joining.name));
+  } else if (!order.ok()) {
+    return error(order.status().code(), "{}. To go on, repeat the command with --with {}",
+                 order.status().message(), joining.name);
+  }
+  return order;
 }
 
-std::string describe(const NodeRecord& node, const std::optional<StoreLink>& link) {
-  if (!link) return "waiting for the primary";
-  return fmt::format("{} holds {} of {} shards; {} on their way in, {} on their way out", node.name,
-                     link->shards, storage::shard_count, link->incoming_shards, link->outgoing_shards);
+Result<Order> order_replacement(Target& target, const NodeRecord& leaving, const std::string& joining) {
+  if (joining.empty() && target.local() != nullptr) return order_replacement_by_new_node(target, leaving);
+  if (joining.empty()) {
+    return error(Code::invalid_argument,
+                 "expected --with, the name of a running storage node with an empty directory");
+  }
+  ASSIGN_OR_RETURN(const NodeRecord node, target.find(joining, NodeKind::storage));
+  return give_order(
+      target,
+      {.kind = OrderKind::replace_storage, .node = as_ordered(leaving), .successor = as_ordered(node)});
 }
 
 }  // namespace
@@ -33,41 +54,34 @@ Status add_storage_node(Target& target, const std::string& zone) {
     return error(Code::invalid_argument,
                  "expected --dir. On a machine of its own, just start `spillway storage --keepers`");
   }
-  ASSIGN_OR_RETURN(const NodeRecord node,
-                   target.add_local_node({.kind = NodeKind::storage, .keeps_log = false, .zone = zone}));
-  for (Progress progress;;) {
-    RETURN_IF_ERROR(io::sleep_for(progress_interval));
-    const std::optional<StoreLink> link = link_to(target, node);
-    if (link && link->incoming_shards == 0) {
-      fmt::print("{} has joined, and holds {} of {} shards.\n", node.name, link->shards,
-                 storage::shard_count);
-      return {};
-    }
-    progress.show(describe(node, link));
-  }
+  ASSIGN_OR_RETURN(const Order order,
+                   add_and_await(target, OrderKind::add_storage,
+                                 {.kind = NodeKind::storage, .keeps_log = false, .zone = zone}));
+  fmt::print("{} has joined, and {}.\n", order.node.name, order.progress);
+  return {};
 }
 
 Status drain_storage_node(Target& target, const std::string& name) {
   ASSIGN_OR_RETURN(const NodeRecord node, target.find(name, NodeKind::storage));
-  io::TaskGroup display(target.environment());
-  display.spawn(
-      [&] {
-        for (Progress progress; io::sleep_for(progress_interval).ok();) {
-          const std::optional<StoreLink> link = link_to(target, node);
-          if (!io::is_cancelled()) progress.show(describe(node, link));
-        }
-      },
-      io::StackSize::large);
-  RETURN_IF_ERROR(
-      target.order_primary({.kind = cluster::OrderKind::drain_storage, .leaving = node.address}).status());
-  display.cancel_and_join();
-
+  ASSIGN_OR_RETURN(const Order order,
+                   give_order(target, {.kind = OrderKind::drain_storage, .node = as_ordered(node)}));
+  RETURN_IF_ERROR(await_order(target, order).status());
   if (node.keeps_log) {
     fmt::print("{} holds no pages any more, and goes on keeping the log.\n", name);
-    return {};
+  } else {
+    fmt::print("{} has left the cluster, and its directory may be deleted.\n", name);
   }
-  RETURN_IF_ERROR(target.remove_node(node));
-  fmt::print("{} has left the cluster, and its directory may be deleted.\n", name);
+  return {};
+}
+
+Status replace_storage_node(Target& target, const std::string& leaving, const std::string& joining) {
+  ASSIGN_OR_RETURN(const NodeRecord node, target.find(leaving, NodeKind::storage));
+  if (!node.keeps_log) {
+    return error(Code::invalid_argument, "{} keeps no log; use add-storage and drain-storage", leaving);
+  }
+  ASSIGN_OR_RETURN(const Order order, order_replacement(target, node, joining));
+  RETURN_IF_ERROR(await_order(target, order).status());
+  fmt::print("{} has replaced {}, whose directory may be deleted.\n", order.successor.name, leaving);
   return {};
 }
 

@@ -1,4 +1,4 @@
-// Growing and shrinking the storage of a running cluster. Each may be interrupted: the moves go on.
+// Changes to the storage nodes of a running cluster.
 #pragma once
 
 #include <string>
@@ -11,5 +11,7 @@ namespace spillway::cli {
 Status add_storage_node(Target& target, const std::string& zone);
 // A node that keeps the log stays, for that alone. Any other leaves the cluster.
 Status drain_storage_node(Target& target, const std::string& name);
+// `joining` names a running storage node with an empty directory. A local cluster can start its own.
+Status replace_storage_node(Target& target, const std::string& leaving, const std::string& joining);
 
 }  // namespace spillway::cli

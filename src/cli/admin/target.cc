@@ -59,55 +59,73 @@ Result<NodeRecord> Target::find(const std::string& name, cluster::NodeKind kind)
 }
 
 Result<std::vector<io::Address>> Target::keepers() {
-  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes());
+  ASSIGN_OR_RETURN(const cluster::Survey found, survey());
   std::vector<io::Address> addresses;
-  for (const NodeRecord& node : all) {
-    if (node.is_keeper()) addresses.push_back(node.address);
+  for (const cluster::Finding& node : found.nodes) {
+    if (node.record.is_keeper()) addresses.push_back(node.record.address);
   }
   return addresses;
 }
 
-Result<std::string> Target::order_primary(const cluster::Order& order) {
-  ASSIGN_OR_RETURN(const cluster::Survey found, survey());
+Result<std::string> Target::ask_primary(const cluster::ControlRequest& request, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const std::vector<NodeRecord> candidates, databases());
+  const cluster::Survey found = cluster::take_survey(environment_, candidates, io::after(survey_time_limit));
   if (found.primary() == nullptr) {
     return error(Code::unavailable, "there is no primary; see `spillway status`");
   }
   ASSIGN_OR_RETURN(const auto channel,
                    cluster::open_control(environment_, cluster_, found.primary()->record.address));
-  return cluster::give_order(*channel, order, io::no_deadline);
+  return cluster::send_request(*channel, request, deadline);
 }
 
-Result<NodeRecord> Target::add_local_node(const NodeRecord& wanted) {
+Result<NodeRecord> Target::plan_local_node(const NodeRecord& wanted) {
   NodeRecord node;
   RETURN_IF_ERROR(change_manifest([&](Manifest& manifest) -> Status {
     ASSIGN_OR_RETURN(node, manifest.add_node(wanted));
     return {};
   }));
-  RETURN_IF_ERROR(Launcher(environment_, *local()).start({node}));
   return node;
 }
 
-Status Target::remove_node(const NodeRecord& node) {
-  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes());
-  RETURN_IF_ERROR(registry_.set_intent(node.name, cluster::Intent::remove));
+Status Target::start_local_node(const NodeRecord& node) {
+  return Launcher(environment_, *local()).start({node});
+}
+
+Status Target::drop_local_node(const std::string& name) {
+  return change_manifest([&](Manifest& manifest) {
+    manifest.remove_node(name);
+    return stop_nodes(manifest, {NodeRecord{.name = name}});
+  });
+}
+
+Status Target::dismiss_node(const std::string& name) {
+  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, databases());
   for (const NodeRecord& database : all) {
-    if (database.kind != cluster::NodeKind::database) continue;
-    if (const Status told = tell_of_removal(database, node.name); !told.ok()) {
-      fmt::print(stderr, "{} could not be told, and will learn it from etcd: {}\n", database.name,
+    if (const Status told = tell_of_removal(database, name); !told.ok()) {
+      fmt::print(stderr, "{} could not be told, and will learn it when it leads: {}\n", database.name,
                  told.message());
     }
   }
-  if (local() == nullptr) return {};
-  return change_manifest([&](Manifest& manifest) {
-    manifest.remove_node(node.name);
-    return stop_nodes(manifest, {node});
-  });
+  return local() == nullptr ? Status() : drop_local_node(name);
 }
 
 Status Target::tell_of_removal(const NodeRecord& database, const std::string& name) {
   ASSIGN_OR_RETURN(const auto channel, cluster::open_control(environment_, cluster_, database.address));
-  const cluster::Order order{.kind = cluster::OrderKind::forget, .removed = name};
-  return cluster::give_order(*channel, order, io::after(usual_patience)).status();
+  const cluster::ControlRequest request{.kind = cluster::ControlKind::forget, .removed = name};
+  return cluster::send_request(*channel, request, io::after(usual_patience)).status();
+}
+
+// It adds to those that it knows, since an etcd that was wiped lists them again only one by one.
+Result<std::vector<NodeRecord>> Target::databases() {
+  const Result<std::vector<NodeRecord>> all =
+      nodes(databases_.empty() ? usual_patience : io::Duration::zero());
+  if (!all.ok()) return databases_.empty() ? all : databases_;
+  for (const NodeRecord& node : *all) {
+    if (node.kind != cluster::NodeKind::database) continue;
+    std::erase_if(databases_, [&](const NodeRecord& known) { return known.name == node.name; });
+    databases_.push_back(node);
+  }
+  return databases_;
 }
 
 Result<std::vector<NodeRecord>> Target::nodes(io::Duration patience) {

@@ -32,7 +32,6 @@ class Target {
 
   io::Environment& environment() { return environment_; }
   ClusterId cluster_id() const { return cluster_; }
-  cluster::Registry& registry() { return registry_; }
   // Null for a cluster on separate machines.
   const Manifest* local() const { return manifest_ ? &*manifest_ : nullptr; }
 
@@ -40,12 +39,14 @@ class Target {
   Result<cluster::Survey> survey(io::Duration patience = usual_patience);
   Result<cluster::NodeRecord> find(const std::string& name, cluster::NodeKind kind);
   Result<std::vector<io::Address>> keepers();
-  Result<std::string> order_primary(const cluster::Order& order);
+  Result<std::string> ask_primary(const cluster::ControlRequest& request, io::Deadline deadline);
 
-  // These change a local cluster's manifest, and start or stop the process.
-  Result<cluster::NodeRecord> add_local_node(const cluster::NodeRecord& wanted);
-  // Drops the node from the roster, for any cluster: etcd's, and that of each database node that answers.
-  Status remove_node(const cluster::NodeRecord& node);
+  // For a local cluster. The first puts a node into its manifest, and the last stops it and takes it out.
+  Result<cluster::NodeRecord> plan_local_node(const cluster::NodeRecord& wanted);
+  Status start_local_node(const cluster::NodeRecord& node);
+  Status drop_local_node(const std::string& name);
+  // For a node that is no member: tells each database node that answers, and drops it if it is local.
+  Status dismiss_node(const std::string& name);
 
  private:
   Target(io::Environment& environment, const Access& access, std::optional<Manifest> manifest)
@@ -56,6 +57,7 @@ class Target {
         etcd_endpoints_(access.etcd.size()) {}
 
   Result<std::vector<cluster::NodeRecord>> nodes(io::Duration patience = usual_patience);
+  Result<std::vector<cluster::NodeRecord>> databases();
   Status tell_of_removal(const cluster::NodeRecord& database, const std::string& name);
   Status change_manifest(const std::function<Status(Manifest&)>& change);
 
@@ -64,6 +66,7 @@ class Target {
   cluster::Registry registry_;
   std::optional<Manifest> manifest_;
   const size_t etcd_endpoints_;
+  std::vector<cluster::NodeRecord> databases_;  // As last listed, so that an order is followed without etcd.
 };
 
 }  // namespace spillway::cli

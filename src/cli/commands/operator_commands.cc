@@ -1,4 +1,5 @@
 #include "cli/admin/operations.h"
+#include "cli/admin/orders.h"
 #include "cli/admin/status.h"
 #include "cli/admin/storage_operations.h"
 #include "cli/commands/commands.h"
@@ -92,6 +93,19 @@ void add_replace_storage(Commands& commands) {
       ->type_name("NODE");
 }
 
+void add_abort(Commands& commands) {
+  const auto id = std::make_shared<uint64_t>();
+  CLI::App& command =
+      commands.add_for_target({operator_group,
+                               "abort",
+                               "Call off an order to add, drain or replace a node, and undo what it has done",
+                               {"spillway abort --dir /var/tmp/ledger 7"}},
+                              [id](Target& target) { return abort_order(target, *id); });
+  add_count(command, "order", *id, 1, INT64_MAX, "Its number, which `spillway status` shows")
+      ->required()
+      ->type_name("");
+}
+
 }  // namespace
 
 void add_operator_commands(Commands& commands) {
@@ -100,6 +114,7 @@ void add_operator_commands(Commands& commands) {
   add_memory_commands(commands);
   add_storage_commands(commands);
   add_replace_storage(commands);
+  add_abort(commands);
 }
 
 }  // namespace spillway::cli

@@ -46,8 +46,8 @@ Status start_new(io::Environment& environment, const Manifest& manifest, Launche
   RETURN_IF_ERROR(launcher.start({first}));
   ASSIGN_OR_RETURN(const auto channel,
                    cluster::open_control(environment, manifest.access().cluster, first.address));
-  RETURN_IF_ERROR(give_order(*channel, cluster::Order{.kind = cluster::OrderKind::take_over},
-                             io::after(first_election_time_limit))
+  RETURN_IF_ERROR(send_request(*channel, cluster::ControlRequest{.kind = cluster::ControlKind::take_over},
+                               io::after(first_election_time_limit))
                       .status());
   return launcher.start(manifest.nodes());
 }

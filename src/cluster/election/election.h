@@ -33,6 +33,8 @@ class Election {
 
   std::vector<io::Address> storage_nodes() const;
   // As a standby last found.
+  // Asks them now, unlike the next.
+  Status check_reaches_storage() { return ask_for_tenancy().status(); }
   bool reaches_storage() const { return reaches_storage_; }
 
  private:

@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "cluster/json.h"
+#include "cluster/orders/order.h"
 #include "spillway/database.h"
 
 namespace spillway {
@@ -64,6 +65,8 @@ struct NodeStatus {
   uint64_t resident_bytes = 0;
   uint64_t held_bytes = 0;  // Of pages, on a memory or storage node.
 
+  std::vector<std::string> removed_nodes;  // Of a database node. They may still run, and be listed in etcd.
+
   // Of a primary.
   Epoch epoch{};
   Statistics counters;
@@ -72,10 +75,12 @@ struct NodeStatus {
   std::vector<MemoryLink> memory_links;
   std::vector<LogLink> log_links;
   std::vector<StoreLink> store_links;  // Empty while each storage node holds every page.
+  std::vector<Order> orders;           // Those that are outstanding.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, trouble, version, pid, uptime_s,
                                                 resident_bytes, held_bytes, epoch, counters, commit_p99_ms,
-                                                verified_pages, memory_links, log_links, store_links)
+                                                verified_pages, memory_links, log_links, store_links,
+                                                removed_nodes, orders)
 
 }  // namespace spillway::cluster

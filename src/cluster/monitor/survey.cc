@@ -28,6 +28,22 @@ void mark_primary(std::vector<Finding>& nodes) {
   if (newest != nodes.end() && newest->status.epoch != Epoch{}) newest->is_primary = true;
 }
 
+// A standby may have missed the news, so the primary's word counts if there is one.
+void drop_removed_nodes(Survey& survey) {
+  std::vector<std::string> removed;
+  for (const Finding& node : survey.nodes) {
+    if (node.record.kind != NodeKind::database || (survey.primary() != nullptr && !node.is_primary)) continue;
+    removed.insert(removed.end(), node.status.removed_nodes.begin(), node.status.removed_nodes.end());
+  }
+  std::erase_if(survey.nodes,
+                [&](const Finding& node) { return std::ranges::count(removed, node.record.name) > 0; });
+}
+
+bool is_learner(const NodeStatus& primary, const NodeRecord& node) {
+  return std::ranges::any_of(primary.orders,
+                             [&](const Order& order) { return order.successor.name == node.name; });
+}
+
 // A node with the wrong secret, or behind a firewall, feels perfectly well.
 std::string trouble_seen_by(const NodeStatus& primary, const NodeRecord& node) {
   if (node.kind == NodeKind::memory) {
@@ -35,7 +51,9 @@ std::string trouble_seen_by(const NodeStatus& primary, const NodeRecord& node) {
     if (link == primary.memory_links.end() || !link->answers) return "is not in touch with the primary";
   } else if (node.is_keeper()) {
     const auto link = std::ranges::find(primary.log_links, node.address, &LogLink::address);
-    if (link == primary.log_links.end()) return "is not among those that keep the log";
+    if (link == primary.log_links.end()) {
+      return is_learner(primary, node) ? "has no vote yet" : "is not among those that keep the log";
+    }
     if (!link->votes) return "is not in touch with the primary";
   }
   return "";
@@ -72,6 +90,36 @@ bool Survey::is_serving() const {
   return 2 * std::ranges::count_if(keepers, is_at_work) > std::ssize(keepers);
 }
 
+const Finding* Survey::find(const std::string& name) const {
+  const auto found = std::ranges::find(nodes, name, [](const Finding& node) { return node.record.name; });
+  return found == nodes.end() ? nullptr : &*found;
+}
+
+std::vector<Order> Survey::orders() const {
+  return primary() != nullptr ? primary()->status.orders : std::vector<Order>();
+}
+
+std::vector<std::string> Survey::outstanding_work() const {
+  std::vector<std::string> work;
+  if (primary() == nullptr) return work;
+  const NodeStatus& status = primary()->status;
+  for (const Order& order : status.orders) {
+    work.push_back(fmt::format("Order {} ({}) is {}: {}", order.id, order.command(),
+                               order.state == OrderState::aborting ? "being aborted" : "running",
+                               order.progress));
+  }
+  size_t moving = 0;
+  for (const StoreLink& store : status.store_links) moving += store.incoming_shards;
+  if (moving > 0) work.push_back(fmt::format("{} copies of shards are being made", moving));
+  return work;
+}
+
+ClusterHealth Survey::health() const {
+  if (!is_serving()) return ClusterHealth::not_serving;
+  const bool is_well = std::ranges::all_of(nodes, &Finding::is_well) && outstanding_work().empty();
+  return is_well ? ClusterHealth::healthy : ClusterHealth::degraded;
+}
+
 Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes,
                    io::Deadline deadline) {
   Survey survey;
@@ -89,6 +137,7 @@ Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& 
   }
   questions.join();
   mark_primary(survey.nodes);
+  drop_removed_nodes(survey);
   add_what_the_primary_sees(survey);
   return survey;
 }
@@ -116,6 +165,9 @@ Json describe(const Survey& survey) {
   }
   const NodeStatus primary = survey.primary() != nullptr ? survey.primary()->status : NodeStatus{};
   return {{"serving", survey.is_serving()},
+          {"health", survey.health()},
+          {"outstanding", survey.outstanding_work()},
+          {"orders", primary.orders},
           {"nodes", nodes},
           {"counters", primary.counters},
           {"epoch", primary.epoch},

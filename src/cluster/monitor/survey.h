@@ -18,13 +18,25 @@ struct Finding {
   bool is_well() const { return status.state == NodeState::up && status.trouble.empty(); }
 };
 
+enum class ClusterHealth : uint8_t { not_serving, degraded, healthy };
+
+NLOHMANN_JSON_SERIALIZE_ENUM(ClusterHealth, {{ClusterHealth::not_serving, "not-serving"},
+                                             {ClusterHealth::degraded, "degraded"},
+                                             {ClusterHealth::healthy, "healthy"}})
+
 struct Survey {
-  std::vector<Finding> nodes;  // Databases, storage nodes, memory nodes, etcd.
+  std::vector<Finding> nodes;  // Databases, storage nodes, memory nodes, etcd. None that was removed.
 
   // Null if nobody leads.
   const Finding* primary() const;
   // There is a primary, and a majority of the storage nodes are up and vote.
   bool is_serving() const;
+  // Null if there is none.
+  const Finding* find(const std::string& name) const;
+  std::vector<Order> orders() const;
+  // What is outstanding in the cluster as a whole, each as a sentence without its full stop (R14).
+  std::vector<std::string> outstanding_work() const;
+  ClusterHealth health() const;
 };
 
 Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes, io::Deadline deadline);

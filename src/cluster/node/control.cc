@@ -5,14 +5,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-enum class Kind : uint8_t { order = 1, done, failed };
+enum class Kind : uint8_t { request = 1, done, failed, refused };
 
 constexpr io::Duration connect_time_limit = 2s;
-constexpr io::Duration order_time_limit = 30s;
+constexpr io::Duration request_time_limit = 30s;
 
-Result<Order> receive_order(io::Channel& channel) {
-  ASSIGN_OR_RETURN(const io::Message message, channel.receive(io::after(order_time_limit)));
-  return parse_json<Order>(message.payload, "order");
+Result<ControlRequest> receive_request(io::Channel& channel) {
+  ASSIGN_OR_RETURN(const io::Message message, channel.receive(io::after(request_time_limit)));
+  return parse_json<ControlRequest>(message.payload, "request");
+}
+
+Kind kind_of_failure(const Status& failure) {
+  const bool is_final = failure.is(Code::invalid_argument) || failure.is(Code::not_found) ||
+                        failure.is(Code::already_exists) || failure.is(Code::not_permitted);
+  return is_final ? Kind::refused : Kind::failed;
 }
 
 }  // namespace
@@ -23,23 +29,25 @@ Result<std::unique_ptr<io::Channel>> open_control(io::Environment& environment, 
                               io::after(connect_time_limit));
 }
 
-Result<std::string> give_order(io::Channel& channel, const Order& order, io::Deadline deadline) {
-  RETURN_IF_ERROR(channel.send({io::type_of(Kind::order), to_text(order)}, deadline));
+Result<std::string> send_request(io::Channel& channel, const ControlRequest& request, io::Deadline deadline) {
+  RETURN_IF_ERROR(channel.send({io::type_of(Kind::request), to_text(request)}, deadline));
   ASSIGN_OR_RETURN(const io::Message answer, channel.receive(deadline));
-  if (answer.type != io::type_of(Kind::done)) return Status(Code::unavailable, std::string(answer.payload));
-  return std::string(answer.payload);
+  if (answer.type == io::type_of(Kind::done)) return std::string(answer.payload);
+  return Status(answer.type == io::type_of(Kind::refused) ? Code::invalid_argument : Code::unavailable,
+                std::string(answer.payload));
 }
 
-void serve_order(io::Environment& environment, io::Channel& channel,
-                 const std::function<Result<std::string>(const Order&)>& carry_out) {
-  const Result<Order> order = receive_order(channel);
-  if (!order.ok()) return;
+void serve_request(io::Environment& environment, io::Channel& channel,
+                   const std::function<Result<std::string>(const ControlRequest&)>& carry_out) {
+  const Result<ControlRequest> request = receive_request(channel);
+  if (!request.ok()) return;
   io::TaskGroup work(environment);
   work.spawn(
       [&] {
-        const Result<std::string> outcome = carry_out(*order);
+        const Result<std::string> outcome = carry_out(*request);
         channel.try_send(outcome.ok() ? io::Message{io::type_of(Kind::done), *outcome}
-                                      : io::Message{io::type_of(Kind::failed), outcome.status().message()});
+                                      : io::Message{io::type_of(kind_of_failure(outcome.status())),
+                                                    outcome.status().message()});
       },
       io::StackSize::large);
   channel.receive(io::no_deadline).status().ignore();

@@ -1,52 +1,57 @@
-// An operator's orders to a database node. They travel over a Channel, so only who knows the
-// cluster's secret can give one. An order is abandoned when whoever gave it hangs up.
+// Requests to a database node, from an operator or another database node. They travel over a Channel, so
+// whoever makes one has proved who they are. A request is abandoned when its maker hangs up; an order that
+// it has given is not.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <string>
 
-#include "cluster/json.h"
+#include "cluster/orders/order.h"
 #include "io/channel/channel.h"
 
 namespace spillway::cluster {
 
-enum class OrderKind : uint8_t {
+enum class ControlKind : uint8_t {
   unknown,
-  hand_over,        // To the primary: let `successor` lead.
-  take_over,        // To a standby, from a primary that has just stopped leading.
-  replace_storage,  // To the primary: `joining` instead of `leaving`.
-  drain_storage,    // To the primary: move all pages away from `leaving`.
-  verify,           // To the primary: check every page and tree.
-  forget,           // To any database node: note on its disk that `removed` has left the cluster.
+  hand_over,    // To the primary: let `successor` lead.
+  probe,        // To a standby, from a primary that is about to hand over: could you lead?
+  take_over,    // To a standby, from a primary that has just stopped leading.
+  verify,       // To the primary: check every page and tree.
+  give_order,   // To the primary, as are the next two. All three are answered with the order, in JSON.
+  show_order,   // Only the id of `order` counts,
+  abort_order,  // and here too.
+  forget,       // To any database node: note on its disk that `removed` has left the cluster.
 };
 
-NLOHMANN_JSON_SERIALIZE_ENUM(OrderKind, {{OrderKind::unknown, "unknown"},
-                                         {OrderKind::hand_over, "hand-over"},
-                                         {OrderKind::take_over, "take-over"},
-                                         {OrderKind::replace_storage, "replace-storage"},
-                                         {OrderKind::drain_storage, "drain-storage"},
-                                         {OrderKind::verify, "verify"},
-                                         {OrderKind::forget, "forget"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
+                                           {ControlKind::hand_over, "hand-over"},
+                                           {ControlKind::probe, "probe"},
+                                           {ControlKind::take_over, "take-over"},
+                                           {ControlKind::verify, "verify"},
+                                           {ControlKind::give_order, "give-order"},
+                                           {ControlKind::show_order, "show-order"},
+                                           {ControlKind::abort_order, "abort-order"},
+                                           {ControlKind::forget, "forget"}})
 
-struct Order {
-  OrderKind kind = OrderKind::unknown;
+struct ControlRequest {
+  ControlKind kind = ControlKind::unknown;
   std::string successor;  // If empty, any standby.
-  io::Address leaving;
-  io::Address joining;
+  Order order;
   std::string removed;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, kind, successor, leaving, joining, removed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControlRequest, kind, successor, order, removed)
 
 // Succeeds only if the node is running, not merely listening.
 Result<std::unique_ptr<io::Channel>> open_control(io::Environment& environment, ClusterId cluster,
                                                   const io::Address& node);
 
-// Returns when the order has been carried out, with a sentence about the outcome.
-Result<std::string> give_order(io::Channel& channel, const Order& order, io::Deadline deadline);
+// Returns when the request has been carried out, with a sentence about the outcome. Fails as
+// invalid_argument if the node has refused it, and would do so again.
+Result<std::string> send_request(io::Channel& channel, const ControlRequest& request, io::Deadline deadline);
 
-void serve_order(io::Environment& environment, io::Channel& channel,
-                 const std::function<Result<std::string>(const Order&)>& carry_out);
+void serve_request(io::Environment& environment, io::Channel& channel,
+                   const std::function<Result<std::string>(const ControlRequest&)>& carry_out);
 
 }  // namespace spillway::cluster

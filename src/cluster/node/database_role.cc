@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr io::Duration take_over_time_limit = 10s;
+constexpr io::Duration probe_time_limit = 3s;
 constexpr io::Duration check_interval = 100ms;
 
 class DatabaseRole final : public Role {
@@ -31,7 +32,8 @@ class DatabaseRole final : public Role {
         control_(std::move(control)),
         tasks_(environment) {
     control_->serve_on(io::worker_index(), io::Service::control, [this](io::Channel& channel) {
-      serve_order(environment_, channel, [this](const Order& order) { return carry_out(order); });
+      serve_request(environment_, channel,
+                    [this](const ControlRequest& request) { return carry_out(request); });
     });
     tasks_.spawn([this] { serve_terms(); }, io::StackSize::large);
   }
@@ -39,9 +41,10 @@ class DatabaseRole final : public Role {
   ~DatabaseRole() override { control_->stop(); }
 
   NodeStatus status() const override {
-    if (primary_) return primary_->status();
-    return {.state = NodeState::up,
-            .trouble = election_.reaches_storage() ? "" : "cannot reach the storage nodes"};
+    NodeStatus status = primary_ ? primary_->status() : NodeStatus{.state = NodeState::up};
+    if (!primary_ && !election_.reaches_storage()) status.trouble = "cannot reach the storage nodes";
+    status.removed_nodes = watcher_.roster().removed_names();
+    return status;
   }
 
   void report(MetricsVisitor& visitor) const override {
@@ -104,7 +107,8 @@ class DatabaseRole final : public Role {
       if (io::is_cancelled()) return {Code::cancelled, "it was asked to hand over, or to stop"};
       if (!deposed.is(Code::timed_out)) return {Code::fenced, "another node has taken over"};
       RETURN_IF_ERROR(election_.check_still_leading(database.epoch()));
-      primary_->use_memory_nodes(watcher_.roster().memory_members());
+      watcher_.note_intents(primary_->orders().intents());
+      primary_->orders().set_memory_nodes(watcher_.roster().memory_members());
     }
   }
 
@@ -117,36 +121,52 @@ class DatabaseRole final : public Role {
     changed_.notify();
   }
 
-  Result<std::string> carry_out(const Order& order) {
-    if (order.kind == OrderKind::take_over) {
+  Result<std::string> carry_out(const ControlRequest& request) {
+    if (request.kind == ControlKind::take_over) {
       election_.appoint();
       RETURN_IF_ERROR(wait_until([this] { return primary_ != nullptr; }));
       return fmt::format("{} leads now", node_.self.name);
     }
-    if (order.kind == OrderKind::forget) {
-      RETURN_IF_ERROR(watcher_.note_removal(order.removed));
-      return fmt::format("{} has forgotten {}", node_.self.name, order.removed);
+    if (request.kind == ControlKind::probe) {
+      RETURN_IF_ERROR(election_.check_reaches_storage());
+      return fmt::format("{} could lead", node_.self.name);
+    }
+    if (request.kind == ControlKind::forget) {
+      RETURN_IF_ERROR(watcher_.note_removal(request.removed));
+      return fmt::format("{} has forgotten {}", node_.self.name, request.removed);
     }
     if (!primary_) return error(Code::unavailable, "{} is not the primary", node_.self.name);
-    return order.kind == OrderKind::hand_over ? hand_over(order.successor) : primary_->carry_out(order);
+    return request.kind == ControlKind::hand_over ? hand_over(request.successor)
+                                                  : primary_->carry_out(request);
   }
 
-  // Makes sure that the successor is alive before any client is disturbed.
+  // Makes sure that the successor is alive, and reaches the storage nodes, before any client is disturbed.
   Result<std::string> hand_over(const std::string& successor) {
     if (successor == node_.self.name) return fmt::format("{} leads already", successor);
     Roster roster = watcher_.roster();  // It may not have seen a standby that has only just started.
     if (const Result<Roster> news = registry_.read_roster(); news.ok()) roster.merge(*news);
+    std::string objections;
     for (const NodeRecord& node : roster.nodes(NodeKind::database)) {
       if (node.name == node_.self.name || (!successor.empty() && node.name != successor)) continue;
       const Result<std::unique_ptr<io::Channel>> channel =
           open_control(environment_, node_.cluster, node.address);
       if (!channel.ok()) continue;
+      if (const Status fit = probe(node); !fit.ok()) {
+        objections += fmt::format("; {} could not lead: {}", node.name, fit.message());
+        continue;
+      }
       if (term_ != nullptr) term_->cancel();
       RETURN_IF_ERROR(wait_until([this] { return term_ == nullptr; }));
-      return give_order(**channel, {.kind = OrderKind::take_over}, io::after(take_over_time_limit));
+      return send_request(**channel, {.kind = ControlKind::take_over}, io::after(take_over_time_limit));
     }
+    if (!objections.empty()) return error(Code::unavailable, "nothing was handed over{}", objections);
     return error(Code::unavailable, "no standby{} answers, so nothing was handed over",
                  successor.empty() ? "" : " named " + successor);
+  }
+
+  Status probe(const NodeRecord& standby) {
+    ASSIGN_OR_RETURN(const auto channel, open_control(environment_, node_.cluster, standby.address));
+    return send_request(*channel, {.kind = ControlKind::probe}, io::after(probe_time_limit)).status();
   }
 
   template <typename Predicate>

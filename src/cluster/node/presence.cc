@@ -55,8 +55,8 @@ void Presence::stay_registered() {
 
 // The others ignore such a node, and its operator would look for the reason in vain.
 void Presence::warn_if_removed() {
-  const Result<Roster> roster = registry_.read_roster();
-  if (!roster.ok() || roster->intent_for(self_.name) != Intent::remove) return;
+  const Result<bool> is_removed = registry_.has_removal_notice(self_.name);
+  if (!is_removed.ok() || !*is_removed) return;
   spdlog::warn("{} was removed from the cluster, and is not used. To join again, give it another --name",
                self_.name);
 }

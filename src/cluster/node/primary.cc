@@ -12,17 +12,10 @@ using namespace std::chrono_literals;
 
 // Longer than a commit waits to be refused, or a lone client's trouble would come and go.
 constexpr io::Duration memory_of_trouble = 6s;
-constexpr io::Duration admission_time_limit = 10s;
 
-// A new keeper becomes a page store a moment later. Until then, the one that it replaces may be
-// one of the last three, which cannot be drained. If it takes too long, the drain says so.
-Status wait_until_counted(const Database& database, const io::Address& keeper) {
-  const io::Deadline deadline = io::after(admission_time_limit);
-  const auto is_keeper = [&](const storage::StoreStatus& store) { return store.identity.address == keeper; };
-  while (std::ranges::none_of(database.page_stores(), is_keeper) && io::now() < deadline) {
-    RETURN_IF_ERROR(io::sleep_for(50ms));
-  }
-  return {};
+Result<std::string> to_answer(const Result<Order>& order) {
+  RETURN_IF_ERROR(order.status());
+  return to_text(*order);
 }
 
 }  // namespace
@@ -34,31 +27,29 @@ Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, con
   ASSIGN_OR_RETURN(
       std::unique_ptr<sql::Engine> engine,
       sql::Engine::open(environment, *database, {.temporary_directory = options.temporary_directory}));
-  return std::make_unique<Primary>(environment, std::move(database), std::move(engine), options.memory_nodes);
+  ASSIGN_OR_RETURN(std::unique_ptr<OrderBook> orders,
+                   OrderBook::open(environment, options.cluster, *database, options.memory_nodes));
+  return std::make_unique<Primary>(environment, std::move(database), std::move(engine), std::move(orders));
 }
 
 Primary::Primary(io::Environment& environment, std::unique_ptr<Database> database,
-                 std::unique_ptr<sql::Engine> engine, std::vector<memory::Member> memory_nodes)
+                 std::unique_ptr<sql::Engine> engine, std::unique_ptr<OrderBook> orders)
     : environment_(environment),
       database_(std::move(database)),
       engine_(std::move(engine)),
-      memory_nodes_(std::move(memory_nodes)),
+      orders_(std::move(orders)),
       tasks_(environment) {
   tasks_.spawn([this] { sample_commits(); });
 }
 
-void Primary::use_memory_nodes(const std::vector<memory::Member>& members) {
-  if (std::exchange(memory_nodes_, members) != members) database_->set_memory_nodes(members);
-}
-
 // The work belongs to a task of ours, so that it ends before the database does. The caller's frame
 // outlives that task, and does not touch the primary once it has started it.
-Result<std::string> Primary::carry_out(const Order& order) {
+Result<std::string> Primary::carry_out(const ControlRequest& request) {
   Result<std::string> outcome = Status(Code::cancelled, "cancelled");
   io::TaskGroup work(environment_);
   io::Wakeup finished;
   tasks_.spawn([&] {
-    work.spawn([&] { outcome = execute(order); }, io::StackSize::large);
+    work.spawn([&] { outcome = execute(request); }, io::StackSize::large);
     work.join();
     finished.wake();
   });
@@ -69,26 +60,16 @@ Result<std::string> Primary::carry_out(const Order& order) {
   return outcome;
 }
 
-Result<std::string> Primary::execute(const Order& order) {
-  if (order.kind == OrderKind::replace_storage) {
-    RETURN_IF_ERROR(database_->replace_storage_node(order.leaving, order.joining, io::no_deadline));
-    // Where pages are spread, the newcomer has only taken over the log so far.
-    if (!database_->page_stores().empty()) {
-      RETURN_IF_ERROR(wait_until_counted(*database_, order.joining));
-      RETURN_IF_ERROR(database_->drain_page_store(order.leaving, io::no_deadline));
-    }
-    return fmt::format("{} has replaced {}", order.joining, order.leaving);
-  }
-  if (order.kind == OrderKind::drain_storage) {
-    RETURN_IF_ERROR(database_->drain_page_store(order.leaving, io::no_deadline));
-    return fmt::format("{} holds no pages", order.leaving);
-  }
-  if (order.kind == OrderKind::verify) {
+Result<std::string> Primary::execute(const ControlRequest& request) {
+  if (request.kind == ControlKind::give_order) return to_answer(orders_->give(request.order));
+  if (request.kind == ControlKind::abort_order) return to_answer(orders_->abort(request.order.id));
+  if (request.kind == ControlKind::show_order) return to_answer(orders_->find(request.order.id));
+  if (request.kind == ControlKind::verify) {
     ASSIGN_OR_RETURN(const VerifyReport found, database_->verify());
     return fmt::format("{} trees, {} pages and {} entries are sound", found.trees, found.pages,
                        found.entries);
   }
-  return error(Code::invalid_argument, "this version does not know that order");
+  return error(Code::invalid_argument, "this version does not know that request");
 }
 
 NodeStatus Primary::status() const {
@@ -112,6 +93,7 @@ NodeStatus Primary::status() const {
     status.store_links.push_back(
         {store.identity.address, store.shards, store.incoming_shards, store.outgoing_shards});
   }
+  std::ranges::copy_if(orders_->orders(), std::back_inserter(status.orders), &Order::is_outstanding);
   return status;
 }
 

@@ -1,4 +1,4 @@
-// Primary is what a database node has only while it leads: the open database and its SQL engine.
+// Primary is what a database node has only while it leads: the open database, its SQL engine and the orders.
 // Only tasks of the worker that made it may call it.
 #pragma once
 
@@ -8,7 +8,7 @@
 
 #include "cluster/monitor/node_status.h"
 #include "cluster/node/control.h"
-#include "memory/member.h"
+#include "cluster/orders/order_book.h"
 #include "spillway/database.h"
 #include "sql/session/engine.h"
 #include "txn/common/limits.h"
@@ -21,27 +21,27 @@ class Primary {
                                                const txn::Limits& limits, io::Deadline deadline);
 
   Primary(io::Environment& environment, std::unique_ptr<Database> database,
-          std::unique_ptr<sql::Engine> engine, std::vector<memory::Member> memory_nodes);
+          std::unique_ptr<sql::Engine> engine, std::unique_ptr<OrderBook> orders);
 
   Database& database() { return *database_; }
   sql::Engine& engine() { return *engine_; }
+  OrderBook& orders() { return *orders_; }
 
-  void use_memory_nodes(const std::vector<memory::Member>& members);
   // Fails if the primary is destroyed first.
-  Result<std::string> carry_out(const Order& order);
+  Result<std::string> carry_out(const ControlRequest& request);
 
   NodeStatus status() const;
   void report(MetricsVisitor& visitor) const { database_->report(visitor); }
 
  private:
-  Result<std::string> execute(const Order& order);
+  Result<std::string> execute(const ControlRequest& request);
   std::string trouble() const;
   void sample_commits();
 
   io::Environment& environment_;
   const std::unique_ptr<Database> database_;
   const std::unique_ptr<sql::Engine> engine_;
-  std::vector<memory::Member> memory_nodes_;
+  const std::unique_ptr<OrderBook> orders_;
   io::Duration recent_commit_p99_{};
   io::Instant refusing_until_;
   io::Instant throttling_until_;

@@ -48,10 +48,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, kind, address,
 // For libpq, without the password.
 std::string connection_string(const std::vector<NodeRecord>& databases);
 
-// What the operator wants of a node, in the order in which it can happen.
-enum class Intent : uint8_t { serve, drain, remove };
+// What the operator's orders have made of a node.
+enum class Intent : uint8_t { serve, remove };
 
-NLOHMANN_JSON_SERIALIZE_ENUM(Intent,
-                             {{Intent::serve, "serve"}, {Intent::drain, "drain"}, {Intent::remove, "remove"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(Intent, {{Intent::serve, "serve"}, {Intent::remove, "remove"}})
 
 }  // namespace spillway::cluster

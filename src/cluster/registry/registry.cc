@@ -4,7 +4,6 @@ namespace spillway::cluster {
 namespace {
 
 constexpr std::string_view nodes_folder = "nodes/";
-constexpr std::string_view intents_folder = "intents/";
 
 // A value that cannot be read is skipped: one bad key must not hide all the other nodes.
 template <typename Value>
@@ -21,7 +20,8 @@ void collect(std::string_view key, const std::string& text, std::string_view fol
 Registry::Registry(io::Environment& environment, std::vector<io::Address> endpoints, ClusterId cluster)
     : etcd_(environment, std::move(endpoints)),
       roster_prefix_(fmt::format("/spillway/{:016x}/roster/", raw(cluster))),
-      leader_key_(fmt::format("/spillway/{:016x}/leader", raw(cluster))) {}
+      leader_key_(fmt::format("/spillway/{:016x}/leader", raw(cluster))),
+      notices_prefix_(fmt::format("/spillway/{:016x}/removed/", raw(cluster))) {}
 
 std::string Registry::key_of(const NodeRecord& node) const {
   return fmt::format("{}{}{}", roster_prefix_, nodes_folder, node.name);
@@ -38,8 +38,13 @@ Status Registry::remember(const NodeRecord& node) {
   return etcd_.put_if_unchanged(key_of(node), to_text(node), Revision{}).status();
 }
 
-Status Registry::set_intent(const std::string& name, Intent intent) {
-  return etcd_.put(fmt::format("{}{}{}", roster_prefix_, intents_folder, name), to_text(intent));
+Status Registry::post_removal_notice(const std::string& name) {
+  return etcd_.put(notices_prefix_ + name, "removed");
+}
+
+Result<bool> Registry::has_removal_notice(const std::string& name) {
+  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> notice, etcd_.get(notices_prefix_ + name));
+  return notice.has_value();
 }
 
 Result<Roster> Registry::read_roster() {
@@ -49,7 +54,6 @@ Result<Roster> Registry::read_roster() {
     if (!entry.key.starts_with(roster_prefix_)) continue;
     const std::string_view key = std::string_view(entry.key).substr(roster_prefix_.size());
     collect(key, entry.value, nodes_folder, roster.records);
-    collect(key, entry.value, intents_folder, roster.intents);
   }
   return roster;
 }

@@ -1,6 +1,6 @@
 // One cluster's keys in etcd: who is there, and who should lead. Under /spillway/<cluster id>/:
 //   roster/nodes/<name>     a NodeRecord, which that node keeps putting back
-//   roster/intents/<name>   an Intent
+//   removed/<name>          a notice to a node that was removed, which only logs a warning
 //   leader                  a Claim
 // Nothing here bears on safety, and all of it comes back by itself if etcd loses it.
 // The tasks of one worker may call it.
@@ -29,8 +29,11 @@ class Registry {
   Status announce(const NodeRecord& node);
   // Writes only if etcd says nothing, since the node's own word is newer.
   Status remember(const NodeRecord& node);
-  Status set_intent(const std::string& name, Intent intent);
+  // It has no intents: those come from the orders alone (R12).
   Result<Roster> read_roster();
+
+  Status post_removal_notice(const std::string& name);
+  Result<bool> has_removal_notice(const std::string& name);
 
   Result<Claim> read_claim();
   // False if somebody else has made a claim since `previous` was read.
@@ -42,6 +45,7 @@ class Registry {
   Etcd etcd_;
   const std::string roster_prefix_;
   const std::string leader_key_;
+  const std::string notices_prefix_;
 };
 
 }  // namespace spillway::cluster

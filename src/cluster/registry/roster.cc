@@ -7,7 +7,6 @@ namespace spillway::cluster {
 
 void Roster::merge(const Roster& news) {
   for (const auto& [name, record] : news.records) records[name] = record;
-  for (const auto& [name, intent] : news.intents) intents[name] = std::max(intent, intent_for(name));
 }
 
 std::vector<NodeRecord> Roster::nodes() const {
@@ -29,12 +28,17 @@ std::vector<NodeRecord> Roster::nodes(NodeKind kind) const {
 std::vector<memory::Member> Roster::memory_members() const {
   std::vector<memory::Member> members;
   for (const NodeRecord& node : nodes(NodeKind::memory)) {
-    members.push_back({.name = node.name,
-                       .address = node.address,
-                       .capacity_bytes = node.capacity_bytes,
-                       .draining = intent_for(node.name) == Intent::drain});
+    members.push_back({.name = node.name, .address = node.address, .capacity_bytes = node.capacity_bytes});
   }
   return members;
+}
+
+std::vector<std::string> Roster::removed_names() const {
+  std::vector<std::string> names;
+  for (const auto& [name, intent] : intents) {
+    if (intent == Intent::remove) names.push_back(name);
+  }
+  return names;
 }
 
 Intent Roster::intent_for(const std::string& name) const {

@@ -1,7 +1,8 @@
 // The nodes of a cluster, as far as somebody knows them.
 //   O1. A node is dropped only by the operator's word, never by its absence from etcd. So an etcd
 //       that was wiped takes no memory node away from the primary.
-//   O2. An intent never goes back. So whoever refills etcd with old news revives no node that has left.
+//   O2. News changes no intent. Only the operator's orders do, so no write to etcd removes a node or revives
+//       one that has left. The orders are the truth, and the intents here a copy for while nobody leads.
 #pragma once
 
 #include <map>
@@ -24,6 +25,7 @@ struct Roster {
   std::vector<NodeRecord> nodes(NodeKind kind) const;
   std::vector<memory::Member> memory_members() const;
 
+  std::vector<std::string> removed_names() const;
   Intent intent_for(const std::string& name) const;
   bool operator==(const Roster&) const = default;
 };

@@ -16,17 +16,15 @@ TEST(Roster, AnEmptyEtcdTakesNoNodeAway) {
   EXPECT_EQ(roster.memory_members().size(), 1U);
 }
 
-TEST(Roster, ANodeDrainsAndThenLeaves) {
+TEST(Roster, NewsRemovesNoNode) {
   Roster roster = one_memory_node(Intent::serve);
-  roster.merge(one_memory_node(Intent::drain));
-  EXPECT_TRUE(roster.memory_members().at(0).draining);
   roster.merge(one_memory_node(Intent::remove));
-  EXPECT_TRUE(roster.memory_members().empty());
+  EXPECT_EQ(roster.memory_members().size(), 1U);
 }
 
 TEST(Roster, OldNewsRevivesNoNodeThatHasLeft) {
   Roster roster = one_memory_node(Intent::remove);
-  roster.merge(one_memory_node(Intent::drain));
+  roster.merge(one_memory_node(Intent::serve));
   EXPECT_TRUE(roster.memory_members().empty());
 }
 

@@ -22,6 +22,7 @@ Watcher::Watcher(io::Environment& environment, Registry& registry, std::string r
       registry_(registry),
       roster_path_(std::move(roster_path)),
       roster_(load_roster(environment.disk(), roster_path_)),
+      saved_roster_(roster_),
       tasks_(environment) {
   look();
   tasks_.spawn([this] {
@@ -31,6 +32,10 @@ Watcher::Watcher(io::Environment& environment, Registry& registry, std::string r
 
 void Watcher::look() {
   if (!refresh_claim().ok() || !refresh_roster().ok()) claim_.reset();
+  if (const Status saved = save_roster(); !saved.ok() && !io::is_cancelled() && complaints_.allows()) {
+    spdlog::warn("cannot save the roster, so a restart will need etcd: {}", saved);
+  }
+  if (claim_) post_notices().ignore();
 }
 
 Status Watcher::refresh_claim() {
@@ -40,26 +45,41 @@ Status Watcher::refresh_claim() {
   return registry_.replace_claim(claim, own_claim_.holder, own_claim_.epoch).status();
 }
 
-Status Watcher::note_removal(const std::string& name) {
-  const std::lock_guard guard(changing_roster_);
-  roster_.intents[name] = Intent::remove;
-  return save_roster();
+void Watcher::note_intents(const std::map<std::string, Intent>& intents) {
+  for (const auto& [name, intent] : intents) {
+    if (roster_.intent_for(name) != intent) roster_.intents[name] = intent;
+  }
 }
 
-Status Watcher::save_roster() { return environment_.disk().replace_file(roster_path_, to_text(roster_, 2)); }
+Status Watcher::note_removal(const std::string& name) {
+  roster_.intents[name] = Intent::remove;
+  RETURN_IF_ERROR(save_roster());
+  post_notices().ignore();
+  return {};
+}
+
+Status Watcher::save_roster() {
+  const std::lock_guard guard(saving_);
+  if (roster_ == saved_roster_) return {};
+  Roster saving = roster_;
+  RETURN_IF_ERROR(environment_.disk().replace_file(roster_path_, to_text(saving, 2)));
+  saved_roster_ = std::move(saving);
+  return {};
+}
+
+Status Watcher::post_notices() {
+  for (const std::string& name : roster_.removed_names()) {
+    if (posted_notices_.contains(name)) continue;
+    RETURN_IF_ERROR(registry_.post_removal_notice(name));
+    posted_notices_.insert(name);
+  }
+  return {};
+}
 
 Status Watcher::refresh_roster() {
-  const std::lock_guard guard(changing_roster_);
   ASSIGN_OR_RETURN(const Roster news, registry_.read_roster());
   const Roster before = roster_;
   roster_.merge(news);
-  if (roster_ != before) {
-    const Status saved = save_roster();
-    if (!saved.ok()) spdlog::warn("cannot save the roster, so a restart will need etcd: {}", saved);
-  }
-  for (const auto& [name, intent] : before.intents) {
-    if (news.intent_for(name) < intent) RETURN_IF_ERROR(registry_.set_intent(name, intent));
-  }
   // A node that is down cannot put its own record back, and the operator needs its name to replace it.
   for (const NodeRecord& node : before.nodes()) {
     if (!news.records.contains(node.name)) RETURN_IF_ERROR(registry_.remember(node));

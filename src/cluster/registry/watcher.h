@@ -4,9 +4,11 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/registry/registry.h"
+#include "io/log_throttle.h"
 #include "io/tasks/sync.h"
 
 namespace spillway::cluster {
@@ -23,7 +25,9 @@ class Watcher {
   // Has the claim name us, unless it names a newer epoch. Zero stops that.
   void advertise(const std::string& holder, Epoch epoch) { own_claim_ = {.holder = holder, .epoch = epoch}; }
 
-  // Saves it at once. Until the next look only etcd would have it, and etcd may be lost.
+  // Never suspends. They are saved with the next look.
+  void note_intents(const std::map<std::string, Intent>& intents);
+  // Saves it at once.
   Status note_removal(const std::string& name);
 
  private:
@@ -31,12 +35,16 @@ class Watcher {
   Status refresh_claim();
   Status refresh_roster();
   Status save_roster();
+  Status post_notices();
 
   io::Environment& environment_;
   Registry& registry_;
   const std::string roster_path_;
   Roster roster_;
-  io::Mutex changing_roster_;  // So that news that was read before a removal cannot undo it.
+  Roster saved_roster_;
+  io::Mutex saving_;
+  io::LogThrottle complaints_{std::chrono::minutes(1)};
+  std::set<std::string> posted_notices_;
   std::optional<Claim> claim_;
   Claim own_claim_;
   io::TaskGroup tasks_;

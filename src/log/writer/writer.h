@@ -15,8 +15,8 @@
 
 #include "base/metrics.h"
 #include "io/environment.h"
-#include "log/protocol/membership.h"
 #include "log/protocol/timing.h"
+#include "log/replacement_progress.h"
 #include "log/tail.h"
 
 namespace spillway::log {
@@ -30,14 +30,6 @@ struct WriterOptions {
   size_t worker = 0;
   size_t tail_bytes = Tail::default_capacity_bytes;
   Timing timing;
-};
-
-// A replacement that is under way.
-struct ReplacementProgress {
-  KeeperChange change;
-  bool is_connected = false;  // The newcomer, as are the next two.
-  bool has_caught_up = false;
-  uint64_t lag_bytes = 0;
 };
 
 class Writer {

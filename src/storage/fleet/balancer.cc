@@ -216,6 +216,7 @@ void Balancer::publish_status() {
   }
   const std::lock_guard lock(latch_);
   stores_.swap(stores);
+  knows_stores_ = true;
 }
 
 Status Balancer::begin_drain(const io::Address& store) {

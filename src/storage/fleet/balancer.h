@@ -9,6 +9,7 @@
 // It is made and destroyed in a task. Any task may call it.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <optional>
 
@@ -44,7 +45,8 @@ class Balancer {
   // primary must be told again.
   void cancel_replacement(const io::Address& joining);
 
-  // Empty until the pages are spread.
+  bool knows_stores() const { return knows_stores_; }
+  // Empty until it knows them, and until the pages are spread.
   std::vector<StoreStatus> stores() const;
   SharedPlacement placement() const;
   void report(MetricsVisitor& visitor) const;
@@ -78,6 +80,7 @@ class Balancer {
   mutable Latch latch_;
   SharedPlacement placement_;  // Null until it has been learnt.
   std::vector<StoreStatus> stores_;
+  std::atomic<bool> knows_stores_ = false;
   std::map<io::Address, bool> drains_;  // Whether each store should be draining, by the last word on it.
   std::optional<io::Address> unwanted_learner_;
 

@@ -47,6 +47,15 @@ Status Database::replace_storage_node(const io::Address& leaving, const io::Addr
   return parts_->backend->replace_node(leaving, joining, deadline);
 }
 
+std::optional<log::ReplacementProgress> Database::storage_replacement() const {
+  return parts_->backend->replacement();
+}
+void Database::cancel_storage_replacement(const io::Address& joining) {
+  parts_->backend->cancel_replacement(joining);
+}
+bool Database::knows_page_stores() const { return parts_->backend->knows_page_stores(); }
+void Database::cancel_page_store_drain(const io::Address& store) { parts_->backend->cancel_drain(store); }
+
 Result<VerifyReport> Database::verify() {
   ASSIGN_OR_RETURN(const btree::TreeSummary summary, parts_->engine->forest().verify(io::no_deadline));
   return VerifyReport{.trees = parts_->engine->catalog().size(),

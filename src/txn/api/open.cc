@@ -33,6 +33,10 @@ class StorageNodes final : public txn::Backend {
                       io::Deadline deadline) override {
     return balancer_.replace_keeper(leaving, joining, deadline);
   }
+  std::optional<log::ReplacementProgress> replacement() const override { return writer_->replacement(); }
+  void cancel_replacement(const io::Address& joining) override { balancer_.cancel_replacement(joining); }
+  bool knows_page_stores() const override { return balancer_.knows_stores(); }
+  void cancel_drain(const io::Address& store) override { balancer_.cancel_drain(store); }
   std::vector<storage::StoreStatus> page_stores() const override { return balancer_.stores(); }
   Status drain_page_store(const io::Address& store, io::Deadline deadline) override {
     return balancer_.drain(store, deadline);

@@ -1,0 +1,64 @@
+// An operator's order to change the cluster. Unlike a request to one node, it lasts: see OrderBook.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/json.h"
+
+namespace spillway::cluster {
+
+enum class OrderKind : uint8_t {
+  unknown,
+  replace_storage,
+  add_storage,
+  drain_storage,
+  add_memory,
+  drain_memory
+};
+
+NLOHMANN_JSON_SERIALIZE_ENUM(OrderKind, {{OrderKind::unknown, "unknown"},
+                                         {OrderKind::replace_storage, "replace-storage"},
+                                         {OrderKind::add_storage, "add-storage"},
+                                         {OrderKind::drain_storage, "drain-storage"},
+                                         {OrderKind::add_memory, "add-memory"},
+                                         {OrderKind::drain_memory, "drain-memory"}})
+
+enum class OrderState : uint8_t { running, aborting, done, aborted };
+
+NLOHMANN_JSON_SERIALIZE_ENUM(OrderState, {{OrderState::running, "running"},
+                                          {OrderState::aborting, "aborting"},
+                                          {OrderState::done, "done"},
+                                          {OrderState::aborted, "aborted"}})
+
+struct OrderedNode {
+  std::string name;
+  io::Address address;
+  bool keeps_log = false;
+
+  bool operator==(const OrderedNode&) const = default;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OrderedNode, name, address, keeps_log)
+
+struct Order {
+  uint64_t id = 0;  // From 1 up, given by the primary.
+  OrderKind kind = OrderKind::unknown;
+  OrderedNode node;
+  OrderedNode successor;  // Of a node that is replaced.
+  OrderState state = OrderState::running;
+  std::string progress;  // For people: how far it is, or what it waits for.
+
+  bool is_outstanding() const { return state == OrderState::running || state == OrderState::aborting; }
+  bool is_about_storage() const { return kind != OrderKind::add_memory && kind != OrderKind::drain_memory; }
+  bool asks_the_same_as(const Order& other) const;
+  bool shares_a_node_with(const Order& other) const;
+  // The node that has left the cluster with the end of this order.
+  std::optional<OrderedNode> removed_node() const;
+  // As the operator wrote it, such as "drain-memory memory-3".
+  std::string command() const;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, id, kind, node, successor, state, progress)
+
+}  // namespace spillway::cluster

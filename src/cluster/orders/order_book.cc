@@ -1,0 +1,271 @@
+#include "cluster/orders/order_book.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/check.h"
+#include "io/log_throttle.h"
+
+namespace spillway::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+// In the first tree, beside SQL's catalog and users, whose keys begin with other letters.
+constexpr Bytes orders_key = "orders";
+constexpr uint64_t orders_remembered = 32;
+
+constexpr io::Duration step_interval = 100ms;
+constexpr std::chrono::milliseconds row_time_limit = 5s;
+constexpr io::Duration complaint_interval = 30s;
+
+constexpr const char* learning_placement = "the primary has yet to learn where the pages are";
+
+struct OrdersRow {
+  ClusterId cluster{};  // A cluster that was restored from a backup must not obey the orders in it.
+  std::vector<Order> orders;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OrdersRow, cluster, orders)
+
+Status begin(Transaction& transaction) {
+  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
+  transaction.begin_statement({.timeout = row_time_limit});
+  return {};
+}
+
+bool drains_memory_node(const Order& order, const std::string& name) {
+  if (order.node.name != name) return false;
+  return (order.kind == OrderKind::drain_memory && order.state == OrderState::running) ||
+         (order.kind == OrderKind::add_memory && order.state == OrderState::aborting);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<OrderBook>> OrderBook::open(io::Environment& environment, ClusterId cluster,
+                                                   Database& database,
+                                                   std::vector<memory::Member> memory_nodes) {
+  std::unique_ptr<OrderBook> book(new OrderBook(environment, cluster, database, std::move(memory_nodes)));
+  RETURN_IF_ERROR(book->load_if_in_doubt().with_context("reading the operators' orders"));
+  book->repeat_aborts();
+  book->task_.spawn([self = book.get()] { self->run(); }, io::StackSize::large);
+  return book;
+}
+
+OrderBook::OrderBook(io::Environment& environment, ClusterId cluster, Database& database,
+                     std::vector<memory::Member> memory_nodes)
+    : environment_(environment),
+      cluster_(cluster),
+      database_(database),
+      known_memory_nodes_(memory_nodes),
+      used_memory_nodes_(std::move(memory_nodes)),
+      task_(environment) {}
+
+Result<Order> OrderBook::give(Order order) {
+  const std::lock_guard guard(changing_);
+  RETURN_IF_ERROR(load_if_in_doubt());
+  for (const Order& earlier : orders_) {
+    const bool stands =
+        earlier.state == OrderState::running || (earlier.state == OrderState::done && earlier.removed_node());
+    if (stands && earlier.asks_the_same_as(order)) return earlier;
+  }
+  RETURN_IF_ERROR(check(order));
+  order.id = orders_.empty() ? 1 : orders_.back().id + 1;
+  order.state = OrderState::running;
+  order.progress = "about to begin";
+  RETURN_IF_ERROR(save(order));
+  return order;
+}
+
+Result<Order> OrderBook::abort(uint64_t id) {
+  const std::lock_guard guard(changing_);
+  RETURN_IF_ERROR(load_if_in_doubt());
+  ASSIGN_OR_RETURN(Order order, find(id));
+  if (order.state == OrderState::done) {
+    return error(Code::not_permitted, "order {} ({}) has been carried out already", id, order.command());
+  }
+  if (order.state != OrderState::running) return order;
+  order.state = OrderState::aborting;
+  RETURN_IF_ERROR(save(order));
+  return order;
+}
+
+Result<Order> OrderBook::find(uint64_t id) const {
+  const auto found = std::ranges::find(orders_, id, &Order::id);
+  if (found == orders_.end())
+    return error(Code::not_found, "there is no order {}; see `spillway status`", id);
+  return *found;
+}
+
+Status OrderBook::check(const Order& order) {
+  if (order.node.name.empty() || order.successor.name.empty() == (order.kind == OrderKind::replace_storage)) {
+    return error(Code::invalid_argument, "the order names the wrong number of nodes");
+  }
+  std::vector<Order> outstanding;
+  std::ranges::copy_if(orders_, std::back_inserter(outstanding), &Order::is_outstanding);
+  for (const Order& other : outstanding) {
+    if (!other.shares_a_node_with(order)) continue;
+    return error(Code::not_permitted,
+                 "order {0} ({1}) has not ended; wait for it, or run `spillway abort {0}`", other.id,
+                 other.command());
+  }
+  if (intents()[order.node.name] == Intent::remove) {
+    return error(Code::not_found, "{} has been removed from the cluster", order.node.name);
+  }
+  if (order.is_about_storage() && !database_.knows_page_stores())
+    return {Code::unavailable, learning_placement};
+
+  switch (order.kind) {
+    case OrderKind::replace_storage:
+      return check_replacement(environment_, cluster_, database_, order, outstanding);
+    case OrderKind::add_storage:
+      return check_storage_addition(database_, order);
+    case OrderKind::drain_storage:
+      return check_storage_drain(database_, order, outstanding);
+    case OrderKind::add_memory:
+      return {};
+    case OrderKind::drain_memory:
+      return check_memory_drain(database_, order);
+    case OrderKind::unknown:
+      break;
+  }
+  return error(Code::invalid_argument, "this version does not know that order");
+}
+
+void OrderBook::run() {
+  io::LogThrottle complaints(complaint_interval);
+  const auto has_work = [this] {
+    return is_in_doubt_ || std::ranges::any_of(orders_, &Order::is_outstanding);
+  };
+  while (changed_.wait_until(io::no_deadline, has_work).ok()) {
+    if (const Status status = advance(); !status.ok() && !io::is_cancelled() && complaints.allows()) {
+      spdlog::warn("cannot record the state of an order yet: {}", status);
+    }
+    if (!io::sleep_for(step_interval).ok()) return;
+  }
+}
+
+Status OrderBook::advance() {
+  const std::lock_guard guard(changing_);
+  RETURN_IF_ERROR(load_if_in_doubt());
+  std::vector<Order> changed;
+  for (Order& order : orders_) {
+    if (!order.is_outstanding()) continue;
+    StepOutcome outcome = step(order);
+    if (outcome.state == order.state) {
+      order.progress = std::move(outcome.progress);
+      continue;
+    }
+    changed.push_back(
+        {order.id, order.kind, order.node, order.successor, outcome.state, std::move(outcome.progress)});
+    order.progress = "waiting for the log to record its end";
+  }
+  for (const Order& order : changed) RETURN_IF_ERROR(save(order));
+  return {};
+}
+
+StepOutcome OrderBook::step(const Order& order) {
+  CHECK(order.is_outstanding());  // OB4.
+  if (order.is_about_storage() && !database_.knows_page_stores()) return {order.state, learning_placement};
+  switch (order.kind) {
+    case OrderKind::replace_storage:
+      return step_replacement(database_, order);
+    case OrderKind::add_storage:
+      return step_storage_addition(database_, order);
+    case OrderKind::drain_storage:
+      return step_storage_drain(database_, order);
+    case OrderKind::add_memory:
+      return step_memory_addition(database_, order);
+    case OrderKind::drain_memory:
+      return step_memory_drain(database_, order);
+    case OrderKind::unknown:
+      break;
+  }
+  if (order.state == OrderState::aborting) return {OrderState::aborted};
+  return {order.state, "this version does not know that order"};
+}
+
+// An order may be aborted so soon that its first step does not show yet. The primary takes that step back
+// once it does. If that primary dies first, only the step is left, and we would carry on from it.
+void OrderBook::repeat_aborts() {
+  for (auto order = orders_.begin(); order != orders_.end(); ++order) {
+    const auto supersedes = [&](const Order& later) { return later.shares_a_node_with(*order); };
+    if (order->state != OrderState::aborted || std::any_of(order + 1, orders_.end(), supersedes)) continue;
+    if (order->kind == OrderKind::replace_storage)
+      database_.cancel_storage_replacement(order->successor.address);
+    if (order->kind == OrderKind::drain_storage) database_.cancel_page_store_drain(order->node.address);
+  }
+}
+
+std::map<std::string, Intent> OrderBook::intents() const {
+  std::map<std::string, Intent> intents;
+  for (const Order& order : orders_) {
+    // The newcomer of a replacement that was aborted may be given another try.
+    if (order.kind == OrderKind::replace_storage) intents[order.successor.name] = Intent::serve;
+    if (const std::optional<OrderedNode> node = order.removed_node()) intents[node->name] = Intent::remove;
+  }
+  return intents;
+}
+
+void OrderBook::set_memory_nodes(std::vector<memory::Member> known) {
+  if (known == known_memory_nodes_) return;
+  known_memory_nodes_ = std::move(known);
+  apply_memory_nodes();
+}
+
+void OrderBook::apply_memory_nodes() {
+  std::map<std::string, Intent> wanted = intents();
+  std::vector<memory::Member> members = known_memory_nodes_;
+  std::erase_if(members, [&](const memory::Member& member) { return wanted[member.name] == Intent::remove; });
+  for (memory::Member& member : members) {
+    member.draining = std::ranges::any_of(
+        orders_, [&](const Order& order) { return drains_memory_node(order, member.name); });
+  }
+  if (std::exchange(used_memory_nodes_, members) != members) database_.set_memory_nodes(members);
+}
+
+Status OrderBook::load_if_in_doubt() {
+  if (!is_in_doubt_) return {};
+  Transaction transaction(database_);
+  RETURN_IF_ERROR(begin(transaction));
+  // A plain read would miss a commit of ours that has failed as unknown, and is not durable yet.
+  std::string text;
+  ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, orders_key, text));
+  ASSIGN_OR_RETURN(OrdersRow row, parse_json<OrdersRow>(found ? text : "{}", "row of orders"));
+  orders_ = row.cluster == cluster_ ? std::move(row.orders) : std::vector<Order>();
+  is_in_doubt_ = false;
+  apply_memory_nodes();
+  return {};
+}
+
+// Adds the order, or changes the one with its id.
+Status OrderBook::save(const Order& order) {
+  CHECK(!is_in_doubt_);
+  OrdersRow row{cluster_, orders_};
+  if (const auto old = std::ranges::find(row.orders, order.id, &Order::id); old != row.orders.end()) {
+    CHECK(old->is_outstanding() && old->asks_the_same_as(order));  // OB4.
+    *old = order;
+  } else {
+    std::erase_if(row.orders, [&](const Order& other) {
+      CHECK(!other.is_outstanding() || !other.shares_a_node_with(order));  // OB3.
+      return !other.is_outstanding() && !other.removed_node() && other.id + orders_remembered < order.id;
+    });
+    row.orders.push_back(order);
+  }
+
+  Transaction transaction(database_);
+  RETURN_IF_ERROR(begin(transaction));
+  RETURN_IF_ERROR(transaction.put(first_tree, orders_key, to_text(row)));
+  const Status committed = transaction.commit();
+  is_in_doubt_ = committed.is(Code::outcome_unknown);
+  changed_.notify();
+  RETURN_IF_ERROR(committed);
+  orders_ = std::move(row.orders);
+  spdlog::info("order {} ({}) is {}", order.id, order.command(), Json(order.state).get<std::string>());
+  apply_memory_nodes();
+  return {};
+}
+
+}  // namespace spillway::cluster

@@ -1,0 +1,74 @@
+// OrderBook holds the operators' orders, and carries them out on the primary. docs/operating.md describes
+// them for their users, and journal/orders.md says why they are kept here.
+//   OB1. An order is checked before it is written, and is durable before its first step.
+//   OB2. The orders are one row of the database. So only the fenced primary changes them, the next primary
+//        finds them, and nothing that is written to etcd can give, repeat or undo one (R12).
+//   OB3. No two outstanding orders are about the same node.
+//   OB4. An order that has ended never changes again. One that removed a node is never forgotten.
+// Only tasks of the worker that opened it may call it. Destroy it before the database.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/orders/order.h"
+#include "cluster/orders/steps.h"
+#include "cluster/registry/node_record.h"
+#include "io/tasks/signal.h"
+#include "io/tasks/sync.h"
+
+namespace spillway::cluster {
+
+class OrderBook {
+ public:
+  // It goes on with the orders that earlier primaries left. `memory_nodes` are those that the database has.
+  static Result<std::unique_ptr<OrderBook>> open(io::Environment& environment, ClusterId cluster,
+                                                 Database& database,
+                                                 std::vector<memory::Member> memory_nodes);
+
+  // Both return the order as it stands now, and may be repeated: if the same order is outstanding, or has
+  // removed its node, that one is returned.
+  Result<Order> give(Order order);
+  Result<Order> abort(uint64_t id);
+
+  Result<Order> find(uint64_t id) const;
+  // The oldest first. Of those that have ended, only the latest are all there.
+  const std::vector<Order>& orders() const { return orders_; }
+  // The last word of the orders on whether each node that they name belongs to the cluster.
+  std::map<std::string, Intent> intents() const;
+
+  // Passes them on to the database, less those that were removed, and with those marked that are draining.
+  void set_memory_nodes(std::vector<memory::Member> known);
+
+ private:
+  OrderBook(io::Environment& environment, ClusterId cluster, Database& database,
+            std::vector<memory::Member> memory_nodes);
+
+  Status check(const Order& order);
+  void run();
+  Status advance();
+  StepOutcome step(const Order& order);
+  void repeat_aborts();
+  void apply_memory_nodes();
+
+  Status load_if_in_doubt();
+  Status save(const Order& order);
+
+  io::Environment& environment_;
+  const ClusterId cluster_;
+  Database& database_;
+
+  io::Mutex changing_;  // Held from reading the orders until what follows from them is durable.
+  std::vector<Order> orders_;
+  bool is_in_doubt_ = true;  // The row may differ from orders_, as it may after a commit that failed.
+  io::Signal changed_;
+
+  std::vector<memory::Member> known_memory_nodes_;
+  std::vector<memory::Member> used_memory_nodes_;
+  io::TaskGroup task_;
+};
+
+}  // namespace spillway::cluster
