@@ -52,12 +52,11 @@ def resume_flushers(cluster, *nodes):
 @contextlib.contextmanager
 def replacement_that_is_copying(cluster):
     """storage-3 is to replace storage-2, and has been frozen before it has got the pages."""
-    load_cold_table(cluster, 150_000)  # More than the log holds.
+    load_cold_table(cluster, 150_000)  # More than the log holds, and over half a second of copying at the fastest pace.
     with running(cluster, "replace-storage", "storage-2") as command:
-        eventually(lambda: orders(cluster))
         eventually(lambda: "replacing storage node" in cluster.logs())
         cluster.signal("storage-3", signal.SIGSTOP)
-        assert orders(cluster), "the newcomer was too fast for this test"
+        assert "has caught up" not in orders(cluster)[0]["progress"], "the newcomer was too fast for this test"
         try:
             yield command
         finally:

@@ -15,6 +15,12 @@ Result<ControlRequest> receive_request(io::Channel& channel) {
   return parse_json<ControlRequest>(message.payload, "request");
 }
 
+// A database node may open the service, but only to hand over.
+Status check_rights(const io::Channel& channel, ControlKind kind) {
+  if (kind == ControlKind::probe || kind == ControlKind::take_over) return {};
+  return channel.require(io::Right::give_orders);
+}
+
 Kind kind_of_failure(const Status& failure) {
   const bool is_final = failure.is(Code::invalid_argument) || failure.is(Code::not_found) ||
                         failure.is(Code::already_exists) || failure.is(Code::not_permitted);
@@ -44,7 +50,8 @@ void serve_request(io::Environment& environment, io::Channel& channel,
   io::TaskGroup work(environment);
   work.spawn(
       [&] {
-        const Result<std::string> outcome = carry_out(*request);
+        const Status permitted = check_rights(channel, request->kind);
+        const Result<std::string> outcome = permitted.ok() ? carry_out(*request) : permitted;
         channel.try_send(outcome.ok() ? io::Message{io::type_of(Kind::done), *outcome}
                                       : io::Message{io::type_of(kind_of_failure(outcome.status())),
                                                     outcome.status().message()});
