@@ -25,6 +25,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | Question | Answer |
 |---|---|
 | [When may a restarted node vote?](log-protocol.md) | Once the writer has seen it catch up |
+| [How is a keeper replaced?](replacing-a-keeper.md) | The newcomer learns without a vote, and the old one stays until its pages have moved |
 | [How does a primary know that it may answer a read?](read-lease.md) | By a lease from the keepers |
 | [How does the log lie on disk?](log-on-disk.md) | In sectors that each have a checksum, written and synced by one request |
 | [What happens as the log fills?](back-pressure.md) | Commits are paced by the room that is left, and then refused |
@@ -74,6 +75,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [Who answers queries on pg_catalog?](catalog-queries.md) | A second, naive evaluator |
 | [What does logging in cost?](login-cost.md) | Little, if the password is a random key |
 | [What happens to a dropped user's sessions?](ending-sessions.md) | They are closed as the change commits |
+| [Where do operators' orders live?](orders.md) | In a row of the database, never in etcd |
 | [How does `verify` walk trees that change?](verifying-online.md) | Without a lock |
 
 ## Checking, and what it found
