@@ -98,7 +98,7 @@ void Replies::row_description(std::span<const sql::ResultColumn> columns, const 
     const sql::ResultColumn& column = columns[i];
     frame.string(column.name).number<uint32_t>(column.table_oid).number<int16_t>(column.column_number);
     frame.number<uint32_t>(sql::oid_of(column.type)).number<int16_t>(sql::declared_size(column.type));
-    frame.number<int32_t>(column.type.modifier).number<int16_t>(formats.is_binary(i) ? 1 : 0);
+    frame.number<int32_t>(sql::reported_modifier(column.type)).number<int16_t>(formats.is_binary(i) ? 1 : 0);
   }
   frame.end();
 }

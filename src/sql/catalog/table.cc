@@ -31,13 +31,4 @@ std::vector<std::string_view> Table::relation_names() const {
   return names;
 }
 
-std::string quoted_if_needed(std::string_view name) {
-  const bool is_plain =
-      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz_0123456789") == std::string_view::npos;
-  if (is_plain && name.find_first_not_of("0123456789") == 0) return std::string(name);
-  std::string quoted = "\"";
-  for (const char character : name) quoted.append(character == '"' ? 2 : 1, character);
-  return quoted + '"';
-}
-
 }  // namespace spillway::sql

@@ -93,7 +93,4 @@ struct Table {
   std::shared_ptr<std::atomic<bool>> has_moved_rows = std::make_shared<std::atomic<bool>>(false);
 };
 
-// A name as text that reads back as the same name.
-std::string quoted_if_needed(std::string_view name);
-
 }  // namespace spillway::sql

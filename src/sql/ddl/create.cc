@@ -12,7 +12,14 @@ namespace {
 void check_new_name(const PgQuery__RangeVar& name, const Settings& settings) {
   reject(is_given(name.catalogname), "a name qualified by a database");
   reject(*name.relpersistence != 'p', "a temporary or unlogged table");
-  if (is_in_public(name.schemaname, settings.searches_public())) return;
+  const std::span<const Namespace> listed = settings.search_path().listed();
+  std::optional<Namespace> target = namespace_named(name.schemaname);
+  if (!is_given(name.schemaname) && !listed.empty()) target = listed.front();
+  if (target == Namespace::public_schema) return;
+  if (target) {
+    fail(sqlstate::insufficient_privilege, R"(permission denied to create "{}.{}")", name_of(*target),
+         name.relname);
+  }
   if (!is_given(name.schemaname)) {
     fail(sqlstate::invalid_schema_name, "no schema has been selected to create in");
   }

@@ -27,7 +27,7 @@ void drop_each(const PgQuery__DropStmt& statement, SessionState& session, std::s
     } else if (statement.missing_ok) {
       session.notice(NoticeLevel::notice, sqlstate::successful_completion,
                      fmt::format(R"({} "{}" does not exist, skipping)", kind, name));
-    } else if (!schema.empty() && schema != "public") {
+    } else if (!schema.empty() && !namespace_named(schema)) {
       fail(sqlstate::invalid_schema_name, R"(schema "{}" does not exist)", schema);
     } else if (!dropped.contains(name)) {
       fail(if_missing, R"({} "{}" does not exist)", kind, name);

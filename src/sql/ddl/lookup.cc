@@ -6,7 +6,7 @@ namespace spillway::sql {
 
 std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view schema,
                                         std::string_view name) {
-  if (!is_in_public(schema, session.settings.searches_public())) return nullptr;
+  if (!session.settings.search_path().reaches_public(schema)) return nullptr;
   std::shared_ptr<const Table> table = session.catalog.lock_owner(name);
   if (table && (session.cursors.any_reads(table->tree) || session.block.portals().any_reads(table->tree))) {
     fail(sqlstate::object_in_use, R"(table "{}" is being used by active queries in this session)",

@@ -7,6 +7,7 @@
 #include "sql/ddl/migration.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/tree.h"
+#include "sql/parser/identifiers.h"
 #include "sql/planner/table_rules.h"
 #include "sql/types/name.h"
 #include "sql/types/utf8.h"
@@ -78,7 +79,7 @@ void TableDraft::add_column(const PgQuery__ColumnDef& definition) {
     column.sequence->name = choose_name(column.name, "seq", true);
     column.sequence->counter = execution_.session().catalog.catalog().new_counter(column.sequence->start);
     if (column.identity == Identity::none) {
-      column.default_text = fmt::format("nextval('{}'::regclass)", quoted_if_needed(column.sequence->name));
+      column.default_text = fmt::format("nextval('{}'::regclass)", quote_identifier(column.sequence->name));
     }
   }
   for (const PgQuery__Constraint* constraint : read.table_constraints) {

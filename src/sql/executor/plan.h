@@ -11,6 +11,7 @@
 #include "sql/executor/key_search.h"
 #include "sql/expression/expression.h"
 #include "sql/parser/parser.h"
+#include "sql/settings/search_path.h"
 
 namespace spillway::sql {
 
@@ -38,7 +39,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::string_view writes_as;  // "UPDATE" and the like, if a read-only transaction must refuse it.
   bool needs_view = false;
   bool may_meet_rows_twice = false;  // Through a join or a WITH. It must change each only once.
-  bool searches_public = true;       // As the search path was when it was made.
+  SearchPath search_path;            // As it was when it was made.
   bool is_reusable = true;           // Otherwise it depends on the state of its session.
   bool is_query = false;             // It fixes the transaction's isolation level.
   bool ends_failed_block = false;    // It may run in a transaction that has failed.

@@ -1,7 +1,6 @@
 #include "sql/executor/sequences.h"
 
 #include <absl/container/inlined_vector.h>
-#include <absl/strings/ascii.h>
 
 #include <algorithm>
 
@@ -9,33 +8,26 @@
 #include "sql/executor/execution.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/expression.h"
+#include "sql/parser/identifiers.h"
 
 namespace spillway::sql {
 namespace {
 
-// Reads a name as it would be written in a statement.
-std::string relation_named(std::string_view text) {
-  for (const std::string_view schema : {"public.", R"("public".)"}) {
-    if (text.starts_with(schema)) text.remove_prefix(schema.size());
+const Table& owner_of(SessionState& session, const QualifiedName& relation) {
+  const Table* owner = session.settings.search_path().reaches_public(relation.schema)
+                           ? session.catalog.schema()->owner_of(relation.name)
+                           : nullptr;
+  if (owner != nullptr) return *owner;
+  if (!relation.schema.empty() && !namespace_named(relation.schema)) {
+    fail(sqlstate::invalid_schema_name, R"(schema "{}" does not exist)", relation.schema);
   }
-  if (text.size() > 1 && text.front() == '"' && text.back() == '"') {
-    return std::string(text.substr(1, text.size() - 2));
-  }
-  std::string name(text);
-  absl::AsciiStrToLower(&name);
-  return name;
+  fail(sqlstate::undefined_table, R"(relation "{}" does not exist)", relation.name);
 }
 
-const Table& owner_of(const Schema& schema, std::string_view name) {
-  const Table* owner = schema.owner_of(name);
-  if (owner == nullptr) fail(sqlstate::undefined_table, R"(relation "{}" does not exist)", name);
-  return *owner;
-}
-
-const Sequence& sequence_named(const Schema& schema, std::string_view text) {
-  const std::string name = relation_named(text);
-  const Sequence* sequence = owner_of(schema, name).find_sequence(name);
-  if (sequence == nullptr) fail(sqlstate::wrong_object_type, R"("{}" is not a sequence)", name);
+const Sequence& sequence_named(SessionState& session, std::string_view text) {
+  const QualifiedName relation = read_qualified_name(text);
+  const Sequence* sequence = owner_of(session, relation).find_sequence(relation.name);
+  if (sequence == nullptr) fail(sqlstate::wrong_object_type, R"("{}" is not a sequence)", relation.name);
   return *sequence;
 }
 
@@ -77,15 +69,15 @@ Value set_value(SessionState& session, const Sequence& sequence, int64_t value, 
   return Value::of_integer(value);
 }
 
-Value sequence_of_column(const Schema& schema, std::string_view table_text, std::string_view column,
+Value sequence_of_column(SessionState& session, std::string_view table_text, std::string_view column,
                          Arena& arena) {
-  const Table& table = owner_of(schema, relation_named(table_text));
+  const Table& table = owner_of(session, read_qualified_name(table_text));
   const std::optional<size_t> position = table.find_column(column);
   if (!position) {
     fail(sqlstate::undefined_column, R"(column "{}" of relation "{}" does not exist)", column, table.name);
   }
   const std::optional<Sequence>& sequence = table.columns[*position].sequence;
-  return sequence ? Value::of_bytes(arena.copy("public." + quoted_if_needed(sequence->name))) : Value::null();
+  return sequence ? Value::of_bytes(arena.copy("public." + quote_identifier(sequence->name))) : Value::null();
 }
 
 }  // namespace
@@ -100,19 +92,18 @@ Value SequenceCall::evaluate(const Expression& call, EvaluationContext& context)
   if (std::ranges::any_of(arguments, &Value::is_null)) return Value::null();
 
   SessionState& session = Execution::of(context).session();
-  const Schema& schema = *session.catalog.schema();
   switch (function_) {
     case Function::next_value:
-      return next_value(session, sequence_named(schema, arguments[0].bytes()));
+      return next_value(session, sequence_named(session, arguments[0].bytes()));
     case Function::current_value:
-      return current_value(session, sequence_named(schema, arguments[0].bytes()));
+      return current_value(session, sequence_named(session, arguments[0].bytes()));
     case Function::last_value:
       return last_value(session);
     case Function::set_value:
-      return set_value(session, sequence_named(schema, arguments[0].bytes()), arguments[1].integer(),
+      return set_value(session, sequence_named(session, arguments[0].bytes()), arguments[1].integer(),
                        arguments.size() < 3 || arguments[2].boolean());
     case Function::sequence_of_column:
-      return sequence_of_column(schema, arguments[0].bytes(), arguments[1].bytes(), *context.arena);
+      return sequence_of_column(session, arguments[0].bytes(), arguments[1].bytes(), *context.arena);
   }
   UNREACHABLE();
 }

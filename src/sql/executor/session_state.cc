@@ -31,7 +31,7 @@ void SessionState::begin_statement() {
 }
 
 bool SessionState::is_current(const Plan& plan) const {
-  return plan.schema->version() == catalog.version() && plan.searches_public == settings.searches_public();
+  return plan.schema->version() == catalog.version() && plan.search_path == settings.search_path();
 }
 
 void SessionState::require_runnable(const Plan& plan) const {
@@ -68,6 +68,11 @@ uint64_t SessionState::random_bits() {
   const uint64_t bits = random_words_.back();
   random_words_.pop_back();
   return bits;
+}
+
+std::optional<std::string_view> SessionState::current_schema() {
+  const std::span<const Namespace> listed = settings.search_path().listed();
+  return listed.empty() ? std::nullopt : std::optional(name_of(listed.front()));
 }
 
 std::string SessionState::set_setting(std::string_view name, std::string_view value, bool local) {

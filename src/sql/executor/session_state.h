@@ -44,6 +44,7 @@ class SessionState final : public FunctionHost {
   std::string setting(std::string_view name) override { return settings.show(name); }
   std::string set_setting(std::string_view name, std::string_view value, bool local) override;
   std::string database_name() override { return settings.database(); }
+  std::optional<std::string_view> current_schema() override;
   int32_t backend_id() override { return backend_id_; }
 
   Client& client;

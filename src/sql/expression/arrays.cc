@@ -27,7 +27,7 @@ Value convert_array(const Expression& node, EvaluationContext& context) {
   if (array.is_null()) return array;
   std::vector<Value> elements = elements_of(Array(array));
   for (Value& element : elements) element = convert_element(*node.element, element, context);
-  return Array::pack(elements, *context.arena);
+  return Array::pack(elements, *context.arena, Array(array).lower_bound());
 }
 
 // An IN list of parameters would otherwise be built again for each row of a scan.

@@ -140,9 +140,13 @@ const Expression* wrap(const Expression* operand, Type to, Evaluator evaluator, 
 bool depends_on_session(Type type, std::string_view text, Value in_utc_at_zero, Arena& arena) {
   if (category_of(type.element()) != TypeCategory::date_time) return false;
   const TimeContext elsewhere{TimeZone::fixed(1), 1000 * micros_per_day};
-  const Value other = parse_text(type, text, elsewhere, arena);
-  return type.is_array ? other.bytes() != in_utc_at_zero.bytes()
-                       : other.integer() != in_utc_at_zero.integer();
+  try {
+    const Value other = parse_text(type, text, elsewhere, arena);
+    return type.is_array ? other.bytes() != in_utc_at_zero.bytes()
+                         : other.integer() != in_utc_at_zero.integer();
+  } catch (const SqlError&) {
+    return true;  // The very first moment is out of range in a zone further east.
+  }
 }
 
 }  // namespace

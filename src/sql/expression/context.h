@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -29,6 +30,7 @@ class FunctionHost {
   virtual std::string setting(std::string_view name) = 0;
   virtual std::string set_setting(std::string_view name, std::string_view value, bool local) = 0;
   virtual std::string database_name() = 0;
+  virtual std::optional<std::string_view> current_schema() = 0;
   virtual int32_t backend_id() = 0;
 };
 

@@ -16,7 +16,7 @@ constexpr size_t max_slots = 1 << 16;
 const Table& Planner::use_table(const PgQuery__RangeVar& name) {
   reject(is_given(name.catalogname), "a name qualified by a database");
   const Table* table =
-      is_in_public(name.schemaname, plan_.searches_public) ? schema().owner_of(name.relname) : nullptr;
+      plan_.search_path.reaches_public(name.schemaname) ? schema().owner_of(name.relname) : nullptr;
   if (table == nullptr) fail_undefined_table(name);
   if (table->name != name.relname) {
     reject(table->find_sequence(name.relname) != nullptr, "using a sequence as a table");
@@ -94,10 +94,6 @@ void Planner::check_with(const PgQuery__WithClause* clause) const {
 const CommonTable* Planner::find_common_table(std::string_view name) const {
   const auto found = std::ranges::find(common_tables_, name, &CommonTable::name);
   return found == common_tables_.end() ? nullptr : *found;
-}
-
-bool is_in_public(std::string_view schema, bool searches_public) {
-  return schema.empty() ? searches_public : schema == "public";
 }
 
 void fail_undefined_table(const PgQuery__RangeVar& name) {

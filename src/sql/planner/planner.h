@@ -84,8 +84,6 @@ inline bool is_safe_to_look_ahead(const Expression& value) {
   return !value.depends_on.is_volatile && !value.depends_on.statement;
 }
 
-// Whether the name can mean something in the schema public, the only one that holds tables.
-bool is_in_public(std::string_view schema, bool searches_public);
 [[noreturn]] void fail_undefined_table(const PgQuery__RangeVar& name);
 
 // For the clauses of a statement that are valid PostgreSQL, and are not implemented.

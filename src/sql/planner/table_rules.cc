@@ -26,18 +26,6 @@ class DefaultClause final : public CheckClause {
   }
 };
 
-class StoredExpression {
- public:
-  explicit StoredExpression(const std::string& text) : tree_("SELECT " + text) {}
-
-  const Node& node() const {
-    return *tree_.statements().front().node->select_stmt->target_list[0]->res_target->val;
-  }
-
- private:
-  ParseTree tree_;
-};
-
 }  // namespace
 
 const Expression* bind_default(const Node& expression, const Column& column, Planner& planner) {

@@ -6,6 +6,19 @@
 
 namespace spillway::sql {
 
+// The parse tree of a default or a check, from the text that the catalog holds.
+class StoredExpression {
+ public:
+  explicit StoredExpression(const std::string& text) : tree_("SELECT " + text) {}
+
+  const Node& node() const {
+    return *tree_.statements().front().node->select_stmt->target_list[0]->res_target->val;
+  }
+
+ private:
+  ParseTree tree_;
+};
+
 // These bind without folding, and fail on what may not appear in a definition.
 const Expression* bind_default(const Node& expression, const Column& column, Planner& planner);
 // Over a frame that is just the table's row.

@@ -122,7 +122,7 @@ void Settings::refresh() {
   time_zone_ = TimeZone::find(value("TimeZone")).value();
   transaction_options_ = {.isolation = isolation_named(value("transaction_isolation")),
                           .read_only = value("transaction_read_only") == "on"};
-  searches_public_ = std::ranges::count(list_setting(value("search_path")), "public") > 0;
+  search_path_ = SearchPath(value("search_path"));
   ++version_;
 }
 

@@ -13,6 +13,7 @@
 
 #include "spillway/transaction.h"
 #include "sql/settings/parameters.h"
+#include "sql/settings/search_path.h"
 #include "sql/settings/user.h"
 #include "sql/types/time_zone.h"
 
@@ -32,8 +33,7 @@ class Settings {
   const TimeZone& time_zone() const { return time_zone_; }
   // The defaults, or what this transaction chose. Always read-only for a read-only user.
   const TransactionOptions& transaction_options() const { return transaction_options_; }
-  // Whether search_path lets a name without a schema mean one of the user's tables.
-  bool searches_public() const { return searches_public_; }
+  const SearchPath& search_path() const { return search_path_; }
 
   // These throw SqlError. No value means the one with which the session began.
   std::string show(std::string_view name) const;
@@ -81,7 +81,7 @@ class Settings {
   std::chrono::milliseconds idle_session_timeout_{0};
   TimeZone time_zone_;
   TransactionOptions transaction_options_;
-  bool searches_public_ = true;
+  SearchPath search_path_;
 };
 
 }  // namespace spillway::sql

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/executor/action.h"
+#include "sql/parser/identifiers.h"
 #include "sql/planner/planner.h"
 
 namespace spillway::sql {
@@ -22,7 +23,7 @@ std::string value_of(const PgQuery__VariableSetStmt& statement) {
   }
   std::vector<std::string> parts;
   for (const Node* argument : nodes(statement.args, statement.n_args)) {
-    parts.push_back(name == "search_path" ? quoted_if_needed(text_of(*argument)) : text_of(*argument));
+    parts.push_back(name == "search_path" ? quote_identifier(text_of(*argument)) : text_of(*argument));
   }
   return fmt::format("{}", fmt::join(parts, ", "));
 }

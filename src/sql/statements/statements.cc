@@ -85,14 +85,14 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
                                 const Node* statement, ParameterTypes parameters) {
   auto plan = std::make_shared<Plan>();
   plan->schema = session.catalog.schema();
-  plan->searches_public = session.settings.searches_public();
+  plan->search_path = session.settings.search_path();
   plan->ends_failed_block = statement == nullptr || ends_failed_block(*statement);
   session.require_runnable(*plan);
 
   Planner planner(*plan, parameters);
   if (statement == nullptr) {
     plan->command = make_action({}, [](Execution&) {});
-  } else if (system::is_catalog_query(*statement)) {
+  } else if (system::is_catalog_query(*statement, *plan)) {
     plan->parse_tree = std::move(tree);
     plan->command = system::plan_catalog_query(*statement, planner);
   } else if (plan->command = plan_data_statement(*statement, planner); !plan->command) {

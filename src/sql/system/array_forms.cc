@@ -5,6 +5,7 @@
 #include "sql/system/relations.h"
 #include "sql/system/select_scope.h"
 #include "sql/types/array.h"
+#include "sql/types/codecs/codec.h"
 #include "sql/types/compare.h"
 
 namespace spillway::sql::system {
@@ -31,6 +32,13 @@ Query series(std::string name, ExpressionList bounds) {
           }};
 }
 
+const Expression* as_vector(Compiler& compiler, const Expression* literal, Type type) {
+  const Expression* text = compiler.coerced(literal, TypeId::text);
+  return compiler.computed(type, {&text, 1}, [=](Evaluation& evaluation, Arguments values) {
+    return values[0].is_null() ? values[0] : parse_text(type, values[0].bytes(), {}, evaluation.arena());
+  });
+}
+
 Query unnested(std::string name, const Expression* array) {
   return {{{std::move(name), array->type.id}}, [=](Evaluation& evaluation) {
             auto rows = std::make_shared<Rows>();
@@ -47,19 +55,23 @@ Query unnested(std::string name, const Expression* array) {
 const Expression* SelectScope::array_operator(std::string_view symbol, const Expression* left,
                                               const Expression* right) {
   const Type type = left->type.unmodified();
+  if (is_vector(left->type) && right->type.is(TypeId::unknown) && symbol == "=") {
+    right = as_vector(compiler_, right, left->type);
+  }
   const Expression* sides[] = {left, compiler_.coerced(right, type)};
   if (symbol == "=") {
     return compiler_.computed(TypeId::boolean, sides, [=](Evaluation&, Arguments values) {
       if (values[0].is_null() || values[1].is_null()) return Value::null();
       const auto same = [&](Value one, Value other) { return compare(type.element(), one, other) == 0; };
-      return Value::of_bool(std::ranges::equal(elements_of(values[0]), elements_of(values[1]), same));
+      return Value::of_bool(Array(values[0]).lower_bound() == Array(values[1]).lower_bound() &&
+                            std::ranges::equal(elements_of(values[0]), elements_of(values[1]), same));
     });
   }
   return compiler_.computed(type, sides, [](Evaluation& evaluation, Arguments values) {
     if (values[0].is_null()) return values[1];
     Row elements = elements_of(values[0]);
     std::ranges::copy(elements_of(values[1]), std::back_inserter(elements));
-    return Array::pack(elements, evaluation.arena());
+    return Array::pack(elements, evaluation.arena(), Array(values[0]).lower_bound());
   });
 }
 
@@ -79,11 +91,10 @@ const Expression* SelectScope::element(const PgQuery__AIndirection& indirection)
   }
 
   const Expression* arguments[] = {array, position};
-  const int64_t first = lower_bound_of(array->type);
   return compiler_.computed(array->type.id, arguments, [=](Evaluation&, Arguments values) {
-    if (values[0].is_null() || values[1].is_null() || values[1].integer() < first) return Value::null();
+    if (values[0].is_null() || values[1].is_null()) return Value::null();
     const Array elements(values[0]);
-    const auto index = static_cast<size_t>(values[1].integer() - first);
+    const auto index = static_cast<size_t>(values[1].integer()) - elements.lower_bound();
     return index < elements.size() ? elements[index] : Value::null();
   });
 }

@@ -145,13 +145,14 @@ Query Compiler::relation(const PgQuery__RangeVar& name) {
                                    [&](const auto& table) { return table.first == name.relname; });
   if (schema.empty() && common != common_tables_.rend()) return common->second;
 
-  if (const Relation* relation = find_relation(schema, name.relname)) {
-    return {relation->columns(), [relation](Evaluation& evaluation) { return relation->rows(evaluation); }};
-  }
-  if (const std::string_view view = find_view(schema, name.relname); !view.empty()) {
+  if (const std::string_view home = catalog_schema_of(name, planner_.plan()); !home.empty()) {
+    if (const Relation* relation = find_relation(home, name.relname)) {
+      return {relation->columns(), [relation](Evaluation& evaluation) { return relation->rows(evaluation); }};
+    }
+    const std::string_view view = find_view(home, name.relname);
+    if (view.empty()) unsupported(fmt::format("the catalog relation {}", name.relname));
     return query(*ParseTree(view).statements().front().node->select_stmt, nullptr);
   }
-  if (is_in_catalog(schema, name.relname)) unsupported(fmt::format("the catalog relation {}", name.relname));
   planner_.use_table(name);  // Fails if there is no such table either.
   unsupported("a query on both the catalog and a table");
 }

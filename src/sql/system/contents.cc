@@ -2,6 +2,7 @@
 
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/planner/definitions.h"
 #include "sql/settings/settings.h"
 #include "sql/system/row_writer.h"
 #include "sql/types/array.h"
@@ -10,23 +11,41 @@
 namespace spillway::sql::system {
 namespace {
 
+constexpr int64_t heap_method = 2;
 constexpr int64_t btree_method = 403;
 constexpr int64_t default_collation = 100;
+constexpr int64_t c_collation = 950;
 constexpr int64_t utf8_encoding = 6;
 
 int64_t collation_of(Type type) {
+  if (type.id == TypeId::name) return c_collation;
+  if (type.id == TypeId::single_char) return 0;
   return category_of(type.element()) == TypeCategory::string ? default_collation : 0;
 }
 
 template <typename Number>
-Value array_over(const Index& index, RowWriter& writer, Number number) {
+Value array_over(const Index& index, RowWriter& writer, int32_t lower_bound, Number number) {
   Row numbers;
   for (const IndexColumn& column : index.columns) numbers.push_back(Value::of_integer(number(column)));
-  return Array::pack(numbers, writer.evaluation().arena());
+  return Array::pack(numbers, writer.evaluation().arena(), lower_bound);
 }
 
-Value column_numbers(const Index& index, RowWriter& writer) {
-  return array_over(index, writer, [](const IndexColumn& column) { return column.column + 1; });
+Value column_numbers(const Index& index, RowWriter& writer, int32_t lower_bound) {
+  return array_over(index, writer, lower_bound, [](const IndexColumn& column) { return column.column + 1; });
+}
+
+DefinitionWriter definitions_of(const Table& table, RowWriter& writer) {
+  return {writer.evaluation().execution(), table, Brackets::all};
+}
+
+std::string_view storage_of(Type type) {
+  return type.is(TypeId::numeric) ? "m" : declared_size(type) < 0 ? "x" : "p";
+}
+
+std::string input_function_of(TypeId id) {
+  const bool has_underscore = category_of(id) == TypeCategory::date_time || id == TypeId::interval ||
+                              id == TypeId::numeric || id == TypeId::uuid;
+  return fmt::format("{}{}in", internal_name(id), has_underscore ? "_" : "");
 }
 
 // Calls `visit` with each table, each of its columns, and the column's number.
@@ -46,6 +65,9 @@ void add_class(RowWriter& writer, Field oid, std::string_view name, std::string_
               {"relnamespace", oids::public_schema},
               {"relowner", oids::administrator},
               {"reltuples", Value::of_floating(-1)},
+              {"relam", kind == "r"   ? heap_method
+                        : kind == "i" ? btree_method
+                                      : 0},
               {"relpersistence", "p"},
               {"relreplident", kind == "r" ? "d" : "n"}});
 }
@@ -55,11 +77,11 @@ void add_attribute(RowWriter& writer, Field relation, std::string_view name, Typ
               {"attname", name},
               {"attnum", number},
               {"atttypid", oid_of(type)},
-              {"atttypmod", type.modifier},
+              {"atttypmod", reported_modifier(type)},
               {"attlen", declared_size(type)},
               {"attcollation", collation_of(type)},
               {"attstattarget", -1},
-              {"attstorage", "p"},
+              {"attstorage", storage_of(type)},
               {"attislocal", true}});
 }
 
@@ -78,6 +100,23 @@ void add_type(RowWriter& writer, Type type, std::string_view name) {
 
 }  // namespace
 
+std::string expression_handle(const Table& table, std::string_view part) {
+  return fmt::format("table {}, {}", static_cast<uint32_t>(table.id), part);
+}
+std::string expression_handle(const Table& table, const Column& column) {
+  return expression_handle(table, "default of " + column.name);
+}
+std::string expression_handle(const Table& table, const Check& check) {
+  return expression_handle(table, "check " + check.name);
+}
+
+std::optional<Type> described_type(int64_t oid) {
+  for (const Type vector : {int2_vector, oid_vector}) {
+    if (oid == oid_of(vector)) return vector;
+  }
+  return type_with_oid(oid);
+}
+
 void fill_classes(RowWriter& writer) {
   for (const Relation& relation : all_relations()) {
     add_class(writer, {"oid", relation.oid}, relation.name, "r", relation.columns().size());
@@ -88,7 +127,6 @@ void fill_classes(RowWriter& writer) {
     writer.amend({{"relhasindex", !table->indexes.empty()}, {"relchecks", table->checks.size()}});
     for (const Index& index : table->indexes) {
       add_class(writer, {"oid", index.id}, index.name, "i", index.columns.size());
-      writer.amend({{"relam", btree_method}});
     }
   }
   for_each_column(writer, [&](const Table&, const Column& column, size_t) {
@@ -102,12 +140,13 @@ void fill_attributes(RowWriter& writer) {
   for (const Relation& relation : all_relations()) {
     size_t number = 0;
     for (const ResultColumn& column : relation.columns()) {
-      add_attribute(writer, {"attrelid", relation.oid}, column.name, column.type.unmodified(), ++number);
+      add_attribute(writer, {"attrelid", relation.oid}, column.name, column.type, ++number);
     }
   }
   for_each_column(writer, [&](const Table& table, const Column& column, size_t number) {
     add_attribute(writer, {"attrelid", table.id}, column.name, column.type, number);
-    writer.amend({{"attnotnull", column.not_null}, {"atthasdef", !column.default_text.empty()}});
+    writer.amend({{"attnotnull", column.not_null},
+                  {"atthasdef", definitions_of(table, writer).default_of(column).has_value()}});
     if (column.identity != Identity::none) {
       writer.amend({{"attidentity", column.identity == Identity::always ? "a" : "d"}});
     }
@@ -124,8 +163,8 @@ void fill_attributes(RowWriter& writer) {
 
 void fill_defaults(RowWriter& writer) {
   for_each_column(writer, [&](const Table& table, const Column& column, size_t number) {
-    if (!column.default_text.empty()) {
-      writer.add({{"adrelid", table.id}, {"adnum", number}, {"adbin", column.default_text}});
+    if (definitions_of(table, writer).default_of(column)) {
+      writer.add({{"adrelid", table.id}, {"adnum", number}, {"adbin", expression_handle(table, column)}});
     }
   });
 }
@@ -135,6 +174,9 @@ void fill_indexes(RowWriter& writer) {
     return (column.descending ? 1 : 0) | (column.nulls_first ? 2 : 0);
   };
   for (const Table* table : writer.tables()) {
+    const auto collation = [&](const IndexColumn& key) {
+      return collation_of(table->columns[key.column].type);
+    };
     for (const Index& index : table->indexes) {
       writer.add({{"indexrelid", index.id},
                   {"indrelid", table->id},
@@ -146,8 +188,9 @@ void fill_indexes(RowWriter& writer) {
                   {"indisvalid", true},
                   {"indisready", true},
                   {"indislive", true},
-                  {"indkey", column_numbers(index, writer)},
-                  {"indoption", array_over(index, writer, option)}});
+                  {"indkey", column_numbers(index, writer, 0)},
+                  {"indcollation", array_over(index, writer, 0, collation)},
+                  {"indoption", array_over(index, writer, 0, option)}});
     }
   }
 }
@@ -160,16 +203,24 @@ void fill_constraints(RowWriter& writer) {
                   {"contype", kind},
                   {"conrelid", table->id},
                   {"connamespace", oids::public_schema},
+                  {"confupdtype", " "},
+                  {"confdeltype", " "},
                   {"convalidated", true}});
     };
     for (const Index& index : table->indexes) {
       if (!index.is_constraint()) continue;
       add(index.id, index.name, index.is_primary() ? "p" : "u");
-      writer.amend({{"conindid", index.id}, {"conkey", column_numbers(index, writer)}});
+      writer.amend({{"conindid", index.id}, {"conkey", column_numbers(index, writer, 1)}});
     }
     for (const Check& check : table->checks) {
       add(check.id, check.name, "c");
-      writer.amend({{"conbin", check.text}});
+      Row numbers;
+      for (const size_t position : definitions_of(*table, writer).columns_of(check)) {
+        numbers.push_back(Value::of_integer(static_cast<int64_t>(position) + 1));
+      }
+      writer.amend(
+          {{"conbin", expression_handle(*table, check)},
+           {"conkey", numbers.empty() ? Value::null() : Array::pack(numbers, writer.evaluation().arena())}});
     }
   }
 }
@@ -242,23 +293,34 @@ void fill_types(RowWriter& writer) {
     if (type.is(TypeId::unknown)) continue;
     const std::string name(internal_name(type.id));
     add_type(writer, type, name);
-    writer.amend({{"typarray", oid_of(type.array())}, {"typinput", name + "in"}});
+    writer.amend({{"typarray", oid_of(type.array())},
+                  {"typelem", type.is(TypeId::name) ? oid_of(TypeId::single_char) : 0},
+                  {"typinput", input_function_of(type.id)}});
     add_type(writer, type.array(), "_" + name);
     writer.amend({{"typelem", oid_of(type)}, {"typinput", "array_in"}});
+  }
+  for (const Type type : {int2_vector, oid_vector}) {
+    add_type(writer, type, to_string(type));
+    writer.amend({{"typelem", oid_of(type.element())}, {"typinput", to_string(type) + "in"}});
   }
 }
 
 void fill_namespaces(RowWriter& writer) {
   writer.add({{"oid", oids::catalog_schema}, {"nspname", "pg_catalog"}, {"nspowner", oids::administrator}});
   writer.add({{"oid", oids::public_schema}, {"nspname", "public"}, {"nspowner", oids::administrator}});
+  writer.add({{"oid", oids::information_schema},
+              {"nspname", "information_schema"},
+              {"nspowner", oids::administrator}});
 }
 
 void fill_access_methods(RowWriter& writer) {
+  writer.add({{"oid", heap_method}, {"amname", "heap"}, {"amtype", "t"}});
   writer.add({{"oid", btree_method}, {"amname", "btree"}, {"amtype", "i"}});
 }
 
 void fill_collations(RowWriter& writer) {
   writer.add({{"oid", default_collation}, {"collname", "default"}, {"collnamespace", oids::catalog_schema}});
+  writer.add({{"oid", c_collation}, {"collname", "C"}, {"collnamespace", oids::catalog_schema}});
 }
 
 }  // namespace spillway::sql::system

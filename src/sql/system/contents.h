@@ -1,9 +1,22 @@
 // The rows of each relation in relations.cc that has any.
 #pragma once
 
+#include <optional>
+#include <string>
+
+#include "sql/catalog/table.h"
+
 namespace spillway::sql::system {
 
 class RowWriter;
+
+// What adbin and conbin hold. As in PostgreSQL, it means something only to pg_get_expr.
+std::string expression_handle(const Table& table, std::string_view part);
+std::string expression_handle(const Table& table, const Column& column);
+std::string expression_handle(const Table& table, const Check& check);
+
+// Any type in pg_type, including those that no statement may name.
+std::optional<Type> described_type(int64_t oid);
 
 // From the schema.
 void fill_classes(RowWriter& writer);

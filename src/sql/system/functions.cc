@@ -3,7 +3,10 @@
 #include <algorithm>
 
 #include "sql/catalog/schema.h"
+#include "sql/parser/identifiers.h"
+#include "sql/planner/definitions.h"
 #include "sql/settings/settings.h"
+#include "sql/system/contents.h"
 #include "sql/system/object_names.h"
 #include "sql/system/relations.h"
 #include "sql/types/array.h"
@@ -17,14 +20,8 @@ using enum TypeId;
 
 constexpr Type text_array = Type(TypeId::text).array();
 
-std::string column_list(const Table& table, const Index& index) {
-  std::string list;
-  for (const IndexColumn& column : index.columns) {
-    list += (list.empty() ? "" : ", ") + quote_identifier(table.columns[column.column].name);
-    if (column.descending) list += " DESC";
-    if (column.nulls_first != column.descending) list += column.nulls_first ? " NULLS FIRST" : " NULLS LAST";
-  }
-  return list;
+DefinitionWriter definitions(Evaluation& evaluation, const Table& table, Value is_pretty) {
+  return {evaluation.execution(), table, is_pretty.is_true() ? Brackets::fewer : Brackets::all};
 }
 
 // The index or check with this OID, and its table.
@@ -45,48 +42,57 @@ Value index_definition(Evaluation& evaluation, Arguments values) {
     if (position > index->columns.size()) return evaluation.text("");
     return evaluation.text(quote_identifier(table->columns[index->columns[position - 1].column].name));
   }
-  return evaluation.text(fmt::format("CREATE {}INDEX {} ON {}{} USING btree ({})",
-                                     index->is_unique() ? "UNIQUE " : "", quote_identifier(index->name),
-                                     values[2].is_true() ? "" : "public.", quote_identifier(table->name),
-                                     column_list(*table, *index)));
+  return evaluation.text(definitions(evaluation, *table, values[2]).create_index(*index));
 }
 
 Value constraint_definition(Evaluation& evaluation, Arguments values) {
-  if (const Check* check = find_part(evaluation, &Table::checks, values[0]).second) {
-    return evaluation.text(fmt::format("CHECK ({})", check->text));
+  if (const auto [table, check] = find_part(evaluation, &Table::checks, values[0]); check != nullptr) {
+    return evaluation.text(definitions(evaluation, *table, values[1]).constraint(*check));
   }
   const auto [table, index] = find_part(evaluation, &Table::indexes, values[0]);
   if (index == nullptr || !index->is_constraint()) return Value::null();
-  return evaluation.text(
-      fmt::format("{} ({})", index->is_primary() ? "PRIMARY KEY" : "UNIQUE", column_list(*table, *index)));
+  return evaluation.text(definitions(evaluation, *table, values[1]).constraint(*index));
+}
+
+Value expression_text(Evaluation& evaluation, Arguments values) {
+  for (const auto& [id, table] : evaluation.schema().tables()) {
+    if (!values[0].bytes().starts_with(expression_handle(*table, ""))) continue;
+    const DefinitionWriter writer = definitions(evaluation, *table, values[2]);
+    for (const Check& check : table->checks) {
+      if (values[0].bytes() == expression_handle(*table, check))
+        return evaluation.text(writer.condition_of(check));
+    }
+    for (const Column& column : table->columns) {
+      if (values[0].bytes() != expression_handle(*table, column)) continue;
+      if (const std::optional<std::string> text = writer.default_of(column)) return evaluation.text(*text);
+    }
+  }
+  return Value::null();
 }
 
 Value format_type(Evaluation& evaluation, Arguments values) {
-  std::optional<Type> type = type_with_oid(values[0].integer());
-  if (!type) return evaluation.text("???");
-  // A bare "character" would be read back as character(1).
-  if (type->id == bpchar && !values[1].is_null() && values[1].integer() < 0) {
-    return evaluation.text(type->is_array ? "bpchar[]" : "bpchar");
-  }
+  std::optional<Type> type = described_type(values[0].integer());
+  if (!type) return evaluation.text(values[0].integer() == 0 ? "-" : "???");
   const bool takes_modifier = type->id == bpchar || type->id == varchar || type->id == numeric ||
                               type->id == timestamp || type->id == timestamp_tz;
   if (takes_modifier && !values[1].is_null() && values[1].integer() >= 0) {
     type->modifier = static_cast<int32_t>(values[1].integer());
   }
-  return evaluation.text(to_string(*type));
+  return evaluation.text(values[1].is_null() ? to_string(*type) : to_string_as_cast(*type));
 }
 
 Value table_is_visible(Evaluation& evaluation, Arguments values) {
   const Row* row = find_row(evaluation, "pg_class", values[0]);
   if (row == nullptr) return Value::null();
-  return Value::of_bool((*row)[2].integer() == oids::catalog_schema ||
-                        evaluation.execution().settings().searches_public());
+  return Value::of_bool(is_visible(evaluation, *row));
 }
 
 Value current_schemas(Evaluation& evaluation, Arguments values) {
+  const SearchPath& path = evaluation.execution().settings().search_path();
   Row schemas;
-  if (values[0].is_true()) schemas.push_back(Value::of_bytes("pg_catalog"));
-  if (evaluation.execution().settings().searches_public()) schemas.push_back(Value::of_bytes("public"));
+  for (const Namespace space : values[0].is_true() ? path.searched() : path.listed()) {
+    schemas.push_back(Value::of_bytes(name_of(space)));
+  }
   return Array::pack(schemas, evaluation.arena());
 }
 
@@ -101,7 +107,7 @@ Value array_position(Evaluation&, Arguments values) {
   const Array array(values[0]);
   for (size_t i = 0; i < array.size(); ++i) {
     if (array[i].is_null() == values[1].is_null() && array[i].bytes() == values[1].bytes()) {
-      return Value::of_integer(static_cast<int64_t>(i) + 1);
+      return Value::of_integer(static_cast<int64_t>(i) + array.lower_bound());
     }
   }
   return Value::null();
@@ -120,9 +126,19 @@ Value array_to_string(Evaluation& evaluation, Arguments values) {
   return evaluation.text(text);
 }
 
+// NULL for an empty array, and for any dimension but the first.
+Value of_first_dimension(Arguments values, int64_t number) {
+  return Array(values[0]).size() > 0 && values[1].integer() == 1 ? Value::of_integer(number) : Value::null();
+}
+Value array_length(Evaluation&, Arguments values) {
+  return of_first_dimension(values, std::ssize(Array(values[0])));
+}
+Value array_lower(Evaluation&, Arguments values) {
+  return of_first_dimension(values, Array(values[0]).lower_bound());
+}
 Value array_upper(Evaluation&, Arguments values) {
-  const auto size = static_cast<int64_t>(Array(values[0]).size());
-  return size > 0 && values[1].integer() == 1 ? Value::of_integer(size) : Value::null();
+  const Array array(values[0]);
+  return of_first_dimension(values, array.lower_bound() + std::ssize(array) - 1);
 }
 
 Value encoding_name(Evaluation& evaluation, Arguments values) {
@@ -134,7 +150,6 @@ Value quoted(Evaluation& evaluation, Arguments values) {
 Value class_named(Evaluation& evaluation, Arguments values) {
   return find_class(evaluation, values[0].bytes());
 }
-Value first_argument(Evaluation&, Arguments values) { return values[0]; }
 Value no(Evaluation&, Arguments) { return Value::of_bool(false); }
 Value yes(Evaluation&, Arguments) { return Value::of_bool(true); }
 Value nothing(Evaluation&, Arguments) { return Value::null(); }
@@ -151,18 +166,16 @@ struct Function {
 
 const Function* find_function(std::string_view name) {
   static const Function functions[] = {
+      {"array_length", int4, {text_array, int4}, 2, array_length},
+      {"array_lower", int4, {text_array, int4}, 2, array_lower},
       {"array_position", int4, {text_array, TypeId::text}, 2, array_position},
       {"array_to_string", TypeId::text, {text_array, TypeId::text}, 2, array_to_string},
-      {"array_upper", int4, {Type(int8).array(), int4}, 2, array_upper},
+      {"array_upper", int4, {text_array, int4}, 2, array_upper},
       {"current_schemas", Type(TypeId::name).array(), {boolean}, 1, current_schemas},
       {"format_type", TypeId::text, {TypeId::oid, int4}, 2, format_type},
       {"pg_encoding_to_char", TypeId::name, {int4}, 1, encoding_name},
       {"pg_get_constraintdef", TypeId::text, {TypeId::oid, boolean}, 1, constraint_definition},
-      {"pg_get_expr",
-       TypeId::text,
-       {TypeId::text, TypeId::oid, boolean},
-       2,
-       first_argument},  // Expressions are kept as text.
+      {"pg_get_expr", TypeId::text, {TypeId::text, TypeId::oid, boolean}, 2, expression_text},
       {"pg_get_indexdef", TypeId::text, {TypeId::oid, int4, boolean}, 1, index_definition},
       {"pg_get_userbyid", TypeId::name, {TypeId::oid}, 1, user_name},
       {"pg_relation_is_publishable", boolean, {TypeId::oid}, 1, no},
@@ -195,8 +208,12 @@ const Expression* call_catalog_function(Compiler& compiler, std::string_view nam
     fail(sqlstate::undefined_function, "function {} does not take {} arguments", name, arguments.size());
   }
   ExpressionList coerced;
+  // The functions of arrays take elements of any type, and work on their text.
+  const bool takes_any_array = name.starts_with("array_") && arguments[0]->type.is_array;
   for (const Expression* argument : arguments) {
-    coerced.push_back(compiler.coerced(argument, function->parameters[coerced.size()]));
+    const bool is_element = takes_any_array && (coerced.empty() || name == "array_position");
+    coerced.push_back(compiler.coerced(argument, function->parameters[coerced.size()],
+                                       is_element ? Coercion::explicit_cast : Coercion::implicit));
   }
   return compiler.computed(function->result, coerced, [function](Evaluation& evaluation, Arguments given) {
     Row values(given.begin(), given.end());

@@ -1,11 +1,11 @@
 #include "sql/system/object_names.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
-
 #include <algorithm>
 
 #include "sql/expression/tree.h"
+#include "sql/parser/identifiers.h"
+#include "sql/settings/settings.h"
+#include "sql/system/contents.h"
 #include "sql/system/relations.h"
 
 namespace spillway::sql::system {
@@ -31,22 +31,8 @@ auto with_parsed_name(std::string_view name, Use use) {
   return use(*statement.select_stmt->target_list[0]->res_target->val->type_cast->type_name);
 }
 
-// The parts of a dotted name, unquoted or else in lower case.
-std::vector<std::string> parts_of(std::string_view name) {
-  std::vector<std::string> parts(1);
-  bool quoted = false;
-  for (size_t at = 0; at < name.size(); ++at) {
-    if (name[at] == '"' && !(quoted && name.substr(at).starts_with(R"("")"))) {
-      quoted = !quoted;
-    } else if (quoted) {
-      parts.back() += name[at] == '"' ? name[++at] : name[at];
-    } else if (name[at] == '.') {
-      parts.emplace_back();
-    } else {
-      parts.back() += absl::ascii_tolower(name[at]);
-    }
-  }
-  return parts;
+Namespace namespace_of_class(const Row& relation) {
+  return relation[2].integer() == oids::public_schema ? Namespace::public_schema : Namespace::pg_catalog;
 }
 
 Value oid_named(Evaluation& evaluation, std::string_view relation, std::string_view name) {
@@ -58,30 +44,24 @@ Value oid_named(Evaluation& evaluation, std::string_view relation, std::string_v
 
 Value look_up(Evaluation& evaluation, Type reference, std::string_view name) {
   if (reference == regtype) return Value::of_integer(oid_of(with_parsed_name(name, resolve_type)));
-  const Value oid = reference == regclass ? find_class(evaluation, name)
-                                          : oid_named(evaluation, "pg_namespace", parts_of(name).back());
+  const Value oid = reference == regclass
+                        ? find_class(evaluation, name)
+                        : oid_named(evaluation, "pg_namespace", read_qualified_name(name).name);
   if (!oid.is_null()) return oid;
   if (reference == regclass) fail(sqlstate::undefined_table, R"(relation "{}" does not exist)", name);
   fail(sqlstate::invalid_schema_name, R"(schema "{}" does not exist)", name);
 }
 
-std::string name_of(Evaluation& evaluation, Type reference, Value oid) {
+std::string spelling_of(Evaluation& evaluation, Type reference, Value oid) {
   if (oid.integer() == 0) return "-";
   if (reference == regtype) {
-    if (const std::optional<Type> type = type_with_oid(oid.integer())) return to_string(*type);
+    if (const std::optional<Type> type = described_type(oid.integer())) return to_string(*type);
   } else if (const Row* row = find_row(evaluation, relation_of(reference), oid)) {
-    return quote_identifier((*row)[1].bytes());
+    const bool is_hidden = reference == regclass && !is_visible(evaluation, *row);
+    return (is_hidden ? std::string(name_of(namespace_of_class(*row))) + "." : "") +
+           quote_identifier((*row)[1].bytes());
   }
   return std::to_string(oid.integer());
-}
-
-bool is_reserved(std::string_view word) {
-  try {
-    ParseTree(fmt::format("DROP TABLE {}", word)).statements();
-    return false;
-  } catch (const SqlError&) {
-    return true;
-  }
 }
 
 }  // namespace
@@ -105,16 +85,18 @@ const Expression* spelt_out(Compiler& compiler, const Expression* value) {
   const Type type = value->type;
   if (type != regclass && type != regtype && type != regnamespace) return value;
   return compiler.computed(TypeId::text, {&value, 1}, [=](Evaluation& evaluation, Arguments values) {
-    return values[0].is_null() ? values[0] : evaluation.text(name_of(evaluation, type, values[0]));
+    return values[0].is_null() ? values[0] : evaluation.text(spelling_of(evaluation, type, values[0]));
   });
 }
 
 Value find_class(Evaluation& evaluation, std::string_view name) {
-  const std::vector<std::string> parts = parts_of(name);
-  const Value oid = oid_named(evaluation, "pg_class", parts.back());
-  if (oid.is_null() || parts.size() == 1) return oid;
-  const Value schema = oid_named(evaluation, "pg_namespace", parts[parts.size() - 2]);
-  return (*find_row(evaluation, "pg_class", oid))[2].integer() == schema.integer() ? oid : Value::null();
+  const QualifiedName wanted = read_qualified_name(name);
+  const std::optional<Namespace> space = namespace_of(
+      wanted.schema, wanted.name, evaluation.execution().settings().search_path(), evaluation.schema());
+  for (const Row& row : *find_relation("", "pg_class")->rows(evaluation)) {
+    if (row[1].bytes() == wanted.name && namespace_of_class(row) == space) return row[0];
+  }
+  return Value::null();
 }
 
 const Row* find_row(Evaluation& evaluation, std::string_view relation, Value oid) {
@@ -123,10 +105,9 @@ const Row* find_row(Evaluation& evaluation, std::string_view relation, Value oid
   return found == rows.end() ? nullptr : &*found;
 }
 
-std::string quote_identifier(std::string_view name) {
-  const auto is_plain = [](char c) { return absl::ascii_islower(c) || absl::ascii_isdigit(c) || c == '_'; };
-  if (std::ranges::all_of(name, is_plain) && !is_reserved(name)) return std::string(name);
-  return fmt::format(R"("{}")", absl::StrReplaceAll(std::string(name), {{"\"", "\"\""}}));
+bool is_visible(Evaluation& evaluation, const Row& relation) {
+  return namespace_of("", relation[1].bytes(), evaluation.execution().settings().search_path(),
+                      evaluation.schema()) == namespace_of_class(relation);
 }
 
 }  // namespace spillway::sql::system

@@ -21,7 +21,7 @@ Value find_class(Evaluation& evaluation, std::string_view name);
 // The row of a catalog relation that has this OID in its first column, or null.
 const Row* find_row(Evaluation& evaluation, std::string_view relation, Value oid);
 
-// In double quotes, if it needs them.
-std::string quote_identifier(std::string_view name);
+// Whether the search path finds the relation of this row of pg_class by its bare name.
+bool is_visible(Evaluation& evaluation, const Row& relation);
 
 }  // namespace spillway::sql::system

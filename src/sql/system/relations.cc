@@ -45,7 +45,7 @@ constexpr Relation relations[] = {
      "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, "
      "indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, indimmediate bool, "
      "indisclustered bool, indisvalid bool, indisready bool, indislive bool, indisreplident bool, "
-     "indkey int2vector, indoption int2vector, indexprs text?, indpred text?",
+     "indkey int2vector, indcollation oidvector, indoption int2vector, indexprs text?, indpred text?",
      fill_indexes},
     {"pg_inherits", 2611, "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
     {"pg_namespace", 2615, "oid oid, nspname name, nspowner oid, nspacl text[]", fill_namespaces},
@@ -98,7 +98,7 @@ constexpr View views[] = {
       FROM pg_catalog.pg_tables)"},
     {"information_schema", "columns", R"(
       SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-             attname AS column_name, attnum::int AS ordinal_position, adbin AS column_default,
+             attname AS column_name, attnum::int AS ordinal_position, pg_get_expr(adbin, adrelid) AS column_default,
              CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable, format_type(atttypid, NULL) AS data_type
       FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
            JOIN pg_catalog.pg_attribute ON attrelid = c.oid
@@ -123,9 +123,19 @@ std::string_view find_view(std::string_view schema, std::string_view name) {
   return {};
 }
 
-bool is_in_catalog(std::string_view schema, std::string_view name) {
-  return schema == "pg_catalog" || schema == "information_schema" || find_relation(schema, name) != nullptr ||
-         !find_view(schema, name).empty();
+std::optional<Namespace> namespace_of(std::string_view qualifier, std::string_view name,
+                                      const SearchPath& path, const Schema& tables) {
+  return path.resolve(qualifier, [&](Namespace space) {
+    if (space == Namespace::public_schema) return tables.owner_of(name) != nullptr;
+    return find_relation(name_of(space), name) != nullptr || !find_view(name_of(space), name).empty();
+  });
+}
+
+std::string_view catalog_schema_of(const PgQuery__RangeVar& name, const Plan& plan) {
+  const std::optional<Namespace> space = *name.schemaname != '\0'
+                                             ? namespace_named(name.schemaname)
+                                             : namespace_of("", name.relname, plan.search_path, *plan.schema);
+  return space && space != Namespace::public_schema ? name_of(*space) : "";
 }
 
 }  // namespace spillway::sql::system

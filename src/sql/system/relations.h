@@ -5,6 +5,8 @@
 #include <span>
 #include <string_view>
 
+#include "sql/executor/plan.h"
+#include "sql/parser/parser.h"
 #include "sql/system/evaluation.h"
 
 namespace spillway::sql::system {
@@ -16,13 +18,9 @@ namespace oids {
 inline constexpr int64_t administrator = 10;
 inline constexpr int64_t catalog_schema = 11;
 inline constexpr int64_t public_schema = 2200;
+inline constexpr int64_t information_schema = 13000;  // PostgreSQL has no fixed one.
 inline constexpr int64_t pg_class = 1259;
 }  // namespace oids
-
-// The catalog's lists of column numbers count from 0. A modifier, which smallint has no other use
-// for, carries that through subqueries.
-inline constexpr Type vector_type{TypeId::int2, 0, true};
-constexpr int64_t lower_bound_of(Type array) { return array == vector_type ? 0 : 1; }
 
 struct Relation {
   std::vector<ResultColumn> columns() const;
@@ -41,7 +39,10 @@ std::span<const Relation> all_relations();
 // `schema` is empty if the name was not qualified.
 const Relation* find_relation(std::string_view schema, std::string_view name);
 std::string_view find_view(std::string_view schema, std::string_view name);  // Its SQL, or nothing.
-// Also true for a name in a system schema that does not exist here.
-bool is_in_catalog(std::string_view schema, std::string_view name);
+// Where the search path finds a relation of any kind.
+std::optional<Namespace> namespace_of(std::string_view qualifier, std::string_view name,
+                                      const SearchPath& path, const Schema& tables);
+// The system schema to which a name refers, even if we lack that relation. Empty if it refers to none.
+std::string_view catalog_schema_of(const PgQuery__RangeVar& name, const Plan& plan);
 
 }  // namespace spillway::sql::system

@@ -19,9 +19,10 @@ std::vector<LaidOutColumn> parse_layout(std::string_view layout) {
   std::istringstream words{std::string(layout)};
   for (std::string name, spelling; words >> name >> spelling;) {
     const std::string_view base = std::string_view(spelling).substr(0, spelling.find_first_of("[?,"));
-    Type type = base == "int2vector" ? vector_type
-                : base == "char"     ? Type(TypeId::single_char)
-                                     : type_named(base);
+    Type type = base == "int2vector"  ? int2_vector
+                : base == "oidvector" ? oid_vector
+                : base == "char"      ? Type(TypeId::single_char)
+                                      : type_named(base);
     if (spelling.find('[') != std::string::npos) type = type.array();
     const bool is_null = type.is_array || spelling.find('?') != std::string::npos;
     const bool is_string = type.is(TypeId::single_char) || category_of(type) == TypeCategory::string;

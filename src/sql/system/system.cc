@@ -2,6 +2,7 @@
 
 #include "sql/system/compiler.h"
 #include "sql/system/functions.h"
+#include "sql/system/object_names.h"
 #include "sql/system/relations.h"
 
 namespace spillway::sql::system {
@@ -25,14 +26,17 @@ class CatalogQuery final : public Command {
 
 }  // namespace
 
-bool is_catalog_query(const Node& statement) {
+bool is_catalog_query(const Node& statement, const Plan& plan) {
   if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT) return false;
   bool found = false;
   walk(statement, [&](const Node& node) {
     if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR) {
-      found |= is_in_catalog(node.range_var->schemaname, node.range_var->relname);
+      found |= !catalog_schema_of(*node.range_var, plan).empty();
     } else if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
       found |= is_catalog_function(last_name(nodes(node.func_call->funcname, node.func_call->n_funcname)));
+    } else if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
+      const PgQuery__TypeName& type = *node.type_cast->type_name;
+      found |= reference_type_named(last_name(nodes(type.names, type.n_names))).has_value();
     }
     return !found;
   });

@@ -3,17 +3,28 @@
 #include <algorithm>
 #include <cstring>
 
-// The layout is a count, that many Values with offsets in place of pointers, and their bytes.
-namespace spillway::sql {
+#include "base/bytes.h"
 
-Value Array::pack(std::span<const Value> elements, Arena& arena) {
+// The layout is a header, that many Values with offsets in place of pointers, and their bytes.
+namespace spillway::sql {
+namespace {
+
+struct ArrayHeader {
+  uint32_t count;
+  int32_t lower_bound;
+};
+
+}  // namespace
+
+Value Array::pack(std::span<const Value> elements, Arena& arena, int32_t lower_bound) {
   const size_t count = elements.size();
-  size_t offset = sizeof(count) + elements.size_bytes();
+  const ArrayHeader header{static_cast<uint32_t>(count), lower_bound};
+  size_t offset = sizeof(header) + elements.size_bytes();
   size_t total_bytes = offset;
   for (const Value element : elements) total_bytes += element.has_bytes() ? element.bytes().size() : 0;
 
   char* start = arena.allocate(total_bytes);
-  std::memcpy(start, &count, sizeof(count));
+  std::memcpy(start, &header, sizeof(header));
   for (size_t index = 0; index < count; ++index) {
     Value element = elements[index];
     if (element.has_bytes()) {
@@ -21,20 +32,17 @@ Value Array::pack(std::span<const Value> elements, Arena& arena) {
       element.word_ = static_cast<int64_t>(offset);
       offset += element.bytes().size();
     }
-    std::memcpy(start + sizeof(count) + index * sizeof(Value), &element, sizeof(Value));
+    std::memcpy(start + sizeof(header) + index * sizeof(Value), &element, sizeof(Value));
   }
   return Value::of_bytes({start, total_bytes});
 }
 
-size_t Array::size() const {
-  size_t count = 0;
-  std::memcpy(&count, bytes_.data(), sizeof(count));
-  return count;
-}
+size_t Array::size() const { return load<ArrayHeader>(bytes_.data()).count; }
+int32_t Array::lower_bound() const { return load<ArrayHeader>(bytes_.data()).lower_bound; }
 
 Value Array::operator[](size_t index) const {
   Value element;
-  std::memcpy(&element, bytes_.data() + sizeof(size_t) + index * sizeof(Value), sizeof(Value));
+  std::memcpy(&element, bytes_.data() + sizeof(ArrayHeader) + index * sizeof(Value), sizeof(Value));
   return element.has_bytes() ? element.relocated(bytes_.data() + element.word_) : element;
 }
 

@@ -15,9 +15,11 @@ class Array {
  public:
   explicit Array(Value array) : bytes_(array.bytes()) {}
 
-  static Value pack(std::span<const Value> elements, Arena& arena);
+  static Value pack(std::span<const Value> elements, Arena& arena, int32_t lower_bound = 1);
 
   size_t size() const;
+  // The subscript of its first element in SQL. Only the catalog's vectors start at another than 1.
+  int32_t lower_bound() const;
   Value operator[](size_t index) const;
 
  private:

@@ -43,6 +43,9 @@ constexpr auto types = std::to_array<TypeFacts>({
     {unknown, 705, -2, TypeCategory::other, "unknown", "unknown"},
 });
 
+constexpr uint32_t int2_vector_oid = 22;
+constexpr uint32_t oid_vector_oid = 30;
+
 // Types that PostgreSQL has and we lack get a different error from types that nobody has.
 constexpr auto missing_types = std::to_array<std::string_view>({"aclitem",
                                                                 "bit",
@@ -167,6 +170,7 @@ std::vector<TypeId> all_type_ids() {
 }
 
 uint32_t oid_of(Type type) {
+  if (is_vector(type)) return type == int2_vector ? int2_vector_oid : oid_vector_oid;
   return type.is_array ? facts_of(type.id).array_oid : static_cast<uint32_t>(type.id);
 }
 
@@ -183,12 +187,18 @@ int16_t declared_size(Type type) { return type.is_array ? int16_t{-1} : facts_of
 std::string_view internal_name(TypeId id) { return facts_of(id).internal_name; }
 
 std::string to_string(Type type) {
+  if (is_vector(type)) return fmt::format("{}vector", internal_name(type.id));
   if (type.is_array) return to_string(type.element()) + "[]";
   const std::string_view name = facts_of(type.id).sql_name;
-  if (type.modifier == Type::no_modifier) return std::string(name);
+  if (reported_modifier(type) == Type::no_modifier) return std::string(name);
   if (type.id == numeric) return fmt::format("numeric({},{})", numeric_precision(type), numeric_scale(type));
   if (category_of(type) == TypeCategory::string) return fmt::format("{}({})", name, maximum_length(type));
   return fmt::format("timestamp({}){}", type.modifier, name.substr(name.find(' ')));
+}
+
+std::string to_string_as_cast(Type type) {
+  if (type.id != bpchar || type.modifier != Type::no_modifier) return to_string(type);
+  return type.is_array ? "bpchar[]" : "bpchar";
 }
 
 Type type_named(std::string_view name, std::span<const int32_t> modifiers) {

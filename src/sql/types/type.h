@@ -51,20 +51,31 @@ struct Type {
   friend constexpr bool operator==(Type, Type) = default;
 
   TypeId id = TypeId::unknown;
-  bool is_array = false;           // One dimension, counted from 1. For expressions, not columns.
+  bool is_array = false;           // Of one dimension. For expressions, not columns.
   int32_t modifier = no_modifier;  // Encoded as in the protocol's RowDescription.
 };
+
+// The catalog's lists of numbers, which are arrays that count from 0 and print as "2 1". A modifier,
+// for which these element types have no other use, tells them from ordinary arrays.
+inline constexpr Type int2_vector{TypeId::int2, 0, true};
+inline constexpr Type oid_vector{TypeId::oid, 0, true};
+constexpr bool is_vector(Type type) { return type == int2_vector || type == oid_vector; }
 
 std::vector<TypeId> all_type_ids();
 
 uint32_t oid_of(Type type);
 std::optional<Type> type_with_oid(uint32_t oid);
 
+constexpr int32_t reported_modifier(Type type) {
+  return type.id == TypeId::int2 || type.id == TypeId::oid ? Type::no_modifier : type.modifier;
+}
 // What RowDescription reports as the type's size: its bytes, or -1 if they vary.
 int16_t declared_size(Type type);
 
 // "character varying(64)", as PostgreSQL's format_type writes it, and "varchar", as pg_type does.
 std::string to_string(Type type);
+// The same, but so that a cast to it changes no length: a bare "character" would mean character(1).
+std::string to_string_as_cast(Type type);
 std::string_view internal_name(TypeId id);
 
 // The type that has this internal name, with the numbers that were written in brackets after it.

@@ -7,19 +7,14 @@
 #include "sql/types/error.h"
 
 namespace spillway::sql {
-namespace {
-
 using enum TypeId;
 
-// date(x) is another way to write x::date.
 std::optional<Type> conversion_named(std::string_view name) {
   for (const TypeId id : {date, text, int2, int4, int8, float8, boolean, timestamp_tz}) {
     if (name == internal_name(id)) return id;
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 const Expression* NodeBinder::bind_call(const PgQuery__FuncCall& call) {
   const std::string_view name = builtin_name(nodes(call.funcname, call.n_funcname));

@@ -23,23 +23,6 @@ bool is_null_literal(const Node& node) {
   return node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->isnull;
 }
 
-// The type in which two values are compared.
-Type comparison_type(std::string_view symbol, const Expression* left, const Expression* right) {
-  static const Routines comparisons = [] {
-    Routines all;
-    for (const TypeId id : {int4, int8, int2, text, bpchar, name, numeric, float8, oid, boolean, bytea, uuid,
-                            date, timestamp, timestamp_tz, interval}) {
-      all.push_back({.parameters = {id, id}, .result = boolean});
-    }
-    return all;
-  }();
-  if (!comparison_with_symbol(symbol)) unsupported(fmt::format("operator {} with ANY or ALL", symbol));
-  if (left->type.is_array || right->type.is_array) unsupported("comparing arrays");
-  const Routine* chosen = choose_routine(operation, symbol, comparisons, std::array{left, right});
-  if (chosen == nullptr) no_such_routine(operation, symbol, std::array{left, right});
-  return chosen->parameters[0];
-}
-
 const Expression* call_operator(std::string_view symbol, Expressions operands, Binder& binder) {
   const std::span<const Routine> candidates = routines_named(symbol);
   const auto has_arity = [&](const Routine& routine) { return routine.parameters.size() == operands.size(); };
@@ -66,6 +49,22 @@ const Expression* call_operator(std::string_view symbol, Expressions operands, B
 }
 
 }  // namespace
+
+Type comparison_type(std::string_view symbol, const Expression* left, const Expression* right) {
+  static const Routines comparisons = [] {
+    Routines all;
+    for (const TypeId id : {int4, int8, int2, text, bpchar, name, numeric, float8, oid, boolean, bytea, uuid,
+                            date, timestamp, timestamp_tz, interval}) {
+      all.push_back({.parameters = {id, id}, .result = boolean});
+    }
+    return all;
+  }();
+  if (!comparison_with_symbol(symbol)) unsupported(fmt::format("operator {} with ANY or ALL", symbol));
+  if (left->type.is_array || right->type.is_array) unsupported("comparing arrays");
+  const Routine* chosen = choose_routine(operation, symbol, comparisons, std::array{left, right});
+  if (chosen == nullptr) no_such_routine(operation, symbol, std::array{left, right});
+  return chosen->parameters[0];
+}
 
 const Expression* Binder::apply_operator(std::string_view symbol, const Expression* left,
                                          const Expression* right) {

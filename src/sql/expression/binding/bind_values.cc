@@ -2,6 +2,7 @@
 
 #include "sql/expression/arrays.h"
 #include "sql/expression/binding/node_binder.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/expression/comparison.h"
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
@@ -9,7 +10,6 @@
 #include "sql/types/modifier.h"
 
 namespace spillway::sql {
-namespace {
 
 using enum ExpressionKind;
 using enum TypeId;
@@ -23,8 +23,6 @@ const Expression* make_number(std::string_view text, Arena& arena) {
   }
   return make_constant(is_in_range(int4, number) ? int4 : int8, Value::of_integer(number), arena);
 }
-
-}  // namespace
 
 const Expression* Binder::bind(const Node& node, Scope& scope) { return NodeBinder(*this, scope).bind(node); }
 

@@ -1,6 +1,7 @@
 // The built-in operators and functions, and the choice among those that share a name.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -39,6 +40,13 @@ bool is_postgres_function(std::string_view name);
 const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::span<const Routine> candidates,
                               Expressions arguments);
 [[noreturn]] void no_such_routine(ExpressionKind kind, std::string_view name, Expressions arguments);
+
+// The type in which two values are compared.
+Type comparison_type(std::string_view symbol, const Expression* left, const Expression* right);
+// date(x) is another way to write x::date.
+std::optional<Type> conversion_named(std::string_view name);
+// A number that was written without quotes, in the narrowest type that holds it.
+const Expression* make_number(std::string_view text, Arena& arena);
 
 // Converts an argument for a parameter, without a cast where its values fit as they are.
 const Expression* pass_as(const Expression* argument, Type parameter, Binder& binder);

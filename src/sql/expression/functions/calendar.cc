@@ -128,10 +128,25 @@ Numeric interval_field(Call /*call*/, std::string_view name, Value value) {
                                     : interval.months / months_in(unit)};
 }
 
+// The sums are PostgreSQL's, since another order of the terms rounds differently.
 template <auto wanted_field>
 double as_floating(Call call, std::string_view name, Value value) {
   const Numeric field = wanted_field(call, name, value);
-  return static_cast<double>(field.coefficient) / static_cast<double>(power_of_ten(field.scale));
+  const auto divisor = static_cast<double>(power_of_ten(field.scale));
+  if (time_unit_named(name) == TimeUnit::second || time_unit_named(name) == TimeUnit::millisecond) {
+    const Int128 fraction = field.coefficient % micros_per_second;
+    return static_cast<double>(field.coefficient - fraction) / divisor +
+           static_cast<double>(fraction) / divisor;
+  }
+  if (call.argument_type(1).is(TypeId::interval) && equals_ignoring_case(name, "epoch")) {
+    constexpr double seconds_per_day = 86'400;
+    const Interval interval = value.interval();
+    const int32_t years = interval.months / months_per_year;
+    return static_cast<double>(interval.micros) / micros_per_second + 365.25 * seconds_per_day * years +
+           days_per_month * seconds_per_day * (interval.months % months_per_year) +
+           seconds_per_day * interval.days;
+  }
+  return static_cast<double>(field.coefficient) / divisor;
 }
 
 }  // namespace

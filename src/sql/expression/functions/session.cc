@@ -40,7 +40,11 @@ std::string session_user(Call call) { return call.host().setting("session_author
 std::string version(Call call) { return "PostgreSQL " + call.host().setting("server_version"); }
 std::string current_database(Call call) { return call.host().database_name(); }
 int64_t backend_id(Call call) { return call.host().backend_id(); }
-Text current_schema() { return "public"; }
+
+Value current_schema(const Expression& /*node*/, EvaluationContext& context) {
+  const std::optional<Text> schema = context.host->current_schema();
+  return schema ? Value::of_bytes(*schema) : Value::null();
+}
 
 // A standby turns clients away, so whoever can ask is on the primary.
 bool is_in_recovery() { return false; }
@@ -55,7 +59,7 @@ Routines session_routines() {
   return {
       {"clock_timestamp", {}, timestamp_tz, strict<clock_timestamp>, volatile_call},
       {"current_database", {}, TypeId::name, strict<current_database>, stable},
-      {"current_schema", {}, TypeId::name, strict<current_schema>, stable},
+      {"current_schema", {}, TypeId::name, current_schema, stable},
       {"current_setting", {text}, text, strict<current_setting>, stable},
       {"current_setting", {text, boolean}, text, nullptr},
       {"gen_random_uuid", {}, uuid, strict<random_uuid>, volatile_call},

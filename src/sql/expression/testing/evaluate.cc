@@ -16,6 +16,7 @@ class FixedHost : public FunctionHost {
     return std::string(value);
   }
   std::string database_name() override { return "test"; }
+  std::optional<std::string_view> current_schema() override { return "public"; }
   int32_t backend_id() override { return 1; }
 };
 

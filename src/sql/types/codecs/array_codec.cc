@@ -1,5 +1,6 @@
 #include "sql/types/codecs/array_codec.h"
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -81,6 +82,9 @@ Value parse_text_array(Type element, std::string_view text, const TimeContext& t
 }
 
 void append_text_array(Type element, Array array, const TimeZone& zone, std::string& out) {
+  if (array.lower_bound() != 1 && array.size() > 0) {
+    out += fmt::format("[{}:{}]=", array.lower_bound(), array.lower_bound() + std::ssize(array) - 1);
+  }
   out += '{';
   std::string text;
   for (size_t index = 0; index < array.size(); ++index) {
@@ -94,6 +98,20 @@ void append_text_array(Type element, Array array, const TimeZone& zone, std::str
     append_element(text, out);
   }
   out += '}';
+}
+
+Value parse_text_vector(Type element, std::string_view text, Arena& arena) {
+  std::vector<Value> elements;
+  for (TextScanner scanner(trimmed(text)); !scanner.done(); scanner.skip_spaces()) {
+    push(parse_text(element, scanner.take_while(std::not_fn(is_space)), {}, arena), elements);
+  }
+  return Array::pack(elements, arena, 0);
+}
+
+void append_text_vector(Array vector, std::string& out) {
+  for (size_t index = 0; index < vector.size(); ++index) {
+    out += fmt::format("{}{}", index > 0 ? " " : "", vector[index].integer());
+  }
 }
 
 Value parse_binary_array(Type element, std::string_view bytes, Arena& arena) {
@@ -124,7 +142,7 @@ void append_binary_array(Type element, Array array, std::string& out) {
   append_big_endian<uint32_t>(out, oid_of(element));
   if (array.size() == 0) return;
   append_big_endian<uint32_t>(out, array.size());
-  append_big_endian<int32_t>(out, 1);
+  append_big_endian<int32_t>(out, array.lower_bound());
   std::string bytes;
   for (size_t index = 0; index < array.size(); ++index) {
     bytes.clear();

@@ -134,12 +134,14 @@ Value parse_text(Type type, std::string_view text, const TimeContext& time, Aren
   // Integers are the commonest parameters, and one that parses is plain ASCII.
   if (is_integer(type)) return Value::of_integer(parse_integer(type.id, text));
   check_utf8(text);
+  if (is_vector(type)) return parse_text_vector(type.id, text, arena);
   if (type.is_array) return parse_text_array(type.element(), text, time, arena);
   return apply_modifier(type, parse_unmodified(type, text, time, arena), Excess::refuse, arena);
 }
 
 void append_text(Type type, Value value, const TimeZone& zone, std::string& out) {
   check_for_interrupts();
+  if (is_vector(type)) return append_text_vector(Array(value), out);
   if (type.is_array) return append_text_array(type.element(), Array(value), zone, out);
   switch (type.id) {
     case int2:

@@ -1,0 +1,85 @@
+#include "sql/planner/definitions.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <set>
+
+#include "sql/expression/definition/analyzer.h"
+#include "sql/parser/identifiers.h"
+#include "sql/planner/table_rules.h"
+#include "sql/settings/settings.h"
+
+namespace spillway::sql {
+
+std::optional<std::string> DefinitionWriter::default_of(const Column& column) const {
+  if (column.default_text.empty()) return std::nullopt;
+  if (column.sequence) {
+    return fmt::format("nextval({}::regclass)", quote_literal(relation_name(column.sequence->name)));
+  }
+  const TermPointer term = analyze(column.default_text, column.type);
+  if (term->kind == TermKind::null) return std::nullopt;
+  return print_term(*term, brackets_);
+}
+
+std::string DefinitionWriter::condition_of(const Check& check) const {
+  return print_term(*analyze(check.text, TypeId::boolean), brackets_);
+}
+
+std::vector<size_t> DefinitionWriter::columns_of(const Check& check) const {
+  std::vector<size_t> positions;
+  std::set<const Term*> visited;
+  const std::function<void(const Term&)> collect = [&](const Term& term) {
+    if (!visited.insert(&term).second) return;
+    if (term.kind == TermKind::column) {
+      const size_t position = target_column(table_, term.text);
+      if (std::ranges::count(positions, position) == 0) positions.push_back(position);
+    }
+    for (const TermPointer& argument : term.arguments) collect(*argument);
+  };
+  collect(*analyze(check.text, TypeId::boolean));
+  return positions;
+}
+
+std::string DefinitionWriter::constraint(const Check& check) const {
+  return fmt::format("CHECK ({})", condition_of(check));
+}
+
+std::string DefinitionWriter::constraint(const Index& index) const {
+  return fmt::format("{} ({})", index.is_primary() ? "PRIMARY KEY" : "UNIQUE", key_of(index));
+}
+
+std::string DefinitionWriter::create_index(const Index& index) const {
+  return fmt::format(
+      "CREATE {}INDEX {} ON {} USING btree ({})", index.is_unique() ? "UNIQUE " : "",
+      quote_identifier(index.name),
+      brackets_ == Brackets::fewer ? relation_name(table_.name) : "public." + quote_identifier(table_.name),
+      key_of(index));
+}
+
+TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type) const {
+  const DefinitionContext context{
+      .type_of_column =
+          [&](std::string_view name) { return table_.columns[target_column(table_, name)].type; },
+      .name_of_sequence =
+          [&](std::string_view text) { return relation_name(read_qualified_name(text).name); },
+      .time = execution_.time()};
+  return Analyzer(context).analyze_as(StoredExpression(stored_text).node(), type);
+}
+
+std::string DefinitionWriter::key_of(const Index& index) const {
+  std::string list;
+  for (const IndexColumn& column : index.columns) {
+    list += (list.empty() ? "" : ", ") + quote_identifier(table_.columns[column.column].name);
+    if (column.descending) list += " DESC";
+    if (column.nulls_first != column.descending) list += column.nulls_first ? " NULLS FIRST" : " NULLS LAST";
+  }
+  return list;
+}
+
+std::string DefinitionWriter::relation_name(std::string_view name) const {
+  return (execution_.settings().search_path().reaches_public("") ? "" : "public.") + quote_identifier(name);
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,42 @@
+// The definitions of a table's parts, in the very words in which PostgreSQL 15 gives them.
+// test/differential/test_catalog.py compares the two.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/table.h"
+#include "sql/executor/execution.h"
+#include "sql/expression/definition/printer.h"
+
+namespace spillway::sql {
+
+class DefinitionWriter {
+ public:
+  // The text depends on the session's time zone and search path.
+  DefinitionWriter(const Execution& execution, const Table& table, Brackets brackets)
+      : execution_(execution), table_(table), brackets_(brackets) {}
+
+  // Nothing if there is none. As in PostgreSQL, DEFAULT NULL is none.
+  std::optional<std::string> default_of(const Column& column) const;
+  std::string condition_of(const Check& check) const;
+  // Positions in Table::columns, in the order in which the condition first reads them.
+  std::vector<size_t> columns_of(const Check& check) const;
+
+  std::string constraint(const Check& check) const;
+  std::string constraint(const Index& index) const;
+  std::string create_index(const Index& index) const;
+
+ private:
+  TermPointer analyze(const std::string& stored_text, Type type) const;
+  std::string key_of(const Index& index) const;
+  // With its schema, if the search path would not find it otherwise.
+  std::string relation_name(std::string_view name) const;
+
+  const Execution& execution_;
+  const Table& table_;
+  const Brackets brackets_;
+};
+
+}  // namespace spillway::sql

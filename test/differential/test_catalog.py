@@ -1,0 +1,134 @@
+"""What the catalog says about a table is PostgreSQL's very text, which clients pick apart."""
+from random import Random
+
+import pytest
+
+from .expressions import ExpressionMaker
+from .literals import TYPES, quoted, spelling
+from .schemas import Table, names
+from .twins import Statement, difference
+
+DEFINITIONS = 700
+COLUMNS = ", ".join(f"c{index} {name}" for index, name in enumerate(TYPES))
+OF_TABLE = "= 't'::regclass"
+
+EXPRESSION_TEXTS = [
+    f"SELECT pg_get_expr(adbin, adrelid), pg_get_expr(adbin, adrelid, true) FROM pg_attrdef WHERE adrelid {OF_TABLE}",
+    "SELECT conname, conkey, pg_get_constraintdef(oid), pg_get_constraintdef(oid, true), pg_get_expr(conbin, conrelid) "
+    f"FROM pg_constraint WHERE conrelid {OF_TABLE}",
+]
+
+INDEX_FACTS = [
+    "indkey", "indoption", "indcollation", "indkey::text", "indkey::int2[]", "indkey::int[]::text", "indkey[0]", "indkey[1]",
+    "(indkey::int2[])[0]", "indoption[0] & 1", "2 = ANY (indkey)", "1 <> ALL (indkey)", "indkey = '1'", "indkey = '2 1'",
+    "indkey::int2[] = '{1}'", "array_lower(indkey, 1)", "array_upper(indkey, 1)", "array_length(indkey, 1)",
+    "array_position(indkey, 1::int2)", "array_to_string(indkey, ',')", "concat(indkey, '')", "'' || indkey::varchar",
+    "ARRAY(SELECT k FROM unnest(indkey) k)", "indnatts", "indisunique", "indisprimary", "pg_get_indexdef(indexrelid)",
+    "pg_get_indexdef(indexrelid, 0, true)", "pg_get_indexdef(indexrelid, 2, false)", "pg_get_expr(indpred, indrelid)",
+]
+
+DESCRIPTIONS = EXPRESSION_TEXTS + [
+    *(f"SELECT indexrelid::regclass::text, {fact} FROM pg_index WHERE indrelid {OF_TABLE}" for fact in INDEX_FACTS),
+    "SELECT attname, attnum, atttypid, atttypmod, attlen, attnotnull, atthasdef, attidentity, attstorage, attcollation, "
+    "format_type(atttypid, atttypmod), format_type(atttypid, NULL), atttypid::regtype::text, quote_ident(attname) "
+    f"FROM pg_attribute WHERE attrelid {OF_TABLE} AND attnum > 0",
+    f"SELECT conname, contype, confupdtype, confdeltype, confkey FROM pg_constraint WHERE conrelid {OF_TABLE}",
+    f"SELECT relkind, relam, relnatts, relchecks, relhasindex, relreplident FROM pg_class WHERE oid {OF_TABLE}",
+    "SELECT column_name::text, ordinal_position::int, column_default::text, is_nullable::text, data_type::text "
+    "FROM information_schema.columns WHERE table_name = 't'",
+    "SELECT indexname, indexdef FROM pg_indexes WHERE tablename = 't'",
+]
+
+
+def differences_in(twins, queries, about=""):
+    outcomes = ((statement, *twins.run(statement)) for statement in map(Statement, queries))
+    return [about + "\n" + difference(*outcome) for outcome in outcomes if outcome[1] != outcome[2]]
+
+
+def check_definitions(twins, definitions):
+    differences, compared = [], 0
+    for definition in definitions:
+        twins.check("BEGIN")
+        if not any(outcome.sqlstate for outcome in twins.run(Statement(f"CREATE TABLE t ({definition})"))):
+            differences += differences_in(twins, EXPRESSION_TEXTS, definition.replace(COLUMNS, "..."))
+            compared += 1
+        twins.check("ROLLBACK")
+    assert not differences, "\n".join([f"{len(differences)} differences", *sorted(differences, key=len)[:12]])
+    assert compared > 0.7 * DEFINITIONS
+
+
+def test_defaults(twins, seed):
+    twins.check("SET TimeZone = 'America/New_York'")
+    random = Random(seed)
+    maker = ExpressionMaker(random)
+
+    def definition():
+        name = random.choice(TYPES)
+        value = random.choice([quoted(spelling(random, name)), maker.operand(name, 0), maker.operand(name, 2)])
+        return f"c {random.choice([name, name, 'text'])} DEFAULT ({value})"
+
+    check_definitions(twins, (definition() for _ in range(DEFINITIONS)))
+
+
+def test_checks(twins, seed):
+    random = Random(seed)
+    maker = ExpressionMaker(random, lambda name: f"c{TYPES.index(name)}" if random.random() < 0.6 else None)
+
+    def condition():
+        if random.random() < 0.5:
+            return maker.compound("boolean", random.randint(1, 3))
+        return f"({maker.any_expression()[0]}) IS NOT NULL"
+
+    check_definitions(twins, (f"{COLUMNS}, CHECK ({condition()})" for _ in range(DEFINITIONS)))
+
+
+@pytest.mark.parametrize("schema", range(4))
+def test_generated_tables(twins, seed, schema):
+    random = Random(f"{seed} {schema}")
+    for _ in range(5):
+        table = Table(random, "t")
+        twins.check(table.definition())
+        for _ in range(2):
+            order = random.choice(["", "DESC", "NULLS FIRST", "DESC NULLS LAST"])
+            twins.check(f"CREATE INDEX ON t ({names(table.some_columns())} {order})")
+        differences = differences_in(twins, DESCRIPTIONS, table.definition())
+        assert not differences, "\n".join(differences)
+        twins.check("DROP TABLE t")
+
+
+def test_what_no_generator_writes(twins):
+    assert twins.check("""CREATE TABLE t (
+        id serial PRIMARY KEY, "It's" bigserial, "position" int GENERATED ALWAYS AS IDENTITY, "user" name DEFAULT current_user,
+        time timestamp(3) DEFAULT CURRENT_TIMESTAMP(2), day date DEFAULT CURRENT_DATE, at timestamptz DEFAULT now(),
+        token uuid DEFAULT gen_random_uuid(), nothing text DEFAULT NULL, short varchar(3) DEFAULT NULL, o oid DEFAULT 7,
+        price numeric(8, 2) DEFAULT -1.5, place text DEFAULT current_schema(), state varchar(9) DEFAULT 'new',
+        UNIQUE (time, "user"), CHECK (state COLLATE "C" > 'a'), CHECK ("user" <> state AND "user" <> 'x' AND o > 0),
+        CHECK (state IN ('a', 'b', short, place)), CHECK ((id, day) IN ((1, '2024-01-01'), (2, day), (3, NULL))),
+        CHECK (text(id) <> text(state) AND int8(id) > 0), CHECK (id <> ALL (ARRAY[1, 2]::bigint[])),
+        CHECK ((id - 1) - (id - 2) * (id + 3) / -id > 0), CHECK (true))""").sqlstate is None
+    assert twins.check("ALTER TABLE t ADD COLUMN next bigint DEFAULT nextval('t_id_seq')").sqlstate is None
+    types = ("SELECT oid, typname, typlen, typelem, typcollation, typinput::text, format_type(oid, NULL), format_type(oid, -1) "
+             "FROM pg_type WHERE oid IN (16, 17, 18, 19, 20, 21, 22, 23, 25, 26, 30, 701, 1014, 1042, 1043, 1082, 1114, "
+             "1184, 1186, 1700, 2950)")
+    differences = differences_in(twins, DESCRIPTIONS + [types, "SELECT format_type(0, NULL), format_type(7, 1)"])
+    assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize("path", ["public", "''", "pg_catalog", "nowhere, public", "pg_catalog, public", "public, pg_catalog",
+                                  "information_schema, public, public", '"$user", "Public"'])
+def test_search_path(twins, path):
+    twins.check("CREATE TABLE t (id serial PRIMARY KEY); CREATE TABLE public.pg_am (mine int)")
+    twins.check(f"SET search_path = {path}")
+    creation = [] if path.startswith("information_schema") else ["CREATE TABLE u (id int)"]  # Only a superuser could.
+    differences = differences_in(twins, creation + [
+        "SHOW search_path", "SELECT current_schema, current_schema()", "SELECT current_schemas(true), current_schemas(false)",
+        "SELECT * FROM t", "SELECT * FROM public.t", "SELECT mine FROM pg_am", "SELECT count(*) > 0 FROM tables",
+        "SELECT nextval('t_id_seq')", "SELECT nextval('public.t_id_seq')", "SELECT nextval('nowhere.t_id_seq')",
+        "SELECT pg_get_serial_sequence('t', 'id')", "SELECT to_regclass('t')::text, 'public.t'::regclass::text",
+        "SELECT 'pg_catalog.pg_am'::regclass::text, 'public.pg_am'::regclass::text",
+        "SELECT relnamespace, pg_table_is_visible(oid) FROM pg_class WHERE relname IN ('t', 'pg_am')",
+        "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef", "SELECT pg_get_indexdef('public.t_pkey'::regclass, 0, true)",
+        "SELECT nspname FROM pg_namespace WHERE nspname = ANY (current_schemas(false))", "CREATE INDEX ON t (id)",
+        "DROP TABLE t"])
+    twins.check("DROP TABLE public.pg_am")
+    assert not differences, "\n".join(differences)
