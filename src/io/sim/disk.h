@@ -42,6 +42,7 @@ class SimulatedDisk final : public Disk {
   uint64_t used_bytes() const;
   // What that sync should have saved still reads back, but no later sync saves it, as on Linux.
   void fail_next_sync() { next_sync_fails_ = true; }
+  void forget_failing_sync() { next_sync_fails_ = false; }
 
   std::vector<std::string> paths() const;
   void flip_bits(const std::string& path, uint64_t offset, uint8_t mask = 1);

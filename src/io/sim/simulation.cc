@@ -55,7 +55,9 @@ void Simulation::step() {
   const auto [machine, worker] = runnable_[random().below(runnable_.size())];
   timeline_.use_clock(machine->clock());
   Worker::set_current(worker);
+  running_machine_ = machine;
   worker->run_turn();
+  running_machine_ = nullptr;
   Worker::set_current(nullptr);
   timeline_.advance_to(time + duration_of_turn);
 }

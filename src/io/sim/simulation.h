@@ -43,6 +43,10 @@ class Simulation {
   // Partitions, delays and resets.
   SimulatedNetwork& network() { return network_; }
   Random& random() { return timeline_.random(); }
+  // What really is the time, whatever the clock of the calling task's machine shows.
+  Instant time() const { return timeline_.time(); }
+  // The machine of the calling task, or null.
+  const Machine* running_machine() const { return running_machine_; }
 
  private:
   void step();
@@ -51,6 +55,7 @@ class Simulation {
   SimulatedNetwork network_;
   std::vector<std::unique_ptr<Machine>> machines_;
   std::vector<std::pair<Machine*, Worker*>> runnable_;
+  const Machine* running_machine_ = nullptr;
 };
 
 }  // namespace spillway::io

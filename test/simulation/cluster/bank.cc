@@ -1,0 +1,143 @@
+#include "bank.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/readings.h"
+#include "business.h"
+
+namespace spillway::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Of the primary. They show which of its paths the runs have taken.
+constexpr std::array tallied_metrics = {
+    "write_set_spills_total", "overlays_folded_total", "lock_escalations_total", "deadlocks_total",
+    "commits_refused_total",  "node_splits_total",     "node_merges_total",      "history_file_bytes"};
+
+Status transact(Teller& teller, const Status& outcome) {
+  teller.end(outcome);
+  return outcome;
+}
+
+}  // namespace
+
+const std::vector<Bank::Business>& Bank::kinds_of_business() {
+  static const std::vector<Business> all = {
+      {"payments", 40, pay},
+      {"looks at balances", 25, look_up_balances},
+      {"looks into archives", 6, look_into_archive},
+      {"rewrites of archives", 3, rewrite_archive},
+      {"rounds of fees", 1, charge_fees},
+      {"audits", 1, audit},
+      {"slow audits", 1, audit_slowly},
+  };
+  return all;
+}
+
+Bank::Bank(io::Simulation& simulation, const Setup& setup, Tally& tally)
+    : books_{.simulation = simulation, .setup = setup}, tally_(tally) {
+  for (const Business& business : kinds_of_business()) {
+    const unsigned least = business.transact == pay ? 1 : 0;
+    const unsigned favour = std::array{least, 1U, 1U, 3U}[simulation.random().below(4)];
+    chosen_business_.insert(chosen_business_.end(), favour * business.weight, &business);
+  }
+}
+
+void Bank::serve(io::Machine& machine, Database& database) {
+  if (!terms_.try_emplace(database.epoch(), Term{&machine, &database}).second) {
+    return model().violate(fmt::format("R6: two nodes lead in epoch {}", database.epoch()));
+  }
+  io::TaskGroup tasks(machine);
+  for (size_t index = 0; index < books_.setup.tellers; ++index) {
+    tasks.spawn_on(index, [&] {
+      const auto teller = tellers_.emplace(tellers_.end(), books_, machine, database);
+      if (!std::exchange(is_opening_, true)) {
+        const Status opened = open(*teller);
+        if (!opened.ok()) model().violate(fmt::format("the bank could not be opened: {}", opened));
+      }
+      work(*teller);
+      tellers_.erase(teller);
+    });
+  }
+  io::sleep_until(io::no_deadline).ignore();
+  terms_.erase(database.epoch());
+  tally_metrics(database);
+}
+
+Status Bank::open(Teller& teller) {
+  RETURN_IF_ERROR(transact(teller, create_tables(teller)));
+  RETURN_IF_ERROR(transact(teller, open_accounts(teller)));
+  for (uint32_t archive = 0; archive < books_.setup.archives; ++archive) {
+    RETURN_IF_ERROR(transact(teller, create_archive(teller, archive)));
+  }
+  is_open_ = true;
+  return {};
+}
+
+void Bank::work(Teller& teller) {
+  io::Random& random = teller.random();
+  // A new primary's first transactions meet its recovery.
+  io::Duration longest_pause = 5ms;
+  while (!changed_.wait(io::after(random.between(0ms, longest_pause))).is(Code::cancelled)) {
+    if (is_closed_ && busy_tellers_ == 0 && !has_passed_final_audit_) {
+      ++busy_tellers_;
+      has_passed_final_audit_ = audit_everything(teller).ok();
+      --busy_tellers_;
+    } else if (is_open_ && !is_closed_) {
+      const Business* business = chosen_business_[random.below(chosen_business_.size())];
+      if (books_.only_flushers_are_stalled && random.chance(0.5)) {
+        business = &kinds_of_business()[random.below(kinds_of_business().size())];
+      }
+      ++busy_tellers_;
+      const Status outcome = transact(teller, business->transact(teller));
+      --busy_tellers_;
+      ++tally_[outcome.ok() ? business->name : fmt::format("errors: {}", to_string(outcome.code()))];
+    }
+    const bool is_rushed = books_.simulation.time() < rush_until_;
+    longest_pause = is_rushed ? 1ms : 100ms * static_cast<int>(books_.setup.tellers);
+  }
+}
+
+Status Bank::audit_everything(Teller& teller) {
+  RETURN_IF_ERROR(transact(teller, audit(teller)));
+  for (uint32_t archive = 0; archive < books_.setup.archives; ++archive) {
+    RETURN_IF_ERROR(transact(teller, audit_archive(teller, archive)));
+  }
+  model().check_serializability();
+  return {};
+}
+
+void Bank::rush_for(io::Duration duration) {
+  rush_until_ = books_.simulation.time() + duration;
+  changed_.notify();
+}
+
+void Bank::close() {
+  is_closed_ = true;
+  changed_.notify();
+}
+
+Status Bank::check_no_call_is_older_than(io::Instant time) const {
+  for (const Teller& teller : tellers_) {
+    const std::optional<Teller::Wait>& wait = teller.wait();
+    if (!wait || wait->since >= time) continue;
+    return error(Code::timed_out, "{} of transaction {} has had no answer for {:.1f} s", wait->call,
+                 teller.number(), io::to_seconds(books_.simulation.time() - wait->since));
+  }
+  return {};
+}
+
+void Bank::tally_metrics(const Database& database) {
+  ++tally_["terms of a primary"];
+  Readings readings(database);
+  for (const char* name : tallied_metrics) tally_[name] += readings.level(name);
+  const Statistics statistics = database.statistics();
+  tally_["pages from memory nodes"] += statistics.remote_reads;
+  tally_["pages from storage"] += statistics.storage_reads;
+  tally_["copies rejected"] += statistics.remote_copies_rejected;
+}
+
+}  // namespace spillway::simulation

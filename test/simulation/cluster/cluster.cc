@@ -1,0 +1,142 @@
+#include "cluster.h"
+
+#include "cluster/node/database_role.h"
+#include "cluster/node/simple_roles.h"
+
+namespace spillway::simulation {
+namespace {
+
+using cluster::NodeKind;
+using cluster::NodeSettings;
+
+constexpr ClusterId cluster_id{42};
+constexpr const char* directory = "/data";
+
+}  // namespace
+
+Cluster::Cluster(io::Simulation& simulation, const Setup& setup, Bank& bank)
+    : simulation_(simulation), setup_(setup), bank_(bank), etcd_(simulation.add_machine("etcd")) {
+  etcd_.start_if_down();
+  for (size_t count = 0; count < setup.keepers; ++count) add_storage_node({});
+  for (NodeMachine* keeper : keepers()) {
+    io::Machine& machine = keeper->machine();
+    const storage::NodeOptions options = storage_options(keeper->record().address);
+    CHECK_OK(machine.run([&] { return storage::Node::create(machine, options, keepers_addresses()); }));
+    keeper->start_if_down();
+  }
+  for (size_t count = 0; count < setup.page_stores; ++count) add_page_store();
+  for (size_t count = 0; count < setup.memory_nodes; ++count) add_memory_node();
+  for (size_t count = 0; count < setup.database_nodes; ++count) add_database_node().start_if_down();
+}
+
+Cluster::~Cluster() {
+  for (NodeMachine& node : all_) node.crash();
+  etcd_.machine().crash();
+}
+
+cli::Access Cluster::access() const { return {.cluster = cluster_id, .etcd = {etcd_.address()}}; }
+
+storage::Layout Cluster::layout() const {
+  storage::Layout layout = storage::Layout::tiny();
+  layout.extent_pages = setup_.extent_pages;
+  return layout;
+}
+
+Cluster::Nodes Cluster::nodes(NodeKind kind) const {
+  Nodes nodes = in_service_;
+  std::erase_if(nodes, [&](const NodeMachine* node) { return node->record().kind != kind; });
+  return nodes;
+}
+
+Cluster::Nodes Cluster::keepers() const {
+  Nodes nodes = in_service_;
+  std::erase_if(nodes, [](const NodeMachine* node) { return !node->record().is_keeper(); });
+  return nodes;
+}
+
+std::vector<io::Address> Cluster::keepers_addresses() const {
+  std::vector<io::Address> addresses;
+  for (const NodeMachine* keeper : keepers()) addresses.push_back(keeper->record().address);
+  return addresses;
+}
+
+NodeMachine* Cluster::primary() const {
+  const auto primary = std::ranges::find(in_service_, bank_.leaders_machine(),
+                                         [](NodeMachine* node) { return &node->machine(); });
+  return primary == in_service_.end() ? nullptr : *primary;
+}
+
+NodeMachine& Cluster::add_node(cluster::NodeRecord record, size_t workers,
+                               NodeMachine::StartRole start_role) {
+  const auto is_of_its_kind = [&](const NodeMachine& node) { return node.record().kind == record.kind; };
+  record.name = fmt::format("{}-{}", to_string(record.kind), std::ranges::count_if(all_, is_of_its_kind));
+  record.address = {record.name, 7000};
+  record.monitor = {record.name, 7001};
+  NodeMachine& node =
+      all_.emplace_back(simulation_.add_machine(record.name, workers),
+                        NodeSettings{cluster_id, {etcd_.address()}, record}, std::move(start_role));
+  in_service_.push_back(&node);
+  return node;
+}
+
+storage::NodeOptions Cluster::storage_options(const io::Address& address) const {
+  return {.cluster = cluster_id,
+          .listen = address,
+          .directory = directory,
+          .log_limit_bytes = setup_.log_limit_bytes,
+          .log_cache_bytes = setup_.log_cache_bytes,
+          .store_buffer_bytes = setup_.store_buffer_bytes,
+          .layout = layout()};
+}
+
+NodeMachine& Cluster::add_storage_node(const std::vector<io::Address>& keepers_to_follow) {
+  const auto start = [this, keepers_to_follow](io::Machine& machine, const NodeSettings& settings) {
+    storage::NodeOptions options = storage_options(settings.self.address);
+    options.keepers = keepers_to_follow;
+    return cluster::start_storage_role(machine, options);
+  };
+  return add_node({.kind = NodeKind::storage, .keeps_log = keepers_to_follow.empty()},
+                  1 + simulation_.random().below(3), start);
+}
+
+NodeMachine& Cluster::add_keeper() {
+  NodeMachine& node = add_storage_node({});
+  node.start_if_down();
+  return node;
+}
+
+NodeMachine& Cluster::add_page_store() {
+  NodeMachine& node = add_storage_node(keepers_addresses());
+  node.start_if_down();
+  return node;
+}
+
+NodeMachine& Cluster::add_memory_node() {
+  NodeMachine& node = add_node({.kind = NodeKind::memory, .capacity_bytes = setup_.memory_node_bytes}, 1,
+                               cluster::start_memory_role);
+  node.start_if_down();
+  return node;
+}
+
+NodeMachine& Cluster::add_database_node() {
+  const auto start = [this, keepers = keepers_addresses()](io::Machine& machine,
+                                                           const NodeSettings& settings) {
+    return cluster::start_database_role(
+        machine, settings,
+        {.directory = directory,
+         .local_cache_bytes = setup_.local_cache_bytes,
+         .storage_nodes = keepers,
+         .clients = {.listen = {"127.0.0.1", 5432}},
+         .log_tail_bytes = setup_.log_tail_bytes,
+         .limits = setup_.limits,
+         .embedded_client = [this, &machine](Database& database) { bank_.serve(machine, database); }});
+  };
+  return add_node({.kind = NodeKind::database}, 1 + simulation_.random().below(4), start);
+}
+
+void Cluster::switch_off_for_good(NodeMachine& node) {
+  std::erase(in_service_, &node);
+  node.crash();
+}
+
+}  // namespace spillway::simulation

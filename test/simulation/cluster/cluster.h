@@ -1,0 +1,55 @@
+// Cluster is the machines of one run, each with a real node on it, and etcd.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "bank.h"
+#include "cli/node/access.h"
+#include "fake_etcd.h"
+#include "node_machine.h"
+#include "storage/node.h"
+
+namespace spillway::simulation {
+
+class Cluster {
+ public:
+  using Nodes = std::vector<NodeMachine*>;
+
+  Cluster(io::Simulation& simulation, const Setup& setup, Bank& bank);
+  ~Cluster();
+
+  cli::Access access() const;
+  storage::Layout layout() const;
+  FakeEtcd& etcd() { return etcd_; }
+
+  // None of these lists a node that has been switched off for good.
+  const Nodes& nodes() const { return in_service_; }
+  Nodes nodes(cluster::NodeKind kind) const;
+  Nodes keepers() const;
+  // The database node with the highest epoch. Null if none leads.
+  NodeMachine* primary() const;
+
+  // Each starts a node with an empty disk.
+  NodeMachine& add_keeper();
+  NodeMachine& add_page_store();
+  NodeMachine& add_memory_node();
+  void switch_off_for_good(NodeMachine& node);
+
+ private:
+  NodeMachine& add_node(cluster::NodeRecord record, size_t workers, NodeMachine::StartRole start_role);
+  NodeMachine& add_storage_node(const std::vector<io::Address>& keepers_to_follow);
+  NodeMachine& add_database_node();
+  storage::NodeOptions storage_options(const io::Address& address) const;
+  std::vector<io::Address> keepers_addresses() const;
+
+  io::Simulation& simulation_;
+  const Setup& setup_;
+  Bank& bank_;
+  FakeEtcd etcd_;
+  std::deque<NodeMachine> all_;
+  Nodes in_service_;
+};
+
+}  // namespace spillway::simulation

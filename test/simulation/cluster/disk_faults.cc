@@ -1,0 +1,84 @@
+#include "disk_faults.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/readings.h"
+
+namespace spillway::simulation {
+
+using cluster::NodeKind;
+
+DiskFaults::DiskFaults(Cluster& cluster, const Setup& setup, io::Random& random)
+    : cluster_(cluster), setup_(setup), random_(random) {
+  for (NodeMachine* node : cluster.keepers())
+    states_[node->name()].copy.disk = node->machine().disk().snapshot();
+}
+
+void DiskFaults::observe() {
+  for (NodeMachine* node : cluster_.nodes(NodeKind::storage)) {
+    if (node->role() == nullptr) continue;
+    const Lsn applied{static_cast<uint64_t>(metric_of(*node->role(), "store_applied_position"))};
+    farthest_applied_ = std::max(farthest_applied_, applied);
+    std::optional<Lsn>& forgot_at = states_[node->name()].forgot_at;
+    if (forgot_at && has_recovered(*node, *forgot_at)) forgot_at.reset();
+  }
+}
+
+bool DiskFaults::has_recovered(NodeMachine& node, Lsn forgot_at) const {
+  if (node.role()->status().state != cluster::NodeState::up) return false;
+  if (!setup_.may_spread_pages) return true;
+  const Readings store(*node.role());
+  const double checkpoint = store.value("store_applied_position") - store.value("store_checkpoint_lag_bytes");
+  return store.value("store_unsound_shards") == 0 && checkpoint >= static_cast<double>(raw(forgot_at));
+}
+
+NodeMachine& DiskFaults::expendable_node() {
+  Cluster::Nodes nodes = cluster_.nodes(NodeKind::storage);
+  Cluster::Nodes faulty = nodes;
+  std::erase_if(faulty, [&](const NodeMachine* node) {
+    const State& state = states_[node->name()];
+    return !state.forgot_at && !state.is_damaged;
+  });
+  if (faulty.size() >= (setup_.may_spread_pages ? 1 : setup_.keepers / 2)) nodes = faulty;
+  NodeMachine& node = *nodes[random_.below(nodes.size())];
+  spdlog::info("the disk is that of {}", node.name());
+  return node;
+}
+
+void DiskFaults::copy_a_disk() {
+  const Cluster::Nodes nodes = cluster_.nodes(NodeKind::storage);
+  NodeMachine& node = *nodes[random_.below(nodes.size())];
+  State& state = states_[node.name()];
+  state.copy = {node.machine().disk().snapshot(), state.is_damaged};
+}
+
+void DiskFaults::restore(NodeMachine& node, const Copy& copy) {
+  node.crash();
+  node.machine().disk().restore(copy.disk);
+  State& state = states_[node.name()];
+  state.forgot_at = farthest_applied_;
+  state.is_damaged = copy.is_damaged;
+}
+
+NodeMachine& DiskFaults::roll_back() {
+  NodeMachine& node = expendable_node();
+  restore(node, states_[node.name()].copy);
+  return node;
+}
+
+NodeMachine& DiskFaults::wipe() {
+  NodeMachine& node = expendable_node();
+  restore(node, {});
+  return node;
+}
+
+void DiskFaults::damage() {
+  NodeMachine& node = expendable_node();
+  io::SimulatedDisk& disk = node.machine().disk();
+  const std::vector<std::string> paths = disk.paths();
+  for (uint64_t flips = 1 + random_.below(30); flips > 0 && !paths.empty(); --flips) {
+    states_[node.name()].is_damaged |= disk.flip_random_bit(paths[random_.below(paths.size())]);
+  }
+}
+
+}  // namespace spillway::simulation

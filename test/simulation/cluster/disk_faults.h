@@ -1,0 +1,49 @@
+// DiskFaults takes data away from storage nodes, but never from more of them at a time than the cluster
+// promises to survive: a minority of the keepers, or one node where pages may be spread, since any two may
+// share a shard. A keeper that is being brought in as a replacement does not count until it loses something.
+#pragma once
+
+#include <map>
+
+#include "cluster.h"
+
+namespace spillway::simulation {
+
+class DiskFaults {
+ public:
+  DiskFaults(Cluster& cluster, const Setup& setup, io::Random& random);
+
+  // Call it before each fault, which may crash the node that has come farthest.
+  void observe();
+
+  // Keeps a copy of some node's disk, to roll back to.
+  void copy_a_disk();
+  // These two leave the node down, and return it.
+  NodeMachine& roll_back();
+  NodeMachine& wipe();
+  void damage();
+
+ private:
+  struct Copy {
+    io::SimulatedDisk::Snapshot disk;
+    bool is_damaged = false;
+  };
+
+  struct State {
+    Copy copy;
+    std::optional<Lsn> forgot_at;  // How far the log had come, until it has made up for that.
+    bool is_damaged = false;       // Damage may lie unnoticed for as long as the disk lasts.
+  };
+
+  NodeMachine& expendable_node();
+  bool has_recovered(NodeMachine& node, Lsn forgot_at) const;
+  void restore(NodeMachine& node, const Copy& copy);
+
+  Cluster& cluster_;
+  const Setup& setup_;
+  io::Random& random_;
+  std::map<std::string, State> states_;
+  Lsn farthest_applied_{};
+};
+
+}  // namespace spillway::simulation

@@ -1,0 +1,230 @@
+// The faults and the operator's commands that a Scenario draws from.
+#include <spdlog/spdlog.h>
+
+#include "scenario.h"
+
+namespace spillway::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::NodeKind;
+
+constexpr size_t max_storage_nodes = 7;
+constexpr size_t max_memory_nodes = 4;
+// docs/log-protocol.md allows two clocks to differ in rate by less than 10%.
+constexpr int64_t max_drift_per_million = 47'000;
+constexpr size_t kinds_of_lies = static_cast<size_t>(memory::Lie::nonsense) + 1;
+
+void restart(NodeMachine& node) {
+  node.crash();
+  node.start_if_down();
+}
+
+void fill_disk(NodeMachine& node) { node.machine().disk().set_capacity(node.machine().disk().used_bytes()); }
+
+}  // namespace
+
+const std::vector<Scenario::Fault>& Scenario::faults() {
+  static const std::vector<Fault> all = {
+      {"heal everything", 10, [](Scenario& run) { run.heal(); }},
+      {"heal the network", 4, [](Scenario& run) { run.network_.heal(); }},
+
+      // Processes and machines.
+      {"crash a node", 3, [](Scenario& run) { run.any_node().crash(); }},
+      {"restart a storage node", 4, [](Scenario& run) { restart(run.any_storage_node()); }},
+      {"crash the primary", 4, [](Scenario& run) { run.primary().crash(); }},
+      {"restart the primary", 8, [](Scenario& run) { restart(run.primary()); }},
+      {"stop a node cleanly", 2, [](Scenario& run) { run.any_node().stop_cleanly(); }},
+      {"stop the primary cleanly", 2, [](Scenario& run) { run.primary().stop_cleanly(); }},
+      {"cut the power to everything", 2,
+       [](Scenario& run) {
+         for (NodeMachine* node : run.cluster_.nodes()) node->machine().halt({Code::cancelled, "no power"});
+         for (NodeMachine* node : run.cluster_.nodes()) node->start_if_down();
+       }},
+      {"freeze a node", 3, [](Scenario& run) { run.any_node().machine().pause(); }},
+      {"freeze the primary", 3, [](Scenario& run) { run.primary().machine().pause(); }},
+      {"start a rival", 4, [](Scenario& run) { run.operator_.appoint_a_rival(); }},
+      {"let the clocks drift", 3,
+       [](Scenario& run) {
+         for (NodeMachine* node : run.cluster_.nodes()) {
+           node->machine().set_clock_drift(run.random_.chance(0.5) ? max_drift_per_million
+                                                                   : -max_drift_per_million);
+         }
+       }},
+
+      // The network.
+      {"split the cluster anew", 8, [](Scenario& run) { run.split(); }},
+      {"isolate a node", 3, [](Scenario& run) { run.network_.isolate(run.any_node().name()); }},
+      {"isolate the primary, and start a rival", 4,
+       [](Scenario& run) {
+         run.network_.isolate(run.primary().name());
+         run.operator_.appoint_a_rival();
+       }},
+      {"cut the primary from storage, and then restart it", 4,
+       [](Scenario& run) {
+         NodeMachine& primary = run.primary();
+         for (NodeMachine* node : run.cluster_.nodes(NodeKind::storage))
+           run.network_.cut(primary.name(), node->name());
+         run.bank_.rush_for(10ms);
+         io::sleep_for(run.random_.between(1ms, 100ms)).ignore();
+         primary.crash();
+         run.network_.reset_connections(primary.name());
+         run.network_.heal();
+         primary.start_if_down();
+       }},
+      {"cut the primary from a node", 5,
+       [](Scenario& run) {
+         const std::string& primary = run.primary().name();
+         run.network_.cut(primary, run.any_node().name());
+       }},
+      {"cut a link one way", 3,
+       [](Scenario& run) {
+         const std::string& from = run.any_node().name();
+         run.network_.cut_one_way(from, run.any_node().name());
+       }},
+      {"reset connections", 3, [](Scenario& run) { run.network_.reset_connections(run.any_node().name()); }},
+      {"slow a link", 3, [](Scenario& run) { run.network_.slow_down(run.any_node().name(), {1ms, 60ms}); }},
+
+      // Disks.
+      {"slow a disk", 2,
+       [](Scenario& run) { run.any_storage_node().machine().disk().set_delay({1ms, 40ms}); }},
+      {"fill a storage node's disk", 2, [](Scenario& run) { fill_disk(run.any_storage_node()); }},
+      {"fill the primary's disk", 1, [](Scenario& run) { fill_disk(run.primary()); }},
+      {"fail a sync", 1, [](Scenario& run) { run.any_storage_node().machine().disk().fail_next_sync(); }},
+      {"stall all flushers", 2, [](Scenario& run) { run.set_flushers_paused(true); }},
+      {"stall a flusher", 2, [](Scenario& run) { run.any_storage_node().set_flusher_paused(true); }},
+      {"copy a disk", 3, [](Scenario& run) { run.disks_.copy_a_disk(); }},
+      {"roll a disk back", 4, [](Scenario& run) { run.disks_.roll_back().start_if_down(); }},
+      {"wipe a disk", 4, [](Scenario& run) { run.disks_.wipe().start_if_down(); }},
+      {"damage a disk", 2, [](Scenario& run) { run.disks_.damage(); }},
+      {"wipe a database node's disk", 1,
+       [](Scenario& run) {
+         NodeMachine& node = run.any_database_node();
+         node.crash();
+         node.machine().disk().wipe();
+         node.start_if_down();
+       }},
+
+      // Memory nodes.
+      {"restart a memory node", 4, [](Scenario& run) { run.with_a_memory_node(restart); }},
+      {"freeze a memory node", 3,
+       [](Scenario& run) { run.with_a_memory_node([](NodeMachine& node) { node.machine().pause(); }); }},
+      {"keep a memory node from the primary", 4,
+       [](Scenario& run) {
+         run.with_a_memory_node([&](NodeMachine& node) {
+           run.network_.cut(node.name(), run.primary().name());
+           run.network_.reset_connections(node.name());
+         });
+       }},
+      {"make a memory node lie", 4,
+       [](Scenario& run) {
+         run.with_a_memory_node([&](NodeMachine& node) {
+           node.set_lie(
+               static_cast<memory::Lie>(run.random_.chance(0.4) ? 0 : run.random_.below(kinds_of_lies)));
+           restart(node);
+         });
+       }},
+
+      // etcd.
+      {"crash etcd", 2, [](Scenario& run) { run.cluster_.etcd().machine().crash(); }},
+      {"freeze etcd", 1, [](Scenario& run) { run.cluster_.etcd().machine().pause(); }},
+      {"wipe etcd", 1, [](Scenario& run) { run.cluster_.etcd().wipe(); }},
+
+      // The operator.
+      {"switch over", 3, [](Scenario& run) { run.operator_.switch_over(); }},
+      {"verify", 1, [](Scenario& run) { run.operator_.verify(); }},
+      {"replace a keeper", 3, [](Scenario& run) { run.operator_.replace_a_keeper(); }},
+      {"replace a keeper with a page store", 2,
+       [](Scenario& run) { run.operator_.replace_a_keeper_with_a_page_store(); }},
+      {"add a page store", 3,
+       [](Scenario& run) {
+         const bool has_room = run.cluster_.nodes(NodeKind::storage).size() < max_storage_nodes;
+         if (run.setup_.may_spread_pages && has_room) run.cluster_.add_page_store();
+       }},
+      {"drain a page store", 3, [](Scenario& run) { run.operator_.drain_a_page_store(); }},
+      {"add a memory node", 2,
+       [](Scenario& run) {
+         if (run.cluster_.nodes(NodeKind::memory).size() < max_memory_nodes) run.cluster_.add_memory_node();
+       }},
+      {"drain a memory node", 2, [](Scenario& run) { run.operator_.drain_a_memory_node(); }},
+  };
+  return all;
+}
+
+// A run with every kind of fault is mostly spent waiting for a majority. So each run leaves most of them out
+// and favours some, and gets deep into what remains.
+std::vector<const Scenario::Fault*> Scenario::choose_faults() {
+  std::vector<const Fault*> chosen;
+  for (const Fault& fault : faults()) {
+    const unsigned favour = std::array{0, 0, 0, 1, 3}[random_.below(5)];
+    chosen.insert(chosen.end(), favour * fault.weight, &fault);
+  }
+  chosen.insert(chosen.end(), 1 + chosen.size() / 5, &faults().front());
+  return chosen;
+}
+
+void Scenario::inflict_faults() {
+  const std::vector<const Fault*> chosen = choose_faults();
+  for (size_t count = 0; count < setup_.faults && bank_.model().violation().empty(); ++count) {
+    // Faults come both in the middle of a recovery and after it.
+    io::sleep_for(random_.between(0ms, std::array{3ms, 100ms, 700ms, 1500ms}[random_.below(4)])).ignore();
+    bank_.rush_for(random_.between(2ms, 12ms));
+    io::sleep_for(random_.between(0ms, 6ms)).ignore();
+    operator_.tidy_up();
+    disks_.observe();
+    const Fault& fault = *chosen[random_.below(chosen.size())];
+    spdlog::info("-- {}", fault.name);
+    fault.inflict(*this);
+  }
+}
+
+NodeMachine& Scenario::any_of(const Cluster::Nodes& nodes) {
+  NodeMachine& node = *nodes[random_.below(nodes.size())];
+  spdlog::info("   {}", node.name());
+  return node;
+}
+
+void Scenario::with_a_memory_node(const std::function<void(NodeMachine&)>& act) {
+  const Cluster::Nodes nodes = cluster_.nodes(NodeKind::memory);
+  if (!nodes.empty()) act(any_of(nodes));
+}
+
+// Into two sides. Sometimes only the database nodes are cut off from the other side.
+void Scenario::split() {
+  network_.heal();
+  const bool cuts_all_links = random_.chance(0.5);
+  std::array<Cluster::Nodes, 2> sides;
+  for (NodeMachine* node : cluster_.nodes()) {
+    const size_t side = random_.below(2);
+    if (side == 0) spdlog::info("   {}", node->name());
+    sides[side].push_back(node);
+    for (const NodeMachine* other : sides[1 - side]) {
+      const bool is_of_a_database =
+          node->record().kind == NodeKind::database || other->record().kind == NodeKind::database;
+      if (cuts_all_links || is_of_a_database) network_.cut(node->name(), other->name());
+    }
+  }
+  if (random_.chance(0.5)) operator_.appoint_a_rival();
+}
+
+void Scenario::set_flushers_paused(bool paused) {
+  for (NodeMachine* node : cluster_.nodes(NodeKind::storage)) node->set_flusher_paused(paused);
+}
+
+// Clocks go on drifting and memory nodes go on lying, since the cluster must be able to live with both.
+void Scenario::heal() {
+  network_.heal();
+  cluster_.etcd().machine().resume();
+  cluster_.etcd().start_if_down();
+  set_flushers_paused(false);
+  for (NodeMachine* node : cluster_.nodes()) {
+    io::Machine& machine = node->machine();
+    network_.slow_down(node->name(), {});
+    machine.resume();
+    machine.disk().set_delay({20us, 300us});
+    machine.disk().set_capacity(TiB);
+    node->start_if_down();
+  }
+}
+
+}  // namespace spillway::simulation

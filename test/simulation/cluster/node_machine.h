@@ -1,0 +1,55 @@
+// NodeMachine runs one node on a simulated machine, as cli/node/run_node.cc does in a process: its role, and
+// its presence in etcd and at the monitoring port.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cluster/node/role.h"
+#include "io/sim/machine.h"
+#include "io/tasks/signal.h"
+#include "memory/testing/lying_proxy.h"
+
+namespace spillway::simulation {
+
+class NodeMachine {
+ public:
+  using StartRole =
+      std::function<Result<std::unique_ptr<cluster::Role>>(io::Machine&, const cluster::NodeSettings&)>;
+
+  NodeMachine(io::Machine& machine, cluster::NodeSettings settings, StartRole start_role)
+      : machine_(machine), settings_(std::move(settings)), start_role_(std::move(start_role)) {}
+
+  io::Machine& machine() { return machine_; }
+  const cluster::NodeRecord& record() const { return settings_.self; }
+  const std::string& name() const { return record().name; }
+  // Null while it is not running.
+  cluster::Role* role() { return machine_.is_up() ? role_ : nullptr; }
+  const Status& failure_to_start() const { return failure_to_start_; }
+
+  void start_if_down();
+  void crash();
+  // As SIGTERM does. It returns at once.
+  void stop_cleanly();
+
+  // From its next start on. For a memory node.
+  void set_lie(std::optional<memory::Lie> lie) { lie_ = lie; }
+  // Until its next start. For a storage node.
+  void set_flusher_paused(bool paused);
+
+ private:
+  Status run();
+
+  io::Machine& machine_;
+  const cluster::NodeSettings settings_;
+  const StartRole start_role_;
+  std::optional<memory::Lie> lie_;
+  cluster::Role* role_ = nullptr;
+  bool is_running_ = false;
+  bool is_stopping_ = false;
+  bool is_flusher_paused_ = false;
+  io::Signal told_to_stop_;
+  Status failure_to_start_;
+};
+
+}  // namespace spillway::simulation

@@ -1,0 +1,57 @@
+// Operator runs the real commands of the command line, on a machine of its own, one at a time. As the manual
+// says, it repeats a command that changes the cluster until that has succeeded.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cli/admin/target.h"
+#include "cluster.h"
+
+namespace spillway::simulation {
+
+class Operator {
+ public:
+  Operator(io::Simulation& simulation, Cluster& cluster, Bank& bank, Tally& tally);
+  ~Operator() { machine_.crash(); }
+
+  // Each returns at once, and does nothing while another command is running.
+  void switch_over();
+  void replace_a_keeper();
+  // A mistake, which must be refused.
+  void replace_a_keeper_with_a_page_store();
+  void drain_a_page_store();
+  void drain_a_memory_node();
+  void verify();
+
+  Status verify_and_wait();
+
+  // Tells a standby to take over, whoever leads. It runs beside the commands.
+  void appoint_a_rival();
+
+  // Switches off the node that the last command has removed, if any.
+  void tidy_up();
+  // Fails while a command has not come to an end.
+  Status check_is_idle() const;
+
+ private:
+  using Command = std::function<Status(cli::Target&)>;
+
+  bool is_busy() const { return !running_.empty() || removed_ != nullptr; }
+  NodeMachine* any_of(const Cluster::Nodes& nodes);
+  void run_once(std::string name, Command command);
+  void repeat_until_done(std::string name, NodeMachine* leaving, Command command);
+  Status run(const Command& command);
+
+  Cluster& cluster_;
+  Bank& bank_;
+  Tally& tally_;
+  io::Machine& machine_;
+  io::Random random_;
+  std::string running_;
+  Status last_outcome_;
+  NodeMachine* removed_ = nullptr;
+  size_t replacements_ = 0;
+};
+
+}  // namespace spillway::simulation

@@ -1,0 +1,150 @@
+#include "scenario.h"
+
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/spdlog.h>
+
+namespace spillway::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr io::Duration time_to_recover = 60s;
+constexpr io::Duration longest_wait_in_stall = 5s;
+// Only a node that cannot be stopped makes a run take this long.
+constexpr io::Duration longest_run = 15min;
+
+// Begins each line of the story with the simulation's time and the machine that speaks.
+class TimeAndMachine final : public spdlog::custom_flag_formatter {
+ public:
+  explicit TimeAndMachine(const io::Simulation& simulation, io::Instant start)
+      : simulation_(simulation), start_(start) {}
+
+  void format(const spdlog::details::log_msg&, const std::tm&, spdlog::memory_buf_t& line) override {
+    const io::Machine* machine = simulation_.running_machine();
+    fmt::format_to(std::back_inserter(line), "{:8.4f} {:10}", io::to_seconds(simulation_.time() - start_),
+                   machine == nullptr ? "" : machine->name());
+  }
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<TimeAndMachine>(simulation_, start_);
+  }
+
+ private:
+  const io::Simulation& simulation_;
+  const io::Instant start_;
+};
+
+}  // namespace
+
+Verdict run_scenario(uint64_t seed) {
+  io::Simulation simulation(seed);
+  auto formatter = std::make_unique<spdlog::pattern_formatter>();
+  formatter->add_flag<TimeAndMachine>('*', std::cref(simulation), simulation.time()).set_pattern("%* %v");
+  spdlog::set_formatter(std::move(formatter));
+
+  Verdict verdict;
+  simulation.run([&] {
+    const io::Instant start = io::now();
+    io::TaskGroup watchdog(simulation.environment());
+    watchdog.spawn(
+        [] { CHECK(!io::sleep_for(longest_run).ok() && "a node that has crashed does not stop"); });
+    verdict.violation = Scenario(simulation, verdict.tally).run();
+    verdict.tally["simulated seconds"] = (io::now() - start) / 1s;
+    verdict.fingerprint = simulation.random().next() ^ io::now().time_since_epoch().count();
+  });
+  spdlog::set_pattern("%+");
+  return verdict;
+}
+
+Scenario::Scenario(io::Simulation& simulation, Tally& tally)
+    : simulation_(simulation),
+      network_(simulation.network()),
+      random_(simulation.random().next()),
+      setup_(Setup::draw(random_)),
+      bank_(simulation, setup_, tally),
+      cluster_(simulation, setup_, bank_),
+      disks_(cluster_, setup_, random_),
+      operator_(simulation, cluster_, bank_, tally) {}
+
+std::string Scenario::run() {
+  spdlog::info("{}", to_string(setup_));
+  const Status status = go_through_the_phases();
+  if (!status.ok() && bank_.model().violation().empty()) bank_.model().violate(std::string(status.message()));
+  return bank_.model().violation();
+}
+
+Status Scenario::go_through_the_phases() {
+  RETURN_IF_ERROR(eventually(
+      [&] { return bank_.is_open() ? Status() : error(Code::timed_out, "the bank does not open"); }));
+  inflict_faults();
+  spdlog::info("the faults have ended");
+  RETURN_IF_ERROR(wait_for_recovery().with_context("L1"));
+  if (setup_.stalls_flushers) {
+    RETURN_IF_ERROR(stall_the_flushers().with_context("L2"));
+    RETURN_IF_ERROR(wait_for_recovery().with_context("L1, after the stall"));
+  }
+  return audit().with_context("L3");
+}
+
+Status Scenario::eventually(const std::function<Status()>& check) {
+  for (const io::Deadline deadline = io::after(time_to_recover);; io::sleep_for(50ms).ignore()) {
+    if (!bank_.model().violation().empty()) return error(Code::cancelled, "the run has failed");
+    heal();  // A sync that was made to fail may come only now.
+    if (Status status = check(); status.ok() || io::now() >= deadline) return status;
+  }
+}
+
+Status Scenario::wait_for_recovery() {
+  const Moment healed_at = bank_.model().now();
+  const io::Instant healed = io::now();
+  return eventually([&]() -> Status {
+    if (bank_.leader() == nullptr) return error(Code::timed_out, "nobody leads");
+    if (bank_.model().latest_acknowledged_begin() < healed_at)
+      return error(Code::timed_out, "nothing commits");
+    RETURN_IF_ERROR(bank_.check_no_call_is_older_than(healed));
+    RETURN_IF_ERROR(operator_.check_is_idle());
+    return check_every_node_is_up();
+  });
+}
+
+Status Scenario::check_every_node_is_up() {
+  operator_.tidy_up();
+  for (NodeMachine* node : cluster_.nodes()) {
+    RETURN_IF_ERROR(node->failure_to_start().with_context(node->name()));
+    if (node->role() == nullptr || node->role()->status().state != cluster::NodeState::up) {
+      return error(Code::timed_out, "{} is not up", node->name());
+    }
+  }
+  return {};
+}
+
+Status Scenario::stall_the_flushers() {
+  // Until then a late election may still unseat the primary, or a late sync fail.
+  for (NodeMachine* node : cluster_.nodes()) node->machine().disk().forget_failing_sync();
+  io::sleep_for(3s).ignore();
+  RETURN_IF_ERROR(wait_for_recovery());
+
+  spdlog::info("all flushers stall");
+  const io::Instant start = io::now();
+  set_flushers_paused(true);
+  bank_.set_only_flushers_are_stalled(true);
+  Status status;
+  for (int step = 0; status.ok() && step < 180; ++step) {
+    if (step < 40) bank_.rush_for(2ms);
+    io::sleep_for(50ms).ignore();
+    if (io::now() - start < longest_wait_in_stall) continue;
+    status = bank_.check_no_call_is_older_than(io::now() - longest_wait_in_stall);
+  }
+  bank_.set_only_flushers_are_stalled(false);
+  return status;
+}
+
+Status Scenario::audit() {
+  bank_.close();
+  RETURN_IF_ERROR(eventually([&] {
+    RETURN_IF_ERROR(bank_.check_no_call_is_older_than(io::now() - 1s));
+    return bank_.has_passed_final_audit() ? Status() : error(Code::timed_out, "not every row can be read");
+  }));
+  return eventually([&] { return operator_.verify_and_wait(); });
+}
+
+}  // namespace spillway::simulation

@@ -1,0 +1,72 @@
+// Scenario is one seeded run of a whole cluster: the bank opens, faults strike at random, and then they stop.
+// The Model judges all that clients see. On top of that, once the faults have stopped:
+//   L1. Commits resume, every call has an answer, every node is up, and the operator's command comes to an
+//   end. L2. If then all flushers stall, reads go on, and each write has an answer or a refusal within 5 s
+//   (P4). L3. In the end every row can be read, and every tree is sound.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "disk_faults.h"
+#include "operator.h"
+
+namespace spillway::simulation {
+
+struct Verdict {
+  std::string violation;
+  Tally tally;
+  uint64_t fingerprint = 0;  // Differs if two runs differed in any way.
+
+  bool operator==(const Verdict&) const = default;
+};
+
+Verdict run_scenario(uint64_t seed);
+
+class Scenario {
+ public:
+  Scenario(io::Simulation& simulation, Tally& tally);
+
+  // Returns the first violation, if there was any.
+  std::string run();
+
+ private:
+  struct Fault {
+    const char* name;
+    unsigned weight;
+    void (*inflict)(Scenario&);
+  };
+  static const std::vector<Fault>& faults();
+
+  // faults.cc
+  std::vector<const Fault*> choose_faults();
+  void inflict_faults();
+  NodeMachine& any_of(const Cluster::Nodes& nodes);
+  NodeMachine& any_node() { return any_of(cluster_.nodes()); }
+  NodeMachine& any_storage_node() { return any_of(cluster_.nodes(cluster::NodeKind::storage)); }
+  NodeMachine& any_database_node() { return any_of(cluster_.nodes(cluster::NodeKind::database)); }
+  NodeMachine& primary() { return cluster_.primary() != nullptr ? *cluster_.primary() : any_database_node(); }
+  void with_a_memory_node(const std::function<void(NodeMachine&)>& act);
+  void split();
+  void set_flushers_paused(bool paused);
+  void heal();
+
+  // scenario.cc
+  Status go_through_the_phases();
+  Status eventually(const std::function<Status()>& check);
+  Status wait_for_recovery();
+  Status check_every_node_is_up();
+  Status stall_the_flushers();
+  Status audit();
+
+  io::Simulation& simulation_;
+  io::SimulatedNetwork& network_;
+  io::Random random_;
+  const Setup setup_;
+  Bank bank_;
+  Cluster cluster_;
+  DiskFaults disks_;
+  Operator operator_;
+};
+
+}  // namespace spillway::simulation

@@ -1,0 +1,43 @@
+// Setup is the shape of one run: how many nodes there are, and every size and option. It is drawn from the
+// seed. The sizes are tiny, so that a few hundred transactions meet every limit.
+#pragma once
+
+#include <string>
+
+#include "io/random.h"
+#include "txn/common/limits.h"
+
+namespace spillway::simulation {
+
+struct Setup {
+  static Setup draw(io::Random& random);
+
+  size_t keepers = 0;
+  size_t page_stores = 0;  // Without a log, at first.
+  bool may_spread_pages = false;
+  size_t memory_nodes = 0;
+  size_t database_nodes = 0;
+
+  uint64_t log_limit_bytes = 0;
+  uint64_t log_cache_bytes = 0;
+  uint64_t store_buffer_bytes = 0;
+  uint32_t extent_pages = 0;
+  uint64_t memory_node_bytes = 0;
+  uint64_t local_cache_bytes = 0;
+  uint64_t log_tail_bytes = 0;
+  txn::Limits limits;
+
+  size_t tellers = 0;
+  uint32_t accounts = 0;
+  uint32_t archives = 0;
+  uint32_t rows_per_archive = 0;
+  size_t key_bytes = 0;    // Long keys make tall trees.
+  size_t value_bytes = 0;  // The most, but for a few values that are cut into chunks.
+
+  size_t faults = 0;
+  bool stalls_flushers = false;  // All of them, once the other faults have ended.
+};
+
+std::string to_string(const Setup& setup);
+
+}  // namespace spillway::simulation
