@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/admin/operations.h"
+#include "cli/admin/orders.h"
 #include "cli/admin/storage_operations.h"
 
 namespace spillway::simulation {
@@ -11,18 +12,14 @@ namespace {
 using namespace std::chrono_literals;
 using cli::Target;
 using cluster::NodeKind;
+using cluster::Order;
+using cluster::OrderKind;
 
 // The database nodes are set up with the first keepers, of which one must remain.
 constexpr size_t max_replacements = 2;
 
-// After a removal whose answer was lost, the command no longer knows the node.
-bool is_removed(Target& target, const std::string& name) {
-  const Result<cluster::Roster> roster = target.registry().read_roster();
-  return roster.ok() && roster->intent_for(name) == cluster::Intent::remove;
-}
-
 Status verify_trees(Target& target) {
-  return target.order_primary({.kind = cluster::OrderKind::verify}).status();
+  return target.ask_primary({.kind = cluster::ControlKind::verify}, io::no_deadline).status();
 }
 
 Cluster::Nodes without_keepers(Cluster::Nodes nodes) {
@@ -43,35 +40,53 @@ NodeMachine* Operator::any_of(const Cluster::Nodes& nodes) {
   return nodes.empty() ? nullptr : nodes[random_.below(nodes.size())];
 }
 
-Status Operator::run(const Command& command) {
-  last_outcome_ = Target::run_on(machine_, cluster_.access(), command);
-  spdlog::info("{}: {}", running_, last_outcome_);
-  if (last_outcome_.ok()) ++tally_["commands: " + running_.substr(0, running_.find(' '))];
-  return last_outcome_;
-}
-
 void Operator::run_once(std::string name, Command command) {
   running_ = std::move(name);
   last_outcome_ = {};
   machine_.start([this, command = std::move(command)] {
-    run(command).ignore();
+    last_outcome_ = Target::run_on(machine_, cluster_.access(), command);
+    spdlog::info("{}: {}", running_, last_outcome_);
+    if (last_outcome_.ok()) ++tally_["commands: " + running_.substr(0, running_.find(' '))];
     running_.clear();
   });
 }
 
-void Operator::repeat_until_done(std::string name, NodeMachine* leaving, Command command) {
-  running_ = std::move(name);
+void Operator::see_through(const Order& order) {
+  running_ = order.command();
   last_outcome_ = {};
-  machine_.start([this, leaving, command = std::move(command)] {
-    const auto attempt = [&](Target& target) {
-      return is_removed(target, leaving->name()) ? Status() : command(target);
-    };
-    while (!run(attempt).ok()) {
-      if (!io::sleep_for(300ms).ok()) return;
-    }
-    removed_ = leaving;
-    running_.clear();
+  machine_.start([this, order] {
+    const auto command = [&](Target& target) { return give_and_await(target, order); };
+    if (Target::run_on(machine_, cluster_.access(), command).ok()) running_.clear();
   });
+}
+
+// Fails only at the end of the run.
+Status Operator::give_and_await(Target& target, const Order& wanted) {
+  const auto repeat_after = [&](const Status& failure) {
+    spdlog::info("{}: {}", running_, failure);
+    last_outcome_ = failure;
+    return io::sleep_for(300ms);
+  };
+  Result<Order> order = cli::give_order(target, wanted);
+  for (; !order.ok(); order = cli::give_order(target, wanted)) RETURN_IF_ERROR(repeat_after(order.status()));
+  last_outcome_ = {};
+  if (random_.chance(0.25)) {
+    RETURN_IF_ERROR(io::sleep_for(random_.between(0ms, random_.chance(0.5) ? 20ms : 1s)));
+    spdlog::info("abort {}: {}", order->id, cli::abort_order(target, order->id));
+  }
+  Status ended = cli::await_order(target, *order).status();
+  for (; !ended.ok() && !ended.is(Code::cancelled); ended = cli::await_order(target, *order).status()) {
+    RETURN_IF_ERROR(repeat_after(ended));
+  }
+  if (io::is_cancelled()) return ended;
+
+  order->state = ended.ok() ? cluster::OrderState::done : cluster::OrderState::aborted;
+  spdlog::info("{}: {}", running_, ended);
+  ++tally_[ended.ok() ? "commands: " + running_.substr(0, running_.find(' ')) : "commands: abort"];
+  if (const std::optional<cluster::OrderedNode> removed = order->removed_node()) {
+    removed_ = *std::ranges::find(cluster_.nodes(), removed->name, &NodeMachine::name);
+  }
+  return {};
 }
 
 void Operator::switch_over() {
@@ -82,11 +97,10 @@ void Operator::switch_over() {
 void Operator::replace_a_keeper() {
   if (is_busy() || replacements_ == max_replacements) return;
   ++replacements_;
-  NodeMachine* leaving = any_of(cluster_.keepers());
-  const NodeMachine* joining = &cluster_.add_keeper();
-  repeat_until_done(
-      fmt::format("replace-storage {} --with {}", leaving->name(), joining->name()), leaving,
-      [=](Target& target) { return cli::replace_storage_node(target, leaving->name(), joining->name()); });
+  const NodeMachine* leaving = any_of(cluster_.keepers());
+  see_through({.kind = OrderKind::replace_storage,
+               .node = cli::as_ordered(leaving->record()),
+               .successor = cli::as_ordered(cluster_.add_keeper().record())});
 }
 
 void Operator::replace_a_keeper_with_a_page_store() {
@@ -102,18 +116,15 @@ void Operator::replace_a_keeper_with_a_page_store() {
 }
 
 void Operator::drain_a_page_store() {
-  NodeMachine* leaving = any_of(without_keepers(cluster_.nodes(NodeKind::storage)));
+  const NodeMachine* leaving = any_of(without_keepers(cluster_.nodes(NodeKind::storage)));
   if (is_busy() || leaving == nullptr) return;
-  repeat_until_done("drain-storage " + leaving->name(), leaving,
-                    [=](Target& target) { return cli::drain_storage_node(target, leaving->name()); });
+  see_through({.kind = OrderKind::drain_storage, .node = cli::as_ordered(leaving->record())});
 }
 
 void Operator::drain_a_memory_node() {
-  const Cluster::Nodes nodes = cluster_.nodes(NodeKind::memory);
-  if (is_busy() || nodes.size() < 2) return;
-  NodeMachine* leaving = any_of(nodes);
-  repeat_until_done("drain-memory " + leaving->name(), leaving,
-                    [=](Target& target) { return cli::drain_memory_node(target, leaving->name()); });
+  const NodeMachine* leaving = any_of(cluster_.nodes(NodeKind::memory));
+  if (is_busy() || leaving == nullptr) return;
+  see_through({.kind = OrderKind::drain_memory, .node = cli::as_ordered(leaving->record())});
 }
 
 void Operator::verify() {
@@ -131,7 +142,9 @@ void Operator::appoint_a_rival() {
   machine_.start([this, rival = any_of(cluster_.nodes(NodeKind::database))] {
     const auto channel = cluster::open_control(machine_, cluster_.access().cluster, rival->record().address);
     if (!channel.ok()) return;
-    cluster::give_order(**channel, {.kind = cluster::OrderKind::take_over}, io::after(1s)).status().ignore();
+    cluster::send_request(**channel, {.kind = cluster::ControlKind::take_over}, io::after(1s))
+        .status()
+        .ignore();
   });
 }
 

@@ -1,5 +1,5 @@
-// Operator runs the real commands of the command line, on a machine of its own, one at a time. As the manual
-// says, it repeats a command that changes the cluster until that has succeeded.
+// Operator runs the real commands of the command line, on a machine of its own, one at a time. It repeats an
+// order until that is accepted, sometimes aborts it, and waits for its end.
 #pragma once
 
 #include <functional>
@@ -40,8 +40,8 @@ class Operator {
   bool is_busy() const { return !running_.empty() || removed_ != nullptr; }
   NodeMachine* any_of(const Cluster::Nodes& nodes);
   void run_once(std::string name, Command command);
-  void repeat_until_done(std::string name, NodeMachine* leaving, Command command);
-  Status run(const Command& command);
+  void see_through(const cluster::Order& order);
+  Status give_and_await(cli::Target& target, const cluster::Order& wanted);
 
   Cluster& cluster_;
   Bank& bank_;
