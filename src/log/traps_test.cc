@@ -2,6 +2,7 @@
 // prefetches belongs to the buffer pool, and is tested there.
 #include <gmock/gmock.h>
 
+#include "io/epoch_ceiling.h"
 #include "log/protocol/commit_tracker.h"
 #include "log/testing/keeper_story.h"
 #include "log/wire.h"
@@ -238,6 +239,49 @@ TEST_F(Trap, APromiseIsOnDiskBeforeTheBallotEvenIfTheDiskIsFull) {
     promise(keepers, 0, Epoch{5});
     keepers.restart(0);
     EXPECT_EQ(keepers.survey(0).report.promised, Epoch{5});
+  });
+}
+
+TEST_F(Trap, AVoteForTheHighestEpochThatIsTakenLeavesRoomForElectionsAndForAWipedKeeper) {
+  run([&](SimulatedKeepers& keepers) {
+    keepers.elect();
+    for (size_t index = 0; index < 3; ++index) {
+      const auto channel = keepers.connect(index);
+      ASSERT_OK(send(*channel, Vote{.epoch = Epoch{uint64_t{1} << 59}}, io::no_deadline));
+      EXPECT_CODE(receive<Ballot>(*channel, io::no_deadline), Code::not_permitted);
+      promise(keepers, index, io::epoch_ceiling());
+    }
+    keepers.elect();
+    pass(std::chrono::seconds(2));
+    keepers.crash(0);
+    keepers.wipe(0);
+    keepers.start(0);
+    pass(std::chrono::seconds(5));
+    EXPECT_TRUE(keepers.is_admitted(0));
+    EXPECT_GT(keepers.survey(0).report.adopted, io::lowest_epoch_ceiling);
+  });
+}
+
+TEST_F(Trap, AKeeperThatClaimsAnImpossibleEpochNeitherDeposesNorMisleads) {
+  run([&](SimulatedKeepers& keepers) {
+    keepers.elect();
+    pass(std::chrono::seconds(1));
+    const Ballot honest = keepers.survey(0);
+    keepers.crash(0);
+    io::Machine& machine = keepers.node(0).machine;
+    machine.restart();
+    const auto liar = must(io::ChannelServer::listen(machine, keepers.node(0).address, keepers.cluster));
+    liar->serve(io::Service::log, [&](io::Channel& channel) {
+      Ballot ballot = honest;
+      ballot.report.promised = Epoch{uint64_t{1} << 58};
+      for (auto asked = channel.receive(io::no_deadline); asked.ok();
+           asked = channel.receive(io::no_deadline)) {
+        asked->type == io::type_of(Vote::kind) ? try_send(channel, ballot) : try_send(channel, ballot.report);
+      }
+    });
+    SimulatedPrimary& primary = keepers.elect();
+    pass(std::chrono::seconds(1));
+    EXPECT_OK(primary.commit("paid"));
   });
 }
 

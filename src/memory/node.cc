@@ -11,6 +11,10 @@ using namespace std::chrono_literals;
 
 // A live primary pings far more often. This only clears away the connections of vanished ones.
 constexpr io::Duration idle_limit = 60s;
+// An epoch whose primary has been silent for this long fences nobody any more. Otherwise one hello with too
+// high an epoch would keep the real primary out until this node is restarted. Forgetting is as safe as a
+// restart is.
+constexpr io::Duration fence_time_limit = 10s;
 
 }  // namespace
 
@@ -42,7 +46,9 @@ Result<Epoch> Node::greet(io::Channel& channel) {
   ASSIGN_OR_RETURN(const io::Message message, channel.receive(io::after(idle_limit)));
   ASSIGN_OR_RETURN(const Hello hello, read_greeting<Hello>(message, MessageKind::hello));
   const std::lock_guard lock(latch_);
+  if (io::now() - last_served_ > fence_time_limit) service_.forget_epoch();
   ASSIGN_OR_RETURN(const Welcome welcome, service_.greet(hello));
+  last_served_ = io::now();
   channel.try_send({.type = io::type_of(MessageKind::welcome), .payload = bytes_of(welcome)});
   return hello.epoch;
 }
@@ -59,6 +65,7 @@ Status Node::serve_requests(io::Channel& channel) {
     {
       const std::lock_guard lock(latch_);
       RETURN_IF_ERROR(service_.serve(epoch, message.payload, reply));
+      last_served_ = io::now();
     }
     RETURN_IF_ERROR(channel.send({io::type_of(MessageKind::reply), reply.payload, reply.copies}, deadline));
   }

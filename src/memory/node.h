@@ -34,6 +34,7 @@ class Node {
 
   mutable Latch latch_;
   Service service_;
+  io::Instant last_served_;  // A primary, of the newest epoch.
   const std::unique_ptr<io::ChannelServer> server_;
 };
 

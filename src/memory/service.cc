@@ -1,5 +1,7 @@
 #include "memory/service.h"
 
+#include "io/epoch_ceiling.h"
+
 namespace spillway::memory {
 namespace {
 
@@ -31,6 +33,7 @@ Result<Welcome> Service::greet(const Hello& hello) {
     return error(Code::invalid_argument, "the primary speaks version {} of the memory protocol; expected {}",
                  hello.version, protocol_version);
   }
+  RETURN_IF_ERROR(io::check_epoch_ceiling(hello.epoch));
   RETURN_IF_ERROR(check_epoch(hello.epoch));
   newest_epoch_ = hello.epoch;
   return Welcome{incarnation_, occupancy()};

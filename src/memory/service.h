@@ -1,6 +1,6 @@
 // Service is what a memory node does, without its sockets: requests go in and replies come out. It
 // is not thread-safe.
-//   S1. Once it has met a primary, it takes no request from an older epoch (R3).
+//   S1. Once it has met a primary, it takes no request from an older epoch (R3), until forget_epoch().
 //   S2. A write never replaces a newer copy (R3).
 //   S3. A malformed request is an error. None of it is done.
 //   S4. A copy that is damaged, or that has missed a record, is given up.
@@ -27,6 +27,7 @@ class Service {
 
   Result<Welcome> greet(const Hello& hello);
   Status serve(Epoch epoch, Bytes request, Reply& reply);
+  void forget_epoch() { newest_epoch_ = {}; }
 
   Occupancy occupancy() const { return {cache_.size(), cache_.capacity()}; }
   void report(MetricsVisitor& visitor) const;

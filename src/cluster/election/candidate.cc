@@ -14,6 +14,7 @@ Candidate::Decision Candidate::decide(const Observation& observation) {
   const bool writer_has_vanished = led_at_ && *vacant_since_ - *led_at_ < grace;
   const io::Duration patience = writer_has_vanished ? second_look : grace;
   const io::Duration vacancy = observation.time - *vacant_since_;
+  if (vacancy >= longest_deference + delay_without_etcd_) return Decision::take_over_without_claim;
   if (vacancy < patience || observation.time < rival_has_turn_until_) return Decision::wait;
   if (observation.claim) return Decision::claim;
   return vacancy < patience + delay_without_etcd_ ? Decision::wait : Decision::take_over_without_claim;

@@ -6,6 +6,7 @@
 //   E3. Without etcd it goes ahead anyway, but later, and each standby at a different time.
 //   E4. It acts quickly when a writer has vanished from storage nodes that were there all along, and
 //       gives the writer time when it is they that have been away.
+//   E5. etcd can hold it back for a few seconds only, whatever it says and however often that changes.
 #pragma once
 
 #include <optional>
@@ -26,6 +27,8 @@ class Candidate {
   static constexpr io::Duration grace = std::chrono::milliseconds(500);
   // For another standby to act on its claim.
   static constexpr io::Duration turn = std::chrono::milliseconds(1500);
+  // Of a vacancy. After that, etcd is as good as none.
+  static constexpr io::Duration longest_deference = 3 * turn;
   static constexpr io::Duration min_delay_without_etcd = std::chrono::milliseconds(300);
   static constexpr io::Duration max_delay_without_etcd = std::chrono::milliseconds(1200);
 

@@ -70,6 +70,15 @@ TEST(Candidate, GivesARivalOneTurnAndNoMore) {
   EXPECT_EQ(standby.watch(10ms, vacant, rival), Decision::claim);
 }
 
+TEST(Candidate, AnEndlessStreamOfRivalsHoldsItBackForAFewSecondsOnly) {
+  Standby standby;
+  Decision decision = Decision::wait;
+  for (int64_t second = 1; second <= 10 && decision == Decision::wait; ++second) {
+    decision = standby.watch(1s, vacant, Claim{.holder = "rival", .revision = Revision{second}});
+  }
+  EXPECT_EQ(decision, Decision::take_over_without_claim);
+}
+
 TEST(Candidate, WithoutEtcdStandbysGoAheadAtDifferentTimes) {
   std::set<io::Instant> times;
   for (uint64_t seed = 0; seed < 20; ++seed) {

@@ -1,24 +1,18 @@
 #include "cluster/registry/registry.h"
 
+#include "io/tasks/preemption.h"
+
 namespace spillway::cluster {
 namespace {
 
+constexpr int32_t steps_of_a_signature = 1000;
 constexpr std::string_view nodes_folder = "nodes/";
-
-// A value that cannot be read is skipped: one bad key must not hide all the other nodes.
-template <typename Value>
-void collect(std::string_view key, const std::string& text, std::string_view folder,
-             std::map<std::string, Value>& values) {
-  if (!key.starts_with(folder)) return;
-  if (const Result<Value> value = parse_json<Value>(text, key); value.ok()) {
-    values.emplace(key.substr(folder.size()), *value);
-  }
-}
 
 }  // namespace
 
 Registry::Registry(io::Environment& environment, std::vector<io::Address> endpoints, ClusterId cluster)
     : etcd_(environment, std::move(endpoints)),
+      signed_values_(environment.credentials().keyring),
       roster_prefix_(fmt::format("/spillway/{:016x}/roster/", raw(cluster))),
       leader_key_(fmt::format("/spillway/{:016x}/leader", raw(cluster))),
       notices_prefix_(fmt::format("/spillway/{:016x}/removed/", raw(cluster))) {}
@@ -29,13 +23,30 @@ std::string Registry::key_of(const NodeRecord& node) const {
 
 Status Registry::announce(const NodeRecord& node) {
   const std::string key = key_of(node);
-  const std::string value = to_text(node);
+  const std::string value = signed_values_.sign(key, node);
   ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(key));
   return entry && entry->value == value ? Status() : etcd_.put(key, value);
 }
 
 Status Registry::remember(const NodeRecord& node) {
-  return etcd_.put_if_unchanged(key_of(node), to_text(node), Revision{}).status();
+  const std::string key = key_of(node);
+  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(key));
+  if (entry && record_in(*entry)) return {};
+  return etcd_.put_if_unchanged(key, signed_values_.sign(key, node), entry ? entry->revision : Revision{})
+      .status();
+}
+
+// A bad value is no error: one of them must not hide all the other nodes.
+std::optional<NodeRecord> Registry::record_in(const Etcd::Entry& entry) {
+  const Result<NodeRecord> node = parse_json<NodeRecord>(entry.value, "record");
+  if (!node.ok() || entry.key != key_of(*node) || node->kind == NodeKind::unknown ||
+      node->kind == NodeKind::etcd) {
+    return std::nullopt;
+  }
+  if (!signed_values_.is_signed_by_one_of(entry, {principal_of(node->kind), io::Principal::database})) {
+    return std::nullopt;
+  }
+  return *node;
 }
 
 Status Registry::post_removal_notice(const std::string& name) {
@@ -51,9 +62,9 @@ Result<Roster> Registry::read_roster() {
   ASSIGN_OR_RETURN(const std::vector<Etcd::Entry> entries, etcd_.list(roster_prefix_));
   Roster roster;
   for (const Etcd::Entry& entry : entries) {
-    if (!entry.key.starts_with(roster_prefix_)) continue;
-    const std::string_view key = std::string_view(entry.key).substr(roster_prefix_.size());
-    collect(key, entry.value, nodes_folder, roster.records);
+    // A flood of forged records must not keep this worker from its clients.
+    RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
+    if (const std::optional<NodeRecord> node = record_in(entry)) roster.records.emplace(node->name, *node);
   }
   return roster;
 }
@@ -61,6 +72,8 @@ Result<Roster> Registry::read_roster() {
 Result<Claim> Registry::read_claim() {
   ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(leader_key_));
   if (!entry) return Claim{};
+  if (!signed_values_.is_signed_by_one_of(*entry, {io::Principal::database}))
+    return Claim{.revision = entry->revision};
   const Result<Claim> claim = read_json(entry->value, "claim", [&](const Json& json) {
     return Claim{.holder = json.at("holder"), .epoch = json.at("epoch"), .revision = entry->revision};
   });
@@ -68,7 +81,8 @@ Result<Claim> Registry::read_claim() {
 }
 
 Result<bool> Registry::replace_claim(const Claim& previous, const std::string& holder, Epoch epoch) {
-  return etcd_.put_if_unchanged(leader_key_, to_text({{"holder", holder}, {"epoch", epoch}}),
+  return etcd_.put_if_unchanged(leader_key_,
+                                signed_values_.sign(leader_key_, {{"holder", holder}, {"epoch", epoch}}),
                                 previous.revision);
 }
 

@@ -3,6 +3,9 @@
 //   removed/<name>          a notice to a node that was removed, which only logs a warning
 //   leader                  a Claim
 // Nothing here bears on safety, and all of it comes back by itself if etcd loses it.
+// Whoever controls etcd can hide a record or a claim, or put back an old one, but cannot make one up (R12):
+//   REG1. A node's record counts only if a node of that kind has signed it, or a database node that remembers
+//   it. REG2. A claim counts only if a database node has signed it.
 // The tasks of one worker may call it.
 #pragma once
 
@@ -12,6 +15,7 @@
 #include "base/ids.h"
 #include "cluster/registry/etcd.h"
 #include "cluster/registry/roster.h"
+#include "cluster/registry/signed_values.h"
 
 namespace spillway::cluster {
 
@@ -27,7 +31,7 @@ class Registry {
 
   // Writes only if etcd says something else.
   Status announce(const NodeRecord& node);
-  // Writes only if etcd says nothing, since the node's own word is newer.
+  // Writes only if etcd says nothing that counts, since the node's own word is newer.
   Status remember(const NodeRecord& node);
   // It has no intents: those come from the orders alone (R12).
   Result<Roster> read_roster();
@@ -41,8 +45,10 @@ class Registry {
 
  private:
   std::string key_of(const NodeRecord& node) const;
+  std::optional<NodeRecord> record_in(const Etcd::Entry& entry);
 
   Etcd etcd_;
+  SignedValues signed_values_;
   const std::string roster_prefix_;
   const std::string leader_key_;
   const std::string notices_prefix_;

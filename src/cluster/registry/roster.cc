@@ -4,9 +4,17 @@
 #include <utility>
 
 namespace spillway::cluster {
+namespace {
+
+int rank_of(NodeKind kind) { return kind == NodeKind::database ? 2 : kind == NodeKind::storage ? 1 : 0; }
+
+}  // namespace
 
 void Roster::merge(const Roster& news) {
-  for (const auto& [name, record] : news.records) records[name] = record;
+  for (const auto& [name, record] : news.records) {
+    NodeRecord& known = records[name];
+    if (rank_of(record.kind) >= rank_of(known.kind)) known = record;
+  }
 }
 
 std::vector<NodeRecord> Roster::nodes() const {

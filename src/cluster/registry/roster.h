@@ -3,6 +3,8 @@
 //       that was wiped takes no memory node away from the primary.
 //   O2. News changes no intent. Only the operator's orders do, so no write to etcd removes a node or revives
 //       one that has left. The orders are the truth, and the intents here a copy for while nobody leads.
+//   O3. A name never passes to a kind of node that has fewer rights. So a memory node cannot hide a keeper by
+//       registering under its name.
 #pragma once
 
 #include <map>

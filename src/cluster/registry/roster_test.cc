@@ -28,5 +28,14 @@ TEST(Roster, OldNewsRevivesNoNodeThatHasLeft) {
   EXPECT_TRUE(roster.memory_members().empty());
 }
 
+TEST(Roster, AMemoryNodeCannotTakeTheNameOfAStorageNode) {
+  const Roster honest{.records = {{"a", {.name = "a", .kind = NodeKind::storage}}}};
+  const Roster usurping{.records = {{"a", {.name = "a", .kind = NodeKind::memory}}}};
+  Roster roster = usurping;
+  roster.merge(honest);
+  roster.merge(usurping);
+  EXPECT_EQ(roster, honest);
+}
+
 }  // namespace
 }  // namespace spillway::cluster

@@ -20,7 +20,7 @@ Instant now();
 
 inline Deadline after(Duration delay) { return now() + delay; }
 
-// For timestamps that people read. Never for decisions.
+// For timestamps that people read. Never for decisions on which an answer depends.
 WallTime wall_time();
 
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/epoch_ceiling.h"
 #include "log/groups.h"
 #include "log/wire.h"
 
@@ -135,6 +136,7 @@ Status Keeper::dispatch(Session& session, const io::Message& message) {
 
 Status Keeper::on_vote(Session& session, const Vote& vote) {
   if (vote.epoch != Epoch{}) RETURN_IF_ERROR(session.channel.require(io::Right::write_log));
+  RETURN_IF_ERROR(io::check_epoch_ceiling(vote.epoch));
   RETURN_IF_ERROR(replica_->promise(vote));
   const Acceptor& acceptor = replica_->acceptor();
   const AcceptorState& state = acceptor.state();
@@ -144,6 +146,7 @@ Status Keeper::on_vote(Session& session, const Vote& vote) {
 }
 
 Status Keeper::on_elected(Session& session, const Elected& elected) {
+  RETURN_IF_ERROR(io::check_epoch_ceiling(std::max(elected.epoch(), elected.membership.epoch)));
   RETURN_IF_ERROR(replica_->adopt(elected));
   session.epoch = elected.epoch();
   if (session.incarnation == Incarnation{}) session.incarnation = replica_->acceptor().incarnation();

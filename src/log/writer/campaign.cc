@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "io/epoch_ceiling.h"
 #include "io/log_throttle.h"
 #include "io/random.h"
 #include "io/tasks/signal.h"
@@ -58,6 +59,7 @@ class Campaign {
       const Vote request = election_.request();
       RETURN_IF_ERROR(send(*channel, request, io::after(timing.silence)));
       ASSIGN_OR_RETURN(Ballot ballot, receive<Ballot>(*channel, io::after(timing.silence)));
+      RETURN_IF_ERROR(io::check_epoch_ceiling(std::max(ballot.report.promised, ballot.membership.epoch)));
       failures_[node] = {};
       election_.on_ballot(node, std::move(ballot), io::now());
       changed_.notify();

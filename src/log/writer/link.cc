@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/epoch_ceiling.h"
 #include "log/groups.h"
 #include "log/wire.h"
 
@@ -39,6 +40,7 @@ Status Link::converse() {
   for (;;) {
     ASSIGN_OR_RETURN(const Report report,
                      receive<Report>(*connection_.channel, io::after(options.timing.silence)));
+    RETURN_IF_ERROR(io::check_epoch_ceiling(report.promised));
     connection_.has_reported = true;
     connection_.next = std::max(connection_.next, report.received);
     RETURN_IF_ERROR(context_.on_report(keeper_, report));

@@ -16,8 +16,10 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
   std::map<io::Address, log::Report> reports;
   log::LogTip latest;  // As a new writer would choose: not by the epoch that a keeper has adopted.
   log::Membership membership;
+  Status refusal;
   for (const io::Address& keeper : keepers) {
     const Result<log::Ballot> ballot = log::survey(environment, cluster, keeper, io::after(longest_call));
+    if (ballot.status().is(Code::not_permitted)) refusal = ballot.status();
     if (!ballot.ok() || ballot->report.standing != log::Standing::admitted) continue;
     reports[keeper] = ballot->report;
     latest = std::max(latest, ballot->history.tip_at(ballot->report.synced));
@@ -25,6 +27,7 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
   }
   if (reports.empty() ||
       !membership.majority([&](const io::Address& keeper) { return reports.contains(keeper); })) {
+    RETURN_IF_ERROR(refusal);
     return error(Code::unavailable, "no majority of the storage nodes is up");
   }
   Lsn durable{};
