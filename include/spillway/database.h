@@ -69,6 +69,9 @@ class Database {
   Epoch epoch() const;
   // Succeeds once a newer primary has taken over; fails as timed out or cancelled until then.
   Status wait_until_deposed(io::Deadline deadline);
+  // Gives up the log at once, so that another primary can open the database while transactions of this
+  // one are still running. From then on it is as good as deposed (D2).
+  void resign();
 
   // Only the pages of the nodes that come or go are moved.
   void set_memory_nodes(const std::vector<memory::Member>& nodes);

@@ -103,8 +103,11 @@ void Server::lead(sql::Engine& engine) {
         nullptr);
 }
 
-void Server::stand_by() {
-  if (const std::unique_ptr<Term> ended = parts_->replace_term(nullptr)) ended->clients.cancel_and_join();
+void Server::stand_by(const std::function<void()>& before_waiting) {
+  const std::unique_ptr<Term> ended = parts_->replace_term(nullptr);
+  if (ended) ended->clients.cancel();
+  if (before_waiting) before_waiting();
+  if (ended) ended->clients.join();
 }
 
 io::Address Server::address() const { return parts_->listener->address(); }

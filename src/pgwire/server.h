@@ -6,6 +6,7 @@
 //   W4. Whatever one client sends or fails to send, the others do not notice.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/metrics.h"
@@ -26,8 +27,9 @@ class Server {
 
   // Lets clients in. `engine` must live until stand_by() has returned.
   void lead(sql::Engine& engine);
-  // Ends every session, rolling back what is open, and returns when none uses the engine any more.
-  void stand_by();
+  // Turns new clients away and tells every session to end, rolling back what is open. Then it calls
+  // `before_waiting`, and returns when no session uses the engine any more.
+  void stand_by(const std::function<void()>& before_waiting = {});
 
   io::Address address() const;
   void report(MetricsVisitor& visitor) const;  // From any thread.

@@ -29,7 +29,7 @@ void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, s
   add_count(command, "--workers", process.workers, 1, 256, "Threads")->capture_default_str();
   add_cores(command, "--cores", process.cores,
             "Run only on these. Given as many as there are workers, each keeps to one, which is faster if "
-            "nothing else needs them");
+            "nothing else needs them. A database node gives one more to its log writer");
   add_access_flags(command, process.access);
   command.get_option("--cluster")->required();
   command.parse_complete_callback([&self = process.self] {

@@ -1,5 +1,5 @@
 // How the nodes of a cluster on one machine share its cores, much as separate machines would have
-// it: each worker of the primary has a core, the memory nodes have a few between them, and the others
+// it: each thread of the primary has a core, the memory nodes have a few between them, and the others
 // have the rest. Clients run wherever the kernel puts them. journal/cores.md has the measurements.
 #pragma once
 

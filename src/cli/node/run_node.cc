@@ -47,8 +47,8 @@ Status wait_until_free(io::Network& network, const io::Address& address) {
   }
 }
 
-// The role is started and destroyed by tasks of the last worker. Worker 0 carries the log, so it is
-// spared the housekeeping.
+// The role is started and destroyed by tasks of the last worker. Worker 0 of a storage node carries the
+// log, so it is spared the housekeeping.
 class RunningNode {
  public:
   explicit RunningNode(io::Environment& environment) : environment_(environment) {}
@@ -109,8 +109,12 @@ io::RealOptions options_for(const NodeProcess& process, const io::Credentials& c
   io::RealOptions options{
       .workers = process.workers, .thread_name = to_string(process.self.kind), .credentials = credentials};
   const bool is_database = process.self.kind == cluster::NodeKind::database;
-  if (is_database) options.watchdog_limit = watchdog_limit;
-  if (process.cores.size() != process.workers) return options;
+  if (is_database) {
+    options.has_reserved_worker = true;  // For the log's writer.
+    options.watchdog_limit = watchdog_limit;
+  }
+  const size_t threads = process.workers + (options.has_reserved_worker ? 1 : 0);
+  if (process.cores.size() < process.workers || process.cores.size() > threads) return options;
   options.worker_cores = process.cores;
   // Other nodes need far less than a core, so several of them may have been given the same one.
   if (is_database) options.longest_spin = std::chrono::microseconds(300);

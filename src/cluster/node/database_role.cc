@@ -69,11 +69,12 @@ class DatabaseRole final : public Role {
         spdlog::warn("could not take over, and will try again: {}", status);
         continue;
       }
+      io::TaskGroup embedded(environment_);
       io::TaskGroup term(environment_);
       term_ = &term;
-      term.spawn([this] { spdlog::warn("standing by: {}", lead().message()); }, io::StackSize::large);
+      term.spawn([&] { spdlog::warn("standing by: {}", lead(embedded).message()); }, io::StackSize::large);
       term.join();
-      stand_by();
+      stand_by(embedded);
     }
   }
 
@@ -98,9 +99,8 @@ class DatabaseRole final : public Role {
   }
 
   // Returns why it should stop.
-  Status lead() {
+  Status lead(io::TaskGroup& embedded) {
     Database& database = primary_->database();
-    io::TaskGroup embedded(environment_);
     if (settings_.embedded_client) embedded.spawn([&] { settings_.embedded_client(database); });
     while (true) {
       const Status deposed = database.wait_until_deposed(io::after(check_interval));
@@ -112,13 +112,18 @@ class DatabaseRole final : public Role {
     }
   }
 
-  void stand_by() {
-    std::unique_ptr<Primary> closing = std::move(primary_);
+  // The log goes first. A session that is slow to end would otherwise leave the cluster with no primary:
+  // this node takes no clients any more, and its heartbeats keep the standbys from taking over.
+  void stand_by(io::TaskGroup& embedded) {
+    const std::unique_ptr<Primary> closing = std::move(primary_);
     watcher_.advertise("", Epoch{});
-    clients_->stand_by();
-    closing.reset();
-    term_ = nullptr;
-    changed_.notify();
+    embedded.cancel();
+    clients_->stand_by([&] {
+      closing->database().resign();
+      term_ = nullptr;
+      changed_.notify();
+    });
+    embedded.join();
   }
 
   Result<std::string> carry_out(const ControlRequest& request) {

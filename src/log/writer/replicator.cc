@@ -55,7 +55,7 @@ Replicator::Replicator(io::Environment& environment, WriterOptions options, Mand
   tasks_.spawn([this] { keep_time(); });
 }
 
-Replicator::~Replicator() {
+void Replicator::resign() {
   tail_.fail(error(Code::unavailable, "the log writer has stopped"));
   tasks_.cancel_and_join();
   // Only a writer that has waited out its predecessors' leases may say that there is none.

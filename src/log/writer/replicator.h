@@ -16,7 +16,10 @@ namespace spillway::log {
 class Replicator {
  public:
   Replicator(io::Environment& environment, WriterOptions options, Mandate mandate);
-  ~Replicator();
+  ~Replicator() { resign(); }
+
+  // Fails the Tail, hands the lease back and hangs up. It may be called again.
+  void resign();
 
   // Commits the marker, and waits out earlier leases. Fails as a conflict if the inherited log can no
   // longer be had: a new election will then choose another.

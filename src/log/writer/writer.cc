@@ -41,6 +41,10 @@ Writer::~Writer() {
   io::run_task(environment_, worker_, [&] { replicator_.reset(); });
 }
 
+void Writer::resign() {
+  io::run_task(environment_, worker_, [&] { replicator_->resign(); });
+}
+
 Epoch Writer::epoch() const { return replicator_->epoch(); }
 Tail& Writer::tail() { return replicator_->tail(); }
 Status Writer::wait_until_fenced(io::Deadline deadline) { return replicator_->wait_until_fenced(deadline); }

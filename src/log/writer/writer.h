@@ -27,7 +27,8 @@ struct WriterOptions {
   ClusterId cluster{};
   // Where to begin. The storage nodes themselves know who the members are.
   std::vector<io::Address> nodes;
-  size_t worker = 0;
+  // A late heartbeat costs the lease, so by default no client's work can get in its way (R11).
+  size_t worker = io::reserved_worker_index;
   size_t tail_bytes = Tail::default_capacity_bytes;
   Timing timing;
 };
@@ -38,8 +39,11 @@ class Writer {
   static Result<std::unique_ptr<Writer>> take_over(io::Environment& environment, const WriterOptions& options,
                                                    io::Deadline deadline);
 
-  // Fails the Tail, and hands the lease back so that a successor need not wait for it.
-  ~Writer();
+  ~Writer();  // Resigns.
+
+  // Fails the Tail for good, and hands the lease back so that a successor need not wait for it. It waits
+  // for no keeper and for no user of the Tail, which stays valid.
+  void resign();
 
   Epoch epoch() const;
   // Its start() is the settled end of the log.

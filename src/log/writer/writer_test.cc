@@ -179,6 +179,17 @@ TEST_F(Lease, IsHandedBackByAWriterThatStops) {
   });
 }
 
+TEST_F(Lease, IsHandedBackByAWriterThatResignsWhileItsTailIsStillInUse) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    first.writer().resign();
+    EXPECT_CODE(first.confirm_read(0ms), Code::unavailable);
+    const io::Instant resigned_at = io::now();
+    ASSERT_OK(keepers.add_primary().take_over());
+    EXPECT_LT(io::now() - resigned_at, 100ms);
+  });
+}
+
 TEST_F(Lease, OutlivesItsConnectionsThoughTheLogIsSoonCalledVacant) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& first = keepers.elect();

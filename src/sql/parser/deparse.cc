@@ -108,10 +108,23 @@ std::string deparse_faithfully(const Node& written, const Respellings& respellin
   unsupported("storing an expression of this form");
 }
 
+// The libraries cannot be interrupted, and take about a tenth of a second for this much.
+void check_size_for_storing(const Node& expression) {
+  constexpr size_t max_nodes = 20'000;
+  constexpr size_t max_bytes = 1 * MiB;
+  size_t nodes = 0;
+  walk(expression, [&](const Node&) { return ++nodes <= max_nodes; });
+  if (nodes > max_nodes || protobuf_c_message_get_packed_size(&expression.base) > max_bytes) {
+    fail(sqlstate::program_limit_exceeded, "a stored expression can have at most {} parts and {} bytes",
+         max_nodes, max_bytes);
+  }
+}
+
 }  // namespace
 
 // On a thread, because the library may need more stack than a task has.
 std::string deparse_expression(const Node& expression, const Respellings& respellings) {
+  check_size_for_storing(expression);
   return std::async(std::launch::async, deparse_faithfully, std::cref(expression), std::cref(respellings))
       .get();
 }

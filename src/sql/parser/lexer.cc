@@ -39,6 +39,7 @@ void Lexer::skip_spaces_and_comments() {
 void Lexer::skip_block_comment() {
   size_t depth = 0;
   do {
+    check_for_interrupts();
     const bool opens = scanner_.rest().starts_with("/*");
     const bool closes = scanner_.rest().starts_with("*/");
     depth = depth + (opens ? 1 : 0) - (closes ? 1 : 0);

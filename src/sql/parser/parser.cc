@@ -4,6 +4,7 @@
 #include <pg_query.h>
 
 #include <future>
+#include <thread>
 
 #include "base/units.h"
 #include "io/tasks/task.h"
@@ -12,6 +13,7 @@
 #include "sql/parser/nesting.h"
 #include "sql/parser/nodes.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
 #include "sql/types/text_scanner.h"
 #include "sql/types/utf8.h"
@@ -25,17 +27,51 @@ constexpr size_t nesting_for_thread = 1000;
 
 constexpr size_t max_statement_bytes = 16 * MiB;
 
-// The libraries take some 2 us for a token, and cannot yield. A worker that stood still for seconds would
-// cost the primary its lease.
+// The libraries take some 2 us for a token and 5 ns for a byte, and can neither yield nor stop.
 constexpr size_t tokens_for_task = 20'000;
+constexpr size_t bytes_for_task = 1 * MiB;
 
-// Zero for a text that is too short to matter.
+// PostgreSQL's scanner reads a run of operator characters to its end, again for each operator or comment
+// that begins in it. For a million times "/*" that takes an hour.
+class ScannerEffort {
+ public:
+  // For text that is not in quotes.
+  void add(std::string_view unquoted) {
+    constexpr std::string_view operator_characters = "~!@#^&|`?+-*/%<>=";
+    constexpr uint64_t most_steps = 100'000'000;
+    for (const char character : unquoted) {
+      check_for_interrupts();
+      run_ = operator_characters.find(character) == std::string_view::npos ? 0 : run_ + 1;
+      steps_ += run_;
+    }
+    if (steps_ > most_steps) fail(sqlstate::statement_too_complex, "too many operator characters in a row");
+  }
+
+  void end_run() { run_ = 0; }
+
+ private:
+  uint64_t run_ = 0;
+  uint64_t steps_ = 0;
+};
+
+// Zero for a text that is too short to matter. Fails for one that the library's scanner is slow on.
 size_t count_tokens(std::string_view text) {
   constexpr size_t short_text_bytes = 4 * KiB;
   if (text.size() <= short_text_bytes) return 0;
-  size_t tokens = 0;
-  for (Lexer lexer(text); lexer.next().kind != TokenKind::end;) ++tokens;
-  return tokens;
+  ScannerEffort effort;
+  Lexer lexer(text);
+  const char* counted_to = text.data();
+  for (size_t tokens = 0;; ++tokens) {
+    const Token token = lexer.next();
+    effort.add({counted_to, token.text.data()});
+    if (token.kind == TokenKind::end) return tokens;
+    if (token.kind == TokenKind::symbol) {
+      effort.add(token.text);
+    } else {
+      effort.end_run();
+    }
+    counted_to = token.text.data() + token.text.size();
+  }
 }
 
 // libpg_query builds two trees of its own, from memory that we cannot watch.
@@ -44,13 +80,6 @@ MemoryShare charge_for_library(std::string_view text, size_t tokens) {
   constexpr size_t copies_of_text = 4;
   if (tokens == 0) return {};
   return charge_memory(tokens * bytes_per_token + copies_of_text * text.size());
-}
-
-// Also if the task is cancelled, since the thread uses its memory.
-void let_others_run_until_ready(const std::future<const PgQuery__ParseResult*>& tree) {
-  do {
-    if (!io::sleep_for(std::chrono::milliseconds(1)).ok()) io::yield();
-  } while (tree.wait_for(std::chrono::seconds(0)) != std::future_status::ready);
 }
 
 [[noreturn]] void too_deep() {
@@ -95,6 +124,28 @@ const PgQuery__ParseResult& parse(const char* text, Arena& arena) {
   return *tree;
 }
 
+// All that a parse touches. An interrupted statement leaves it to its thread, which runs to the end. It
+// keeps its memory until then, so the budget also bounds the number of such threads.
+struct ParseJob {
+  Arena arena;
+  MemoryShare library_memory;
+  const char* text = nullptr;
+};
+
+std::future<const PgQuery__ParseResult*> parse_on_thread(std::shared_ptr<ParseJob> job) {
+  std::packaged_task parsing([&job = *job] { return &parse(job.text, job.arena); });
+  auto tree = parsing.get_future();
+  std::thread([job = std::move(job), parsing = std::move(parsing)]() mutable { parsing(); }).detach();
+  return tree;
+}
+
+void let_others_run_until_ready(const std::future<const PgQuery__ParseResult*>& tree) {
+  do {
+    if (!io::sleep_for(std::chrono::milliseconds(1)).ok()) io::yield();
+    check_for_interrupts();
+  } while (tree.wait_for(std::chrono::seconds(0)) != std::future_status::ready);
+}
+
 }  // namespace
 
 ParseTree::ParseTree(std::string_view text) {
@@ -106,15 +157,22 @@ ParseTree::ParseTree(std::string_view text) {
   if (nesting >= nesting_for_thread) too_deep();
 
   const size_t tokens = count_tokens(text);
-  const MemoryShare library_memory = charge_for_library(text, tokens);
+  MemoryShare library_memory = charge_for_library(text, tokens);
   char* terminated = arena_.allocate(text.size() + 1);
   *std::ranges::copy(text, terminated).out = '\0';
   const PgQuery__ParseResult* tree = nullptr;
-  if (nesting <= nesting_for_task && tokens <= tokens_for_task) {
+  const bool is_long = tokens > tokens_for_task || text.size() > bytes_for_task;
+  if (nesting <= nesting_for_task && !is_long) {
     tree = &parse(terminated, arena_);
   } else {
-    auto parsed = std::async(std::launch::async, [&] { return &parse(terminated, arena_); });
-    if (tokens > tokens_for_task && io::in_task()) let_others_run_until_ready(parsed);
+    const auto job =
+        std::make_shared<ParseJob>(ParseJob{std::move(arena_), std::move(library_memory), terminated});
+    auto parsed = parse_on_thread(job);
+    if (is_long && io::in_task()) let_others_run_until_ready(parsed);
+    parsed.wait();
+    // The thread may hold the job a moment longer, and the next statement may need the memory.
+    arena_ = std::move(job->arena);
+    library_memory = std::move(job->library_memory);
     tree = parsed.get();
   }
 

@@ -24,6 +24,7 @@ class Backend {
   virtual Lsn checkpoint() const = 0;
   virtual uint64_t kept_log_bytes() const = 0;
   virtual Status wait_until_deposed(io::Deadline deadline) = 0;
+  virtual void resign() = 0;
 
   virtual std::vector<io::Address> nodes() const = 0;
   virtual Status replace_node(const io::Address& leaving, const io::Address& joining,

@@ -30,6 +30,8 @@ Status Database::wait_until_deposed(io::Deadline deadline) {
   return parts_->backend->wait_until_deposed(deadline);
 }
 
+void Database::resign() { parts_->backend->resign(); }
+
 void Database::set_memory_nodes(const std::vector<memory::Member>& nodes) {
   parts_->pool->set_memory_nodes(nodes);
 }

@@ -28,6 +28,8 @@ class StorageNodes final : public txn::Backend {
     return reason.is(Code::timed_out) || reason.is(Code::cancelled) ? reason : Status();
   }
 
+  void resign() override { writer_->resign(); }
+
   std::vector<io::Address> nodes() const override { return writer_->nodes(); }
   Status replace_node(const io::Address& leaving, const io::Address& joining,
                       io::Deadline deadline) override {

@@ -22,6 +22,8 @@ class InProcessBackend final : public Backend {
     return status.is(Code::fenced) ? Status() : status;
   }
 
+  void resign() override { tail().fail(error(Code::unavailable, "the log writer has stopped")); }
+
   std::vector<io::Address> nodes() const override { return {}; }
   Status replace_node(const io::Address& leaving, const io::Address&, io::Deadline) override {
     return error(Code::not_found, "{} is not a storage node", leaving.to_string());
