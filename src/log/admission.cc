@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/check.h"
 #include "base/units.h"
 #include "io/tasks/task.h"
 
@@ -58,6 +59,7 @@ io::Instant Admission::pay_for_granted_bytes() {
 
 void Admission::pay_until(Lsn position) {
   if (position <= paid_until_) return;
+  CHECK(position <= space_.refuse_from);
   const double share =
       static_cast<double>(position - paid_until_) / static_cast<double>(space_.refuse_from - paid_until_);
   paid_at_ += std::chrono::duration_cast<io::Duration>(horizon * share);
@@ -105,6 +107,7 @@ void Admission::set_buffer_limit(Lsn limit) {
 }
 
 void Admission::refuse_for_ever(Status reason) {
+  CHECK(!reason.ok());
   const std::lock_guard guard(latch_);
   final_refusal_ = std::move(reason);
   update_free_until();

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/check.h"
 #include "page/group_builder.h"
 #include "page/redo.h"
 
@@ -42,6 +43,7 @@ Result<size_t> checked_groups_size(Bytes bytes) {
 }
 
 Status read_whole_groups(ReadLog read, Lsn from, Lsn until, size_t most_bytes, std::string& groups) {
+  CHECK(from <= until);
   groups.resize(std::min(until - from, most_bytes));
   RETURN_IF_ERROR(read(from, groups));
   if (const size_t whole = whole_groups_size(groups); whole > 0) {

@@ -41,7 +41,7 @@ Result<Tail::Reservation> Tail::reserve(size_t bytes, io::Deadline deadline) {
 }
 
 Lsn Tail::append_locked(Reservation& reservation, Bytes group) {
-  CHECK(group.size() <= reservation.bytes_);
+  CHECK(reservation.tail_ == this && group.size() <= reservation.bytes_);  // R10.
   reservation.bytes_ -= group.size();
   const Lsn start = end();
   ring_.write(start, group);
@@ -85,7 +85,7 @@ Status Tail::wait_for_appends_after(Lsn position, io::Deadline deadline) {
 }
 
 void Tail::advance_durable(Lsn position) {
-  CHECK(position <= end());
+  CHECK(position <= end() && oldest() <= durable());  // T1.
   if (failed_.load()) return;
   durable_.raise_to(raw(position));
   durable_.wake_waiters();

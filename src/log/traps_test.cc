@@ -97,7 +97,7 @@ TEST_F(Trap, ARepeatedElectedMessageCutsNothing) {
 TEST_F(Trap, AnInheritedTailIsNotTrustedBeforeTheMarkerIsCommitted) {
   const Members members{{"a", 1}, {"b", 1}, {"c", 1}};
   const Mandate mandate{.history = {{{Epoch{1}, Lsn{0}}, {Epoch{3}, Lsn{100}}}},
-                        .membership = {.voters = members}};
+                        .membership = {.epoch = Epoch{3}, .voters = members}};
   CommitTracker tracker(mandate, Lsn{108}, {});
   const auto report = [&](size_t node, Lsn synced) {
     return tracker.on_report(members[node],

@@ -1,5 +1,6 @@
 #include "log/keeper/control_file.h"
 
+#include "base/check.h"
 #include "base/checksum.h"
 #include "base/units.h"
 #include "log/protocol/encoding.h"
@@ -79,6 +80,7 @@ Status ControlFile::create() {
 }
 
 Status ControlFile::save(const ControlState& state) {
+  CHECK(is_plausible(state));  // Otherwise the node could not start again.
   const std::string encoded = encode(state);
   if (sizeof(Header) + encoded.size() > copy_size) {
     return error(Code::too_large, "a history of {} epochs does not fit into {}",

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/check.h"
 #include "log/groups.h"
 #include "log/wire.h"
 
@@ -54,6 +55,7 @@ Status Feed::read_on_keeper(Lsn from, std::string& groups, io::Deadline deadline
     const Lsn until = std::min(durable, from + std::max(batch_bytes, first_group_size(groups)));
     const Lsn reached = replica_.read(from + groups.size(), until, groups);
     if (const size_t whole = whole_groups_size(groups); whole > 0) {
+      CHECK(from + whole <= durable);  // R1.
       groups.resize(whole);
       return {};
     }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
+
 namespace spillway::log {
 namespace {
 
@@ -47,6 +49,8 @@ Status Housekeeper::free_old_log() {
   const bool has_plenty =
       !is_disk_full_ && replica_.wanted_end() - replica_.start() < capacity_bytes() / 4 * 3;
   const Lsn target = has_plenty && slowest >= replica_.start() ? std::min(freeable(), slowest) : freeable();
+
+  CHECK(target <= replica_.durable());  // R9.
 
   const bool is_far_ahead = segments.index_of(replica_.synced()) >=
                             segments.index_of(replica_.saved_end()) + segments_between_saves;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "io/epoch_ceiling.h"
 #include "log/groups.h"
 #include "log/wire.h"
@@ -215,6 +216,7 @@ Report Keeper::make_report(Round round) const {
       .synced = replica_->synced(),
       .received = replica_->received(),
   };
+  CHECK(report.durable <= report.synced && report.synced <= report.received);  // D1.
   housekeeper_.describe_room(report);
   return report;
 }

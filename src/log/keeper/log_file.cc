@@ -5,6 +5,7 @@
 #include <bit>
 #include <mutex>
 
+#include "base/check.h"
 #include "log/groups.h"
 
 namespace spillway::log {
@@ -25,6 +26,7 @@ LogFile::LogFile(io::Environment& environment, ClusterId cluster, Segments& segm
     : environment_(environment), cluster_(cluster), segments_(segments), cache_bytes_(cache_bytes) {}
 
 LogFile::Stretch LogFile::stretch_for(Lsn from, Lsn until) const {
+  CHECK(from < until);
   const uint64_t start = round_down(raw(from), block_payload);
   until = std::min({until, Lsn{start + longest_stretch_blocks * block_payload},
                     segments_.start_of(segments_.index_of(from) + 1)});
@@ -33,6 +35,8 @@ LogFile::Stretch LogFile::stretch_for(Lsn from, Lsn until) const {
 }
 
 Sector LogFile::sector_in(io::AlignedBuffer& buffer, const Stretch& stretch, uint64_t number) const {
+  CHECK(number >= stretch.first_sector &&
+        (number - stretch.first_sector + 1) * sector_bytes <= buffer.size());
   return {buffer.data() + (number - stretch.first_sector) * sector_bytes, cluster_, number};
 }
 
@@ -140,6 +144,7 @@ Status LogFile::sync() {
     buffer_holds_last_block_ = true;
     from = stretch.until;
   }
+  CHECK(synced_ <= target && target <= received());  // F1.
   synced_ = target;
   if (raw(synced_) > cache_bytes_) recent_.drop_before(Lsn{raw(synced_) - cache_bytes_});
   return {};

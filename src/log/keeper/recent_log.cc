@@ -13,6 +13,7 @@ void RecentLog::restart_at(Lsn position) {
 }
 
 std::span<char> RecentLog::rest_of_chunk(Lsn position) const {
+  CHECK(position >= start_ && position <= end_);
   const Chunk& chunk = chunks_[raw(position) / chunk_bytes - raw(start_) / chunk_bytes];
   return std::span(chunk.get(), chunk_bytes).subspan(raw(position) % chunk_bytes);
 }

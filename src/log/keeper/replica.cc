@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "base/check.h"
 #include "log/groups.h"
 
 namespace spillway::log {
@@ -46,12 +47,16 @@ ControlState Replica::current_state() const {
 }
 
 Status Replica::save(ControlState state) {
+  CHECK(state.start <= state.durable && state.durable <= state.base);  // D1.
+  CHECK(state.acceptor.promised >= saved_.acceptor.promised);          // AC1.
+  CHECK(state.start >= saved_.start && state.durable >= saved_.durable);
   RETURN_IF_ERROR(control_.save(state));
   saved_ = std::move(state);
   return {};
 }
 
 void Replica::finish_step() {
+  CHECK(start() <= durable() && synced() <= received());  // D1.
   on_step_();
   progress_.notify();
   needs_space_.notify();
@@ -87,6 +92,7 @@ Status Replica::adopt(const Elected& elected) {
     RETURN_IF_ERROR(save(std::move(state)));
   }
   acceptor_.adopt(elected);
+  CHECK(acceptor_.follows(elected.epoch()) && saved_.acceptor.promised == elected.epoch());  // D3.
   acceptor_.grant_lease(io::now());
   finish_step();
   return {};
@@ -97,6 +103,7 @@ Status Replica::begin_epoch(const Elected& elected) {
   RETURN_IF_ERROR(log_.sync());
   ControlState state = current_state();
   ASSIGN_OR_RETURN(state.base, acceptor_.cut_for(elected, synced(), durable()));
+  CHECK(state.base >= durable());  // AC2.
   state.acceptor = acceptor_.state_after(elected);
   if (state.base < synced()) {
     spdlog::info("epoch {} cuts the log from {} back to {}", elected.epoch(), synced(), state.base);
@@ -164,6 +171,7 @@ Status Replica::append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadli
                  received());
   }
   if (segments_.index_of(end) != segments_.index_of(received())) needs_space_.notify();
+  CHECK(acceptor_.follows(epoch));  // D2.
   log_.append(groups.substr(known.size()));
   needs_sync_.notify();
   return {};

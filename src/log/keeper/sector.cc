@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/checksum.h"
 
 namespace spillway::log {
@@ -30,6 +31,7 @@ std::optional<Sector::Content> Sector::content() const {
 
 void Sector::store(Content added, LogSource source, Lsn keep_until) {
   const Lsn limit = start() + sector_payload;
+  CHECK(start() <= added.first && added.first < added.end && added.end <= limit);
   Content kept = added;
   if (added.first > start() || added.end < std::min(limit, keep_until)) {
     if (const std::optional<Content> old = content()) {

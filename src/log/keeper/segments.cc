@@ -4,6 +4,7 @@
 #include <charconv>
 #include <mutex>
 
+#include "base/check.h"
 #include "base/units.h"
 
 namespace spillway::log {
@@ -93,6 +94,7 @@ Status Segments::provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
   if (is_done(renamed)) spares_.pop_back();
   RETURN_IF_ERROR(renamed);
   RETURN_IF_ERROR(sync_names());
+  CHECK(!files_.contains(index));
   return open_segment(index);
 }
 

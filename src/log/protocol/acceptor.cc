@@ -1,10 +1,13 @@
 #include "log/protocol/acceptor.h"
 
+#include "base/check.h"
+
 namespace spillway::log {
 
 Acceptor::Acceptor(AcceptorState state, Incarnation incarnation, const Timing& timing, io::Instant now)
     : state_(std::move(state)), incarnation_(incarnation), timing_(timing) {
-  // The last incarnation may have granted one with its last breath (A4).
+  CHECK(incarnation != Incarnation{});  // Zero stands for a keeper that has not been heard.
+  // The last incarnation may have granted one with its last breath (AC4).
   lease_end_ = now + timing_.lease;
 }
 
@@ -27,6 +30,8 @@ void Acceptor::promise(Epoch epoch, WriterId writer, io::Instant now) {
 }
 
 Result<Lsn> Acceptor::cut_for(const Elected& elected, Lsn end, Lsn durable) const {
+  CHECK(durable <= end && !elected.history.entries.empty());
+  CHECK(elected.epoch() >= state_.promised);  // AC1.
   const Lsn cut = std::min(end, state_.history.agreement_with(elected.history).value_or(durable));
   if (cut >= durable && (durable <= elected.history.entries.back().start || adopted() == elected.epoch())) {
     return cut;
@@ -36,6 +41,8 @@ Result<Lsn> Acceptor::cut_for(const Elected& elected, Lsn end, Lsn durable) cons
 }
 
 AcceptorState Acceptor::state_after(const Elected& elected) const {
+  CHECK(elected.epoch() >= state_.promised);  // AC1.
+  CHECK(elected.history.is_valid() && elected.membership.is_valid());
   AcceptorState state = state_;
   // The promise may have gone to a candidate that lost this epoch.
   state.promised = elected.epoch();
@@ -43,6 +50,8 @@ AcceptorState Acceptor::state_after(const Elected& elected) const {
   if (adopted() != elected.epoch()) state.history = elected.history;
   if (elected.membership.is_newer_than(state.membership)) state.membership = elected.membership;
   state.self = elected.recipient;
+  CHECK(state.history.last_epoch() == state.promised);        // AC2.
+  CHECK(!state_.membership.is_newer_than(state.membership));  // MB2.
   return state;
 }
 
@@ -52,17 +61,20 @@ void Acceptor::admit() {
 }
 
 void Acceptor::start_afresh(Incarnation incarnation) {
+  CHECK(incarnation != Incarnation{} && incarnation != incarnation_);  // AC3.
   incarnation_ = incarnation;
   admitted_ = false;
   state_.incomplete = true;
 }
 
 void Acceptor::grant_lease(io::Instant now) {
+  CHECK(follows(state_.promised));           // AC1.
+  CHECK(now + timing_.lease >= lease_end_);  // AC4.
   lease_end_ = now + timing_.lease;
   writer_heard_until_ = now + timing_.absence;
 }
 
-// A writer that lives connects again within a heartbeat. Its lease stands either way (A4): whatever
+// A writer that lives connects again within a heartbeat. Its lease stands either way (AC4): whatever
 // has ended the connection, the writer may not know of it.
 void Acceptor::on_hang_up(Epoch epoch, io::Instant now) {
   if (follows(epoch)) writer_heard_until_ = std::min(writer_heard_until_, now + 2 * timing_.heartbeat);

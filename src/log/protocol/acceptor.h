@@ -1,10 +1,10 @@
 // Acceptor holds a keeper's rules for whom to follow. It does no I/O: the caller must have state() on
 // disk before anything that depends on it leaves the node.
-//   A1. It promises each epoch to one candidate, and follows no epoch below its promise.
-//   A2. Its log is a prefix of the log of the writer whose history it has adopted. The log is cut
+//   AC1. It promises each epoch to one candidate, and follows no epoch below its promise.
+//   AC2. Its log is a prefix of the log of the writer whose history it has adopted. The log is cut
 //       once for each epoch, on adoption, and never before a durable position.
-//   A3. It starts without a vote, and gets one only from a writer that has seen this incarnation.
-//   A4. lease_remaining() covers every lease that this keeper has granted, in any incarnation.
+//   AC3. It starts without a vote, and gets one only from a writer that has seen this incarnation.
+//   AC4. lease_remaining() covers every lease that this keeper has granted, in any incarnation.
 #pragma once
 
 #include <tuple>

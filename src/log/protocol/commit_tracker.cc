@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
+
 namespace spillway::log {
 namespace {
 
@@ -22,7 +24,11 @@ CommitTracker::CommitTracker(const Mandate& mandate, Lsn marker_end, io::Instant
       round_starts_{now},
       membership_(mandate.membership),
       released_before_membership_(marker_end),
-      wanted_(membership_.is_joint() ? membership_.incoming : membership_.proposed) {}
+      wanted_(membership_.is_joint() ? membership_.incoming : membership_.proposed) {
+  CHECK(durable_ <= inherited_end_ && inherited_end_ < marker_end_);
+  CHECK(membership_.is_valid() && !membership_.voters.empty());
+  CHECK(membership_.epoch == epoch_);  // MB2.
+}
 
 const CommitTracker::Keeper& CommitTracker::keeper(const io::Address& node) const {
   static const Keeper unknown;
@@ -31,9 +37,15 @@ const CommitTracker::Keeper& CommitTracker::keeper(const io::Address& node) cons
 }
 
 void CommitTracker::begin_round(io::Instant now) {
+  CHECK(now >= round_starts_.back());  // CT2.
   roll_.begin_round();
   round_starts_.push_back(now);
   while (round_starts_.size() > rounds_remembered) round_starts_.pop_front();
+}
+
+void CommitTracker::on_release(Lsn end) {
+  CHECK(end >= released_);
+  released_ = end;
 }
 
 Status CommitTracker::on_report(const io::Address& node, const Report& report, io::Instant now) {
@@ -61,6 +73,7 @@ Status CommitTracker::on_report(const io::Address& node, const Report& report, i
   durable_ = std::max(durable_, report.durable);
   checkpoint_ = std::max(checkpoint_, report.start);
   draw_conclusions();
+  CHECK(checkpoint_ <= durable_ && durable_ <= released_);  // R9.
   step_membership(now);
   return {};
 }
@@ -71,11 +84,13 @@ void CommitTracker::note_round(Keeper& keeper, const Report& report) {
   if (report.round > round() || report.round == Round{} || !keeper.votes()) return;
   const uint64_t age = raw(round()) - raw(report.round);
   if (age >= round_starts_.size()) return;
+  CHECK(report.adopted == epoch_);  // A lease for another writer is none for us.
   const io::Instant asked_at = round_starts_[round_starts_.size() - 1 - age];
   keeper.lease_end = std::max(keeper.lease_end, asked_at + report.lease * lease_percent / 100);
 }
 
 void CommitTracker::draw_conclusions() {
+  CHECK(fenced_by_ == Epoch{});  // R6.
   const Lsn synced = membership_.majority(
       [&](const io::Address& node) { return keeper(node).votes() ? report_of(node).synced : Lsn{}; });
   if (synced >= marker_end_) durable_ = std::max(durable_, synced);

@@ -1,13 +1,13 @@
 // CommitTracker draws an elected writer's conclusions from the keepers' reports. It does no I/O.
-//   K1. A position is durable when a majority of admitted keepers have synced it in this epoch, and
+//   CT1. A position is durable when a majority of admitted keepers have synced it in this epoch, and
 //       it lies beyond this epoch's marker. Inherited log becomes durable only with the marker.
-//   K2. The lease ends before that of a majority of the keepers, each timed from before it was asked.
-//   K3. A keeper is admitted when (a) a proof, gathered since it started, shows that no later writer
+//   CT2. The lease ends before that of a majority of the keepers, each timed from before it was asked.
+//   CT3. A keeper is admitted when (a) a proof, gathered since it started, shows that no later writer
 //       was elected, (b) it has synced all that was sent before it started, and (c) its pages and its
 //       log together hold everything.
-//   K4. The membership changes one step at a time. A step is committed when a majority of the new
+//   CT4. The membership changes one step at a time. A step is committed when a majority of the new
 //       version know it, and have synced all that was sent before it.
-//   K5. A newcomer is a learner until it is admitted, answers, and has the log and the pages, and until
+//   CT5. A newcomer is a learner until it is admitted, answers, and has the log and the pages, and until
 //       the keeper that it replaces may go. Only then is the configuration joint. So a replacement never
 //       lowers the number of faults that the log survives.
 #pragma once
@@ -36,7 +36,7 @@ class CommitTracker {
 
   void begin_round(io::Instant now);
   // Before anything up to `end` is sent to any keeper.
-  void on_release(Lsn end) { released_ = end; }
+  void on_release(Lsn end);
   Status on_report(const io::Address& node, const Report& report, io::Instant now);
   void on_disconnect(const io::Address& node);
 

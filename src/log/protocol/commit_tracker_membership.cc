@@ -1,4 +1,4 @@
-// The part of CommitTracker that replaces a member (K4, K5).
+// The part of CommitTracker that replaces a member (CT4, CT5).
 #include "base/check.h"
 #include "base/units.h"
 #include "log/protocol/commit_tracker.h"
@@ -22,6 +22,7 @@ Status CommitTracker::begin_replacement(const io::Address& leaving, const io::Ad
                  joining);
   }
   std::ranges::replace(wanted, leaving, joining);
+  CHECK(Membership{.voters = wanted}.is_valid());
   wanted_ = std::move(wanted);
   return {};
 }
@@ -63,9 +64,9 @@ void CommitTracker::step_membership(io::Instant now) {
 
 void CommitTracker::set_membership(Membership next) {
   CHECK(next.is_valid() && !next.voters.empty());
-  CHECK(is_membership_committed());                                                 // M2.
-  CHECK(next.voters == membership_.voters || next.voters == membership_.incoming);  // M1.
-  CHECK(!next.is_joint() || next.incoming == membership_.proposed);                 // K5.
+  CHECK(is_membership_committed());                                                 // MB2.
+  CHECK(next.voters == membership_.voters || next.voters == membership_.incoming);  // MB1.
+  CHECK(!next.is_joint() || next.incoming == membership_.proposed);                 // CT5.
   next.epoch = epoch_;
   next.version = membership_.version + 1;
   const Members before = std::exchange(membership_, std::move(next)).everyone();

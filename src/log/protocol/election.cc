@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
+
 namespace spillway::log {
 namespace {
 
@@ -36,6 +38,7 @@ void Election::on_disconnect(const io::Address& node) {
 }
 
 void Election::ask_for_promises() {
+  CHECK(is_surveying() && roll_.is_proof(membership_));  // EL1.
   for (const auto& [node, received] : ballots_) epoch_ = std::max(epoch_, received.ballot.report.promised);
   epoch_ = next(epoch_);
   roll_.forget_all();
@@ -43,21 +46,25 @@ void Election::ask_for_promises() {
 }
 
 void Election::decide() {
+  CHECK(!is_surveying() && !is_lost_ && roll_.is_proof(membership_));  // EL2.
   const Ballot* best = nullptr;
   Mandate mandate{.writer = writer_, .membership = membership_};
   for (const auto& [node, received] : ballots_) {
     if (!roll_.counts(node)) continue;
     const Ballot& ballot = received.ballot;
+    CHECK(ballot.report.promised == epoch_ && ballot.promised_to == writer_);  // EL2.
     if (best == nullptr || tip_of(ballot) > tip_of(*best)) best = &ballot;
     mandate.durable = std::max(mandate.durable, ballot.report.durable);
     mandate.earlier_leases_end = std::max(mandate.earlier_leases_end, received.at + ballot.lease_remaining);
   }
+  CHECK(best != nullptr);
   contradiction_ = find_contradiction(*best, mandate.durable);
   if (!contradiction_.empty()) return;
   // Keepers that have just started assume a lease, but before the first epoch there was nobody to hold one.
   if (epoch_ == Epoch{1}) mandate.earlier_leases_end = {};
   mandate.history = best->history.continued(epoch_, best->report.synced, mandate.durable);
   mandate.membership.epoch = epoch_;
+  CHECK(mandate.epoch() == epoch_ && mandate.durable <= mandate.inherited_end());  // EL3.
   mandate_ = std::move(mandate);
 }
 

@@ -1,11 +1,11 @@
 // Election is a candidate's side of taking over the log. It does no I/O: the caller sends request()
 // to each of nodes(), again whenever it changes, and brings back the ballots.
-//   L1. It asks for no promise until a survey has shown that it could win, so a candidate that is
+//   EL1. It asks for no promise until a survey has shown that it could win, so a candidate that is
 //       cut off from the majority deposes nobody.
-//   L2. It wins only with promises that are a proof (see RollCall). So an epoch has one winner, and
+//   EL2. It wins only with promises that are a proof (see RollCall). So an epoch has one winner, and
 //       no lower epoch commits anything afterwards.
-//   L3. The winner continues the log with the greatest tip, which holds every commit.
-//   L4. A log gets its first writer only if all its keepers were made to begin at one position.
+//   EL3. The winner continues the log with the greatest tip, which holds every commit.
+//   EL4. A log gets its first writer only if all its keepers were made to begin at one position.
 #pragma once
 
 #include <map>

@@ -4,6 +4,8 @@
 #include <iterator>
 #include <ranges>
 
+#include "base/check.h"
+
 namespace spillway::log {
 namespace {
 
@@ -11,6 +13,7 @@ namespace {
 constexpr size_t epochs_remembered = 64;
 
 Lsn end_of_entry(const EpochHistory& history, size_t index) {
+  CHECK(index < history.entries.size());
   return index + 1 < history.entries.size() ? history.entries[index + 1].start : max_lsn;
 }
 
@@ -31,6 +34,8 @@ LogTip EpochHistory::tip_at(Lsn end) const {
 }
 
 EpochHistory EpochHistory::continued(Epoch epoch, Lsn end, Lsn durable) const {
+  CHECK(epoch > last_epoch());  // EH1.
+  CHECK(durable <= end);
   EpochHistory history;
   std::ranges::copy_if(entries, std::back_inserter(history.entries),
                        [&](const Entry& entry) { return entry.start < end; });
@@ -38,6 +43,7 @@ EpochHistory EpochHistory::continued(Epoch epoch, Lsn end, Lsn durable) const {
   while (history.entries.size() > epochs_remembered && history.entries[1].start < durable) {
     history.entries.erase(history.entries.begin());
   }
+  CHECK(history.is_valid());  // EH2.
   return history;
 }
 

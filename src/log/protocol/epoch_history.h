@@ -1,8 +1,8 @@
 // EpochHistory says which writer wrote each part of a log.
-//   H1. An epoch has one writer, who writes each position once. So two logs that have the same epoch
+//   EH1. An epoch has one writer, who writes each position once. So two logs that have the same epoch
 //       at some position are identical up to there.
-//   H2. Epochs and their starts both rise strictly.
-//   H3. Only epochs that lie wholly before a durable position are ever dropped from the front.
+//   EH2. Epochs and their starts both rise strictly.
+//   EH3. Only epochs that lie wholly before a durable position are ever dropped from the front.
 #pragma once
 
 #include <compare>

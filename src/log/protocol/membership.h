@@ -1,9 +1,9 @@
 // Membership says which keepers hold the log. A member is known by its address.
-//   M1. While `incoming` is set the configuration is joint: every decision needs a majority of
+//   MB1. While `incoming` is set the configuration is joint: every decision needs a majority of
 //       `voters` and a majority of `incoming`. So the quorums of consecutive versions overlap.
-//   M2. Only an elected writer makes a new version, and only when the last one is committed. Of two
+//   MB2. Only an elected writer makes a new version, and only when the last one is committed. Of two
 //       memberships, the one with the greater (epoch, version) counts.
-//   M3. A node that is only in `proposed` is a learner. It gets the log and copies the pages, but no
+//   MB3. A node that is only in `proposed` is a learner. It gets the log and copies the pages, but no
 //       majority, proof or election counts it or waits for it.
 #pragma once
 
@@ -14,6 +14,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/check.h"
 #include "base/ids.h"
 #include "io/network.h"
 
@@ -67,6 +68,7 @@ struct Membership {
  private:
   template <typename ValueOf>
   static auto majority_among(const Members& members, ValueOf value_of) {
+    CHECK(!members.empty());
     absl::InlinedVector<std::invoke_result_t<ValueOf, const io::Address&>, max_voters> values;
     for (const io::Address& member : members) values.push_back(value_of(member));
     std::ranges::sort(values, std::greater());

@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
+
 namespace spillway::log {
 
 bool RollCall::note(const io::Address& node, const Report& report) {
+  CHECK(!is_alias(node, report));  // One keeper would count twice.
   const auto [entry, is_first] = answers_.try_emplace(node);
   const bool is_new = is_first || entry->second.incarnation != report.incarnation;
   entry->second = {report.incarnation, report.standing, std::min(report.round, round_)};
@@ -12,6 +15,7 @@ bool RollCall::note(const io::Address& node, const Report& report) {
     begin_round();
     counts_from_ = round_;
   }
+  CHECK(!is_new || !counts(node));  // RC2.
   return is_new;
 }
 
@@ -37,6 +41,7 @@ bool RollCall::is_proof_among(const Members& members) const {
   const size_t admitted = count(members, Standing::admitted);
   if (2 * admitted > members.size()) return true;
   const size_t incomplete = count(members, Standing::incomplete);
+  CHECK(admitted + incomplete <= members.size());
   const bool everyone = admitted + count(members, Standing::restarted) + incomplete == members.size();
   return everyone && 2 * incomplete < members.size();
 }

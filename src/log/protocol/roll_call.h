@@ -1,8 +1,8 @@
 // RollCall decides when enough keepers have answered that no promise or commit can be hidden from
 // the asker, although a minority of the disks may be old copies.
-//   C1. The answers are a proof if they come from a majority of admitted keepers, or from every
+//   RC1. The answers are a proof if they come from a majority of admitted keepers, or from every
 //       keeper with no more than a minority incomplete.
-//   C2. Only answers count that were asked for after every answering incarnation had been heard
+//   RC2. Only answers count that were asked for after every answering incarnation had been heard
 //       once. So there was a moment at which all of them were running: nobody gave its word, forgot
 //       it, and still helped to make up the number.
 #pragma once
@@ -19,7 +19,7 @@ class RollCall {
   Round round() const { return round_; }
   void begin_round() { round_ = next(round_); }
 
-  // True if this incarnation had not been heard yet. That begins a new round (C2).
+  // True if this incarnation had not been heard yet. That begins a new round (RC2).
   bool note(const io::Address& node, const Report& report);
   // Whether the report comes from a keeper that has already answered at another address.
   bool is_alias(const io::Address& node, const Report& report) const;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "io/epoch_ceiling.h"
 #include "log/groups.h"
 #include "log/wire.h"
@@ -77,6 +78,8 @@ void Link::announce_durable() {
 
 bool Link::send_append(Bytes groups) {
   const CommitTracker& tracker = context_.tracker;
+  CHECK(connection_.has_reported);
+  CHECK(connection_.next + groups.size() <= tracker.released());  // CT3 counts on knowing all that was sent.
   const Append append{context_.mandate.epoch(), tracker.round(),   connection_.next, tracker.durable(),
                       tracker.checkpoint(),     tracker.slowest(), fetch_until()};
   if (!try_send(*connection_.channel, append, groups)) return false;

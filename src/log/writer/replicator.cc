@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "base/check.h"
 #include "log/groups.h"
 
 namespace spillway::log {
@@ -82,6 +83,7 @@ Status Replicator::settle(io::Deadline deadline) {
   fell_idle_.notify();  // The page stores may now apply the inherited log.
   RETURN_IF_ERROR(io::sleep_until(mandate_.earlier_leases_end));
   RETURN_IF_ERROR(tail_.failure());
+  CHECK(tracker_.durable() >= tail_.start());  // W1.
   is_settled_ = true;
   summarise();
   return {};
@@ -94,6 +96,7 @@ void Replicator::release_batches() {
       const Status waited = batch_finished_.wait_until(batches_.back().released_at + longest_hold, has_room);
       if (waited.is(Code::cancelled)) return;
     }
+    CHECK(batches_.empty() || batches_.back().end == tracker_.released());
     batches_.push_back({tail_.end(), io::now()});
     tracker_.on_release(batches_.back().end);
     ship();
@@ -136,6 +139,7 @@ Status Replicator::on_report(const io::Address& keeper, const Report& report) {
 }
 
 void Replicator::on_durable(io::Instant now) {
+  CHECK(tracker_.durable() >= tail_.start());  // CT1.
   tail_.advance_durable(tracker_.durable());
   while (!batches_.empty() && batches_.front().end <= tracker_.durable()) {
     batch_time_.record(now - batches_.front().released_at);
