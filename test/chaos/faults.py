@@ -235,12 +235,16 @@ class Faults:
             with self.wipe_etcd():
                 self._note("etcd")
         new.start()
+        self._replace(old, new)
+        yield
+
+    def _replace(self, old, new):
         for _ in range(30):  # The new node must register first.
             time.sleep(1)
             if (done := self._rig.operate("replace-storage", old.name, "--with", new.name)).returncode == 0:
                 break
         self._note(f"by {new.name}: {(done.stdout + done.stderr).strip()}")
-        yield
+        return done
 
     @contextmanager
     def _without_power(self, nodes):

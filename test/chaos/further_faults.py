@@ -1,6 +1,7 @@
 """Faults that are drawn only on request, so that a seed without them keeps its meaning.
 
 Half of them demand something of the cluster while they last. Those begin an episode, since no other fault may be in the way."""
+import json
 import shutil
 import signal
 import socket
@@ -29,10 +30,12 @@ def _begin_to_call(line, port):
 
 
 class FurtherFaults(Faults):
-    FURTHER = ("stop", "wipe_database_node", "swap_memory_node", "break_off_calls", "demand_commit", "lose_most_disks", "back_up_across_a_kill")
+    FURTHER = ("stop", "wipe_database_node", "swap_memory_node", "break_off_calls", "demand_commit", "lose_most_disks", "back_up_across_a_kill",
+               "replace_across_a_second_fault")
     FURTHER_ON_VOLUMES = ("read_with_full_disks",)
     ERRANDS = (*Faults.ERRANDS, "swap_memory_node")
-    ONLY_WHEN_WHOLE = (*Faults.DISK_LOSSES, "demand_commit", "lose_most_disks", "back_up_across_a_kill", "read_with_full_disks")
+    ONLY_WHEN_WHOLE = (*Faults.DISK_LOSSES, "demand_commit", "lose_most_disks", "back_up_across_a_kill", "read_with_full_disks",
+                       "replace_across_a_second_fault")
 
     @contextmanager
     def stop(self):
@@ -96,6 +99,37 @@ class FurtherFaults(Faults):
             for node in nodes:
                 node.disk.roll_back()
         yield
+
+    @contextmanager
+    def replace_across_a_second_fault(self):
+        """While the newcomer cannot get its pages, another keeper dies or loses its disk. Commits must go on."""
+        rig = self._rig
+        old, other = self._chosen(self._random.sample(rig.storage, 2))
+        new = rig.add_keeper()
+        with ThreadPoolExecutor() as thread:
+            with rig.network.parted([new.address], [node.address for node in self._with_disks()]):
+                new.start()
+                replacing = thread.submit(self._replace, old, new)
+                while not replacing.done() and not self._orders():
+                    time.sleep(0.1)
+                time.sleep(self._random.uniform(0.3, 2))
+                with killed(other):
+                    self._trial.demand_commit()
+                    if self._random.random() < 0.5 and self.damaged in (None, other):
+                        self._note("wiped, and the database nodes restart")
+                        other.disk.wipe()
+                        self.damaged = None
+                        with killed(*rig.databases):
+                            pass
+                self._trial.demand_commit()
+        if (done := replacing.result()).returncode:
+            self._trial.fail("not replaced", done.stderr)
+        rig.replace_keeper(old, new)
+        self.damaged = None if self.damaged is old else self.damaged
+        yield
+
+    def _orders(self):
+        return json.loads(self._rig.operate("status", "--json").stdout or "{}").get("orders")
 
     @contextmanager
     def read_with_full_disks(self):

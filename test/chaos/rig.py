@@ -84,7 +84,7 @@ class Rig:
         self._certificate, self._key = self._make_certificate() if shape.uses_tls else (None, None)
         self.etcd = self._add_etcd()
         self._write_config()
-        self.storage = [self._add_keeper() for _ in range(shape.keepers)]
+        self.storage = [self.add_keeper() for _ in range(shape.keepers)]
         self.page_stores = [self.add_page_store() for _ in range(shape.page_stores)]
         self.memory = [self.add_memory() for _ in range(shape.memory_nodes)]
         self.databases = [self._add_database() for _ in range(1 + shape.standbys)]
@@ -110,9 +110,9 @@ class Rig:
     def add_page_store(self):
         return self._add_storage("--keepers", self._keepers())
 
-    def replace_keeper(self, old):
-        """Only the machines and their settings. The cluster has yet to be told."""
-        new = self.storage[self.storage.index(old)] = self._add_keeper()
+    def replace_keeper(self, old, new=None):
+        """Only the machines and their settings. Telling the cluster is the caller's business."""
+        new = self.storage[self.storage.index(old)] = new or self.add_keeper()
         self.retire(old)
         for node in self.page_stores:
             node.command[node.command.index("--keepers") + 1] = self._keepers()
@@ -189,7 +189,7 @@ class Rig:
         node.command += ["--dir", node.disk.data]
         return node
 
-    def _add_keeper(self):
+    def add_keeper(self):
         return self._add_storage(*self.shape.archives * ["--archive", self.archive])
 
     def _add_database(self):
