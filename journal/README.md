@@ -76,6 +76,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [How does the catalog print a default or a check?](text-of-definitions.md) | From a tree in PostgreSQL's shape, by its rules |
 | [What does logging in cost?](login-cost.md) | Little, if the password is a random key |
 | [What happens to a dropped user's sessions?](ending-sessions.md) | They are closed as the change commits |
+| [How do nodes prove their roles and hide their traffic?](roles-and-encryption.md) | By Noise KK, with keys derived for each role |
 | [Where do operators' orders live?](orders.md) | In a row of the database, never in etcd |
 | [How does `verify` walk trees that change?](verifying-online.md) | Without a lock |
 

@@ -25,6 +25,8 @@ The turns alone do not quite exclude 3%. The profile does, and they agree with i
 
 ## TLS
 
+TLS is no longer the only way to encrypt between nodes: see [roles and encryption](roles-and-encryption.md).
+
 `up --tls` encrypts between all nodes, to etcd and to the clients. We ran the main job flat out at scale 1024, with 512
 clients and 13 workers on 26 cores, in two alternating runs each. Second by second over four seconds, it did 171,000 to
 182,000 a second without, and 148,000 to 166,000 and 127,000 to 146,000 with. So it costs 10 to 25%, which includes

@@ -13,7 +13,7 @@ class Listener {
  public:
   virtual ~Listener() = default;
 
-  // `copy` is whatever the node sent, and is not to be trusted.
+  // `copy` is whatever the node sent, and may be stale or damaged.
   virtual void on_answer(const Operation& operation, Holder holder, Outcome outcome, Bytes copy) = 0;
   // The node may yet answer the fetch, but it is time to ask storage as well (R4).
   virtual void on_overdue(const Operation& fetch) = 0;

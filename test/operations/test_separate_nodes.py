@@ -44,17 +44,21 @@ def test_a_cluster_is_built_by_hand(packages, tmp_path):
     ports = PortBlock()
     host = lambda number, port=0: f"127.0.1.{number}:{ports.first + port}"
     config = tmp_path / "spillway.toml"
+    run_spillway("credentials", "--to", tmp_path / "keys")
     config.write_text(f"""
         cluster = "{os.urandom(8).hex()}"
-        secret-file = "{write_secret(tmp_path / 'secret', os.urandom(32).hex())}"
+        secret-file = "{tmp_path}/keys/administrator.key"
         etcd = ["{host(98)}", "{host(99)}"]  # The first never answers.
         [database]
+        secret-file = "{tmp_path}/keys/database.key"
         local-cache = "8MiB"
         workers = 2
         password-file = "{write_secret(tmp_path / 'password', 'sesame')}"
         [storage]
+        secret-file = "{tmp_path}/keys/storage.key"
         log-limit = "64MiB"
         [memory]
+        secret-file = "{tmp_path}/keys/secret"  # As before there were roles.
         capacity = "32MiB"
     """)
 
@@ -101,6 +105,7 @@ def test_a_cluster_is_built_by_hand(packages, tmp_path):
         with open(tmp_path / "log", "w") as log:
             start(command("memory", 4), stderr=log)
         eventually(lambda: "give it another --name" in (tmp_path / "log").read_text())
+        assert "is the cluster's master secret" in (tmp_path / "log").read_text()
 
 
 @pytest.mark.parametrize("setting, complaint", [
