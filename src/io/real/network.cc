@@ -15,6 +15,10 @@
 namespace spillway::io {
 namespace {
 
+// A peer that has lost its power says nothing. After this long its connection ends, which frees its locks.
+constexpr auto silence_limit = std::chrono::seconds(25);
+constexpr auto silence_check_interval = std::chrono::seconds(2);
+
 Status socket_error(int code, std::string_view action, const Address& address) {
   if (code == ECANCELED) {
     return is_cancelled() ? Status(Code::cancelled, "cancelled")
@@ -40,7 +44,7 @@ class TcpSocket final : public Socket {
  public:
   TcpSocket(Descriptor socket, Address peer) : socket_(std::move(socket)), peer_(std::move(peer)) {
     set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
-    // A peer that lost its power says nothing. This frees its connections, and locks, in 25 s.
+    // These add up to silence_limit. The kernel probes only while nothing that we sent is outstanding.
     set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 10);
     set_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, 3);
@@ -49,7 +53,7 @@ class TcpSocket final : public Socket {
 
   Result<size_t> read_some(std::span<char> buffer, Deadline deadline) override {
     if (is_cancelled()) return socket_error(ECANCELED, "reading from", peer_);
-    const int result = Ring::of_this_task().perform(deadline, [&](io_uring_sqe* entry) {
+    const int result = perform_while_peer_lives(deadline, [&](io_uring_sqe* entry) {
       io_uring_prep_recv(entry, socket_.number(), buffer.data(), buffer.size(), 0);
       if (probably_empty_) entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
     });
@@ -65,7 +69,7 @@ class TcpSocket final : public Socket {
   Status write(Bytes bytes, Deadline deadline) override {
     note_sending();
     while (!bytes.empty()) {
-      const int result = Ring::of_this_task().perform(deadline, [&](io_uring_sqe* entry) {
+      const int result = perform_while_peer_lives(deadline, [&](io_uring_sqe* entry) {
         io_uring_prep_send(entry, socket_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
       });
       if (result < 0) return socket_error(-result, "writing to", peer_);
@@ -81,6 +85,29 @@ class TcpSocket final : public Socket {
   Address peer() const override { return peer_; }
 
  private:
+  // With a reply in flight, the kernel would go on resending it for a quarter of an hour. TCP_USER_TIMEOUT
+  // bounds that, but it also cuts off a peer that is alive and has only stopped reading for a while.
+  template <typename Prepare>
+  int perform_while_peer_lives(Deadline deadline, Prepare prepare) {
+    while (true) {
+      const Deadline next_check = std::min(deadline, after(silence_check_interval));
+      const int result = Ring::of_this_task().perform(next_check, prepare);
+      if (result != -ECANCELED || next_check == deadline || is_cancelled()) [[likely]] {
+        return result;
+      }
+      if (is_peer_silent()) return -ETIMEDOUT;
+    }
+  }
+
+  // A live peer whose buffer is full is asked only now and then, but it answers each time.
+  bool is_peer_silent() const {
+    tcp_info state{};
+    socklen_t size = sizeof state;
+    if (getsockopt(socket_.number(), IPPROTO_TCP, TCP_INFO, &state, &size) != 0) return false;
+    const bool was_asked_again = state.tcpi_retransmits > 0 || state.tcpi_probes > 1;
+    return was_asked_again && std::chrono::milliseconds(state.tcpi_last_ack_recv) >= silence_limit;
+  }
+
   const Descriptor socket_;
   const Address peer_;
   bool probably_empty_ = false;
