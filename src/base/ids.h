@@ -34,6 +34,8 @@ constexpr std::underlying_type_t<Id> raw(Id id) {
 constexpr Lsn operator+(Lsn lsn, uint64_t bytes) { return Lsn{raw(lsn) + bytes}; }
 constexpr Lsn& operator+=(Lsn& lsn, uint64_t bytes) { return lsn = lsn + bytes; }
 constexpr uint64_t operator-(Lsn later, Lsn earlier) { return raw(later) - raw(earlier); }
+// Stops at the beginning of the log.
+constexpr Lsn back_from(Lsn lsn, uint64_t bytes) { return Lsn{raw(lsn) > bytes ? raw(lsn) - bytes : 0}; }
 constexpr PageId operator+(PageId id, uint64_t pages) { return PageId{raw(id) + pages}; }
 constexpr Epoch next(Epoch epoch) { return Epoch{raw(epoch) + 1}; }
 

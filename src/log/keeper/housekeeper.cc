@@ -96,7 +96,7 @@ void Housekeeper::describe_room(Report& report) const {
     report.room = provided;
     report.shortage = Shortage::disk;
   }
-  report.refuse_from = Lsn{raw(report.room) - std::min(raw(report.room), room_kept_for_markers)};
+  report.refuse_from = back_from(report.room, room_kept_for_markers);
 
   // Log that no page store can take yet would hold up the reads of the pages that it changes.
   const Lsn can_apply_until = feed_.progress().can_apply_until;

@@ -31,8 +31,7 @@ SpilledHistory::SpilledHistory(io::Environment& environment, const log::Tail& ta
 
 void SpilledHistory::save_what_is_needed() {
   const std::lock_guard guard(saving_);
-  const Lsn hopeless_before{raw(tail_.end()) - std::min(raw(tail_.end()), limit_bytes_)};
-  const Lsn needed = snapshots_.horizon(hopeless_before);
+  const Lsn needed = snapshots_.horizon(back_from(tail_.end(), limit_bytes_));
   if (needed >= end_.load()) restart_at(needed);
 
   const Lsn log_end = tail_.end();
