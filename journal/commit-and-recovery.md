@@ -40,6 +40,7 @@ the trees that the catalog does not name. If the table is empty, the private tre
 tree, its *base*, and each row is logged once. Otherwise it becomes an *overlay*, which readers lay over the base until
 its rows have been folded into that, and each row is logged twice. The committer keeps its locks while it folds. That is
 what keeps overlays out of the write path: whoever holds a row's lock finds the truth in the base.
+(**Overturned:** those locks broke P4, and [the fold now holds none](folding-without-locks.md).)
 
 Savepoints and open cursors must survive a spill. Stamping each staged row with its step would have made rolling back a
 scan of the whole tree, and left stamps in a tree that becomes a base. Instead the writes between one savepoint or

@@ -170,22 +170,6 @@ TEST_F(Large, ACrashInMidFoldLosesNothingAndRecoveryFinishesIt) {
   });
 }
 
-TEST_F(Large, AFoldThatStorageRefusesIsFinishedLaterUnderTheSameLocks) {
-  tell({.frames = 512, .tail_bytes = 1 * MiB, .limits = tiny_limits}, [&] {
-    commit_rows({{key_of(0), "old"}});
-    Client loader = client(), other = client(Confirmation::deferred);
-    stall_in_mid_fold(loader, numbered_rows(0, 900, 2000), Code::ok);
-    join_others();
-    ASSERT_EQ(database().metric("overlay_folds_in_background"), 1);
-
-    std::string value;
-    EXPECT_CODE(other.start().get_for_update(first_tree, key_of(899), value, LockWait::no_wait),
-                Code::lock_unavailable);
-    database().storage().resume();
-    EXPECT_TRUE(must(other.get_for_update(first_tree, key_of(899), value)));
-  });
-}
-
 TEST_F(Large, ACommitLargerThanTheWholeLogGoesThroughInParts) {
   tell([&] {
     log::Tail& tail = database().storage().tail();

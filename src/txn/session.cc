@@ -38,9 +38,8 @@ Status Session::commit(const std::function<void()>& on_placed) {
     engine.publish(*placed);
     on_placed();
   }
-  reader_.end_transaction();
-  committer_.finish();
   rollback();
+  committer_.await_folds();
   return placed.status();
 }
 

@@ -40,6 +40,33 @@ def test_stalled_flushers_refuse_writes_with_the_cause_while_reads_go_on(start_c
     eventually(lambda: insert(cluster, taken) is None, tolerate=psycopg.errors.InsufficientResources)
 
 
+@pytest.mark.parametrize("before_update", ["SELECT 1", "ALTER TABLE t ADD COLUMN c int"])
+def test_a_large_commit_that_a_full_log_cannot_finish_holds_up_nobody(start_cluster, before_update):
+    cluster = start_cluster(log_limit=LOG_LIMIT, standbys=0)
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, body text)")
+    cluster.sql("INSERT INTO t SELECT i, repeat('a', 1000) FROM generate_series(1, 30000) i")
+    eventually(lambda: cluster.counters()["checkpoint_lag_bytes"] < 1 << 20)
+    for name in STORAGE:
+        cluster.signal(name, signal.SIGUSR1)
+    cluster.sql(f"BEGIN; {before_update}; UPDATE t SET body = repeat('b', 1000); COMMIT")
+    assert cluster.metrics(cluster.primary()["name"])["spillway_overlay_folds_in_background"] == 1
+
+    with cluster.connect(options="-c statement_timeout=30s") as connection:
+        assert connection.execute("SELECT left(body, 1) FROM t WHERE id = 30000").fetchall() == [("b",)]
+        with pytest.raises(psycopg.errors.InsufficientResources):
+            for number in range(30000, 0, -1):  # A few may still fit.
+                connection.execute("UPDATE t SET body = repeat('c', 1000) WHERE id = %s", [number])
+        for ddl in ["TRUNCATE t", "DROP TABLE t"]:
+            with pytest.raises(psycopg.errors.InsufficientResources):
+                connection.execute(ddl)
+
+    for name in STORAGE:
+        cluster.signal(name, signal.SIGUSR2)
+    eventually(lambda: cluster.metrics(cluster.primary()["name"])["spillway_overlay_folds_in_background"] == 0)
+    assert cluster.sql("SELECT count(*) FROM t WHERE left(body, 1) = CASE WHEN id > %s THEN 'c' ELSE 'b' END",
+                       [number]) == [(30000,)]
+
+
 def test_without_a_majority_writes_and_reads_fail_and_name_the_missing_nodes(start_cluster):
     cluster = start_cluster(standbys=0)
     cluster.sql("CREATE TABLE blobs (number int PRIMARY KEY, body text)")

@@ -16,7 +16,6 @@ Context::Context(Engine& engine, Confirmation confirmation)
     : engine_(engine),
       gate_(engine, confirmation),
       locker_(engine.locks().new_locker()),
-      locker_to_wake_(locker_.get()),
       writes_(engine.store(), engine.memory(), engine.limits().write_set_bytes),
       reads_(engine.memory()) {}
 
@@ -42,7 +41,7 @@ Status Context::enter() {
 
 void Context::cancel() {
   interrupt_.cancel();
-  locker_to_wake_.load()->wakeup.wake();
+  locker_->wakeup.wake();
 }
 
 Tree* Context::find_tree(TreeId id) {
@@ -72,14 +71,6 @@ Result<Tree*> Context::use_new_tree() {
   RETURN_IF_ERROR(
       engine_.locks().lock_tree(*locker_, tree->lock(), TreeMode::exclusive, LockWait::wait, interrupt_));
   return tree.get();
-}
-
-void Context::hand_over(std::vector<Overlay> overlays) {
-  std::vector<TreeHandle> locked;
-  for (const auto& [id, tree] : trees_) locked.push_back(tree);
-  engine_.folder().fold_later(std::move(overlays), std::exchange(locker_, engine_.locks().new_locker()),
-                              std::move(locked));
-  locker_to_wake_ = locker_.get();
 }
 
 Status Context::conflict(std::string_view reason) {

@@ -3,9 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <atomic>
-#include <vector>
-
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
 #include "txn/context/read_set.h"
@@ -50,8 +47,6 @@ class Context {
   // Without a lock. Null if it is unknown.
   Tree* find_tree(TreeId id);
   const TreeHandle& handle_of(const Tree& tree) const { return trees_.at(tree.id()); }
-  // Leaves the locks to a background task, which folds the overlays first.
-  void hand_over(std::vector<Overlay> overlays);
 
   // ---- Other transactions
 
@@ -70,8 +65,7 @@ class Context {
   Gate gate_;
   Interrupt interrupt_;
   absl::flat_hash_map<TreeId, TreeHandle> trees_;  // Spares the hot path the catalog's latch.
-  LockerLoan locker_;
-  std::atomic<Locker*> locker_to_wake_;
+  const LockerLoan locker_;
   WriteSet writes_;
   ReadSet reads_;
 };

@@ -24,9 +24,9 @@ Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, log::
 
   engine->store_ =
       std::make_unique<TreeStore>(environment, *engine->forest_, tail, engine->history_, engine->snapshots_);
-  engine->folder_ = std::make_unique<OverlayFolder>(environment, *engine->store_, engine->locks_);
+  engine->folder_ = std::make_unique<OverlayFolder>(environment, *engine->store_);
   engine->store_->start_reclaiming(std::move(recovered.roots_in_use));
-  engine->folder_->recover(std::move(recovered.overlays));
+  for (Overlay& overlay : recovered.overlays) engine->folder_->start(std::move(overlay));
   return engine;
 }
 

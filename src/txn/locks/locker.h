@@ -1,5 +1,4 @@
-// A Locker is the holder of one transaction's locks. It is separate from the transaction so that a
-// commit can leave its locks to a background task (txn/trees/overlay_folder.h). One task uses it at a time.
+// A Locker is the holder of one transaction's locks. One task uses it at a time.
 #pragma once
 
 #include <absl/functional/function_ref.h>

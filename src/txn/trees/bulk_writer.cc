@@ -1,6 +1,7 @@
 #include "txn/trees/bulk_writer.h"
 
-#include "base/bump_allocator.h"
+#include <absl/cleanup/cleanup.h>
+
 #include "txn/common/stored_format.h"
 
 namespace spillway::txn {
@@ -11,11 +12,26 @@ void BulkWriter::add(Bytes key, Bytes stored_value) {
   bytes_ += key.size() + stored_value.size();
 }
 
-Status BulkWriter::flush() {
+Result<std::optional<Bytes>> BulkWriter::add_from(btree::RangeReader& reader) {
+  while (!reader.is_finished() && !is_full()) {
+    ASSIGN_OR_RETURN(const std::span<const page::Entry> entries,
+                     reader.next(max_keys_per_group, interrupt_.deadline()));
+    for (const page::Entry& entry : entries) add(copies_.copy(entry.key), copies_.copy(entry.value));
+  }
+  return mutations_.empty() ? std::nullopt : std::optional(mutations_.back().key);
+}
+
+template <typename... Validator>
+Status BulkWriter::write_groups(Validator... validator) {
+  const absl::Cleanup forget = [this] {
+    mutations_.clear();
+    copies_.reset();
+    bytes_ = 0;
+  };
   for (std::span<const btree::Mutation> rest = mutations_; !rest.empty();) {
     RETURN_IF_ERROR(interrupt_.check());
     const size_t count = std::min(rest.size(), keys_per_group_);
-    const Result<Lsn> applied = store_.apply(rest.first(count), interrupt_.deadline());
+    const Result<Lsn> applied = store_.apply(rest.first(count), interrupt_.deadline(), validator...);
     if (applied.status().is(Code::too_large) && count > 1) {
       keys_per_group_ = count / 2;
       continue;
@@ -24,10 +40,11 @@ Status BulkWriter::flush() {
     rest = rest.subspan(count);
     keep_pace_with_the_log(*applied);
   }
-  mutations_.clear();
-  bytes_ = 0;
   return {};
 }
+
+Status BulkWriter::flush() { return write_groups(); }
+Status BulkWriter::flush(btree::Validator validator) { return write_groups(validator); }
 
 // Every other commit has to wait until what we have put ahead of it is durable. If the log has stopped
 // altogether, it is for the next group's reservation to say so.
@@ -38,20 +55,25 @@ void BulkWriter::keep_pace_with_the_log(Lsn group_end) {
   io::yield();
 }
 
-Status BulkWriter::copy_from(RootId source) {
+Status BulkWriter::copy_from(RootId source, page::KeySpan keys) {
   btree::RangeReader reader = store_.forest().range_reader();
-  reader.start(source, {}, btree::Order::ascending, max_lsn);
-  BumpAllocator copies;
+  reader.start(source, keys, btree::Order::ascending, max_lsn);
   while (!reader.is_finished()) {
-    ASSIGN_OR_RETURN(const std::span<const page::Entry> entries,
-                     reader.next(max_keys_per_group, interrupt_.deadline()));
-    for (const page::Entry& entry : entries) add(copies.copy(entry.key), copies.copy(entry.value));
-    if (is_full()) {
-      RETURN_IF_ERROR(flush());
-      copies.reset();
-    }
+    RETURN_IF_ERROR(add_from(reader).status());
+    RETURN_IF_ERROR(flush());
   }
-  return flush();
+  return {};
+}
+
+Status BulkWriter::erase(page::KeySpan keys) {
+  btree::RangeReader reader = store_.forest().range_reader();
+  reader.start(target_, keys, btree::Order::ascending, max_lsn);
+  while (!reader.is_finished()) {
+    RETURN_IF_ERROR(add_from(reader).status());
+    for (btree::Mutation& mutation : mutations_) mutation.value.reset();
+    RETURN_IF_ERROR(flush());
+  }
+  return {};
 }
 
 }  // namespace spillway::txn

@@ -1,11 +1,13 @@
 // Writes any number of ascending keys into a tree, in as many groups as it takes. That is not
-// atomic: it is for private trees, and for keys that an overlay hides meanwhile.
+// atomic: it is for private trees, and for moving keys between an overlay and its base.
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "base/bump_allocator.h"
 #include "txn/common/interrupt.h"
 #include "txn/trees/tree_store.h"
 
@@ -24,12 +26,21 @@ class BulkWriter {
   // The bytes must stay valid until flush().
   void add(Bytes key, Bytes stored_value);
   bool is_full() const { return bytes_ >= group_bytes; }
-  Status flush();
+  // Adds copies of the reader's entries until it is full. Returns the last key, or nothing at the end.
+  Result<std::optional<Bytes>> add_from(btree::RangeReader& reader);
 
-  // Adds and flushes all that `source` holds.
-  Status copy_from(RootId source);
+  // Whatever they return, nothing is left to flush. The validator is asked about each group.
+  Status flush();
+  Status flush(btree::Validator validator);
+
+  // Adds and flushes all that `source` holds of these keys.
+  Status copy_from(RootId source, page::KeySpan keys = {});
+  // Takes these keys out of the target.
+  Status erase(page::KeySpan keys);
 
  private:
+  template <typename... Validator>
+  Status write_groups(Validator... validator);
   void keep_pace_with_the_log(Lsn group_end);
 
   // Small enough that other commits hardly notice such a group, or the latches that it holds.
@@ -42,6 +53,7 @@ class BulkWriter {
   const Erasures erasures_;
   const Interrupt& interrupt_;
   std::vector<btree::Mutation> mutations_;
+  BumpAllocator copies_;
   size_t bytes_ = 0;
   size_t keys_per_group_ = max_keys_per_group;  // Falls if the keys need more frames than there are.
   std::array<Lsn, groups_ahead> recent_ends_{};

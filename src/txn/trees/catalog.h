@@ -28,7 +28,7 @@ struct Overlay {
   RootId root;
 };
 
-// No two overlays hold the same key, since their transactions keep their locks.
+// No two overlays hold the same key, since a writer first moves its row out of the old one (OF3).
 struct Layout {
   RootId base = no_root;
   absl::InlinedVector<RootId, 2> overlays;

@@ -1,46 +1,177 @@
 #include "txn/trees/overlay_folder.h"
 
+#include <algorithm>
+#include <mutex>
+#include <optional>
+
 #include "base/check.h"
+#include "txn/common/stored_format.h"
 #include "txn/trees/bulk_writer.h"
 
 namespace spillway::txn {
 
-Result<Lsn> OverlayFolder::fold(std::vector<Overlay>& overlays) {
-  const Interrupt never;
-  Lsn position = no_lsn;
-  for (; !overlays.empty(); overlays.pop_back()) {
-    const auto& [tree, root] = overlays.back();
-    RETURN_IF_ERROR(BulkWriter(store_, tree->base(), Erasures::apply, never).copy_from(root));
-    const std::string key = overlay_key(tree->id(), root);
-    const btree::Mutation forget{catalog_root, key, std::nullopt};
-    ASSIGN_OR_RETURN(position, store_.apply({&forget, 1}, io::no_deadline));
-    tree->settle(position);
-    store_.discard(root, position);
-    folded_.add();
+// The work on one overlay. A writer may still be looking into the overlay when its fold ends, so its
+// pages are given up only with the last reference.
+class OverlayFolder::Fold {
+ public:
+  Fold(TreeStore& store, Overlay overlay) : store_(store), overlay_(std::move(overlay)) {}
+  Fold(const Fold&) = delete;
+  Fold& operator=(const Fold&) = delete;
+  ~Fold() {
+    if (end_ != no_lsn) store_.discard(overlay_.root, end_);
   }
-  return position;
-}
 
-void OverlayFolder::fold_later(std::vector<Overlay> overlays, LockerLoan locker,
-                               std::vector<TreeHandle> locked) {
-  tasks_.spawn([this, overlays = std::move(overlays), locker = std::move(locker),
-                locked = std::move(locked)]() mutable {
-    // It gives up only when the database closes, and then nobody is left to want the locks.
-    retry_until_done("finish a large commit", [&] { return fold(overlays).status(); }).ignore();
-    locks_.release_since(*locker, {});
+  Tree& tree() const { return *overlay_.tree; }
+  RootId root() const { return overlay_.root; }
+
+  // Goes on from where the last attempt failed.
+  Status attempt() {
+    Status status = copy_the_rest();
+    if (status.ok()) status = leave_catalog();
+    if (!status.ok()) set_outcome(status);
+    return status;
+  }
+
+  // After attempt() has succeeded.
+  void finish() {
+    CHECK(end_ != no_lsn);
+    tree().settle(end_);
+    set_outcome({});
+  }
+
+  // Nothing while it is making progress.
+  std::optional<Status> outcome() const {
+    const std::lock_guard guard(latch_);
+    return outcome_;
+  }
+
+  // Returns whether the row was here. Its own entry leaves last, so that a move which fails halfway is
+  // made again by the next writer.
+  Result<bool> move_row(Bytes stored_key, const Interrupt& interrupt) {
+    std::string value;
+    ASSIGN_OR_RETURN(const btree::Lookup row,
+                     store_.forest().get(root(), stored_key, max_lsn, value, interrupt.deadline()));
+    if (!row.found) return false;
+    ChunkKeys chunks(key_of_row(stored_key));
+    const std::string first_chunk(chunks.key(0));
+    RETURN_IF_ERROR(move({first_chunk, chunks.end()}, interrupt));
+    RETURN_IF_ERROR(move({stored_key, key_after(stored_key)}, interrupt));
+    return true;
+  }
+
+ private:
+  static std::string key_after(Bytes key) { return std::string(key) + '\0'; }
+
+  Status move(page::KeySpan keys, const Interrupt& interrupt) {
+    RETURN_IF_ERROR(BulkWriter(store_, tree().base(), Erasures::apply, interrupt).copy_from(root(), keys));
+    // Some of the keys may have left even if this fails.
+    Status erased = BulkWriter(store_, root(), Erasures::apply, interrupt).erase(keys);
+    const std::lock_guard guard(latch_);
+    if (keys.is_below_upper(next_key_) && (!first_moved_ || keys.lower < *first_moved_)) {
+      first_moved_ = std::string(keys.lower);
+    }
+    return erased;
+  }
+
+  Status copy_the_rest() {
+    const Interrupt never;
+    BulkWriter writer(store_, tree().base(), Erasures::apply, never);
+    btree::RangeReader reader = store_.forest().range_reader();
+    reader.start(root(), {.lower = next_key_}, btree::Order::ascending, max_lsn);
+    while (true) {
+      ASSIGN_OR_RETURN(const std::optional<Bytes> last, writer.add_from(reader));
+      if (!last) return {};
+      std::string next = key_after(*last);
+      const auto refuse_if_moved = [&](Lsn /*end*/) {
+        const std::lock_guard guard(latch_);
+        return first_moved_ && *first_moved_ < next ? Status(Code::conflict, "moved") : Status();  // OF4.
+      };
+      Status written = writer.flush(refuse_if_moved);
+      if (!written.ok() && !written.is(Code::conflict)) return written;
+      begin_batch(written.ok() ? std::move(next) : next_key_);
+      if (!written.ok()) reader.start(root(), {.lower = next_key_}, btree::Order::ascending, max_lsn);
+    }
+  }
+
+  void begin_batch(std::string first_key) {
+    const std::lock_guard guard(latch_);
+    next_key_ = std::move(first_key);
+    first_moved_.reset();
+    outcome_.reset();
+  }
+
+  Status leave_catalog() {
+    const std::string key = overlay_key(tree().id(), root());
+    const btree::Mutation forget{catalog_root, key, std::nullopt};
+    ASSIGN_OR_RETURN(end_, store_.apply({&forget, 1}, io::no_deadline));
+    return {};
+  }
+
+  void set_outcome(Status outcome) {
+    const std::lock_guard guard(latch_);
+    outcome_ = std::move(outcome);
+  }
+
+  TreeStore& store_;
+  const Overlay overlay_;
+  Lsn end_ = no_lsn;  // Of the group that took the overlay out of the catalog.
+
+  mutable Latch latch_;
+  std::string next_key_;  // All keys before it are in the base. Only the fold's task changes it.
+  // The lowest of the later keys that writers have moved since the fold began to read its present batch.
+  std::optional<std::string> first_moved_;
+  std::optional<Status> outcome_;
+};
+
+void OverlayFolder::start(Overlay overlay) {
+  CHECK(!overlay.tree->is_settled());
+  auto fold = std::make_shared<Fold>(store_, std::move(overlay));
+  {
+    const std::lock_guard guard(latch_);
+    folds_.push_back(fold);
+  }
+  tasks_.spawn([this, fold = std::move(fold)] {
+    // It gives up only when the database closes.
+    if (!retry_until_done("finish a large commit", [&] { return fold->attempt(); }).ok()) return;
+    folded_.add();
+    // In this order. Once the tree is settled, writers change the base without a look at the overlay, and
+    // a row that somebody then moved out of it would be stale.
+    {
+      const std::lock_guard guard(latch_);
+      std::erase(folds_, fold);
+    }
+    fold->finish();
   });
 }
 
-void OverlayFolder::recover(std::vector<Overlay> overlays) {
-  if (overlays.empty()) return;
-  const Interrupt never;
-  LockerLoan locker = locks_.new_locker();
-  std::vector<TreeHandle> locked;
-  for (const Overlay& overlay : overlays) {
-    CHECK_OK(locks_.lock_tree(*locker, overlay.tree->lock(), TreeMode::all_rows, LockWait::no_wait, never));
-    locked.push_back(overlay.tree);
+OverlayFolder::Folds OverlayFolder::folds_of(const Tree& tree) const {
+  Folds found;
+  const std::lock_guard guard(latch_);
+  std::ranges::copy_if(folds_, std::back_inserter(found),
+                       [&](const auto& fold) { return &fold->tree() == &tree; });
+  return found;
+}
+
+Status OverlayFolder::await(const Tree& tree, const Interrupt& interrupt) {
+  // A fold is thousands of times longer than this, and rare, so polling serves as well as a queue.
+  constexpr auto poll_interval = std::chrono::milliseconds(1);
+  for (const auto& fold : folds_of(tree)) {
+    std::optional<Status> outcome;
+    while (!(outcome = fold->outcome())) {
+      RETURN_IF_ERROR(interrupt.check());
+      RETURN_IF_ERROR(io::sleep_for(poll_interval));
+    }
+    RETURN_IF_ERROR(*outcome);
   }
-  fold_later(std::move(overlays), std::move(locker), std::move(locked));
+  return {};
+}
+
+Result<RootId> OverlayFolder::move_row(const Tree& tree, Bytes stored_key, const Interrupt& interrupt) {
+  for (const auto& fold : folds_of(tree)) {
+    ASSIGN_OR_RETURN(const bool was_there, fold->move_row(stored_key, interrupt));
+    if (was_there) return fold->root();
+  }
+  return no_root;
 }
 
 void OverlayFolder::report(MetricsVisitor& visitor) const {

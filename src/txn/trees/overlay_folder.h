@@ -1,12 +1,19 @@
-// OverlayFolder moves the rows of overlays into their bases. Any task may call it.
-//   O1. Folding changes nothing that a reader sees, and may be repeated after a failure or a crash.
-//   O2. An overlay's keys stay locked until it is gone. So writers need not know about overlays.
+// OverlayFolder moves the rows of overlays into their bases, in the background. Any task may call it.
+//   OF1. Folding changes nothing that a reader sees, and may be repeated after a failure or a crash.
+//   OF2. A fold holds no lock, so one that a full log has stopped holds up nobody (P4).
+//   OF3. Whoever locks a row moves that row out of the overlays first. So a commit need not know about
+//        overlays, and no two overlays hold the same key.
+//   OF4. A fold never writes a row that has been moved since the fold read it. Example: the fold reads a
+//        balance of 10 from the overlay; a payment moves the row and commits 7; the fold must not put 10
+//        back. So a move notes its key, and the fold's group takes its place in the log only if none of
+//        its keys was noted. A move that notes its key too late for that has not let its payment commit yet.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "base/metrics.h"
-#include "txn/locks/lock_manager.h"
+#include "txn/common/interrupt.h"
 #include "txn/trees/catalog.h"
 #include "txn/trees/tree_store.h"
 
@@ -14,23 +21,29 @@ namespace spillway::txn {
 
 class OverlayFolder {
  public:
-  OverlayFolder(io::Environment& environment, TreeStore& store, LockManager& locks)
-      : store_(store), locks_(locks), tasks_(environment) {}
+  OverlayFolder(io::Environment& environment, TreeStore& store) : store_(store), tasks_(environment) {}
 
-  // Takes those that it has folded out of `overlays`. Returns the position after the last.
-  Result<Lsn> fold(std::vector<Overlay>& overlays);
+  // Call it before the overlay's rows are unlocked. The fold settles the tree. It never suspends.
+  void start(Overlay overlay);
 
-  // Takes over from a committer that could not finish. `locked` keeps the locker's trees alive.
-  void fold_later(std::vector<Overlay> overlays, LockerLoan locker, std::vector<TreeHandle> locked);
+  // Waits for the tree's present overlays to be folded. If storage is refusing that, it fails with the
+  // reason, and the folds are tried again later.
+  Status await(const Tree& tree, const Interrupt& interrupt);
 
-  // For those that the last primary left. Until one is folded, its tree can be read but not written.
-  void recover(std::vector<Overlay> overlays);
+  // OF3. The caller has locked the row. Returns the overlay that it was in, or no_root.
+  Result<RootId> move_row(const Tree& tree, Bytes stored_key, const Interrupt& interrupt);
 
   void report(MetricsVisitor& visitor) const;
 
  private:
+  class Fold;
+  using Folds = std::vector<std::shared_ptr<Fold>>;
+
+  Folds folds_of(const Tree& tree) const;
+
   TreeStore& store_;
-  LockManager& locks_;
+  mutable Latch latch_;
+  Folds folds_;
   Counter folded_;
   io::TaskGroup tasks_;
 };

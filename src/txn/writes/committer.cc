@@ -82,6 +82,7 @@ Result<bool> Committer::may_become_base(const Draft& draft) {
   if (draft.layers.empty() || draft.layers.front().has_erasures) return false;
   if (draft.kind == Draft::Kind::replacement) return true;
   if (TreeLocks::held(context_.locker(), draft.tree->lock()) < TreeMode::all_rows) return false;
+  if (!draft.tree->is_settled()) return false;  // An overlay is still being folded into the base.
   btree::RangeReader reader = context_.engine().forest().range_reader();
   reader.start(draft.tree->base(), {}, btree::Order::ascending, max_lsn);
   while (!reader.is_finished()) {
@@ -165,7 +166,8 @@ void Committer::install(const TreeChange& change, Lsn position) {
     if (old_base != no_root) engine.store().discard(old_base, position);
   }
   if (change.overlay != no_root) {
-    overlays_.push_back({context_.handle_of(tree), change.overlay});
+    overlaid_trees_.push_back(context_.handle_of(tree));
+    engine.folder().start({overlaid_trees_.back(), change.overlay});
   } else {
     tree.settle(position);
   }
@@ -179,17 +181,16 @@ void Committer::abandon(const TreeChange& change) {
   if (!tree.exists()) context_.engine().catalog().remove(tree.id());
 }
 
-void Committer::finish() {
-  if (overlays_.empty()) [[likely]] {
+void Committer::await_folds() {
+  if (overlaid_trees_.empty()) [[likely]] {
     return;
   }
-  const Result<Lsn> folded = context_.engine().folder().fold(overlays_);
-  if (folded.ok()) {
-    // Otherwise the next transaction could take the folding for a concurrent change.
-    context_.gate().depend_on(*folded);
-  } else {
-    context_.hand_over(std::exchange(overlays_, {}));
+  Engine& engine = context_.engine();
+  for (const TreeHandle& tree : std::exchange(overlaid_trees_, {})) {
+    if (!engine.folder().await(*tree, context_.interrupt()).ok()) return;
   }
+  // Otherwise the next transaction could take the folding for a concurrent change.
+  context_.gate().depend_on(engine.tail().end());
 }
 
 }  // namespace spillway::txn

@@ -21,8 +21,9 @@ class Committer {
   // committed. With a snapshot, it is a conflict if anything in the read set has changed since.
   Result<Lsn> place(std::optional<Lsn> validate_since);
 
-  // After place() has succeeded, and before the locks are released: folds the overlays.
-  void finish();
+  // After the locks have been released: waits while the commit's overlays are folded, unless storage
+  // refuses that. A client thus cannot pile them up.
+  void await_folds();
 
  private:
   // What the commit does to one tree's catalog entries.
@@ -47,7 +48,7 @@ class Committer {
   std::vector<btree::Mutation> mutations_;
   std::vector<TreeChange> changes_;
   BumpAllocator catalog_bytes_;
-  std::vector<Overlay> overlays_;
+  std::vector<TreeHandle> overlaid_trees_;
 };
 
 }  // namespace spillway::txn

@@ -46,6 +46,7 @@ Status Writer::choose_row(TreeId tree, Bytes key, LockWait wait) {
   row_.is_locked = false;
   ASSIGN_OR_RETURN(row_.tree, context_.use_tree(tree, TreeMode::write, wait));
   make_row_key(key, row_.stored_key);
+  row_.former_overlay = no_root;
   row_.changed_since_snapshot = false;
   if (uses_one_snapshot()) reader_.transaction_snapshot();
   return {};
@@ -76,7 +77,14 @@ Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, IfAb
   if (row_.found.is_own || !needs_lock) return {};
 
   RETURN_IF_ERROR(lock_row(watch.name, wait));
-  if (locks.may_have_changed(watch)) RETURN_IF_ERROR(read_row(stack, stored_value));
+  // A large commit may have come while we waited for the lock, or its fold may have ended.
+  if (may_be_in_overlay || !row_.tree->is_settled()) [[unlikely]] {
+    ASSIGN_OR_RETURN(row_.former_overlay,
+                     context_.engine().folder().move_row(*row_.tree, row_.stored_key, context_.interrupt()));
+    RETURN_IF_ERROR(read_row(stack, stored_value));
+  } else if (locks.may_have_changed(watch)) {
+    RETURN_IF_ERROR(read_row(stack, stored_value));
+  }
   if (uses_one_snapshot()) {
     ASSIGN_OR_RETURN(row_.changed_since_snapshot, has_changed_since_snapshot());
   }
@@ -128,6 +136,8 @@ Result<bool> Writer::has_changed_since_snapshot() {
     return context_.conflict("the tree was replaced after the snapshot was taken");
   }
   if (row_.found.depends_on < snapshot) return false;
+  // Our own move is no change, and any other writer would have moved the row before us.
+  if (std::ranges::count(then.overlays, row_.former_overlay) != 0) return false;
   // Ascending keys all go to one leaf, whose history since the snapshot is that of every other client.
   if (!row_.found.exists && !row_.tree->may_have_erased_since(snapshot)) return false;
   return engine.forest().has_changed_since(then.base, row_.stored_key, snapshot, context_.deadline(),
@@ -289,9 +299,12 @@ Status Writer::replace_tree(TreeId tree_id, Draft::Kind kind) {
   if (tree_id == first_tree && kind == Draft::Kind::drop) {
     return error(Code::not_permitted, "the first tree cannot be dropped");
   }
+  LockScope locks(context_, *this);
   ASSIGN_OR_RETURN(Tree* const tree, context_.use_tree(tree_id, TreeMode::exclusive));
   context_.note_lock();
+  RETURN_IF_ERROR(context_.engine().folder().await(*tree, context_.interrupt()));  // It writes to the base.
   context_.writes().begin_draft(*tree, kind);
+  locks.keep();
   forget_rows();
   return {};
 }

@@ -1,7 +1,7 @@
 // Writer serves the calls that lock rows or change trees.
 //   U1. A row is read before it is locked, so that nobody holds a lock while its own page is
 //       fetched. It is read again only if its lock changed hands in between.
-//   U2. Under the lock the base is the whole truth about the row (overlay_folder.h, O2).
+//   U2. Once it is locked, a row is moved out of any overlay, so that the base is the whole truth about it.
 //   U3. While a transaction waits for a lock, the leaves that it will change stay in the pool.
 //       Otherwise it would fetch them again under that lock, and so lengthen the queue that made it
 //       lose them.
@@ -44,6 +44,7 @@ class Writer {
     std::string stored_key;
     Found found;
     ChunkedValue chunks;
+    RootId former_overlay = no_root;  // That it was moved out of, when it was locked.
     bool changed_since_snapshot = false;
     bool is_locked = false;
   };

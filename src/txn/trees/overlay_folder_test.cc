@@ -1,0 +1,122 @@
+#include "txn/testing/story.h"
+
+namespace spillway::txn {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Folding : public Story {
+ protected:
+  const TestOptions options_{.frames = 96, .tail_bytes = 4 * MiB, .limits = tiny_limits};
+  const Rows loaded_ = numbered_rows(0, 900, 2000);
+
+  // Commits `loaded_` as an overlay, under the tree's exclusive lock, and leaves no room in the log to fold
+  // it.
+  void commit_with_a_stuck_fold(TreeId tree = first_tree) {
+    commit_rows({{key_of(0), "old"}}, tree);
+    Client loader = client();
+    CHECK_OK(loader.start().lock_tree(tree, LockMode::exclusive));
+    CHECK_OK(loader.put_all(loaded_, tree));
+    CHECK_OK(loader.commit([&] { leave_room(0); }));
+    CHECK(database().metric("overlay_folds_in_background") == 1);
+  }
+
+  void leave_room(uint64_t bytes) {
+    log::Tail& tail = database().storage().tail();
+    tail.set_space_limit({.refuse_from = tail.end() + bytes, .cause = "the log is at its limit"});
+  }
+
+  void finish_fold() {
+    leave_room(1 * GiB);
+    while (database().metric("overlay_folds_in_background") > 0) CHECK_OK(io::sleep_for(10ms));
+  }
+
+  // A wait that would never end fails as timed_out.
+  Client impatient_client(Isolation isolation = Isolation::read_committed) {
+    Client impatient = client();
+    impatient.start(isolation).begin_statement({.timeout = 5s});
+    return impatient;
+  }
+};
+
+TEST_F(Folding, WhileTheLogIsFullReadsGoOnAndWritesAreRefused) {
+  tell(options_, [&] {
+    const TreeId tree = commit_new_tree();
+    commit_with_a_stuck_fold(tree);
+    EXPECT_TRUE(impatient_client().rows(tree) == loaded_);
+    EXPECT_CODE(impatient_client().put(tree, key_of(899), "newer"), Code::overloaded);
+    EXPECT_CODE(impatient_client().truncate_tree(tree), Code::overloaded);
+    finish_fold();
+    EXPECT_TRUE(committed_rows(tree) == loaded_);
+  });
+}
+
+TEST_F(Folding, RowsThatChangeBeforeTheFoldComesToThemStayChanged) {
+  tell(options_, [&] {
+    commit_with_a_stuck_fold();
+    leave_room(64 * KiB);  // Too little for a batch of the fold.
+    Client writer = impatient_client();
+    ASSERT_OK(writer.put(first_tree, key_of(899), "newer"));
+    ASSERT_OK(writer.erase(first_tree, key_of(898)));
+    EXPECT_EQ(must(writer.insert(first_tree, key_of(897), "twice")), InsertOutcome::exists);
+    ASSERT_OK(writer.commit());
+    ASSERT_EQ(database().metric("overlays_folded_total"), 0);
+
+    Rows expected = loaded_;
+    expected[key_of(899)] = "newer";
+    expected.erase(key_of(898));
+    EXPECT_TRUE(committed_rows() == expected);
+    finish_fold();
+    EXPECT_TRUE(committed_rows() == expected);
+  });
+}
+
+TEST_F(Folding, OnlyASnapshotFromBeforeTheLargeCommitConflictsWithIt) {
+  tell(options_, [&] {
+    Client before = client();
+    ASSERT_OK(before.start(Isolation::snapshot).view());
+    commit_with_a_stuck_fold();
+    leave_room(64 * KiB);
+    EXPECT_CODE(before.put(first_tree, key_of(899), "lost update"), Code::conflict);
+    EXPECT_OK(impatient_client(Isolation::snapshot).put(first_tree, key_of(898), "newer"));
+  });
+}
+
+// Every eighth value is long, so that its chunks move too.
+TEST_F(Folding, WritersThatRaceWithTheFoldLoseNoUpdate) {
+  tell(options_, [&] {
+    constexpr uint64_t row_count = 600;
+    Rows rows;
+    for (uint64_t number = 0; number < row_count; ++number) {
+      rows[key_of(number)] = std::string(number % 8 == 0 ? 20'000 : 1000, 'v');
+    }
+    commit_rows({{key_of(0), "old"}});
+    Client loader = client();
+    ASSERT_OK(loader.start().put_all(rows));
+
+    io::TaskGroup writers(machine());
+    const auto append_to_rows = [&](uint64_t seed) {
+      io::Random random(seed);
+      Client writer = client();
+      std::string value;
+      for (int round = 0; round < 150; ++round) {
+        const std::string key = key_of(random.below(row_count));
+        ASSERT_TRUE(must(writer.start().get_for_update(first_tree, key, value)));
+        ASSERT_OK(writer.put(first_tree, key, value + "+"));
+        ASSERT_OK(writer.commit());
+        rows[key] += "+";
+      }
+    };
+    database().storage().overlap_of_reads([&] {
+      ASSERT_OK(loader.commit([&] {
+        for (uint64_t seed = 0; seed < 8; ++seed) writers.spawn([&, seed] { append_to_rows(seed); });
+      }));
+      writers.join();
+    });
+    EXPECT_TRUE(committed_rows() == rows);
+    EXPECT_OK(database()->verify());
+  });
+}
+
+}  // namespace
+}  // namespace spillway::txn
