@@ -82,6 +82,7 @@ SharedPage BufferPool::try_shared(PageId id, const Need& need) {
   Entry& entry = parts_->directory[id];
   SharedPage page(entry);
   if (!satisfies(entry, need)) return {};
+  CHECK(page->id() == id);
   if (!need.once) Frame::of(*page).touch();
   parts_->counters.local_hits.add();
   return page;

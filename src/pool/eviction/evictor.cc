@@ -44,8 +44,11 @@ bool Evictor::try_evict(Frame& frame) {
       entry.pins.load(std::memory_order_relaxed) > 0 || !may_leave(frame.page)) {
     return false;
   }
+  CHECK(frame.page.id() == id);
+  CHECK(frame.page.lsn() < tail_.durable());  // R1.
   park(id, entry);
   const bool was_never_formatted = frame.page.kind() == page::Kind::blank;
+  CHECK(was_never_formatted || frame.page.lsn() >= frame.base_version);  // A version never goes back.
   residence.set_absent(was_never_formatted ? frame.base_version : frame.page.lsn());
   frames_.vacate(frame);
   counters_.evictions.add();

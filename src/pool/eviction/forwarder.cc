@@ -42,6 +42,7 @@ void Forwarder::follow_log() {
         position_.store(durable, std::memory_order_release);
         break;
       }
+      CHECK(from + groups_.size() <= durable);  // R1.
       forward_groups(from);
       position_.store(from + groups_.size(), std::memory_order_release);
       io::yield();

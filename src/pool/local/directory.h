@@ -31,8 +31,14 @@ class Residence {
   bool is_unknown() const { return place_ == Place::unknown; }
   bool is_absent() const { return place_ == Place::absent; }
   bool is_resident() const { return place_ == Place::resident; }
-  Lsn version() const { return Lsn{value_}; }                                 // If absent.
-  page::Page* page() const { return reinterpret_cast<page::Page*>(value_); }  // If resident.
+  Lsn version() const {
+    CHECK(!is_resident());
+    return Lsn{value_};
+  }
+  page::Page* page() const {
+    CHECK(is_resident());
+    return reinterpret_cast<page::Page*>(value_);
+  }
 
   void set_absent(Lsn version) {
     CHECK(raw(version) >> value_bits == 0);
@@ -54,7 +60,10 @@ class Residence {
   void end_fetch() { is_being_fetched_ = is_storage_asked_ = false; }
 
   bool is_storage_asked() const { return is_storage_asked_; }
-  void set_storage_asked() { is_storage_asked_ = true; }
+  void set_storage_asked() {
+    CHECK(is_being_fetched_);
+    is_storage_asked_ = true;
+  }
 
  private:
   enum class Place : uint8_t { unknown, absent, resident };

@@ -2,6 +2,8 @@
 
 #include <mutex>
 
+#include "base/check.h"
+
 namespace spillway::pool {
 
 Result<FrameReservation> FrameBudget::reserve(size_t frames, io::Deadline deadline) {
@@ -37,7 +39,7 @@ Status FrameBudget::wait_and_take(size_t frames, io::Deadline deadline) {
 }
 
 void FrameBudget::give_back(size_t frames) {
-  available_ += frames;
+  CHECK((available_ += frames) <= total_);
   if (waiting_ > 0) given_back_.wake();
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "io/tasks/task.h"
 
 namespace spillway::pool {
@@ -94,6 +95,7 @@ bool Frames::deserves_to_stay(Frame& frame, Standing standing, bool is_short_of_
 }
 
 void Frames::admit(Frame& frame, Purpose purpose, bool is_second_miss) {
+  CHECK(frame.standing.load(std::memory_order_relaxed) == Standing::taken);
   const PageId id = frame.page.id();
   const bool is_inner = frame.page.level() > 0;
   Standing standing = purpose == Purpose::demand ? Standing::on_probation : Standing::passing;
@@ -109,6 +111,7 @@ void Frames::admit(Frame& frame, Purpose purpose, bool is_second_miss) {
 void Frames::vacate(Frame& frame) {
   const PageId id = frame.owner.load(std::memory_order_relaxed);
   const Standing was = frame.standing.exchange(Standing::taken);
+  CHECK(was != Standing::free && was != Standing::taken);
   if (was == Standing::protected_) --protected_count_;
   if (was == Standing::on_probation && frame.heat.load(std::memory_order_relaxed) > 0) {
     ghosts_[ghost_index(id)].store(ghost_mark(id), std::memory_order_relaxed);

@@ -59,7 +59,10 @@ class Frames {
 
   // Null once so many pages have refused to leave. Follow it with admit() or give_back().
   Frame* take(Evict evict, size_t most_refusals);
-  void give_back(Frame& frame) { frame.standing.store(Standing::free, std::memory_order_release); }
+  void give_back(Frame& frame) {
+    CHECK(frame.standing.load(std::memory_order_relaxed) == Standing::taken);
+    frame.standing.store(Standing::free, std::memory_order_release);
+  }
   // The same, and the next take() looks there first. The hand has just passed it, and a short search
   // would not come round to it again.
   void set_aside(Frame& frame);

@@ -77,7 +77,7 @@ class PinnedPage {
   // An evictor reads the count under the exclusive latch, and every pinner takes the latch before
   // it relies on its pin, so the latch orders the two.
   struct Unpin {
-    void operator()(Entry* entry) const { entry->pins.fetch_sub(1, std::memory_order_relaxed); }
+    void operator()(Entry* entry) const { CHECK(entry->pins.fetch_sub(1, std::memory_order_relaxed) != 0); }
   };
 
   PageId id_{};

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "base/check.h"
 #include "base/latch.h"
 
 namespace spillway::pool {
@@ -23,14 +24,14 @@ class PageLatch {
     }
   }
   bool try_lock();
-  void unlock() { state_.fetch_sub(writer, std::memory_order_release); }
+  void unlock() { CHECK((state_.fetch_sub(writer, std::memory_order_release) & writer) != 0); }
 
   void lock_shared() {
     if ((state_.fetch_add(1, std::memory_order_acquire) & writer) != 0) [[unlikely]] {
       lock_shared_slowly();
     }
   }
-  void unlock_shared() { state_.fetch_sub(1, std::memory_order_release); }
+  void unlock_shared() { CHECK(state_.fetch_sub(1, std::memory_order_release) % favour != 0); }
 
   // Null if the reader has to use lock_shared() instead. Storing null into it unlocks.
   Announcement* try_announce_reader() {

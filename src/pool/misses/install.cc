@@ -34,6 +34,7 @@ Verdict install(PageId id, Entry& entry, Frame& copy, Frames& frames, Lsn durabl
     return verdict;
   }
   Residence& residence = entry.residence;
+  CHECK(residence.is_resident() || copy.page.lsn() == residence.version());  // R2.
   const bool is_second_miss = residence.is_resident() || frames.left_lately(id);
   if (residence.is_resident()) {
     Frame& part = Frame::of(*residence.page());

@@ -1,5 +1,6 @@
 #include "txn/context/write_set.h"
 
+#include "base/check.h"
 #include "txn/context/staging.h"
 
 namespace spillway::txn {
@@ -21,6 +22,7 @@ Draft& WriteSet::begin_draft(Tree& tree, Draft::Kind kind) {
 void WriteSet::write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint) {
   Draft* draft = current_draft(tree);
   if (draft == nullptr) draft = &begin_draft(tree, Draft::Kind::changes);
+  CHECK(draft->kind != Draft::Kind::drop);
   draft->has_erased |= tag == Tag::erased;
   Draft::Rows& rows = draft->rows;
   auto place = draft->ends_before(stored_key) ? rows.end() : rows.lower_bound(stored_key);
@@ -43,6 +45,7 @@ Step WriteSet::prepare_for_rollback() {
 }
 
 void WriteSet::roll_back_to(Step step) {
+  CHECK(keeps_undo_ && step <= step_);
   for (; !undo_.empty() && undo_.back()->newest->step > step; undo_.pop_back()) {
     undo_.back()->newest = undo_.back()->newest->older;
   }

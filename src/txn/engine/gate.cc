@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/check.h"
+
 namespace spillway::txn {
 namespace {
 
@@ -21,9 +23,11 @@ io::Deadline Gate::take_deadline() {
 
 Status Gate::confirm() {
   const io::Deadline deadline = take_deadline();
-  Status status = engine_.tail().confirm(dependency(), deadline);
+  const Lsn seen = dependency();
+  Status status = engine_.tail().confirm(seen, deadline);
   const std::optional<io::Instant> had_commit = std::exchange(unconfirmed_commit_begun_at_, std::nullopt);
   if (status.ok()) [[likely]] {
+    CHECK(seen <= engine_.tail().durable());  // R5.
     if (had_commit) engine_.counters().commit_time.record(io::now() - *had_commit);
     return {};
   }

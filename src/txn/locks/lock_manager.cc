@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace spillway::txn {
 namespace {
 
@@ -19,13 +21,16 @@ LockManager::LockManager(size_t max_row_locks, uint64_t seed)
 
 LockerLoan LockManager::new_locker() {
   LockerLoan locker = lockers_.borrow();
+  CHECK(locker->rows.empty() && locker->trees.empty());  // Its last user has released all.
   locker->memory = MemoryShare(memory_);
   return locker;
 }
 
 Status LockManager::lock_row(Locker& locker, TreeLock& lock, RowName row, LockWait wait,
                              const Interrupt& interrupt, GetReady get_ready) {
-  if (TreeLocks::held(locker, lock) >= TreeMode::all_rows) return {};
+  const TreeMode held = TreeLocks::held(locker, lock);
+  CHECK(held >= TreeMode::write);  // Or somebody else could lock all rows meanwhile.
+  if (held >= TreeMode::all_rows) return {};
   if (!locker.memory.is_free()) [[unlikely]] {
     ASSIGN_OR_RETURN(const bool escalated, escalate(locker, lock, wait, interrupt));
     if (escalated) return {};
@@ -50,6 +55,7 @@ Result<bool> LockManager::escalate(Locker& locker, TreeLock& lock, LockWait wait
 }
 
 void LockManager::release_since(Locker& locker, LockMark mark) {
+  CHECK(locker.long_wait == nullptr);  // W2.
   rows_.release(locker, mark.rows);
   locker.memory.resize(locker.rows.size() * sizeof(RowHold));
   trees_.release(locker, mark.trees);

@@ -5,6 +5,8 @@
 
 #include <mutex>
 
+#include "base/check.h"
+
 namespace spillway::txn {
 namespace {
 
@@ -55,6 +57,7 @@ Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::Functio
 
 Status LockWaits::join_graph(Locker& locker, const ListBlockers& list_blockers) {
   const std::lock_guard guard(graph_latch_);
+  CHECK(locker.long_wait == nullptr);  // W1.
   if (waits_for_itself(locker, list_blockers)) {
     deadlocks_.add();
     return error(Code::deadlock, "deadlock detected");
@@ -65,6 +68,7 @@ Status LockWaits::join_graph(Locker& locker, const ListBlockers& list_blockers) 
 
 void LockWaits::leave_graph(Locker& locker) {
   const std::lock_guard guard(graph_latch_);
+  CHECK(locker.long_wait != nullptr);
   locker.long_wait = nullptr;
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/check.h"
 #include "io/tasks/task.h"
 
 namespace spillway::txn {
@@ -37,13 +38,14 @@ RowLocks::Sleeper* RowLocks::Bucket::first_sleeper(RowName name) const {
 }
 
 void RowLocks::Bucket::link(RowHold& hold) {
+  CHECK(holder_of(hold.name) == nullptr);  // A row has one holder.
   hold.next_in_bucket = holds;
   holds = &hold;
 }
 
 void RowLocks::Bucket::unlink(const RowHold& hold) {
   RowHold** link = &holds;
-  while (*link != &hold) link = &(*link)->next_in_bucket;
+  for (; *link != &hold; link = &(*link)->next_in_bucket) CHECK(*link != nullptr);
   *link = hold.next_in_bucket;
   releases.store(releases.load(std::memory_order_relaxed) + 1, std::memory_order_release);
 }
@@ -55,6 +57,7 @@ void RowLocks::Bucket::enqueue(Sleeper& sleeper) {
 }
 
 void RowLocks::Bucket::grant(Sleeper& sleeper) {
+  CHECK(!sleeper.granted && first_sleeper(sleeper.hold->name) == &sleeper);  // Q1.
   sleepers.erase(sleeper);
   link(*sleeper.hold);
   sleeper.granted = true;
@@ -173,9 +176,11 @@ Status RowLocks::sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt
 }
 
 void RowLocks::release(Locker& locker, size_t kept) {
+  CHECK(kept <= locker.rows.size());
   // Newest first: transactions tend to lock their hottest row last.
   for (; locker.rows.size() > kept; locker.rows.pop_back()) {
     const RowHold& hold = locker.rows.back();
+    CHECK(hold.owner == &locker);
     Bucket& bucket = bucket_of(hold.name);
     std::unique_lock guard(bucket.latch);
     bucket.unlink(hold);

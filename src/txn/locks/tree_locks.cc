@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/check.h"
+
 namespace spillway::txn {
 namespace {
 
@@ -62,6 +64,7 @@ Status TreeLocks::queue(Locker& locker, TreeLock& lock, TreeMode mode, LockWait 
 }
 
 void TreeLocks::release(Locker& locker, size_t kept) {
+  CHECK(kept <= locker.trees.size());
   while (locker.trees.size() > kept) {
     const TreeHold hold = locker.trees.back();
     {
@@ -103,6 +106,8 @@ bool TreeLocks::any_blocker(const TreeLock& lock, const TreeLock::Claim& claim,
 
 bool TreeLocks::try_grant(Locker& locker, TreeLock& lock, TreeMode mode) {
   const auto claim = find_claim(lock, locker, mode);
+  CHECK(claim != lock.claims_.end() && !claim->granted);
+  CHECK(lock.strongest_claim_.load() >= mode);  // T1.
   if (any_blocker(lock, *claim, [](Locker*) { return true; })) return false;
   {
     const std::lock_guard guard(locker.latch);
@@ -117,7 +122,9 @@ bool TreeLocks::try_grant(Locker& locker, TreeLock& lock, TreeMode mode) {
 }
 
 void TreeLocks::withdraw(TreeLock& lock, const Locker& locker, TreeMode mode) {
-  lock.claims_.erase(find_claim(lock, locker, mode));
+  const auto own = find_claim(lock, locker, mode);
+  CHECK(own != lock.claims_.end());
+  lock.claims_.erase(own);
   TreeMode strongest = TreeMode::none;
   for (const TreeLock::Claim& claim : lock.claims_) strongest = std::max(strongest, claim.mode);
   lock.strongest_claim_ = strongest;

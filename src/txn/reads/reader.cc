@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "btree/access/prefetcher.h"
 #include "txn/reads/scan.h"
 
@@ -43,6 +44,7 @@ Result<ReadView*> Reader::open_view(Freshness freshness) {
   const bool is_read_committed = context_.options().isolation == Isolation::read_committed;
   view->position_ = is_read_committed ? new_snapshot(view->pinned_) : transaction_snapshot();
   if (freshness == Freshness::latest) view->position_ = tail.end();
+  CHECK(view->position_ >= view->pinned_ || snapshot_);  // D2.
   view->reader_ = this;
   view->step_ = context_.writes().step();
   view->references_ = 1;
@@ -53,6 +55,7 @@ Result<ReadView*> Reader::open_view(Freshness freshness) {
 }
 
 void Reader::release(ReadView* view) {
+  CHECK(view->references_ > 0);
   if (--view->references_ > 0) return;
   if (view->is_live_) {
     std::erase(live_views_, view);

@@ -2,6 +2,7 @@
 
 #include <shared_mutex>
 
+#include "base/check.h"
 #include "base/codec.h"
 
 namespace spillway::txn {
@@ -86,12 +87,12 @@ TreeHandle Catalog::new_tree() { return std::make_shared<Tree>(TreeId{next_id_++
 
 void Catalog::add(const TreeHandle& tree) {
   const std::lock_guard guard(latch_);
-  trees_.emplace(tree->id(), tree);
+  CHECK(trees_.emplace(tree->id(), tree).second);
 }
 
 void Catalog::remove(TreeId id) {
   const std::lock_guard guard(latch_);
-  trees_.erase(id);
+  CHECK(trees_.erase(id) == 1);
 }
 
 Result<Layout> Catalog::layout_at(const Tree& tree, Lsn position, io::Deadline deadline) {

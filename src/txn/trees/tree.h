@@ -11,6 +11,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/check.h"
 #include "base/ids.h"
 #include "base/latch.h"
 #include "spillway/keys.h"
@@ -45,11 +46,15 @@ class Tree {
     settled_from_ = max_lsn;
   }
 
-  void set_base(RootId root) { base_ = root; }
+  void set_base(RootId root) {
+    CHECK(!is_settled());  // E1.
+    base_ = root;
+  }
 
   // `position` is the end of the change's last group, or no_lsn if nothing was changed.
   void settle(Lsn position) {
     const std::lock_guard guard(latch_);
+    CHECK(changes_under_way_ > 0);  // E1.
     last_change_ = std::max(last_change_, position);
     if (--changes_under_way_ == 0) settled_from_ = last_change_;
   }

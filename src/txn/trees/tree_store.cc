@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/check.h"
+
 namespace spillway::txn {
 namespace {
 
@@ -39,6 +41,7 @@ Result<RootId> TreeStore::create(io::Deadline deadline) {
 }
 
 void TreeStore::discard(RootId root, Lsn unused_from) {
+  CHECK(root != no_root && root != btree::first_root);
   const std::lock_guard guard(latch_);
   discarded_.push_back({root, unused_from});
 }

@@ -61,6 +61,9 @@ Status Committer::plan(Draft& draft) {
     if (tree.exists()) changes_.push_back({.draft = &draft, .new_base = no_root});
     return {};
   }
+  CHECK(draft.layers.size() <= 1);  // K2: a commit stages without marks.
+  const TreeMode needed = draft.kind == Draft::Kind::changes ? TreeMode::write : TreeMode::exclusive;
+  CHECK(TreeLocks::held(context_.locker(), draft.tree->lock()) >= needed);
   ASSIGN_OR_RETURN(const bool swaps, may_become_base(draft));
   if (swaps) {
     changes_.push_back({.draft = &draft, .new_base = draft.layers.front().root});
