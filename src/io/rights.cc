@@ -25,7 +25,8 @@ constexpr Grant grant_of(Right right) {
     case Right::survey_log:
       return {"ask a keeper how its log stands", {database, administrator, backup}};
     case Right::write_log:
-      return {"vote or write to the log", {database}};
+      // `release-page` mends a page through the log, also when no primary can start without that page.
+      return {"vote or write to the log", {database, administrator}};
     case Right::read_log:
       return {"copy the log", {storage, administrator, backup}};
     case Right::read_pages:

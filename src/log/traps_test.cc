@@ -263,26 +263,31 @@ TEST_F(Trap, AVoteForTheHighestEpochThatIsTakenLeavesRoomForElectionsAndForAWipe
 }
 
 TEST_F(Trap, AKeeperThatClaimsAnImpossibleEpochNeitherDeposesNorMisleads) {
-  run([&](SimulatedKeepers& keepers) {
-    keepers.elect();
-    pass(std::chrono::seconds(1));
-    const Ballot honest = keepers.survey(0);
-    keepers.crash(0);
-    io::Machine& machine = keepers.node(0).machine;
-    machine.restart();
-    const auto liar = must(io::ChannelServer::listen(machine, keepers.node(0).address, keepers.cluster));
-    liar->serve(io::Service::log, [&](io::Channel& channel) {
-      Ballot ballot = honest;
-      ballot.report.promised = Epoch{uint64_t{1} << 58};
-      for (auto asked = channel.receive(io::no_deadline); asked.ok();
-           asked = channel.receive(io::no_deadline)) {
-        asked->type == io::type_of(Vote::kind) ? try_send(channel, ballot) : try_send(channel, ballot.report);
-      }
+  // The liar must be heard before the honest majority, which depends on the seed.
+  for (int seed = 0; seed < 10; ++seed) {
+    run([&](SimulatedKeepers& keepers) {
+      keepers.elect();
+      pass(std::chrono::seconds(1));
+      const Ballot honest = keepers.survey(0);
+      keepers.crash(0);
+      io::Machine& machine = keepers.node(0).machine;
+      machine.restart();
+      const auto liar = must(io::ChannelServer::listen(machine, keepers.node(0).address, keepers.cluster));
+      liar->serve(io::Service::log, [&](io::Channel& channel) {
+        Ballot ballot = honest;
+        ballot.report.promised = Epoch{uint64_t{1} << 58};
+        for (auto asked = channel.receive(io::no_deadline); asked.ok();
+             asked = channel.receive(io::no_deadline)) {
+          asked->type == io::type_of(Vote::kind) ? try_send(channel, ballot)
+                                                 : try_send(channel, ballot.report);
+        }
+      });
+      SimulatedPrimary& primary = keepers.elect();
+      pass(std::chrono::seconds(1));
+      EXPECT_OK(primary.commit("paid"));
+      EXPECT_EQ(keepers.survey(1).report.promised, Epoch{2});
     });
-    SimulatedPrimary& primary = keepers.elect();
-    pass(std::chrono::seconds(1));
-    EXPECT_OK(primary.commit("paid"));
-  });
+  }
 }
 
 TEST_F(Trap, AReplacementNeedsMajoritiesOfTheOldAndTheNewMembers) {

@@ -95,8 +95,8 @@ def test_the_credentials_of_a_memory_node_start_no_database_node(start_cluster, 
     assert cluster.status()["epoch"] == 1
 
 
-@pytest.mark.parametrize("role", ["storage", "administrator", "backup"])
-def test_only_a_database_node_votes_or_writes(cluster, role):
+@pytest.mark.parametrize("role", ["storage", "backup"])
+def test_those_who_may_copy_the_log_neither_vote_nor_write(cluster, role):
     for kind in VOTE, ELECTED:
         with Call(cluster, address_of(cluster, "storage-0"), "log", RoleFile(cluster, role)) as call:
             assert call.verdict == "no right" or b"no right to vote" in call.ask(kind, vote(1000))[1]
