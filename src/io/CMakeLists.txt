@@ -1,4 +1,4 @@
-find_package(Boost 1.81 REQUIRED COMPONENTS context)
+find_package(Boost 1.74 REQUIRED COMPONENTS context)
 find_package(OpenSSL REQUIRED)
 
 spillway_library(io LINKS spillway_base Boost::context uring OpenSSL::SSL
