@@ -58,6 +58,7 @@ class NoStorage : public page::PageSource {
     std::ranges::fill(out, no_lsn);
     return {};
   }
+  Location locate(PageId id) override { return {.end = id + 1}; }
 
   log::Tail tail{Lsn{8}};
 

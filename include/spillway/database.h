@@ -49,8 +49,9 @@ struct Statistics {
   uint64_t remote_copies_rejected = 0;
   uint64_t checkpoint_lag_bytes = 0;
   uint64_t log_bytes = 0;        // The most that a storage node keeps.
-  uint64_t pages_to_refill = 0;  // That their memory nodes lack.
-  bool is_balanced = false;      // There are none, so a memory node that is draining may go.
+  uint64_t pages_to_refill = 0;  // That their memory nodes lack, and have room for.
+  uint64_t refill_seconds_left = 0;
+  bool is_balanced = false;  // The refill has ended since the memory nodes last changed.
 };
 
 struct VerifyReport {

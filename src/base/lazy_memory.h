@@ -20,6 +20,11 @@ class LazyMemory {
   ~LazyMemory();
 
   char* data() const { return data_; }
+  // Gives back the memory of those of the system's pages that lie wholly within the range. They read as
+  // zeros afterwards.
+  void release(size_t offset, size_t end);
+
+  static size_t system_page_bytes();
 
  private:
   size_t bytes_;

@@ -39,6 +39,11 @@ constexpr Grant grant_of(Right right) {
       return {"report as a page store", {storage}};
     case Right::use_memory:
       return {"use a memory node", {database}};
+    case Right::order_transfers:
+      return {"have pages sent to a memory node", {database}};
+    case Right::deliver_pages:
+      // By itself this opens nothing. A page is taken only with the primary's ticket for it.
+      return {"deliver pages that a memory node awaits", {storage, memory}};
     case Right::call_database:
       return {"call a database node", {database, administrator}};
     case Right::give_orders:
@@ -63,6 +68,12 @@ std::optional<ServiceRule> rule_for(Service service) {
       return {{storage, Right::survey_stores}};
     case Service::memory:
       return {{memory, Right::use_memory}};
+    case Service::transfer_from_store:
+      return {{storage, Right::order_transfers}};
+    case Service::transfer_from_memory:
+      return {{memory, Right::order_transfers}};
+    case Service::delivery:
+      return {{memory, Right::deliver_pages}};
     case Service::control:
       return {{database, Right::call_database}};
   }

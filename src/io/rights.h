@@ -26,6 +26,9 @@ enum class Service : uint16_t {
   log_peer = 5,
   page_peer = 6,
   fleet = 7,
+  transfer_from_store = 8,
+  transfer_from_memory = 9,
+  delivery = 10,
 };
 
 // Each service is opened by one right. A kind of request that needs more has a right of its own, which
@@ -39,6 +42,8 @@ enum class Right : uint8_t {
   survey_stores,
   report_as_store,
   use_memory,
+  order_transfers,
+  deliver_pages,
   call_database,
   give_orders,
 };

@@ -24,6 +24,12 @@ bool CheckedPage::assign(Bytes sealed_page) {
   return page_.verify().ok() && !page_.is_slice();
 }
 
+bool CheckedPage::assign_image(PageId id, Bytes image) {
+  if (!page_.read_image(image).ok()) return false;
+  update_checksums(all_blocks);
+  return page_.id() == id && !page_.is_slice();
+}
+
 bool CheckedPage::format(const page::Record& record) {
   if (!page::apply(record, page_).ok()) return false;
   update_checksums(all_blocks);
@@ -48,6 +54,12 @@ bool CheckedPage::write_whole(std::string& out) {
   page_.seal();
   update_checksums(1);
   out.append(page_.bytes());
+  return true;
+}
+
+bool CheckedPage::write_image(std::string& out) const {
+  if (!is_intact(all_blocks)) return false;
+  page_.write_image(out);
   return true;
 }
 

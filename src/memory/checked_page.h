@@ -20,14 +20,16 @@ class alignas(cache_line_bytes) CheckedPage {
  public:
   // These make a page of anything.
   [[nodiscard]] bool assign(Bytes sealed_page);
+  [[nodiscard]] bool assign_image(PageId id, Bytes image);
   [[nodiscard]] bool format(const page::Record& record);
 
   [[nodiscard]] bool apply(const page::Record& record);
 
   // Nothing if the header is damaged.
   std::optional<Lsn> version() const;
-  // Both append to `out`. Where there is no such slice, the whole page is given.
+  // These append to `out`. Where there is no such slice, the whole page is given.
   [[nodiscard]] bool write_whole(std::string& out);
+  [[nodiscard]] bool write_image(std::string& out) const;
   [[nodiscard]] bool write_slice(page::KeySpan keys, std::string& out);
 
   // These start loading what every operation reads first, and then, once that has come, what an

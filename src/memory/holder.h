@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 
 #include "memory/placement.h"
@@ -24,7 +25,7 @@ class Holder {
   NodeSlot slot() const { return NodeSlot{static_cast<uint16_t>(bits_ & max_nodes)}; }
   Holder next_life() const { return {slot(), (bits_ >> slot_bits) + 1U}; }
 
-  bool operator==(const Holder&) const = default;
+  auto operator<=>(const Holder&) const = default;
 
  private:
   static constexpr int slot_bits = 10;

@@ -15,6 +15,8 @@ constexpr io::Duration reconnect_pause = 100ms;
 constexpr io::Duration pause_after_refusal = 2s;
 // Past this, a new connection finds a healed network sooner than TCP's retransmissions would.
 constexpr io::Duration silence_limit = 2s;
+// A node that is late for less than this is not worth moving its pages for.
+constexpr io::Duration lateness_limit = 5s;
 constexpr io::Duration unhurried_interval = 4ms;
 constexpr io::Duration ping_interval = 250ms;
 constexpr io::Duration ping_interval_when_late = 10ms;
@@ -83,9 +85,11 @@ Status Link::connect_and_serve(const io::Address& address) {
                                                             io::Service::memory, deadline, channel_limits));
   RETURN_IF_ERROR(greet(*channel, deadline));
   monitor_ = {};
-  last_heard_ = last_sent_ = io::now();
+  last_heard_ = last_sent_ = last_in_time_ = io::now();
   outbox_.open();
+  ++connections_;
   set_health(Health::up);
+  set_steady(true);
   attempted_.set();
 
   Status receiving;
@@ -114,6 +118,7 @@ Status Link::greet(io::Channel& channel, io::Deadline deadline) {
 
 void Link::abandon_requests() {
   set_health(Health::down);
+  set_steady(false);
   outbox_.close();
   take_requests(io::now());
   for (const Request& request : unanswered_) {
@@ -183,6 +188,8 @@ void Link::judge_health(io::Instant now) {
   const auto oldest = unanswered_.empty() ? std::nullopt : std::optional(unanswered_.front().made_at);
   monitor_.judge(now, oldest, context_.typical_round_trip);
   const Health verdict = monitor_.is_late() ? Health::late : Health::up;
+  if (verdict == Health::up || health() == Health::up) last_in_time_ = now;
+  set_steady(now < last_in_time_ + lateness_limit);
   if (verdict == health()) return;
   // Whoever submits a fetch reads the health afterwards, so each is raced either there or here.
   set_health(verdict);
@@ -228,12 +235,18 @@ Status Link::deliver(const io::Message& reply, const Request& request) {
 
 void Link::note_occupancy(const Occupancy& occupancy) {
   held_pages_.store(occupancy.held_pages, std::memory_order_relaxed);
-  const bool is_full = occupancy.held_pages >= occupancy.capacity_pages;
-  if (is_full != is_full_) is_full_ = is_full;
+  capacity_pages_.store(occupancy.capacity_pages, std::memory_order_relaxed);
+  touched_slots_.store(occupancy.touched_slots, std::memory_order_relaxed);
 }
 
 void Link::set_health(Health health) {
   if (health_.exchange(health) != health) context_.health_changes.add();
+}
+
+void Link::set_steady(bool is_steady) {
+  if (is_steady_ == is_steady) return;
+  is_steady_ = is_steady;
+  ++context_.layout_changes;
 }
 
 }  // namespace spillway::memory

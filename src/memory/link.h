@@ -32,6 +32,7 @@ struct LinkContext {
   std::atomic<io::Duration> send_interval{};
 
   Counter health_changes;
+  std::atomic<uint64_t> layout_changes = 0;
   Counter requests;
 
   Counter sent_bytes;
@@ -52,17 +53,21 @@ class Link {
 
   // Never waits. False if the node is down or too far behind.
   bool submit(const Operation& operation);
+  Status flush(io::Deadline deadline) { return outbox_.flush(deadline); }
 
   Health health() const { return health_; }
   Holder holder() const { return holder_; }
-  uint64_t held_pages() const { return held_pages_; }
-  bool is_full() const { return is_full_; }
+  // Whether it is connected, and has not been late for seconds on end.
+  bool is_steady() const { return is_steady_; }
+  // How many times it has been connected.
+  uint64_t connections() const { return connections_; }
+  std::optional<io::Address> address() const;
+  Occupancy occupancy() const { return {held_pages_, capacity_pages_, touched_slots_}; }
   io::Duration round_trip() const { return round_trip_; }
   size_t backlog_bytes() const { return outbox_.backlog_bytes(); }
 
  private:
   void keep_connected();
-  std::optional<io::Address> address() const;
   Status connect_and_serve(const io::Address& address);
   Status greet(io::Channel& channel, io::Deadline deadline);
   void abandon_requests();
@@ -77,13 +82,14 @@ class Link {
   Status deliver(const io::Message& reply, const Request& request);
   void note_occupancy(const Occupancy& occupancy);
   void set_health(Health health);
+  void set_steady(bool is_steady);
 
   LinkContext& context_;
 
   // Read for every miss, and seldom written.
   std::atomic<Health> health_ = Health::down;
   std::atomic<Holder> holder_;
-  std::atomic<bool> is_full_ = false;
+  std::atomic<bool> is_steady_ = false;
 
   alignas(cache_line_bytes) io::Wakeup has_work_;
   Outbox outbox_{has_work_};
@@ -92,7 +98,10 @@ class Link {
   std::optional<io::Address> address_;
   std::atomic<bool> address_changed_ = false;
   io::Event attempted_;
+  std::atomic<uint64_t> connections_ = 0;
   std::atomic<uint64_t> held_pages_ = 0;
+  std::atomic<uint64_t> capacity_pages_ = 0;
+  std::atomic<uint64_t> touched_slots_ = 0;
   std::atomic<io::Duration> round_trip_{};
 
   // Only for the link's own tasks.
@@ -104,6 +113,7 @@ class Link {
   std::vector<Request> spent_;
   io::Instant last_sent_;
   io::Instant last_heard_;
+  io::Instant last_in_time_;
 
   io::TaskGroup tasks_;
 };

@@ -15,6 +15,8 @@ constexpr io::Duration idle_limit = 60s;
 // high an epoch would keep the real primary out until this node is restarted. Forgetting is as safe as a
 // restart is.
 constexpr io::Duration fence_time_limit = 10s;
+// A fetch waits behind no more than this of background work, which is some 50 us.
+constexpr size_t pages_between_yields = 4;
 
 }  // namespace
 
@@ -25,14 +27,23 @@ Result<std::unique_ptr<Node>> Node::start(io::Environment& environment, const No
                  format_size(options.capacity_bytes));
   }
   ASSIGN_OR_RETURN(auto server, io::ChannelServer::listen(environment, options.listen, options.cluster));
-  return std::unique_ptr<Node>(
-      new Node(Incarnation{environment.random()}, capacity_pages, std::move(server)));
+  return std::unique_ptr<Node>(new Node(environment, options, std::move(server)));
 }
 
-Node::Node(Incarnation incarnation, size_t capacity_pages, std::unique_ptr<io::ChannelServer> server)
-    : service_(incarnation, capacity_pages), server_(std::move(server)) {
+Node::Node(io::Environment& environment, const NodeOptions& options,
+           std::unique_ptr<io::ChannelServer> server)
+    : service_(Incarnation{environment.random()}, options.capacity_bytes / page::page_bytes),
+      sender_(environment, options.cluster,
+              [this](auto pages, io::Deadline, auto& images) { return read_images(pages, images); }),
+      server_(std::move(server)),
+      tasks_(environment) {
   server_->serve(
       io::Service::memory, [this](io::Channel& channel) { serve_primary(channel); }, channel_limits);
+  server_->serve(
+      io::Service::delivery, [this](io::Channel& source) { take_deliveries(source).ignore(); },
+      page::transfer_channel_limits);
+  sender_.serve(*server_, io::Service::transfer_from_memory, /*worker=*/0);
+  tasks_.spawn([this] { release_empty_slots(); });
 }
 
 void Node::serve_primary(io::Channel& channel) {
@@ -71,6 +82,48 @@ Status Node::serve_requests(io::Channel& channel) {
   }
 }
 
+Status Node::take_deliveries(io::Channel& source) {
+  using page::TransferMessage;
+  for (size_t count = 1;; ++count) {
+    ASSIGN_OR_RETURN(const io::Message message, source.receive(io::after(idle_limit)));
+    if (message.type == io::type_of(TransferMessage::end_of_batch)) {
+      RETURN_IF_ERROR(source.send({io::type_of(TransferMessage::receipt)}, io::after(idle_limit)));
+      continue;
+    }
+    Decoder in(message.payload);
+    const auto ticket = in.get<page::Ticket>();
+    if (message.type != io::type_of(TransferMessage::page)) in.fail();
+    RETURN_IF_ERROR(in.finish("delivery of a page"));
+    {
+      const std::lock_guard lock(latch_);
+      service_.take_delivery(ticket, message.attachment);
+    }
+    if (count % pages_between_yields == 0) io::yield();
+  }
+}
+
+Status Node::read_images(std::span<const page::WantedPage> pages, std::vector<std::string>& images) {
+  for (size_t i = 0; i < pages.size(); ++i) {
+    if (i % pages_between_yields == 0) io::yield();
+    const std::lock_guard lock(latch_);
+    if (std::optional<std::string> image = service_.image_of(pages[i].id))
+      images.push_back(*std::move(image));
+  }
+  return {};
+}
+
+void Node::release_empty_slots() {
+  const auto release_one = [this] {
+    const std::lock_guard lock(latch_);
+    return service_.release_a_slot();
+  };
+  while (io::sleep_for(1s).ok()) {
+    for (size_t count = 1; !io::is_cancelled() && release_one(); ++count) {
+      if (count % pages_between_yields == 0) io::yield();
+    }
+  }
+}
+
 Occupancy Node::occupancy() const {
   const std::lock_guard lock(latch_);
   return service_.occupancy();
@@ -79,6 +132,7 @@ Occupancy Node::occupancy() const {
 void Node::report(MetricsVisitor& visitor) const {
   const std::lock_guard lock(latch_);
   service_.report(visitor);
+  visitor.counter("memory_pages_transferred_total", "Pages sent to other memory nodes", sender_.pages_sent());
 }
 
 }  // namespace spillway::memory

@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "io/channel/channel_server.h"
 #include "memory/service.h"
+#include "page/transfer/sender.h"
 
 namespace spillway::memory {
 
@@ -26,16 +27,21 @@ class Node {
   void report(MetricsVisitor& visitor) const;
 
  private:
-  Node(Incarnation incarnation, size_t capacity_pages, std::unique_ptr<io::ChannelServer> server);
+  Node(io::Environment& environment, const NodeOptions& options, std::unique_ptr<io::ChannelServer> server);
 
   void serve_primary(io::Channel& channel);
   Result<Epoch> greet(io::Channel& channel);
   Status serve_requests(io::Channel& channel);
+  Status take_deliveries(io::Channel& source);
+  Status read_images(std::span<const page::WantedPage> pages, std::vector<std::string>& images);
+  void release_empty_slots();
 
   mutable Latch latch_;
   Service service_;
   io::Instant last_served_;  // A primary, of the newest epoch.
+  page::PageSender sender_;
   const std::unique_ptr<io::ChannelServer> server_;
+  io::TaskGroup tasks_;
 };
 
 }  // namespace spillway::memory

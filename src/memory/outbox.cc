@@ -22,7 +22,7 @@ bool Outbox::add(const Operation& operation) {
     if (!is_open_ || backlog_bytes_ >= limit) return false;
     Request& request = open_request();
     write_operation(request.operations, operation);
-    request.fetches += is_fetch ? 1 : 0;
+    request.fetches += returns_bytes(operation.action) ? 1 : 0;
     backlog_bytes_ += operation.encoded_size();
     const Haste haste = is_fetch || is_full(request) ? Haste::hurried : Haste::unhurried;
     if (haste <= this->haste()) return true;
@@ -30,6 +30,24 @@ bool Outbox::add(const Operation& operation) {
   }
   sender_.wake(io::Urgency::urgent);
   return true;
+}
+
+Status Outbox::flush(io::Deadline deadline) {
+  std::unique_lock lock(latch_);
+  const uint64_t closings = closings_;
+  const uint64_t goal = answered_bytes_ + backlog_bytes_;
+  while (is_open_ && closings_ == closings) {
+    if (answered_bytes_ >= goal) return {};
+    RETURN_IF_ERROR(flushers_.wait(lock, deadline));
+  }
+  return error(Code::unavailable, "the memory node is down");
+}
+
+void Outbox::count_as_answered(const Request& request) {
+  const std::lock_guard lock(latch_);
+  backlog_bytes_ -= request.operations.size();
+  answered_bytes_ += request.operations.size();
+  flushers_.wake_all();
 }
 
 Request& Outbox::open_request() {
@@ -50,6 +68,8 @@ void Outbox::open() {
 void Outbox::close() {
   const std::lock_guard lock(latch_);
   is_open_ = false;
+  ++closings_;
+  flushers_.wake_all();
 }
 
 void Outbox::take(std::vector<Request>& gathered, std::vector<Request>& spent) {

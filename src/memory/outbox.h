@@ -10,6 +10,7 @@
 
 #include "base/latch.h"
 #include "io/tasks/clock.h"
+#include "io/tasks/wait_queue.h"
 #include "io/tasks/wakeup.h"
 #include "memory/protocol.h"
 
@@ -32,6 +33,8 @@ class Outbox {
   explicit Outbox(io::Wakeup& sender) : sender_(sender) {}
 
   bool add(const Operation& operation);
+  // Waits until all that has been added so far is answered. It fails if the outbox is closed first.
+  Status flush(io::Deadline deadline);
 
   // For the sender.
   void open();
@@ -39,7 +42,7 @@ class Outbox {
   Haste haste() const { return haste_.load(std::memory_order_acquire); }
   // Exchanges what has gathered for requests that are done with, whose memory it uses again.
   void take(std::vector<Request>& gathered, std::vector<Request>& spent);
-  void count_as_answered(const Request& request) { backlog_bytes_ -= request.operations.size(); }
+  void count_as_answered(const Request& request);
 
   void set_backlog_limit(size_t bytes) { backlog_limit_bytes_ = bytes; }
   size_t backlog_bytes() const { return backlog_bytes_; }
@@ -55,6 +58,9 @@ class Outbox {
   std::atomic<size_t> backlog_bytes_ = 0;
   std::atomic<size_t> backlog_limit_bytes_ = 0;
   std::vector<Request> spare_;
+  uint64_t answered_bytes_ = 0;
+  uint64_t closings_ = 0;
+  io::WaitQueue flushers_;
 };
 
 }  // namespace spillway::memory

@@ -1,10 +1,16 @@
 #include "memory/page_cache.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
 
 namespace spillway::memory {
+namespace {
+
+constexpr size_t slots_kept_for_reuse = 64;
+
+}  // namespace
 
 PageCache::PageCache(size_t capacity_pages)
     : capacity_(capacity_pages), memory_(capacity_pages * sizeof(Slot), Growth::gradual) {
@@ -21,6 +27,7 @@ CheckedPage* PageCache::find(PageId id) {
 CheckedPage& PageCache::find_or_insert(PageId id) {
   if (CheckedPage* page = find(id)) return *page;
   Slot& taken = take_slot();
+  is_in_use_[index_of(taken)] = true;
   taken.owner = id;
   taken.used_lately = false;
   index_.emplace(id, &taken);
@@ -28,7 +35,29 @@ CheckedPage& PageCache::find_or_insert(PageId id) {
 }
 
 void PageCache::erase(PageId id) {
-  if (const auto erased = index_.extract(id)) free_slots_.push_back(erased.mapped());
+  const auto erased = index_.extract(id);
+  if (!erased) return;
+  is_in_use_[index_of(*erased.mapped())] = false;
+  free_slots_.push_back(erased.mapped());
+}
+
+void PageCache::visit_slots(size_t first, size_t count,
+                            absl::FunctionRef<void(PageId, const CheckedPage&)> visit) const {
+  for (size_t index = first; index < touched_slots() && index - first < count; ++index) {
+    if (is_in_use_[index]) visit(slot(index).owner, slot(index).page);
+  }
+}
+
+bool PageCache::release_a_slot() {
+  if (free_slots_.size() <= slots_kept_for_reuse) return false;
+  const size_t index = index_of(*released_slots_.emplace_back(free_slots_.front()));
+  free_slots_.pop_front();
+  // A slot shares one of the system's pages with each neighbour. Whichever empties last releases it.
+  const size_t reach = std::min(LazyMemory::system_page_bytes() - 1, sizeof(Slot));
+  const size_t before = index > 0 && !is_in_use_[index - 1] ? reach : 0;
+  const size_t after = index + 1 == touched_slots() || !is_in_use_[index + 1] ? reach : 0;
+  memory_.release(index * sizeof(Slot) - before, (index + 1) * sizeof(Slot) + after);
+  return true;
 }
 
 const CheckedPage* PageCache::prefetch_page(PageId id) const {
@@ -40,12 +69,15 @@ const CheckedPage* PageCache::prefetch_page(PageId id) const {
 }
 
 PageCache::Slot& PageCache::take_slot() {
-  if (!free_slots_.empty()) {
-    Slot* const free = free_slots_.back();
-    free_slots_.pop_back();
+  if (std::deque<Slot*>& empty = free_slots_.empty() ? released_slots_ : free_slots_; !empty.empty()) {
+    Slot* const free = empty.back();
+    empty.pop_back();
     return *free;
   }
-  if (touched_slots_ < capacity_) return slot(touched_slots_++);
+  if (touched_slots() < capacity_) {
+    is_in_use_.push_back(false);
+    return slot(touched_slots() - 1);
+  }
   while (true) {
     Slot& candidate = slot(std::exchange(hand_, (hand_ + 1) % capacity_));
     if (std::exchange(candidate.used_lately, false)) continue;

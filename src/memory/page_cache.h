@@ -2,11 +2,14 @@
 // thread-safe.
 //   C1. It touches a slot only when it first needs it. A slot is 2% larger than its page.
 //   C2. When it is full, a new page takes the slot of one that has not been used lately.
+//   C3. The memory of empty slots goes back to the system, but for a few that are kept for reuse.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <deque>
 #include <vector>
 
 #include "base/lazy_memory.h"
@@ -23,6 +26,12 @@ class PageCache {
   // The page's slot, or a new one whose content is for the caller to fill.
   CheckedPage& find_or_insert(PageId id);
   void erase(PageId id);
+  // Visits the pages in the slots from `first` on, of which it looks at `count`. That is no use of them.
+  void visit_slots(size_t first, size_t count,
+                   absl::FunctionRef<void(PageId, const CheckedPage&)> visit) const;
+
+  // C3, for one slot: a system call. False if there was none to release.
+  bool release_a_slot();
 
   // Two steps that hide the two cache misses of a later find(). The second gives the page, if any.
   void prefetch_index(PageId id) const { index_.prefetch(id); }
@@ -30,6 +39,7 @@ class PageCache {
 
   size_t size() const { return index_.size(); }
   size_t capacity() const { return capacity_; }
+  size_t touched_slots() const { return is_in_use_.size(); }
   uint64_t evictions() const { return evictions_; }
 
  private:
@@ -40,13 +50,15 @@ class PageCache {
   };
 
   Slot& slot(size_t index) const { return reinterpret_cast<Slot*>(memory_.data())[index]; }
+  size_t index_of(const Slot& taken) const { return &taken - &slot(0); }
   Slot& take_slot();
 
   const size_t capacity_;
   LazyMemory memory_;
   absl::flat_hash_map<PageId, Slot*> index_;
-  std::vector<Slot*> free_slots_;
-  size_t touched_slots_ = 0;
+  std::vector<bool> is_in_use_;  // Of each slot that has ever been touched.
+  std::deque<Slot*> free_slots_;
+  std::deque<Slot*> released_slots_;
   size_t hand_ = 0;
   uint64_t evictions_ = 0;
 };

@@ -31,7 +31,7 @@ std::optional<Operation> read_operation(Decoder& request) {
   if (request.at_end()) return std::nullopt;
   const auto header = request.get<OperationHeader>();
   const Bytes body = request.get_raw(header.body_size);
-  if (header.action < Action::fetch || header.action > Action::drop) request.fail();
+  if (header.action < Action::fetch || header.action > Action::list) request.fail();
   if (!request.ok()) return std::nullopt;
   return Operation{header.action, header.page, header.version, body};
 }

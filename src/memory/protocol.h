@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -14,11 +15,13 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "io/channel/channel.h"
+#include "memory/holder.h"
 #include "page/page.h"
+#include "page/transfer/protocol.h"
 
 namespace spillway::memory {
 
-inline constexpr uint64_t protocol_version = 2;
+inline constexpr uint64_t protocol_version = 3;
 
 // A request ends with the operation that reaches either bound, which bounds its reply too.
 inline constexpr size_t max_request_bytes = 256 * KiB;
@@ -44,6 +47,7 @@ struct Hello {
 struct Occupancy {
   uint64_t held_pages = 0;
   uint64_t capacity_pages = 0;
+  uint64_t touched_slots = 0;  // A list of the slots below this one names every page.
 };
 
 struct Welcome {
@@ -53,11 +57,30 @@ struct Welcome {
 
 enum class Action : uint8_t {
   fetch = 1,  // The body is empty, or names the keys of a slice. The copy may be newer than `version`.
-  probe,      // A fetch that returns no bytes.
+  probe,      // A fetch that returns no bytes. It also ends the wait for a page that has not come.
   park,       // The body is the sealed page.
   apply,      // The body is a redo record, whose LSN is `version`.
   drop,       // Unless the copy is newer than `version`.
+  await,      // The body is an Announcement. Another node will deliver the page, unless `version` is here.
+  list,       // `page` is the number of a slot. The copy is a ListedPage for each one in use from there on.
 };
+
+struct Announcement {
+  page::Ticket ticket{};
+  // The node only repeats it to a fetch that comes too soon, so that the primary need not remember it.
+  Holder old_holder;
+  std::array<uint16_t, 3> reserved{};
+};
+
+inline constexpr size_t slots_per_list = 512;
+
+struct ListedPage {
+  PageId id;
+  Lsn version;
+};
+
+// These count toward max_fetches_per_request.
+constexpr bool returns_bytes(Action action) { return action == Action::fetch || action == Action::list; }
 
 struct Operation {
   Action action{};
@@ -73,6 +96,7 @@ enum class Outcome : uint8_t {
   absent,
   other_version,  // For a write: the node keeps its newer copy (R3).
   damaged,        // Or it has missed a record. The node no longer holds it.
+  awaited,        // For a fetch: the page is on its way. The copy is the announcement's old holder.
 };
 
 // A reply's payload is an Occupancy and the answers. Their copies follow in the attachment: a

@@ -62,7 +62,7 @@ std::vector<Link*> RemoteTier::seat_members(const std::vector<Member>& members) 
 std::vector<NodeSlot> RemoteTier::nodes_to_leave_out() const {
   std::vector<NodeSlot> down;
   for (const auto& [name, seat] : seats_) {
-    if (seat.member && link_in(seat.slot)->health() == Health::down) down.push_back(seat.slot);
+    if (seat.member && !link_in(seat.slot)->is_steady()) down.push_back(seat.slot);
   }
   if (down.size() < Placement::Preferences().size()) down.clear();
   return down;
@@ -76,6 +76,7 @@ void RemoteTier::place_pages() {
   }
   placement_.rebuild(homes);
   context_.health_changes.add();
+  ++context_.layout_changes;
 }
 
 RemoteTier::Seat* RemoteTier::seat_for(const std::string& name) {
@@ -96,7 +97,7 @@ std::vector<MemberStatus> RemoteTier::members() const {
   std::vector<MemberStatus> statuses;
   for (const auto& [name, seat] : seats_) {
     const Link& link = *link_in(seat.slot);
-    if (seat.member) statuses.push_back({*seat.member, link.health(), link.held_pages()});
+    if (seat.member) statuses.push_back({*seat.member, link.health(), link.occupancy().held_pages});
   }
   return statuses;
 }
@@ -110,6 +111,23 @@ Holder RemoteTier::home_of(PageId id) const {
     if (health == Health::late && first_late == Holder::nobody()) first_late = link->holder();
   }
   return first_late;
+}
+
+Holder RemoteTier::steady_home_of(PageId id) const {
+  for (const NodeSlot slot : placement_.preferences(id)) {
+    const Link* link = link_in(slot);
+    if (link != nullptr && link->is_steady()) return link->holder();
+  }
+  return Holder::nobody();
+}
+
+std::vector<RemoteTier::Connection> RemoteTier::steady_connections() const {
+  const std::lock_guard lock(membership_mutex_);
+  std::vector<Connection> connections;
+  for (const auto& link : links_) {
+    if (link->is_steady()) connections.push_back({link->holder(), link->connections()});
+  }
+  return connections;
 }
 
 Holder RemoteTier::resolve(PageId id, Holder holder) const {
@@ -129,6 +147,11 @@ Health RemoteTier::health_of(Holder holder) const {
 bool RemoteTier::submit(Holder holder, const Operation& operation) {
   Link* link = link_in(holder.slot());
   return link != nullptr && link->holder() == holder && link->submit(operation);
+}
+
+Status RemoteTier::flush(Holder holder, io::Deadline deadline) {
+  if (health_of(holder) == Health::down) return error(Code::unavailable, "the memory node is down");
+  return link_in(holder.slot())->flush(deadline);
 }
 
 void RemoteTier::keep_watch() {

@@ -1,9 +1,11 @@
 // RemoteTier is the primary's view of its memory nodes: who they are, which of them answer, and
 // where a page should go. It remembers nothing about single pages. Any thread may call it, and only
-// set_members() ever waits.
+// set_members() and flush() ever wait.
 //   T1. A page's home is the first of its preferred nodes that answers in time. So the pages of a
 //       failed node find new homes, and it gets them back when it returns.
 //   T2. An operation that a node cannot take at once is not sent, and the caller is told (R4).
+//   T3. A page's steady home is the first of its preferred nodes that is connected, and has not been late
+//       for seconds on end. It is where the refill takes the page, so a hiccup moves nothing.
 #pragma once
 
 #include <map>
@@ -29,18 +31,36 @@ class RemoteTier {
   bool has_members() const { return member_count_ > 0; }
   // Rises whenever a page's home may have changed.
   uint64_t changes() const { return context_.health_changes.value(); }
+  // Rises after a page's steady home may have changed, or a node may have lost its copies.
+  uint64_t layout_changes() const { return context_.layout_changes; }
 
   // Nobody if no node will have it.
   Holder home_of(PageId id) const;
+  Holder steady_home_of(PageId id) const;
   // The node to ask for a page that the directory says `holder` has.
   Holder resolve(PageId id, Holder holder) const;
   // A holder whose node has restarted since is down.
   Health health_of(Holder holder) const;
-  bool is_full(Holder holder) const { return link_in(holder.slot())->is_full(); }
+  bool is_steady(Holder holder) const {
+    return health_of(holder) != Health::down && link_in(holder.slot())->is_steady();
+  }
+
+  struct Connection {
+    Holder holder;
+    uint64_t serial;  // Rises whenever the node is connected anew.
+  };
+  std::vector<Connection> steady_connections() const;
+  // Both take a holder that names a node.
+  Occupancy occupancy_of(Holder holder) const { return link_in(holder.slot())->occupancy(); }
+  io::Address address_of(Holder holder) const {
+    return link_in(holder.slot())->address().value_or(io::Address());
+  }
 
   // The listener hears of it if, and only if, this returns true. A fetch for a node that is late
   // already is not reported as overdue, so look at the node's health afterwards.
   bool submit(Holder holder, const Operation& operation);
+  // Waits until the listener has heard the answer to all that has been submitted to the node so far.
+  Status flush(Holder holder, io::Deadline deadline);
 
   void report(MetricsVisitor& visitor) const;
 

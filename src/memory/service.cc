@@ -36,6 +36,7 @@ Result<Welcome> Service::greet(const Hello& hello) {
   RETURN_IF_ERROR(io::check_epoch_ceiling(hello.epoch));
   RETURN_IF_ERROR(check_epoch(hello.epoch));
   newest_epoch_ = hello.epoch;
+  awaited_.clear();  // Their redo came over another connection, and some of it may be missing.
   return Welcome{incarnation_, occupancy()};
 }
 
@@ -67,7 +68,7 @@ Status Service::decode(Bytes request) {
   Decoder in(request);
   size_t fetches = 0;
   while (const std::optional<Operation> operation = read_operation(in)) {
-    if (operation->action == Action::fetch && ++fetches > max_fetches_per_request) {
+    if (returns_bytes(operation->action) && ++fetches > max_fetches_per_request) {
       return error(Code::too_large, "a request has more than {} fetches", max_fetches_per_request);
     }
     cache_.prefetch_index(operation->page);
@@ -96,24 +97,94 @@ void Service::answer(const Operation& operation, Reply& reply) {
 }
 
 Outcome Service::perform(const Operation& operation, std::string& copies) {
+  if (operation.action == Action::list) return list(operation, copies);
   CheckedPage* const copy = cache_.find(operation.page);
-  const std::optional<Lsn> held = copy != nullptr ? copy->version() : no_lsn;
+  if (copy == nullptr) return perform_without_copy(operation, copies);
+  const std::optional<Lsn> held = copy->version();
   if (!held) return Outcome::damaged;
 
-  if (operation.action == Action::fetch || operation.action == Action::probe) {
-    if (copy == nullptr) return Outcome::absent;
-    if (*held < operation.version) return Outcome::other_version;
-    return operation.action == Action::fetch ? fetch(*copy, operation, copies) : Outcome::done;
+  switch (operation.action) {
+    case Action::fetch:
+    case Action::probe:
+      if (*held < operation.version) {
+        cache_.erase(operation.page);  // The redo that it lacks would have come before this request.
+        return Outcome::other_version;
+      }
+      return operation.action == Action::fetch ? fetch(*copy, operation, copies) : Outcome::done;
+    case Action::await:
+      return *held >= operation.version ? Outcome::done : await(operation);
+    case Action::apply:
+      // A store may be ahead of the forwarded redo, and so may the copy that it has delivered.
+      return *held >= operation.version ? Outcome::other_version : apply(copy, operation);
+    case Action::park:
+      return *held > operation.version ? Outcome::other_version : done_if(copy->assign(operation.body));
+    case Action::drop:
+      if (*held > operation.version) return Outcome::other_version;
+      cache_.erase(operation.page);
+      return Outcome::done;
+    case Action::list:
+      break;
   }
-  if (*held > operation.version) return Outcome::other_version;
-  if (operation.action == Action::drop) {
-    cache_.erase(operation.page);
-    return Outcome::done;
+  UNREACHABLE();
+}
+
+Outcome Service::perform_without_copy(const Operation& operation, std::string& copies) {
+  const Announcement* const announced = awaited_.find(operation.page);
+  switch (operation.action) {
+    case Action::fetch:
+      if (announced == nullptr) return Outcome::absent;
+      Encoder(copies).put(announced->old_holder);
+      return Outcome::awaited;
+    case Action::probe:
+    case Action::drop:
+      awaited_.erase(operation.page);
+      return operation.action == Action::drop ? Outcome::done : Outcome::absent;
+    case Action::await:
+      return await(operation);
+    case Action::apply:
+      if (announced == nullptr) return apply(nullptr, operation);
+      return awaited_.keep_redo(operation) ? Outcome::done : Outcome::absent;
+    case Action::park:
+      awaited_.erase(operation.page);
+      return done_if(cache_.find_or_insert(operation.page).assign(operation.body));
+    case Action::list:
+      break;
   }
-  if (operation.action == Action::park) {
-    return done_if(cache_.find_or_insert(operation.page).assign(operation.body));
+  UNREACHABLE();
+}
+
+Outcome Service::await(const Operation& operation) {
+  cache_.erase(operation.page);
+  Decoder body(operation.body);
+  const auto announcement = body.get<Announcement>();
+  return body.ok() && awaited_.add(operation.page, announcement) ? Outcome::done : Outcome::absent;
+}
+
+Outcome Service::list(const Operation& operation, std::string& copies) const {
+  cache_.visit_slots(raw(operation.page), slots_per_list, [&](PageId id, const CheckedPage& copy) {
+    Encoder(copies).put(ListedPage{id, copy.version().value_or(no_lsn)});
+  });
+  return Outcome::done;
+}
+
+void Service::take_delivery(page::Ticket ticket, Bytes image) {
+  const PageId id = page::Page::id_in_image(image);
+  const std::optional<std::string> kept_redo = awaited_.take(id, ticket);
+  ++(kept_redo ? deliveries_taken_ : deliveries_ignored_);
+  if (!kept_redo) return;
+  CHECK(cache_.find(id) == nullptr);  // S5.
+  if (!cache_.find_or_insert(id).assign_image(id, image)) cache_.erase(id);
+  std::string no_copies;
+  Decoder redo(*kept_redo);
+  while (const std::optional<Operation> operation = read_operation(redo)) {
+    if (perform(*operation, no_copies) == Outcome::damaged) cache_.erase(id);
   }
-  return apply(copy, operation);
+}
+
+std::optional<std::string> Service::image_of(PageId id) {
+  const CheckedPage* const copy = cache_.find(id);
+  if (std::string image; copy != nullptr && copy->write_image(image)) return image;
+  return std::nullopt;
 }
 
 Outcome Service::apply(CheckedPage* copy, const Operation& operation) {
@@ -138,6 +209,12 @@ void Service::report(MetricsVisitor& visitor) const {
   visitor.counter("memory_operations_total", "Operations on pages", operations_done_, {{"outcome", "done"}});
   visitor.counter("memory_operations_total", "Operations on pages", operations_refused_,
                   {{"outcome", "refused"}});
+  visitor.gauge("memory_awaited_pages", "Pages on their way here from other nodes",
+                static_cast<double>(awaited_.size()));
+  visitor.counter("memory_deliveries_total", "Pages from other nodes", deliveries_taken_,
+                  {{"outcome", "taken"}});
+  visitor.counter("memory_deliveries_total", "Pages from other nodes", deliveries_ignored_,
+                  {{"outcome", "ignored"}});
 }
 
 }  // namespace spillway::memory

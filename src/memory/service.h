@@ -4,12 +4,15 @@
 //   S2. A write never replaces a newer copy (R3).
 //   S3. A malformed request is an error. None of it is done.
 //   S4. A copy that is damaged, or that has missed a record, is given up.
+//   S5. It takes from other nodes only pages that its present primary has announced, and that it lacks.
+//       So S1 and S2 hold for them too.
 #pragma once
 
 #include <string>
 #include <vector>
 
 #include "base/metrics.h"
+#include "memory/awaited_pages.h"
 #include "memory/page_cache.h"
 #include "memory/protocol.h"
 
@@ -29,7 +32,13 @@ class Service {
   Status serve(Epoch epoch, Bytes request, Reply& reply);
   void forget_epoch() { newest_epoch_ = {}; }
 
-  Occupancy occupancy() const { return {cache_.size(), cache_.capacity()}; }
+  // For transfers. A page that is not awaited under the ticket is ignored.
+  void take_delivery(page::Ticket ticket, Bytes image);
+  std::optional<std::string> image_of(PageId id);
+
+  bool release_a_slot() { return cache_.release_a_slot(); }
+
+  Occupancy occupancy() const { return {cache_.size(), cache_.capacity(), cache_.touched_slots()}; }
   void report(MetricsVisitor& visitor) const;
 
  private:
@@ -38,17 +47,23 @@ class Service {
   void prefetch(std::span<const Operation> operations) const;
   void answer(const Operation& operation, Reply& reply);
   Outcome perform(const Operation& operation, std::string& copies);
+  Outcome perform_without_copy(const Operation& operation, std::string& copies);
+  Outcome await(const Operation& operation);
+  Outcome list(const Operation& operation, std::string& copies) const;
   Outcome apply(CheckedPage* copy, const Operation& operation);
 
   const Incarnation incarnation_;
   Epoch newest_epoch_{};
   PageCache cache_;
+  AwaitedPages awaited_;               // None of them is in the cache.
   std::vector<Operation> operations_;  // Of the request in hand.
 
   uint64_t requests_ = 0;
   uint64_t fenced_requests_ = 0;
   uint64_t operations_done_ = 0;
   uint64_t operations_refused_ = 0;
+  uint64_t deliveries_taken_ = 0;
+  uint64_t deliveries_ignored_ = 0;
 };
 
 }  // namespace spillway::memory

@@ -8,6 +8,7 @@ namespace spillway::memory {
 namespace {
 
 constexpr Epoch epoch{5};
+constexpr page::Ticket ticket{77};
 
 std::unique_ptr<page::Page> sealed_page(PageId id, Lsn version) {
   page::GroupBuilder group;
@@ -35,6 +36,28 @@ class MemoryService : public testing::Test {
     return perform({Action::park, PageId{id}, Lsn{version}, sealed_page(PageId{id}, Lsn{version})->bytes()});
   }
   Outcome fetch(uint64_t id, uint64_t version) { return perform({Action::fetch, PageId{id}, Lsn{version}}); }
+  Outcome await(uint64_t id, uint64_t version) {
+    return perform({Action::await, PageId{id}, Lsn{version}, bytes_of(Announcement{ticket})});
+  }
+  Outcome insert(uint64_t id, uint64_t previous, uint64_t version, Bytes key) {
+    page::GroupBuilder group;
+    group.begin_change(PageId{id}, Lsn{previous}, no_root);
+    group.insert(key, "value");
+    return perform(
+        {Action::apply, PageId{id}, Lsn{version}, group.finish().substr(sizeof(page::GroupHeader))});
+  }
+  static std::string image_of(uint64_t id, uint64_t version) {
+    std::string image;
+    sealed_page(PageId{id}, Lsn{version})->write_image(image);
+    return image;
+  }
+  void deliver(page::Ticket shown, uint64_t id, uint64_t version) {
+    service_.take_delivery(shown, image_of(id, version));
+  }
+  Lsn held_version(uint64_t id) {
+    const auto page = std::make_unique<page::Page>();
+    return fetch(id, 0) == Outcome::done && read_copy({}, reply_.copies, *page) ? page->lsn() : no_lsn;
+  }
 
   Service service_{Incarnation{1}, 4};
   Reply reply_;
@@ -43,9 +66,89 @@ class MemoryService : public testing::Test {
 TEST_F(MemoryService, GivesBackOnlyTheVersionThatWasAskedFor) {
   EXPECT_EQ(fetch(7, 100), Outcome::absent);
   ASSERT_EQ(park(7, 100), Outcome::done);
-  EXPECT_EQ(fetch(7, 200), Outcome::other_version);
   EXPECT_EQ(fetch(7, 100), Outcome::done);
-  EXPECT_EQ(reply_.copies, sealed_page(PageId{7}, Lsn{100})->bytes());
+  EXPECT_TRUE(reply_.copies == sealed_page(PageId{7}, Lsn{100})->bytes());
+  EXPECT_EQ(fetch(7, 200), Outcome::other_version);
+  EXPECT_EQ(reply_.copies, "");
+  EXPECT_EQ(service_.occupancy().held_pages, 0);
+}
+
+TEST_F(MemoryService, TakesADeliveredPageOnlyWithItsTicketAndOnlyOnce) {
+  deliver(ticket, 7, 100);
+  EXPECT_EQ(fetch(7, 100), Outcome::absent);
+  ASSERT_EQ(await(7, 100), Outcome::done);
+  deliver(page::Ticket{1}, 7, 100);
+  deliver(ticket, 8, 100);
+  EXPECT_EQ(fetch(7, 100), Outcome::awaited);
+  deliver(ticket, 7, 100);
+  EXPECT_EQ(fetch(7, 100), Outcome::done);
+  deliver(ticket, 7, 300);
+  EXPECT_EQ(held_version(7), Lsn{100});
+  EXPECT_EQ(service_.occupancy().held_pages, 1);
+}
+
+TEST_F(MemoryService, RedoThatOvertakesAPageIsAppliedWhenThePageComes) {
+  ASSERT_EQ(await(7, 100), Outcome::done);
+  ASSERT_EQ(insert(7, 50, 100, "already in the copy"), Outcome::done);
+  ASSERT_EQ(insert(7, 100, 200, "date"), Outcome::done);
+  ASSERT_EQ(insert(7, 200, 300, "elder"), Outcome::done);
+  deliver(ticket, 7, 100);
+  EXPECT_EQ(held_version(7), Lsn{300});
+}
+
+TEST_F(MemoryService, APageThatIsAheadOfItsRedoIsKept) {
+  ASSERT_EQ(await(7, 100), Outcome::done);
+  deliver(ticket, 7, 200);
+  EXPECT_EQ(insert(7, 100, 200, "date"), Outcome::other_version);
+  EXPECT_EQ(insert(7, 200, 300, "elder"), Outcome::done);
+  EXPECT_EQ(held_version(7), Lsn{300});
+}
+
+TEST_F(MemoryService, APageThatIsTooOldForItsRedoOrDamagedIsGivenUp) {
+  ASSERT_EQ(await(7, 200), Outcome::done);
+  ASSERT_EQ(insert(7, 200, 300, "elder"), Outcome::done);
+  deliver(ticket, 7, 100);
+  ASSERT_EQ(await(8, 100), Outcome::done);
+  std::string image = image_of(8, 100);
+  image.back() ^= 1;
+  service_.take_delivery(ticket, image);
+  EXPECT_EQ(service_.occupancy().held_pages, 0);
+}
+
+TEST_F(MemoryService, ALateDeliveryReplacesNothingAndRevivesNothing) {
+  for (const uint64_t id : {1, 2, 3}) ASSERT_EQ(await(id, 100), Outcome::done);
+  ASSERT_EQ(park(1, 200), Outcome::done);
+  ASSERT_EQ(perform({Action::drop, PageId{2}, Lsn{200}}), Outcome::done);
+  ASSERT_EQ(perform({Action::probe, PageId{3}, Lsn{100}}), Outcome::absent);
+  for (const uint64_t id : {1, 2, 3}) deliver(ticket, id, 100);
+  EXPECT_EQ(held_version(1), Lsn{200});
+  EXPECT_EQ(service_.occupancy().held_pages, 1);
+}
+
+TEST_F(MemoryService, ANewPrimaryVoidsTheTicketsOfTheOldOne) {
+  ASSERT_EQ(await(7, 100), Outcome::done);
+  must(service_.greet({.epoch = next(epoch)}));
+  deliver(ticket, 7, 100);
+  EXPECT_EQ(service_.occupancy().held_pages, 0);
+}
+
+TEST_F(MemoryService, KeepsOnlySoMuchRedoForPagesThatDoNotCome) {
+  ASSERT_EQ(await(7, 100), Outcome::done);
+  const std::string key(2000, 'k');
+  size_t records = 0;
+  while (insert(7, 100 + records, 101 + records, key) == Outcome::done) {
+    ASSERT_LT(++records * key.size(), AwaitedPages::max_redo_bytes);
+  }
+  EXPECT_EQ(fetch(7, 100), Outcome::absent);
+}
+
+TEST_F(MemoryService, ListsThePagesThatItHolds) {
+  for (const uint64_t id : {5, 6, 7}) ASSERT_EQ(park(id, 100 + id), Outcome::done);
+  ASSERT_EQ(perform({Action::drop, PageId{6}, max_lsn}), Outcome::done);
+  ASSERT_EQ(perform({Action::list, PageId{0}}), Outcome::done);
+  std::string expected;
+  Encoder(expected).put(ListedPage{PageId{5}, Lsn{105}}).put(ListedPage{PageId{7}, Lsn{107}});
+  EXPECT_EQ(reply_.copies, expected);
 }
 
 TEST_F(MemoryService, ADelayedWriteOrDropDoesNotReplaceANewerCopy) {

@@ -131,6 +131,8 @@ class alignas(8) Page {
   bool write_slice_image(KeySpan keys, std::string& out) const;
   // Check the result with expect(). After an error the page is blank.
   Status read_image(Bytes image);
+  // Which page an image claims to be. Nothing is checked.
+  static PageId id_in_image(Bytes image);
   Status expect(PageId id, Lsn version) const;
 
   // Brings a whole leaf up to the version of one of its slices. The leaf's own version may be any from

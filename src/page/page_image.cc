@@ -39,6 +39,8 @@ bool Page::write_slice_image(KeySpan keys, std::string& out) const {
   return true;
 }
 
+PageId Page::id_in_image(Bytes image) { return Decoder(image).get<ImageHeader>().id; }
+
 Status Page::read_image(Bytes image) {
   Decoder in(image);
   const auto header = in.get<ImageHeader>();

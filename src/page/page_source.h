@@ -4,9 +4,11 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/status.h"
+#include "io/network.h"
 #include "io/tasks/clock.h"
 #include "page/page.h"
 
@@ -14,7 +16,7 @@ namespace spillway::page {
 
 enum class ReadPriority : uint8_t {
   demand,      // A transaction waits for it.
-  background,  // A refill or a read ahead, which must not delay demands.
+  background,  // A read ahead, which must not delay demands.
 };
 
 class PageSource {
@@ -26,9 +28,17 @@ class PageSource {
   virtual Status read(PageId id, Lsn version, Page& out, ReadPriority priority, io::Deadline deadline) = 0;
 
   // The versions of the pages from `first` on, from a store that has applied the log at least up to
-  // `settled_end` (R8); no_lsn for a page that was never written. A page that has changed since
+  // `settled_end` (R8); no_lsn for a page that is free or was never written. A page that has changed since
   // `settled_end` may be given any of its later versions: the caller made those, and knows better.
   virtual Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) = 0;
+
+  // The nodes that take orders to send a page to a memory node (page/transfer/protocol.h). The same ones
+  // have the pages that follow it, up to `end`. It never suspends.
+  struct Location {
+    std::vector<io::Address> stores;
+    PageId end;
+  };
+  virtual Location locate(PageId id) = 0;
 };
 
 }  // namespace spillway::page

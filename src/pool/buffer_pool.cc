@@ -4,7 +4,7 @@
 
 #include "pool/eviction/probation_sizer.h"
 #include "pool/misses/loader.h"
-#include "pool/misses/refill.h"
+#include "pool/refill/refill.h"
 
 namespace spillway::pool {
 namespace {
@@ -32,7 +32,7 @@ struct BufferPool::Parts {
         shared{directory, frames, evictor, versions, remote, tail, storage, counters},
         loader(environment, shared),
         remote(environment, options.cluster, options.epoch, loader),
-        refill(environment, shared, loader, options.refill_pages_per_second) {
+        refill({environment, shared, forwarder, options.cluster, options.refill_pages_per_second}) {
     forwarder.start();
   }
 
@@ -91,7 +91,7 @@ SharedPage BufferPool::try_shared(PageId id, const Need& need) {
 std::optional<Lsn> BufferPool::version_of(PageId id) {
   Entry& entry = parts_->directory[id];
   const SharedPage page(entry);
-  if (entry.residence.is_absent()) return entry.residence.version();
+  if (entry.residence.is_absent() || entry.residence.is_freed()) return entry.residence.version();
   if (entry.residence.is_unknown() || page->kind() == page::Kind::blank) return std::nullopt;
   return page->lsn();
 }
@@ -101,6 +101,8 @@ Result<PinnedPage> BufferPool::create(PageId id, io::Deadline deadline) {
   RETURN_IF_ERROR(parts_->loader.create(id, deadline));
   return pinned;
 }
+
+void BufferPool::free(PageId id, Lsn lsn) { parts_->loader.free(id, lsn); }
 
 bool BufferPool::prefetch(PageId id, const Need& need) {
   // A hint about a hot page must not take its exclusive latch.
@@ -144,7 +146,8 @@ PoolStatistics BufferPool::statistics() const {
           .evictions = counters.evictions.value(),
           .remote_copies_rejected = counters.rejected_copies.value(),
           .refilled_pages = counters.refilled_pages.value(),
-          .pages_to_refill = parts_->refill.pages_to_refill(),
+          .pages_to_refill = parts_->refill.pages_to_go(),
+          .refill_seconds_left = parts_->refill.seconds_to_go(),
           .is_balanced = parts_->refill.is_balanced()};
 }
 
@@ -171,7 +174,8 @@ void BufferPool::report(MetricsVisitor& visitor) const {
   count("remote_copies_rejected_total", "Copies that were stale, damaged or of another page",
         counters.rejected_copies);
   count("refilled_pages_total", "Pages taken to their home in the background", counters.refilled_pages);
-  show("pages_to_refill", "Pages whose copy is lost or away from its home", parts_->refill.pages_to_refill());
+  show("pages_to_refill", "Pages whose copy is lost or away from its home", parts_->refill.pages_to_go());
+  show("refill_seconds_left", "How long those will take, at the recent rate", parts_->refill.seconds_to_go());
   show("forwarding_lag_bytes", "Durable redo that memory nodes have yet to be sent",
        parts_->forwarder.lag_bytes());
   show("local_cache_bytes", "The size of the local cache", parts_->cache_bytes);

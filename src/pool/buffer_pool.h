@@ -33,8 +33,9 @@ struct PoolOptions {
   ClusterId cluster{};
   Epoch epoch{};  // This primary's, with which it fences its predecessor on the memory nodes (R3).
   uint64_t cache_bytes = 256 * MiB;
-  // The pace at which lost and misplaced copies are made anew. Zero leaves that to misses.
-  uint64_t refill_pages_per_second = 8000;
+  // The most that the refill has any one node send or receive: a memory node of 8 million pages in a little
+  // over four minutes. Zero leaves lost copies to misses.
+  uint64_t refill_pages_per_second = 32'000;
 };
 
 // The counters of `spillway status`.
@@ -42,12 +43,13 @@ struct PoolStatistics {
   uint64_t local_cache_bytes = 0;
   uint64_t local_hits = 0;
   uint64_t remote_reads = 0;
-  uint64_t storage_reads = 0;  // Without those of the background refill.
+  uint64_t storage_reads = 0;
   uint64_t evictions = 0;
   uint64_t remote_copies_rejected = 0;
   uint64_t refilled_pages = 0;
-  uint64_t pages_to_refill = 0;  // Away from their homes, at the last count.
-  bool is_balanced = false;      // None were, and no node has changed since: a draining node may go.
+  uint64_t pages_to_refill = 0;  // That their homes lack and have room for.
+  uint64_t refill_seconds_left = 0;
+  bool is_balanced = false;  // The refill has ended since the nodes last changed: a draining node may go.
 };
 
 struct KeptPage {
@@ -74,6 +76,10 @@ class BufferPool {
   // For a page that is about to be formatted. Nothing is fetched, so until the format is applied
   // the page is blank, or whatever was resident. Dropping it unformatted changes nothing.
   Result<PinnedPage> create(PageId id, io::Deadline deadline);
+
+  // The record at `lsn` has freed a page that its writer had not pinned. The page leaves the cache, and
+  // whoever still comes to it finds it free. It never suspends. The caller holds no latch.
+  void free(PageId id, Lsn lsn);
 
   // Starts fetching. It never suspends, and gives up if too much is under way already.
   // Returns whether pin() would have to wait.

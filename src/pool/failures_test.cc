@@ -96,10 +96,10 @@ TEST(Membership, ANewNodeGetsItsShareFromTheOthersAndNotFromStorage) {
     rig.announce_members();
     ASSERT_OK(rig.wait_until_balanced());
     EXPECT_NEAR(rig.pages_on(4), 400.0 / 5, 35);
-    // Each page moved once, and only to the new node: by refill, or on eviction if it was resident.
-    EXPECT_EQ(rig.metric("parked_pages_total") - parked_before, static_cast<double>(rig.pages_on(4)));
-    EXPECT_LE(rig.statistics().refilled_pages, rig.pages_on(4));
-    EXPECT_GE(rig.statistics().refilled_pages + SimulatedPool::Options{}.frames, rig.pages_on(4));
+    // Each page moved once, only to the new node, and not by way of the primary.
+    EXPECT_EQ(rig.metric("parked_pages_total"), parked_before);
+    EXPECT_EQ(rig.statistics().refilled_pages, rig.pages_on(4));
+    EXPECT_EQ(rig.pages_on_all_nodes(), 400);
     ASSERT_OK(rig.pages().check_all());
     EXPECT_EQ(rig.storage().pages_read(), 0);
   });
@@ -116,23 +116,6 @@ TEST(Membership, ADrainedNodeLeavesWithoutAReadFromStorage) {
     rig.kill_node(3);
     ASSERT_OK(rig.pages().check_all());
     EXPECT_EQ(rig.storage().pages_read(), 0);
-  });
-}
-
-TEST(Membership, PagesThatAreNotLostMoveMoreSlowly) {
-  SimulatedPool::run({.refill_pages_per_second = 100}, [](SimulatedPool& rig) {
-    const auto time_to_balance = [&rig] {
-      const io::Instant start = io::now();
-      rig.announce_members();
-      io::sleep_for(100ms).ignore();
-      EXPECT_OK(rig.wait_until_balanced());
-      return io::now() - start;
-    };
-    time_to_balance();
-    rig.members().back().draining = true;
-    const io::Duration to_drain = time_to_balance();
-    rig.kill_node(0);
-    EXPECT_LT(time_to_balance(), to_drain * 2 / 3);
   });
 }
 

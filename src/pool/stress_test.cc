@@ -23,6 +23,7 @@ void stress(io::Environment& environment, size_t frames) {
   for (size_t node = 0; node < nodes.size(); ++node) replace_node(node);
 
   log::InProcessStorage storage(environment);
+  storage.serve_transfers({"127.0.0.1", 0}, cluster);
   BufferPool pool(environment, storage.tail(), storage, {cluster, Epoch{1}, frames * page::page_bytes});
   pool.set_memory_nodes(members);
   CounterPages pages(frames * 4);

@@ -12,6 +12,7 @@ void fuzz(Bytes input) {
   memory::Reply reply;
   const auto page = std::make_unique<page::Page>();
   const auto check_copy = [&page](const memory::Operation& operation, memory::Outcome outcome, Bytes copy) {
+    if (operation.action == memory::Action::list || outcome == memory::Outcome::awaited) return;
     const bool is_found = operation.action == memory::Action::fetch && outcome == memory::Outcome::done;
     CHECK(is_found ? memory::read_copy(operation, copy, *page) && page->lsn() >= operation.version
                    : copy.empty());

@@ -80,10 +80,12 @@ size_t PageGroup::apply(Bytes group, Lsn start, Members& members) {
   size_t others = 0;
   page::RecordReader reader(group, start);
   while (const std::optional<page::Record> record = reader.next()) {
-    if (page::Page* const page = find(members, record->page)) {
-      CHECK_OK(page::apply(*record, *page));
-    } else {
-      ++others;
+    page::Page* const page = find(members, record->page);
+    if (page != nullptr) CHECK_OK(page::apply(*record, *page));
+    if (!page::frees_page(record->kind)) {
+      others += page == nullptr ? 1 : 0;
+    } else if (&members == &members_) {
+      freed_.emplace_back(record->page, record->lsn);
     }
   }
   return others;
@@ -98,6 +100,11 @@ Lsn PageGroup::apply(Bytes group, Lsn start) {
   const size_t other_records = apply(group, start, members_);
   CHECK(other_records <= busy_pages);
   return start + group.size();
+}
+
+void PageGroup::discard_freed_pages() {
+  members_.clear();  // A1: the pool latches the pages in the order of the log.
+  for (const auto& [id, lsn] : freed_) pool_.free(id, lsn);
 }
 
 }  // namespace spillway::btree

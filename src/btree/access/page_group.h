@@ -9,11 +9,13 @@
 //   A2. A group gets its place in the log while all its pages are latched. So whoever has seen the
 //       log's end beyond the group, and then latches one of them, finds it changed.
 //   A3. Pages change by applying the very redo that is logged.
+//   A4. A page need not be pinned to be freed. It leaves the cache when the PageGroup ends.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
+#include <vector>
 
 #include "log/tail.h"
 #include "page/group_builder.h"
@@ -25,6 +27,11 @@ class PageGroup {
  public:
   PageGroup(pool::BufferPool& pool, log::Tail& tail, io::Deadline deadline)
       : pool_(pool), tail_(tail), deadline_(deadline) {}
+  ~PageGroup() {
+    if (!freed_.empty()) [[unlikely]] {
+      discard_freed_pages();
+    }
+  }
 
   Status reserve_frames(size_t frames);
   // Naming a page twice does no harm.
@@ -56,9 +63,10 @@ class PageGroup {
 
   static void latch(Members& members);
   static page::Page* find(Members& members, PageId id);
-  // Applies the records that are for `members`, and returns how many others there are.
-  static size_t apply(Bytes group, Lsn start, Members& members);
+  // Applies the records that are for `members`, and returns how many others there are, frees apart.
+  size_t apply(Bytes group, Lsn start, Members& members);
   Lsn apply(Bytes group, Lsn start);
+  void discard_freed_pages();
 
   pool::BufferPool& pool_;
   log::Tail& tail_;
@@ -66,6 +74,7 @@ class PageGroup {
   page::GroupBuilder redo_;
   pool::FrameReservation frames_;
   std::optional<log::Tail::Reservation> log_space_;
+  std::vector<std::pair<PageId, Lsn>> freed_;
   Members members_;  // These two come last, so that the latches go first.
   Members busy_members_;
 };

@@ -14,6 +14,8 @@ struct Totals {
   uint64_t used_pages;
 };
 
+static_assert(pages_per_region == pool::Directory::pages_per_region);
+
 constexpr Bytes totals_key = "totals";
 
 Totals totals_in(const page::Page& page) { return load<Totals>(page.value(0).data()); }

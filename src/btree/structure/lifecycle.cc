@@ -7,6 +7,11 @@
 namespace spillway::btree {
 namespace {
 
+// Each freed page is a record for the stores and a message for a memory node, in the queues that payments
+// use too. This is 4 GB of pages a second, for some 12 MB of log.
+constexpr io::Duration time_to_free_a_page = std::chrono::microseconds(4);
+constexpr size_t max_children = page::Page::capacity_bytes / page::Page::footprint(0, sizeof(PageId));
+
 Status set_use_of_root(Workshop& workshop, RootId root, Use use, io::Deadline deadline) {
   const PageId id = page_of(root);
   PageGroup group = workshop.new_group(deadline);
@@ -16,7 +21,7 @@ Status set_use_of_root(Workshop& workshop, RootId root, Use use, io::Deadline de
     return error(Code::not_found, "there is no tree {}", root);
   }
   if (present == use) return {};
-  if (use == Use::free) group.redo().begin_format(id, {.kind = page::Kind::free, .root = no_root});
+  if (use == Use::free) group.redo().free(id);
   workshop.allocator.record({&id, 1}, use, group);
   group.commit();
   return {};
@@ -28,7 +33,8 @@ Status free_children(Workshop& workshop, PageId parent_id, PageId sample, io::De
   RETURN_IF_ERROR(group.reserve_frames(1 + Allocator::frames_needed));
   RETURN_IF_ERROR(group.pin(parent_id));
   RETURN_IF_ERROR(Allocator::pin_for(sample, group));
-  RETURN_IF_ERROR(group.reserve_log(page::page_bytes + Allocator::redo_bytes_for_many_pages));
+  RETURN_IF_ERROR(group.reserve_log(page::page_bytes + max_children * sizeof(page::RecordHeader) +
+                                    Allocator::redo_bytes_for_many_pages));
   group.latch();
   const page::Page& parent = group[parent_id];
   std::vector<PageId> freed;
@@ -38,6 +44,7 @@ Status free_children(Workshop& workshop, PageId parent_id, PageId sample, io::De
     freed.push_back(child_at(parent, i));
     group.redo().erase(parent.key(i), parent.value(i));
   }
+  for (const PageId id : freed) group.redo().free(id);
   workshop.allocator.record(freed, Use::free, group);
   group.commit();
   return {};
@@ -59,7 +66,7 @@ Status free_descendants(Workshop& workshop, PageId id, io::Deadline deadline) {
     RETURN_IF_ERROR(free_children(workshop, id, sample, deadline));
     io::yield();
   }
-  return {};
+  return io::sleep_for(time_to_free_a_page * children.size());
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ bool should_merge(const page::Page& left, const page::Page& right) {
 
 // A stale pointer may still lead to the page, so it must stop saying that it is a node (N2).
 void free_node(PageId id, Allocator& allocator, PageGroup& group) {
-  group.redo().begin_format(id, {.kind = page::Kind::free, .root = no_root});
+  group.redo().free(id);
   allocator.record({&id, 1}, Use::free, group);
 }
 

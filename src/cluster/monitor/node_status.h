@@ -14,7 +14,7 @@ namespace spillway {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Statistics, data_bytes, local_cache_bytes, commits,
                                                 local_hits, remote_reads, storage_reads, evictions,
                                                 remote_copies_rejected, checkpoint_lag_bytes, log_bytes,
-                                                pages_to_refill, is_balanced)
+                                                pages_to_refill, refill_seconds_left, is_balanced)
 
 }  // namespace spillway
 

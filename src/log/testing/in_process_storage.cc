@@ -36,11 +36,39 @@ void InProcessStorage::follow_tail() {
     while (const std::optional<page::Record> record = reader.next()) {
       const std::lock_guard guard(latch_);
       CHECK_OK(page::apply(*record, pages_[record->page]));
+      if (page::frees_page(record->kind)) pages_.erase(record->page);
     }
     CHECK_OK(reader.status());
     tail_->advance_durable(from + groups.size());
     io::yield();
   }
+}
+
+void InProcessStorage::serve_transfers(const io::Address& listen, ClusterId cluster) {
+  sender_ = std::make_unique<page::PageSender>(
+      environment_, cluster,
+      [this](auto pages, io::Deadline, auto& images) { return read_images(pages, images); });
+  auto server = io::ChannelServer::listen(environment_, listen, cluster);
+  CHECK_OK(server.status());
+  server_ = *std::move(server);
+  sender_->serve(*server_, io::Service::transfer_from_store, /*worker=*/0);
+}
+
+page::PageSource::Location InProcessStorage::locate(PageId) {
+  return {server_ ? std::vector{server_->address()} : std::vector<io::Address>(), PageId{UINT64_MAX}};
+}
+
+Status InProcessStorage::read_images(std::span<const page::WantedPage> pages,
+                                     std::vector<std::string>& images) {
+  for (const page::WantedPage& wanted : pages) {
+    const std::lock_guard guard(latch_);
+    const auto found = pages_.find(wanted.id);
+    if (found == pages_.end()) continue;
+    CHECK(found->second.lsn() >= wanted.at_least);  // R1.
+    found->second.write_image(images.emplace_back());
+    pages_read_.add();
+  }
+  return io::sleep_for(transfer_delay_);
 }
 
 double InProcessStorage::overlap_of_reads(const std::function<void()>& work) {

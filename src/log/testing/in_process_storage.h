@@ -10,6 +10,7 @@
 #include "io/tasks/sync.h"
 #include "log/tail.h"
 #include "page/page_source.h"
+#include "page/transfer/sender.h"
 
 namespace spillway::log {
 
@@ -28,6 +29,12 @@ class InProcessStorage : public page::PageSource {
   // The Tails of later restarts get a lease until then, and not for ever.
   void end_leases_at(io::Instant end) { lease_end_ = end; }
 
+  // From then on it takes orders to send pages to memory nodes.
+  void serve_transfers(const io::Address& listen, ClusterId cluster);
+  // Each batch waits so long between being read and being sent, so that redo overtakes it.
+  void delay_transfers(io::Duration delay) { transfer_delay_ = delay; }
+
+  // For the primary and for memory nodes together.
   uint64_t pages_read() const { return pages_read_.value(); }
 
   // Runs `work` while reads are slow, and says how many were under way at a time, on average.
@@ -37,10 +44,12 @@ class InProcessStorage : public page::PageSource {
   Status read(PageId id, Lsn version, page::Page& out, page::ReadPriority priority,
               io::Deadline deadline) override;
   Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) override;
+  Location locate(PageId id) override;
 
  private:
   void start(Lsn position, size_t tail_capacity_bytes);
   void follow_tail();
+  Status read_images(std::span<const page::WantedPage> pages, std::vector<std::string>& images);
 
   io::Environment& environment_;
   io::Deadline lease_end_ = io::no_deadline;
@@ -50,7 +59,10 @@ class InProcessStorage : public page::PageSource {
   std::map<PageId, page::Page> pages_;
   Counter pages_read_;
   io::Duration read_time_{0};
+  io::Duration transfer_delay_{0};
   std::unique_ptr<io::TaskGroup> follower_;
+  std::unique_ptr<page::PageSender> sender_;
+  std::unique_ptr<io::ChannelServer> server_;
 };
 
 }  // namespace spillway::log

@@ -41,7 +41,7 @@ Status LyingProxy::falsify(Bytes request, const io::Message& honest, Reply& repl
     auto answer = answers.get<Answer>();
     const Bytes copy = copies.get_raw(answer.copy_size);
     std::string told(copy);
-    if (!copy.empty()) {
+    if (operation->action == Action::fetch && answer.outcome == Outcome::done) {
       first_copies_.try_emplace(operation->page, copy);
       if (random_.chance(share_of_lies)) told = falsify(operation->page, copy);
       previous_copy_ = copy;

@@ -46,10 +46,15 @@ bool Evictor::try_evict(Frame& frame) {
   }
   CHECK(frame.page.id() == id);
   CHECK(frame.page.lsn() < tail_.durable());  // R1.
-  park(id, entry);
-  const bool was_never_formatted = frame.page.kind() == page::Kind::blank;
-  CHECK(was_never_formatted || frame.page.lsn() >= frame.base_version);  // A version never goes back.
-  residence.set_absent(was_never_formatted ? frame.base_version : frame.page.lsn());
+  if (frame.page.kind() == page::Kind::free) {
+    residence.set_freed(frame.page.lsn());
+  } else if (frame.page.kind() == page::Kind::blank) {
+    residence.set_absent(frame.base_version);
+  } else {
+    CHECK(frame.page.lsn() >= frame.base_version);  // A version never goes back.
+    park(id, entry);
+    residence.set_absent(frame.page.lsn());
+  }
   frames_.vacate(frame);
   counters_.evictions.add();
   return true;
@@ -59,7 +64,7 @@ void Evictor::park(PageId id, Entry& entry) {
   page::Page& page = *entry.residence.page();
   const Holder holder = entry.holder;
   const Holder home = remote_.home_of(id);
-  if (holder == home || home == Holder::nobody() || !may_leave(page)) return;
+  if (holder == home || home == Holder::nobody()) return;
   if (!is_whole(page)) return counters_.lost_copies.add();  // That calls the refill.
   page.seal();
   // The answer may come, and disown the copy, as soon as it is submitted.

@@ -29,13 +29,11 @@ class Evictor {
   Frame* try_take_frame(size_t most_refusals = 64);
   Result<Frame*> take_frame(io::Deadline deadline);
 
-  // Gives the page's home a current copy, if it lacks one and the page may leave. The caller holds
-  // the entry's exclusive latch.
-  void park(PageId id, Entry& entry);
-
  private:
   Result<Frame*> poll_for_frame(io::Deadline deadline);
   bool try_evict(Frame& frame);
+  // Gives the page's home a current copy, if it lacks one.
+  void park(PageId id, Entry& entry);
   bool may_leave(const page::Page& page) const { return page.lsn() < forwarder_.position(); }
 
   Directory& directory_;

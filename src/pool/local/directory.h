@@ -3,6 +3,7 @@
 //       why a page's latch and pins live here and not in its frame.
 //   D2. While a page is not resident, its entry holds the page's exact version, or says that the
 //       version has yet to be learned from storage (R8). While it is resident, the page holds it.
+//       A page that is free has a version too, but no copy anywhere.
 //   D3. `holder` is a hint. If it is wrong, a fetch comes back empty or fails its check.
 #pragma once
 
@@ -23,14 +24,15 @@
 namespace spillway::pool {
 
 // Why a page is being fetched, from the most pressing reason to the least.
-enum class Purpose : uint8_t { demand, scan, refill };
+enum class Purpose : uint8_t { demand, scan };
 
-// Where a page is, and whether it is being fetched, in one word.
+// Where a page is, whether it is being fetched, and how often it has been, in one word.
 class Residence {
  public:
   bool is_unknown() const { return place_ == Place::unknown; }
   bool is_absent() const { return place_ == Place::absent; }
   bool is_resident() const { return place_ == Place::resident; }
+  bool is_freed() const { return place_ == Place::freed; }
   Lsn version() const {
     CHECK(!is_resident());
     return Lsn{value_};
@@ -44,6 +46,11 @@ class Residence {
     CHECK(raw(version) >> value_bits == 0);
     place_ = Place::absent;
     value_ = raw(version);
+  }
+  void set_freed(Lsn version) {
+    set_absent(version);
+    place_ = Place::freed;
+    heat_ = 0;
   }
   void set_resident(page::Page& page) {
     place_ = Place::resident;
@@ -65,13 +72,20 @@ class Residence {
     is_storage_asked_ = true;
   }
 
+  // It rises with each miss that a transaction waits for, and fades. The refill goes by it.
+  static constexpr uint8_t max_heat = 3;
+  uint8_t heat() const { return heat_; }
+  void warm() { heat_ += heat_ < max_heat ? 1 : 0; }
+  void cool() { heat_ -= heat_ > 0 ? 1 : 0; }
+
  private:
-  enum class Place : uint8_t { unknown, absent, resident };
-  static constexpr int value_bits = 58;  // Nine years of log at 1 GB/s.
+  enum class Place : uint8_t { unknown, absent, resident, freed };
+  static constexpr int value_bits = 57;  // Over four years of log at 1 GB/s.
 
   uint64_t value_ : value_bits;
   Place place_ : 2;
-  Purpose purpose_ : 2;
+  uint8_t heat_ : 2;
+  Purpose purpose_ : 1;
   bool is_being_fetched_ : 1;
   bool is_storage_asked_ : 1;
 };
@@ -89,10 +103,22 @@ struct Entry {
 
 static_assert(sizeof(Entry) == 16);
 
+// The version that the page's remote copy should have, or no_lsn if it should have none. The caller holds
+// the entry's latch.
+inline Lsn version_to_keep(const Entry& entry) {
+  if (entry.residence.is_absent()) return entry.residence.version();
+  if (!entry.residence.is_resident()) return no_lsn;
+  const page::Page& page = *entry.residence.page();
+  return page.kind() == page::Kind::blank || page.kind() == page::Kind::free ? no_lsn : page.lsn();
+}
+
 // Any thread may call it. It takes memory only for the stretches of ids that are in use.
 class Directory {
  public:
   static constexpr uint64_t max_pages = uint64_t{1} << 32;  // 64 TiB.
+  // Ids are given out in regions, one after the other, and one of the first pages of each stays in use. So
+  // a new primary knows where the database ends, however much of it has been freed.
+  static constexpr uint64_t pages_per_region = 32 * 1024;
 
   Entry& operator[](PageId id) {
     CHECK(raw(id) < max_pages);

@@ -10,8 +10,8 @@ TEST(Directory, AHundredMillionPagesTakeSixteenBytesEach) {
   Directory directory;
   // Every 2 MiB stretch is reached, without the time and memory of writing to all of it.
   for (uint64_t id = 0; id < pages; id += 1000) ASSERT_TRUE(directory[PageId{id}].residence.is_unknown());
-  directory[PageId{pages - 1}].residence.set_absent(Lsn{uint64_t{1} << 57});
-  EXPECT_EQ(directory[PageId{pages - 1}].residence.version(), Lsn{uint64_t{1} << 57});
+  directory[PageId{pages - 1}].residence.set_absent(Lsn{uint64_t{1} << 56});
+  EXPECT_EQ(directory[PageId{pages - 1}].residence.version(), Lsn{uint64_t{1} << 56});
   EXPECT_NEAR(static_cast<double>(directory.memory_bytes()) / pages, 16, 0.01);
 }
 

@@ -3,6 +3,9 @@
 #include <memory>
 #include <shared_mutex>
 
+#include "page/apply.h"
+#include "pool/misses/listing.h"
+
 namespace spillway::pool {
 namespace {
 
@@ -22,6 +25,10 @@ Status explain(PageId id, const Status& failed_read) {
   if (code == Code::conflict) code = Code::fenced;  // We have not changed the page, so a successor has.
   if (code == Code::timed_out || code == Code::overloaded) code = Code::unavailable;
   return error(code, "reading page {} from storage: {}", id, failed_read.message());
+}
+
+void make_free(PageId id, Lsn version, page::Page& page) {
+  CHECK_OK(page::apply({.page = id, .lsn = version, .kind = page::RecordKind::free}, page));
 }
 
 }  // namespace
@@ -53,6 +60,11 @@ Status Loader::load(PageId id, const Need& need, Purpose purpose, io::Deadline d
       RETURN_IF_ERROR(versions_.learn(id, deadline));
       continue;
     }
+    if (entry.residence.is_freed()) {
+      lock.unlock();
+      RETURN_IF_ERROR(load_freed(id, deadline));
+      continue;
+    }
     if (acceptable_versions(entry).oldest == no_lsn) {
       return error(Code::not_found, "page {} was never written", id);
     }
@@ -74,6 +86,7 @@ Status Loader::load(PageId id, const Need& need, Purpose purpose, io::Deadline d
 
 Status Loader::create(PageId id, io::Deadline deadline) {
   RETURN_IF_ERROR(versions_.learn(id, deadline));
+  versions_.note_in_use(id);
   Entry& entry = directory_[id];
   if (const std::shared_lock lock(entry.latch); entry.residence.is_resident()) return {};
   ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(deadline));
@@ -82,18 +95,54 @@ Status Loader::create(PageId id, io::Deadline deadline) {
     frames_.give_back(*frame);
     return {};
   }
-  frame->page.make_blank(id);
-  frame->base_version = entry.residence.version();
-  frames_.admit(*frame, Purpose::demand, /*is_second_miss=*/false);
-  entry.residence.set_resident(frame->page);
+  // The format will go there. Until it is forwarded, the refill would take the page for a lost one.
+  if (version_to_keep(entry) == no_lsn) entry.holder = remote_.home_of(id);
+  admit_empty(id, entry, *frame);
   return {};
+}
+
+// A stale pointer has led to a free page. No tier has it, but there is nothing to know except its version.
+Status Loader::load_freed(PageId id, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(deadline));
+  Entry& entry = directory_[id];
+  const std::lock_guard lock(entry.latch);
+  if (entry.residence.is_freed()) {
+    admit_empty(id, entry, *frame);
+  } else {
+    frames_.give_back(*frame);
+  }
+  return {};
+}
+
+void Loader::admit_empty(PageId id, Entry& entry, Frame& frame) {
+  frame.base_version = entry.residence.version();
+  frame.page.make_blank(id);
+  if (entry.residence.is_freed()) make_free(id, frame.base_version, frame.page);
+  frames_.admit(frame, Purpose::demand, /*is_second_miss=*/false);
+  entry.residence.set_resident(frame.page);
+}
+
+void Loader::free(PageId id, Lsn lsn) {
+  Entry& entry = directory_[id];
+  const std::lock_guard lock(entry.latch);
+  Residence& residence = entry.residence;
+  // Another task may have given the page a new use already.
+  if ((residence.is_resident() ? residence.page()->lsn() : residence.version()) > lsn) return;
+  if (residence.is_being_fetched()) end_fetch(id, entry, {});
+  if (residence.is_resident()) {
+    Frame& frame = Frame::of(*residence.page());
+    if (entry.pins.load(std::memory_order_relaxed) > 0) return make_free(id, lsn, frame.page);
+    frames_.vacate(frame);
+    frames_.give_back(frame);
+  }
+  residence.set_freed(lsn);
 }
 
 void Loader::prefetch(PageId id, const Need& need, Purpose purpose) {
   Entry& entry = directory_[id];
   const std::lock_guard lock(entry.latch);
-  if (entry.residence.is_unknown() || entry.residence.is_being_fetched() || satisfies(entry, need) ||
-      acceptable_versions(entry).oldest == no_lsn) {
+  if (entry.residence.is_unknown() || entry.residence.is_freed() || entry.residence.is_being_fetched() ||
+      satisfies(entry, need) || acceptable_versions(entry).oldest == no_lsn) {
     return;
   }
   const bool is_for_storage = remote_.health_of(remote_.resolve(id, entry.holder)) != memory::Health::up;
@@ -103,6 +152,7 @@ void Loader::prefetch(PageId id, const Need& need, Purpose purpose) {
 
 void Loader::begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose) {
   entry.residence.begin_fetch(purpose);
+  if (purpose == Purpose::demand && !need.is_repeated) entry.residence.warm();
   if (need.is_repeated) {
     frames_.forget_departure(id);
     counters_.repeated_reads.add();
@@ -179,7 +229,7 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   }
   RETURN_IF_ERROR(read);
   counters_.storage_read_times.record(io::now() - start);
-  if (purpose != Purpose::refill) counters_.storage_reads.add();
+  counters_.storage_reads.add();
 
   ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(io::after(storage_patience)));
   frame->page = *copy;
@@ -199,6 +249,13 @@ Verdict Loader::install_and_wake(PageId id, Frame& copy) {
 void Loader::on_answer(const memory::Operation& operation, Holder holder, Outcome outcome, Bytes copy) {
   const PageId id = operation.page;
   if (operation.action == Action::drop) return;
+  if (operation.action == Action::list)
+    return reconcile_listing(copy, holder, versions_.end(), directory_, remote_);
+  if (operation.action == Action::fetch && outcome == Outcome::awaited) {
+    return fetch_elsewhere(operation, holder, Decoder(copy).get<Holder>());
+  }
+  // A store has sent the node a copy that had this record in it already.
+  if (operation.action == Action::apply && outcome == Outcome::other_version) return;
   if (outcome != Outcome::done) {
     const bool is_read = operation.action == Action::fetch || operation.action == Action::probe;
     if (is_read && outcome != Outcome::absent) counters_.rejected_copies.add();
@@ -206,10 +263,10 @@ void Loader::on_answer(const memory::Operation& operation, Holder holder, Outcom
     if (operation.action == Action::fetch) ask_storage(id);
     return;
   }
-  if (operation.action == Action::park || operation.action == Action::apply) return;
+  if (operation.action != Action::fetch) return;
   Holder presumed = Holder::presumed();
   directory_[id].holder.compare_exchange_strong(presumed, holder);
-  if (operation.action == Action::fetch) take_copy(operation, holder, copy);
+  take_copy(operation, holder, copy);
 }
 
 void Loader::take_copy(const memory::Operation& fetch, Holder holder, Bytes copy) {
@@ -233,6 +290,14 @@ void Loader::take_copy(const memory::Operation& fetch, Holder holder, Bytes copy
   counters_.rejected_copies.add();
   disown(id, holder);
   ask_storage(id);
+}
+
+// The page is in transfer. Its old holder still has it, and it is current unless it has changed since.
+void Loader::fetch_elsewhere(const memory::Operation& fetch, Holder awaiting, Holder old_holder) {
+  // Only the holder may send us on, or two nodes could pass the fetch back and forth for ever.
+  const bool is_sent = directory_[fetch.page].holder == awaiting && old_holder != awaiting &&
+                       remote_.submit(old_holder, fetch);
+  if (!is_sent || remote_.health_of(old_holder) != memory::Health::up) ask_storage(fetch.page);
 }
 
 void Loader::disown(PageId id, Holder holder) {

@@ -41,6 +41,7 @@ class Loader : public memory::Listener {
   Status create(PageId id, io::Deadline deadline);
 
   void prefetch(PageId id, const Need& need, Purpose purpose);
+  void free(PageId id, Lsn lsn);
 
   size_t queued_demands() const { return demands_.size(); }
 
@@ -50,7 +51,10 @@ class Loader : public memory::Listener {
   void on_unanswered(const memory::Operation& operation, memory::Holder holder) override;
 
  private:
+  Status load_freed(PageId id, io::Deadline deadline);
+
   // Under the entry's exclusive latch.
+  void admit_empty(PageId id, Entry& entry, Frame& frame);
   void begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose);
   void hasten_fetch(PageId id, Entry& entry, Purpose purpose);
   void ask_storage(PageId id, Entry& entry);
@@ -60,6 +64,7 @@ class Loader : public memory::Listener {
   void read_from_storage(PageId id);
   Status read_and_install(PageId id, VersionRange versions, Purpose purpose);
   void take_copy(const memory::Operation& fetch, memory::Holder holder, Bytes copy);
+  void fetch_elsewhere(const memory::Operation& fetch, memory::Holder awaiting, memory::Holder old_holder);
   void disown(PageId id, memory::Holder holder);
 
   Verdict install_and_wake(PageId id, Frame& copy);

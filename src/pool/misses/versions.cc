@@ -25,16 +25,26 @@ Status Versions::learn(PageId id, io::Deadline deadline) {
   std::vector<Lsn> versions(pages_per_range);
   RETURN_IF_ERROR(storage_.read_versions(first, settled_end_, versions, deadline));
   for (size_t i = 0; i < versions.size(); ++i) {
+    if (versions[i] != no_lsn) note_in_use(first + i);
     Entry& entry = directory_[first + i];
     const std::lock_guard lock(entry.latch);
     if (!entry.residence.is_unknown()) continue;
     entry.residence.set_absent(versions[i]);
     entry.holder = versions[i] == no_lsn ? memory::Holder::nobody() : memory::Holder::presumed();
   }
-  PageId end = end_;
-  while (end < first + pages_per_range && !end_.compare_exchange_weak(end, first + pages_per_range)) {
-  }
   return {};
+}
+
+Status Versions::learn_range(PageId first, io::Deadline deadline) {
+  // A miss may be half way through the range, so every page is looked at.
+  for (PageId id = first; id < first + pages_per_range; id = id + 1) RETURN_IF_ERROR(learn(id, deadline));
+  return {};
+}
+
+void Versions::note_in_use(PageId id) {
+  PageId end = end_;
+  while (end <= id && !end_.compare_exchange_weak(end, id + 1)) {
+  }
 }
 
 }  // namespace spillway::pool

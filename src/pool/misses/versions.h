@@ -20,11 +20,14 @@ class Versions {
   Versions(Directory& directory, page::PageSource& storage, Lsn settled_end)
       : directory_(directory), storage_(storage), settled_end_(settled_end) {}
 
-  // Learns the range around `id`, unless it is known.
+  // Learns the range around `id`, unless that page is known.
   Status learn(PageId id, io::Deadline deadline);
+  // The same, unless all of the range is. A page may be known without its range, for having been freed.
+  Status learn_range(PageId first, io::Deadline deadline);
 
-  // Just past the last range that has been learned.
+  // Just past the last page that is known to have been in use.
   PageId end() const { return end_; }
+  void note_in_use(PageId id);
 
  private:
   bool is_known(PageId id);

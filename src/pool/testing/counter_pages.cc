@@ -48,6 +48,14 @@ Status CounterPages::format_all() {
   return {};
 }
 
+Status CounterPages::free(PageId id) {
+  ASSIGN_OR_RETURN(log::Tail::Reservation space, tail_->reserve(1024, patient()));
+  page::GroupBuilder group;
+  group.free(id);
+  pool_->free(id, tail_->append(space, group.finish()) + sizeof(page::GroupHeader));
+  return {};
+}
+
 Status CounterPages::change(PageId id, size_t row) {
   const std::string key = key_of(row);
   ASSIGN_OR_RETURN(log::Tail::Reservation space, tail_->reserve(1024, patient()));

@@ -27,6 +27,7 @@ class CounterPages {
 
   Status format(PageId id);
   Status format_all();
+  Status free(PageId id);
   Status change(PageId id, size_t row);
 
   // These fail as corrupt if the pool's answer is not the model's.

@@ -31,6 +31,7 @@ SimulatedPool::SimulatedPool(io::Simulation& simulation, io::Machine& primary, c
       storage_(primary),
       pages_(options.pages) {
   for (size_t node = 0; node < options.memory_nodes; ++node) add_node();
+  storage_.serve_transfers({"primary", 7100}, cluster);
   open_pool();
   CHECK_OK(pages_.format_all());
   CHECK_OK(io::sleep_for(50ms));
@@ -49,6 +50,12 @@ void SimulatedPool::open_pool() {
 }
 
 double SimulatedPool::metric(std::string_view name) const { return metric_of(*pool_, name); }
+
+uint64_t SimulatedPool::pages_on_all_nodes() const {
+  uint64_t pages = 0;
+  for (size_t node = 0; node < nodes_.size(); ++node) pages += nodes_[node] ? pages_on(node) : 0;
+  return pages;
+}
 
 void SimulatedPool::add_node() {
   const std::string name = fmt::format("memory-{}", machines_.size());

@@ -39,6 +39,8 @@ class SimulatedPool {
 
   io::Machine& machine(size_t node) { return *machines_[node]; }
   uint64_t pages_on(size_t node) const { return nodes_[node]->occupancy().held_pages; }
+  uint64_t pages_on_all_nodes() const;
+  const memory::Node& node(size_t node) const { return *nodes_[node]; }
   // Changes take effect at announce_members().
   std::vector<memory::Member>& members() { return members_; }
   void announce_members() { pool_->set_memory_nodes(members_); }

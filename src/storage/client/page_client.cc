@@ -129,6 +129,13 @@ Status PageClient::read_versions(PageId first, Lsn settled_end, std::span<Lsn> o
   return {};
 }
 
+PageClient::Location PageClient::locate(PageId id) {
+  const std::lock_guard lock(latch_);
+  if (!placement_) return {nodes_, PageId{UINT64_MAX}};
+  const uint64_t extent_pages = placement_->extent_pages;
+  return {placement_->addresses(holders_of(id)), PageId{round_down(raw(id), extent_pages) + extent_pages}};
+}
+
 Status PageClient::call(PageId page, MessageKind kind, Bytes request, io::Deadline deadline, Accept accept) {
   const io::Instant start = io::now();
   deadline = std::min(deadline, start + longest_call);

@@ -96,12 +96,19 @@ Status PageService::answer_peer(const Request& request) {
 Status PageService::read_page(const Request& request) {
   ASSIGN_OR_RETURN(const auto wanted, parse<PageRequest>(request.body));
   page::Page page;
-  RETURN_IF_ERROR(reader_.read_exactly(wanted.page, wanted.version, page, io::after(primary_patience)));
+  RETURN_IF_ERROR(transfer_reader_.give_way_to(
+      [&] { return reader_.read_exactly(wanted.page, wanted.version, page, io::after(primary_patience)); }));
   std::string image;
   page.write_image(image);
   if (slow_storage_.is_on()) RETURN_IF_ERROR(slow_storage_.hold_back_page(store_count()));
   pages_sent_.add();
   return send_page(request.channel, request.id, image, io::after(longest_send));
+}
+
+Status PageService::read_for_transfer(std::span<const page::WantedPage> pages, io::Deadline deadline,
+                                      std::vector<std::string>& images) {
+  if (!source_.admitted()) return error(Code::unavailable, "this node is still catching up");
+  return transfer_reader_.read(pages, store_count(), deadline, images);
 }
 
 size_t PageService::store_count() const {
@@ -201,6 +208,7 @@ Status PageService::scan_beside_commits(ExtentId extent, Lsn position, Lsn since
 
 void PageService::report(MetricsVisitor& visitor) const {
   visitor.counter("store_pages_sent_total", "Pages sent to a primary.", pages_sent_.value());
+  visitor.counter("store_pages_transferred_total", "Pages sent to memory nodes.", sender_.pages_sent());
   visitor.counter("store_refusals_total", "Requests that this node could not answer.", refusals_.value());
 }
 

@@ -5,12 +5,14 @@
 //   V3. A malformed request ends its connection, and nothing else.
 #pragma once
 
+#include "page/transfer/sender.h"
 #include "storage/common/redo_source.h"
 #include "storage/common/store_options.h"
 #include "storage/extents/page_reader.h"
 #include "storage/files/pacer.h"
 #include "storage/service/protocol.h"
 #include "storage/service/slow_storage.h"
+#include "storage/service/transfer_reader.h"
 
 namespace spillway::storage {
 
@@ -22,11 +24,15 @@ class PageService {
         table_(table),
         reader_(reader),
         source_(source),
-        slow_storage_(options.slow_pages_per_second) {}
+        slow_storage_(options.slow_pages_per_second),
+        transfer_reader_(environment, reader, slow_storage_),
+        sender_(environment, options.cluster, std::bind_front(&PageService::read_for_transfer, this)) {}
 
   // Each until the channel fails.
   void serve_primary(io::Channel& channel) { serve(channel, &PageService::answer_primary); }
   void serve_peer(io::Channel& channel) { serve(channel, &PageService::answer_peer); }
+  // It sends pages to memory nodes, on a primary's orders.
+  page::PageSender& sender() { return sender_; }
 
   void report(MetricsVisitor& visitor) const;
 
@@ -45,6 +51,8 @@ class PageService {
   Status answer_peer(const Request& request);
 
   Status read_page(const Request& request);
+  Status read_for_transfer(std::span<const page::WantedPage> pages, io::Deadline deadline,
+                           std::vector<std::string>& images);
   size_t store_count() const;
   Status read_versions(const Request& request);
   Status read_latest_page(const Request& request);
@@ -60,6 +68,8 @@ class PageService {
   PageReader& reader_;
   const RedoSource& source_;
   SlowStorage slow_storage_;
+  TransferReader transfer_reader_;
+  page::PageSender sender_;
   // One for all who copy from this store, since its link and its disk also carry commits.
   Pacer unhurried_copies_{64 * MiB};
   // Likewise for backups and checks. Three stores together must give a backup 400 MiB a second.

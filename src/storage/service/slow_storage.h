@@ -19,12 +19,18 @@ class SlowStorage {
   bool is_on() const { return pages_per_second_ != 0; }
 
   // Call it when the page is ready to be sent. Each of the cluster's stores gets an equal share.
-  Status hold_back_page(size_t store_count) {
+  Status hold_back_page(size_t store_count) { return io::sleep_until(book_page(store_count)); }
+
+  // The same, but it only says when the page may leave.
+  io::Instant book_page(size_t store_count) {
     const uint64_t nanoseconds = store_count * std::nano::den;
     const io::Instant turn = std::max(next_turn_, io::now());
     next_turn_ = turn + io::Duration((nanoseconds + pages_per_second_ - 1) / pages_per_second_);
-    return io::sleep_until(turn + added_delay);
+    return turn + added_delay;
   }
+
+  // From then on no page is waiting for its turn.
+  io::Instant next_turn() const { return next_turn_; }
 
  private:
   const uint64_t pages_per_second_;

@@ -70,6 +70,7 @@ void PageStore::serve(io::ChannelServer& server) {
   server.serve_on(
       worker, io::Service::page_peer, [this](io::Channel& channel) { service_.serve_peer(channel); },
       page_channel_limits);
+  service_.sender().serve(server, io::Service::transfer_from_store, worker);
 }
 
 Result<Lsn> PageStore::freeze(Lsn at_least) {

@@ -80,6 +80,7 @@ Statistics Database::statistics() const {
           .checkpoint_lag_bytes = lag_bytes,
           .log_bytes = parts_->backend->kept_log_bytes(),
           .pages_to_refill = pool.pages_to_refill,
+          .refill_seconds_left = pool.refill_seconds_left,
           .is_balanced = pool.is_balanced};
 }
 

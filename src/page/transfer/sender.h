@@ -1,0 +1,52 @@
+// PageSender is the source of transfers: it takes a primary's orders, and sends the pages to the memory
+// nodes that they name. Page stores and memory nodes both have one. Its tasks share one worker.
+//   X1. Every order gets a report in bounded time, whatever its destination does.
+//   X2. It holds one batch of pages for each connection from a primary, and nothing once those are gone.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+
+#include "base/metrics.h"
+#include "io/channel/channel_server.h"
+#include "io/tasks/sync.h"
+#include "page/transfer/protocol.h"
+
+namespace spillway::page {
+
+class PageSender {
+ public:
+  // Adds an image of each page to `images`, in any order. Leaving out a page that the source has no
+  // sound copy of is no error. After an error, the images so far are still sent.
+  using ReadImages = std::function<Status(std::span<const WantedPage> pages, io::Deadline deadline,
+                                          std::vector<std::string>& images)>;
+
+  PageSender(io::Environment& environment, ClusterId cluster, ReadImages read)
+      : environment_(environment), cluster_(cluster), read_(std::move(read)) {}
+
+  // The server must stop before the sender goes.
+  void serve(io::ChannelServer& server, io::Service service, size_t worker);
+
+  uint64_t pages_sent() const { return pages_sent_.value(); }
+
+ private:
+  struct Destination {
+    io::Mutex turn;
+    std::unique_ptr<io::Channel> channel;
+  };
+
+  Status take_orders(io::Channel& primary);
+  Status carry_out(const TransferOrder& order);
+  Status deliver(const TransferOrder& order, std::span<const std::string> images);
+
+  io::Environment& environment_;
+  const ClusterId cluster_;
+  const ReadImages read_;
+  size_t primaries_ = 0;  // Connections, that is.
+  std::map<io::Address, Destination> destinations_;
+  Counter pages_sent_;
+};
+
+}  // namespace spillway::page

@@ -1,0 +1,41 @@
+// Finding the pages that are not at their homes. Nothing lists them, since after a restart of all memory
+// nodes that would be every page. They are read off the directory instead, whenever they are needed.
+//   CS1. A walk over the directory rests every 100 us or so, and takes no memory that grows with it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <optional>
+
+#include "pool/misses/loader.h"
+
+namespace spillway::pool {
+
+// A page in use whose steady home lacks it.
+struct Stray {
+  memory::Holder holder;
+  memory::Holder home;
+  uint8_t heat;
+};
+
+std::optional<Stray> find_stray(const Loader::Parts& parts, PageId id);
+
+// How many more pages the refill may send to a node. It leaves the last of the room to evictions, or a
+// node that is full would call it back for every page that it drops.
+uint64_t room_on(const memory::RemoteTier& remote, memory::Holder node);
+
+// Visits every page, in short stretches that are far apart. So at any moment the pages that were visited
+// last are spread over all the stores. It fails as `visit` does, or if the task is cancelled.
+Status walk_directory(PageId end, absl::FunctionRef<Status(PageId first, PageId end)> visit);
+
+struct Census {
+  uint64_t pages = 0;  // That are to be moved: the strays, as far as their homes have room.
+  std::array<bool, Residence::max_heat + 1> has_heat{};
+};
+
+// Without the inventory, pages whose holder is presumed count as lost only as far as their homes hold too
+// few pages to have them.
+Result<Census> take_census(const Loader::Parts& parts, bool has_inventory);
+
+}  // namespace spillway::pool

@@ -1,0 +1,37 @@
+// Inventory is the background task that finds out what the memory nodes hold. After a takeover it first
+// learns the whole directory (R8). Then it has each node list its pages, and does so again whenever the
+// node has been away. Any thread may call it.
+//   IV1. Once it is complete, a page whose holder is still only presumed has no current copy on any node
+//        that answers.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "pool/misses/loader.h"
+
+namespace spillway::pool {
+
+class Inventory {
+ public:
+  Inventory(io::Environment& environment, const Loader::Parts& parts)
+      : environment_(environment), parts_(parts), tasks_(environment) {}
+  void start(size_t worker);
+  void stop() { tasks_.cancel_and_join(); }
+
+  // For the nodes as they were at that value of RemoteTier::layout_changes().
+  bool is_complete(uint64_t layout) const { return complete_at_ == layout; }
+
+ private:
+  Status learn_directory();
+  bool list_new_connections();
+  Status list_pages_of(memory::Holder node);
+
+  io::Environment& environment_;
+  const Loader::Parts parts_;
+  std::map<memory::NodeSlot, uint64_t> listed_connections_;
+  std::atomic<uint64_t> complete_at_ = UINT64_MAX;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::pool

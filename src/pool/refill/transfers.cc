@@ -1,0 +1,167 @@
+#include "pool/refill/transfers.h"
+
+#include <algorithm>
+#include <mutex>
+#include <shared_mutex>
+
+namespace spillway::pool {
+namespace {
+
+using namespace std::chrono_literals;
+using memory::Action;
+using memory::Holder;
+
+constexpr io::Duration longest_step = 1s;
+constexpr io::Duration lateness_polling_interval = 10ms;
+
+}  // namespace
+
+void Transfers::add(PageId id, const Stray& stray) {
+  uint64_t& promised = promised_pages_[stray.home];
+  if (promised >= room_on(parts_.remote, stray.home)) return;
+  ++promised;
+  const Route route = parts_.remote.is_steady(stray.holder)
+                          ? Route{.old_holder = stray.holder, .home = stray.home}
+                          : Route{.stores = stores_of(id), .home = stray.home};
+  std::vector<PageId>& ids = gathering_[route];
+  ids.push_back(id);
+  if (ids.size() == page::TransferOrder::max_pages) start(route, std::exchange(ids, {}));
+}
+
+size_t Transfers::stores_of(PageId id) {
+  if (id < last_location_.first || id >= last_location_.end) {
+    page::PageSource::Location location = parts_.storage.locate(id);
+    const size_t index = std::ranges::find(store_lists_, location.stores) - store_lists_.begin();
+    if (index == store_lists_.size()) store_lists_.push_back(std::move(location.stores));
+    // The stores may change meanwhile, so this is not kept for long.
+    last_location_ = {id, std::min(location.end, id + Versions::pages_per_range), index};
+  }
+  return last_location_.stores;
+}
+
+void Transfers::finish() {
+  for (auto& [route, ids] : std::exchange(gathering_, {})) {
+    if (!ids.empty()) start(route, std::move(ids));
+  }
+  tasks_.join();
+}
+
+void Transfers::start(const Route& route, std::vector<PageId> ids) {
+  Batch batch{route, std::move(ids),
+              route.old_holder == Holder::nobody() ? store_lists_[route.stores]
+                                                   : std::vector{parts_.remote.address_of(route.old_holder)}};
+  Result<io::Address> source = sources_of(route).reserve(batch.sources, io::no_deadline);
+  if (!source.ok()) {
+    failure_ = source.status();
+    promised_pages_[route.home] -= batch.ids.size();
+    return;
+  }
+  batch.source = *std::move(source);
+  tasks_.spawn([this, batch = std::move(batch)]() mutable {
+    if (Status outcome = transfer(batch); !outcome.ok()) failure_ = std::move(outcome);
+    promised_pages_[batch.route.home] -= batch.ids.size();
+    sources_of(batch.route).release(batch.source);
+  });
+}
+
+io::Instant Transfers::book_turn(const io::Address& node, size_t pages) {
+  io::Instant& next_turn = next_turns_[node];
+  const io::Instant turn = std::max(next_turn, io::now());
+  next_turn = turn + io::Duration(1s) * pages / context_.pages_per_second;
+  return turn;
+}
+
+Status Transfers::transfer(Batch& batch) {
+  const Route& route = batch.route;
+  page::TransferOrder order{.ticket = page::Ticket{context_.environment.random()},
+                            .destination = parts_.remote.address_of(route.home)};
+  RETURN_IF_ERROR(io::sleep_until(
+      std::max(book_turn(batch.source, batch.ids.size()), book_turn(order.destination, batch.ids.size()))));
+  RETURN_IF_ERROR(wait_until_up(route.home));
+  if (route.old_holder != Holder::nobody()) RETURN_IF_ERROR(wait_until_up(route.old_holder));
+
+  Status outcome = announce(batch, order);
+  if (order.pages.empty()) return outcome;
+  if (outcome.ok()) outcome = give_order(batch, order);
+  const Status settled = settle(route, order.pages);
+  return outcome.ok() ? settled : outcome;
+}
+
+// A node that is late is likely to be frozen, and its pages had better stay where they are.
+Status Transfers::wait_until_up(Holder node) {
+  for (const io::Deadline deadline = io::after(longest_step);
+       parts_.remote.health_of(node) != memory::Health::up;) {
+    if (!parts_.remote.is_steady(node) || io::now() > deadline) {
+      return error(Code::unavailable, "memory node {} does not answer", parts_.remote.address_of(node));
+    }
+    RETURN_IF_ERROR(io::sleep_for(lateness_polling_interval));
+  }
+  return {};
+}
+
+Status Transfers::announce(const Batch& batch, page::TransferOrder& order) {
+  const Route& route = batch.route;
+  memory::RemoteTier& remote = parts_.remote;
+  const memory::Announcement announcement{order.ticket, route.old_holder};
+  Lsn newest = no_lsn;
+  for (const PageId id : batch.ids) {
+    Entry& entry = parts_.directory[id];
+    const std::lock_guard lock(entry.latch);
+    const Lsn version = version_to_keep(entry);
+    const Holder holder = entry.holder;
+    // While the batch gathered, an eviction may have taken the page somewhere, or it may have been freed.
+    if (version == no_lsn || (remote.is_steady(holder) ? holder : Holder::nobody()) != route.old_holder)
+      continue;
+    if (!remote.submit(route.home, {Action::await, id, version, bytes_of(announcement)})) {
+      return error(Code::overloaded, "memory node {} is behind with its requests", order.destination);
+    }
+    entry.holder = route.home;
+    order.pages.push_back({id, version});
+    newest = std::max(newest, version);
+  }
+  // The pages must not overtake their announcement.
+  const io::Deadline deadline = io::after(longest_step);
+  RETURN_IF_ERROR(remote.flush(route.home, deadline));
+  // TF1. The old holder has been sent all the redo that the home was not, and must have applied it.
+  if (route.old_holder != Holder::nobody()) return remote.flush(route.old_holder, deadline);
+  return parts_.tail.wait_durable(newest, deadline);
+}
+
+// Another store is tried at once, since the pages have no usable copy until the batch is settled.
+Status Transfers::give_order(Batch& batch, const page::TransferOrder& order) {
+  Sources& sources = sources_of(batch.route);
+  const Status outcome = sources.give_order(batch.source, order);
+  std::erase(batch.sources, batch.source);
+  if (outcome.ok() || parts_.remote.health_of(batch.route.home) != memory::Health::up) return outcome;
+  const Result<io::Address> another = sources.reserve(batch.sources, io::after(longest_step));
+  if (!another.ok()) return outcome;
+  sources.release(std::exchange(batch.source, *another));
+  return sources.give_order(batch.source, order);
+}
+
+Status Transfers::settle(const Route& route, std::span<const page::WantedPage> pages) {
+  memory::RemoteTier& remote = parts_.remote;
+  bool has_asked_about_all = true;
+  for (const auto& [id, announced] : pages) {
+    Entry& entry = parts_.directory[id];
+    const std::shared_lock lock(entry.latch);
+    // If some redo has yet to be forwarded, the home will notice a gap by itself when that comes.
+    const Lsn version = version_to_keep(entry);
+    const bool is_held = entry.holder == route.home && version < context_.forwarder.position();
+    has_asked_about_all &= remote.submit(route.home, {Action::probe, id, is_held ? version : no_lsn});
+    if (entry.holder != route.old_holder) remote.submit(route.old_holder, {Action::drop, id, announced});
+  }
+  const Status settled = has_asked_about_all ? remote.flush(route.home, io::after(longest_step))
+                                             : error(Code::unavailable, "a memory node left in mid-transfer");
+  for (const page::WantedPage& page : pages) {
+    Holder holder = route.home;
+    std::atomic<Holder>& believed = parts_.directory[page.id].holder;
+    if (settled.ok() && believed == holder) parts_.counters.refilled_pages.add();
+    if (!settled.ok() && believed.compare_exchange_strong(holder, Holder::nobody())) {
+      parts_.counters.lost_copies.add();
+    }
+  }
+  return settled;
+}
+
+}  // namespace spillway::pool

@@ -1,0 +1,93 @@
+// Transfers takes pages to their homes in batches, without any of them passing through the primary (R13).
+// One task calls it. A batch goes from one source to one memory node, in three steps:
+//
+//   announce   The home is told to await each page, and becomes its holder. So from then on it is sent
+//              the page's redo, which it keeps until the page is there.
+//   order      The source sends the pages: the old holder if it has them, or else a store.
+//   settle     The home is asked about each page. If it lacks one, that page has no holder again.
+//
+//   TF1. Every record of a page is in the copy that the source sends, or is forwarded to the home, or both.
+//        The version that a store is asked for is read under the latch under which the holder changes.
+//   TF2. Only durable versions are ordered (R1). No copy is trusted for having been transferred (R2).
+//   TF3. A batch that fails at any step leaves its pages without a holder, and nothing else behind.
+//   TF4. No node sends or receives more than its pace, or is sent more than it has room for.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "pool/eviction/forwarder.h"
+#include "pool/refill/census.h"
+#include "pool/refill/sources.h"
+
+namespace spillway::pool {
+
+class Transfers {
+ public:
+  struct Context {
+    io::Environment& environment;
+    Loader::Parts parts;
+    const Forwarder& forwarder;
+    ClusterId cluster;
+    uint64_t pages_per_second;  // For each node.
+  };
+
+  explicit Transfers(const Context& context)
+      : context_(context),
+        parts_(context.parts),
+        stores_(context.environment, context.cluster, io::Service::transfer_from_store),
+        old_holders_(context.environment, context.cluster, io::Service::transfer_from_memory),
+        tasks_(context.environment) {}
+
+  // It waits while the sources are busy. It does nothing if the home has no room.
+  void add(PageId id, const Stray& stray);
+  // Starts the batches that are not full, and waits for all.
+  void finish();
+  // Why the last batch that failed did so, if any did.
+  const Status& failure() const { return failure_; }
+
+ private:
+  struct Route {
+    memory::Holder old_holder;  // Nobody, if the pages come from the stores.
+    size_t stores = 0;          // An index into store_lists_.
+    memory::Holder home;
+
+    auto operator<=>(const Route&) const = default;
+  };
+  struct Batch {
+    Route route;
+    std::vector<PageId> ids;
+    std::vector<io::Address> sources;  // Any of them will do.
+    io::Address source;                // The one that is reserved.
+  };
+
+  Sources& sources_of(const Route& route) {
+    return route.old_holder == memory::Holder::nobody() ? stores_ : old_holders_;
+  }
+  size_t stores_of(PageId id);
+  void start(const Route& route, std::vector<PageId> ids);
+  io::Instant book_turn(const io::Address& node, size_t pages);
+  Status transfer(Batch& batch);
+  Status wait_until_up(memory::Holder node);
+  Status announce(const Batch& batch, page::TransferOrder& order);
+  Status give_order(Batch& batch, const page::TransferOrder& order);
+  Status settle(const Route& route, std::span<const page::WantedPage> pages);
+
+  const Context context_;
+  const Loader::Parts& parts_;
+  Sources stores_;
+  Sources old_holders_;
+  std::map<Route, std::vector<PageId>> gathering_;
+  std::map<memory::Holder, uint64_t> promised_pages_;  // Gathered or under way, by their homes.
+  std::map<io::Address, io::Instant> next_turns_;
+  std::vector<std::vector<io::Address>> store_lists_;  // At most one for each shard of each placement.
+  struct {
+    PageId first{};
+    PageId end{};
+    size_t stores = 0;
+  } last_location_;
+  Status failure_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::pool

@@ -1,0 +1,89 @@
+#include "storage/service/transfer_reader.h"
+
+#include <algorithm>
+#include <memory>
+#include <mutex>
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Transfers begin a read while fewer than this are under way, misses included.
+constexpr size_t busy_reads = 32;
+constexpr size_t reads_that_transfers_always_get = 2;
+
+// Turns are booked this far ahead, since an unused one is lost, and a task does not wake on the dot.
+constexpr io::Duration booking_horizon = 2ms;
+constexpr io::Duration longest_wait_for_a_turn = 2ms;
+// Another store may have the page at once.
+constexpr io::Duration longest_wait_for_redo = 200ms;
+
+}  // namespace
+
+Status TransferReader::give_way_to(absl::FunctionRef<Status()> miss) {
+  ++misses_;
+  Status status = miss();
+  --misses_;
+  read_ended_.notify();
+  return status;
+}
+
+Status TransferReader::read(std::span<const page::WantedPage> pages, size_t store_count,
+                            io::Deadline deadline, std::vector<std::string>& images) {
+  Status failure;
+  io::Instant last_leaves_at;
+  io::TaskGroup reads(environment_);
+  const Status begun =
+      begin_reads(pages, store_count, deadline, [&](const page::WantedPage& wanted, io::Instant leaves_at) {
+        last_leaves_at = leaves_at;
+        ++reads_;
+        reads.spawn([&, wanted] {
+          if (Status status = read_image(wanted, images); !status.ok()) failure = std::move(status);
+          --reads_;
+          read_ended_.notify();
+        });
+      });
+  reads.join();
+  RETURN_IF_ERROR(io::sleep_until(last_leaves_at));
+  return begun.ok() ? failure : begun;
+}
+
+Status TransferReader::begin_reads(std::span<const page::WantedPage> pages, size_t store_count,
+                                   io::Deadline deadline,
+                                   absl::FunctionRef<void(const page::WantedPage&, io::Instant)> begin) {
+  RETURN_IF_ERROR(next_batch_.lock_until(deadline));
+  const std::lock_guard our_turn(next_batch_, std::adopt_lock);
+  for (const page::WantedPage& wanted : pages) {
+    if (io::now() > deadline) return error(Code::timed_out, "the store is busy with misses");
+    RETURN_IF_ERROR(read_ended_.wait_until(deadline, [this] {
+      return reads_ < reads_that_transfers_always_get || reads_ + misses_ < busy_reads;
+    }));
+    if (slow_storage_.is_on()) RETURN_IF_ERROR(wait_for_a_spare_turn());
+    begin(wanted, slow_storage_.is_on() ? slow_storage_.book_page(store_count) : io::Instant());
+  }
+  return {};
+}
+
+Status TransferReader::wait_for_a_spare_turn() {
+  const io::Deadline patience = io::after(longest_wait_for_a_turn);
+  while (slow_storage_.next_turn() > io::now() + booking_horizon && io::now() < patience) {
+    // Waking a little later than need be lets one wake-up begin several reads.
+    RETURN_IF_ERROR(io::sleep_until(std::min(slow_storage_.next_turn() - booking_horizon * 3 / 4, patience)));
+  }
+  return {};
+}
+
+Status TransferReader::read_image(const page::WantedPage& wanted, std::vector<std::string>& images) {
+  const auto page = std::make_unique_for_overwrite<page::Page>();
+  const Status read =
+      reader_.read_latest(wanted.id, wanted.at_least, *page, io::after(longest_wait_for_redo));
+  // The reader has reported any damage, and one bad page must not keep a refill from ending.
+  if (read.is(Code::not_found) || read.is(Code::corrupt)) return {};
+  RETURN_IF_ERROR(read);
+  const bool is_usable = page->kind() != page::Kind::free && page->expect(wanted.id, page->lsn()).ok();
+  if (is_usable) page->write_image(images.emplace_back());
+  return {};
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,50 @@
+// TransferReader builds the pages that a store sends to memory nodes, with whatever the misses leave of
+// its disk and its link. It runs on the store's worker.
+//   TR1. While misses are being read, transfers keep few reads of their own under way.
+//   TR2. On slow storage a transfer takes only turns that are about to go unused, so a miss waits at most
+//        a moment longer for it. But it gets a small share even of a store that misses keep busy, so that
+//        a refill ends.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "io/tasks/signal.h"
+#include "io/tasks/sync.h"
+#include "page/transfer/protocol.h"
+#include "storage/extents/page_reader.h"
+#include "storage/service/slow_storage.h"
+
+namespace spillway::storage {
+
+class TransferReader {
+ public:
+  TransferReader(io::Environment& environment, PageReader& reader, SlowStorage& slow_storage)
+      : environment_(environment), reader_(reader), slow_storage_(slow_storage) {}
+
+  // As page::PageSender::ReadImages.
+  Status read(std::span<const page::WantedPage> pages, size_t store_count, io::Deadline deadline,
+              std::vector<std::string>& images);
+
+  // Runs a read that a client waits for.
+  Status give_way_to(absl::FunctionRef<Status()> miss);
+
+ private:
+  Status begin_reads(std::span<const page::WantedPage> pages, size_t store_count, io::Deadline deadline,
+                     absl::FunctionRef<void(const page::WantedPage&, io::Instant leaves_at)> begin);
+  Status wait_for_a_spare_turn();
+  Status read_image(const page::WantedPage& wanted, std::vector<std::string>& images);
+
+  io::Environment& environment_;
+  PageReader& reader_;
+  SlowStorage& slow_storage_;
+  io::Mutex next_batch_;  // Batches begin in order, so that each is over soon.
+  io::Signal read_ended_;
+  size_t misses_ = 0;
+  size_t reads_ = 0;
+};
+
+}  // namespace spillway::storage
