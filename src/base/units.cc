@@ -37,4 +37,10 @@ std::string format_size(uint64_t bytes) {
   return fmt::format("{} B", bytes);
 }
 
+std::string format_seconds(uint64_t seconds) {
+  if (seconds < 120) return fmt::format("{} s", seconds);
+  if (seconds < 2 * 3600) return fmt::format("{} min", seconds / 60);
+  return seconds < 48 * 3600 ? fmt::format("{} h", seconds / 3600) : fmt::format("{} days", seconds / 86400);
+}
+
 }  // namespace spillway

@@ -21,5 +21,7 @@ Result<uint64_t> parse_size(std::string_view text);
 
 // Writes a size for people, as "1.5 GiB".
 std::string format_size(uint64_t bytes);
+// "90 s", "5 min", "3 h" or "12 days", rounded down.
+std::string format_seconds(uint64_t seconds);
 
 }  // namespace spillway

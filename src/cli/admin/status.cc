@@ -26,12 +26,6 @@ std::string paint(std::string_view text, NodeState state, bool in_colour) {
   return fmt::format(fg(state == NodeState::down ? terminal_color::red : terminal_color::yellow), "{}", text);
 }
 
-std::string format_uptime(uint64_t seconds) {
-  if (seconds < 120) return fmt::format("{} s", seconds);
-  if (seconds < 2 * 3600) return fmt::format("{} min", seconds / 60);
-  return seconds < 48 * 3600 ? fmt::format("{} h", seconds / 3600) : fmt::format("{} days", seconds / 86400);
-}
-
 std::string format_holding(const Finding& node) {
   if (node.is_primary) return format_size(node.status.counters.local_cache_bytes) + " cached";
   if (node.record.kind == NodeKind::storage) {
@@ -103,11 +97,7 @@ std::string format_counters(const cluster::NodeStatus& primary) {
   const std::string recent = primary.commit_p99_ms == 0
                                  ? "none in the last second"
                                  : fmt::format("p99 {:.2f} ms in the last second", primary.commit_p99_ms);
-  const std::string refill =
-      counters.pages_to_refill == 0
-          ? ""
-          : fmt::format("; {} pages have yet to reach their memory nodes", counters.pages_to_refill);
-  return fmt::format("\nData     {}{}\n", format_size(counters.data_bytes), refill) +
+  return fmt::format("\nData     {}\n", format_size(counters.data_bytes)) +
          fmt::format(
              "Reads    {:.1f}% local cache, {:.1f}% memory nodes, {:.1f}% storage; {} stale copies refused\n",
              percent(counters.local_hits), percent(counters.remote_reads), percent(counters.storage_reads),
@@ -146,7 +136,7 @@ std::string format_table(const Survey& survey, bool in_colour) {
     add_row(node.record.name, node.role(),
             paint(fmt::format("{:11}", to_string(node.status.state)), node.status.state, in_colour), address,
             node.status.pid != 0 ? std::to_string(node.status.pid) : "",
-            tells ? format_uptime(node.status.uptime_s) : "", tells ? format_holding(node) : "");
+            tells ? format_seconds(node.status.uptime_s) : "", tells ? format_holding(node) : "");
   }
   if (survey.primary() == nullptr) return table;
   return table + format_counters(survey.primary()->status) + format_versions(survey);

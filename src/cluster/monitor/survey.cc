@@ -67,6 +67,14 @@ void add_what_the_primary_sees(Survey& survey) {
   }
 }
 
+std::string describe_refill(const Statistics& counters) {
+  if (counters.pages_to_refill > 0) {
+    return fmt::format("{} pages have yet to reach their memory nodes, which will take about {}",
+                       counters.pages_to_refill, format_seconds(counters.refill_seconds_left));
+  }
+  return counters.is_balanced ? "" : "The primary is finding out which pages the memory nodes hold";
+}
+
 }  // namespace
 
 std::string Finding::role() const {
@@ -111,6 +119,8 @@ std::vector<std::string> Survey::outstanding_work() const {
   size_t moving = 0;
   for (const StoreLink& store : status.store_links) moving += store.incoming_shards;
   if (moving > 0) work.push_back(fmt::format("{} copies of shards are being made", moving));
+  if (std::string refill = describe_refill(status.counters); !refill.empty())
+    work.push_back(std::move(refill));
   return work;
 }
 

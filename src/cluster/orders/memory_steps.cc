@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/units.h"
 #include "cluster/orders/steps.h"
 
 namespace spillway::cluster {
@@ -15,7 +16,8 @@ std::optional<memory::MemberStatus> find_memory_node(const Database& database, c
 StepOutcome await_balance(const Database& database, const Order& order, OrderState end) {
   const Statistics statistics = database.statistics();
   if (statistics.is_balanced) return {end};
-  return {order.state, fmt::format("{} pages left to move", statistics.pages_to_refill)};
+  return {order.state, fmt::format("{} pages left to move, in about {}", statistics.pages_to_refill,
+                                   format_seconds(statistics.refill_seconds_left))};
 }
 
 }  // namespace

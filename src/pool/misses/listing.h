@@ -8,8 +8,9 @@
 
 namespace spillway::pool {
 
-// All versions have been learned, and no page in use lies beyond `end`.
-void reconcile_listing(Bytes listing, memory::Holder node, PageId end, Directory& directory,
-                       memory::RemoteTier& remote);
+// All versions have been learned, and no page in use lies beyond `end`. Returns how many of the dropped
+// copies were stale.
+size_t reconcile_listing(Bytes listing, memory::Holder node, PageId end, Directory& directory,
+                         memory::RemoteTier& remote);
 
 }  // namespace spillway::pool

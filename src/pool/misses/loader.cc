@@ -249,8 +249,10 @@ Verdict Loader::install_and_wake(PageId id, Frame& copy) {
 void Loader::on_answer(const memory::Operation& operation, Holder holder, Outcome outcome, Bytes copy) {
   const PageId id = operation.page;
   if (operation.action == Action::drop) return;
-  if (operation.action == Action::list)
-    return reconcile_listing(copy, holder, versions_.end(), directory_, remote_);
+  if (operation.action == Action::list) {
+    return counters_.rejected_copies.add(
+        reconcile_listing(copy, holder, versions_.end(), directory_, remote_));
+  }
   if (operation.action == Action::fetch && outcome == Outcome::awaited) {
     return fetch_elsewhere(operation, holder, Decoder(copy).get<Holder>());
   }

@@ -1,0 +1,101 @@
+"""Pages go straight to the memory nodes, and leave them when they are freed. Real processes, with each role's own key."""
+import random
+import signal
+
+from harness import Background, eventually, load_cold_table
+
+ROWS = 40_000  # Of a kilobyte each.
+PAGE_BYTES = 16384
+
+
+class RandomUpdates(Background):
+    def __init__(self, cluster):
+        super().__init__(self._update, count=4)
+        self._cluster = cluster
+
+    def _update(self):
+        with self._cluster.connect() as connection:
+            while not self.stopping.is_set():
+                connection.execute("UPDATE cold SET filler = repeat(%s, 1000) WHERE id = %s",
+                                   (random.choice("abc"), random.randrange(ROWS)))
+
+
+def total(cluster, role, metric):
+    return sum(cluster.metrics(node["name"])[f"spillway_{metric}"] for node in cluster.nodes(role))
+
+
+def wait_until_healthy(cluster):
+    eventually(lambda: cluster.status()["health"] == "healthy")
+
+
+def restart_memory_nodes(cluster):
+    for node in cluster.nodes("memory"):
+        cluster.kill(node["name"])
+    cluster.up()
+
+
+def test_adding_and_draining_return_under_load_when_the_data_exceeds_the_remote_memory(start_cluster):
+    cluster = start_cluster(memory_nodes=2, local_cache="4MiB", remote_memory="16MiB")
+    load_cold_table(cluster, ROWS)
+    with RandomUpdates(cluster):
+        wait_until_healthy(cluster)
+        assert "memory-2 has joined" in cluster.run("add-memory").stdout
+        assert total(cluster, "memory", "memory_pages_transferred_total") > 0
+        cluster.run("drain-memory", "memory-0")
+        wait_until_healthy(cluster)
+        restart_memory_nodes(cluster)
+        wait_until_healthy(cluster)
+    assert cluster.sql("SELECT count(*) FROM cold") == [(ROWS,)]
+
+
+def test_the_cluster_is_healthy_only_once_the_stores_have_refilled_the_memory_nodes(start_cluster):
+    cluster = start_cluster(memory_nodes=2, local_cache="16MiB")
+    load_cold_table(cluster, ROWS)
+    pages = ROWS * 1000 // PAGE_BYTES
+    wait_until_healthy(cluster)
+    stores = [node["name"] for node in cluster.nodes("storage")]
+
+    for node in cluster.nodes("memory"):
+        cluster.kill(node["name"])
+    cluster.kill(cluster.primary()["name"])
+    cluster.up()
+    wait_until_healthy(cluster)
+
+    assert total(cluster, "memory", "memory_held_bytes") >= pages * PAGE_BYTES
+    sent = [cluster.metrics(name)["spillway_store_pages_transferred_total"] for name in stores]
+    assert min(sent) > 0 and sum(sent) > 0.9 * pages
+    assert cluster.metrics(cluster.primary()["name"])["spillway_page_client_reads_total"] < 0.1 * pages
+
+
+def test_status_counts_the_pages_that_a_stalled_refill_has_left(start_cluster):
+    cluster = start_cluster(memory_nodes=2, local_cache="4MiB")
+    load_cold_table(cluster, ROWS)
+    wait_until_healthy(cluster)
+    lost = cluster.node("memory-0")["held_bytes"] // PAGE_BYTES
+    stores = [node["name"] for node in cluster.nodes("storage")]
+    try:
+        for name in stores:
+            cluster.signal(name, signal.SIGSTOP)
+        cluster.signal("memory-0", signal.SIGKILL)
+        eventually(lambda: 0.9 * lost < cluster.counters()["pages_to_refill"] <= lost)
+        assert cluster.counters()["refill_seconds_left"] > 0
+        assert "pages have yet to reach their memory nodes, which will take about" in cluster.run("status", check=False).stdout
+    finally:
+        for name in stores:
+            cluster.signal(name, signal.SIGCONT)
+    cluster.up()
+    wait_until_healthy(cluster)
+
+
+def test_the_pages_of_a_dropped_table_leave_the_memory_nodes_and_are_not_refilled(start_cluster):
+    cluster = start_cluster(memory_nodes=1, local_cache="4MiB")
+    load_cold_table(cluster, ROWS)
+    held = eventually(lambda: (node := cluster.node("memory-0"))["held_bytes"] > ROWS * 1000 and node)
+
+    cluster.sql("DROP TABLE cold")
+
+    eventually(lambda: cluster.node("memory-0")["held_bytes"] < 0.02 * held["held_bytes"])
+    eventually(lambda: cluster.node("memory-0")["resident_bytes"] < held["resident_bytes"] - 0.8 * held["held_bytes"])
+    restart_memory_nodes(cluster)
+    wait_until_healthy(cluster)
+    assert total(cluster, "storage", "store_pages_transferred_total") < 50
