@@ -46,6 +46,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [When are a pipeline's pages fetched?](pipeline-prefetch.md) | All at once, before its first statement runs |
 | [What if a memory node does not answer?](late-memory-nodes.md) | Its fetches are raced against storage |
 | [Which node holds a page?](homes-and-refill.md) | One that any primary can work out from the page's id |
+| [How does lost remote memory come back?](direct-refill.md) | Straight from the stores, the hottest pages first; the primary only directs |
 | [What leaves the local cache?](replacement.md) | Pages on probation, before any that have proved hot |
 | [How do readers share a root page?](page-latch.md) | Without writing to its latch |
 | [Huge pages or small ones?](first-touch.md) | Small ones, for memory that grows under load |

@@ -1,5 +1,7 @@
 # Which memory node holds a page, and how copies get there
 
+> The refill and the probes below have been replaced: see [direct-refill.md](direct-refill.md). The homes stand.
+
 **In short.** A page's *home* is computed from its id and the nodes' names, so a new primary finds the old one's copies
 without being told. A background *refill* takes copies to their homes, at 8,000 pages a second if they are lost and
 2,000 if not.
