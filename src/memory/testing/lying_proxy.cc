@@ -10,6 +10,22 @@ LyingProxy::LyingProxy(io::Environment& environment, const Options& options)
       random_(environment.random()),
       server_(must(io::ChannelServer::listen(environment, options.listen, options.cluster))) {
   server_->serve_on(0, io::Service::memory, [this](io::Channel& primary) { relay(primary).ignore(); });
+  for (const io::Service service : {io::Service::transfer_from_memory, io::Service::delivery}) {
+    server_->serve_on(0, service,
+                      [this, service](io::Channel& caller) { relay_transfers(caller, service).ignore(); });
+  }
+}
+
+Status LyingProxy::relay_transfers(io::Channel& caller, io::Service service) {
+  ASSIGN_OR_RETURN(const auto node, io::Channel::connect(environment_, options_.node, options_.cluster,
+                                                         service, io::no_deadline));
+  while (true) {
+    ASSIGN_OR_RETURN(const io::Message message, caller.receive(io::no_deadline));
+    RETURN_IF_ERROR(node->send(message, io::no_deadline));
+    if (message.type == io::type_of(page::TransferMessage::page)) continue;
+    ASSIGN_OR_RETURN(const io::Message answer, node->receive(io::no_deadline));
+    RETURN_IF_ERROR(caller.send(answer, io::no_deadline));
+  }
 }
 
 Status LyingProxy::relay(io::Channel& primary) {

@@ -39,6 +39,7 @@ class LyingProxy {
   static constexpr double share_of_lies = 0.3;
 
   Status relay(io::Channel& primary);
+  Status relay_transfers(io::Channel& caller, io::Service service);
   Status falsify(Bytes request, const io::Message& honest, Reply& reply);
   std::string falsify(PageId id, Bytes copy);
 

@@ -46,7 +46,7 @@ struct TransferOrder {
 
   Ticket ticket{};
   io::Address destination;
-  std::vector<WantedPage> pages;
+  std::vector<WantedPage> pages;  // With none, the source only shows that it can reach the destination.
 
   std::string encode() const;
   static Result<TransferOrder> decode(Bytes bytes);

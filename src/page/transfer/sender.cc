@@ -48,7 +48,6 @@ Status PageSender::take_orders(io::Channel& primary) {
 Status PageSender::carry_out(const TransferOrder& order) {
   std::vector<std::string> images;
   const Status read = read_(order.pages, io::after(TransferOrder::time_to_read), images);
-  if (images.empty()) return read;
   if (const Status delivered = deliver(order, images); !delivered.ok()) {
     return delivered.with_context(fmt::format("sending pages to {}", order.destination));
   }

@@ -144,9 +144,10 @@ TEST(Refill, PagesComeFromStorageIfTheMemoryNodesCannotReachEachOther) {
     for (size_t node = 0; node < 4; ++node)
       rig.simulation().network().cut_one_way(rig.machine(node).name(), "memory-4");
     rig.announce_members();
-    ASSERT_OK(work_until_balanced(rig));
+    ASSERT_OK(rig.wait_until_balanced());
     EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
     EXPECT_GT(rig.pages_on(4), 45);
+    EXPECT_EQ(rig.metric("remote_copies_lost_total"), 0);
   });
 }
 

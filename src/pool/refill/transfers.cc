@@ -20,9 +20,8 @@ void Transfers::add(PageId id, const Stray& stray) {
   uint64_t& promised = promised_pages_[stray.home];
   if (promised >= room_on(parts_.remote, stray.home)) return;
   ++promised;
-  const Route route = parts_.remote.is_steady(stray.holder)
-                          ? Route{.old_holder = stray.holder, .home = stray.home}
-                          : Route{.stores = stores_of(id), .home = stray.home};
+  Route route{parts_.remote.is_steady(stray.holder) ? stray.holder : Holder::nobody(), stray.home};
+  if (route.old_holder == Holder::nobody() || broken_routes_.contains(route)) route.stores = stores_of(id);
   std::vector<PageId>& ids = gathering_[route];
   ids.push_back(id);
   if (ids.size() == page::TransferOrder::max_pages) start(route, std::exchange(ids, {}));
@@ -40,16 +39,21 @@ size_t Transfers::stores_of(PageId id) {
 }
 
 void Transfers::finish() {
-  for (auto& [route, ids] : std::exchange(gathering_, {})) {
-    if (!ids.empty()) start(route, std::move(ids));
-  }
-  tasks_.join();
+  do {
+    for (const PageId id : std::exchange(to_reroute_, {})) {
+      if (const std::optional<Stray> stray = find_stray(parts_, id)) add(id, *stray);
+    }
+    for (auto& [route, ids] : std::exchange(gathering_, {})) {
+      if (!ids.empty()) start(route, std::move(ids));
+    }
+    tasks_.join();
+  } while (!to_reroute_.empty() && !io::is_cancelled());
 }
 
 void Transfers::start(const Route& route, std::vector<PageId> ids) {
-  Batch batch{route, std::move(ids),
-              route.old_holder == Holder::nobody() ? store_lists_[route.stores]
-                                                   : std::vector{parts_.remote.address_of(route.old_holder)}};
+  Batch batch{
+      route, std::move(ids),
+      route.stores ? store_lists_[*route.stores] : std::vector{parts_.remote.address_of(route.old_holder)}};
   Result<io::Address> source = sources_of(route).reserve(batch.sources, io::no_deadline);
   if (!source.ok()) {
     failure_ = source.status();
@@ -78,11 +82,18 @@ Status Transfers::transfer(Batch& batch) {
   RETURN_IF_ERROR(io::sleep_until(
       std::max(book_turn(batch.source, batch.ids.size()), book_turn(order.destination, batch.ids.size()))));
   RETURN_IF_ERROR(wait_until_up(route.home));
-  if (route.old_holder != Holder::nobody()) RETURN_IF_ERROR(wait_until_up(route.old_holder));
+  if (!route.stores) RETURN_IF_ERROR(wait_until_up(route.old_holder));
+  if (const Status checked = check_path(batch, order); !checked.ok()) {
+    if (route.stores) return checked;
+    broken_routes_.insert(route);
+    to_reroute_.insert(to_reroute_.end(), batch.ids.begin(), batch.ids.end());
+    return {};
+  }
 
   Status outcome = announce(batch, order);
   if (order.pages.empty()) return outcome;
   if (outcome.ok()) outcome = give_order(batch, order);
+  if (!outcome.ok()) working_paths_.erase({batch.source, order.destination});
   const Status settled = settle(route, order.pages);
   return outcome.ok() ? settled : outcome;
 }
@@ -96,6 +107,13 @@ Status Transfers::wait_until_up(Holder node) {
     }
     RETURN_IF_ERROR(io::sleep_for(lateness_polling_interval));
   }
+  return {};
+}
+
+Status Transfers::check_path(Batch& batch, const page::TransferOrder& empty_order) {
+  if (working_paths_.contains({batch.source, empty_order.destination})) return {};
+  RETURN_IF_ERROR(give_order(batch, empty_order));
+  working_paths_.emplace(batch.source, empty_order.destination);
   return {};
 }
 
@@ -123,7 +141,7 @@ Status Transfers::announce(const Batch& batch, page::TransferOrder& order) {
   const io::Deadline deadline = io::after(longest_step);
   RETURN_IF_ERROR(remote.flush(route.home, deadline));
   // TF1. The old holder has been sent all the redo that the home was not, and must have applied it.
-  if (route.old_holder != Holder::nobody()) return remote.flush(route.old_holder, deadline);
+  if (!route.stores) return remote.flush(route.old_holder, deadline);
   return parts_.tail.wait_durable(newest, deadline);
 }
 
@@ -131,8 +149,8 @@ Status Transfers::announce(const Batch& batch, page::TransferOrder& order) {
 Status Transfers::give_order(Batch& batch, const page::TransferOrder& order) {
   Sources& sources = sources_of(batch.route);
   const Status outcome = sources.give_order(batch.source, order);
-  std::erase(batch.sources, batch.source);
   if (outcome.ok() || parts_.remote.health_of(batch.route.home) != memory::Health::up) return outcome;
+  std::erase(batch.sources, batch.source);
   const Result<io::Address> another = sources.reserve(batch.sources, io::after(longest_step));
   if (!another.ok()) return outcome;
   sources.release(std::exchange(batch.source, *another));

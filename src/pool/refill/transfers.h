@@ -11,9 +11,13 @@
 //   TF2. Only durable versions are ordered (R1). No copy is trusted for having been transferred (R2).
 //   TF3. A batch that fails at any step leaves its pages without a holder, and nothing else behind.
 //   TF4. No node sends or receives more than its pace, or is sent more than it has room for.
+//   TF5. No page is announced before its source has shown that it can reach the home. So a firewall between
+//        the two costs no copy. If it lies between two memory nodes, the pages come from the stores.
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "pool/eviction/forwarder.h"
@@ -48,9 +52,9 @@ class Transfers {
 
  private:
   struct Route {
-    memory::Holder old_holder;  // Nobody, if the pages come from the stores.
-    size_t stores = 0;          // An index into store_lists_.
+    memory::Holder old_holder;  // Nobody, if the pages are lost.
     memory::Holder home;
+    std::optional<size_t> stores;  // An index into store_lists_, unless the old holder is the source.
 
     auto operator<=>(const Route&) const = default;
   };
@@ -61,14 +65,13 @@ class Transfers {
     io::Address source;                // The one that is reserved.
   };
 
-  Sources& sources_of(const Route& route) {
-    return route.old_holder == memory::Holder::nobody() ? stores_ : old_holders_;
-  }
+  Sources& sources_of(const Route& route) { return route.stores ? stores_ : old_holders_; }
   size_t stores_of(PageId id);
   void start(const Route& route, std::vector<PageId> ids);
   io::Instant book_turn(const io::Address& node, size_t pages);
   Status transfer(Batch& batch);
   Status wait_until_up(memory::Holder node);
+  Status check_path(Batch& batch, const page::TransferOrder& empty_order);
   Status announce(const Batch& batch, page::TransferOrder& order);
   Status give_order(Batch& batch, const page::TransferOrder& order);
   Status settle(const Route& route, std::span<const page::WantedPage> pages);
@@ -80,6 +83,9 @@ class Transfers {
   std::map<Route, std::vector<PageId>> gathering_;
   std::map<memory::Holder, uint64_t> promised_pages_;  // Gathered or under way, by their homes.
   std::map<io::Address, io::Instant> next_turns_;
+  std::set<std::pair<io::Address, io::Address>> working_paths_;  // From a source to a home.
+  std::set<Route> broken_routes_;                                // Between two memory nodes.
+  std::vector<PageId> to_reroute_;  // From the batches that were made before such a route was known.
   std::vector<std::vector<io::Address>> store_lists_;  // At most one for each shard of each placement.
   struct {
     PageId first{};
