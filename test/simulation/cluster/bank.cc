@@ -88,7 +88,7 @@ void Bank::work(Teller& teller) {
       --busy_tellers_;
     } else if (is_open_ && !is_closed_) {
       const Business* business = chosen_business_[random.below(chosen_business_.size())];
-      if (books_.only_flushers_are_stalled && random.chance(0.5)) {
+      if (books_.must_keep_serving && random.chance(0.5)) {
         business = &kinds_of_business()[random.below(kinds_of_business().size())];
       }
       ++busy_tellers_;

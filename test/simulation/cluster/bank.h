@@ -29,8 +29,8 @@ class Bank {
   // Tellers mostly idle, since a transaction costs more than a second of waiting. For this long they do not,
   // so that a fault finds work under way.
   void rush_for(io::Duration duration);
-  // Meanwhile they also prefer bulk changes, to fill the log.
-  void set_only_flushers_are_stalled(bool stalled) { books_.only_flushers_are_stalled = stalled; }
+  // Meanwhile they also make more bulk changes, to fill the log.
+  void set_must_keep_serving(bool must) { books_.must_keep_serving = must; }
   // Of those that have had no answer yet.
   Status check_no_call_is_older_than(io::Instant time) const;
 

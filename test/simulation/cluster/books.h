@@ -34,8 +34,8 @@ struct Books {
   std::map<TransactionNumber, ArchiveContent> archive_contents;
   std::set<TreeId> dropped_trees;  // Or so some transaction has asked.
 
-  // Nothing is wrong but that the flushers stand still, so P4 applies.
-  bool only_flushers_are_stalled = false;
+  // Nothing is wrong but the Outage, so no read may fail, and a write only for want of room in the log.
+  bool must_keep_serving = false;
 };
 
 }  // namespace spillway::simulation

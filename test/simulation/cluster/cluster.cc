@@ -12,6 +12,11 @@ using cluster::NodeSettings;
 constexpr ClusterId cluster_id{42};
 constexpr const char* directory = "/data";
 
+io::Principal principal_of(NodeKind kind) {
+  if (kind == NodeKind::database) return io::Principal::database;
+  return kind == NodeKind::storage ? io::Principal::storage : io::Principal::memory;
+}
+
 }  // namespace
 
 Cluster::Cluster(io::Simulation& simulation, const Setup& setup, Bank& bank)
@@ -35,6 +40,11 @@ Cluster::~Cluster() {
 }
 
 cli::Access Cluster::access() const { return {.cluster = cluster_id, .etcd = {etcd_.address()}}; }
+
+void Cluster::give_credentials(io::Machine& machine, io::Principal principal) const {
+  if (setup_.has_secret)
+    machine.set_credentials({.keyring = io::Keyring::derive("the simulation's secret", principal)});
+}
 
 storage::Layout Cluster::layout() const {
   storage::Layout layout = storage::Layout::tiny();
@@ -75,6 +85,7 @@ NodeMachine& Cluster::add_node(cluster::NodeRecord record, size_t workers,
   NodeMachine& node =
       all_.emplace_back(simulation_.add_machine(record.name, workers),
                         NodeSettings{cluster_id, {etcd_.address()}, record}, std::move(start_role));
+  give_credentials(node.machine(), principal_of(record.kind));
   in_service_.push_back(&node);
   return node;
 }

@@ -21,6 +21,7 @@ class Cluster {
   ~Cluster();
 
   cli::Access access() const;
+  void give_credentials(io::Machine& machine, io::Principal principal) const;
   storage::Layout layout() const;
   FakeEtcd& etcd() { return etcd_; }
 

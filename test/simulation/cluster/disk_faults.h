@@ -16,6 +16,9 @@ class DiskFaults {
   // Call it before each fault, which may crash the node that has come farthest.
   void observe();
 
+  // One that may be lost without making the faulty ones too many.
+  NodeMachine& expendable_node();
+
   // Keeps a copy of some node's disk, to roll back to.
   void copy_a_disk();
   // These two leave the node down, and return it.
@@ -35,7 +38,6 @@ class DiskFaults {
     bool is_damaged = false;       // Damage may lie unnoticed for as long as the disk lasts.
   };
 
-  NodeMachine& expendable_node();
   bool has_recovered(NodeMachine& node, Lsn forgot_at) const;
   void restore(NodeMachine& node, const Copy& copy);
 

@@ -118,6 +118,7 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
        }},
       {"make a memory node lie", 4,
        [](Scenario& run) {
+         if (run.setup_.has_secret) return;  // The liar is a relay, which cannot pass for the primary.
          run.with_a_memory_node([&](NodeMachine& node) {
            node.set_lie(
                static_cast<memory::Lie>(run.random_.chance(0.4) ? 0 : run.random_.below(kinds_of_lies)));

@@ -7,8 +7,7 @@
 //   Z2. A transaction that was refused, or is still open, is never shown (P2).
 //   Z3. A read finds no version whose successor had been shown before the read began (P2, R5, R6).
 //   Z4. A snapshot that has any part of a transaction has all of it, all that it read, and all that had been
-//       shown before it began. So a commit of unknown outcome is all or nothing, and the order is real
-//       time's.
+//       shown before it began. So a commit of unknown outcome is all or nothing, and real time orders them.
 //   Z5. Nothing that a shown serializable transaction read had been replaced when it asked to commit.
 #pragma once
 

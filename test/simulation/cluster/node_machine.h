@@ -34,6 +34,7 @@ class NodeMachine {
 
   // From its next start on. For a memory node.
   void set_lie(std::optional<memory::Lie> lie) { lie_ = lie; }
+  bool lies() const { return lie_.has_value(); }
   // Until its next start. For a storage node.
   void set_flusher_paused(bool paused);
 

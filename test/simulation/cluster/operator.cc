@@ -34,7 +34,9 @@ Operator::Operator(io::Simulation& simulation, Cluster& cluster, Bank& bank, Tal
       bank_(bank),
       tally_(tally),
       machine_(simulation.add_machine("operator", 3)),
-      random_(machine_.random()) {}
+      random_(machine_.random()) {
+  cluster.give_credentials(machine_, io::Principal::administrator);
+}
 
 NodeMachine* Operator::any_of(const Cluster::Nodes& nodes) {
   return nodes.empty() ? nullptr : nodes[random_.below(nodes.size())];
@@ -136,6 +138,21 @@ Status Operator::verify_and_wait() {
   verify();
   while (is_busy()) RETURN_IF_ERROR(io::sleep_for(10ms));
   return last_outcome_;
+}
+
+Status Operator::check_status_is_healthy() {
+  const auto look = [](Target& target) -> Status {
+    ASSIGN_OR_RETURN(const cluster::Survey survey, target.survey());
+    if (survey.health() == cluster::ClusterHealth::healthy) return {};
+    std::vector<std::string> causes = survey.outstanding_work();
+    for (const cluster::Finding& node : survey.nodes) {
+      if (!node.is_well())
+        causes.push_back(
+            fmt::format("{} is {} {}", node.record.name, to_string(node.status.state), node.status.trouble));
+    }
+    return error(Code::unavailable, "status does not say Healthy: {}", fmt::join(causes, "; "));
+  };
+  return machine_.run([&] { return Target::run_on(machine_, cluster_.access(), look); });
 }
 
 void Operator::appoint_a_rival() {

@@ -24,7 +24,9 @@ class Operator {
   void drain_a_memory_node();
   void verify();
 
+  // These wait for the answer.
   Status verify_and_wait();
+  Status check_status_is_healthy();
 
   // Tells a standby to take over, whoever leads. It runs beside the commands.
   void appoint_a_rival();

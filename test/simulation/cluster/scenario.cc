@@ -1,5 +1,6 @@
 #include "scenario.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
@@ -9,7 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr io::Duration time_to_recover = 60s;
-constexpr io::Duration longest_wait_in_stall = 5s;
+constexpr io::Duration length_of_outage = 9s;
+constexpr io::Duration longest_wait_in_outage = 5s;
 // Only a node that cannot be stopped makes a run take this long.
 constexpr io::Duration longest_run = 15min;
 
@@ -57,6 +59,7 @@ Verdict run_scenario(uint64_t seed) {
 
 Scenario::Scenario(io::Simulation& simulation, Tally& tally)
     : simulation_(simulation),
+      tally_(tally),
       network_(simulation.network()),
       random_(simulation.random().next()),
       setup_(Setup::draw(random_)),
@@ -78,9 +81,9 @@ Status Scenario::go_through_the_phases() {
   inflict_faults();
   spdlog::info("the faults have ended");
   RETURN_IF_ERROR(wait_for_recovery().with_context("L1"));
-  if (setup_.stalls_flushers) {
-    RETURN_IF_ERROR(stall_the_flushers().with_context("L2"));
-    RETURN_IF_ERROR(wait_for_recovery().with_context("L1, after the stall"));
+  if (setup_.outage != Outage::none) {
+    RETURN_IF_ERROR(serve_through_outage().with_context("L2"));
+    RETURN_IF_ERROR(wait_for_recovery().with_context("L1, after the outage"));
   }
   return audit().with_context("L3");
 }
@@ -117,25 +120,61 @@ Status Scenario::check_every_node_is_up() {
   return {};
 }
 
-Status Scenario::stall_the_flushers() {
-  // Until then a late election may still unseat the primary, or a late sync fail.
+Status Scenario::serve_through_outage() {
+  // Until then a late election may still unseat the primary.
   for (NodeMachine* node : cluster_.nodes()) node->machine().disk().forget_failing_sync();
   io::sleep_for(3s).ignore();
   RETURN_IF_ERROR(wait_for_recovery());
 
-  spdlog::info("all flushers stall");
+  begin_outage();
+  bank_.set_must_keep_serving(true);
+  const absl::Cleanup end_outage = [this] { bank_.set_must_keep_serving(false); };
   const io::Instant start = io::now();
-  set_flushers_paused(true);
-  bank_.set_only_flushers_are_stalled(true);
-  Status status;
-  for (int step = 0; status.ok() && step < 180; ++step) {
-    if (step < 40) bank_.rush_for(2ms);
-    io::sleep_for(50ms).ignore();
-    if (io::now() - start < longest_wait_in_stall) continue;
-    status = bank_.check_no_call_is_older_than(io::now() - longest_wait_in_stall);
+  const auto watch_until = [&](io::Duration passed, bool rushes) -> Status {
+    while (io::now() < start + passed) {
+      if (rushes) bank_.rush_for(2ms);
+      io::sleep_for(50ms).ignore();
+      if (io::now() < start + longest_wait_in_outage) continue;
+      RETURN_IF_ERROR(bank_.check_no_call_is_older_than(io::now() - longest_wait_in_outage));
+    }
+    return {};
+  };
+  const bool stalls_flushers = setup_.outage == Outage::all_flushers;
+  RETURN_IF_ERROR(watch_until(stalls_flushers ? 2s : 200ms, /*rushes=*/true));
+  RETURN_IF_ERROR(watch_until(length_of_outage - longest_wait_in_outage, /*rushes=*/false));
+  const Moment halfway = bank_.model().now();
+  const uint64_t refusals_halfway = tally_["errors: overloaded"];
+  RETURN_IF_ERROR(watch_until(length_of_outage, /*rushes=*/false));
+
+  if (bank_.model().latest_acknowledged_begin() > halfway) return {};
+  if (!stalls_flushers) return error(Code::timed_out, "nothing commits");
+  if (tally_["errors: overloaded"] > refusals_halfway && operator_.check_status_is_healthy().ok()) {
+    return error(Code::conflict, "status says Healthy while every commit is refused");
   }
-  bank_.set_only_flushers_are_stalled(false);
-  return status;
+  return {};
+}
+
+void Scenario::begin_outage() {
+  const auto lose = [this](io::Machine& machine) {
+    const bool freezes = random_.chance(0.6);
+    spdlog::info("-- outage: {} {}", machine.name(), freezes ? "freezes" : "crashes");
+    freezes ? machine.pause() : machine.crash();
+  };
+  switch (setup_.outage) {
+    case Outage::none:
+      return;
+    case Outage::all_flushers:
+      spdlog::info("-- outage: all flushers stall");
+      return set_flushers_paused(true);
+    case Outage::all_memory_nodes:
+      for (NodeMachine* node : cluster_.nodes(cluster::NodeKind::memory)) lose(node->machine());
+      return;
+    case Outage::etcd:
+      return lose(cluster_.etcd().machine());
+    case Outage::one_storage_node:
+      disks_.observe();
+      return lose(disks_.expendable_node().machine());
+  }
 }
 
 Status Scenario::audit() {
@@ -144,7 +183,13 @@ Status Scenario::audit() {
     RETURN_IF_ERROR(bank_.check_no_call_is_older_than(io::now() - 1s));
     return bank_.has_passed_final_audit() ? Status() : error(Code::timed_out, "not every row can be read");
   }));
-  return eventually([&] { return operator_.verify_and_wait(); });
+  RETURN_IF_ERROR(eventually([&] { return operator_.verify_and_wait(); }));
+  for (NodeMachine* node : cluster_.nodes(cluster::NodeKind::memory)) {
+    if (!node->lies()) continue;
+    node->set_lie(std::nullopt);
+    node->crash();
+  }
+  return eventually([&] { return operator_.check_status_is_healthy(); });
 }
 
 }  // namespace spillway::simulation

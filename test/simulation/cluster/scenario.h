@@ -1,8 +1,9 @@
-// Scenario is one seeded run of a whole cluster: the bank opens, faults strike at random, and then they stop.
-// The Model judges all that clients see. On top of that, once the faults have stopped:
-//   L1. Commits resume, every call has an answer, every node is up, and the operator's command comes to an
-//   end. L2. If then all flushers stall, reads go on, and each write has an answer or a refusal within 5 s
-//   (P4). L3. In the end every row can be read, and every tree is sound.
+// Scenario is one seeded run of a whole cluster: the bank opens, faults strike at random, and then they
+// stop. The Model judges all that clients see. On top of that, once the faults have stopped:
+//   L1. Commits resume, every call has an answer, every node is up, and the operator's command ends.
+//   L2. During an Outage reads go on, and each write has an answer or a refusal within 5 s (P3, P4). Unless
+//       the flushers stall, commits go on too. `status` does not say Healthy while they are refused (R14).
+//   L3. In the end every row can be read, every tree is sound, and `status` says Healthy.
 #pragma once
 
 #include <functional>
@@ -56,10 +57,12 @@ class Scenario {
   Status eventually(const std::function<Status()>& check);
   Status wait_for_recovery();
   Status check_every_node_is_up();
-  Status stall_the_flushers();
+  Status serve_through_outage();
+  void begin_outage();
   Status audit();
 
   io::Simulation& simulation_;
+  Tally& tally_;
   io::SimulatedNetwork& network_;
   io::Random random_;
   const Setup setup_;

@@ -16,6 +16,7 @@ Setup Setup::draw(io::Random& random) {
   setup.page_stores = setup.may_spread_pages ? random.below(3) : 0;
   setup.memory_nodes = one_of({0, 1, 2, 2, 3, 3});
   setup.database_nodes = one_of({1, 2, 2, 2, 3});
+  setup.has_secret = random.chance(0.04);
 
   setup.log_limit_bytes = one_of({512 * KiB, 1 * MiB, 2 * MiB});
   setup.log_cache_bytes = one_of({0, 16 * KiB, 1 * MiB});
@@ -37,7 +38,7 @@ Setup Setup::draw(io::Random& random) {
   setup.rows_per_archive = std::min<uint64_t>(one_of({48 * KiB, 160 * KiB}) / row_bytes, 300);
 
   setup.faults = 8 + random.below(20);
-  setup.stalls_flushers = random.chance(0.2);
+  setup.outage = static_cast<Outage>(one_of({0, 0, 0, 0, 0, 1, 1, 2, 3, 4}));
   return setup;
 }
 

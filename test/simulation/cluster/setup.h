@@ -9,6 +9,9 @@
 
 namespace spillway::simulation {
 
+// What fails, alone and for long, once the random faults have ended. The cluster must serve meanwhile.
+enum class Outage : uint8_t { none, all_flushers, all_memory_nodes, etcd, one_storage_node };
+
 struct Setup {
   static Setup draw(io::Random& random);
 
@@ -17,6 +20,7 @@ struct Setup {
   bool may_spread_pages = false;
   size_t memory_nodes = 0;
   size_t database_nodes = 0;
+  bool has_secret = false;  // Then each role has only its own rights, and links are encrypted. That is slow.
 
   uint64_t log_limit_bytes = 0;
   uint64_t log_cache_bytes = 0;
@@ -35,7 +39,7 @@ struct Setup {
   size_t value_bytes = 0;  // The most, but for a few values that are cut into chunks.
 
   size_t faults = 0;
-  bool stalls_flushers = false;  // All of them, once the other faults have ended.
+  Outage outage{};
 };
 
 std::string to_string(const Setup& setup);

@@ -18,7 +18,7 @@ Status Teller::begin(TransactionOptions options, bool may_time_out) {
   options_ = options;
   number_ = model_.begin(options.isolation == Isolation::serializable);
   begun_at_ = model_.now();
-  began_in_stall_ = books_.only_flushers_are_stalled;
+  must_be_served_ = books_.must_keep_serving;
   has_time_limit_ = may_time_out && random_.chance(0.1);
   StatementLimits limits;
   if (has_time_limit_) {
@@ -167,19 +167,19 @@ void Teller::check_error(const Status& outcome) {
   if (outcome.is(Code::corrupt) || outcome.is(Code::invalid_argument) || outcome.is(Code::not_found)) {
     return model_.violate(fmt::format("P5: a client was told \"{}\"", outcome));
   }
-  if (!began_in_stall_ || !books_.only_flushers_are_stalled || has_time_limit_) return;
+  if (!must_be_served_ || !books_.must_keep_serving || has_time_limit_) return;
   const bool is_due_to_rival =
       outcome.is(Code::conflict) || outcome.is(Code::deadlock) || outcome.is(Code::snapshot_too_old);
   if (!is_due_to_rival && (options_.read_only || !outcome.is(Code::overloaded))) {
-    model_.violate(fmt::format("P4: while only the flushers were stalled, a {} was told \"{}\"",
-                               options_.read_only ? "reader" : "writer", outcome));
+    model_.violate(
+        fmt::format("L2: a {} was told \"{}\"", options_.read_only ? "reader" : "writer", outcome));
   }
 }
 
-// Others may queue behind its locks, and P4 is not about such waits.
+// Others may queue behind its locks, and L2 is not about such waits.
 Status Teller::think(io::Duration longest) {
   const io::Instant until = io::after(random_.between(0ms, longest));
-  while (io::now() < until && !books_.only_flushers_are_stalled) {
+  while (io::now() < until && !books_.must_keep_serving) {
     RETURN_IF_ERROR(io::sleep_until(std::min(until, io::after(100ms))));
   }
   return {};

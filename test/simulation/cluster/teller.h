@@ -81,7 +81,7 @@ class Teller {
   TransactionNumber number_ = nobody;
   Moment begun_at_ = 0;
   bool has_time_limit_ = false;
-  bool began_in_stall_ = false;
+  bool must_be_served_ = false;
   std::vector<RowRead> reads_;
   size_t reads_answered_ = 0;
   std::vector<Row> unanswered_duplicates_;
