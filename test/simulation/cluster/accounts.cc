@@ -112,6 +112,20 @@ Status look_up_balances(Teller& teller) {
   return teller.get({Table::receipts, static_cast<uint32_t>(issued - 1 - random.below(4))}).status();
 }
 
+// It commits nothing, so only R5 keeps it from showing what a crash can take back.
+Status look_at_newest_commit(Teller& teller) {
+  io::Random& random = teller.random();
+  const Table table = std::array{Table::accounts, Table::receipts, Table::archive_heads}[random.below(3)];
+  const Row row = teller.books().model.newest_row_in(table).value_or(any_account(teller));
+  RETURN_IF_ERROR(teller.begin({.isolation = any_isolation(random)}));
+  if (row.table == Table::receipts) return teller.insert(row, 0).status();
+  if (random.chance(0.5)) return teller.get_for_update(row).status();
+  // A transaction that holds a lock reads as of the very end of the log.
+  const TreeId tree = teller.books().trees[Table::receipts];
+  RETURN_IF_ERROR(teller.call("locking a key", [&] { return teller.transaction().lock_key(tree, "any name"); }));
+  return teller.get(row).status();
+}
+
 Status audit(Teller& teller) {
   RETURN_IF_ERROR(
       teller.begin({.isolation = Isolation::snapshot, .read_only = true}, /*may_time_out=*/false));

@@ -27,6 +27,7 @@ Status transact(Teller& teller, const Status& outcome) {
 const std::vector<Bank::Business>& Bank::kinds_of_business() {
   static const std::vector<Business> all = {
       {"payments", 40, pay},
+      {"looks at the newest commit", 5, look_at_newest_commit},
       {"looks at balances", 25, look_up_balances},
       {"looks into archives", 6, look_into_archive},
       {"rewrites of archives", 3, rewrite_archive},
@@ -51,14 +52,15 @@ void Bank::serve(io::Machine& machine, Database& database) {
     return model().violate(fmt::format("R6: two nodes lead in epoch {}", database.epoch()));
   }
   io::TaskGroup tasks(machine);
-  for (size_t index = 0; index < books_.setup.tellers; ++index) {
-    tasks.spawn_on(index, [&] {
+  for (size_t index = 0; index <= books_.setup.tellers; ++index) {
+    tasks.spawn_on(index, [&, index] {
       const auto teller = tellers_.emplace(tellers_.end(), books_, machine, database);
       if (!std::exchange(is_opening_, true)) {
         const Status opened = open(*teller);
         if (!opened.ok()) model().violate(fmt::format("the bank could not be opened: {}", opened));
       }
-      work(*teller);
+      // When storage goes away, the others are soon all waiting for their commits.
+      work(*teller, /*only_looks=*/index == books_.setup.tellers);
       tellers_.erase(teller);
     });
   }
@@ -77,7 +79,7 @@ Status Bank::open(Teller& teller) {
   return {};
 }
 
-void Bank::work(Teller& teller) {
+void Bank::work(Teller& teller, bool only_looks) {
   io::Random& random = teller.random();
   // A new primary's first transactions meet its recovery.
   io::Duration longest_pause = 5ms;
@@ -91,6 +93,7 @@ void Bank::work(Teller& teller) {
       if (books_.must_keep_serving && random.chance(0.5)) {
         business = &kinds_of_business()[random.below(kinds_of_business().size())];
       }
+      if (only_looks) business = &*std::ranges::find(kinds_of_business(), &look_at_newest_commit, &Business::transact);
       ++busy_tellers_;
       const Status outcome = transact(teller, business->transact(teller));
       --busy_tellers_;

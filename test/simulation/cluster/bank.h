@@ -52,7 +52,7 @@ class Bank {
   static const std::vector<Business>& kinds_of_business();
 
   Status open(Teller& teller);
-  void work(Teller& teller);
+  void work(Teller& teller, bool only_looks);
   Status audit_everything(Teller& teller);
   void tally_metrics(const Database& database);
 

@@ -15,6 +15,7 @@ Status open_accounts(Teller& teller);
 Status pay(Teller& teller);
 Status charge_fees(Teller& teller);
 Status look_up_balances(Teller& teller);
+Status look_at_newest_commit(Teller& teller);
 Status audit(Teller& teller);
 Status audit_slowly(Teller& teller);
 

@@ -12,11 +12,6 @@ using cluster::NodeSettings;
 constexpr ClusterId cluster_id{42};
 constexpr const char* directory = "/data";
 
-io::Principal principal_of(NodeKind kind) {
-  if (kind == NodeKind::database) return io::Principal::database;
-  return kind == NodeKind::storage ? io::Principal::storage : io::Principal::memory;
-}
-
 }  // namespace
 
 Cluster::Cluster(io::Simulation& simulation, const Setup& setup, Bank& bank)

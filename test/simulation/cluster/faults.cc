@@ -60,7 +60,7 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
          run.network_.isolate(run.primary().name());
          run.operator_.appoint_a_rival();
        }},
-      {"cut the primary from storage, and then restart it", 4,
+      {"cut the primary from storage, and then restart it", 8,
        [](Scenario& run) {
          NodeMachine& primary = run.primary();
          for (NodeMachine* node : run.cluster_.nodes(NodeKind::storage))

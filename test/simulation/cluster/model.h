@@ -70,6 +70,8 @@ class Model {
   // Call it after every row has been read once more.
   void check_serializability();
 
+  // One of the rows that the latest transaction to get a place in the log has written in this table.
+  std::optional<Row> newest_row_in(Table table) const;
   // When the latest of the acknowledged transactions began.
   Moment latest_acknowledged_begin() const { return latest_acknowledged_begin_; }
 
@@ -104,6 +106,7 @@ class Model {
   std::vector<Record> transactions_{Record{.shown_at = 0}};
   std::map<std::pair<Row, TransactionNumber>, TransactionNumber> successors_;
   std::map<Row, Moment> duplicates_shown_at_;
+  TransactionNumber latest_placed_ = nobody;
   Moment latest_acknowledged_begin_ = 0;
   std::string violation_;
 };
