@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 
 .NOTPARALLEL:
-.PHONY: all bench chaos demo package packages all-packages test lint unit-test address-test thread-test cluster-test fuzz clean
+.PHONY: all bench chaos demo package packages all-packages test lint unit-test address-test thread-test cluster-test simulate fuzz clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) spillway
@@ -54,6 +54,13 @@ address-test thread-test: %-test: build-%/build.ninja
 
 cluster-test: all-packages all
 	$(PYTHON) -m pytest test -q -n $$(( ($(JOBS) + 7) / 8 ))
+
+# 100,000 seeds of the whole cluster: see test/simulation/README.md.
+FIRST_SEED ?= 1
+SEEDS ?= 100000
+simulate: build/build.ninja
+	ninja -C build -j$(JOBS) cluster_simulation
+	build/cluster_simulation --first $(FIRST_SEED) --seeds $(SEEDS) --jobs $(JOBS)
 
 fuzz: build-fuzzer/build.ninja
 	ninja -C build-fuzzer -j$(JOBS) fuzzers

@@ -9,6 +9,7 @@ Machine::Machine(Timeline& timeline, SimulatedNetwork& network, std::string name
       name_(std::move(name)),
       card_(network, name_),
       disk_(timeline),
+      held_until_(workers),
       programs_(std::make_unique<TaskGroup>(*this)) {
   for (size_t index = 0; index < workers; ++index) {
     workers_.push_back(std::make_unique<Worker>(*this, index, [] {}));

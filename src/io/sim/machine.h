@@ -46,6 +46,10 @@ class Machine final : public Environment {
   void resume() { paused_ = false; }
   bool is_paused() const { return paused_; }
 
+  // Pauses one worker alone for a while, as a busy kernel may.
+  void hold_worker(size_t index, Duration duration) { held_until_[index] = timeline_.time() + duration; }
+  Instant held_until(size_t index) const { return held_until_[index]; }
+
   // Its clock runs so many millionths fast from now on, or slow if that is negative.
   void set_clock_drift(int64_t parts_per_million) { clock_.set_drift(timeline_.time(), parts_per_million); }
   const MachineClock& clock() const { return clock_; }
@@ -71,6 +75,7 @@ class Machine final : public Environment {
   SimulatedDisk disk_;
   Credentials credentials_;
   std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<Instant> held_until_;
   bool up_ = true;
   bool paused_ = false;
   Status halt_reason_;

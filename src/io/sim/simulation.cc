@@ -42,6 +42,10 @@ void Simulation::step() {
     Instant next_timer = no_deadline;
     const Instant reading = machine->clock().reading_at(time);
     for (size_t index = 0; index < machine->worker_count(); ++index) {
+      if (machine->held_until(index) > time) {
+        next_event = std::min(next_event, machine->held_until(index));
+        continue;
+      }
       Worker& worker = machine->worker(index);
       if (worker.has_work() || worker.next_timer() <= reading) runnable_.emplace_back(machine.get(), &worker);
       next_timer = std::min(next_timer, worker.next_timer());

@@ -122,7 +122,8 @@ Status look_at_newest_commit(Teller& teller) {
   if (random.chance(0.5)) return teller.get_for_update(row).status();
   // A transaction that holds a lock reads as of the very end of the log.
   const TreeId tree = teller.books().trees[Table::receipts];
-  RETURN_IF_ERROR(teller.call("locking a key", [&] { return teller.transaction().lock_key(tree, "any name"); }));
+  RETURN_IF_ERROR(
+      teller.call("locking a key", [&] { return teller.transaction().lock_key(tree, "any name"); }));
   return teller.get(row).status();
 }
 

@@ -30,7 +30,7 @@ class Archive {
     const bool is_everything = random.chance(0.4);
     const uint32_t first = is_everything ? 0 : random.below(content_.size());
     const uint32_t end = is_everything ? content_.size() : first + 1 + random.below(content_.size() - first);
-    switch (random.below(10)) {
+    switch (random.below(12)) {
       case 0:
       case 1:
         return erase(first, end);
@@ -45,6 +45,11 @@ class Archive {
         RETURN_IF_ERROR(teller_->call("locking a tree",
                                       [&] { return transaction().lock_tree(tree_, LockMode::exclusive); }));
         return fill(first, end);
+      case 6:
+        RETURN_IF_ERROR(lock_and_check_all_rows());
+        return fill(first, end);
+      case 7:
+        return fill_under_a_cursor();
       default:
         return fill(first, end);
     }
@@ -68,8 +73,31 @@ class Archive {
     return found == (content_[row] != 0) && (!found || value == value_of(row)) ? Status() : complain(row);
   }
 
+  Result<Cursor> scan() {
+    return teller_->call("a scan", [&] { return transaction().scan(tree_); });
+  }
+
   Status check_all_rows() {
-    ASSIGN_OR_RETURN(Cursor cursor, teller_->call("a scan", [&] { return transaction().scan(tree_); }));
+    ASSIGN_OR_RETURN(Cursor cursor, scan());
+    return check_all_rows(cursor);
+  }
+
+  // As an index build does.
+  Status lock_and_check_all_rows() {
+    ASSIGN_OR_RETURN(Cursor cursor,
+                     teller_->call("a locking scan", [&] { return transaction().scan_for_update(tree_); }));
+    return check_all_rows(cursor);
+  }
+
+  // A cursor shows none of what its transaction writes later, even if that spills.
+  Status fill_under_a_cursor() {
+    Archive before = *this;
+    ASSIGN_OR_RETURN(Cursor cursor, scan());
+    RETURN_IF_ERROR(fill(teller_->random().below(content_.size()), content_.size()));
+    return before.check_all_rows(cursor);
+  }
+
+  Status check_all_rows(Cursor& cursor) {
     for (uint32_t row = 0; row <= content_.size(); ++row) {
       const bool is_end = row == content_.size();
       if (!is_end && content_[row] == 0) continue;

@@ -93,7 +93,8 @@ void Bank::work(Teller& teller, bool only_looks) {
       if (books_.must_keep_serving && random.chance(0.5)) {
         business = &kinds_of_business()[random.below(kinds_of_business().size())];
       }
-      if (only_looks) business = &*std::ranges::find(kinds_of_business(), &look_at_newest_commit, &Business::transact);
+      if (only_looks)
+        business = &*std::ranges::find(kinds_of_business(), &look_at_newest_commit, &Business::transact);
       ++busy_tellers_;
       const Status outcome = transact(teller, business->transact(teller));
       --busy_tellers_;

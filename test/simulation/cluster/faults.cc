@@ -28,6 +28,13 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
   static const std::vector<Fault> all = {
       {"heal everything", 10, [](Scenario& run) { run.heal(); }},
       {"heal the network", 4, [](Scenario& run) { run.network_.heal(); }},
+      {"let 12 s pass", 1, [](Scenario& run) { run.let_pass(12s); }},
+      {"lose a page store for longer than the others wait", 1,
+       [](Scenario& run) {
+         if (!run.setup_.may_spread_pages) return;
+         run.any_storage_node().crash();
+         run.let_pass(run.random_.between(60s, 62s));
+       }},
 
       // Processes and machines.
       {"crash a node", 3, [](Scenario& run) { run.any_node().crash(); }},
@@ -43,6 +50,7 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
        }},
       {"freeze a node", 3, [](Scenario& run) { run.any_node().machine().pause(); }},
       {"freeze the primary", 3, [](Scenario& run) { run.primary().machine().pause(); }},
+      {"hold up single workers", 6, [](Scenario& run) { run.hold_up_workers(); }},
       {"start a rival", 4, [](Scenario& run) { run.operator_.appoint_a_rival(); }},
       {"let the clocks drift", 3,
        [](Scenario& run) {
@@ -135,6 +143,14 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
       {"switch over", 3, [](Scenario& run) { run.operator_.switch_over(); }},
       {"verify", 1, [](Scenario& run) { run.operator_.verify(); }},
       {"replace a keeper", 3, [](Scenario& run) { run.operator_.replace_a_keeper(); }},
+      {"replace a keeper, and lose a disk meanwhile", 2,
+       [](Scenario& run) {
+         run.operator_.replace_a_keeper();
+         io::sleep_for(run.random_.between(0ms, 500ms)).ignore();
+         run.disks_.observe();
+         run.disks_.wipe().start_if_down();
+         if (run.random_.chance(0.5)) restart(run.primary());
+       }},
       {"replace a keeper with a page store", 2,
        [](Scenario& run) { run.operator_.replace_a_keeper_with_a_page_store(); }},
       {"add a page store", 3,
@@ -208,6 +224,22 @@ void Scenario::split() {
   if (random_.chance(0.5)) operator_.appoint_a_rival();
 }
 
+// Again and again, so that the tasks of one node meet in unusual orders.
+void Scenario::hold_up_workers() {
+  io::Machine& machine = (random_.chance(0.6) ? primary() : any_storage_node()).machine();
+  for (int count = 0; count < 10; ++count) {
+    bank_.rush_for(2ms);
+    machine.hold_worker(random_.below(machine.worker_count()),
+                        random_.between(0ms, random_.chance(0.05) ? 600ms : 4ms));
+    io::sleep_for(random_.between(0ms, 3ms)).ignore();
+  }
+}
+
+// Only once in a run, since it costs as much as all the rest.
+void Scenario::let_pass(io::Duration duration) {
+  if (!std::exchange(has_waited_long_, true)) io::sleep_for(duration).ignore();
+}
+
 void Scenario::set_flushers_paused(bool paused) {
   for (NodeMachine* node : cluster_.nodes(NodeKind::storage)) node->set_flusher_paused(paused);
 }
@@ -215,6 +247,7 @@ void Scenario::set_flushers_paused(bool paused) {
 // Clocks go on drifting and memory nodes go on lying, since the cluster must be able to live with both.
 void Scenario::heal() {
   network_.heal();
+  network_.set_delay({20us, setup_.longest_network_delay});
   cluster_.etcd().machine().resume();
   cluster_.etcd().start_if_down();
   set_flushers_paused(false);
@@ -222,7 +255,7 @@ void Scenario::heal() {
     io::Machine& machine = node->machine();
     network_.slow_down(node->name(), {});
     machine.resume();
-    machine.disk().set_delay({20us, 300us});
+    machine.disk().set_delay({20us, setup_.longest_disk_delay});
     machine.disk().set_capacity(TiB);
     node->start_if_down();
   }

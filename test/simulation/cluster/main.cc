@@ -35,7 +35,14 @@ constexpr std::array required_events = {"payments",
                                         "write_set_spills_total",
                                         "overlays_folded_total",
                                         "commits_refused_total",
+                                        "lock_escalations_total",
+                                        "history_file_bytes",
                                         "node_merges_total",
+                                        "commands: replace-storage",
+                                        "commands: drain-memory",
+                                        "commands: drain-storage",
+                                        "commands: abort",
+                                        "commands: switchover",
                                         "pages from memory nodes",
                                         "copies rejected"};
 
@@ -78,8 +85,11 @@ int run_seeds(const Options& options) {
   uint64_t started = 0;
   uint64_t failures = 0;
   while (true) {
-    while (children.size() < options.jobs && started < options.seeds &&
-           !(options.stops_at_failure && failures > 0)) {
+    const bool is_covered =
+        std::ranges::all_of(required_events, [&](const char* event) { return tally[event] > 0; });
+    const bool has_enough =
+        (options.stops_at_failure && failures > 0) || (options.requires_coverage && is_covered);
+    while (children.size() < options.jobs && started < options.seeds && !has_enough) {
       const Child child{options.first_seed + started++, memfd_create("output", 0)};
       std::fflush(stdout);
       const pid_t pid = fork();
@@ -131,7 +141,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   app.add_option("--replay-every", options.replay_every, "Run one in so many twice, and compare")
       ->check(CLI::PositiveNumber);
   app.add_flag("--fail-fast", options.stops_at_failure, "Start no seed after one has failed");
-  app.add_flag("--require-coverage", options.requires_coverage, "Fail if the seeds have missed a main path");
+  app.add_flag("--until-covered", options.requires_coverage,
+               "Stop once the seeds have taken every main path, and fail if they do not");
   app.add_option("--story", options.story_of, "Run this one seed, and print the faults and the nodes' logs");
   app.add_flag("--transactions", options.tells_transactions, "Print each commit and error in the story too");
   CLI11_PARSE(app, argument_count, arguments);

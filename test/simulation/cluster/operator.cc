@@ -100,9 +100,12 @@ void Operator::replace_a_keeper() {
   if (is_busy() || replacements_ == max_replacements) return;
   ++replacements_;
   const NodeMachine* leaving = any_of(cluster_.keepers());
+  NodeMachine& joining = cluster_.add_keeper();
+  // There is so little to copy that it would be over before the next fault.
+  if (random_.chance(0.7)) joining.machine().disk().set_delay({1ms, 60ms});
   see_through({.kind = OrderKind::replace_storage,
                .node = cli::as_ordered(leaving->record()),
-               .successor = cli::as_ordered(cluster_.add_keeper().record())});
+               .successor = cli::as_ordered(joining.record())});
 }
 
 void Operator::replace_a_keeper_with_a_page_store() {

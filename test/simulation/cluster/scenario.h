@@ -49,6 +49,8 @@ class Scenario {
   NodeMachine& primary() { return cluster_.primary() != nullptr ? *cluster_.primary() : any_database_node(); }
   void with_a_memory_node(const std::function<void(NodeMachine&)>& act);
   void split();
+  void hold_up_workers();
+  void let_pass(io::Duration duration);
   void set_flushers_paused(bool paused);
   void heal();
 
@@ -70,6 +72,7 @@ class Scenario {
   Cluster cluster_;
   DiskFaults disks_;
   Operator operator_;
+  bool has_waited_long_ = false;
 };
 
 }  // namespace spillway::simulation

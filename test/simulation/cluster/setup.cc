@@ -18,6 +18,9 @@ Setup Setup::draw(io::Random& random) {
   setup.database_nodes = one_of({1, 2, 2, 2, 3});
   setup.has_secret = random.chance(0.04);
 
+  setup.longest_network_delay = std::chrono::microseconds(one_of({30, 200, 200, 1000}));
+  setup.longest_disk_delay = std::chrono::microseconds(one_of({30, 300, 300, 3000}));
+
   setup.log_limit_bytes = one_of({512 * KiB, 1 * MiB, 2 * MiB});
   setup.log_cache_bytes = one_of({0, 16 * KiB, 1 * MiB});
   setup.store_buffer_bytes = one_of({128 * KiB, 512 * KiB, 4 * MiB});
@@ -26,16 +29,18 @@ Setup Setup::draw(io::Random& random) {
   setup.local_cache_bytes = one_of({16, 24, 32, 64}) * page::page_bytes;
   setup.log_tail_bytes = one_of({1 * MiB, 1 * MiB, 2 * MiB});
   setup.limits.write_set_bytes = one_of({8 * KiB, 32 * KiB, 1 * MiB});
-  setup.limits.row_locks = one_of({2048, 8192, 65'536});
+  setup.limits.row_locks = one_of({256, 2048, 65'536});
   setup.limits.history_bytes = one_of({2 * MiB, 1 * GiB});
 
   setup.tellers = 2 + random.below(7);
   setup.key_bytes = one_of({8, 8, 60, 900});
-  setup.value_bytes = one_of({200, 1000, 2500});
+  setup.value_bytes = one_of({24, 200, 200, 1000, 1000, 2500, 2500});
   const size_t row_bytes = setup.key_bytes + setup.value_bytes / 2;
   setup.accounts = std::min<uint64_t>(one_of({64 * KiB, 256 * KiB, 512 * KiB}) / row_bytes, 600);
   setup.archives = 1 + random.below(3);
-  setup.rows_per_archive = std::min<uint64_t>(one_of({48 * KiB, 160 * KiB}) / row_bytes, 300);
+  // It takes over a thousand row locks to escalate.
+  setup.rows_per_archive =
+      std::min<uint64_t>(one_of({48 * KiB, 160 * KiB}) / row_bytes, setup.value_bytes < 100 ? 1200 : 300);
 
   setup.faults = 8 + random.below(20);
   setup.outage = static_cast<Outage>(one_of({0, 0, 0, 0, 0, 1, 1, 2, 3, 4}));

@@ -22,6 +22,9 @@ struct Setup {
   size_t database_nodes = 0;
   bool has_secret = false;  // Then each role has only its own rights, and links are encrypted. That is slow.
 
+  io::Duration longest_network_delay{};
+  io::Duration longest_disk_delay{};
+
   uint64_t log_limit_bytes = 0;
   uint64_t log_cache_bytes = 0;
   uint64_t store_buffer_bytes = 0;
