@@ -81,6 +81,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot write pages. Its disk may be full."}
 
+      - alert: SpillwayArchiveFailing
+        expr: spillway_archive_failing > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "The archive of {{ $labels.instance }} is full or cannot be written. Writes stop when the log is full."}
+
       - alert: SpillwayEtcdUnreachable
         expr: min by (job) (spillway_etcd_reachable) == 0
         for: 10m

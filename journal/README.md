@@ -34,7 +34,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [How is a wiped node rebuilt without holding up commits?](catching-up-beside-commits.md) | In small pieces, with rests that follow the disk |
 | [How are pages spread over many nodes?](placement.md) | In 256 shards, whose holders are a record in the log |
 | [When does a standby take over?](election-and-failover.md) | When the storage nodes no longer hear a writer |
-| [How is a backup taken?](backups.md) | By one more page store, which copies everything and stops |
+| [How is a backup taken?](backups.md) | As page images from any time, with the redo meanwhile; a restore sorts that redo and builds each page once |
 
 ## The pool and the memory nodes
 

@@ -12,7 +12,7 @@
 namespace spillway::cli {
 namespace {
 
-constexpr std::array<std::string_view, 3> table_names = {"database", "storage", "memory"};
+constexpr std::array<std::string_view, 4> table_names = {"database", "storage", "memory", "backup-server"};
 
 std::optional<std::string> find_config_path(const std::vector<std::string>& arguments) {
   constexpr std::string_view joined = "--config=";

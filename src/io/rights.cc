@@ -48,6 +48,12 @@ constexpr Grant grant_of(Right right) {
       return {"call a database node", {database, administrator}};
     case Right::give_orders:
       return {"give orders", {administrator}};
+    case Right::read_backups:
+      return {"read backups", {storage, administrator, backup}};
+    case Right::archive_log:
+      return {"add to the archive", {storage}};
+    case Right::manage_backups:
+      return {"take, check or remove backups", {administrator, backup}};
   }
   UNREACHABLE();
 }
@@ -76,6 +82,8 @@ std::optional<ServiceRule> rule_for(Service service) {
       return {{memory, Right::deliver_pages}};
     case Service::control:
       return {{database, Right::call_database}};
+    case Service::backup:
+      return {{backup, Right::read_backups}};
   }
   return std::nullopt;
 }

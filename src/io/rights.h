@@ -29,6 +29,7 @@ enum class Service : uint16_t {
   transfer_from_store = 8,
   transfer_from_memory = 9,
   delivery = 10,
+  backup = 12,
 };
 
 // Each service is opened by one right. A kind of request that needs more has a right of its own, which
@@ -46,6 +47,9 @@ enum class Right : uint8_t {
   deliver_pages,
   call_database,
   give_orders,
+  read_backups,
+  archive_log,
+  manage_backups,
 };
 
 struct ServiceRule {

@@ -4,6 +4,7 @@
 #include "io/tasks/run_task.h"
 #include "log/keeper/keeper.h"
 #include "storage/backup/archiver.h"
+#include "storage/backup/first_placement.h"
 #include "storage/feed/relay.h"
 #include "storage/feed/remote_source.h"
 #include "storage/store/page_store.h"
@@ -45,6 +46,7 @@ struct Node::Parts {
     if (options.keepers.empty()) {
       RETURN_IF_ERROR(open_log(environment, options));
     } else {
+      RETURN_IF_ERROR(confirm_restore(environment, options.directory, options.cluster, options.keepers));
       remote = std::make_unique<RemoteSource>(environment, store_options(options), options.keepers);
     }
     RedoSource& source = keeper ? static_cast<RedoSource&>(*relay) : *remote;
@@ -106,12 +108,19 @@ bool Node::is_admitted() const {
 }
 
 StoreFigures Node::store_figures() const { return parts_->store->figures(); }
+std::string Node::archive_trouble() const { return parts_->archiver ? parts_->archiver->trouble() : ""; }
 io::Address Node::address() const { return parts_->server->address(); }
 void Node::set_flusher_paused(bool paused) { parts_->store->set_flusher_paused(paused); }
 
 void Node::report(MetricsVisitor& visitor) const {
   if (parts_->keeper) parts_->keeper->report(visitor);
   parts_->store->report(visitor);
+  visitor.gauge("archive_failing", "1 while the archive is full or cannot be written.",
+                archive_trouble().empty() ? 0 : 1);
+  if (!parts_->archiver) return;
+  const Lsn archived = parts_->archiver->archived();
+  visitor.gauge("archive_lag_bytes", "Durable log that this node has not archived yet.",
+                static_cast<double>(std::max(store_figures().applied, archived) - archived));
 }
 
 }  // namespace spillway::storage

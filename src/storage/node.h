@@ -29,7 +29,7 @@ struct NodeOptions {
   std::vector<io::Address> keepers;
   // The copies of a page go to different zones, once there are nodes without a log.
   std::string zone;
-  // If not empty, the log is also copied into this directory, for restoring to a chosen time.
+  // If not empty, the log is also copied to this Location, for restoring to a chosen time.
   std::string archive;
 
   // If not zero, the nodes stand in for slow shared storage: together they send no more pages a second
@@ -66,6 +66,8 @@ class Node {
   bool is_admitted() const;
   io::Address address() const;
   StoreFigures store_figures() const;
+  // Why the log cannot be archived. Empty if it can, or need not be.
+  std::string archive_trouble() const;
   void report(MetricsVisitor& visitor) const;
   // For drills: what a stalled disk does to the flusher.
   void set_flusher_paused(bool paused);

@@ -3,8 +3,9 @@
 #include "base/checksum.h"
 #include "fuzz.h"
 #include "io/sim/simulation.h"
-#include "storage/backup/archive_format.h"
-#include "storage/backup/backup_files.h"
+#include "storage/backup/format/archive_format.h"
+#include "storage/backup/format/fields.h"
+#include "storage/backup/format/piece.h"
 #include "storage/extents/extent_view.h"
 #include "storage/files/manifest.h"
 
@@ -24,12 +25,14 @@ void read_manifest(Bytes body) {
   if (manifest->placement) manifest->placement->shards_of(manifest->owner);
 }
 
-void read_label(Bytes body) {
-  std::string bytes(body);
-  Encoder(bytes).put(crc32c(body));
-  if (const Result<BackupLabel> label = BackupLabel::decode(bytes); label.ok()) {
-    CHECK(label->encode() == bytes);
-  }
+void read_backup_file(Bytes body) {
+  std::string file;
+  Encoder(file).put_raw("SPILLBAK").put(uint32_t{2}).put_raw(body).put(uint64_t{body.size()});
+  Encoder(file).put(crc32c(file));
+  if (const Result<BackupLabel> label = BackupLabel::decode(file); label.ok())
+    CHECK(encode_fields(*label) == body);
+  BackupPlan::decode(file).status().ignore();
+  Piece::decode(file, {.layout = layout}, {}).status().ignore();
 }
 
 void read_archive(Bytes bytes) {
@@ -92,7 +95,7 @@ void fuzz(Bytes input) {
     case 0:
       return read_manifest(in.rest());
     case 1:
-      return read_label(in.rest());
+      return read_backup_file(in.rest());
     case 2:
       return read_archive(in.rest());
     case 3:

@@ -115,9 +115,9 @@ def test_a_damaged_backup_and_a_directory_in_use_are_refused(start_cluster, tmp_
     assert "holds a cluster" in cluster.run("restore", "--from", backup, check=False).stderr
     assert ids_in(cluster) == set()
 
-    with open(backup / "blocks", "r+b") as blocks:
-        blocks.seek(100)
-        blocks.write(b"damage")
+    with open(next(backup.glob("pages-*")), "r+b") as piece:
+        piece.seek(100)
+        piece.write(b"damage")
     cluster.run("down")
     refusal = run_spillway("restore", "--from", backup, "--dir", target, *cluster.flags(), check=False)
     assert refusal.returncode != 0 and "is damaged" in refusal.stderr

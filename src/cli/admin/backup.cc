@@ -2,129 +2,91 @@
 
 #include <absl/time/time.h>
 
-#include <filesystem>
-
-#include "cli/admin/progress.h"
-#include "cli/local/create.h"
-#include "cli/node/directory_lock.h"
-#include "io/real/environment.h"
-#include "page/page.h"
-#include "storage/backup/verify.h"
+#include "cli/admin/bulk_work.h"
+#include "storage/backup/backup.h"
+#include "storage/backup/repository/location.h"
 
 namespace spillway::cli {
 namespace {
 
-void show(const std::string& line) { fmt::print(stderr, "{}\n", line); }
-
-Status restore_into(io::Environment& environment, const RestoreRequest& request, const Manifest& manifest) {
-  storage::RestoreOptions options{.source = request.source, .new_cluster = manifest.access().cluster};
-  for (const cluster::NodeRecord& node : manifest.keepers()) {
-    options.store_directories.push_back(storage::Node::pages_directory(manifest.path(node.name)));
+// Expiry looks at one directory, and could not know of a backup elsewhere that rests on one in it.
+Result<std::string> name_of_base(const BackupRequest& request) {
+  if (request.base.find('/') == std::string::npos) return request.base;
+  ASSIGN_OR_RETURN(const storage::Location base, storage::Location::parse(request.base));
+  ASSIGN_OR_RETURN(const storage::Location backup, storage::Location::parse(request.location));
+  if (base.servers != backup.servers ||
+      storage::parent_of_path(base.path) != storage::parent_of_path(backup.path)) {
+    return error(Code::invalid_argument, "--base {}: expected a backup in the same directory as {}",
+                 request.base, request.location);
   }
-  ASSIGN_OR_RETURN(const storage::Restored restored, storage::restore_pages(environment, options, show));
-  RETURN_IF_ERROR(create_cluster(environment, manifest, restored.position));
-  fmt::print("Restored the database as of {}. Start it with: spillway up --dir {}\n",
-             storage::format_time(restored.as_of), manifest.directory());
-  return {};
+  return storage::last_name_of_path(base.path);
 }
 
-Result<std::string> walk_trees(Target& target) {
-  io::TaskGroup display(target.environment());
-  display.spawn(
-      [&] {
-        std::optional<uint64_t> earlier;  // Checked by other runs.
-        Progress progress;
-        do {
-          const Result<cluster::Survey> survey = target.survey();
-          if (!survey.ok() || survey->primary() == nullptr) continue;
-          const cluster::NodeStatus& primary = survey->primary()->status;
-          if (!earlier) earlier = primary.verified_pages;
-          progress.show(fmt::format("walking the trees: {} of {}",
-                                    format_size((primary.verified_pages - *earlier) * page::page_bytes),
-                                    format_size(primary.counters.data_bytes)));
-        } while (io::sleep_for(std::chrono::seconds(1)).ok());
-      },
-      io::StackSize::large);
-  return target.ask_primary({.kind = cluster::ControlKind::verify}, io::no_deadline);
+std::string_view describe(storage::BackupFate fate, bool is_dry_run) {
+  switch (fate) {
+    case storage::BackupFate::kept:
+      return "kept";
+    case storage::BackupFate::kept_as_base:
+      return "kept, as the base of a later one";
+    case storage::BackupFate::unfinished:
+      return "kept, with its base and the log since it began; finish it or delete it";
+    case storage::BackupFate::broken:
+      return "kept, but it CANNOT BE RESTORED: a base is missing";
+    case storage::BackupFate::expired:
+      return is_dry_run ? "would be removed" : "removed";
+  }
+  UNREACHABLE();
 }
 
-// It held nothing else before.
-void remove_what_was_made(const std::string& directory) {
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
-    if (entry.path().filename() != "lost+found") std::filesystem::remove_all(entry.path(), ignored);
-  }
+std::string describe(const storage::CatalogEntry& backup) {
+  if (!backup.is_complete) return "unfinished";
+  return fmt::format("{}, {}, {}", storage::format_time(backup.taken_at), format_size(backup.size_bytes),
+                     backup.plan.is_incremental() ? "on top of " + backup.plan.base_name : "full");
 }
 
 }  // namespace
 
-Status back_up(Target& target, const std::string& directory) {
-  ASSIGN_OR_RETURN(const std::vector<io::Address> keepers, target.keepers());
-  const storage::BackupOptions options{
-      .cluster = target.cluster_id(), .keepers = keepers, .directory = directory};
-  ASSIGN_OR_RETURN(const storage::BackupLabel label,
-                   storage::take_backup(target.environment(), options, show));
-  fmt::print("{} holds the database as of {}, in {}.\n", directory, storage::format_time(label.taken_at),
-             format_size(label.size_bytes()));
+Status back_up(Target& target, const BackupRequest& request) {
+  storage::BackupOptions options{.cluster = target.cluster_id(),
+                                 .location = request.location,
+                                 .is_incremental = request.is_incremental || !request.base.empty()};
+  ASSIGN_OR_RETURN(options.base, name_of_base(request));
+  ASSIGN_OR_RETURN(options.keepers, target.keepers());
+  ASSIGN_OR_RETURN(const storage::BackupSummary backup,
+                   storage::take_backup(target.environment(), options, show_progress));
+  fmt::print("{} holds the database as of {}, in {}{}.\n", request.location,
+             storage::format_time(backup.taken_at), format_size(backup.size_bytes),
+             backup.base.empty() ? "" : " on top of " + backup.base);
   return {};
 }
 
-Status verify(Target& target) {
-  ASSIGN_OR_RETURN(const std::vector<io::Address> keepers, target.keepers());
-  ASSIGN_OR_RETURN(const storage::ReplicaReport replicas,
-                   storage::verify_replicas(target.environment(), target.cluster_id(), keepers, {}, show));
-  for (const std::string& problem : replicas.problems) fmt::print("{}\n", problem);
-  ASSIGN_OR_RETURN(const std::string trees, walk_trees(target));
-  fmt::print("{}.\n", trees);
-  if (!replicas.problems.empty()) {
-    return error(Code::corrupt,
-                 "not all copies are sound. A running node repairs its damage by itself: verify again");
-  }
-  fmt::print("{} copies of {} pages agree, and so do the copies of {} of log.\n", replicas.copies,
-             replicas.pages, format_size(replicas.log_bytes));
-  return {};
-}
-
-Status restore(const RestoreRequest& request) {
-  io::RealEnvironment environment({.workers = storage::Node::recommended_workers});
-  return environment.run([&]() -> Status {
-    ASSIGN_OR_RETURN(const Manifest manifest,
-                     Manifest::plan(request.directory, request.settings, ClusterId{environment.random()}));
-    RETURN_IF_ERROR(storage::BackupLabel::load(environment.disk(), request.source.backup).status());
-    RETURN_IF_ERROR(environment.disk().create_directories(request.directory));
-    ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(request.directory, io::now()));
-    if (Manifest::load(request.directory).ok()) {
-      return error(Code::already_exists, "{} holds a cluster, so it is left alone", request.directory);
+Status check_backup(const Access& access, const storage::RestoreSource& source) {
+  return run_bulk_work(access, [&](io::Environment& environment) -> Status {
+    ASSIGN_OR_RETURN(const storage::BackupCheck check,
+                     storage::check_backup(environment, source, show_progress));
+    fmt::print("{} is sound{}. It restores {} of pages, as of {}.\n", source.backup,
+               check.bases == 0 ? "" : ", and so is what it needs of its bases",
+               format_size(check.page_bytes), storage::format_time(check.end_of_backup.as_of));
+    if (const auto& end = check.end_of_archive) {
+      fmt::print("The archive goes on from there without a gap for {}, up to {}.\n",
+                 format_size(end->position - check.end_of_backup.position), storage::format_time(end->as_of));
     }
-    RETURN_IF_ERROR(check_room_for_cluster(environment, manifest));
-    Status status = restore_into(environment, request, manifest);
-    if (!status.ok()) remove_what_was_made(manifest.directory());
-    return status;
+    return {};
   });
 }
 
-Status restore_node(const storage::RestoreSource& source, const storage::NodeOptions& node,
-                    const std::vector<io::Address>& keepers) {
-  io::RealEnvironment environment({.workers = storage::Node::recommended_workers});
-  return environment.run([&]() -> Status {
-    RETURN_IF_ERROR(environment.disk().create_directories(node.directory));
-    ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(node.directory, io::now()));
-    ASSIGN_OR_RETURN(std::vector<std::string> names, environment.disk().list(node.directory));
-    std::erase(names, "lost+found");
-    if (!names.empty()) {
-      return error(Code::already_exists, "{} is not empty, so it is left alone", node.directory);
+Status expire_backups(const Access& access, const storage::ExpiryOptions& options) {
+  return run_bulk_work(access, [&](io::Environment& environment) -> Status {
+    ASSIGN_OR_RETURN(const storage::ExpiryReport report, storage::expire_backups(environment, options));
+    if (report.backups.empty()) return error(Code::not_found, "there are no backups in {}", options.backups);
+    for (size_t index = 0; index < report.backups.size(); ++index) {
+      fmt::print("{} ({}): {}\n", report.backups[index].name, describe(report.backups[index]),
+                 describe(report.fates[index], options.is_dry_run));
     }
-
-    const Result<storage::Restored> restored = storage::restore_pages(
-        environment, {source, node.cluster, {storage::Node::pages_directory(node.directory)}}, show);
-    Status status = restored.ok() ? storage::Node::create(environment, node, keepers, restored->position)
-                                  : restored.status();
-    if (!status.ok()) {
-      remove_what_was_made(node.directory);
-      return status;
+    if (!options.archive.empty()) {
+      fmt::print("{} files of the archive: {}\n", report.expired_archive_files,
+                 describe(storage::BackupFate::expired, options.is_dry_run));
     }
-    fmt::print("Restored the database as of {}, at position {}. The other nodes must reach the same.\n",
-               storage::format_time(restored->as_of), restored->position);
     return {};
   });
 }

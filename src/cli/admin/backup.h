@@ -1,29 +1,25 @@
-// Backing up, restoring and verifying. docs/backup.md is the guide.
+// Taking, checking and expiring backups. docs/backup.md is the guide.
 #pragma once
 
 #include <string>
 
 #include "cli/admin/target.h"
-#include "storage/backup/backup.h"
-#include "storage/node.h"
+#include "storage/backup/expiry.h"
+#include "storage/backup/restore.h"
 
 namespace spillway::cli {
 
-Status back_up(Target& target, const std::string& directory);
-Status verify(Target& target);
-
-struct RestoreRequest {
-  storage::RestoreSource source;
-  std::string directory;
-  LocalSettings settings;
+struct BackupRequest {
+  std::string location;
+  bool is_incremental = false;
+  std::string base;  // A name, or the location of a backup beside the new one.
 };
 
-// Makes a cluster that `up` starts. If it fails, the directory is left as it was found.
-Status restore(const RestoreRequest& request);
+Status back_up(Target& target, const BackupRequest& request);
 
-// The same for one of the `keepers` of a cluster on separate machines.
-Status restore_node(const storage::RestoreSource& source, const storage::NodeOptions& node,
-                    const std::vector<io::Address>& keepers);
+// These need no running cluster. Of `access` they use the credentials, and only to reach backup servers.
+Status check_backup(const Access& access, const storage::RestoreSource& source);
+Status expire_backups(const Access& access, const storage::ExpiryOptions& options);
 
 // As 2027-01-04T15:30:00Z, or as PostgreSQL prints a timestamptz. The offset from UTC is required.
 Result<io::WallTime> parse_time(const std::string& text);

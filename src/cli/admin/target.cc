@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/admin/bulk_work.h"
 #include "cli/local/launcher.h"
 #include "cli/node/directory_lock.h"
 #include "io/real/environment.h"
@@ -12,7 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 using cluster::NodeRecord;
 
-constexpr size_t workers = 3;  // A backup runs a page store.
 constexpr io::Duration survey_time_limit = 1s;
 constexpr io::Duration retry_delay = 50ms;
 constexpr io::Duration lock_time_limit = 180s;
@@ -29,7 +29,7 @@ Status Target::run(const TargetOptions& options, const std::function<Status(Targ
   }
   const Access access = manifest ? manifest->access() : options.access;
   ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(access));
-  io::RealEnvironment environment({.workers = workers, .credentials = credentials});
+  io::RealEnvironment environment({.workers = workers_for_bulk_work(), .credentials = credentials});
   Target target(environment, access, std::move(manifest));
   return environment.run([&]() -> Status {
     if (target.local() != nullptr) {

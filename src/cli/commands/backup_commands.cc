@@ -1,21 +1,109 @@
 #include "cli/admin/backup.h"
+#include "cli/admin/bulk_work.h"
 #include "cli/admin/release_page.h"
+#include "cli/admin/restore.h"
+#include "cli/admin/verify.h"
 #include "cli/commands/commands.h"
+#include "cli/node/directory_lock.h"
+#include "cli/node/run_node.h"
+#include "storage/backup/repository/location.h"
 
 namespace spillway::cli {
 namespace {
 
 constexpr const char* backup_group = "Backups";
 
+// A backup server keeps two commands apart by itself. On this machine's disk, a lock does.
+Status back_up_alone(Target& target, const BackupRequest& request) {
+  if (storage::Location::names_servers(request.location)) return back_up(target, request);
+  RETURN_IF_ERROR(target.environment().disk().create_directories(request.location));
+  ASSIGN_OR_RETURN(const DirectoryLock lock,
+                   DirectoryLock::take(request.location, io::after(std::chrono::seconds(2))));
+  return back_up(target, request);
+}
+
 void add_backup(Commands& commands) {
-  const auto directory = std::make_shared<std::string>();
+  const auto request = std::make_shared<BackupRequest>();
+  CLI::App& command = commands.add_for_target(
+      {backup_group,
+       "backup",
+       "Take a consistent, checksummed backup while the cluster runs, or go on with an unfinished one",
+       {"spillway backup --dir /var/tmp/ledger --to /backups/monday",
+        "spillway backup --dir /var/tmp/ledger --to /backups/tuesday --incremental",
+        "spillway backup --config admin.toml --to spillway://10.0.5.1:7300,10.0.5.2:7300/daily/monday"}},
+      [request](Target& target) { return back_up_alone(target, *request); });
+  command.add_option("--to", request->location, "A new or empty directory, here or on backup servers")
+      ->required()
+      ->type_name("PLACE");
+  command.add_flag("--incremental", request->is_incremental,
+                   "Copy only what has changed since the newest backup beside it, if there is one");
+  command.add_option("--base", request->base, "Copy only what has changed since this backup beside it")
+      ->type_name("NAME");
+}
+
+void add_check_backup(Commands& commands) {
+  struct Flags {
+    Access access;
+    storage::RestoreSource source;
+  };
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& command = commands.add({backup_group,
+                                    "check-backup",
+                                    "Prove that a backup can be restored, without restoring it",
+                                    {"spillway check-backup --from /backups/monday --from-archive /archive"}},
+                                   [flags] { return check_backup(flags->access, flags->source); });
+  add_restore_flags(command, "--from", flags->source)->required();
+  add_access_flags(command, flags->access);
+}
+
+void add_expire_backups(Commands& commands) {
+  struct Flags {
+    Access access;
+    storage::ExpiryOptions options;
+    int keep_days = 0;
+  };
+  const auto flags = std::make_shared<Flags>();
+  const auto expire = [flags] {
+    if (flags->keep_days != 0)
+      flags->options.policy.keep_since = io::wall_time() - std::chrono::days(flags->keep_days);
+    return expire_backups(flags->access, flags->options);
+  };
+  CLI::App& command = commands.add(
+      {backup_group,
+       "expire-backups",
+       "Remove old backups, and the archived log that only they need",
+       {"spillway expire-backups --in /backups --keep 2 --keep-days 7 --archive /archive --dry-run"}},
+      expire);
+  storage::ExpiryOptions& options = flags->options;
+  command.add_option("--in", options.backups, "The directory that holds the backups")
+      ->required()
+      ->type_name("PLACE");
+  add_count(command, "--keep", options.policy.keep_newest, 1, 1 << 20,
+            "Keep so many of the newest, and their bases")
+      ->required();
+  add_count(command, "--keep-days", flags->keep_days, 1, 36500,
+            "Also keep what it takes to restore to any time in the last N days");
+  command
+      .add_option("--archive", options.archive, "Also remove the log before the oldest backup that is kept")
+      ->type_name("PLACE");
+  command.add_flag("--dry-run", options.is_dry_run, "Only list the backups, and what would become of each");
+  add_access_flags(command, flags->access);
+}
+
+void add_backup_server(Commands& commands) {
+  const auto process = std::make_shared<NodeProcess>(NodeProcess{.workers = workers_for_bulk_work()});
   CLI::App& command =
-      commands.add_for_target({backup_group,
-                               "backup",
-                               "Take a consistent, checksummed backup while the cluster runs",
-                               {"spillway backup --dir /var/tmp/ledger --to /backups/monday"}},
-                              [directory](Target& target) { return back_up(target, *directory); });
-  command.add_option("--to", *directory, "A new or empty directory")->required()->type_name("PATH");
+      commands.add({backup_group,
+                    "backup-server",
+                    "Hold a share of the backups and the archive, on a machine outside the cluster",
+                    {"spillway backup-server --listen 10.0.5.1:7300 --dir /backups --secret-file "
+                     "/etc/spillway/backup.key"}},
+                   [process] { return run_backup_server(*process); });
+  add_address(command, "--listen", process->self.address, "Where commands and storage nodes call it")
+      ->required();
+  command.add_option("--dir", process->directory, "Where it keeps them")->required()->type_name("DIR");
+  add_count(command, "--workers", process->workers, 1, 256, "Threads")->capture_default_str();
+  add_access_flags(command, process->access);
 }
 
 void add_release_page(Commands& commands) {
@@ -43,17 +131,21 @@ void add_restore(Commands& commands) {
                    [request] { return restore(*request); });
   add_restore_flags(command, "--from", request->source)->required();
   command.add_option("--dir", request->directory, "A new or empty directory")->required()->type_name("DIR");
+  command
+      .add_option("--secret-file", request->access.secret_file,
+                  "The credentials with which to call backup servers")
+      ->type_name("FILE");
   add_cluster_settings(command, request->settings);
 }
 
 }  // namespace
 
 CLI::Option* add_restore_flags(CLI::App& command, const std::string& flag, storage::RestoreSource& source) {
-  CLI::Option* backup = command.add_option(flag, source.backup, "The backup to restore")->type_name("PATH");
+  CLI::Option* backup = command.add_option(flag, source.backup, "The backup to restore")->type_name("PLACE");
   CLI::Option* archive =
       command.add_option("--from-archive", source.archive, "Also apply the log that was archived here")
           ->needs(backup)
-          ->type_name("PATH");
+          ->type_name("PLACE");
   const auto set_until = [&source](const std::string& text) {
     const Result<io::WallTime> time = parse_time(text);
     if (!time.ok()) throw CLI::ValidationError("--until", std::string(time.status().message()));
@@ -70,6 +162,9 @@ CLI::Option* add_restore_flags(CLI::App& command, const std::string& flag, stora
 void add_backup_commands(Commands& commands) {
   add_backup(commands);
   add_restore(commands);
+  add_check_backup(commands);
+  add_expire_backups(commands);
+  add_backup_server(commands);
   commands.add_for_target(
       {backup_group, "verify", "Check every page, tree and copy", {"spillway verify --dir /var/tmp/ledger"}},
       verify);

@@ -11,7 +11,7 @@
 
 #include "cli/admin/target.h"
 #include "io/real/cores.h"
-#include "storage/backup/backup.h"
+#include "storage/backup/restore.h"
 
 namespace spillway::cli {
 

@@ -2,6 +2,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/local/up_and_down.h"
+#include "storage/backup/repository/location.h"
 
 namespace spillway::cli {
 namespace {
@@ -73,12 +74,13 @@ void add_cluster_settings(CLI::App& command, LocalSettings& settings) {
       "Threads of a database node; by default 3/8 of the cores, and then the nodes keep to their own cores");
   add_addresses(command, "--etcd", settings.etcd, "Use this etcd instead of starting one");
   const auto set_archive = [&settings](const std::string& path) {
-    settings.archive = std::filesystem::absolute(path);
+    settings.archive =
+        storage::Location::names_servers(path) ? path : std::filesystem::absolute(path).string();
   };
   command
       .add_option_function<std::string>("--archive", set_archive,
                                         "Archive the log here, for restoring to a chosen time")
-      ->type_name("PATH");
+      ->type_name("PLACE");
 }
 
 void add_local_commands(Commands& commands) {

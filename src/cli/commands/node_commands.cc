@@ -1,4 +1,4 @@
-#include "cli/admin/backup.h"
+#include "cli/admin/restore.h"
 #include "cli/commands/commands.h"
 #include "cli/node/allocator.h"
 #include "cli/node/run_node.h"
@@ -65,6 +65,7 @@ struct StorageFlags {
   storage::NodeOptions options;
   std::vector<io::Address> founders;
   storage::RestoreSource restore;
+  RestoredFleet restored_fleet;
 };
 
 Status run_storage(const StorageFlags& flags) {
@@ -72,6 +73,13 @@ Status run_storage(const StorageFlags& flags) {
   options.cluster = flags.process.access.cluster;
   options.listen = flags.process.self.address;
   options.directory = flags.process.directory;
+  if (!flags.restore.backup.empty()) {
+    RestoredFleet fleet = flags.restored_fleet;
+    fleet.keepers = flags.founders.empty() ? options.keepers : flags.founders;
+    if (fleet.keepers.empty())
+      return error(Code::invalid_argument, "--restore requires --create or --keepers");
+    return restore_node(flags.process.access, flags.restore, options, fleet);
+  }
   if (flags.founders.empty()) {
     NodeProcess process = flags.process;
     process.self.keeps_log = options.keepers.empty();
@@ -80,7 +88,6 @@ Status run_storage(const StorageFlags& flags) {
       return cluster::start_storage_role(environment, options);
     });
   }
-  if (!flags.restore.backup.empty()) return restore_node(flags.restore, options, flags.founders);
   io::RealEnvironment environment;
   RETURN_IF_ERROR(
       environment.run([&] { return storage::Node::create(environment, options, flags.founders); }));
@@ -106,7 +113,17 @@ void add_storage(Commands& commands) {
       ->type_name("DIR");
   add_addresses(command, "--create", flags->founders,
                 "Only make the directory of a NEW database with these storage nodes, and exit");
-  add_restore_flags(command, "--restore", flags->restore)->needs("--create");
+  CLI::Option* restore = add_restore_flags(command, "--restore", flags->restore);
+  add_addresses(command, "--stores", flags->restored_fleet.stores,
+                "The nodes of the restored cluster that keep no log. Each node then gets only its share")
+      ->needs(restore);
+  command
+      .add_option("--zones", flags->restored_fleet.zones,
+                  "The zone of each keeper, and then of each of --stores")
+      ->delimiter(',')
+      ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll)
+      ->type_name("NAME,...")
+      ->needs(restore);
   add_addresses(command, "--keepers", flags->options.keepers,
                 "Keep no log, only a share of the pages, and get the redo from these storage nodes")
       ->excludes("--create");
@@ -118,7 +135,7 @@ void add_storage(Commands& commands) {
       ->type_name("NAME");
   command
       .add_option("--archive", flags->options.archive, "Archive the log here, for restoring to a chosen time")
-      ->type_name("PATH");
+      ->type_name("PLACE");
   add_size(command, "--buffer", flags->options.store_buffer_bytes,
            "Memory for redo that is not flushed yet; at most 3GiB")
       ->default_str("576MiB");

@@ -11,6 +11,7 @@
 #include "cluster/node/presence.h"
 #include "cluster/node/version.h"
 #include "io/real/environment.h"
+#include "storage/backup/server/backup_server.h"
 
 namespace spillway::cli {
 namespace {
@@ -182,6 +183,38 @@ Status run_node(const NodeProcess& process, const StartRole& start_role) {
     if (!has_complained) spdlog::error("cannot start until there is room on the disk: {}", status);
     if (is_told_to_stop_within_a_second()) break;
   }
+  spdlog::info("stopped");
+  return {};
+}
+
+Status run_backup_server(const NodeProcess& process) {
+  RETURN_IF_ERROR(check_settings(process));
+  log_to_standard_error("backup-server");
+  ASSIGN_OR_RETURN(io::Credentials credentials, load_node_credentials(process.access, io::Principal::backup));
+  if (!process.self.address.is_loopback()) credentials.encrypts_on_loopback = true;
+  block_signals();
+  io::RealEnvironment environment(
+      {.workers = process.workers, .thread_name = "backup", .credentials = credentials});
+
+  std::optional<DirectoryLock> lock;
+  std::unique_ptr<storage::BackupServer> server;
+  RETURN_IF_ERROR(environment.run([&]() -> Status {
+    RETURN_IF_ERROR(wait_until_free(environment.network(), process.self.address));
+    RETURN_IF_ERROR(environment.disk().create_directories(process.directory));
+    ASSIGN_OR_RETURN(DirectoryLock taken,
+                     DirectoryLock::take(process.directory, io::after(predecessor_time_limit)));
+    lock.emplace(std::move(taken));
+    ASSIGN_OR_RETURN(server,
+                     storage::BackupServer::start(environment, process.self.address, process.directory));
+    return {};
+  }));
+  spdlog::info("version {} is listening on {} for {}", cluster::version, process.self.address,
+               process.directory);
+  tell_systemd_of_start();
+  while (!is_told_to_stop_within_a_second()) {
+  }
+  alarm(stop_time_limit_s);
+  environment.run([&] { server.reset(); });
   spdlog::info("stopped");
   return {};
 }

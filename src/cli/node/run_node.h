@@ -25,6 +25,9 @@ using StartRole =
 
 Status run_node(const NodeProcess& process, const StartRole& start_role);
 
+// It is no member of the cluster: it needs no etcd, and `status` does not list it.
+Status run_backup_server(const NodeProcess& process);
+
 // Memory is taken as it is used, so a size beyond the machine's would show only hours later, as a kill.
 Status check_fits_in_memory(std::string_view what, uint64_t bytes);
 

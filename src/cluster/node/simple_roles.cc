@@ -22,7 +22,10 @@ class MemoryRole final : public Role {
 };
 
 // A node votes as soon as it has the log. Whoever is about to stop another must know if it lacks pages.
-std::string trouble_of(const storage::StoreFigures& store) {
+std::string trouble_of(const storage::Node& node) {
+  if (const std::string archive = node.archive_trouble(); !archive.empty())
+    return "holds the log back, since " + archive;
+  const storage::StoreFigures store = node.store_figures();
   if (store.quarantined_pages != 0) {
     return fmt::format(
         "has quarantined page {}{}, since the log holds redo that does not apply; see `spillway "
@@ -40,7 +43,7 @@ class StorageRole final : public Role {
 
   NodeStatus status() const override {
     return {.state = node_->is_admitted() ? NodeState::up : NodeState::catching_up,
-            .trouble = trouble_of(node_->store_figures()),
+            .trouble = trouble_of(*node_),
             .held_bytes = Readings(*node_).level("store_file_bytes")};
   }
   void report(MetricsVisitor& visitor) const override { node_->report(visitor); }

@@ -90,7 +90,7 @@ bool Housekeeper::skips_zeros(Lsn received_before) const {
 void Housekeeper::describe_room(Report& report) const {
   const Segments& segments = replica_.segments();
   report.room = segments.start_of(segments.index_of(freeable()) + segment_limit_);
-  report.shortage = Shortage::log_limit;
+  report.shortage = feed_.progress().is_held_by_archive ? Shortage::archive : Shortage::log_limit;
   if (const Lsn provided = segments.end_of_run(replica_.received());
       is_disk_full_ && provided < report.room) {
     report.room = provided;

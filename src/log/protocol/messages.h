@@ -43,7 +43,7 @@ enum class Standing : uint8_t {
 };
 
 // Why a keeper wants commits refused from some position on.
-enum class Shortage : uint8_t { log_limit, page_store, disk, last = disk };
+enum class Shortage : uint8_t { log_limit, page_store, disk, archive, last = archive };
 
 // Commits stop this far short of a keeper's room, so that a full log can still change writers (R10).
 inline constexpr uint64_t room_kept_for_markers = 2048;

@@ -27,6 +27,9 @@ SpaceLimit limit_for(const CommitTracker::Space& space) {
       return {space.refuse_from, Code::overloaded, "the storage nodes' flushers are not keeping up"};
     case Shortage::disk:
       return {space.refuse_from, Code::disk_full, "the disks of the storage nodes are full"};
+    case Shortage::archive:
+      return {space.refuse_from, Code::disk_full,
+              "the log is at its limit, because the archive is full or cannot be written"};
   }
   UNREACHABLE();
 }

@@ -2,109 +2,163 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <mutex>
+#include <numeric>
+
+#include "storage/backup/rebuild/archive_reader.h"
+#include "storage/backup/repository/location.h"
+#include "storage/backup/server/local_repository.h"
 
 namespace spillway::storage {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t full_file_bytes = 64 * MiB;
 constexpr size_t worthwhile_chunk_bytes = 256 * KiB;
 // This is also how finely a time to restore to can be chosen.
 constexpr io::Duration gathering_time = 5ms;
-constexpr io::Duration sync_interval = 250ms;
+constexpr io::Duration sync_interval = 200ms;
 constexpr io::Duration rest_after_failure = 1s;
+constexpr io::Duration failed_server_avoided_for = 30s;
 
 }  // namespace
 
 Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment, const StoreOptions& options,
                                                  const std::string& archive, log::RedoFeed& feed) {
-  std::string directory =
-      fmt::format("{}/{}", archive_directory_of(archive, options.cluster), options.self.address);
-  std::unique_ptr<Archiver> archiver(new Archiver(environment, options, std::move(directory), feed));
-  RETURN_IF_ERROR(archiver->find_end().with_context("opening the archive"));
+  ASSIGN_OR_RETURN(Destination destination, open_destination(environment, archive, io::Duration::zero()));
+  std::unique_ptr<Archiver> archiver(new Archiver(environment, options, std::move(destination), feed));
+  if (!Location::names_servers(archive)) {
+    // A path that is wrong should show at once. A full disk is no reason not to keep the log.
+    const Status made = environment.disk().create_directories(archiver->directory_);
+    if (!made.is(Code::disk_full)) RETURN_IF_ERROR(made.with_context("opening the archive"));
+  }
   archiver->task_.spawn_on(options.first_worker + 1, [&archiver = *archiver] { archiver.run(); });
   return archiver;
 }
 
-Archiver::Archiver(io::Environment& environment, const StoreOptions& options, std::string directory,
+Archiver::Archiver(io::Environment& environment, const StoreOptions& options, Destination archive,
                    log::RedoFeed& feed)
-    : disk_(environment.disk()),
-      cluster_(options.cluster),
-      most_unsynced_bytes_(options.log_limit_bytes / 32),
-      directory_(std::move(directory)),
+    : cluster_(options.cluster),
+      self_(options.self.address),
+      file_bytes_(std::clamp<uint64_t>(options.log_limit_bytes / 4, 1, archive_file_bytes)),
+      most_gathered_bytes_(std::min(options.log_limit_bytes / 32, 8 * MiB)),
+      archive_(std::move(archive)),
+      directory_(path_in(archive_directory_of(archive_.path, cluster_), self_.to_string())),
       feed_(feed),
+      avoided_until_(archive_.repositories.size()),
       task_(environment) {}
 
-Status Archiver::find_end() {
-  RETURN_IF_ERROR(disk_.create_directories(directory_));
-  ASSIGN_OR_RETURN(const std::vector<Lsn> starts, list_archive_files(disk_, directory_));
-  if (starts.empty()) return {};
-  const std::string path = archive_file_of(directory_, starts.back());
-  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> last, disk_.open(path, {}));
-  RETURN_IF_ERROR(last->sync());  // A process that was killed may not have.
-  ASSIGN_OR_RETURN(const std::string bytes, disk_.read_file(path));
-  Decoder in(bytes);
-  written_ = starts.back();
-  while (const std::optional<ArchiveChunk> chunk = ArchiveChunk::read(cluster_, in)) written_ = chunk->end();
-  synced_ = written_;
-  return {};
-}
-
 void Archiver::run() {
-  bool is_failing = false;
+  gathered_ = find_end();
+  set_synced(gathered_);
   while (!io::is_cancelled()) {
     const Status status = copy_next();
-    if (!status.ok() && !io::is_cancelled()) {
-      if (!is_failing) {
-        spdlog::error("cannot archive the log; writes will be refused unless this passes: {}", status);
-      }
-      // What was not synced is in doubt, so it is written again, to a new file.
-      file_.reset();
-      written_ = synced_;
-      io::sleep_for(rest_after_failure).ignore();
-    }
-    is_failing = !status.ok();
+    if (io::is_cancelled()) break;
+    note_outcome(status);
+    if (!status.ok()) io::sleep_for(rest_after_failure).ignore();
   }
+  write_gathered().ignore();  // The log still has it, for the next start.
+}
+
+// Any failure only makes the answer too low, and then some log is archived twice.
+Lsn Archiver::find_end() const {
+  std::vector<ArchiveFile> files;
+  for (const auto& repository : archive_.repositories) {
+    list_archive_of_node(*repository, archive_directory_of(archive_.path, cluster_), self_.to_string(), files)
+        .ignore();
+  }
+  if (files.empty()) return {};
+  const ArchiveFile& last = *std::ranges::max_element(files, {}, &ArchiveFile::name);
+  // A process that was killed may have written it and not synced it.
+  if (!last.repository->sync_archive(last.path).ok()) return last.name.start;
+  const Result<ArchiveExcerpt> intact = last.repository->read_archive(last.path, {cluster_, last.name.start});
+  return intact.ok() ? intact->end : last.name.start;
 }
 
 Status Archiver::copy_next() {
-  const Status read = feed_.read(written_, groups_, io::after(sync_interval));
+  if (!chunks_.empty() &&
+      (ends_file() || chunks_.size() > most_gathered_bytes_ || io::now() - synced_at_ >= sync_interval)) {
+    return write_gathered();
+  }
+  const Status read =
+      feed_.read(gathered_, groups_, (chunks_.empty() ? io::now() : synced_at_) + sync_interval);
   if (read.is(Code::not_found)) {
-    if (file_) RETURN_IF_ERROR(std::exchange(file_, nullptr)->sync());
-    written_ = std::max(written_, feed_.oldest());  // A1.
-    set_synced(written_);
+    RETURN_IF_ERROR(write_gathered());
+    file_.reset();
+    gathered_ = std::max(gathered_, feed_.oldest());  // AV1.
+    set_synced(gathered_);
   }
   if (read.ok()) {
-    if (!file_) RETURN_IF_ERROR(begin_file());
-    std::string chunk;
-    ArchiveChunk{written_, io::wall_time(), groups_}.write(cluster_, chunk);
-    RETURN_IF_ERROR(file_->write(file_bytes_, chunk));
-    file_bytes_ += chunk.size();
-    written_ += groups_.size();
+    ArchiveChunk{gathered_, io::wall_time(), groups_}.write(cluster_, chunks_);
+    gathered_ += groups_.size();
   }
-  RETURN_IF_ERROR(sync_if_due());
   return read.ok() && groups_.size() >= worthwhile_chunk_bytes ? Status() : io::sleep_for(gathering_time);
 }
 
-Status Archiver::begin_file() {
-  // A file of that name has no synced chunk, or we would be starting after it.
-  ASSIGN_OR_RETURN(file_, disk_.open(archive_file_of(directory_, written_), {.create = true}));
-  file_bytes_ = 0;
-  RETURN_IF_ERROR(file_->truncate(0));
-  return disk_.sync_directory(directory_);
+bool Archiver::ends_file() const { return raw(gathered_) / file_bytes_ != raw(synced_) / file_bytes_; }
+
+Status Archiver::write_gathered() {
+  if (chunks_.empty()) return {};
+  // After a failure the end of the file is in doubt, so the chunks go to a new one.
+  if (file_ && !append(file_->server, file_->path, file_->size).ok()) file_.reset();
+  if (!file_) RETURN_IF_ERROR(begin_file());
+  file_->size += chunks_.size();
+  if (ends_file()) file_.reset();
+  chunks_.clear();
+  set_synced(gathered_);
+  return {};
 }
 
-Status Archiver::sync_if_due() {
-  const bool is_full = file_bytes_ >= full_file_bytes;
-  const bool is_due =
-      is_full || written_ - synced_ > most_unsynced_bytes_ || io::now() - synced_at_ >= sync_interval;
-  if (written_ == synced_ || !is_due) return {};
-  RETURN_IF_ERROR(file_->sync());
-  set_synced(written_);
-  if (is_full) file_.reset();
-  return {};
+// AV3. Each keeper begins at another server, so that their copies of one stretch do not share a machine.
+Status Archiver::begin_file() {
+  const size_t rank =
+      std::ranges::count_if(feed_.peers(), [this](const io::Address& peer) { return peer < self_; });
+  const size_t first = rank + raw(synced_) / file_bytes_;
+  const size_t count = archive_.repositories.size();
+  // A server that hangs costs seconds each time, so one that has failed comes last for a while.
+  std::vector<size_t> servers(count);
+  std::iota(servers.begin(), servers.end(), 0);
+  std::ranges::sort(servers, {}, [&](size_t server) {
+    return std::pair(io::now() < avoided_until_[server], (server + count - first % count) % count);
+  });
+  Status status;
+  for (const size_t server : servers) {
+    status = begin_file_on(server);
+    if (status.ok()) break;
+  }
+  return status;
+}
+
+Status Archiver::begin_file_on(size_t server) {
+  for (ArchiveFileName name{synced_};; ++name.attempt) {
+    const std::string path = path_in(directory_, name.to_string());
+    const Status status = append(server, path, 0);
+    if (status.ok()) file_ = {server, path};
+    if (!status.is(Code::already_exists)) return status;
+  }
+}
+
+Status Archiver::append(size_t server, const std::string& path, uint64_t offset) {
+  Status status = archive_.repositories[server]->append_to_archive(path, offset, chunks_);
+  if (!status.ok() && !status.is(Code::already_exists))
+    avoided_until_[server] = io::after(failed_server_avoided_for);
+  return status;
+}
+
+void Archiver::note_outcome(const Status& status) {
+  if (status.ok() && !chunks_.empty()) return;  // Only a write shows whether the trouble has passed.
+  const std::string trouble =
+      status.ok()
+          ? ""
+          : fmt::format("the archive {}: {}", status.is(Code::disk_full) ? "is full" : "cannot be written",
+                        status.message());
+  std::unique_lock lock(latch_);
+  const bool has_changed = std::exchange(trouble_, trouble).empty() != trouble.empty();
+  pass_on_progress();
+  lock.unlock();
+  if (has_changed && !status.ok()) spdlog::error("writes will be refused unless this passes: {}", trouble);
+  if (has_changed && status.ok()) spdlog::info("the archive is being written again");
 }
 
 void Archiver::set_synced(Lsn position) {
@@ -121,9 +175,23 @@ void Archiver::report(const log::StoreProgress& progress) {
 }
 
 void Archiver::pass_on_progress() {
-  feed_.report({.replay_from = std::min(progress_.replay_from, synced_),
-                .checkpoint = std::min(progress_.checkpoint, synced_),
-                .can_apply_until = progress_.can_apply_until});
+  // What is freed already is no longer ours to archive, and waiting for it would keep the node from voting.
+  const Lsn archived = std::max(synced_, feed_.oldest());
+  log::StoreProgress progress = progress_;
+  progress.replay_from = std::min(progress.replay_from, archived);
+  progress.checkpoint = std::min(progress.checkpoint, archived);
+  progress.is_held_by_archive = !trouble_.empty();
+  feed_.report(progress);
+}
+
+std::string Archiver::trouble() const {
+  const std::lock_guard lock(latch_);
+  return trouble_;
+}
+
+Lsn Archiver::archived() const {
+  const std::lock_guard lock(latch_);
+  return synced_;
 }
 
 }  // namespace spillway::storage

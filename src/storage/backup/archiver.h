@@ -1,21 +1,23 @@
 // Archiver copies a keeper's durable log to an archive. It stands in front of the keeper's feed, and
 // lets no checkpoint through that is ahead of the archive.
-//   A1. So log is freed only when a majority of the nodes have archived it. One node's archive has gaps
-//       where it was away; all of them together have none.
-//   A2. If the archive cannot be written, the log fills, and writes are refused (P4).
+//   AV1. So log is freed only when a majority of the nodes have archived it. One node's archive has gaps
+//        where it was away; all of them together have none.
+//   AV2. If the archive cannot be written, the log fills, and writes are refused (P4) for that reason.
+//   AV3. Given several backup servers, it deals its files out to them, and passes over one that fails.
 #pragma once
 
 #include <memory>
 
 #include "io/environment.h"
 #include "log/redo_feed.h"
-#include "storage/backup/archive_format.h"
+#include "storage/backup/repository/repository.h"
 #include "storage/common/store_options.h"
 
 namespace spillway::storage {
 
 class Archiver final : public log::RedoFeed {
  public:
+  // See Location for the form of `archive`.
   static Result<std::unique_ptr<Archiver>> open(io::Environment& environment, const StoreOptions& options,
                                                 const std::string& archive, log::RedoFeed& feed);
 
@@ -27,33 +29,51 @@ class Archiver final : public log::RedoFeed {
   bool admitted() const override { return feed_.admitted(); }
   std::vector<io::Address> peers() const override { return feed_.peers(); }
 
+  // Any thread may call these. The first says why the archive cannot be written, if it cannot.
+  std::string trouble() const;
+  Lsn archived() const;
+
  private:
-  Archiver(io::Environment& environment, const StoreOptions& options, std::string directory,
+  struct OpenFile {
+    size_t server = 0;
+    std::string path;
+    uint64_t size = 0;
+  };
+
+  Archiver(io::Environment& environment, const StoreOptions& options, Destination archive,
            log::RedoFeed& feed);
 
-  Status find_end();
   void run();
+  Lsn find_end() const;
   Status copy_next();
+  bool ends_file() const;
+  Status write_gathered();
   Status begin_file();
-  Status sync_if_due();
+  Status begin_file_on(size_t server);
+  Status append(size_t server, const std::string& path, uint64_t offset);
+  void note_outcome(const Status& status);
   void set_synced(Lsn position);
   void pass_on_progress();
 
-  io::Disk& disk_;
   const ClusterId cluster_;
-  const uint64_t most_unsynced_bytes_;
+  const io::Address self_;
+  const uint64_t file_bytes_;
+  const uint64_t most_gathered_bytes_;
+  const Destination archive_;
   const std::string directory_;
   log::RedoFeed& feed_;
 
-  std::unique_ptr<io::File> file_;
-  uint64_t file_bytes_ = 0;
-  Lsn written_{};
+  std::vector<io::Instant> avoided_until_;  // For each repository.
+  std::optional<OpenFile> file_;
+  std::string chunks_;  // The log from synced_ to gathered_.
+  Lsn gathered_{};
   io::Instant synced_at_;
   std::string groups_;
 
-  Latch latch_;
+  mutable Latch latch_;
   Lsn synced_{};
   log::StoreProgress progress_;
+  std::string trouble_;
 
   io::TaskGroup task_;
 };

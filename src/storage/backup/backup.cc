@@ -1,143 +1,252 @@
 #include "storage/backup/backup.h"
 
-#include <fmt/chrono.h>
+#include <algorithm>
 
-#include "storage/backup/archive_source.h"
-#include "storage/backup/log_end.h"
-#include "storage/feed/remote_source.h"
-#include "storage/store/page_store.h"
+#include "storage/backup/common/log_end.h"
+#include "storage/backup/common/parallel.h"
+#include "storage/backup/repository/catalog.h"
+#include "storage/backup/repository/location.h"
+#include "storage/backup/server/local_repository.h"
 
 namespace spillway::storage {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr io::Duration progress_interval = 1s;
+constexpr io::Duration order_interval = 100ms;
+constexpr io::Duration obstacle_shown_after = 5s;
+constexpr io::Duration patience_with_server = 5s;
 
-// The log before `start` is of no use to a store that has no pages yet.
-class LateSource final : public RedoSource {
+Status refuse_complete(const Destination& destination) {
+  return error(Code::already_exists, "{} is not empty: it holds a complete backup, so it is left alone",
+               destination.repositories.front()->describe(destination.path));
+}
+
+Result<std::optional<BackupPlan>> find_unfinished(const Destination& destination,
+                                                  const BackupOptions& options) {
+  const Status labels = read_labels(destination, destination.path).status();
+  if (!labels.is(Code::not_found)) return labels.ok() ? refuse_complete(destination) : labels;
+  for (const auto& repository : destination.repositories) {
+    Result<BackupPlan> plan = read_plan(*repository, destination.path);
+    if (plan.status().is(Code::not_found)) continue;
+    RETURN_IF_ERROR(plan.status());
+    if (plan->cluster != options.cluster || plan->part_count != destination.repositories.size() ||
+        (!options.base.empty() && plan->base_name != options.base)) {
+      return error(
+          Code::already_exists,
+          "{} holds an unfinished backup of another cluster, base or number of servers, so it is left alone",
+          repository->describe(destination.path));
+    }
+    return std::optional(*std::move(plan));
+  }
+  return std::optional<BackupPlan>();
+}
+
+Result<std::string> choose_base(const Destination& destination, const BackupOptions& options) {
+  if (!options.is_incremental || !options.base.empty()) return options.base;
+  ASSIGN_OR_RETURN(const std::vector<CatalogEntry> backups,
+                   list_backups(destination, parent_of_path(destination.path)));
+  const auto newest = std::find_if(backups.rbegin(), backups.rend(), [&](const CatalogEntry& backup) {
+    return backup.is_complete && !backup.has_expiry_mark && backup.plan.cluster == options.cluster;
+  });
+  return newest == backups.rend() ? std::string() : newest->name;
+}
+
+Result<BackupPlan> make_plan(io::Environment& environment, const Destination& destination,
+                             const BackupOptions& options) {
+  ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, options.cluster, options.keepers));
+  BackupPlan plan{.id = BackupId{environment.random() | 1U},
+                  .cluster = options.cluster,
+                  .layout = options.layout,
+                  .part_count = static_cast<uint32_t>(destination.repositories.size()),
+                  .began_at = end.durable};
+  ASSIGN_OR_RETURN(plan.base_name, choose_base(destination, options));
+  if (plan.base_name.empty()) return plan;
+
+  ASSIGN_OR_RETURN(const std::vector<BackupPart> base,
+                   open_backup(destination, path_in(parent_of_path(destination.path), plan.base_name)));
+  const BackupLabel& label = base.front().label();
+  if (label.plan.cluster != plan.cluster) {
+    return error(Code::invalid_argument,
+                 "{} is a backup of another cluster; the first after a restore must be full", plan.base_name);
+  }
+  plan.base = label.plan.id;
+  plan.began_at = std::max(plan.began_at, label.position);
+  return plan;
+}
+
+class BackupCoordinator {
  public:
-  LateSource(RedoSource& source, Lsn start) : source_(source), start_(start) {}
+  BackupCoordinator(io::Environment& environment, const BackupOptions& options,
+                    const Destination& destination, BackupPlan plan, const ShowProgress& show)
+      : environment_(environment),
+        options_(options),
+        destination_(destination),
+        plan_(std::move(plan)),
+        show_(show),
+        command_(environment.random() | 1U),
+        states_(destination.repositories.size()),
+        void_labels_(states_.size()) {}
 
-  Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) override {
-    return from < start_ ? Status(Code::not_found, "skipped") : source_.read(from, wanted, batch, deadline);
+  Result<BackupSummary> run() {
+    for (io::Instant next_complaint;;) {
+      Result<BackupSummary> summary = try_to_finish();
+      if (summary.ok() || !may_pass(summary.status())) return summary;
+      const io::Duration standstill = io::now() - moved_at_;
+      if (standstill > options_.patience) {
+        return error(Code::unavailable,
+                     "{}. What has been copied is kept: run the same command again to go on",
+                     summary.status().message());
+      }
+      if (standstill > obstacle_shown_after && io::now() >= next_complaint) {
+        show_(fmt::format("waiting: {}", summary.status().message()));
+        next_complaint = io::after(obstacle_shown_after);
+      }
+      RETURN_IF_ERROR(io::sleep_for(order_interval));
+    }
   }
-  Lsn oldest() const override { return std::max(start_, source_.oldest()); }
-  void report(const StoreReport& report, const SharedPlacement& placement) override {
-    source_.report(report, placement);
-  }
-  bool admitted() const override { return false; }
-  std::vector<io::Address> keepers() const override { return source_.keepers(); }
 
  private:
-  RedoSource& source_;
-  const Lsn start_;
+  // Fails as unavailable for as long as it is too early.
+  Result<BackupSummary> try_to_finish() {
+    // The order of a command that was killed may still be on its way, with a plan of its own. The first part
+    // decides between them, before any other hears of ours.
+    if (!is_plan_accepted_) RETURN_IF_ERROR(advance_parts(1));
+    is_plan_accepted_ = true;
+    const Status advanced = advance_parts(states_.size());
+    note_progress();
+    RETURN_IF_ERROR(advanced);
+    if (std::ranges::any_of(states_, &PartState::is_sealed)) return settle_labels();
+    for (const PartState& state : states_) {
+      if (state.copy != 0) continue;
+      return error(Code::unavailable, "{}",
+                   state.obstacle.empty() ? "the pages are being copied" : state.obstacle);
+    }
+    ASSIGN_OR_RETURN(const Lsn position, choose_end());
+    return seal_parts(position);
+  }
+
+  // Every part gets its order even if another is out of reach, or they would take themselves for abandoned.
+  Status advance_parts(size_t count) {
+    std::vector<Status> failures(count);
+    RETURN_IF_ERROR(for_each_in_parallel(environment_, count, count, [&](size_t part) {
+      Result<PartState> state = destination_.repositories[part]->advance_part(
+          destination_.path,
+          {command_, plan_.for_part(part), options_.keepers, std::exchange(void_labels_[part], {})});
+      if (state.ok()) states_[part] = *std::move(state);
+      failures[part] = state.status();
+      return may_pass(failures[part]) ? Status() : failures[part];
+    }));
+    const auto failure = std::ranges::find_if_not(failures, &Status::ok);
+    return failure == failures.end() ? Status() : *failure;
+  }
+
+  void note_progress() {
+    PartState sum;
+    for (const PartState& state : states_) {
+      sum.extents += state.extents;
+      sum.copied_extents += state.copied_extents;
+      sum.copied_bytes += state.copied_bytes;
+    }
+    if (sum.extents != sum_.extents || sum.copied_extents < sum_.copied_extents) {
+      meter_.emplace(show_, "copying pages", sum.extents, sum.copied_extents);
+      bytes_before_meter_ = sum.copied_bytes;
+    }
+    if (meter_ && sum.copied_extents != sum_.copied_extents) {
+      moved_at_ = io::now();
+      meter_->set(sum.copied_extents, sum.copied_bytes - std::min(sum.copied_bytes, bytes_before_meter_));
+    }
+    sum_ = sum;
+  }
+
+  // BL2. The end must lie beyond all that any store had applied when it was asked, and the newest page does
+  // not tell how far that was: a page that is missing from a piece may have been freed later still. So the
+  // keepers are asked, after the last piece has been copied. That also keeps BK1.
+  Result<Lsn> choose_end() {
+    std::vector<uint64_t> copies;
+    for (const PartState& state : states_) copies.push_back(state.copy);
+    if (std::exchange(surveyed_copies_, copies) != copies) least_end_ = max_lsn;
+    const Lsn recorded = std::ranges::max(states_, {}, &PartState::recorded).recorded;
+    if (recorded < least_end_) {
+      // Any later answer will do as well. It is lower if a new writer has cut off what never became durable.
+      ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment_, plan_.cluster, options_.keepers));
+      least_end_ = std::min(least_end_, end.synced);
+    }
+    if (recorded >= least_end_) return recorded;
+    return error(Code::unavailable, "the log is not known to be durable up to position {}", least_end_);
+  }
+
+  Result<BackupSummary> seal_parts(Lsn position) {
+    sealed_at_ = io::wall_time();
+    RETURN_IF_ERROR(for_each_in_parallel(environment_, states_.size(), states_.size(), [&](size_t part) {
+      return destination_.repositories[part]->seal_part(destination_.path,
+                                                        {command_, states_[part].copy, position, sealed_at_});
+    }));
+    return summarize();
+  }
+
+  // Some parts have labels, from an attempt to end whose outcome nobody has heard. All parts have just taken
+  // our orders, so no other command can be adding to them.
+  Result<BackupSummary> settle_labels() {
+    const io::WallTime label = states_.front().label;
+    if (std::ranges::all_of(states_, [&](const PartState& state) { return state.label == label; })) {
+      return label == sealed_at_ ? summarize() : refuse_complete(destination_);
+    }
+    std::ranges::transform(states_, void_labels_.begin(), &PartState::label);
+    return error(Code::unavailable, "not all parts have reached the end");
+  }
+
+  Result<BackupSummary> summarize() const {
+    ASSIGN_OR_RETURN(const std::vector<BackupLabel> labels, read_labels(destination_, destination_.path));
+    BackupSummary summary{labels.front().position, labels.front().taken_at, 0, plan_.base_name};
+    for (const BackupLabel& label : labels) summary.size_bytes += label.size_bytes;
+    return summary;
+  }
+
+  io::Environment& environment_;
+  const BackupOptions& options_;
+  const Destination& destination_;
+  const BackupPlan plan_;
+  const ShowProgress& show_;
+  const uint64_t command_;
+
+  std::vector<PartState> states_;
+  std::vector<io::WallTime> void_labels_;  // For the next order to each part.
+  io::WallTime sealed_at_;
+  bool is_plan_accepted_ = false;
+  std::vector<uint64_t> surveyed_copies_;
+  Lsn least_end_ = max_lsn;
+
+  PartState sum_;
+  io::Instant moved_at_ = io::now();
+  std::optional<ProgressMeter> meter_;
+  uint64_t bytes_before_meter_ = 0;
 };
 
-StoreOptions store_options(ClusterId cluster, const Layout& layout, const std::string& directory) {
-  // Nobody will restart it, so its checkpoint may lag as far as it likes.
-  return {.cluster = cluster,
-          .directory = directory,
-          .self = {.role = StoreRole::backup},
-          .log_limit_bytes = 1024 * TiB,
-          .layout = layout};
-}
-
-void show_progress_of(const PageStore& store, const ShowProgress& show) {
-  while (io::sleep_for(progress_interval).ok()) {
-    const StoreFigures figures = store.figures();
-    show(fmt::format("{} written, {} extents still to copy", format_size(figures.run_bytes),
-                     figures.missing_extents));
+Result<BackupSummary> begin_or_resume(io::Environment& environment, const BackupOptions& options,
+                                      const Destination& destination, const ShowProgress& show) {
+  ASSIGN_OR_RETURN(std::optional<BackupPlan> plan, find_unfinished(destination, options));
+  if (plan) {
+    show("going on with the unfinished backup");
+  } else {
+    ASSIGN_OR_RETURN(plan, make_plan(environment, destination, options));
   }
-}
-
-Result<Lsn> seed_store(io::Environment& environment, const BackupOptions& backup, const ShowProgress& show) {
-  ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, backup.cluster, backup.keepers));
-  StoreOptions options = store_options(backup.cluster, backup.layout, backup.directory);
-  options.self.address = {fmt::format("backup-{:x}", environment.random()), 1};
-  RemoteSource keepers(environment, options, backup.keepers);
-  LateSource source(keepers, end.durable);
-  ASSIGN_OR_RETURN(const std::unique_ptr<PageStore> store, PageStore::open(environment, options, source));
-  io::TaskGroup display(environment);
-  display.spawn([&] { show_progress_of(*store, show); });
-  return store->freeze(end.synced);
-}
-
-Result<Restored> roll_forward(io::Environment& environment, const RestoreOptions& restore,
-                              const BackupLabel& label, const ShowProgress& show) {
-  ArchiveSource source(environment.disk(), archive_directory_of(restore.source.archive, label.cluster),
-                       label.cluster, restore.source.until);
-  const StoreOptions options = store_options(label.cluster, label.layout, restore.store_directories.front());
-  ASSIGN_OR_RETURN(const std::unique_ptr<PageStore> store, PageStore::open(environment, options, source));
-  io::TaskGroup display(environment);
-  display.spawn([&] { show_progress_of(*store, show); });
-  ASSIGN_OR_RETURN(const ArchiveSource::End end, source.wait_for_end());
-  ASSIGN_OR_RETURN(const Lsn position, store->freeze(end.position));
-  return Restored{position, end.time.value_or(label.taken_at)};
-}
-
-// The new cluster starts as any does, with all pages on each keeper's node.
-Status give_to_cluster(io::Environment& environment, const StoreOptions& options, ClusterId cluster) {
-  ASSIGN_OR_RETURN(ManifestFiles files, ManifestFiles::open(environment, options));
-  Manifest manifest = files.found();
-  manifest.cluster = cluster;
-  manifest.owner = {};
-  manifest.placement = std::make_shared<Placement>();
-  return files.write(std::move(manifest));
+  return BackupCoordinator(environment, options, destination, plan.value(), show).run();
 }
 
 }  // namespace
 
-Result<BackupLabel> take_backup(io::Environment& environment, const BackupOptions& options,
-                                const ShowProgress& show) {
-  io::Disk& disk = environment.disk();
-  RETURN_IF_ERROR(disk.create_directories(options.directory));
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list(options.directory));
-  if (!names.empty()) {
-    return error(Code::already_exists, "{} is not empty, so it is left alone", options.directory);
-  }
-
-  BackupLabel label{.cluster = options.cluster, .layout = options.layout};
-  ASSIGN_OR_RETURN(label.position, seed_store(environment, options, show));
-  label.taken_at = io::wall_time();
-  ASSIGN_OR_RETURN(label.sums, sum_store(disk, options.directory, show));
-  RETURN_IF_ERROR(label.save(disk, options.directory));
-  return label;
-}
-
-Result<Restored> restore_pages(io::Environment& environment, const RestoreOptions& options,
-                               const ShowProgress& show) {
-  io::Disk& disk = environment.disk();
-  ASSIGN_OR_RETURN(const BackupLabel label, BackupLabel::load(disk, options.source.backup));
-  if (options.source.until < label.taken_at) {
-    return error(Code::invalid_argument, "the backup ended at {}, after that time; restore an older one",
-                 format_time(label.taken_at));
-  }
-  if (options.new_cluster == label.cluster) {
-    return error(Code::invalid_argument,
-                 "a restored cluster needs a new id, or the old one's nodes would be taken for its own");
-  }
-  const std::string& first = options.store_directories.front();
-  ASSIGN_OR_RETURN(const StoreSums sums, copy_store(disk, options.source.backup, first, show));
-  if (sums != label.sums) {
-    return error(Code::corrupt, "the backup in {} is damaged: it fails its checksums", options.source.backup);
-  }
-
-  Restored restored{label.position, label.taken_at};
-  if (!options.source.archive.empty()) {
-    ASSIGN_OR_RETURN(restored, roll_forward(environment, options, label, show));
-  }
-  RETURN_IF_ERROR(
-      give_to_cluster(environment, store_options(label.cluster, label.layout, first), options.new_cluster));
-  for (const std::string& directory : std::span(options.store_directories).subspan(1)) {
-    RETURN_IF_ERROR(copy_store(disk, first, directory, show).status());
-  }
-  return restored;
-}
-
-std::string format_time(io::WallTime time) {
-  const auto milliseconds = std::chrono::floor<std::chrono::milliseconds>(time.time_since_epoch()).count();
-  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z", fmt::gmtime(milliseconds / 1000), milliseconds % 1000);
+Result<BackupSummary> take_backup(io::Environment& environment, const BackupOptions& options,
+                                  const ShowProgress& show) {
+  ASSIGN_OR_RETURN(const Destination destination,
+                   open_destination(environment, options.location, patience_with_server));
+  Result<BackupSummary> summary = begin_or_resume(environment, options, destination, show);
+  // The first part may have taken another plan since we looked. If it is of this cluster, we go on with that.
+  if (summary.status().is(Code::already_exists))
+    summary = begin_or_resume(environment, options, destination, show);
+  if (!summary.status().is(Code::disk_full)) return summary;
+  return error(Code::disk_full, "{}. Make room, and run the same command again to go on",
+               summary.status().message());
 }
 
 }  // namespace spillway::storage

@@ -1,50 +1,40 @@
-// Taking a backup is seeding one more page store: it copies the extents from the running stores while
-// it follows the log, and then stops at one position. docs/backup.md explains it. Only tasks may call these.
-//   B1. A backup has every transaction that was acknowledged before it began, and all or none of each other.
-//   B2. A restore checks every byte, and gives the pages to a new cluster, whose log begins where they end.
+// Takes a backup: each machine of the destination copies the pages of some shards straight from the stores,
+// and records their redo meanwhile. The command only tells them when to begin and where to end.
+// docs/backup.md explains it. Only tasks may call it.
+//   BK1. A backup has every transaction that was acknowledged before it began, and all or none of each other.
+//   BK2. It never starts over. After any fault, the same call goes on with the files that are there.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "storage/backup/backup_files.h"
+#include "io/environment.h"
+#include "storage/backup/common/progress_meter.h"
+#include "storage/placement/layout.h"
 
 namespace spillway::storage {
 
 struct BackupOptions {
   ClusterId cluster{};
   std::vector<io::Address> keepers;
-  std::string directory;  // Missing or empty.
+  std::string location;  // Missing, empty, or an unfinished backup. See Location.
   Layout layout;
+  // Whether to copy only what has changed since `base`, which is the name of a backup beside this one.
+  // Without a name, it is the cluster's newest there; and if there is none, the backup is a full one.
+  bool is_incremental = false;
+  std::string base;
+  // It gives up when nothing has been copied for so long.
+  io::Duration patience = std::chrono::minutes(2);
 };
 
-Result<BackupLabel> take_backup(io::Environment& environment, const BackupOptions& options,
-                                const ShowProgress& show);
-
-struct RestoreSource {
-  std::string backup;
-  // If not empty, the log in this archive is applied as well, up to `until`.
-  std::string archive;
-  io::WallTime until = io::WallTime::max();
-};
-
-struct RestoreOptions {
-  RestoreSource source;
-  ClusterId new_cluster{};
-  std::vector<std::string> store_directories;  // Each gets all the pages.
-};
-
-struct Restored {
+struct BackupSummary {
   Lsn position{};
-  io::WallTime as_of;
+  io::WallTime taken_at;
+  uint64_t size_bytes = 0;
+  std::string base;  // Empty for a full backup.
 };
 
-// After a failure, the directories hold nothing of use.
-Result<Restored> restore_pages(io::Environment& environment, const RestoreOptions& options,
-                               const ShowProgress& show);
-
-// As 2027-01-04T15:30:00.250Z.
-std::string format_time(io::WallTime time);
+Result<BackupSummary> take_backup(io::Environment& environment, const BackupOptions& options,
+                                  const ShowProgress& show);
 
 }  // namespace spillway::storage

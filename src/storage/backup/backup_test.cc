@@ -1,153 +1,311 @@
 #include "storage/backup/backup.h"
 
-#include "storage/testing/store_story.h"
+#include <gmock/gmock.h>
+
+#include "base/checksum.h"
+#include "base/readings.h"
+#include "storage/backup/server/local_repository.h"
+#include "storage/testing/backup_story.h"
 
 namespace spillway::storage {
 namespace {
 
-const ShowProgress quietly = [](const std::string&) {};
-constexpr ClusterId old_cluster{7};
-constexpr ClusterId new_cluster{8};
+using testing::HasSubstr;
+using testing::IsSupersetOf;
 
-NodeOptions archiving() {
-  NodeOptions options = SimulatedFleet::small_options();
-  options.archive = "/archive";
-  return options;
+constexpr size_t extent_count = SimulatedFleet::page_count / Layout::tiny().extent_pages;
+
+// So that a backup takes long enough for something to happen in the middle of it.
+void slow_down(io::Machine& machine, io::Duration delay = 40ms) {
+  machine.disk().set_delay({delay / 2, delay});
 }
 
-// The backup goes to the disk of the story's machine. Returns the model as it was at each position.
-BackupLabel back_up_under_load(io::Simulation& simulation, SimulatedFleet& fleet,
-                               std::map<Lsn, PageModel>* past = nullptr) {
-  std::optional<BackupLabel> label;
-  io::TaskGroup backup(simulation.environment());
-  backup.spawn(
-      [&] {
-        label = must(take_backup(simulation.environment(),
-                                 {old_cluster, fleet.keepers(), "/backup", Layout::tiny()}, quietly));
-      },
-      io::StackSize::large);
-  while (!label) {
-    if (past != nullptr) past->insert_or_assign(fleet.model().end(), fleet.model());
-    CHECK_OK(fleet.write(1));
-    pass(10ms);
-  }
-  return *label;
-}
-
-// As if the nodes had shared a directory.
-void gather_archives(io::Simulation& simulation, SimulatedFleet& fleet) {
-  pass(1s);
-  io::SimulatedDisk::Snapshot gathered = simulation.environment().disk().snapshot();
+uint64_t bytes_sent_by_stores(BackupStory& story) {
+  uint64_t bytes = 0;
   for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) {
-    io::SimulatedDisk::Snapshot disk = fleet.machine(node).disk().snapshot();
-    gathered.directories.merge(disk.directories);
-    gathered.files.merge(disk.files);
+    bytes += Readings(story.fleet().node(node)).level("store_backup_bytes_total");
   }
-  simulation.environment().disk().restore(gathered);
-}
-
-Result<Restored> restore(io::Environment& environment, RestoreSource source) {
-  source.backup = "/backup";
-  return restore_pages(environment, {source, new_cluster, {Node::pages_directory("/restored")}}, quietly);
-}
-
-void expect_to_restore(io::Simulation& simulation, const RestoreSource& source, const PageModel& expected) {
-  NodeOptions node_options = SimulatedFleet::small_options();
-  node_options.cluster = new_cluster;
-  node_options.directory = "/restored";
-  SimulatedFleet restored(
-      simulation, node_options,
-      [&](io::Machine& machine, const NodeOptions& node, const std::vector<io::Address>& nodes) -> Status {
-        machine.disk().restore(simulation.environment().disk().snapshot());
-        ASSIGN_OR_RETURN(const Restored pages, restore(machine, source));
-        return Node::create(machine, node, nodes, pages.position);
-      });
-  restored.model() = expected;
-  EXPECT_OK(restored.check_all_pages());
-  EXPECT_OK(restored.write(2000));
-  EXPECT_OK(restored.check_all_pages());
+  return bytes;
 }
 
 TEST(Backup, TakenUnderLoadItIsTheDatabaseAtOnePosition) {
   for (const size_t more_stores : {0, 3}) {
-    with_fleet([&](io::Simulation& simulation, SimulatedFleet& fleet) {
-      ASSERT_OK(fleet.write(3000));
-      for (size_t added = 0; added < more_stores; ++added) fleet.add_store();
-      ASSERT_TRUE(more_stores == 0 || fleet.settle_on(3 + more_stores));
-      fleet.crash(2);
+    BackupStory::tell([&](BackupStory& story) {
+      story.write(3000);
+      for (size_t added = 0; added < more_stores; ++added) story.fleet().add_store();
+      ASSERT_TRUE(story.write_until(
+          [&] { return more_stores == 0 || story.fleet().node(5).store_figures().shards > 100; }));
+      story.fleet().crash(2);
 
-      const Lsn acknowledged = fleet.model().end();
-      std::map<Lsn, PageModel> past;
-      const BackupLabel label = back_up_under_load(simulation, fleet, &past);
-      EXPECT_GT(label.position, acknowledged);
-      expect_to_restore(simulation, {}, std::prev(past.upper_bound(label.position))->second);
+      slow_down(story.tool());
+      const Lsn acknowledged = story.fleet().model().end();
+      const BackupSummary backup = must(story.back_up_under_load({.location = "/backup"}));
+      EXPECT_GT(backup.position, acknowledged);
+      EXPECT_EQ(must(story.rebuild({"/backup"})).position, backup.position);
     });
   }
 }
 
-TEST(Backup, AnyDamageOrAMissingLabelIsRefused) {
-  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
-    ASSERT_OK(fleet.write(200));
-    back_up_under_load(simulation, fleet);
-    io::SimulatedDisk& disk = simulation.environment().disk();
-    const io::SimulatedDisk::Snapshot intact = disk.snapshot();
-    for (const std::string& path : disk.paths()) {
-      disk.flip_bits(path, 20);
-      EXPECT_CODE(restore(simulation.environment(), {}), Code::corrupt) << path;
-      disk.restore(intact);
+TEST(Backup, EachServerGetsOnlyItsShareAndTheCommandNone) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(2000);
+    const BackupSummary backup =
+        must(story.back_up_under_load({.location = BackupStory::on_servers("/monday")}));
+    EXPECT_EQ(story.tool().disk().used_bytes(), 0);
+    for (size_t server = 0; server < BackupStory::server_count; ++server) {
+      EXPECT_LT(story.server(server).disk().used_bytes(), backup.size_bytes / 2);
     }
-    EXPECT_OK(restore(simulation.environment(), {}));
-    ASSERT_OK(disk.remove("/backup/label"));
-    EXPECT_CODE(restore(simulation.environment(), {}), Code::not_found);
+    EXPECT_OK(story.rebuild({BackupStory::on_servers("/monday")}));
+    EXPECT_THAT(story.rebuild({"spillway://server-0:7300,server-2:7300/monday"}).status().to_string(),
+                HasSubstr("is part 1 of 3; name all the servers"));
   });
 }
 
-TEST(Backup, WithAnArchiveItRestoresToAChosenTimeThoughEachNodeWasAway) {
-  with_fleet(
-      [](io::Simulation& simulation, SimulatedFleet& fleet) {
-        ASSERT_OK(fleet.write(500));
-        const io::WallTime too_early = io::wall_time();
-        back_up_under_load(simulation, fleet);
-        for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) {
-          fleet.crash(node);
-          const Lsn left_at = fleet.model().end();
-          ASSERT_TRUE(fleet.write_until([&] { return fleet.writer().checkpoint() > left_at + 512 * KiB; }));
-          ASSERT_OK(fleet.start(node));
-          ASSERT_TRUE(fleet.write_until([&] { return fleet.node(node).is_admitted(); }));
-        }
-        pass(200ms);
-        const io::WallTime chosen = io::wall_time();
-        const PageModel then = fleet.model();
-        ASSERT_OK(fleet.write(500));
-        gather_archives(simulation, fleet);
+TEST(Backup, AnIncrementalOneCostsWhatChangedAndFreedPagesStayFree) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(2000);
+    for (const uint64_t page : {20, 21, 22}) story.change(PageId{page});
+    must(story.back_up_at_rest({.location = "/backups/monday", .is_incremental = true}));
+    const uint64_t full_bytes = bytes_sent_by_stores(story);
 
-        expect_to_restore(simulation, {.archive = "/archive", .until = chosen}, then);
-        EXPECT_CODE(restore(simulation.environment(), {.archive = "/archive", .until = too_early}),
-                    Code::invalid_argument);
-      },
-      archiving());
+    story.free(PageId{20});
+    story.free(PageId{21});
+    story.change(PageId{100});
+    EXPECT_EQ(must(story.back_up_at_rest({.location = "/backups/tuesday", .is_incremental = true})).base,
+              "monday");
+    EXPECT_LT(bytes_sent_by_stores(story) - full_bytes, full_bytes / 50);
+    EXPECT_OK(story.rebuild({"/backups/tuesday"}));
+
+    story.change(PageId{21});
+    story.change(PageId{1000});
+    EXPECT_EQ(must(story.back_up_under_load({.location = "/backups/wednesday", .is_incremental = true})).base,
+              "tuesday");
+    EXPECT_OK(story.rebuild({"/backups/wednesday"}));
+    EXPECT_OK(story.rebuild({"/backups/monday"}));
+
+    ASSERT_OK(story.tool().disk().remove("/backups/monday/label"));
+    EXPECT_THAT(story.rebuild({"/backups/wednesday"}).status().to_string(),
+                HasSubstr("needs its base: /backups/monday holds no complete backup"));
+  });
 }
 
-TEST(Backup, AGapInTheArchiveIsNotTakenForItsEnd) {
-  with_fleet(
-      [](io::Simulation& simulation, SimulatedFleet& fleet) {
-        back_up_under_load(simulation, fleet);
-        ASSERT_OK(fleet.write(200));
-        pass(1s);
-        for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) fleet.crash(node);
-        for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) ASSERT_OK(fleet.start(node));
-        fleet.fail_over();
-        ASSERT_OK(fleet.write(200));
-        gather_archives(simulation, fleet);
+TEST(Backup, AFullOneHasNothingOfAFreedPage) {
+  BackupStory::tell([](BackupStory& story) {
+    for (uint64_t page = 0; page < 64; ++page) story.change(PageId{page});
+    const uint64_t before = must(story.back_up_at_rest({.location = "/before"})).size_bytes;
+    for (uint64_t page = 1; page < 64; ++page) story.free(PageId{page});
+    EXPECT_LT(must(story.back_up_at_rest({.location = "/after"})).size_bytes, before / 10);
+    EXPECT_OK(story.rebuild({"/after"}));
+  });
+}
 
-        io::SimulatedDisk& disk = simulation.environment().disk();
-        for (const std::string& path : disk.paths()) {
-          if (!path.starts_with("/archive") || !path.ends_with("/0000000000000000")) continue;
-          disk.flip_bits(path, must(disk.read_file(path)).size() - 1);  // The backup ended before this.
-        }
-        EXPECT_CODE(restore(simulation.environment(), {.archive = "/archive"}), Code::corrupt);
-      },
-      archiving());
+TEST(Backup, ItOutlastsTheLossOfAStoreAndOfThePrimaryWithoutCopyingTwice) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(2000);
+    slow_down(story.tool(), 200ms);
+    story.begin_backup({.location = "/backup"});
+    ASSERT_TRUE(story.write_until([&] { return !BackupStory::paths_on(story.tool(), "/pages-").empty(); }));
+    const std::vector<std::string> copied = BackupStory::paths_on(story.tool(), "/pages-");
+    story.fleet().machine(1).pause();
+    story.write(10);
+    story.fleet().fail_over();
+    ASSERT_FALSE(story.outcome());
+
+    ASSERT_TRUE(story.write_until([&] { return story.outcome().has_value(); }));
+    EXPECT_OK(story.outcome().value());
+    EXPECT_THAT(BackupStory::paths_on(story.tool(), "/pages-"), IsSupersetOf(copied));
+    EXPECT_OK(story.rebuild({"/backup"}));
+  });
+}
+
+TEST(Backup, ResumedAfterItsLogWasFreedItFetchesOnlyWhatChanged) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(2000);
+    for (const uint64_t page : {1, 2}) story.change(PageId{page});
+    must(story.back_up_at_rest({.location = "/backup"}));
+    const uint64_t full_bytes = bytes_sent_by_stores(story);
+    ASSERT_OK(story.tool().disk().remove("/backup/label"));  // As if the command had died just before.
+
+    story.free(PageId{1});
+    story.write_until_log_is_freed([&] { story.change(PageId{2}); });
+    must(story.back_up_at_rest({.location = "/backup"}));
+    EXPECT_LT(bytes_sent_by_stores(story) - full_bytes, full_bytes / 20);
+    EXPECT_EQ(BackupStory::paths_on(story.tool(), "/pages-").size(), extent_count);
+    EXPECT_OK(story.rebuild({"/backup"}));
+  });
+}
+
+TEST(Backup, OneThatIsFrozenHoldsUpNeitherTheCheckpointNorCommits) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(2000);
+    slow_down(story.tool());
+    story.begin_backup({.location = "/backup"});
+    ASSERT_TRUE(story.write_until([&] { return !BackupStory::paths_on(story.tool(), "/pages-").empty(); }));
+    story.tool().pause();
+    story.write_until_log_is_freed([&] {
+      const io::Instant began = io::now();
+      story.write(19);
+      ASSERT_LT(io::now() - began, 500ms);
+      pass(10ms);
+    });
+    story.tool().resume();
+    ASSERT_TRUE(story.write_until([&] { return story.outcome().has_value(); }));
+    EXPECT_OK(story.outcome().value());
+    EXPECT_OK(story.rebuild({"/backup"}));
+  });
+}
+
+TEST(Backup, ServersGoOnRecordingWhileTheCommandIsDead) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(2000);
+    story.begin_backup({.location = BackupStory::on_servers("/monday")});
+    while (BackupStory::paths_on(story.server(0), "/pages-").empty()) pass(100us);
+    story.tool().crash();
+    pass(1s);
+    const uint64_t sent = bytes_sent_by_stores(story);
+
+    story.write_until_log_is_freed([&] { story.write(20); });
+    const Lsn acknowledged = story.fleet().model().end();
+    EXPECT_GE(must(story.back_up_at_rest({.location = BackupStory::on_servers("/monday")})).position,
+              acknowledged);
+    EXPECT_EQ(bytes_sent_by_stores(story), sent);
+    EXPECT_OK(story.rebuild({BackupStory::on_servers("/monday")}));
+  });
+}
+
+TEST(Backup, AFullDiskStopsItAndLosesNothing) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(2000);
+    story.tool().disk().set_capacity(1 * MiB);
+    const Status refused = story.back_up_at_rest({.location = "/backup"}).status();
+    EXPECT_CODE(refused, Code::disk_full);
+    EXPECT_THAT(refused.to_string(), HasSubstr("run the same command again"));
+    EXPECT_CODE(story.rebuild({"/backup"}), Code::not_found);
+
+    story.tool().disk().set_capacity(1 * GiB);
+    EXPECT_OK(story.back_up_at_rest({.location = "/backup"}));
+    EXPECT_OK(story.rebuild({"/backup"}));
+  });
+}
+
+TEST(Backup, AnythingButAnUnfinishedOneIsLeftAlone) {
+  BackupStory::tell([](BackupStory& story) {
+    io::SimulatedDisk& disk = story.tool().disk();
+    must(story.back_up_at_rest({.location = "/complete"}));
+    std::string old_label;
+    Encoder(old_label).put_raw("SPILLBAK").put(uint32_t{1}).put_raw(std::string(84, 'x'));
+    Encoder(old_label).put(crc32c(old_label));
+    for (const auto& [directory, name] :
+         {std::pair("/old", "/old/label"), std::pair("/other", "/other/notes")}) {
+      ASSERT_OK(disk.create_directories(directory));
+      ASSERT_OK(disk.replace_file(name, old_label));
+    }
+    const std::vector<std::string> before = disk.paths();
+
+    EXPECT_CODE(story.back_up_at_rest({.location = "/complete"}), Code::already_exists);
+    EXPECT_CODE(story.back_up_at_rest({.location = "/other"}), Code::already_exists);
+    EXPECT_THAT(story.back_up_at_rest({.location = "/old"}).status().to_string(),
+                HasSubstr("format version 1"));
+    EXPECT_THAT(story.back_up_at_rest({.location = "/new", .is_incremental = true, .base = "old"})
+                    .status()
+                    .to_string(),
+                HasSubstr("format version 1"));
+    EXPECT_THAT(story.rebuild({"/old"}).status().to_string(), HasSubstr("format version 1"));
+    EXPECT_EQ(disk.paths(), before);
+  });
+}
+
+void order_part_again(BackupStory& story, const std::string& location, io::WallTime void_label) {
+  story.tool().run([&] {
+    LocalRepository repository(story.tool());
+    const PartOrder order{1, must(read_plan(repository, location)), story.fleet().keepers(), void_label};
+    EXPECT_OK(repository.advance_part(location, order));
+  });
+}
+
+TEST(Backup, AnOrderThatArrivesAfterTheEndDoesNotUndoIt) {
+  BackupStory::tell([](BackupStory& story) {
+    must(story.back_up_at_rest({.location = "/backup"}));
+    order_part_again(story, "/backup", {});
+    EXPECT_OK(story.rebuild({"/backup"}));
+  });
+}
+
+TEST(Backup, OneThatOnlySomeServersEndedIsIncompleteAndIsEndedAnew) {
+  BackupStory::tell([](BackupStory& story) {
+    const std::string location = BackupStory::on_servers("/monday");
+    must(story.back_up_under_load({.location = location}));
+    ASSERT_OK(story.server(1).disk().remove("/srv/monday/label"));
+    EXPECT_CODE(story.rebuild({location}), Code::not_found);
+    story.write(100);
+    const Lsn acknowledged = story.fleet().model().end();
+    must(story.back_up_under_load({.location = location}));
+    EXPECT_GE(must(story.rebuild({location})).position, acknowledged);
+  });
+}
+
+// Each of these fails if one of the syncs is taken out. A power cut keeps a random part of what was not
+// synced, so each is tried many times.
+constexpr int power_cuts = 12;
+
+TEST(BackupAndPowerCut, OneThatHasSucceededIsWhole) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(200);
+    for (int cut = 0; cut < power_cuts; ++cut) {
+      const std::string location = fmt::format("/backup-{}", cut);
+      must(story.back_up_at_rest({.location = location}));
+      story.tool().crash();
+      ASSERT_OK(story.rebuild({location}));
+    }
+  });
+}
+
+TEST(BackupAndPowerCut, ALabelNeverSurvivesWithoutItsPieces) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(200);
+    pass(1s);
+    for (int cut = 0; cut < 3 * power_cuts; ++cut) {
+      const std::string location = fmt::format("/backup-{}", cut);
+      story.begin_backup({.location = location});
+      while (BackupStory::paths_on(story.tool(), location + "/pages-").empty()) pass(1ms);
+      while (!story.outcome() && BackupStory::paths_on(story.tool(), location + "/label").empty()) pass(15us);
+      story.tool().crash();
+      if (!BackupStory::paths_on(story.tool(), location + "/label").empty())
+        ASSERT_OK(story.rebuild({location}));
+      story.tool().disk().wipe();
+    }
+  });
+}
+
+TEST(BackupAndPowerCut, ItCostsNoMoreThanTheWorkSinceTheLastSegment) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(200);
+    for (int cut = 0; cut < power_cuts; ++cut) {
+      const std::string path = fmt::format("/backup-{}", cut);
+      story.begin_backup({.location = "spillway://server-0:7300,server-2:7300" + path});
+      while (BackupStory::paths_on(story.server(0), path + "/redo-").empty()) pass(100us);
+      story.tool().crash();
+      story.write(1);
+      while (BackupStory::paths_on(story.server(0), path + "/redo-").size() < 2) pass(50ms);
+      const std::vector<std::string> saved = BackupStory::paths_on(story.server(0), path + "/");
+      pass(10ms);
+      story.server(0).crash();
+      ASSERT_THAT(BackupStory::paths_on(story.server(0), path + "/"), IsSupersetOf(saved));
+      story.start_server(0);
+      pass(10ms);
+    }
+  });
+}
+
+TEST(BackupAndPowerCut, TheLabelOfAPartThatWasTakenUpAgainStaysAway) {
+  BackupStory::tell([](BackupStory& story) {
+    for (int cut = 0; cut < power_cuts; ++cut) {
+      const std::string location = fmt::format("/backup-{}", cut);
+      order_part_again(story, location, must(story.back_up_at_rest({.location = location})).taken_at);
+      story.tool().crash();
+      ASSERT_TRUE(BackupStory::paths_on(story.tool(), location + "/label").empty());
+    }
+  });
 }
 
 }  // namespace

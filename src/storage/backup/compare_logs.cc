@@ -10,7 +10,6 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration patience_with_keeper = std::chrono::seconds(10);
-constexpr uint64_t bytes_between_lines = 256 * MiB;
 
 // One keeper's log, a piece at a time.
 struct LogCopy {
@@ -88,11 +87,10 @@ uint64_t compare_logs(io::Environment& environment, ClusterId cluster,
     end = std::max(end, copy->durable);
     copies.push_back(*std::move(copy));
   }
+  ProgressMeter meter(show, "comparing logs", std::max(start, end) - start);
   for (Lsn from = start; from < end; from = from + log::batch_bytes) {
-    if ((from - start) % bytes_between_lines == 0) {
-      show(fmt::format("comparing logs: {} of {}", format_size(from - start), format_size(end - start)));
-    }
     compare_pieces(copies, from, problems);
+    meter.add(log::batch_bytes, log::batch_bytes);
   }
   return start < end ? end - start : 0;
 }

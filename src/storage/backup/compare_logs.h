@@ -3,7 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "storage/backup/backup_files.h"
+#include "io/environment.h"
+#include "storage/backup/common/progress_meter.h"
 
 namespace spillway::storage {
 

@@ -1,10 +1,12 @@
 #include "storage/backup/verify.h"
 
-#include <set>
+#include <algorithm>
+#include <deque>
+#include <map>
 
-#include "base/checksum.h"
+#include "storage/backup/common/log_end.h"
+#include "storage/backup/common/store_survey.h"
 #include "storage/backup/compare_logs.h"
-#include "storage/backup/log_end.h"
 #include "storage/repair/peers.h"
 
 namespace spillway::storage {
@@ -13,118 +15,103 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr io::Duration time_to_catch_up = 5s;
-constexpr io::Duration time_between_lines = 1s;
+constexpr size_t digests_at_once_per_store = 2;
+// The digests of an extent wait in memory for its slowest holder, so no store runs further ahead than this.
+constexpr size_t most_extents_open = 2048;
+constexpr size_t most_problems_per_store = 20;
 
-struct PageSum {
-  Lsn version = no_lsn;
-  uint32_t checksum = 0;
-};
-
-struct Copy {
-  io::Address store;
-  std::vector<PageSum> pages;
-  Status status;
-};
-
-class Verifier {
+class CopyComparer {
  public:
-  Verifier(io::Environment& environment, ClusterId cluster, const Layout& layout, Lsn position)
+  CopyComparer(io::Environment& environment, ClusterId cluster, const Layout& layout, Lsn position)
       : environment_(environment), cluster_(cluster), layout_(layout), position_(position) {}
 
-  Result<ReplicaReport> run(const std::vector<io::Address>& keepers, const ShowProgress& show) {
-    RETURN_IF_ERROR(learn_placement(keepers));
-    StoreSet holders;
-    for (const Placement::Holders& shard : placement_.shards) holders = holders | shard.current;
-    for (const io::Address& store : placement_.is_spread() ? placement_.addresses(holders) : keepers) {
-      list(store);
+  ReplicaReport run(const StoreSurvey& survey, const ShowProgress& show) {
+    plan_work(survey);
+    ProgressMeter meter(show, "comparing copies", extents_.size());
+    io::TaskGroup readers(environment_);
+    for (Queue& queue : queues_) {
+      for (size_t reader = 0; reader < digests_at_once_per_store; ++reader)
+        readers.spawn([&] { read_copies(queue, meter); });
     }
-    io::Instant next_line;
-    for (size_t done = 0; const ExtentId extent : extents_) {
-      if (io::now() >= next_line) {
-        show(fmt::format("comparing copies: {} of {} extents", done, extents_.size()));
-        next_line = io::after(time_between_lines);
-      }
-      compare(extent, read_copies(extent, holders_of(extent, keepers)));
-      ++done;
-    }
+    readers.join();
     return std::move(report_);
   }
 
  private:
-  Status learn_placement(const std::vector<io::Address>& keepers) {
-    Peers peers(environment_, cluster_);
-    return patiently([&] {
-      return peers.ask_any(keepers, [&](PeerLink& link) -> Status {
-        ASSIGN_OR_RETURN(placement_, link.read_placement(position_));
-        return {};
-      });
-    });
-  }
+  struct Copy {
+    io::Address store;
+    std::vector<PageDigest> pages;  // By slot.
+  };
 
-  void list(const io::Address& store) {
-    Peers& peer = links_.try_emplace(store, environment_, cluster_).first->second;
-    const Status status = patiently([&] {
-      return peer.ask(store, [&](PeerLink& link) -> Status {
-        ASSIGN_OR_RETURN(const ExtentList list, link.list_extents(position_));
-        extents_.insert(list.extents.begin(), list.extents.end());
-        return {};
-      });
-    });
-    if (status.ok()) return;
-    report_.problems.push_back(fmt::format("could not check {}", status.message()));
-    links_.erase(store);
-  }
-
-  template <typename Attempt>
-  static Status patiently(Attempt attempt) {
-    const io::Deadline deadline = io::after(time_to_catch_up);
-    Status status = attempt();
-    while (!status.ok() && io::now() < deadline && io::sleep_for(100ms).ok()) status = attempt();
-    return status;
-  }
-
-  std::vector<io::Address> holders_of(ExtentId extent, const std::vector<io::Address>& keepers) const {
-    auto holders =
-        placement_.is_spread() ? placement_.addresses(placement_.shards[shard_of(extent)].current) : keepers;
-    std::erase_if(holders, [&](const io::Address& store) { return !links_.contains(store); });
-    return holders;
-  }
-
-  std::vector<Copy> read_copies(ExtentId extent, const std::vector<io::Address>& holders) {
+  struct OpenExtent {
+    size_t rank = 0;
+    size_t awaited_copies = 0;
     std::vector<Copy> copies;
-    for (const io::Address& store : holders) {
-      copies.push_back({store, std::vector<PageSum>(layout_.extent_pages)});
+  };
+
+  struct Queue {
+    io::Address store;
+    std::deque<ExtentId> extents;
+    size_t failures = 0;
+    bool is_given_up = false;
+  };
+
+  void plan_work(const StoreSurvey& survey) {
+    for (const StoreSurvey::Store& store : survey.stores) {
+      if (!store.failure.ok())
+        report_.problems.push_back(fmt::format("could not check {}", store.failure.message()));
+      for (const ExtentId extent : store.list.extents) extents_.try_emplace(extent);
     }
-    io::TaskGroup readers(environment_);
-    for (Copy& copy : copies) {
-      readers.spawn([&] {
-        copy.status = links_.at(copy.store).ask(copy.store, [&](PeerLink& link) {
-          return link.copy_extent(extent, position_, Haste::none, layout_,
-                                  [&](const page::Page& page, Bytes) {
-                                    copy.pages[layout_.slot_of(page.id())] = sum_of(page);
-                                    return Status();
-                                  });
-        });
-      });
-    }
-    readers.join();
-    for (const Copy& copy : copies) {
-      if (!copy.status.ok()) {
-        report_.problems.push_back(fmt::format("extent {} on {}", extent, copy.status.message()));
+    for (size_t rank = 0; auto& [id, extent] : extents_) extent.rank = rank++;
+    // A holder is asked also for an extent that only the others list, which it should then have.
+    for (const StoreSurvey::Store& store : survey.stores) {
+      if (!store.failure.ok()) continue;
+      Queue& queue = queues_.emplace_back(Queue{store.address});
+      for (auto& [id, extent] : extents_) {
+        if (!store.assigned.contains(shard_of(id))) continue;
+        queue.extents.push_back(id);
+        ++extent.awaited_copies;
       }
     }
-    std::erase_if(copies, [](const Copy& copy) { return !copy.status.ok(); });
-    return copies;
+    std::erase_if(extents_, [](const auto& entry) { return entry.second.awaited_copies == 0; });
   }
 
-  static PageSum sum_of(const page::Page& page) {
-    uint32_t checksum = crc32c(page.fences().upper, crc32c(page.fences().lower));
-    for (size_t i = 0; i < page.size(); ++i) checksum = crc32c(page.value(i), crc32c(page.key(i), checksum));
-    return {page.lsn(), checksum};
+  void read_copies(Queue& queue, ProgressMeter& meter) {
+    Peers link(environment_, cluster_);
+    while (!queue.extents.empty()) {
+      const ExtentId id = queue.extents.front();
+      queue.extents.pop_front();
+      OpenExtent& extent = extents_.at(id);
+      while (extent.rank > extents_.begin()->second.rank + most_extents_open && io::sleep_for(100ms).ok()) {
+      }
+      read_copy(queue, link, id, extent);
+      if (--extent.awaited_copies > 0) continue;
+      compare(id, extent.copies);
+      extents_.erase(id);
+      meter.add(1);
+    }
+  }
+
+  void read_copy(Queue& queue, Peers& peer, ExtentId id, OpenExtent& extent) {
+    if (queue.is_given_up) return;
+    const Status status = peer.ask(queue.store, [&](PeerLink& link) -> Status {
+      ASSIGN_OR_RETURN(const std::vector<PageDigest> digests, link.digest_extent(id, position_, layout_));
+      Copy& copy =
+          extent.copies.emplace_back(Copy{queue.store, std::vector<PageDigest>(layout_.extent_pages)});
+      for (const PageDigest& digest : digests) copy.pages[digest.slot] = digest;
+      return {};
+    });
+    if (status.ok()) return;
+    // A store that hangs would cost a timeout for each of its extents. One that refuses has found damage,
+    // and is asked for the rest so that it finds all of it.
+    queue.is_given_up |= status.is(Code::timed_out) || status.is(Code::cancelled);
+    if (++queue.failures <= most_problems_per_store) {
+      report_.problems.push_back(fmt::format("extent {} on {}", id, status.message()));
+    }
   }
 
   // Copies may differ only by changes that were made after the check began.
-  bool agree(const PageSum& one, const PageSum& other) const {
+  bool agree(const PageDigest& one, const PageDigest& other) const {
     return one.version == other.version ? one.checksum == other.checksum
                                         : std::max(one.version, other.version) > position_;
   }
@@ -150,9 +137,8 @@ class Verifier {
   const ClusterId cluster_;
   const Layout layout_;
   const Lsn position_;
-  Placement placement_;
-  std::map<io::Address, Peers> links_;  // One for each store, so that all can be read at once.
-  std::set<ExtentId> extents_;
+  std::map<ExtentId, OpenExtent> extents_;  // Those that have not been compared yet.
+  std::deque<Queue> queues_;
   ReplicaReport report_;
 };
 
@@ -162,8 +148,9 @@ Result<ReplicaReport> verify_replicas(io::Environment& environment, ClusterId cl
                                       const std::vector<io::Address>& keepers, const Layout& layout,
                                       const ShowProgress& show) {
   ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, cluster, keepers));
-  ASSIGN_OR_RETURN(ReplicaReport report,
-                   Verifier(environment, cluster, layout, end.durable).run(keepers, show));
+  ASSIGN_OR_RETURN(const StoreSurvey survey,
+                   survey_stores(environment, cluster, keepers, end.durable, io::after(time_to_catch_up)));
+  ReplicaReport report = CopyComparer(environment, cluster, layout, end.durable).run(survey, show);
   report.log_bytes = compare_logs(environment, cluster, keepers, report.problems, show);
   return report;
 }

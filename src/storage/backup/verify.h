@@ -1,12 +1,14 @@
 // Checks a running cluster's page stores against their checksums and against each other. Each store
 // builds every page that it holds, and so also finds, and begins to repair, any damage to its disk.
-// The same then goes for the log.
+// All stores do so at once, and send only a checksum of each page. The same then goes for the log.
 #pragma once
 
 #include <string>
 #include <vector>
 
-#include "storage/backup/backup_files.h"
+#include "io/environment.h"
+#include "storage/backup/common/progress_meter.h"
+#include "storage/placement/layout.h"
 
 namespace spillway::storage {
 

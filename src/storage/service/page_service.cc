@@ -176,6 +176,7 @@ Status PageService::copy_changes(const Request& request) {
   RETURN_IF_ERROR(send_data(request.channel, request.id, bytes_of_all(versions), io::after(longest_send)));
   if (std::ranges::max(versions) >= wanted.since) {
     RETURN_IF_ERROR(scan_beside_commits(wanted.extent, wanted.position, wanted.since, [&](Bytes image) {
+      backup_bytes_.add(image.size());
       return send_page(request.channel, request.id, image, io::after(longest_send));
     }));
   }
@@ -209,6 +210,7 @@ Status PageService::scan_beside_commits(ExtentId extent, Lsn position, Lsn since
 void PageService::report(MetricsVisitor& visitor) const {
   visitor.counter("store_pages_sent_total", "Pages sent to a primary.", pages_sent_.value());
   visitor.counter("store_pages_transferred_total", "Pages sent to memory nodes.", sender_.pages_sent());
+  visitor.counter("store_backup_bytes_total", "Images sent to backups.", backup_bytes_.value());
   visitor.counter("store_refusals_total", "Requests that this node could not answer.", refusals_.value());
 }
 

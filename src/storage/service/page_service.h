@@ -76,6 +76,7 @@ class PageService {
   Pacer backups_and_checks_{160 * MiB};
 
   Counter pages_sent_;
+  Counter backup_bytes_;
   Counter refusals_;
 };
 

@@ -27,6 +27,13 @@ std::string PageModel::format(PageId id, size_t rows) {
   return finish_group();
 }
 
+std::string PageModel::free(PageId id) {
+  group_.free(id);
+  std::string group = finish_group();
+  pages_.erase(id);
+  return group;
+}
+
 std::string PageModel::change_that_does_not_apply(PageId id) {
   page::GroupBuilder group;
   group.begin_change(pages_.at(id));

@@ -17,6 +17,7 @@ class PageModel {
   // Each returns one group, which is to go at end(). A page is formatted the first time.
   std::string change(PageId id);
   std::string format(PageId id, size_t rows);
+  std::string free(PageId id);
   // A few pages below `page_count`. Page 0 is hot, and now and then a page is formatted anew.
   std::string change_at_random(uint64_t page_count);
 

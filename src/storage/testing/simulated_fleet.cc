@@ -15,18 +15,21 @@ NodeOptions SimulatedFleet::small_options() {
           .layout = Layout::tiny()};
 }
 
-SimulatedFleet::SimulatedFleet(io::Simulation& simulation, NodeOptions options, const Prepare& prepare)
+SimulatedFleet::SimulatedFleet(io::Simulation& simulation, NodeOptions options, const Prepare& prepare,
+                               size_t prepared_nodes)
     : simulation_(simulation),
       options_(std::move(options)),
       model_(simulation.random().next()),
       primary_(simulation.add_machine(fmt::format("primary-{}", options_.cluster))) {
   spdlog::set_level(spdlog::level::critical);
   for (size_t node = 0; node < keeper_count; ++node) add_member();
-  for (size_t node = 0; node < keeper_count; ++node) {
+  while (nodes_.size() < prepared_nodes) add_stopped_store();
+  for (size_t node = 0; node < prepared_nodes; ++node) {
     CHECK_OK(machine(node).run([&] {
       const NodeOptions& own = nodes_[node].options;
       return prepare ? prepare(machine(node), own, keepers()) : Node::create(machine(node), own, keepers());
     }));
+    if (prepare) crash(node);  // All that it has made must be durable.
     CHECK_OK(start(node));
   }
   start_primary();
@@ -45,8 +48,13 @@ SimulatedFleet::Member& SimulatedFleet::add_member() {
 }
 
 size_t SimulatedFleet::add_store() {
+  const size_t node = add_stopped_store();
+  CHECK_OK(start(node));
+  return node;
+}
+
+size_t SimulatedFleet::add_stopped_store() {
   add_member().options.keepers = keepers();
-  CHECK_OK(start(nodes_.size() - 1));
   return nodes_.size() - 1;
 }
 

@@ -21,15 +21,16 @@ class SimulatedFleet {
   static constexpr io::Duration lost_after = std::chrono::seconds(5);
   static constexpr const char* node_directory = "/node";
 
-  // `prepare` makes each keeper's directory; by default, that of a new database.
+  // `prepare` makes the directories of the first nodes; by default, those of a new database's keepers.
   using Prepare = std::function<Status(io::Machine&, const NodeOptions&, const std::vector<io::Address>&)>;
   SimulatedFleet(io::Simulation& simulation, NodeOptions options = small_options(),
-                 const Prepare& prepare = nullptr);
+                 const Prepare& prepare = nullptr, size_t prepared_nodes = keeper_count);
   ~SimulatedFleet();
   static NodeOptions small_options();
 
   // Starts a node without a log, and returns its number.
   size_t add_store();
+  size_t add_stopped_store();
   // Starts a node with a keeper and an empty directory, which is no member yet.
   size_t add_keeper();
   Status start(size_t node);

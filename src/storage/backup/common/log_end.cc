@@ -1,4 +1,4 @@
-#include "storage/backup/log_end.h"
+#include "storage/backup/common/log_end.h"
 
 #include <map>
 

@@ -1,0 +1,25 @@
+// What the commands that move all of a database have in common.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "cli/node/access.h"
+#include "io/real/environment.h"
+
+namespace spillway::cli {
+
+// Each takes in or builds some hundreds of megabytes a second, so more would only wait for the disk.
+inline size_t workers_for_bulk_work() { return std::clamp<size_t>(io::available_cores().size(), 2, 8); }
+
+inline void show_progress(const std::string& line) { fmt::print(stderr, "{}\n", line); }
+
+inline Status run_bulk_work(const Access& access, const std::function<Status(io::Environment&)>& work) {
+  ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(access));
+  io::RealEnvironment environment({.workers = workers_for_bulk_work(), .credentials = credentials});
+  return environment.run([&] { return work(environment); });
+}
+
+}  // namespace spillway::cli

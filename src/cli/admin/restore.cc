@@ -1,0 +1,111 @@
+#include "cli/admin/restore.h"
+
+#include <filesystem>
+
+#include "cli/admin/bulk_work.h"
+#include "cli/local/create.h"
+#include "cli/node/directory_lock.h"
+#include "storage/backup/first_placement.h"
+
+namespace spillway::cli {
+namespace {
+
+using storage::StoreRole;
+
+// The directory holds nothing before `fill` runs, and again if that fails.
+Status fill_or_empty(const std::string& directory, absl::FunctionRef<Status()> fill) {
+  Status status = fill();
+  if (status.ok()) return {};
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
+    if (entry.path().filename() != "lost+found") std::filesystem::remove_all(entry.path(), ignored);
+  }
+  return status;
+}
+
+Status restore_cluster(io::Environment& environment, const storage::RestoreSource& source,
+                       const Manifest& manifest) {
+  storage::RestoreOptions options{.source = source, .new_cluster = manifest.access().cluster};
+  for (const cluster::NodeRecord& node : manifest.nodes(cluster::NodeKind::storage)) {
+    options.stores.push_back(
+        {{node.keeps_log ? StoreRole::beside_keeper : StoreRole::pages_only, node.address, node.zone},
+         storage::Node::pages_directory(manifest.path(node.name))});
+  }
+  ASSIGN_OR_RETURN(const storage::RestorePoint point,
+                   storage::restore_pages(environment, options, show_progress));
+  RETURN_IF_ERROR(create_cluster(environment, manifest, point.position));
+  fmt::print("Restored the database as of {}. Start it with: spillway up --dir {}\n",
+             storage::format_time(point.as_of), manifest.directory());
+  return {};
+}
+
+Result<std::vector<storage::RestoreOptions::Store>> list_stores(const RestoredFleet& fleet,
+                                                                const storage::NodeOptions& node) {
+  std::vector<storage::RestoreOptions::Store> stores;
+  for (const io::Address& keeper : fleet.keepers) stores.push_back({{StoreRole::beside_keeper, keeper}});
+  for (const io::Address& store : fleet.stores) stores.push_back({{StoreRole::pages_only, store}});
+  if (!fleet.zones.empty() && fleet.zones.size() != stores.size()) {
+    return error(Code::invalid_argument,
+                 "--zones: expected one for each node in --create and --stores, which is {}", stores.size());
+  }
+  for (size_t index = 0; index < fleet.zones.size(); ++index)
+    stores[index].identity.zone = fleet.zones[index];
+
+  const auto self =
+      std::ranges::find(stores, node.listen, [](const auto& store) { return store.identity.address; });
+  if (self == stores.end()) {
+    return error(Code::invalid_argument, "--listen {}: expected one of the addresses in --create or --stores",
+                 node.listen);
+  }
+  self->directory = storage::Node::pages_directory(node.directory);
+  return stores;
+}
+
+Status restore_own_share(io::Environment& environment, const storage::RestoreOptions& options,
+                         const storage::NodeOptions& node, const std::vector<io::Address>& keepers) {
+  const bool keeps_log = std::ranges::count(keepers, node.listen) != 0;
+  // First with a position that no keeper can confirm, in case the command is killed between the two steps.
+  if (!keeps_log) RETURN_IF_ERROR(storage::mark_as_restored(environment.disk(), node.directory, Lsn{1}));
+  ASSIGN_OR_RETURN(const storage::RestorePoint point,
+                   storage::restore_pages(environment, options, show_progress));
+  RETURN_IF_ERROR(keeps_log ? storage::Node::create(environment, node, keepers, point.position)
+                            : storage::mark_as_restored(environment.disk(), node.directory, point.position));
+  fmt::print("Restored the database as of {}, at position {}. The other nodes must reach the same.\n",
+             storage::format_time(point.as_of), point.position);
+  return {};
+}
+
+}  // namespace
+
+Status restore(const RestoreRequest& request) {
+  return run_bulk_work(request.access, [&](io::Environment& environment) -> Status {
+    ASSIGN_OR_RETURN(const Manifest manifest,
+                     Manifest::plan(request.directory, request.settings, ClusterId{environment.random()}));
+    RETURN_IF_ERROR(environment.disk().create_directories(request.directory));
+    ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(request.directory, io::now()));
+    if (Manifest::load(request.directory).ok()) {
+      return error(Code::already_exists, "{} holds a cluster, so it is left alone", request.directory);
+    }
+    RETURN_IF_ERROR(check_room_for_cluster(environment, manifest));
+    return fill_or_empty(manifest.directory(),
+                         [&] { return restore_cluster(environment, request.source, manifest); });
+  });
+}
+
+Status restore_node(const Access& access, const storage::RestoreSource& source,
+                    const storage::NodeOptions& node, const RestoredFleet& fleet) {
+  storage::RestoreOptions options{.source = source, .new_cluster = node.cluster};
+  ASSIGN_OR_RETURN(options.stores, list_stores(fleet, node));
+  return run_bulk_work(access, [&](io::Environment& environment) -> Status {
+    RETURN_IF_ERROR(environment.disk().create_directories(node.directory));
+    ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(node.directory, io::now()));
+    ASSIGN_OR_RETURN(std::vector<std::string> names, environment.disk().list(node.directory));
+    std::erase(names, "lost+found");
+    if (!names.empty())
+      return error(Code::already_exists, "{} is not empty, so it is left alone", node.directory);
+    return fill_or_empty(node.directory,
+                         [&] { return restore_own_share(environment, options, node, fleet.keepers); });
+  });
+}
+
+}  // namespace spillway::cli

@@ -1,0 +1,145 @@
+#include "storage/backup/archiver.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "storage/backup/server/local_repository.h"
+#include "storage/testing/backup_story.h"
+#include "storage/testing/memory_feed.h"
+
+namespace spillway::storage {
+namespace {
+
+using testing::HasSubstr;
+
+// An archiver on a machine of its own, whose page store never needs any log.
+class ArchivingNode {
+ public:
+  explicit ArchivingNode(io::Simulation& simulation) : machine_(simulation.add_machine("node")) {}
+  ~ArchivingNode() { machine_.crash(); }
+
+  std::string write() {
+    std::string group = model_.change_at_random(10);
+    feed_.append(group);
+    return group;
+  }
+
+  void archive_all_and_lose_power() {
+    machine_.start([this] {
+      const auto archiver = must(Archiver::open(machine_, options_, "/archive", feed_));
+      archiver->report({.replay_from = max_lsn, .checkpoint = max_lsn});
+      io::sleep_until(io::no_deadline).ignore();
+    });
+    while (feed_.progress().checkpoint < model_.end()) pass(10us);
+    machine_.crash();
+    machine_.restart();
+  }
+
+  // As a process does that is killed between its write and its sync.
+  void leave_unsynced(const std::string& group) {
+    const std::string directory =
+        path_in(archive_directory_of("/archive", options_.cluster), options_.self.address.to_string());
+    const Lsn start{raw(model_.end()) - group.size()};
+    std::string chunk;
+    ArchiveChunk{start, io::wall_time(), group}.write(options_.cluster, chunk);
+    io::Disk& disk = machine_.disk();
+    CHECK_OK(disk.create_directories(directory));
+    CHECK_OK(must(disk.open(path_in(directory, ArchiveFileName{start}.to_string()), {.create = true}))
+                 ->write(0, chunk));
+    CHECK_OK(disk.sync_directory(directory));
+  }
+
+  Status check_archive_has_all() {
+    return machine_.run([&]() -> Status {
+      ASSIGN_OR_RETURN(const Destination archive, open_destination(machine_, "/archive", {}));
+      const auto ignore = [](Bytes) { return Status(); };
+      ASSIGN_OR_RETURN(const ArchiveEnd end,
+                       read_archive(machine_, archive, {options_.cluster}, ignore, quietly));
+      return end.position == model_.end() ? Status() : error(Code::corrupt, "it ends at {}", end.position);
+    });
+  }
+
+  io::SimulatedDisk& disk() { return machine_.disk(); }
+
+ private:
+  io::Machine& machine_;
+  const StoreOptions options_{
+      .cluster = ClusterId{7}, .self = {.address = {"node", 7000}}, .first_worker = 0};
+  PageModel model_{1};
+  MemoryFeed feed_{{}};
+};
+
+void with_archiving_node(absl::FunctionRef<void(ArchivingNode&)> story) {
+  spdlog::set_level(spdlog::level::critical);
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    ArchivingNode node(simulation);
+    // A power cut keeps a random part of what was not synced, so once would prove little.
+    for (int cut = 0; cut < 12 && !testing::Test::HasFailure(); ++cut) story(node);
+  });
+}
+
+TEST(Archiver, LogThatItLetsGoSurvivesAPowerCut) {
+  with_archiving_node([](ArchivingNode& node) {
+    node.write();
+    node.archive_all_and_lose_power();
+    EXPECT_OK(node.check_archive_has_all());
+  });
+}
+
+TEST(Archiver, SoDoesLogThatItFindsLeftByAProcessThatWasKilled) {
+  with_archiving_node([](ArchivingNode& node) {
+    node.leave_unsynced(node.write());
+    node.archive_all_and_lose_power();
+    EXPECT_OK(node.check_archive_has_all());
+  });
+}
+
+TEST(Archiver, SoDoesLogWhoseFirstSyncFailed) {
+  with_archiving_node([](ArchivingNode& node) {
+    node.disk().wipe();
+    node.write();
+    node.disk().fail_next_sync();
+    node.archive_all_and_lose_power();
+    EXPECT_OK(node.check_archive_has_all());
+  });
+}
+
+TEST(Archiver, AFullArchiveIsNamedToOperatorsAndToClients) {
+  BackupStory::tell(
+      [](BackupStory& story) {
+        story.write(100);
+        for (size_t server = 0; server < BackupStory::server_count; ++server) {
+          story.server(server).disk().set_capacity(story.server(server).disk().used_bytes());
+        }
+        Status written;
+        while (written.ok()) written = story.fleet().write(100);
+        EXPECT_CODE(written, Code::disk_full);
+        EXPECT_THAT(written.to_string(), HasSubstr("the archive is full"));
+        EXPECT_THAT(story.fleet().node(0).archive_trouble(), HasSubstr("the archive is full"));
+
+        story.server(1).disk().set_capacity(1 * GiB);
+        pass(5s);
+        EXPECT_OK(story.fleet().write(100));
+        EXPECT_EQ(story.fleet().node(0).archive_trouble(), "");
+      },
+      BackupStory::archiving_to(BackupStory::on_servers("/archive")));
+}
+
+TEST(Archiver, TheArchiveOutlivesTheLossOfAnyServer) {
+  BackupStory::tell(
+      [](BackupStory& story) {
+        must(story.back_up_at_rest({.location = "/backup"}));
+        story.write_until_log_is_freed([&] { story.write(20); });
+        pass(1s);
+        for (const char* rest :
+             {"server-0:7300,server-1:7300", "server-0:7300,server-2:7300", "server-1:7300,server-2:7300"}) {
+          EXPECT_EQ(must(story.rebuild({"/backup", fmt::format("spillway://{}/archive", rest)})).position,
+                    story.fleet().model().end());
+        }
+      },
+      BackupStory::archiving_to(BackupStory::on_servers("/archive")));
+}
+
+}  // namespace
+}  // namespace spillway::storage

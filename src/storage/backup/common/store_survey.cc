@@ -1,0 +1,64 @@
+#include "storage/backup/common/store_survey.h"
+
+#include "storage/repair/peers.h"
+
+namespace spillway::storage {
+namespace {
+
+Status try_until(io::Deadline deadline, absl::FunctionRef<Status()> attempt) {
+  Status status = attempt();
+  while (!status.ok() && io::now() < deadline && io::sleep_for(std::chrono::milliseconds(100)).ok()) {
+    status = attempt();
+  }
+  return status;
+}
+
+std::vector<StoreSurvey::Store> holders_in(const Placement& placement,
+                                           const std::vector<io::Address>& keepers) {
+  std::vector<StoreSurvey::Store> stores;
+  if (!placement.is_spread()) {
+    for (const io::Address& keeper : keepers) stores.push_back({keeper, ShardSet::all()});
+    return stores;
+  }
+  for (size_t index = 0; index < placement.stores.size(); ++index) {
+    ShardSet assigned;
+    for (Shard shard = 0; shard < shard_count; ++shard) {
+      if (placement.shards[shard].current.contains(index)) assigned.insert(shard);
+    }
+    if (!assigned.empty()) stores.push_back({placement.stores[index].identity.address, assigned});
+  }
+  return stores;
+}
+
+}  // namespace
+
+Result<StoreSurvey> survey_stores(io::Environment& environment, ClusterId cluster,
+                                  const std::vector<io::Address>& keepers, Lsn position,
+                                  io::Deadline deadline) {
+  Placement placement;
+  Peers keeper_links(environment, cluster);
+  RETURN_IF_ERROR(try_until(deadline, [&] {
+    return keeper_links.ask_any(keepers, [&](PeerLink& link) -> Status {
+      ASSIGN_OR_RETURN(placement, link.read_placement(position));
+      return {};
+    });
+  }));
+
+  StoreSurvey survey{holders_in(placement, keepers)};
+  io::TaskGroup questions(environment);
+  for (StoreSurvey::Store& store : survey.stores) {
+    questions.spawn([&] {
+      Peers peer(environment, cluster);
+      store.failure = try_until(deadline, [&] {
+        return peer.ask(store.address, [&](PeerLink& link) -> Status {
+          ASSIGN_OR_RETURN(store.list, link.list_extents(position));
+          return {};
+        });
+      });
+    });
+  }
+  questions.join();
+  return survey;
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "io/environment.h"
+#include "storage/placement/placement.h"
+
+namespace spillway::storage {
+
+// Which page stores there are, and what each of them holds.
+struct StoreSurvey {
+  struct Store {
+    io::Address address;
+    ShardSet assigned;  // The shards of which it counts as a holder.
+    Status failure;     // Why it has given no list, if it has not.
+    ExtentList list;
+  };
+
+  std::vector<Store> stores;
+};
+
+// Asks all stores at once, and each until `deadline`, but at least once. A store that answers has applied
+// the log up to `position`.
+Result<StoreSurvey> survey_stores(io::Environment& environment, ClusterId cluster,
+                                  const std::vector<io::Address>& keepers, Lsn position,
+                                  io::Deadline deadline);
+
+}  // namespace spillway::storage

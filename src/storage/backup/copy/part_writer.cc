@@ -1,0 +1,137 @@
+#include "storage/backup/copy/part_writer.h"
+
+#include <algorithm>
+
+#include "storage/backup/format/fields.h"
+#include "storage/backup/repository/location.h"
+
+namespace spillway::storage {
+namespace {
+
+constexpr io::Duration longest_wait_for_end = std::chrono::seconds(3);
+
+}  // namespace
+
+Result<std::unique_ptr<PartWriter>> PartWriter::open(io::Environment& environment,
+                                                     const std::string& directory, const PartOrder& order) {
+  if (!order.plan.is_valid()) return error(Code::invalid_argument, "the plan of the backup is malformed");
+  std::unique_ptr<PartWriter> writer(new PartWriter(environment, directory, order.plan));
+  RETURN_IF_ERROR(writer->prepare_directory());
+  // Only now: an expiry that marks the base later will see our plan, and spare it (BE2).
+  ASSIGN_OR_RETURN(BackupLabel base, writer->read_base());
+  ASSIGN_OR_RETURN(const std::vector<std::string> files, environment.disk().list(directory));
+  ASSIGN_OR_RETURN(writer->recorder_,
+                   RedoRecorder::open(environment, directory, order.plan, order.keepers, files));
+  ASSIGN_OR_RETURN(writer->copier_,
+                   PageCopier::open(environment, directory, order.plan, std::move(base), files));
+  writer->task_.spawn([&writer = *writer] { writer.run(); });
+  return writer;
+}
+
+Status PartWriter::prepare_directory() {
+  io::Disk& disk = environment_.disk();
+  RETURN_IF_ERROR(disk.create_directories(directory_));
+  ASSIGN_OR_RETURN(const std::vector<std::string> files, disk.list(directory_));
+  if (std::ranges::count(files, plan_file_name) == 0) {
+    const auto is_harmless = [](const std::string& file) {
+      return file == "plan.new" || file == "lost+found";
+    };
+    if (!std::ranges::all_of(files, is_harmless)) {
+      return error(Code::already_exists, "{} is not empty, so it is left alone", directory_);
+    }
+    return save_backup_file(disk, directory_, plan_file_name, encode_fields(plan_));
+  }
+
+  ASSIGN_OR_RETURN(const std::string plan_file, disk.read_file(path_in(directory_, plan_file_name)));
+  const Result<BackupPlan> found = BackupPlan::decode(plan_file);
+  if (!found.ok() || *found != plan_ || std::ranges::count(files, expiry_mark_name) != 0) {
+    return error(Code::already_exists, "{} holds another backup, so it is left alone", directory_);
+  }
+  // A label here was written for an end that not all parts reached. It must be gone for good before any
+  // file that it names is.
+  for (const std::string& file : files) {
+    if (is_draft(file) || file == label_file_name) RETURN_IF_ERROR(disk.remove(path_in(directory_, file)));
+  }
+  return disk.sync_directory(directory_);
+}
+
+Result<BackupLabel> PartWriter::read_base() const {
+  if (!plan_.is_incremental()) return BackupLabel();
+  const std::string directory = path_in(parent_of_path(directory_), plan_.base_name);
+  const Result<std::string> file = environment_.disk().read_file(path_in(directory, label_file_name));
+  Result<BackupLabel> base = file.ok() ? BackupLabel::decode(*file) : file.status();
+  RETURN_IF_ERROR(base.status().with_context("reading the base"));
+  if (base->plan.id != plan_.base ||
+      environment_.disk().read_file(path_in(directory, expiry_mark_name)).ok()) {
+    return error(Code::not_found, "the base in {} has expired or been replaced", directory);
+  }
+  return base;
+}
+
+void PartWriter::run() {
+  while (!io::is_cancelled() && failure_.ok()) {
+    const Lsn start = recorder_->start();
+    io::TaskGroup copying(environment_);
+    copying.spawn([&] {
+      const Status copied = copier_->copy_all(*recorder_);
+      if (io::is_cancelled()) return;
+      if (!copied.ok()) return fail(copied);
+      copy_ = environment_.random() | 1U;
+      copied_for_ = start;
+    });
+    while (!io::is_cancelled() && failure_.ok() && recorder_->start() == start)
+      fail(recorder_->record_more());
+  }
+}
+
+void PartWriter::fail(Status reason) {
+  if (failure_.ok()) failure_ = std::move(reason);
+}
+
+Result<PartState> PartWriter::state() const {
+  RETURN_IF_ERROR(failure_);
+  const PageCopier::Progress& progress = copier_->progress();
+  return PartState{.copy = copied_for_ == recorder_->start() ? copy_ : 0,
+                   .recorded = recorder_->recorded(),
+                   .extents = progress.extents,
+                   .copied_extents = progress.copied_extents,
+                   .copied_bytes = progress.copied_bytes,
+                   .obstacle = progress.obstacle};
+}
+
+Status PartWriter::seal(const PartEnd& end) {
+  for (const io::Deadline deadline = io::after(longest_wait_for_end);
+       failure_.ok() && recorder_->recorded() < end.position && io::now() < deadline;) {
+    RETURN_IF_ERROR(io::sleep_for(std::chrono::milliseconds(5)));
+  }
+  task_.cancel_and_join();
+  ASSIGN_OR_RETURN(const PartState reached, state());
+  RETURN_IF_ERROR(recorder_->save());
+  if (reached.copy == 0 || reached.copy != end.copy || reached.recorded < end.position) {
+    return error(Code::unavailable, "the part in {} cannot end at position {}", directory_, end.position);
+  }
+  RETURN_IF_ERROR(read_base().status());
+
+  BackupLabel label{plan_, end.position, end.taken_at, 0, copier_->pieces(), recorder_->segments()};
+  ASSIGN_OR_RETURN(label.size_bytes, tidy_and_measure());
+  // Names are not saved in order, so without this a power cut could keep the label and lose a piece.
+  RETURN_IF_ERROR(environment_.disk().sync_directory(directory_));
+  return save_backup_file(environment_.disk(), directory_, label_file_name, encode_fields(label));
+}
+
+// Removes the drafts of the downloads that failed, and returns the size of what is left.
+Result<uint64_t> PartWriter::tidy_and_measure() const {
+  io::Disk& disk = environment_.disk();
+  ASSIGN_OR_RETURN(const std::vector<std::string> files, disk.list(directory_));
+  uint64_t bytes = 0;
+  for (const std::string& name : files) {
+    if (is_draft(name)) RETURN_IF_ERROR(disk.remove(path_in(directory_, name)));
+    if (!PieceName::parse(name) && !SegmentName::parse(name)) continue;
+    ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk.open(path_in(directory_, name), {}));
+    ASSIGN_OR_RETURN(const uint64_t size, file->size());
+    bytes += size;
+  }
+  return bytes;
+}
+
+}  // namespace spillway::storage

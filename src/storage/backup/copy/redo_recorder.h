@@ -1,0 +1,56 @@
+// RedoRecorder follows the log for one part of a backup, and writes the redo of that part's shards to its
+// directory. It belongs to the worker that opened it.
+//   RR1. The keepers treat it as a store that counts for nothing. They keep log for it while they have
+//        room, and never hold the checkpoint or a commit back for it.
+//   RR2. Its segments have no gap. If the log that it needs has been freed, it drops them and starts
+//        again at the end of the log.
+#pragma once
+
+#include "storage/backup/format/redo_segment.h"
+#include "storage/feed/remote_source.h"
+
+namespace spillway::storage {
+
+class RedoRecorder {
+ public:
+  // It goes on from the segments among `files`, and removes those that a gap cuts off from the newest.
+  static Result<std::unique_ptr<RedoRecorder>> open(io::Environment& environment,
+                                                    const std::string& directory, const BackupPlan& plan,
+                                                    const std::vector<io::Address>& keepers,
+                                                    const std::vector<std::string>& files);
+
+  // Waits a moment for more redo. It fails only if it cannot write.
+  Status record_more();
+  // Makes all that is recorded durable.
+  Status save();
+
+  Lsn start() const { return segments_.front().start; }
+  Lsn recorded() const { return recorded_; }
+  const std::vector<SegmentName>& segments() const { return segments_; }
+  std::vector<io::Address> keepers() const { return source_.keepers(); }
+
+ private:
+  RedoRecorder(io::Environment& environment, std::string directory, BackupPlan plan,
+               const std::vector<io::Address>& keepers);
+
+  Status start_at(Lsn position);
+  Status take(const RedoBatch& batch);
+  Status skip_freed_log();
+  void report();
+
+  io::Environment& environment_;
+  const std::string directory_;
+  const BackupPlan plan_;
+  const ShardSet shards_;
+  const StoreOptions options_;
+  RemoteSource source_;
+
+  std::vector<SegmentName> segments_;  // Never empty, once it is open.
+  Lsn recorded_{};
+  ExcerptsByShard unsaved_;
+  uint64_t unsaved_bytes_ = 0;
+  io::Instant saved_at_ = io::now();
+  size_t times_found_freed_ = 0;
+};
+
+}  // namespace spillway::storage

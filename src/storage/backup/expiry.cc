@@ -1,0 +1,146 @@
+#include "storage/backup/expiry.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "storage/backup/rebuild/archive_reader.h"
+#include "storage/backup/server/local_repository.h"
+
+namespace spillway::storage {
+namespace {
+
+constexpr io::Duration patience_of_expiry = std::chrono::seconds(10);
+
+// The backup and all its bases, as far as they are there. The second result says whether they all are.
+std::pair<std::vector<size_t>, bool> chain_of(const std::vector<CatalogEntry>& backups, size_t first) {
+  std::vector<size_t> chain{first};
+  while (backups[chain.back()].plan.is_incremental()) {
+    const BackupPlan& plan = backups[chain.back()].plan;
+    const auto base = std::ranges::find(backups, plan.base_name, &CatalogEntry::name);
+    if (base == backups.end() || base->plan.id != plan.base || chain.size() == backups.size())
+      return {chain, false};
+    chain.push_back(base - backups.begin());
+  }
+  return {chain, std::ranges::all_of(chain, [&](size_t index) { return backups[index].is_complete; })};
+}
+
+Status set_marks(const Destination& where, const std::string& name, bool is_marked) {
+  for (const auto& repository : where.repositories) {
+    RETURN_IF_ERROR(repository->set_expiry_mark(path_in(where.path, name), is_marked));
+  }
+  return {};
+}
+
+// BE2. It ends when a listing shows that all that is to go was marked before the listing began.
+Result<ExpiryReport> mark_expired(const Destination& where, const ExpiryOptions& options) {
+  for (std::set<std::string> marked;;) {
+    ExpiryReport report;
+    ASSIGN_OR_RETURN(report.backups, list_backups(where, where.path));
+    report.fates = decide_fates(report.backups, options.policy);
+    bool is_settled = true;
+    for (size_t index = 0; index < report.backups.size() && !options.is_dry_run; ++index) {
+      const CatalogEntry& backup = report.backups[index];
+      if (report.fates[index] != BackupFate::expired) {
+        marked.erase(backup.name);
+        if (backup.has_expiry_mark) RETURN_IF_ERROR(set_marks(where, backup.name, false));
+      } else if (marked.insert(backup.name).second) {
+        RETURN_IF_ERROR(set_marks(where, backup.name, true));
+        is_settled = false;
+      }
+    }
+    if (is_settled) return report;
+  }
+}
+
+// Of each cluster that has a backup which can be restored. The log of any other is not ours to judge.
+std::map<ClusterId, Lsn> oldest_needed_log(const ExpiryReport& report) {
+  std::map<ClusterId, Lsn> needed;
+  for (size_t index = 0; index < report.backups.size(); ++index) {
+    if (report.fates[index] == BackupFate::kept) needed[report.backups[index].plan.cluster] = max_lsn;
+  }
+  for (size_t index = 0; index < report.backups.size(); ++index) {
+    const CatalogEntry& backup = report.backups[index];
+    const auto cluster = needed.find(backup.plan.cluster);
+    if (report.fates[index] == BackupFate::expired || cluster == needed.end()) continue;
+    cluster->second = std::min(cluster->second, backup.is_complete ? backup.position : backup.plan.began_at);
+  }
+  return needed;
+}
+
+Result<size_t> expire_archive(const Destination& archive, ClusterId cluster, Lsn needed, bool is_dry_run) {
+  ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, list_archive(archive, cluster));
+  std::map<std::string, ArchiveFileName> newest_of_node;
+  for (const ArchiveFile& file : files) newest_of_node[file.node] = file.name;
+
+  size_t expired = 0;
+  for (const ArchiveFile& file : files) {
+    if (file.name.start >= needed) break;
+    if (file.name.start + archive_file_reach > needed) {
+      if (file.name == newest_of_node[file.node]) continue;  // It may still be growing.
+      ASSIGN_OR_RETURN(const ArchiveExcerpt rest,
+                       file.repository->read_archive(file.path, {cluster, needed}));
+      if (rest.end > needed || rest.stop != ArchiveExcerpt::Stop::end_of_file) continue;
+    }
+    if (!is_dry_run) RETURN_IF_ERROR(file.repository->remove_from_archive(file.path));
+    ++expired;
+  }
+  return expired;
+}
+
+}  // namespace
+
+std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy) {
+  struct Kept {
+    size_t count = 0;
+    io::WallTime oldest = io::WallTime::max();
+  };
+  std::map<ClusterId, Kept> kept_of_cluster;
+  std::vector<BackupFate> fates(backups.size(), BackupFate::expired);
+  for (size_t index = backups.size(); index-- > 0;) {
+    const CatalogEntry& backup = backups[index];
+    Kept& kept = kept_of_cluster[backup.plan.cluster];
+    const bool is_wanted =
+        kept.count < std::max<size_t>(policy.keep_newest, 1) || kept.oldest > policy.keep_since;
+    if (!backup.is_complete) {
+      if (!backup.has_expiry_mark) fates[index] = BackupFate::unfinished;
+    } else if (is_wanted && chain_of(backups, index).second) {
+      fates[index] = BackupFate::kept;
+      kept = {kept.count + 1, backup.taken_at};
+    } else if (is_wanted && !backup.has_expiry_mark) {
+      fates[index] = BackupFate::broken;  // It does not count, or it could push out the last that works.
+    }
+  }
+  for (size_t index = 0; index < backups.size(); ++index) {
+    if (fates[index] == BackupFate::expired) continue;
+    for (const size_t base : chain_of(backups, index).first) {
+      if (fates[base] == BackupFate::expired && backups[base].is_complete)
+        fates[base] = BackupFate::kept_as_base;
+    }
+  }
+  return fates;
+}
+
+Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOptions& options) {
+  ASSIGN_OR_RETURN(const Destination where,
+                   open_destination(environment, options.backups, patience_of_expiry));
+  ASSIGN_OR_RETURN(ExpiryReport report, mark_expired(where, options));
+  // The newest go first, so that no complete backup is ever left without its base.
+  for (size_t index = report.backups.size(); index-- > 0 && !options.is_dry_run;) {
+    if (report.fates[index] != BackupFate::expired) continue;
+    for (const auto& repository : where.repositories) {
+      RETURN_IF_ERROR(repository->remove_part(path_in(where.path, report.backups[index].name)));
+    }
+  }
+  if (options.archive.empty()) return report;
+
+  ASSIGN_OR_RETURN(const Destination archive,
+                   open_destination(environment, options.archive, patience_of_expiry));
+  for (const auto& [cluster, needed] : oldest_needed_log(report)) {
+    ASSIGN_OR_RETURN(const size_t files, expire_archive(archive, cluster, needed, options.is_dry_run));
+    report.expired_archive_files += files;
+  }
+  return report;
+}
+
+}  // namespace spillway::storage

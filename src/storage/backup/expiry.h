@@ -1,0 +1,45 @@
+// Removes the backups in one directory that a policy no longer wants, and the log that only they needed.
+// Only tasks may call it.
+//   BE1. What is kept can be restored as before: the bases of a kept backup are kept, and so is the archive
+//        from the end of the oldest. An unfinished backup counts as kept.
+//   BE2. A backup is marked before it is removed, and spared if another has begun to rest on it meanwhile.
+//        A new backup writes its plan first and then looks for the mark, so one of the two sees the other.
+//   BE3. After a crash at any point, each backup is whole or plainly incomplete, and the next run goes on.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "io/environment.h"
+#include "storage/backup/repository/catalog.h"
+
+namespace spillway::storage {
+
+// It holds for each cluster by itself. A backup stays if either rule wants it.
+struct ExpiryPolicy {
+  size_t keep_newest = 1;
+  // Enough is kept to restore to any time since, which includes the last backup before it.
+  io::WallTime keep_since = io::WallTime::max();
+};
+
+enum class BackupFate : uint8_t { kept, kept_as_base, unfinished, broken, expired };
+
+// One for each of `backups`, which are oldest first. It does no I/O.
+std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy);
+
+struct ExpiryOptions {
+  std::string backups;  // The directory that holds them. See Location.
+  std::string archive;  // If empty, it is left alone.
+  ExpiryPolicy policy;
+  bool is_dry_run = false;
+};
+
+struct ExpiryReport {
+  std::vector<CatalogEntry> backups;
+  std::vector<BackupFate> fates;
+  size_t expired_archive_files = 0;
+};
+
+Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOptions& options);
+
+}  // namespace spillway::storage

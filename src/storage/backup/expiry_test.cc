@@ -1,0 +1,134 @@
+#include "storage/backup/expiry.h"
+
+#include <gmock/gmock.h>
+
+#include "storage/testing/backup_story.h"
+
+namespace spillway::storage {
+namespace {
+
+using enum BackupFate;
+using testing::ElementsAre;
+
+io::WallTime day(int number) { return io::WallTime(std::chrono::days(number)); }
+
+// The backup of that day. A base of zero makes it a full one.
+CatalogEntry backup_of_day(int number, int base = 0, ClusterId cluster = ClusterId{7}) {
+  const BackupPlan plan{
+      .id = BackupId(number), .cluster = cluster, .base = BackupId(base), .base_name = std::to_string(base)};
+  return {.name = std::to_string(number), .plan = plan, .is_complete = true, .taken_at = day(number)};
+}
+
+CatalogEntry unfinished_backup(int number, int base) {
+  CatalogEntry backup = backup_of_day(number, base);
+  backup.is_complete = false;
+  return backup;
+}
+
+TEST(ExpiryPolicy, KeepsTheNewestAndAllThatTheyRestOn) {
+  const std::vector backups{backup_of_day(1), backup_of_day(2), backup_of_day(3, 2), backup_of_day(4, 2),
+                            backup_of_day(5, 4)};
+  EXPECT_THAT(decide_fates(backups, {1}), ElementsAre(expired, kept_as_base, expired, kept_as_base, kept));
+  EXPECT_THAT(decide_fates(backups, {4}), ElementsAre(expired, kept, kept, kept, kept));
+}
+
+TEST(ExpiryPolicy, AWindowKeepsTheLastBackupBeforeItToo) {
+  const std::vector backups{backup_of_day(1), backup_of_day(3), backup_of_day(5), backup_of_day(7)};
+  EXPECT_THAT(decide_fates(backups, {1, day(4)}), ElementsAre(expired, kept, kept, kept));
+}
+
+TEST(ExpiryPolicy, OnlyBackupsThatCanBeRestoredCountAndEachClusterHasItsOwn) {
+  EXPECT_THAT(decide_fates({backup_of_day(1), backup_of_day(3, 2)}, {1}), ElementsAre(kept, broken));
+  EXPECT_THAT(decide_fates({unfinished_backup(3, 1), backup_of_day(1), backup_of_day(2)}, {1}),
+              ElementsAre(unfinished, kept_as_base, kept));
+  EXPECT_THAT(decide_fates({backup_of_day(1), backup_of_day(2, 0, ClusterId{8})}, {1}),
+              ElementsAre(kept, kept));
+}
+
+Result<ExpiryReport> expire(BackupStory& story, const ExpiryOptions& options) {
+  if (!story.tool().is_up()) story.tool().restart();
+  return story.tool().run([&] { return expire_backups(story.tool(), options); });
+}
+
+TEST(Expiry, FreesSpaceOnEveryServerAndWhatIsKeptRestoresToTheEnd) {
+  const std::string archive = BackupStory::on_servers("/archive");
+  BackupStory::tell(
+      [&](BackupStory& story) {
+        for (const char* name : {"1-full", "2", "3-full", "4"}) {
+          story.write(1500);
+          must(story.back_up_under_load({.location = BackupStory::on_servers("/daily/") + name,
+                                         .is_incremental = !Bytes(name).ends_with("full")}));
+        }
+        story.write(500);
+        pass(1s);
+        const uint64_t archived = BackupStory::bytes_on(story.server(0), "/archive/");
+        const std::vector<std::string> before = story.server(0).disk().paths();
+        ExpiryOptions options{BackupStory::on_servers("/daily"), archive, {1}, true};
+        EXPECT_THAT(must(expire(story, options)).fates, ElementsAre(expired, expired, kept_as_base, kept));
+        EXPECT_EQ(story.server(0).disk().paths(), before);
+
+        options.is_dry_run = false;
+        EXPECT_GT(must(expire(story, options)).expired_archive_files, 0);
+        EXPECT_LT(BackupStory::bytes_on(story.server(0), "/archive/"), archived * 2 / 3);
+        for (size_t server = 0; server < BackupStory::server_count; ++server) {
+          EXPECT_THAT(must(story.server(server).disk().list("/srv/daily")), ElementsAre("3-full", "4"));
+        }
+        for (const char* name : {"/daily/3-full", "/daily/4"}) {
+          EXPECT_EQ(must(story.rebuild({BackupStory::on_servers(name), archive})).position,
+                    story.fleet().model().end());
+        }
+      },
+      BackupStory::archiving_to(archive));
+}
+
+TEST(Expiry, APowerCutAtAnyMomentLeavesEachBackupWholeOrPlainlyGone) {
+  BackupStory::tell([](BackupStory& story) {
+    for (const char* name : {"1", "2", "3"}) {
+      story.write(4);
+      must(story.back_up_at_rest(
+          {.location = std::string("/backups/") + name, .is_incremental = Bytes(name) == "2"}));
+    }
+    io::Machine& tool = story.tool();
+    const io::SimulatedDisk::Snapshot before = tool.disk().snapshot();
+    for (io::Duration delay = 5ms; delay < 30ms; delay += 50us) {
+      tool.start([&] { expire_backups(tool, {"/backups"}).status().ignore(); });
+      pass(delay);
+      tool.crash();
+      for (const std::string& label : BackupStory::paths_on(tool, "/label")) {
+        ASSERT_OK(story.rebuild({label.substr(0, label.rfind('/'))}));
+      }
+      must(expire(story, {"/backups"}));
+      ASSERT_EQ(BackupStory::paths_on(tool, "/backups/"), BackupStory::paths_on(tool, "/backups/3/"));
+      tool.disk().restore(before);
+    }
+  });
+}
+
+TEST(Expiry, ItNeverTakesTheBaseFromABackupThatBeginsMeanwhile) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(4);
+    for (const char* name : {"/backups/1", "/backups/2"}) must(story.back_up_at_rest({.location = name}));
+    io::Machine& tool = story.tool();
+    const io::SimulatedDisk::Snapshot before = tool.disk().snapshot();
+    size_t successes = 0;
+    for (io::Duration delay = -15ms; delay < 10ms; delay += 500us) {
+      io::TaskGroup expiry(tool);
+      expiry.spawn([&] {
+        pass(delay);
+        EXPECT_OK(expire_backups(tool, {"/backups"}));
+      });
+      pass(-delay);
+      const bool has_succeeded =
+          story.back_up_at_rest({.location = "/backups/3", .is_incremental = true, .base = "1"}).ok();
+      expiry.join();
+      if (has_succeeded) ASSERT_OK(story.rebuild({"/backups/3"}));
+      successes += has_succeeded;
+      tool.disk().restore(before);
+    }
+    EXPECT_GT(successes, 5);
+    EXPECT_LT(successes, 45);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::storage

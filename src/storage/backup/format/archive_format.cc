@@ -1,0 +1,94 @@
+#include "storage/backup/format/archive_format.h"
+
+#include <charconv>
+
+#include "base/checksum.h"
+#include "io/tasks/preemption.h"
+#include "storage/backup/format/redo_segment.h"
+
+namespace spillway::storage {
+namespace {
+
+struct Stamp {
+  ClusterId cluster;
+  Lsn start;
+  int64_t seen_at_ns;
+};
+
+}  // namespace
+
+void ArchiveChunk::write(ClusterId cluster, std::string& out) const {
+  const Stamp stamp{cluster, start, seen_at.time_since_epoch().count()};
+  Encoder(out).put(crc32c(groups, crc32c(bytes_of(stamp)))).put(stamp).put_sized(groups);
+}
+
+std::optional<ArchiveChunk> ArchiveChunk::read(ClusterId cluster, Decoder& in) {
+  const auto checksum = in.get<uint32_t>();
+  const auto stamp = in.get<Stamp>();
+  const Bytes groups = in.get_sized();
+  if (!in.ok() || checksum != crc32c(groups, crc32c(bytes_of(stamp))) || stamp.cluster != cluster) {
+    in.fail();
+    return std::nullopt;
+  }
+  return ArchiveChunk{stamp.start, io::WallTime(io::Duration(stamp.seen_at_ns)), groups};
+}
+
+std::optional<ArchiveChunk> ArchiveChunk::find(ClusterId cluster, Bytes& unread) {
+  // The sizes may be damaged too, so a chunk is known by the cluster's id, which follows its checksum.
+  constexpr size_t id_offset = sizeof(uint32_t);
+  for (size_t id = unread.find(bytes_of(cluster), id_offset); id != Bytes::npos;
+       id = unread.find(bytes_of(cluster), id + 1)) {
+    Decoder in(unread.substr(id - id_offset));
+    if (const std::optional<ArchiveChunk> chunk = read(cluster, in)) {
+      unread = Bytes(chunk->groups.end(), unread.end());
+      return chunk;
+    }
+  }
+  unread = {};
+  return std::nullopt;
+}
+
+std::string ArchiveFileName::to_string() const {
+  return attempt == 0 ? fmt::format("{:016x}", raw(start)) : fmt::format("{:016x}.{}", raw(start), attempt);
+}
+
+std::optional<ArchiveFileName> ArchiveFileName::parse(std::string_view name) {
+  const char* const end = name.data() + name.size();
+  uint64_t start = 0;
+  uint32_t attempt = 0;
+  const char* const dot = std::from_chars(name.data(), end, start, 16).ptr;
+  if (dot != end) std::from_chars(dot + 1, end, attempt);
+  const ArchiveFileName parsed{Lsn{start}, attempt};
+  return parsed.to_string() == name ? std::optional(parsed) : std::nullopt;
+}
+
+std::string archive_directory_of(const std::string& archive, ClusterId cluster) {
+  return path_in(archive, fmt::format("{:016x}", raw(cluster)));
+}
+
+Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query) {
+  if (query.layout.extent_pages == 0) return error(Code::invalid_argument, "an extent cannot be empty");
+  ArchiveExcerpt excerpt{.end = query.from};
+  while (const std::optional<ArchiveChunk> chunk = ArchiveChunk::find(query.cluster, file)) {
+    if (chunk->end() <= excerpt.end) continue;
+    if (chunk->start > excerpt.end || chunk->seen_at > query.until) {
+      excerpt.stop = chunk->start > excerpt.end ? Stop::gap : Stop::too_late;
+      break;
+    }
+    if (!query.wanted.empty()) {
+      page::RecordReader records(chunk->groups.substr(excerpt.end - chunk->start), excerpt.end);
+      while (const std::optional<page::Record> record = records.next()) {
+        RETURN_IF_ERROR(io::preemption_point());
+        if (query.wanted.contains(shard_of(query.layout.extent_of(record->page)))) {
+          add_to_excerpt(*record, excerpt.records);
+        }
+      }
+      RETURN_IF_ERROR(records.status());
+    }
+    excerpt.end = chunk->end();
+    excerpt.seen_at = chunk->seen_at;
+  }
+  return excerpt;
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,68 @@
+// The files of a log archive: <archive>/<cluster>/<node>/<position of the first chunk>. Each is a
+// series of chunks, without gaps. docs/backup-format.md describes them.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "io/tasks/clock.h"
+#include "page/redo.h"
+#include "storage/placement/shards.h"
+
+namespace spillway::storage {
+
+// A file ends with the chunk that crosses a multiple of this in the log, or of a fraction of a small log.
+inline constexpr uint64_t archive_file_bytes = 64 * MiB;
+// So no file reaches further than this beyond its start.
+inline constexpr uint64_t archive_file_reach = archive_file_bytes + 2 * page::max_group_bytes;
+
+struct ArchiveChunk {
+  Lsn start{};
+  io::WallTime seen_at;  // By then, on the node's clock, all of it was durable.
+  Bytes groups;
+
+  Lsn end() const { return start + groups.size(); }
+
+  void write(ClusterId cluster, std::string& out) const;
+  // Nothing at the end of the file, or where it is torn or damaged.
+  static std::optional<ArchiveChunk> read(ClusterId cluster, Decoder& in);
+  // The next intact one, after any damage. It and all before it are removed from `unread`.
+  static std::optional<ArchiveChunk> find(ClusterId cluster, Bytes& unread);
+};
+
+struct ArchiveFileName {
+  Lsn start{};
+  uint32_t attempt = 0;  // No file is ever written again, so a second one with the same start is numbered.
+
+  std::string to_string() const;
+  static std::optional<ArchiveFileName> parse(std::string_view name);
+  auto operator<=>(const ArchiveFileName&) const = default;
+};
+
+std::string archive_directory_of(const std::string& archive, ClusterId cluster);
+
+// What is wanted from one file.
+struct ArchiveQuery {
+  ClusterId cluster{};
+  Lsn from{};
+  io::WallTime until = io::WallTime::max();
+  Layout layout;
+  ShardSet wanted;
+
+  static auto fields(auto& q) { return std::tie(q.cluster, q.from, q.until, q.layout, q.wanted); }
+};
+
+// What the file has from that position on, as far as it goes without a gap.
+struct ArchiveExcerpt {
+  enum class Stop : uint8_t { end_of_file, too_late, gap, last = gap };
+
+  Lsn end{};
+  io::WallTime seen_at;  // Of the last chunk, if there was any.
+  Stop stop = Stop::end_of_file;
+  std::string records;  // Of the wanted shards.
+
+  static Result<ArchiveExcerpt> of(Bytes file, const ArchiveQuery& query);
+  static auto fields(auto& e) { return std::tie(e.end, e.seen_at, e.stop, e.records); }
+};
+
+}  // namespace spillway::storage

@@ -1,0 +1,85 @@
+#include "storage/backup/format/label.h"
+
+#include <algorithm>
+
+#include "storage/backup/format/backup_file.h"
+#include "storage/backup/format/fields.h"
+
+namespace spillway::storage {
+namespace {
+
+constexpr uint32_t max_extent_pages = 64 * 1024;
+
+// BL2, as far as the label shows it.
+bool is_consistent(const BackupLabel& label) {
+  if (label.segments.empty() || label.segments.back().end < label.position) return false;
+  const auto has_gap = [](const SegmentName& one, const SegmentName& next) { return one.end != next.start; };
+  const auto is_misplaced = [](const PieceName& one, const PieceName& next) {
+    return one.extent >= next.extent;
+  };
+  const auto is_covered = [&](const PieceName& piece) {
+    return label.segments.front().start <= piece.as_of && piece.as_of <= label.position;
+  };
+  return std::ranges::adjacent_find(label.segments, has_gap) == label.segments.end() &&
+         std::ranges::adjacent_find(label.pieces, is_misplaced) == label.pieces.end() &&
+         std::ranges::all_of(label.pieces, is_covered);
+}
+
+}  // namespace
+
+bool BackupPlan::is_valid() const {
+  return part < part_count && part_count <= shard_count && layout.extent_pages > 0 &&
+         layout.extent_pages <= max_extent_pages && base_name.find('/') == std::string::npos &&
+         base_name != "..";
+}
+
+ShardSet BackupPlan::shards() const {
+  ShardSet shards;
+  for (Shard shard = part; shard < shard_count; shard += part_count) shards.insert(shard);
+  return shards;
+}
+
+BackupPlan BackupPlan::for_part(size_t index) const {
+  BackupPlan plan = *this;
+  plan.part = static_cast<uint32_t>(index);
+  return plan;
+}
+
+Result<BackupPlan> BackupPlan::decode(Bytes file) {
+  ASSIGN_OR_RETURN(const Bytes body, body_of_backup_file(file));
+  ASSIGN_OR_RETURN(BackupPlan plan, decode_fields<BackupPlan>(body, "plan of a backup"));
+  if (!plan.is_valid()) return error(Code::corrupt, "it is damaged: it contradicts itself");
+  return plan;
+}
+
+std::string PieceName::to_string() const { return numbered_name("pages", raw(extent), raw(as_of)); }
+
+std::optional<PieceName> PieceName::parse(std::string_view name) {
+  const auto numbers = numbers_in_name("pages", name);
+  if (!numbers) return std::nullopt;
+  return PieceName{ExtentId{numbers->first}, Lsn{numbers->second}};
+}
+
+std::string SegmentName::to_string() const { return numbered_name("redo", raw(start), raw(end)); }
+
+std::optional<SegmentName> SegmentName::parse(std::string_view name) {
+  const auto numbers = numbers_in_name("redo", name);
+  if (!numbers) return std::nullopt;
+  return SegmentName{Lsn{numbers->first}, Lsn{numbers->second}};
+}
+
+const PieceName* BackupLabel::find_piece(ExtentId extent) const {
+  const auto found = std::ranges::lower_bound(pieces, extent, {}, &PieceName::extent);
+  return found != pieces.end() && found->extent == extent ? &*found : nullptr;
+}
+
+Result<BackupLabel> BackupLabel::decode(Bytes file) {
+  ASSIGN_OR_RETURN(const Bytes body, body_of_backup_file(file));
+  ASSIGN_OR_RETURN(BackupLabel label, decode_fields<BackupLabel>(body, "label of a backup"));
+  if (!label.plan.is_valid() || !is_consistent(label)) {
+    return error(Code::corrupt, "it is damaged: it contradicts itself");
+  }
+  return label;
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,84 @@
+// A backup has one part on each machine that holds it, and each part is a directory with some of the shards.
+// Its plan is written first and its label last. docs/backup-format.md describes the files.
+//   BL1. A backup is complete when all its parts have labels, and those name the same position and time.
+//   BL2. The redo of a part has no gap from the `as_of` of each of its pieces up to that position, and no
+//        piece shows a change at or after that position.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/tasks/clock.h"
+#include "storage/placement/shards.h"
+
+namespace spillway::storage {
+
+// Random. Every file of a backup bears it, so that none is taken for that of another.
+enum class BackupId : uint64_t {};
+
+inline constexpr std::string_view plan_file_name = "plan";
+inline constexpr std::string_view label_file_name = "label";
+// An empty file, which says that the backup is about to be removed.
+inline constexpr std::string_view expiry_mark_name = "expired";
+
+struct BackupPlan {
+  BackupId id{};
+  ClusterId cluster{};
+  Layout layout;
+  uint32_t part = 0;
+  uint32_t part_count = 1;
+  Lsn began_at{};
+  // An incremental backup has only the pages that have changed since its base, which lies beside it.
+  BackupId base{};
+  std::string base_name;
+
+  bool is_valid() const;
+  bool is_incremental() const { return base != BackupId{}; }
+  ShardSet shards() const;
+  BackupPlan for_part(size_t index) const;
+
+  static Result<BackupPlan> decode(Bytes file);
+  static auto fields(auto& p) {
+    return std::tie(p.id, p.cluster, p.layout, p.part, p.part_count, p.began_at, p.base, p.base_name);
+  }
+  bool operator==(const BackupPlan&) const = default;
+};
+
+// The file with the pages of one extent. They have every change before `as_of`, and perhaps later ones.
+struct PieceName {
+  ExtentId extent{};
+  Lsn as_of{};
+
+  std::string to_string() const;
+  static std::optional<PieceName> parse(std::string_view name);
+  bool operator==(const PieceName&) const = default;
+};
+
+// The file with the part's redo from one stretch of the log.
+struct SegmentName {
+  Lsn start{};
+  Lsn end{};
+
+  std::string to_string() const;
+  static std::optional<SegmentName> parse(std::string_view name);
+  bool operator==(const SegmentName&) const = default;
+};
+
+struct BackupLabel {
+  BackupPlan plan;
+  Lsn position{};
+  io::WallTime taken_at;  // It has no later commit.
+  uint64_t size_bytes = 0;
+  std::vector<PieceName> pieces;  // In the order of their extents.
+  std::vector<SegmentName> segments;
+
+  const PieceName* find_piece(ExtentId extent) const;
+
+  static Result<BackupLabel> decode(Bytes file);
+  static auto fields(auto& l) {
+    return std::tie(l.plan, l.position, l.taken_at, l.size_bytes, l.pieces, l.segments);
+  }
+};
+
+}  // namespace spillway::storage

@@ -1,0 +1,63 @@
+#include "storage/backup/format/redo_segment.h"
+
+#include "base/checksum.h"
+
+namespace spillway::storage {
+namespace {
+
+struct SegmentIndex {
+  struct Section {
+    uint32_t size;
+    uint32_t checksum;
+  };
+
+  BackupId backup;
+  SegmentName name;
+  std::array<Section, shard_count> sections;
+};
+
+}  // namespace
+
+Result<uint64_t> write_segment(io::Disk& disk, const std::string& directory, BackupId backup,
+                               const SegmentName& name, const ExcerptsByShard& excerpts) {
+  SegmentIndex index{backup, name};
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    index.sections[shard] = {static_cast<uint32_t>(excerpts[shard].size()), crc32c(excerpts[shard])};
+  }
+  ASSIGN_OR_RETURN(BackupFileWriter file,
+                   BackupFileWriter::create(disk, path_in(directory, name.to_string())));
+  RETURN_IF_ERROR(file.append(bytes_of(index)));
+  RETURN_IF_ERROR(file.append(bytes_of(crc32c(bytes_of(index)))));
+  for (const std::string& excerpt : excerpts) RETURN_IF_ERROR(file.append(excerpt));
+  return file.finish();
+}
+
+Result<std::string> read_segment(io::Disk& disk, const std::string& directory, BackupId backup,
+                                 const SegmentName& name, const ShardSet& wanted) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk.open(path_in(directory, name.to_string()), {}));
+  std::string head(sizeof(SegmentIndex) + sizeof(uint32_t), '\0');
+  RETURN_IF_ERROR(file->read(backup_file_header_bytes, head));
+  const auto index = load<SegmentIndex>(head.data());
+  if (!head.ends_with(bytes_of(crc32c(bytes_of(index))))) {
+    return error(Code::corrupt, "it is damaged: its index fails its checksum");
+  }
+  if (index.backup != backup || index.name != name) {
+    return error(Code::corrupt, "it belongs to another backup, or has been renamed");
+  }
+
+  std::string excerpt;
+  uint64_t offset = backup_file_header_bytes + head.size();
+  for (Shard shard = 0; shard < shard_count; offset += index.sections[shard++].size) {
+    const auto [size, checksum] = index.sections[shard];
+    if (!wanted.contains(shard) || size == 0) continue;
+    excerpt.resize(excerpt.size() + size);
+    const std::span<char> section = std::span(excerpt).last(size);
+    RETURN_IF_ERROR(file->read(offset, section));
+    if (crc32c({section.data(), size}) != checksum) {
+      return error(Code::corrupt, "it is damaged: the redo of shard {} fails its checksum", shard);
+    }
+  }
+  return excerpt;
+}
+
+}  // namespace spillway::storage

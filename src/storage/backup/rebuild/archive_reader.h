@@ -1,0 +1,39 @@
+// Reads a log archive up to a chosen time. It takes each stretch of the log from whichever node archived it.
+//   AR1. It yields nothing that was not yet durable at that time, by some node's clock.
+//   AR2. A gap or damage before that time is an error, never taken for the end of the archive, unless
+//        no node has anything intact after it.
+//   AR3. Damage costs only the chunks that it touches, and any node's copy of those will do.
+//   AR4. Where it ends depends on the files alone, so nodes that are restored one by one end alike.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "io/environment.h"
+#include "storage/backup/common/progress_meter.h"
+#include "storage/backup/repository/repository.h"
+
+namespace spillway::storage {
+
+struct ArchiveFile {
+  Repository* repository;
+  std::string node;
+  ArchiveFileName name;
+  std::string path;
+};
+
+// Those of one cluster, or of one of its nodes, in the order of their names.
+Result<std::vector<ArchiveFile>> list_archive(const Destination& archive, ClusterId cluster);
+Status list_archive_of_node(Repository& repository, const std::string& cluster_directory,
+                            const std::string& node, std::vector<ArchiveFile>& files);
+
+struct ArchiveEnd {
+  Lsn position{};
+  std::optional<io::WallTime> time;  // Of the last redo, if there was any.
+};
+
+// Passes on one excerpt after the other, in the order of the log.
+Result<ArchiveEnd> read_archive(io::Environment& environment, const Destination& archive,
+                                const ArchiveQuery& query, absl::FunctionRef<Status(Bytes excerpt)> take,
+                                const ShowProgress& show);
+
+}  // namespace spillway::storage

@@ -1,0 +1,46 @@
+// ExtentBuilder makes the pages of one extent as they were at the end of some redo. It begins with the
+// images in a backup, each of which may be from any time while that redo was written.
+//   EB1. Every record either is older than its page's image, or follows the page's version exactly. So a
+//        record or an image that is missing is an error or a quarantined page, never a wrong one.
+#pragma once
+
+#include <memory>
+
+#include "page/page.h"
+#include "storage/backup/repository/catalog.h"
+
+namespace spillway::storage {
+
+class ExtentBuilder {
+ public:
+  // A page store gets past redo that does not apply by quarantining the page, and so must a restore. That
+  // copies the page for each record, so it is done only once a plain attempt has failed.
+  enum class OnBadRedo : uint8_t { fail, quarantine };
+
+  ExtentBuilder(const BackupPart& part, ExtentId extent, OnBadRedo on_bad_redo);
+
+  // Reads the extent's piece, and those of the bases as far as it takes to have every image.
+  Status read_pieces();
+  // In the order of the log.
+  Status apply(const page::Record& record);
+  // The image of each page, by its slot. It is empty for one that does not exist.
+  Result<std::vector<std::string>> finish();
+
+ private:
+  struct PageState {
+    Lsn version = no_lsn;
+    std::string image;
+    std::unique_ptr<page::Page> opened;  // It replaces the image at the first record.
+    bool lacks_image = false;
+  };
+
+  Status take_images(const BackupPart::Link& link, const PieceName& name, bool is_newest);
+
+  const BackupPart& part_;
+  const Layout layout_;
+  const ExtentId extent_;
+  const OnBadRedo on_bad_redo_;
+  std::vector<PageState> pages_;
+};
+
+}  // namespace spillway::storage

@@ -1,0 +1,154 @@
+#include "storage/backup/rebuild/rebuild.h"
+
+#include <algorithm>
+
+#include "io/tasks/preemption.h"
+#include "storage/backup/common/parallel.h"
+#include "storage/backup/format/redo_segment.h"
+#include "storage/backup/rebuild/extent_builder.h"
+#include "storage/backup/rebuild/redo_spool.h"
+#include "storage/placement/placement.h"
+
+namespace spillway::storage {
+namespace {
+
+class Rebuild {
+ public:
+  Rebuild(io::Environment& environment, const std::vector<BackupPart>& parts, const RebuildOptions& options,
+          const ShowProgress& show)
+      : environment_(environment),
+        parts_(parts),
+        label_(parts.front().label()),
+        options_(options),
+        show_(show),
+        spool_(environment.disk(), options.temporary_directory, options.redo_memory_bytes) {
+    for (const BackupPart& part : parts) {
+      for (const PieceName& piece : part.label().pieces) {
+        if (options.shards.contains(shard_of(piece.extent))) as_of_[piece.extent] = piece.as_of;
+      }
+    }
+  }
+
+  Status sort_redo_of_backup() {
+    size_t segments = 0;
+    for (const BackupPart& part : parts_) segments += part.label().segments.size();
+    ProgressMeter meter(show_, "reading the backup's redo", segments);
+    for (const BackupPart& part : parts_) {
+      for (const SegmentName& segment : part.label().segments) {
+        ASSIGN_OR_RETURN(const std::string excerpt, read_redo(part, segment));
+        RETURN_IF_ERROR(sort(excerpt, label_.position));
+        meter.add(1, excerpt.size());
+      }
+    }
+    return {};
+  }
+
+  Result<RestorePoint> sort_redo_of_archive() {
+    if (options_.archive == nullptr) return RestorePoint{label_.position, label_.taken_at};
+    const ArchiveQuery query{label_.plan.cluster, label_.position, options_.until, label_.plan.layout,
+                             options_.shards};
+    const auto take = [this](Bytes excerpt) { return sort(excerpt, max_lsn); };
+    ASSIGN_OR_RETURN(const ArchiveEnd end, read_archive(environment_, *options_.archive, query, take, show_));
+    return RestorePoint{end.position, std::max(end.time.value_or(label_.taken_at), label_.taken_at)};
+  }
+
+  Status build_extents(TakeExtent take) {
+    std::vector<ExtentId> extents = spool_.extents();
+    for (const auto& [extent, as_of] : as_of_) extents.push_back(extent);
+    std::ranges::sort(extents);
+    extents.erase(std::ranges::unique(extents).begin(), extents.end());
+
+    // The extents with the most redo go first, or the others would end up waiting for one of them.
+    const auto work_for = [this](ExtentId extent) {
+      return label_.plan.layout.extent_pages * page::page_bytes +
+             work_of_redo_byte * spool_.bytes_of_extent(extent);
+    };
+    std::vector<std::pair<uint64_t, ExtentId>> jobs;
+    uint64_t total_work = 0;
+    for (const ExtentId extent : extents) total_work += jobs.emplace_back(work_for(extent), extent).first;
+    std::ranges::sort(jobs, std::greater());
+
+    ProgressMeter meter(show_, "building pages", total_work);
+    return for_each_in_parallel(environment_, jobs.size(), options_.extents_at_once,
+                                [&](size_t index) -> Status {
+                                  const auto [work, extent] = jobs[index];
+                                  ASSIGN_OR_RETURN(const std::vector<std::string> images, build(extent));
+                                  RETURN_IF_ERROR(take(extent, images));
+                                  uint64_t bytes = 0;
+                                  for (const std::string& image : images) bytes += image.size();
+                                  meter.add(work, bytes);
+                                  return {};
+                                });
+  }
+
+ private:
+  // Roughly how much longer it takes to apply a byte of redo than to copy a byte of an image.
+  static constexpr uint64_t work_of_redo_byte = 4;
+
+  Result<std::string> read_redo(const BackupPart& part, const SegmentName& segment) const {
+    const ShardSet wanted = options_.shards & part.label().plan.shards();
+    if (wanted.empty()) return std::string();
+    const std::string& directory = part.chain.front().directory;
+    Result<std::string> excerpt = part.repository->read_redo(directory, label_.plan.id, segment, wanted);
+    const std::string path = part.repository->describe(path_in(directory, segment.to_string()));
+    if (excerpt.status().is(Code::not_found))
+      return error(Code::corrupt, "the backup is damaged: {} is missing", path);
+    RETURN_IF_ERROR(excerpt.status().with_context(path));
+    return excerpt;
+  }
+
+  Status sort(Bytes excerpt, Lsn end) {
+    return for_each_in_excerpt(excerpt, [&](const page::Record& record) {
+      RETURN_IF_ERROR(io::preemption_point());
+      // The placement is that of the old cluster's stores.
+      if (record.lsn >= end || record.page >= Placement::page_id) return Status();
+      const ExtentId extent = label_.plan.layout.extent_of(record.page);
+      const auto piece = as_of_.find(extent);
+      return piece != as_of_.end() && record.lsn < piece->second ? Status() : spool_.add(extent, record);
+    });
+  }
+
+  Result<std::vector<std::string>> build(ExtentId extent) const {
+    const auto part = std::ranges::find_if(parts_, [&](const BackupPart& candidate) {
+      return shard_of(extent) % label_.plan.part_count == candidate.label().plan.part;
+    });
+    if (part == parts_.end())
+      return error(Code::corrupt, "the backup has redo for extent {} in the wrong part", extent);
+    Result<std::vector<std::string>> images = build(*part, extent, ExtentBuilder::OnBadRedo::fail);
+    if (!images.status().is(Code::corrupt)) return images;
+    return build(*part, extent, ExtentBuilder::OnBadRedo::quarantine);
+  }
+
+  Result<std::vector<std::string>> build(const BackupPart& part, ExtentId extent,
+                                         ExtentBuilder::OnBadRedo on_bad_redo) const {
+    ExtentBuilder builder(part, extent, on_bad_redo);
+    RETURN_IF_ERROR(builder.read_pieces());
+    RETURN_IF_ERROR(spool_.replay(extent, [&](const page::Record& record) { return builder.apply(record); }));
+    return builder.finish();
+  }
+
+  io::Environment& environment_;
+  const std::vector<BackupPart>& parts_;
+  const BackupLabel& label_;
+  const RebuildOptions& options_;
+  const ShowProgress& show_;
+  absl::flat_hash_map<ExtentId, Lsn> as_of_;  // Of each wanted piece.
+  RedoSpool spool_;
+};
+
+}  // namespace
+
+Result<RestorePoint> rebuild_pages(io::Environment& environment, const std::vector<BackupPart>& parts,
+                                   const RebuildOptions& options, TakeExtent take, const ShowProgress& show) {
+  if (const io::WallTime taken_at = parts.front().label().taken_at; options.until < taken_at) {
+    return error(Code::invalid_argument, "the backup ended at {}, after that time; restore an older one",
+                 format_time(taken_at));
+  }
+  Rebuild rebuild(environment, parts, options, show);
+  RETURN_IF_ERROR(rebuild.sort_redo_of_backup());
+  ASSIGN_OR_RETURN(const RestorePoint point, rebuild.sort_redo_of_archive());
+  RETURN_IF_ERROR(rebuild.build_extents(take));
+  return point;
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,33 @@
+// Builds pages from a backup, and perhaps an archive, in two passes. The first sorts all redo by extent. The
+// second builds the extents side by side, each from its piece and its own redo. So every page is read once
+// and written once, whatever happened to it in between.
+#pragma once
+
+#include "storage/backup/rebuild/archive_reader.h"
+#include "storage/backup/repository/catalog.h"
+
+namespace spillway::storage {
+
+struct RebuildOptions {
+  ShardSet shards;
+  const Destination* archive = nullptr;  // If there is one, its log is applied as well, up to `until`.
+  io::WallTime until = io::WallTime::max();
+  std::string temporary_directory;
+  uint64_t redo_memory_bytes = 256 * MiB;
+  size_t extents_at_once = 1;
+};
+
+// The state of the database that the pages show.
+struct RestorePoint {
+  Lsn position{};
+  io::WallTime as_of;
+};
+
+// Is given the image of each page by its slot, or an empty one. Tasks on several workers call it at once.
+using TakeExtent = absl::FunctionRef<Status(ExtentId extent, const std::vector<std::string>& images)>;
+
+// The `parts` are those that have the wanted shards, or all of them.
+Result<RestorePoint> rebuild_pages(io::Environment& environment, const std::vector<BackupPart>& parts,
+                                   const RebuildOptions& options, TakeExtent take, const ShowProgress& show);
+
+}  // namespace spillway::storage

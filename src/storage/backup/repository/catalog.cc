@@ -1,0 +1,134 @@
+#include "storage/backup/repository/catalog.h"
+
+#include <algorithm>
+#include <set>
+
+#include "storage/backup/format/backup_file.h"
+#include "storage/backup/repository/location.h"
+
+namespace spillway::storage {
+namespace {
+
+template <typename Record>
+Result<Record> read_record_file(Repository& repository, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string file, repository.read(path));
+  Result<Record> record = Record::decode(file);
+  RETURN_IF_ERROR(record.status().with_context(repository.describe(path)));
+  return record;
+}
+
+Status describe_incomplete(const Repository& repository, const std::string& directory) {
+  return error(Code::not_found, "{} holds no complete backup", repository.describe(directory));
+}
+
+Status check_place(const Destination& where, size_t index, const std::string& directory,
+                   const BackupPlan& plan) {
+  if (plan.part == index && plan.part_count == where.repositories.size()) return {};
+  return error(Code::invalid_argument,
+               "{} is part {} of {}; name all the servers that the backup was taken to, in the same order",
+               where.repositories[index]->describe(directory), plan.part + 1, plan.part_count);
+}
+
+// Nothing if no machine has a backup of this format there.
+Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const std::string& directory) {
+  std::optional<BackupPlan> plan;
+  bool has_expiry_mark = false;
+  for (size_t index = 0; index < where.repositories.size(); ++index) {
+    Repository& repository = *where.repositories[index];
+    const Result<std::vector<std::string>> names = repository.list(directory);
+    if (may_pass(names.status())) return names.status();
+    if (!names.ok()) continue;  // It is a file, or missing on this machine.
+    has_expiry_mark |= std::ranges::count(*names, expiry_mark_name) != 0;
+    if (std::ranges::count(*names, plan_file_name) == 0) continue;
+    ASSIGN_OR_RETURN(plan, read_plan(repository, directory));
+    RETURN_IF_ERROR(check_place(where, index, directory, *plan));
+  }
+  if (!plan && !has_expiry_mark) return std::optional<CatalogEntry>();
+
+  CatalogEntry entry{last_name_of_path(directory), plan.value_or(BackupPlan()), false, has_expiry_mark};
+  const Result<std::vector<BackupLabel>> labels = read_labels(where, directory);
+  if (labels.status().is(Code::not_found)) return std::optional(entry);
+  RETURN_IF_ERROR(labels.status());
+  entry.is_complete = true;
+  entry.position = labels->front().position;
+  entry.taken_at = labels->front().taken_at;
+  for (const BackupLabel& label : *labels) entry.size_bytes += label.size_bytes;
+  return std::optional(entry);
+}
+
+}  // namespace
+
+Result<BackupPlan> read_plan(Repository& repository, const std::string& directory) {
+  return read_record_file<BackupPlan>(repository, path_in(directory, plan_file_name));
+}
+
+Result<BackupLabel> read_label(Repository& repository, const std::string& directory) {
+  Result<BackupLabel> label = read_record_file<BackupLabel>(repository, path_in(directory, label_file_name));
+  if (label.status().is(Code::not_found)) return describe_incomplete(repository, directory);
+  return label;
+}
+
+Result<std::vector<BackupLabel>> read_labels(const Destination& where, const std::string& directory) {
+  std::vector<BackupLabel> labels;
+  for (const auto& repository : where.repositories) {
+    ASSIGN_OR_RETURN(BackupLabel label, read_label(*repository, directory));
+    RETURN_IF_ERROR(check_place(where, labels.size(), directory, label.plan));
+    labels.push_back(std::move(label));
+    if (labels.back().plan.id != labels.front().plan.id) {
+      return error(Code::corrupt, "{} and {} are parts of different backups",
+                   where.repositories.front()->describe(directory), repository->describe(directory));
+    }
+    if (labels.back().position != labels.front().position ||
+        labels.back().taken_at != labels.front().taken_at)
+      return describe_incomplete(*repository, directory);
+  }
+  return labels;
+}
+
+Result<BackupPart> BackupPart::open(Repository& repository, const std::string& directory) {
+  ASSIGN_OR_RETURN(BackupLabel label, read_label(repository, directory));
+  BackupPart part{&repository, {{directory, std::move(label)}}};
+  for (std::set<BackupId> seen; part.chain.back().label.plan.is_incremental();) {
+    const BackupPlan plan = part.chain.back().label.plan;
+    const std::string base_directory = path_in(parent_of_path(directory), plan.base_name);
+    const std::string context =
+        fmt::format("{} is incremental, and needs its base", last_name_of_path(directory));
+    Result<BackupLabel> base = read_label(repository, base_directory);
+    RETURN_IF_ERROR(base.status().with_context(context));
+    if (base->plan.id != plan.base || base->plan.shards() != plan.shards() || !seen.insert(plan.id).second) {
+      return error(Code::corrupt, "{}: {} is another backup of that name", context,
+                   repository.describe(base_directory));
+    }
+    part.chain.push_back({base_directory, *std::move(base)});
+  }
+  return part;
+}
+
+Result<std::vector<BackupPart>> open_backup(const Destination& where, const std::string& directory) {
+  RETURN_IF_ERROR(read_labels(where, directory).status());
+  std::vector<BackupPart> parts;
+  for (const auto& repository : where.repositories) {
+    ASSIGN_OR_RETURN(parts.emplace_back(), BackupPart::open(*repository, directory));
+  }
+  return parts;
+}
+
+Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const std::string& directory) {
+  std::set<std::string> names;
+  for (const auto& repository : where.repositories) {
+    const Result<std::vector<std::string>> listed = repository->list(directory);
+    if (listed.status().is(Code::not_found)) continue;
+    RETURN_IF_ERROR(listed.status());
+    names.insert(listed->begin(), listed->end());
+  }
+  std::vector<CatalogEntry> entries;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(std::optional<CatalogEntry> entry, read_entry(where, path_in(directory, name)));
+    if (entry) entries.push_back(*std::move(entry));
+  }
+  std::ranges::sort(entries, {},
+                    [](const CatalogEntry& entry) { return std::tie(entry.taken_at, entry.name); });
+  return entries;
+}
+
+}  // namespace spillway::storage

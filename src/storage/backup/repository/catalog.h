@@ -1,0 +1,47 @@
+// Finds backups in repositories, and the bases on which they rest.
+#pragma once
+
+#include "storage/backup/repository/repository.h"
+
+namespace spillway::storage {
+
+// These fail as not_found if there is no such file.
+Result<BackupPlan> read_plan(Repository& repository, const std::string& directory);
+Result<BackupLabel> read_label(Repository& repository, const std::string& directory);
+
+// The label of each part. It fails as not_found unless the backup is complete (BL1).
+Result<std::vector<BackupLabel>> read_labels(const Destination& where, const std::string& directory);
+
+// One part of a complete backup, with all that it takes to build its pages.
+struct BackupPart {
+  struct Link {
+    std::string directory;
+    BackupLabel label;
+  };
+
+  Repository* repository = nullptr;
+  std::vector<Link> chain;  // The backup itself, then its base, and so on down to a full one.
+
+  const BackupLabel& label() const { return chain.front().label; }
+  static Result<BackupPart> open(Repository& repository, const std::string& directory);
+};
+
+Result<std::vector<BackupPart>> open_backup(const Destination& where, const std::string& directory);
+
+// One of the backups in a directory.
+struct CatalogEntry {
+  std::string name;
+  BackupPlan plan;
+  bool is_complete = false;
+  bool has_expiry_mark = false;
+  // These three only if it is complete.
+  Lsn position{};
+  io::WallTime taken_at;
+  uint64_t size_bytes = 0;
+};
+
+// Oldest first. It passes over whatever is not a backup of this format, but fails at one whose plan
+// cannot be read, since nobody could then tell which others it needs.
+Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const std::string& directory);
+
+}  // namespace spillway::storage

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+
+namespace spillway::storage {
+
+// Where a backup or an archive is, as an operator writes it: a directory of this machine, or one of the
+// same name on each of some backup servers, as in spillway://10.0.5.1:7300,10.0.5.2:7300/daily/monday.
+struct Location {
+  std::vector<io::Address> servers;  // None for this machine.
+  std::string path;
+
+  static Result<Location> parse(std::string_view text);
+  static bool names_servers(std::string_view text);
+};
+
+// Both go by the text alone, of a path that does not end in a slash.
+std::string parent_of_path(const std::string& path);
+std::string last_name_of_path(const std::string& path);
+
+}  // namespace spillway::storage

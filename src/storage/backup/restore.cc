@@ -1,0 +1,113 @@
+#include "storage/backup/restore.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "storage/backup/common/parallel.h"
+#include "storage/backup/first_placement.h"
+#include "storage/backup/server/local_repository.h"
+#include "storage/store/store_loader.h"
+
+namespace spillway::storage {
+namespace {
+
+// Time enough for a backup server to be restarted.
+constexpr io::Duration patience_of_restore = std::chrono::minutes(1);
+constexpr size_t shards_checked_at_once = 8;
+
+struct LoadedStore {
+  ShardSet shards;
+  std::unique_ptr<StoreLoader> loader;
+};
+
+Result<std::optional<Destination>> open_archive(io::Environment& environment, const RestoreSource& source) {
+  if (source.archive.empty()) return std::optional<Destination>();
+  ASSIGN_OR_RETURN(Destination archive, open_destination(environment, source.archive, patience_of_restore));
+  return std::optional(std::move(archive));
+}
+
+Status load_extent(const std::vector<LoadedStore>& stores, ExtentId extent,
+                   const std::vector<std::string>& images) {
+  std::vector<StoreLoader::Image> pages;
+  for (Slot slot = 0; slot < images.size(); ++slot) {
+    if (!images[slot].empty()) pages.push_back({slot, page::header_of_image(images[slot]).lsn, images[slot]});
+  }
+  for (const LoadedStore& store : stores) {
+    if (!pages.empty() && store.shards.contains(shard_of(extent)))
+      RETURN_IF_ERROR(store.loader->add_extent(extent, pages));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<RestorePoint> restore_pages(io::Environment& environment, const RestoreOptions& options,
+                                   const ShowProgress& show) {
+  ASSIGN_OR_RETURN(const Destination backup,
+                   open_destination(environment, options.source.backup, patience_of_restore));
+  ASSIGN_OR_RETURN(const std::optional<Destination> archive, open_archive(environment, options.source));
+  ASSIGN_OR_RETURN(const std::vector<BackupPart> parts, open_backup(backup, backup.path));
+  const BackupPlan& plan = parts.front().label().plan;
+  if (options.new_cluster == plan.cluster) {
+    return error(Code::invalid_argument,
+                 "a restored cluster needs a new id, or the old one's nodes would be taken for its own");
+  }
+
+  std::vector<StoreIdentity> identities;
+  for (const RestoreOptions::Store& store : options.stores) identities.push_back(store.identity);
+  ASSIGN_OR_RETURN(Placement placement, make_first_placement(identities, plan.layout));
+  RebuildOptions rebuild{
+      .archive = archive ? &*archive : nullptr,
+      .until = options.source.until,
+      .redo_memory_bytes = options.redo_memory_bytes,
+      .extents_at_once = environment.worker_count() + 2};  // Some are waiting for the disk.
+  std::vector<LoadedStore> stores;
+  for (const auto& [identity, directory] : options.stores) {
+    if (directory.empty()) continue;
+    const StoreOptions store{
+        .cluster = options.new_cluster, .directory = directory, .self = identity, .layout = plan.layout};
+    ASSIGN_OR_RETURN(std::unique_ptr<StoreLoader> loader, StoreLoader::create(environment, store));
+    stores.push_back({placement.shards_of(identity), std::move(loader)});
+    rebuild.shards = rebuild.shards | stores.back().shards;
+    rebuild.temporary_directory = directory;
+  }
+
+  const auto load = [&](ExtentId extent, const std::vector<std::string>& images) {
+    return load_extent(stores, extent, images);
+  };
+  ASSIGN_OR_RETURN(const RestorePoint point, rebuild_pages(environment, parts, rebuild, load, show));
+  if (placement.is_spread()) placement.version = placement.restored_at = point.position;
+  for (const LoadedStore& store : stores)
+    RETURN_IF_ERROR(store.loader->finish(point.position, placement));  // RS1.
+  return point;
+}
+
+Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSource& source,
+                                 const ShowProgress& show) {
+  ASSIGN_OR_RETURN(const Destination backup,
+                   open_destination(environment, source.backup, patience_of_restore));
+  ASSIGN_OR_RETURN(const std::optional<Destination> archive, open_archive(environment, source));
+  ASSIGN_OR_RETURN(const std::vector<BackupPart> parts, open_backup(backup, backup.path));
+  const BackupLabel& label = parts.front().label();
+
+  std::atomic<uint64_t> page_bytes = 0;
+  ProgressMeter meter(show, "building pages", shard_count);
+  RETURN_IF_ERROR(for_each_in_parallel(
+      environment, shard_count, shards_checked_at_once * parts.size(), [&](Shard shard) -> Status {
+        ASSIGN_OR_RETURN(const uint64_t bytes,
+                         parts[shard % parts.size()].repository->check_shard(backup.path, shard));
+        page_bytes += bytes;
+        meter.add(1, bytes);
+        return {};
+      }));
+  BackupCheck check{{label.position, label.taken_at}, page_bytes, parts.front().chain.size() - 1};
+  if (!archive) return check;
+
+  const ArchiveQuery query{label.plan.cluster, label.position, source.until, label.plan.layout};
+  ASSIGN_OR_RETURN(const ArchiveEnd end,
+                   read_archive(environment, *archive, query, [](Bytes) { return Status(); }, show));
+  check.end_of_archive = {end.position, std::max(end.time.value_or(label.taken_at), label.taken_at)};
+  return check;
+}
+
+}  // namespace spillway::storage

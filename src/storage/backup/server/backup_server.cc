@@ -1,0 +1,152 @@
+#include "storage/backup/server/backup_server.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Dozens of stores may be restored at once, and each of their requests holds a file in memory three times.
+constexpr size_t bulk_reads_at_once = 12;
+constexpr io::Duration longest_transfer = 60s;
+
+std::optional<io::Right> right_for(RepositoryMessage kind) {
+  switch (kind) {
+    case RepositoryMessage::read:
+    case RepositoryMessage::read_redo:
+    case RepositoryMessage::read_archive:
+    case RepositoryMessage::list:
+      return io::Right::read_backups;
+    case RepositoryMessage::append_to_archive:
+    case RepositoryMessage::sync_archive:
+      return io::Right::archive_log;
+    case RepositoryMessage::advance_part:
+    case RepositoryMessage::seal_part:
+    case RepositoryMessage::check_shard:
+    case RepositoryMessage::set_expiry_mark:
+    case RepositoryMessage::remove_part:
+    case RepositoryMessage::remove_from_archive:
+      return io::Right::manage_backups;
+    case RepositoryMessage::result:
+    case RepositoryMessage::refusal:
+    case RepositoryMessage::working:
+      break;
+  }
+  return std::nullopt;
+}
+
+// BS1.
+bool stays_inside(const std::string& path) {
+  return path.starts_with('/') && (path + '/').find("/../") == std::string::npos &&
+         path.find('\0') == std::string::npos;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<BackupServer>> BackupServer::start(io::Environment& environment,
+                                                          const io::Address& listen,
+                                                          const std::string& directory) {
+  RETURN_IF_ERROR(environment.disk().create_directories(directory));
+  std::unique_ptr<BackupServer> server(new BackupServer(environment, directory));
+  ASSIGN_OR_RETURN(server->server_, io::ChannelServer::listen(environment, listen, any_cluster));
+  // The caller has been told of any failure, or has gone away.
+  const auto handler = [&server = *server](io::Channel& channel) { server.serve(channel).ignore(); };
+  server->server_->serve(io::Service::backup, handler, repository_channel_limits);
+  return server;
+}
+
+BackupServer::BackupServer(io::Environment& environment, std::string directory)
+    : environment_(environment),
+      directory_(std::move(directory)),
+      repository_(environment),
+      room_for_bulk_reads_(bulk_reads_at_once) {}
+
+Status BackupServer::serve(io::Channel& channel) {
+  ASSIGN_OR_RETURN(const io::Message request, channel.receive(io::after(longest_transfer)));
+  const auto kind = static_cast<RepositoryMessage>(request.type);
+  const std::optional<io::Right> right = right_for(kind);
+  const Status permitted =
+      right ? channel.require(*right) : error(Code::invalid_argument, "unknown request {}", request.type);
+
+  io::TaskGroup heartbeat(environment_);
+  heartbeat.spawn([&] {
+    while (io::sleep_for(1s).ok()) channel.try_send({io::type_of(RepositoryMessage::working)});
+  });
+  const size_t room = is_bulk_read(kind) ? 1 : 0;
+  if (room != 0) RETURN_IF_ERROR(room_for_bulk_reads_.acquire(io::no_deadline));
+  const absl::Cleanup give_room_back = [&] { room_for_bulk_reads_.release(room); };
+  const Result<std::string> reply = permitted.ok() ? answer(kind, request.payload) : permitted;
+  heartbeat.cancel_and_join();
+
+  if (reply.ok()) {
+    RETURN_IF_ERROR(
+        channel.send({io::type_of(RepositoryMessage::result), *reply}, io::after(longest_transfer)));
+  } else {
+    const std::string refusal = encode_fields(reply.status().code(), std::string(reply.status().message()));
+    RETURN_IF_ERROR(
+        channel.send({io::type_of(RepositoryMessage::refusal), refusal}, io::after(longest_transfer)));
+  }
+  return channel.flush(io::after(longest_transfer));
+}
+
+// Every call begins with a path, which is taken to be within the server's directory.
+template <typename Reply, typename... Arguments>
+Result<std::string> BackupServer::call(Reply (Repository::*method)(const std::string&, Arguments...),
+                                       Bytes request) {
+  Decoder in(request);
+  std::string path;
+  std::tuple<std::remove_cvref_t<Arguments>...> arguments;
+  read_field(in, path);
+  std::apply([&](auto&... argument) { (read_field(in, argument), ...); }, arguments);
+  RETURN_IF_ERROR(in.finish("request to a backup server"));
+  if (!stays_inside(path))
+    return error(Code::invalid_argument, "{} leads out of the server's directory", path);
+
+  const Reply reply = std::apply(
+      [&](const auto&... argument) { return (repository_.*method)(directory_ + path, argument...); },
+      arguments);
+  if constexpr (std::is_same_v<Reply, Status>) {
+    RETURN_IF_ERROR(reply);
+    return std::string();
+  } else {
+    RETURN_IF_ERROR(reply.status());
+    return encode_fields(*reply);
+  }
+}
+
+Result<std::string> BackupServer::answer(RepositoryMessage kind, Bytes request) {
+  switch (kind) {
+    case RepositoryMessage::list:
+      return call(&Repository::list, request);
+    case RepositoryMessage::read:
+      return call(&Repository::read, request);
+    case RepositoryMessage::read_redo:
+      return call(&Repository::read_redo, request);
+    case RepositoryMessage::read_archive:
+      return call(&Repository::read_archive, request);
+    case RepositoryMessage::append_to_archive:
+      return call(&Repository::append_to_archive, request);
+    case RepositoryMessage::sync_archive:
+      return call(&Repository::sync_archive, request);
+    case RepositoryMessage::advance_part:
+      return call(&Repository::advance_part, request);
+    case RepositoryMessage::seal_part:
+      return call(&Repository::seal_part, request);
+    case RepositoryMessage::check_shard:
+      return call(&Repository::check_shard, request);
+    case RepositoryMessage::set_expiry_mark:
+      return call(&Repository::set_expiry_mark, request);
+    case RepositoryMessage::remove_part:
+      return call(&Repository::remove_part, request);
+    case RepositoryMessage::remove_from_archive:
+      return call(&Repository::remove_from_archive, request);
+    case RepositoryMessage::result:
+    case RepositoryMessage::refusal:
+    case RepositoryMessage::working:
+      break;
+  }
+  UNREACHABLE();  // No right covers these.
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,34 @@
+// BackupServer offers one directory of a machine outside the cluster as a Repository.
+//   BS1. No request reaches a file outside that directory.
+//   BS2. A storage node may read, as it must to be restored, and add to the archive. It can neither take a
+//        backup nor remove or overwrite anything.
+// It is made and destroyed in a task.
+#pragma once
+
+#include "io/channel/channel_server.h"
+#include "storage/backup/repository/repository_protocol.h"
+#include "storage/backup/server/local_repository.h"
+
+namespace spillway::storage {
+
+class BackupServer {
+ public:
+  static Result<std::unique_ptr<BackupServer>> start(io::Environment& environment, const io::Address& listen,
+                                                     const std::string& directory);
+
+ private:
+  BackupServer(io::Environment& environment, std::string directory);
+
+  Status serve(io::Channel& channel);
+  Result<std::string> answer(RepositoryMessage kind, Bytes request);
+  template <typename Reply, typename... Arguments>
+  Result<std::string> call(Reply (Repository::*method)(const std::string&, Arguments...), Bytes request);
+
+  io::Environment& environment_;
+  const std::string directory_;
+  LocalRepository repository_;
+  io::Semaphore room_for_bulk_reads_;
+  std::unique_ptr<io::ChannelServer> server_;
+};
+
+}  // namespace spillway::storage

@@ -1,0 +1,195 @@
+#include "storage/backup/server/local_repository.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "io/tasks/preemption.h"
+#include "io/tasks/run_task.h"
+#include "storage/backup/rebuild/rebuild.h"
+#include "storage/backup/repository/location.h"
+#include "storage/backup/repository/remote_repository.h"
+
+namespace spillway::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A command that is alive gives its order several times a second.
+constexpr io::Duration command_presumed_alive_for = 2s;
+constexpr io::Duration part_abandoned_after = 1h;
+// Several shards are checked at once, so each gets a fraction of what a restore takes.
+constexpr uint64_t redo_memory_for_check = 64 * MiB;
+constexpr int32_t steps_to_open_image = 50;
+
+Status check_is_archive_file(const std::string& path) {
+  if (ArchiveFileName::parse(last_name_of_path(path))) return {};
+  return error(Code::invalid_argument, "{} is not the name of a file in an archive", path);
+}
+
+}  // namespace
+
+LocalRepository::LocalRepository(io::Environment& environment)
+    : environment_(environment), disk_(environment.disk()), tasks_(environment) {}
+
+LocalRepository::~LocalRepository() {
+  tasks_.cancel_and_join();
+  if (!jobs_.empty()) io::run_task(environment_, 0, [this] { jobs_.clear(); });
+}
+
+Result<std::string> LocalRepository::read_redo(const std::string& directory, BackupId backup,
+                                               const SegmentName& segment, const ShardSet& wanted) {
+  return read_segment(disk_, directory, backup, segment, wanted);
+}
+
+Result<ArchiveExcerpt> LocalRepository::read_archive(const std::string& path, const ArchiveQuery& query) {
+  ASSIGN_OR_RETURN(const std::string file, disk_.read_file(path));
+  return ArchiveExcerpt::of(file, query);
+}
+
+Status LocalRepository::append_to_archive(const std::string& path, uint64_t offset,
+                                          const std::string& chunks) {
+  RETURN_IF_ERROR(check_is_archive_file(path));
+  if (offset == 0) RETURN_IF_ERROR(disk_.create_directories(parent_of_path(path)));
+  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk_.open(path, {.create = offset == 0}));
+  ASSIGN_OR_RETURN(const uint64_t size, file->size());
+  if (size != offset) return error(Code::already_exists, "{} has {} bytes, not {}", path, size, offset);
+  if (offset == 0) RETURN_IF_ERROR(disk_.sync_directory(parent_of_path(path)));
+
+  Status status = file->write(offset, chunks);
+  if (status.ok()) status = file->sync();
+  // After a failed sync the chunks may read back and yet be lost, and a restarted node would trust them.
+  if (!status.ok()) file->truncate(offset).ignore();
+  return status;
+}
+
+Status LocalRepository::sync_archive(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk_.open(path, {}));
+  return file->sync();
+}
+
+template <typename Function>
+auto LocalRepository::with_job(const std::string& directory, Function function) {
+  return io::run_task(environment_, 0, [&] {
+    Job& job = jobs_[directory];
+    const std::lock_guard busy(job.busy);
+    return function(job);
+  });
+}
+
+Result<PartState> LocalRepository::advance_part(const std::string& directory, const PartOrder& order) {
+  return with_job(directory, [&](Job& job) -> Result<PartState> {
+    if (job.command != 0 && job.command != order.command &&
+        io::now() - job.ordered_at < command_presumed_alive_for) {
+      return error(Code::unavailable, "another command is taking the backup in {}", directory);
+    }
+    job.command = order.command;
+    job.ordered_at = io::now();
+    if (!job.writer || job.backup != order.plan.id) {
+      job.writer.reset();
+      const Result<BackupLabel> label = read_label(*this, directory);
+      if (label.ok() && label->taken_at != order.void_label) return PartState{.label = label->taken_at};
+      ASSIGN_OR_RETURN(job.writer, PartWriter::open(environment_, directory, order));
+      job.backup = order.plan.id;
+      if (!std::exchange(job.is_watched, true)) tasks_.spawn([this, &job] { stop_when_abandoned(job); });
+    }
+    Result<PartState> state = job.writer->state();
+    if (!state.ok()) job.writer.reset();
+    return state;
+  });
+}
+
+void LocalRepository::stop_when_abandoned(Job& job) {
+  while (io::sleep_until(job.ordered_at + part_abandoned_after).ok()) {
+    const std::lock_guard busy(job.busy);
+    if (io::now() < job.ordered_at + part_abandoned_after) continue;
+    if (job.writer)
+      spdlog::warn("a backup has been left unfinished; it waits until its command is run again");
+    job.writer.reset();
+    job.is_watched = false;
+    return;
+  }
+}
+
+Status LocalRepository::seal_part(const std::string& directory, const PartEnd& end) {
+  return with_job(directory, [&](Job& job) {
+    if (!job.writer || job.command != end.command)
+      return error(Code::unavailable, "the part in {} was interrupted", directory);
+    Status sealed = std::exchange(job.writer, nullptr)->seal(end);
+    job.ordered_at = io::now();
+    return sealed;
+  });
+}
+
+Result<uint64_t> LocalRepository::check_shard(const std::string& directory, Shard shard) {
+  ASSIGN_OR_RETURN(BackupPart part, BackupPart::open(*this, directory));
+  if (shard >= shard_count || !part.label().plan.shards().contains(shard)) {
+    return error(Code::invalid_argument, "shard {} does not belong in {}", shard, directory);
+  }
+  RebuildOptions options{.temporary_directory = directory, .redo_memory_bytes = redo_memory_for_check};
+  options.shards.insert(shard);
+  uint64_t bytes = 0;
+  const auto page = std::make_unique<page::Page>();
+  const auto open_each = [&](ExtentId, const std::vector<std::string>& images) -> Status {
+    for (const std::string& image : images) {
+      if (!image.empty()) RETURN_IF_ERROR(page->read_image(image));
+      bytes += image.size();
+      RETURN_IF_ERROR(io::preemption_point(steps_to_open_image));
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(
+      rebuild_pages(environment_, {std::move(part)}, options, open_each, [](const std::string&) {}).status());
+  return bytes;
+}
+
+Status LocalRepository::set_expiry_mark(const std::string& directory, bool is_marked) {
+  const std::string path = path_in(directory, expiry_mark_name);
+  // The mark is empty, so it can be made even on a disk that is full, which is when expiry is needed most.
+  const Status status = is_marked ? disk_.open(path, {.create = true}).status() : disk_.remove(path);
+  if (status.is(Code::not_found)) return {};
+  RETURN_IF_ERROR(status);
+  return disk_.sync_directory(directory);
+}
+
+Status LocalRepository::remove_part(const std::string& directory) {
+  const Result<std::vector<std::string>> files = disk_.list(directory);
+  if (files.status().is(Code::not_found)) return {};
+  RETURN_IF_ERROR(files.status());
+  const auto has = [&](std::string_view name) { return std::ranges::count(*files, name) != 0; };
+  if (!has(expiry_mark_name)) return error(Code::not_permitted, "{} has not expired", directory);
+
+  // The label goes first and the mark last, so a crash leaves something that is plainly half removed.
+  if (has(label_file_name)) RETURN_IF_ERROR(disk_.remove(path_in(directory, label_file_name)));
+  RETURN_IF_ERROR(disk_.sync_directory(directory));
+  for (const std::string& file : *files) {
+    if (PieceName::parse(file) || SegmentName::parse(file) || is_draft(file) || file == plan_file_name) {
+      RETURN_IF_ERROR(disk_.remove(path_in(directory, file)));
+    }
+  }
+  RETURN_IF_ERROR(disk_.sync_directory(directory));
+  RETURN_IF_ERROR(disk_.remove(path_in(directory, expiry_mark_name)));
+  disk_.remove_directory(directory).ignore();  // It stays if somebody has put files of their own there.
+  return {};
+}
+
+Status LocalRepository::remove_from_archive(const std::string& path) {
+  RETURN_IF_ERROR(check_is_archive_file(path));
+  const Status removed = disk_.remove(path);
+  return removed.is(Code::not_found) ? Status() : removed;
+}
+
+Result<Destination> open_destination(io::Environment& environment, const std::string& location,
+                                     io::Duration patience) {
+  ASSIGN_OR_RETURN(const Location parsed, Location::parse(location));
+  Destination destination{.path = parsed.path};
+  for (const io::Address& server : parsed.servers) {
+    destination.repositories.push_back(make_remote_repository(environment, server, patience));
+  }
+  if (parsed.servers.empty())
+    destination.repositories.push_back(std::make_unique<LocalRepository>(environment));
+  return destination;
+}
+
+}  // namespace spillway::storage

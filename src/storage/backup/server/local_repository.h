@@ -1,0 +1,62 @@
+// LocalRepository is the repository on this machine's disk. The parts that it is taking live on worker 0.
+//   LR1. A part goes on for a while without its command. So when that is killed and run again, the log has
+//        been recorded meanwhile, and nothing needs to be copied twice.
+#pragma once
+
+#include <map>
+
+#include "io/tasks/sync.h"
+#include "storage/backup/copy/part_writer.h"
+#include "storage/backup/repository/repository.h"
+
+namespace spillway::storage {
+
+class LocalRepository final : public Repository {
+ public:
+  explicit LocalRepository(io::Environment& environment);
+  ~LocalRepository() override;
+
+  std::string describe(const std::string& path) const override { return path; }
+  Result<std::vector<std::string>> list(const std::string& directory) override {
+    return disk_.list(directory);
+  }
+  Result<std::string> read(const std::string& path) override { return disk_.read_file(path); }
+  Result<std::string> read_redo(const std::string& directory, BackupId backup, const SegmentName& segment,
+                                const ShardSet& wanted) override;
+  Result<ArchiveExcerpt> read_archive(const std::string& path, const ArchiveQuery& query) override;
+  Status append_to_archive(const std::string& path, uint64_t offset, const std::string& chunks) override;
+  Status sync_archive(const std::string& path) override;
+  Result<PartState> advance_part(const std::string& directory, const PartOrder& order) override;
+  Status seal_part(const std::string& directory, const PartEnd& end) override;
+  Result<uint64_t> check_shard(const std::string& directory, Shard shard) override;
+  Status set_expiry_mark(const std::string& directory, bool is_marked) override;
+  Status remove_part(const std::string& directory) override;
+  Status remove_from_archive(const std::string& path) override;
+
+ private:
+  struct Job {
+    io::Mutex busy;
+    uint64_t command = 0;
+    io::Instant ordered_at;
+    BackupId backup{};
+    bool is_watched = false;
+    std::unique_ptr<PartWriter> writer;  // Null once it has ended.
+  };
+
+  // Runs `function` on worker 0, with the job of that directory to itself.
+  template <typename Function>
+  auto with_job(const std::string& directory, Function function);
+  void stop_when_abandoned(Job& job);
+
+  io::Environment& environment_;
+  io::Disk& disk_;
+  std::map<std::string, Job> jobs_;
+  io::TaskGroup tasks_;
+};
+
+// One repository for each of the location's servers, or else the local one. Calls to a server are repeated
+// for `patience`.
+Result<Destination> open_destination(io::Environment& environment, const std::string& location,
+                                     io::Duration patience);
+
+}  // namespace spillway::storage
