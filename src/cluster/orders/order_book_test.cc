@@ -1,0 +1,136 @@
+// Orders about storage need storage nodes, so they are in test/operations and in the cluster's simulation.
+#include "cluster/orders/order_book.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "txn/testing/memory_nodes.h"
+#include "txn/testing/test_database.h"
+
+namespace spillway::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+// A database with two memory nodes, and its orders.
+class Orders : public testing::Test {
+ protected:
+  template <typename Story>
+  void run(Story story) {
+    spdlog::set_level(spdlog::level::off);
+    simulation_.run([&] {
+      const txn::SimulatedMemoryNodes nodes(simulation_, txn::test_cluster, 2);
+      members_ = nodes.members();
+      database_.emplace(simulation_.environment(), txn::TestOptions{.memory_nodes = members_});
+      open(txn::test_cluster);
+      story();
+      book_.reset();
+      database_.reset();
+    });
+  }
+
+  void fail_over(ClusterId cluster = txn::test_cluster) {
+    database_->crash();
+    book_.reset();
+    database_->recover();
+    open(cluster);
+  }
+
+  static Order order_for(OrderKind kind, const std::string& name) { return {.kind = kind, .node = {name}}; }
+
+  OrderState state_in_the_end(uint64_t id) {
+    CHECK_OK(io::sleep_for(30s));
+    return book_->find(id)->state;
+  }
+
+  std::vector<std::string> memory_nodes() {
+    std::vector<std::string> names;
+    for (const memory::MemberStatus& node : (*database_)->memory_nodes()) {
+      names.push_back(node.member.name + (node.member.draining ? " draining" : ""));
+    }
+    return names;
+  }
+
+  std::unique_ptr<OrderBook> book_;
+  std::optional<txn::TestDatabase> database_;
+
+ private:
+  void open(ClusterId cluster) {
+    Result<std::unique_ptr<OrderBook>> book =
+        OrderBook::open(simulation_.environment(), cluster, **database_, members_);
+    CHECK_OK(book.status());
+    book_ = *std::move(book);
+  }
+
+  io::Simulation simulation_{1};
+  std::vector<memory::Member> members_;
+};
+
+TEST_F(Orders, ADrainIsFinishedByTheNextPrimaryAndTheNodeStaysAwayAlthoughItIsListed) {
+  run([&] {
+    ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));
+    fail_over();
+    EXPECT_THAT(memory_nodes(), ElementsAre("memory-0 draining", "memory-1"));
+    EXPECT_EQ(state_in_the_end(1), OrderState::done);
+    fail_over();
+    EXPECT_THAT(memory_nodes(), ElementsAre("memory-1"));
+  });
+}
+
+TEST_F(Orders, AnAbortOutlastsAFailoverToo) {
+  run([&] {
+    ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));
+    ASSERT_OK(book_->abort(1));
+    fail_over();
+    EXPECT_EQ(state_in_the_end(1), OrderState::aborted);
+    EXPECT_THAT(memory_nodes(), ElementsAre("memory-0", "memory-1"));
+  });
+}
+
+TEST_F(Orders, AnAdditionThatIsAbortedRemovesTheNode) {
+  run([&] {
+    ASSERT_OK(book_->give(order_for(OrderKind::add_memory, "memory-1")));
+    ASSERT_OK(book_->abort(1));
+    EXPECT_EQ(state_in_the_end(1), OrderState::aborted);
+    EXPECT_THAT(memory_nodes(), ElementsAre("memory-0"));
+    EXPECT_CODE(book_->give(order_for(OrderKind::add_memory, "memory-1")), Code::not_found);
+  });
+}
+
+TEST_F(Orders, ARepetitionIsTheSameOrderAndAnotherForItsNodeIsRefused) {
+  run([&] {
+    ASSERT_OK(book_->give(order_for(OrderKind::add_memory, "late")));
+    EXPECT_EQ(book_->give(order_for(OrderKind::add_memory, "late"))->id, 1);
+    EXPECT_CODE(book_->give(order_for(OrderKind::drain_memory, "late")), Code::not_permitted);
+    EXPECT_CODE(book_->give(order_for(OrderKind::drain_memory, "stranger")), Code::not_found);
+    EXPECT_CODE(book_->give(order_for(OrderKind::unknown, "memory-0")), Code::invalid_argument);
+    EXPECT_EQ(state_in_the_end(1), OrderState::running);
+    EXPECT_EQ(book_->orders().size(), 1);
+  });
+}
+
+TEST_F(Orders, OldOnesAreForgottenUnlessTheyRemovedANode) {
+  run([&] {
+    ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));
+    for (uint64_t id = 2; id < 100; ++id) {
+      ASSERT_OK(book_->give(order_for(OrderKind::add_memory, "memory-1")));
+      ASSERT_EQ(state_in_the_end(id), OrderState::done);
+    }
+    fail_over();
+    EXPECT_LT(book_->orders().size(), 40);
+    EXPECT_THAT(memory_nodes(), ElementsAre("memory-1"));
+  });
+}
+
+TEST_F(Orders, AClusterThatIsRestoredFromABackupIgnoresThoseInIt) {
+  run([&] {
+    ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));
+    fail_over(ClusterId{8});
+    EXPECT_TRUE(book_->orders().empty());
+    EXPECT_THAT(memory_nodes(), ElementsAre("memory-0", "memory-1"));
+  });
+}
+
+}  // namespace
+}  // namespace spillway::cluster
