@@ -82,6 +82,7 @@ may cause. A name in brackets is the test that now guards the fix.
     turn a removed memory node back into a draining one. The operator's wish for a node now only moves forward, from
     serving to draining to removed (`6e9f541`).
     (`test_a_replacement_is_on_every_database_nodes_disk_when_the_command_returns`)
+    Removals have since [left etcd altogether](orders.md).
 13. **Without a storage majority, one client waited 7.8 s for its error**, against a limit of 5 (`make chaos` on 8
     cores). A statement waits 3.9 s for storage, with its locks. The next in the queue for such a lock then began its
     own 3.9 s. That was inferred from the record, and then reproduced in simulation. Once the lease has run out, the

@@ -16,7 +16,6 @@
 #include "base/ids.h"
 #include "base/metrics.h"
 #include "io/environment.h"
-#include "log/replacement_progress.h"
 #include "memory/member.h"
 #include "spillway/status.h"
 #include "spillway/transaction.h"
@@ -82,7 +81,7 @@ class Database {
   // Makes `joining`, a running node with an empty directory, a member instead of `leaving`. After a
   // timeout the change goes on, and the call may be repeated.
   Status replace_storage_node(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
-  std::optional<log::ReplacementProgress> storage_replacement() const;
+  std::optional<storage::ReplacementStatus> storage_replacement() const;
   // Begins to undo a replacement, unless `joining` has its vote already. A new primary must be told again.
   void cancel_storage_replacement(const io::Address& joining);
 

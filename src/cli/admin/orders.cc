@@ -15,7 +15,7 @@ using cluster::OrderState;
 constexpr io::Duration answer_time_limit = 10s;
 // Longer than a failover.
 constexpr io::Duration delivery_time_limit = 15s;
-constexpr io::Duration poll_interval = 200ms;
+constexpr io::Duration retry_delay = 200ms;
 
 Result<Order> ask(Target& target, const ControlRequest& request) {
   ASSIGN_OR_RETURN(const std::string answer, target.ask_primary(request, io::after(answer_time_limit)));
@@ -34,14 +34,14 @@ Result<Order> deliver(Target& target, const ControlRequest& request) {
                    "{}. If the order has arrived after all, `spillway status` will show it",
                    order.status().message());
     }
-    RETURN_IF_ERROR(io::sleep_for(poll_interval));
+    RETURN_IF_ERROR(io::sleep_for(retry_delay));
   }
 }
 
 Result<Order> await_end(Target& target, Order order) {
   Progress progress;
   while (order.is_outstanding()) {
-    RETURN_IF_ERROR(io::sleep_for(poll_interval));
+    RETURN_IF_ERROR(io::sleep_for(progress_interval));
     Result<Order> latest = ask(target, {.kind = ControlKind::show_order, .order = {.id = order.id}});
     // Even "no such order" passes: that was a primary which does not know yet that it has been deposed.
     if (latest.ok()) order = *std::move(latest);

@@ -66,7 +66,7 @@ Status check_newcomer(io::Environment& environment, ClusterId cluster, const Dat
 }
 
 std::string describe_learner(const Database& database, const Order& order) {
-  const std::optional<log::ReplacementProgress> progress = database.storage_replacement();
+  const std::optional<storage::ReplacementStatus> progress = database.storage_replacement();
   const std::string& name = order.successor.name;
   if (!progress) return "waiting for the storage nodes to record it";
   if (!progress->is_connected) return fmt::format("{} does not answer", name);
@@ -74,13 +74,15 @@ std::string describe_learner(const Database& database, const Order& order) {
     return describe_shards(order.node, *leaving);
   }
   if (progress->has_caught_up) return fmt::format("{} has caught up, and is getting its vote", name);
-  return fmt::format("{} is copying the pages, and has no vote yet; its log is {} behind", name,
-                     format_size(progress->lag_bytes));
+  const std::string pages =
+      fmt::format("{} has copied {} of {} shards", name, progress->sound_shards, storage::shard_count);
+  if (progress->lag_bytes < MiB) return pages;
+  return fmt::format("{}, and its log is {} behind", pages, format_size(progress->lag_bytes));
 }
 
 StepOutcome call_off_replacement(Database& database, const Order& order) {
   database.cancel_storage_replacement(order.successor.address);
-  const std::optional<log::ReplacementProgress> progress = database.storage_replacement();
+  const std::optional<storage::ReplacementStatus> progress = database.storage_replacement();
   const bool is_under_way = progress && progress->change.joining == order.successor.address;
   // Asked last, so that a replacement that has just ended is not taken for one that was called off.
   if (is_keeper(database, order.successor)) return {OrderState::running, "it was too late to abort"};

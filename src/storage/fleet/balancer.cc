@@ -58,6 +58,8 @@ void Balancer::learn_keepers() {
   pages_.set_nodes(keepers_);
   if (change_ && !log::includes(keepers_, change_->joining)) keepers_.push_back(change_->joining);
   roll_.set_keepers(keepers_);
+  const auto learner = change_ ? roll_.stores().find(change_->joining) : roll_.stores().end();
+  learners_sound_shards_ = learner != roll_.stores().end() ? learner->second.report.sound.size() : 0;
 
   const std::lock_guard lock(latch_);
   is_cancelling_change_ = change_ && unwanted_learner_ == change_->joining;
@@ -259,6 +261,12 @@ Status Balancer::replace_keeper(const io::Address& leaving, const io::Address& j
     unwanted_learner_.reset();
   }
   return writer_.replace_node(leaving, joining, deadline);
+}
+
+std::optional<ReplacementStatus> Balancer::replacement() const {
+  const std::optional<log::ReplacementProgress> progress = writer_.replacement();
+  if (!progress) return std::nullopt;
+  return ReplacementStatus{*progress, learners_sound_shards_};
 }
 
 void Balancer::cancel_replacement(const io::Address& joining) {

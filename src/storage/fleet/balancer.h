@@ -41,6 +41,7 @@ class Balancer {
   void cancel_drain(const io::Address& store);
   // See Writer::replace_node, and B3.
   Status replace_keeper(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
+  std::optional<ReplacementStatus> replacement() const;
   // Moves the pages back from the newcomer `joining`, and then has the writer send it away. A new
   // primary must be told again.
   void cancel_replacement(const io::Address& joining);
@@ -81,6 +82,7 @@ class Balancer {
   SharedPlacement placement_;  // Null until it has been learnt.
   std::vector<StoreStatus> stores_;
   std::atomic<bool> knows_stores_ = false;
+  std::atomic<size_t> learners_sound_shards_ = 0;
   std::map<io::Address, bool> drains_;  // Whether each store should be draining, by the last word on it.
   std::optional<io::Address> unwanted_learner_;
 

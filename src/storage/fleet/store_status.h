@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/replacement_progress.h"
 #include "storage/placement/placement.h"
 
 namespace spillway::storage {
@@ -18,6 +19,11 @@ struct StoreStatus {
   size_t shards = 0;  // Of 256.
   size_t incoming_shards = 0;
   size_t outgoing_shards = 0;
+};
+
+// A replacement of a keeper, with the newcomer's pages.
+struct ReplacementStatus : log::ReplacementProgress {
+  size_t sound_shards = 0;
 };
 
 }  // namespace spillway::storage

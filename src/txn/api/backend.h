@@ -7,7 +7,6 @@
 
 #include "base/metrics.h"
 #include "io/environment.h"
-#include "log/replacement_progress.h"
 #include "log/tail.h"
 #include "page/page_source.h"
 #include "storage/fleet/store_status.h"
@@ -29,7 +28,7 @@ class Backend {
   virtual std::vector<io::Address> nodes() const = 0;
   virtual Status replace_node(const io::Address& leaving, const io::Address& joining,
                               io::Deadline deadline) = 0;
-  virtual std::optional<log::ReplacementProgress> replacement() const = 0;
+  virtual std::optional<storage::ReplacementStatus> replacement() const = 0;
   virtual void cancel_replacement(const io::Address& joining) = 0;
   virtual bool knows_page_stores() const = 0;
   virtual std::vector<storage::StoreStatus> page_stores() const = 0;

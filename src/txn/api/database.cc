@@ -49,7 +49,7 @@ Status Database::replace_storage_node(const io::Address& leaving, const io::Addr
   return parts_->backend->replace_node(leaving, joining, deadline);
 }
 
-std::optional<log::ReplacementProgress> Database::storage_replacement() const {
+std::optional<storage::ReplacementStatus> Database::storage_replacement() const {
   return parts_->backend->replacement();
 }
 void Database::cancel_storage_replacement(const io::Address& joining) {

@@ -35,7 +35,7 @@ class StorageNodes final : public txn::Backend {
                       io::Deadline deadline) override {
     return balancer_.replace_keeper(leaving, joining, deadline);
   }
-  std::optional<log::ReplacementProgress> replacement() const override { return writer_->replacement(); }
+  std::optional<storage::ReplacementStatus> replacement() const override { return balancer_.replacement(); }
   void cancel_replacement(const io::Address& joining) override { balancer_.cancel_replacement(joining); }
   bool knows_page_stores() const override { return balancer_.knows_stores(); }
   void cancel_drain(const io::Address& store) override { balancer_.cancel_drain(store); }

@@ -28,7 +28,7 @@ class InProcessBackend final : public Backend {
   Status replace_node(const io::Address& leaving, const io::Address&, io::Deadline) override {
     return error(Code::not_found, "{} is not a storage node", leaving.to_string());
   }
-  std::optional<log::ReplacementProgress> replacement() const override { return std::nullopt; }
+  std::optional<storage::ReplacementStatus> replacement() const override { return std::nullopt; }
   void cancel_replacement(const io::Address&) override {}
   bool knows_page_stores() const override { return true; }
   void cancel_drain(const io::Address&) override {}
