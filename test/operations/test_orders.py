@@ -187,8 +187,8 @@ def test_intents_that_are_written_to_etcd_change_nothing(start_cluster, word):
 
     cluster.kill(cluster.primary()["name"])
     cluster.sql("CREATE TABLE t (id int)")
-    cluster.up()
-    becomes_healthy(cluster)
     links = json.loads(cluster.fetch(cluster.primary()["name"], "/status"))["memory_links"]
     assert [(link["name"], link["draining"]) for link in links] == [("memory-0", False), ("memory-1", False)]
+    cluster.up()
+    becomes_healthy(cluster)
     assert [node["name"] for node in cluster.status()["nodes"]] == everyone

@@ -42,9 +42,9 @@ Result<Order> await_end(Target& target, Order order) {
   Progress progress;
   while (order.is_outstanding()) {
     RETURN_IF_ERROR(io::sleep_for(progress_interval));
-    Result<Order> latest = ask(target, {.kind = ControlKind::show_order, .order = {.id = order.id}});
+    const Result<Order> latest = ask(target, {.kind = ControlKind::show_order, .order = {.id = order.id}});
     // Even "no such order" passes: that was a primary which does not know yet that it has been deposed.
-    if (latest.ok()) order = *std::move(latest);
+    if (latest.ok()) order = *latest;
     if (order.is_outstanding()) {
       progress.show(
           fmt::format("order {}: {}", order.id, latest.ok() ? order.progress : "waiting for a primary"));

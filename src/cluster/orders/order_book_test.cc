@@ -57,10 +57,7 @@ class Orders : public testing::Test {
 
  private:
   void open(ClusterId cluster) {
-    Result<std::unique_ptr<OrderBook>> book =
-        OrderBook::open(simulation_.environment(), cluster, **database_, members_);
-    CHECK_OK(book.status());
-    book_ = *std::move(book);
+    book_ = must(OrderBook::open(simulation_.environment(), cluster, **database_, members_));
   }
 
   io::Simulation simulation_{1};
