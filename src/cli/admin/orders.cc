@@ -15,7 +15,7 @@ using cluster::OrderState;
 constexpr io::Duration answer_time_limit = 10s;
 // Longer than a failover.
 constexpr io::Duration delivery_time_limit = 15s;
-constexpr io::Duration retry_delay = 200ms;
+constexpr io::Duration redelivery_delay = 200ms;
 
 Result<Order> ask(Target& target, const ControlRequest& request) {
   ASSIGN_OR_RETURN(const std::string answer, target.ask_primary(request, io::after(answer_time_limit)));
@@ -34,7 +34,7 @@ Result<Order> deliver(Target& target, const ControlRequest& request) {
                    "{}. If the order has arrived after all, `spillway status` will show it",
                    order.status().message());
     }
-    RETURN_IF_ERROR(io::sleep_for(retry_delay));
+    RETURN_IF_ERROR(io::sleep_for(redelivery_delay));
   }
 }
 
