@@ -66,6 +66,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [And if statements come one at a time?](hot-rows-over-round-trips.md) | An UPDATE is answered early if the durable row agrees |
 | [What about 5,000 busy clients?](bounding-new-transactions.md) | Only 128 new transactions begin at a time on each worker |
 | [How is the primary's memory bounded?](memory-budget.md) | By one budget with three ceilings |
+| [How is one user kept from taking all memory?](counting-in-the-heap.md) | The heap charges each connection, and a share is a fraction of what others leave |
 
 ## SQL, clients and operators
 

@@ -4,6 +4,9 @@
 draws on one budget, with three ceilings: work spills to disk before statements fail, and statements fail before clients
 are turned away.
 
+**Overturned in part** by [counting in the heap](counting-in-the-heap.md). The ceilings stay, but memory is no longer
+charged place by place, and it has owners.
+
 ## The problem
 
 Each layer had bounded its own memory, with its own counter: `txn::Budget`, `sql::MemoryCharge`, the sorts' `Workspace`,

@@ -13,21 +13,23 @@ constexpr size_t smallest_block_bytes = 1 * KiB;
 // Blocks from this size on bypass the heap, which would keep each thread's peak after a load.
 constexpr size_t mapped_block_bytes = 512 * KiB;
 
-char* allocate_block(size_t bytes) {
-  if (bytes < mapped_block_bytes) return new char[bytes];
+}  // namespace
+
+BumpAllocator::Block BumpAllocator::allocate_block(size_t bytes) {
+  if (bytes < mapped_block_bytes) return {new char[bytes], Free{bytes}};
+  MemoryAccount* account = charge_block(bytes);
   void* block =
       mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
   CHECK(block != MAP_FAILED);
-  return static_cast<char*>(block);
+  return {static_cast<char*>(block), Free{bytes, account}};
 }
-
-}  // namespace
 
 void BumpAllocator::Free::operator()(char* block) const {
   if (bytes < mapped_block_bytes) {
     delete[] block;
   } else {
     munmap(block, bytes);
+    if (account != nullptr) account->credit(bytes);
   }
 }
 
@@ -47,7 +49,7 @@ size_t BumpAllocator::next_block_bytes(size_t bytes) const {
 }
 
 void BumpAllocator::add_block(size_t bytes) {
-  next_ = blocks_.emplace_back(allocate_block(bytes), Free{bytes}).get();
+  next_ = blocks_.emplace_back(allocate_block(bytes)).get();
   free_bytes_ = bytes;
   reserved_bytes_ += bytes;
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/memory_account.h"
 #include "base/units.h"
 
 namespace spillway {
@@ -53,11 +54,13 @@ class BumpAllocator {
  private:
   struct Free {
     size_t bytes;
+    MemoryAccount* account = nullptr;  // Of a mapped block. The heap counts the others.
     void operator()(char* block) const;
   };
   using Block = std::unique_ptr<char, Free>;
 
   static size_t size_of(const Block& block) { return block.get_deleter().bytes; }
+  static Block allocate_block(size_t bytes);
   void add_block(size_t bytes);
 
   char* next_ = nullptr;

@@ -2,11 +2,8 @@
 
 namespace spillway {
 
-constinit MemoryBudget MemoryBudget::process_(static_cast<size_t>(MemoryNeed::vital));
-
 void MemoryBudget::exchange(size_t returned_bytes, size_t taken_bytes) {
   used_bytes_ += taken_bytes - returned_bytes;  // May wrap, to subtract.
-  if (this != &process_) process_.exchange(returned_bytes, taken_bytes);
 }
 
 // Of two racing requests the later sees the earlier in its second look. The first look keeps a
@@ -14,7 +11,7 @@ void MemoryBudget::exchange(size_t returned_bytes, size_t taken_bytes) {
 bool MemoryBudget::try_take(size_t bytes, MemoryNeed need) {
   if (!has_room(bytes, need)) return false;
   exchange(0, bytes);
-  if (has_room(0, need)) return true;
+  if (used_bytes() <= limit_bytes_) return true;
   exchange(bytes, 0);
   return false;
 }

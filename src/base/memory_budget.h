@@ -1,8 +1,8 @@
-// One budget for all memory that grows with what clients do, so that its many users cannot add up
-// to more than the primary may have. It belongs to the process, as the heap does, and
-// docs/memory.md lists who draws on it. Any thread may call a MemoryBudget; one task uses a MemoryShare.
-//   B1. A request is granted only if the process stays within the ceiling of its MemoryNeed. So what
-//       can spill does so before anything is refused, and statements cannot lock clients out.
+// A MemoryBudget limits one use of memory, such as sorting, for all connections together. The heap has
+// counted that memory already (memory_account.h); a budget lets code that can spill or wait learn in time
+// that it should. Any thread may call a MemoryBudget; one task uses a MemoryShare.
+//   B1. A request is granted only if the asking task's account has room for its MemoryNeed as well. So
+//       what can spill does so before anything is refused.
 //   B2. A share with a step counts whole steps. Below the first it touches no shared cache line and
 //       is never refused, so no large transaction slows or starves a small one.
 #pragma once
@@ -12,29 +12,19 @@
 #include <utility>
 
 #include "base/latch.h"
+#include "base/memory_account.h"
 #include "base/units.h"
 
 namespace spillway {
 
-// How badly memory is needed. The value is how full the request may leave the process's budget.
-enum class MemoryNeed : size_t {
-  spillable = 192 * MiB,  // Otherwise the work goes on, more slowly.
-  refusable = 256 * MiB,  // Otherwise a statement fails.
-  vital = 288 * MiB,      // Otherwise a client is turned away, or others must wait.
-};
-
-// A part of the process's budget, with a limit of its own.
 class MemoryBudget {
  public:
   explicit constexpr MemoryBudget(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
-  // The whole, for users that belong to no part.
-  static MemoryBudget& of_process() { return process_; }
-
   size_t limit_bytes() const { return limit_bytes_; }
   size_t used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   bool has_room(size_t bytes, MemoryNeed need) const {
-    return used_bytes() + bytes <= limit_bytes_ && process_.used_bytes() + bytes <= static_cast<size_t>(need);
+    return used_bytes() + bytes <= limit_bytes_ && has_memory_for(bytes, need);
   }
   bool is_exhausted(MemoryNeed need) const { return !has_room(1, need); }
 
@@ -43,8 +33,6 @@ class MemoryBudget {
 
   void exchange(size_t returned_bytes, size_t taken_bytes);
   bool try_take(size_t bytes, MemoryNeed need);
-
-  static MemoryBudget process_;
 
   const size_t limit_bytes_;
   alignas(cache_line_bytes) std::atomic<size_t> used_bytes_ = 0;
@@ -56,7 +44,7 @@ class MemoryShare {
   // For users on the path of every transaction.
   static constexpr size_t usual_step_bytes = 16 * KiB;
 
-  MemoryShare() = default;
+  MemoryShare() = default;  // Of no budget, and so it must stay empty.
   // The step is a power of two.
   explicit MemoryShare(MemoryBudget& budget, size_t step_bytes = usual_step_bytes)
       : budget_(&budget), step_mask_(~(step_bytes - 1)) {}
@@ -95,7 +83,7 @@ class MemoryShare {
   }
 
  private:
-  MemoryBudget* budget_ = &MemoryBudget::of_process();
+  MemoryBudget* budget_ = nullptr;
   size_t step_mask_ = ~size_t{0};
   size_t bytes_ = 0;
 };

@@ -10,25 +10,17 @@
 namespace spillway {
 namespace {
 
-TEST(MemoryBudget, PartsThatEachHaveRoomCannotExceedTheWholeTogether) {
-  MemoryBudget sorts(192 * MiB), messages(192 * MiB);
-  MemoryShare sort(sorts), message(messages);
-  EXPECT_FALSE(sort.try_resize(193 * MiB, MemoryNeed::refusable));
-  ASSERT_TRUE(sort.try_resize(150 * MiB, MemoryNeed::refusable));
-  EXPECT_FALSE(message.try_resize(150 * MiB, MemoryNeed::refusable));
-  EXPECT_EQ(MemoryBudget::of_process().used_bytes(), 150 * MiB);
-  sort = MemoryShare();
-  EXPECT_TRUE(message.try_resize(150 * MiB, MemoryNeed::refusable));
-}
-
 TEST(MemoryBudget, WhatCanSpillGivesWayFirstAndWhatIsVitalLast) {
-  MemoryShare hog, other;
+  MemoryBudget sorts(192 * MiB);
+  MemoryShare sort(sorts, 1);
+  EXPECT_FALSE(sort.try_resize(193 * MiB, MemoryNeed::refusable));
+  MemoryReservation hog;
   hog.resize(raw(MemoryNeed::spillable));
-  EXPECT_FALSE(other.try_resize(1, MemoryNeed::spillable));
-  EXPECT_TRUE(other.try_resize(1, MemoryNeed::refusable));
+  EXPECT_FALSE(sort.try_resize(1, MemoryNeed::spillable));
+  EXPECT_TRUE(sort.try_resize(1, MemoryNeed::refusable));
   hog.resize(raw(MemoryNeed::refusable));
-  EXPECT_FALSE(other.try_resize(2, MemoryNeed::refusable));
-  EXPECT_TRUE(other.try_resize(2, MemoryNeed::vital));
+  EXPECT_FALSE(sort.try_resize(2, MemoryNeed::refusable));
+  EXPECT_TRUE(sort.try_resize(2, MemoryNeed::vital));
 }
 
 TEST(MemoryBudget, ASmallShareIsNeitherCountedNorRefused) {
@@ -40,12 +32,13 @@ TEST(MemoryBudget, ASmallShareIsNeitherCountedNorRefused) {
 }
 
 TEST(MemoryBudget, RacingThreadsAreNeverGrantedTheSameRoom) {
+  MemoryBudget budget(150 * MiB);
   std::atomic<int> holders = 0;
   std::vector<std::jthread> threads(4);
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (int round = 0; round < 100'000; ++round) {
-        MemoryShare share;
+        MemoryShare share(budget);
         if (!share.try_resize(100 * MiB, MemoryNeed::spillable)) continue;
         ASSERT_EQ(++holders, 1);
         --holders;
@@ -53,7 +46,7 @@ TEST(MemoryBudget, RacingThreadsAreNeverGrantedTheSameRoom) {
     });
   }
   threads.clear();
-  EXPECT_EQ(MemoryBudget::of_process().used_bytes(), 0);
+  EXPECT_EQ(budget.used_bytes(), 0);
 }
 
 }  // namespace

@@ -12,8 +12,21 @@ namespace {
 
 namespace sqlstate = sql::sqlstate;
 
-// The stack, small buffers and session of one client, as measured in journal/postgres-protocol.md.
-constexpr size_t connection_bytes = 28 * KiB;
+// What the heap does not see of one client: the usual part of its stack, and OpenSSL's state.
+constexpr size_t stack_bytes = 16 * KiB;
+constexpr size_t tls_bytes = 16 * KiB;
+
+MemoryRank rank_of(sql::Access access) {
+  switch (access) {
+    case sql::Access::read_only:
+      return MemoryRank::reader;
+    case sql::Access::read_write:
+      return MemoryRank::writer;
+    case sql::Access::administrator:
+      return MemoryRank::administrator;
+  }
+  UNREACHABLE();
+}
 
 sql::Failure apply(const Startup& startup, sql::Settings& settings) {
   try {
@@ -40,8 +53,14 @@ Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_ac
       turnstiles_(workers) {}
 
 void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine) {
+  const MemoryAccount::Handle account = MemoryAccount::open(memory_of_strangers_);
+  const ChargedTo stranger(account.get());
+  MemoryReservation unseen_memory;
+  unseen_memory.resize(stack_bytes + (tls_ ? tls_bytes : 0));
+  // Turning the newcomer away instead would let strangers keep the administrator out.
+  if (!account->has_room(0, MemoryNeed::vital)) lobby_.evict_oldest();
   Link link(std::move(socket), large_message_budget_, options_);
-  const sql::Failure refusal = admit(link, engine);
+  const sql::Failure refusal = admit(link, engine, unseen_memory);
   if (!refusal) return;
   (refusal->state == sqlstate::invalid_password ? wrong_passwords_ : other_refusals_).add();
   log_refusal(link.socket().peer(), *refusal);
@@ -49,7 +68,7 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
   link.send_replies().ignore();
 }
 
-sql::Failure Reception::admit(Link& link, sql::Engine* engine) {
+sql::Failure Reception::admit(Link& link, sql::Engine* engine, MemoryReservation& memory_as_stranger) {
   const io::Deadline deadline = io::after(options_.login_timeout);
   std::optional<io::Lobby::Stay> stay(std::in_place, lobby_, link.socket());
   const auto greeting = read_startup(link, tls(), deadline);
@@ -70,21 +89,37 @@ sql::Failure Reception::admit(Link& link, sql::Engine* engine) {
     return refusal;
   }
   stay.reset();
+  memory_as_stranger.resize(0);
+  const MemoryAccount::Handle account = MemoryAccount::open(memory_of(user));
+  const ChargedTo connection(account.get());
+  MemoryReservation unseen_memory;
+  unseen_memory.resize(stack_bytes + (link.is_encrypted() ? tls_bytes : 0));
   link.replies().authentication(Authentication::ok);
   sql::Settings settings(std::move(user), startup.database);
   if (sql::Failure refusal = apply(startup, settings)) return refusal;
+  if (!account->has_room_to_begin()) {
+    return failure(sqlstate::too_many_connections,
+                   R"(there is no memory left for another client of user "{}")", settings.user().name);
+  }
   return serve(link, *engine, std::move(settings));
 }
 
+// Without a password, every name is the administrator's.
+std::shared_ptr<UserMemory> Reception::memory_of(const sql::User& user) {
+  const ChargedTo nobody(nullptr);
+  const std::scoped_lock lock(users_mutex_);
+  std::shared_ptr<UserMemory>& memory =
+      memory_of_users_[{user.access == sql::Access::administrator ? "" : user.name, user.access}];
+  if (!memory) memory = std::make_shared<UserMemory>(rank_of(user.access));
+  return memory;
+}
+
 sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings settings) {
-  MemoryShare memory;
-  if (!memory.try_resize(connection_bytes, MemoryNeed::vital)) {
-    return failure(sqlstate::too_many_connections, "there is no memory left for another client");
-  }
   const sql::User user = settings.user();
-  const std::optional<CancelKey> key = sessions_.enter(user.access);
+  const std::optional<CancelKey> key = sessions_.enter(user);
   if (!key) {
-    return failure(sqlstate::too_many_connections, "too many clients: the limit is {}",
+    return failure(sqlstate::too_many_connections,
+                   "too many clients: the limit is {}, of which a read-only user may have half",
                    options_.max_connections);
   }
   logins_.add();
@@ -93,7 +128,7 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
   // Hanging up does not stop what has been received already.
   const sql::Revocations::Watch terminate(engine.revocations(), user.name, [&] { connection.terminate(); });
   connection.serve();
-  sessions_.leave(*key);
+  sessions_.leave(*key, user);
   return nullptr;
 }
 

@@ -2,10 +2,13 @@
 // thread may call it.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "base/metrics.h"
 #include "io/lobby.h"
 #include "io/log_throttle.h"
@@ -28,7 +31,8 @@ class Reception {
   void report(MetricsVisitor& visitor) const;
 
  private:
-  sql::Failure admit(Link& link, sql::Engine* engine);
+  sql::Failure admit(Link& link, sql::Engine* engine, MemoryReservation& memory_as_stranger);
+  std::shared_ptr<UserMemory> memory_of(const sql::User& user);
   sql::Failure serve(Link& link, sql::Engine& engine, sql::Settings settings);
   void log_refusal(const io::Address& peer, const sql::SqlError& refusal);
   const io::TlsContext* tls() const { return tls_ ? &*tls_ : nullptr; }
@@ -37,6 +41,9 @@ class Reception {
   const std::optional<io::TlsContext> tls_;
   const Authenticator authenticator_;
   MemoryBudget large_message_budget_;
+  const std::shared_ptr<UserMemory> memory_of_strangers_ = std::make_shared<UserMemory>(MemoryRank::stranger);
+  std::mutex users_mutex_;
+  std::map<std::pair<std::string, sql::Access>, std::shared_ptr<UserMemory>> memory_of_users_;
   io::Lobby lobby_;
   Sessions sessions_;
   std::vector<Turnstile> turnstiles_;  // One for each worker.

@@ -95,18 +95,19 @@ TEST(Limits, OnlyBytesThatHaveArrivedDrawOnTheSharedBudget) {
   });
 }
 
-TEST(Limits, WithoutMemoryLongRowsAndNewNamesFailFirstAndNewClientsLast) {
+TEST(Limits, WithoutMemoryLongRowsFailFirstAndNewClientsAndNamesLast) {
   with_server({}, [](TestServer& server) {
-    MemoryShare others;
-    others.resize(raw(MemoryNeed::refusable));
+    MemoryReservation others;
+    others.resize(raw(MemoryNeed::vital) - 256 * KiB);
     TestClient client = server.log_in();
-    EXPECT_THAT(client.query("SELECT repeat('x', 1000) FROM generate_series(1, 100)"),
-                testing::EndsWith("E(ERROR 53200) Z(I)"));
-    client.send(parse_message("named", "SELECT 1") + frame('S'));
-    EXPECT_EQ(client.replies(), "E(ERROR 53200) Z(I)");
+    EXPECT_THAT(client.query("SELECT repeat('x', 1000000)"), testing::EndsWith("E(ERROR 53200) Z(I)"));
 
     others.resize(raw(MemoryNeed::vital));
     EXPECT_THAT(server.connect().log_in(), testing::HasSubstr("53300"));
+    client.send(parse_message("named", "SELECT 1") + frame('S'));
+    EXPECT_EQ(client.replies(), "E(ERROR 53200) Z(I)");
+    EXPECT_EQ(client.query("DEALLOCATE ALL"), "C(DEALLOCATE ALL) Z(I)");
+    others.resize(raw(MemoryNeed::refusable));
     EXPECT_EQ(client.query("SELECT 1"), "T D(1) C(SELECT 1) Z(I)");
   });
 }

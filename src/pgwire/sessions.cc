@@ -8,19 +8,28 @@ namespace spillway::pgwire {
 
 constexpr size_t reserved_places = 3;
 
-std::optional<CancelKey> Sessions::enter(sql::Access access) {
-  const size_t reserved = access == sql::Access::administrator ? 0 : std::min(reserved_places, limit_ / 2);
+std::optional<CancelKey> Sessions::enter(const sql::User& user) {
+  const ChargedTo nobody(nullptr);  // The tables belong to all.
+  const size_t reserved =
+      user.access == sql::Access::administrator ? 0 : std::min(reserved_places, limit_ / 2);
   const auto secret = load<int32_t>(io::secret_random_bytes(sizeof(int32_t)).data());
   const std::scoped_lock lock(mutex_);
   if (entries_.size() + reserved >= limit_) return std::nullopt;
+  if (user.access == sql::Access::read_only) {
+    size_t& own = places_of_readers_[user.name];
+    if (own >= limit_ - reserved - entries_.size()) return std::nullopt;
+    ++own;
+  }
   do {
     last_id_ = last_id_ % INT32_MAX + 1;
   } while (!entries_.try_emplace(last_id_, Entry{.secret = secret}).second);
   return CancelKey{last_id_, secret};
 }
 
-void Sessions::leave(CancelKey key) {
+void Sessions::leave(CancelKey key, const sql::User& user) {
   const std::scoped_lock lock(mutex_);
+  if (user.access == sql::Access::read_only && --places_of_readers_[user.name] == 0)
+    places_of_readers_.erase(user.name);
   entries_.erase(key.backend_id);
 }
 

@@ -2,12 +2,11 @@
 // may call it.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <mutex>
 #include <optional>
 
 #include "pgwire/queries/connection.h"
+#include "sql/types/hash_table.h"
 
 namespace spillway::pgwire {
 
@@ -16,9 +15,10 @@ class Sessions {
   explicit Sessions(size_t limit) : limit_(limit) {}
 
   // Takes a place, if one is free, until leave(). The last few are the administrator's, who must be
-  // able to get in and drop whoever has taken the others.
-  std::optional<CancelKey> enter(sql::Access access);
-  void leave(CancelKey key);
+  // able to get in and drop whoever has taken the others. A read-only user may have half of the places that
+  // other users leave, so that no report can keep the ledger out.
+  std::optional<CancelKey> enter(const sql::User& user);
+  void leave(CancelKey key, const sql::User& user);
   void route_cancels(CancelKey key, Connection& connection);
 
   // Does nothing unless the key is right.
@@ -34,7 +34,8 @@ class Sessions {
 
   const size_t limit_;
   mutable std::mutex mutex_;
-  absl::flat_hash_map<int32_t, Entry> entries_;
+  sql::HashMap<int32_t, Entry> entries_;
+  sql::HashMap<std::string, size_t> places_of_readers_;
   int32_t last_id_ = 0;
 };
 

@@ -67,7 +67,7 @@ TEST_F(Large, TheLongestValueRoundTripsThroughATinyPoolAndItsPagesAreFreed) {
 
 TEST_F(Large, WhileOthersHaveTheMemoryALoadSpillsAndOnlyALongValueIsRefused) {
   tell([&] {
-    MemoryShare others;
+    MemoryReservation others;
     others.resize(raw(MemoryNeed::refusable));
     const Rows rows = numbered_rows(0, 3000);
     Client loader = client();

@@ -103,8 +103,8 @@ Status Session::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
 Status Session::make_room(size_t value_bytes) {
   if (context_.writes().should_spill()) RETURN_IF_ERROR(spill());
   // A long value can spill only at the next write, which may never come.
-  if (value_bytes < MemoryShare::usual_step_bytes ||
-      MemoryBudget::of_process().has_room(value_bytes, MemoryNeed::refusable)) [[likely]] {
+  if (value_bytes < MemoryShare::usual_step_bytes || has_memory_for(value_bytes, MemoryNeed::refusable))
+      [[likely]] {
     return {};
   }
   return error(Code::overloaded, "there is no memory left for a value of {} bytes", value_bytes);

@@ -87,8 +87,8 @@ class DatabaseRole final : public Role {
                                   .local_cache_bytes = settings_.local_cache_bytes,
                                   .log_tail_bytes = settings_.log_tail_bytes,
                                   .temporary_directory = settings_.directory};
-    ASSIGN_OR_RETURN(primary_,
-                     Primary::open(environment_, options, settings_.limits, start + take_over_time_limit));
+    ASSIGN_OR_RETURN(primary_, Primary::open(environment_, options, settings_.limits,
+                                             settings_.temporary_file_bytes, start + take_over_time_limit));
     clients_->lead(primary_->engine());
     watcher_.advertise(node_.self.name, primary_->database().epoch());
     ++takeovers_;

@@ -11,6 +11,7 @@
 #include "cluster/node/role.h"
 #include "pgwire/wire/options.h"
 #include "spillway/database.h"
+#include "sql/session/engine.h"
 #include "txn/common/limits.h"
 
 namespace spillway::cluster {
@@ -18,6 +19,7 @@ namespace spillway::cluster {
 struct DatabaseSettings {
   std::string directory;
   uint64_t local_cache_bytes = 0;
+  uint64_t temporary_file_bytes = sql::EngineOptions().temporary_file_bytes;
   std::vector<io::Address> storage_nodes;
   pgwire::ServerOptions clients;
 

@@ -21,12 +21,14 @@ Result<std::string> to_answer(const Result<Order>& order) {
 }  // namespace
 
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
-                                               const txn::Limits& limits, io::Deadline deadline) {
+                                               const txn::Limits& limits, uint64_t temporary_file_bytes,
+                                               io::Deadline deadline) {
   ASSIGN_OR_RETURN(std::unique_ptr<Database> database,
                    txn::DatabaseParts::open(environment, options, limits, deadline));
-  ASSIGN_OR_RETURN(
-      std::unique_ptr<sql::Engine> engine,
-      sql::Engine::open(environment, *database, {.temporary_directory = options.temporary_directory}));
+  ASSIGN_OR_RETURN(std::unique_ptr<sql::Engine> engine,
+                   sql::Engine::open(environment, *database,
+                                     {.temporary_directory = options.temporary_directory,
+                                      .temporary_file_bytes = temporary_file_bytes}));
   ASSIGN_OR_RETURN(std::unique_ptr<OrderBook> orders,
                    OrderBook::open(environment, options.cluster, *database, options.memory_nodes));
   return std::make_unique<Primary>(environment, std::move(database), std::move(engine), std::move(orders));

@@ -18,7 +18,8 @@ namespace spillway::cluster {
 class Primary {
  public:
   static Result<std::unique_ptr<Primary>> open(io::Environment& environment, const DatabaseOptions& options,
-                                               const txn::Limits& limits, io::Deadline deadline);
+                                               const txn::Limits& limits, uint64_t temporary_file_bytes,
+                                               io::Deadline deadline);
 
   Primary(io::Environment& environment, std::unique_ptr<Database> database,
           std::unique_ptr<sql::Engine> engine, std::unique_ptr<OrderBook> orders);

@@ -4,6 +4,7 @@
 #include <sanitizer/common_interface_defs.h>
 #include <sanitizer/tsan_interface.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/latch.h"
@@ -39,6 +40,7 @@ Fiber::~Fiber() {
 void Fiber::resume() {
   [[maybe_unused]] void* fake_stack = nullptr;
   swap_exception_state();
+  std::swap(memory_, MemoryContext::current());
   if constexpr (address_sanitizer) {
     __sanitizer_start_switch_fiber(&fake_stack, stack_.bottom(), stack_.bytes());
   }
@@ -49,7 +51,24 @@ void Fiber::resume() {
   }
   other_side_ = jump_fcontext(other_side_, this).fctx;
   if constexpr (address_sanitizer) __sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);
+  if (MemoryContext::current().account != nullptr) trim_stack();
+  std::swap(memory_, MemoryContext::current());
   swap_exception_state();
+}
+
+// One deeply nested statement on each of 5,000 connections would otherwise keep gigabytes for good.
+void Fiber::trim_stack() {
+  if constexpr (address_sanitizer || thread_sanitizer) return;
+  constexpr size_t usual_bytes = 32 * KiB;
+  constexpr size_t page_bytes = 4 * KiB;
+  const size_t usual_end = stack_.bytes() - usual_bytes;
+  const size_t in_use_end = static_cast<char*>(other_side_) - stack_.bottom();
+  if (in_use_end >= usual_end && deep_stack_.bytes() == 0 && !stack_.is_touched_below(usual_end)) [[likely]] {
+    return;
+  }
+  const size_t kept_end = std::min(usual_end, in_use_end / page_bytes * page_bytes);
+  stack_.release_below(kept_end);
+  deep_stack_.resize(usual_end - kept_end);
 }
 
 void Fiber::prefetch() const {

@@ -2,10 +2,13 @@
 //   F1. Each fiber has its own exceptions in flight, so it may suspend in a catch block or while
 //       unwinding.
 //   F2. The sanitizers are told of every switch.
+//   F3. Each fiber has its own MemoryContext. One that has an account keeps no more than the usual part of
+//       its stack resident while it is stopped, unless it is stopped deeper, and then it pays for that.
 #pragma once
 
 #include <boost/context/detail/fcontext.hpp>
 
+#include "base/memory_account.h"
 #include "io/tasks/stack.h"
 #include "io/tasks/task.h"
 
@@ -45,10 +48,13 @@ class Fiber {
   static void enter(boost::context::detail::transfer_t transfer) noexcept;
   void arrive_from(boost::context::detail::fcontext_t resumer);
   void swap_exception_state();
+  void trim_stack();
 
   boost::context::detail::fcontext_t other_side_;  // The fiber's while it is stopped, else its resumer's.
   bool finished_ = false;
   ExceptionState exceptions_;
+  MemoryContext memory_;
+  MemoryReservation deep_stack_;
   Stack stack_;
   TaskFunction function_;
   [[maybe_unused]] SanitizerState sanitizer_;

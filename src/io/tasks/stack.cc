@@ -6,6 +6,7 @@
 #include <array>
 #include <mutex>
 
+#include "base/bytes.h"
 #include "base/check.h"
 #include "base/latch.h"
 #include "base/units.h"
@@ -64,6 +65,16 @@ Stack::~Stack() {
   ASAN_UNPOISON_MEMORY_REGION(bottom_, bytes());
   if (!spare_stacks(size_).keep(bottom_)) munmap(bottom_ - guard_bytes, guard_bytes + bytes());
 }
+
+bool Stack::is_touched_below(size_t offset) const {
+  constexpr size_t window_bytes = 512;
+  uint64_t bits = 0;
+  for (size_t at = offset - window_bytes; at < offset; at += sizeof bits)
+    bits |= load<uint64_t>(bottom_ + at);
+  return bits != 0;
+}
+
+void Stack::release_below(size_t offset) { CHECK(madvise(bottom_, offset, MADV_DONTNEED) == 0); }
 
 size_t Stack::bytes() const { return static_cast<size_t>(size_) * size_factor; }
 

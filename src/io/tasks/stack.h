@@ -18,6 +18,11 @@ class Stack {
   char* bottom() const { return bottom_; }
   size_t bytes() const;
 
+  // These take an offset from the bottom, at the start of a page. The first looks only at the few frames
+  // just below it, through which a deeper call must have passed.
+  bool is_touched_below(size_t offset) const;
+  void release_below(size_t offset);
+
  private:
   StackSize size_;
   char* bottom_;

@@ -2,12 +2,15 @@
 
 #include <utility>
 
+#include "base/memory_account.h"
+
 namespace spillway::io {
 
 void Timers::advance(Task& task) {
   if (task.deadline == no_deadline) return;
   if (task.timer_slot == Task::no_timer) {
     task.timer_slot = heap_.size();
+    const ChargedTo nobody(nullptr);  // It is the worker's, and its growth must not fail.
     heap_.emplace_back();
   }
   settle(task.timer_slot, {task.deadline, &task});

@@ -1,6 +1,7 @@
 #include "pgwire/queries/connection.h"
 
 #include "pgwire/wire/failures.h"
+#include "sql/types/memory_charge.h"
 
 namespace spillway::pgwire {
 
@@ -110,6 +111,10 @@ void Connection::simple_query(Bytes body) {
   if (!request.decode(body)) return finish_round_trip(malformed("Query"));
   prepared_.close_statement("");
   prepared_.close_portal("");
+  if (request.text.size() > idle_query_capacity &&
+      !has_memory_for(request.text.size(), MemoryNeed::refusable)) {
+    return finish_round_trip(std::make_unique<sql::SqlError>(sql::out_of_memory_error()));
+  }
   // A COPY among its statements reads on, over the bytes of this message.
   query_text_.assign(request.text);
   finish_round_trip(session_.query(query_text_));

@@ -1,11 +1,15 @@
 #include "pgwire/queries/extended_query.h"
 
+#include "base/memory_account.h"
 #include "pgwire/wire/failures.h"
 
 namespace spillway::pgwire {
 namespace {
 
 namespace sqlstate = sql::sqlstate;
+
+// A connection that is refused a new name can still run the statements that it has.
+constexpr size_t room_to_work_bytes = 32 * KiB;
 
 sql::Failure no_such_statement(std::string_view name) {
   if (name.empty()) {
@@ -23,7 +27,7 @@ sql::Failure check_room_for_a_name(const Prepared& prepared) {
     return failure(sqlstate::program_limit_exceeded,
                    "a connection may have at most {} prepared statements and portals", Prepared::max_names);
   }
-  if (MemoryBudget::of_process().is_exhausted(MemoryNeed::refusable)) {
+  if (!has_memory_for(room_to_work_bytes, MemoryNeed::refusable)) {
     return failure(sqlstate::out_of_memory,
                    "there is no memory left for another prepared statement or portal");
   }
@@ -39,8 +43,6 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   } else if (prepared_.statement(parse_.statement) != nullptr) {
     return failure(sqlstate::duplicate_prepared_statement, R"(prepared statement "{}" already exists)",
                    parse_.statement);
-  } else if (sql::Failure refusal = check_room_for_a_name(prepared_)) {
-    return refusal;
   }
 
   if (const std::optional<uint32_t> oid = parse_.resolve_types(types_)) {
@@ -48,6 +50,9 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   }
   std::shared_ptr<sql::Statement> statement;
   if (sql::Failure failed = session_.prepare(parse_.text, types_, statement)) return failed;
+  if (!parse_.statement.empty()) {
+    if (sql::Failure refusal = check_room_for_a_name(prepared_)) return refusal;
+  }
   prepared_.add_statement(parse_.statement, std::move(statement));
   replies_.empty_reply(EmptyReply::parse_complete);
   return nullptr;

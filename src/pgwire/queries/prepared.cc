@@ -1,11 +1,6 @@
 #include "pgwire/queries/prepared.h"
 
 namespace spillway::pgwire {
-namespace {
-
-constexpr size_t estimated_portal_bytes = 4 * KiB;
-
-}  // namespace
 
 const std::shared_ptr<sql::Statement>* Prepared::statement(std::string_view name) const {
   const auto found = statements_.find(name);
@@ -40,7 +35,6 @@ BoundPortal* Prepared::portal(std::string_view name) {
 BoundPortal& Prepared::portal_to_bind(std::string_view name) {
   std::unique_ptr<BoundPortal>& portal = name.empty() ? unnamed_portal_ : portals_[std::string(name)];
   if (!portal) portal = std::make_unique<BoundPortal>();
-  if (!name.empty()) portal->memory.resize(estimated_portal_bytes + name.size());
   portal->bound = false;
   return *portal;
 }

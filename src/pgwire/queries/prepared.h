@@ -1,14 +1,13 @@
 // Prepared holds one connection's statements and portals by name. The empty name is the unnamed one.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <string>
 #include <string_view>
 
 #include "pgwire/wire/requests.h"
 #include "sql/session/session.h"
+#include "sql/types/hash_table.h"
 
 namespace spillway::pgwire {
 
@@ -16,7 +15,6 @@ struct BoundPortal {
   sql::Portal portal;
   Formats result_formats;
   bool bound = false;
-  MemoryShare memory;
 };
 
 class Prepared {
@@ -51,7 +49,7 @@ class Prepared {
     size_t operator()(std::string_view name) const { return std::hash<std::string_view>()(name); }
   };
   template <typename T>
-  using ByName = absl::flat_hash_map<std::string, T, NameHash, std::equal_to<>>;
+  using ByName = sql::HashMap<std::string, T, NameHash, std::equal_to<>>;
 
   ByName<std::shared_ptr<sql::Statement>> statements_;
   std::vector<std::string> new_statements_;

@@ -2,9 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/memory_account.h"
 #include "io/tasks/task.h"
 #include "pgwire/wire/failures.h"
-#include "sql/types/memory_charge.h"
 
 namespace spillway::pgwire {
 namespace {
@@ -21,6 +21,7 @@ bool leaves_commit_in_doubt(const sql::SqlError& error) {
 }  // namespace
 
 sql::Failure Responder::flush() {
+  const auto refusal_of_memory = MemoryRefusal::forbidden();  // Half a message may have gone out.
   if (has_ended()) return std::make_unique<sql::SqlError>(*farewell_);
   if (replies_.bytes().empty()) return nullptr;
   if (sql::Failure refusal = confirm()) return refusal;
@@ -105,18 +106,6 @@ void Responder::flush_or_throw() {
   if (const sql::Failure failed = flush()) throw sql::SqlError(*failed);
 }
 
-// A client that does not read can keep the buffer for a minute, and one row may be very long.
-void Responder::flush_rows(size_t start_of_last) {
-  MemoryShare memory;
-  try {
-    sql::charge_memory(memory, replies_.bytes().size());
-  } catch (const sql::SqlError&) {
-    replies_.cut_back_to(start_of_last);
-    throw;
-  }
-  flush_or_throw();
-}
-
 void Responder::end_and_throw(sql::Failure reason) {
   end(std::move(reason));
   throw sql::SqlError(*farewell_);
@@ -136,12 +125,12 @@ void Responder::describe(std::span<const sql::ResultColumn> columns) {
 
 void Responder::row(std::span<const sql::Value> values) {
   CHECK(values.size() == row_types_.size());
-  const size_t start = replies_.bytes().size();
   // Converting a value can be interrupted, and the error must not follow half a row.
+  const size_t start = replies_.bytes().size();
   absl::Cleanup drop_partial_row = [&] { replies_.cut_back_to(start); };
   replies_.data_row(values, row_types_, *row_formats_, settings_.time_zone());
   std::move(drop_partial_row).Cancel();
-  if (is_full()) flush_rows(start);
+  if (is_full()) flush_or_throw();
 }
 
 void Responder::complete(const sql::Completion& completion) { replies_.command_complete(completion); }
@@ -170,6 +159,7 @@ void Responder::begin_copy_in(size_t columns, bool binary) {
 }
 
 std::optional<Bytes> Responder::read_copy_data() {
+  const auto refusal = MemoryRefusal::forbidden();  // The inbox asks for its memory itself.
   const std::optional<Message> message = link_.inbox().take();
   if (!message) {
     const Status received = link_.receive(io::after(copy_poll_interval));
@@ -198,9 +188,8 @@ void Responder::begin_copy_out(size_t columns, bool binary) {
 }
 
 void Responder::write_copy_data(Bytes line) {
-  const size_t start = replies_.bytes().size();
   replies_.copy_data(line);
-  if (is_full()) flush_rows(start);
+  if (is_full()) flush_or_throw();
 }
 
 void Responder::end_copy_out() { replies_.empty_reply(EmptyReply::copy_done); }

@@ -55,7 +55,6 @@ class Responder final : public sql::Client {
 
   sql::Failure confirm();
   void flush_or_throw();
-  void flush_rows(size_t start_of_last);
   void report_settings();
   [[noreturn]] void end_and_throw(sql::Failure reason);
 

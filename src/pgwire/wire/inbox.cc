@@ -83,7 +83,7 @@ Status Inbox::make_room(size_t message_bytes) {
     return {};
   }
   if (!memory_.try_resize(capacity, is_large ? MemoryNeed::refusable : MemoryNeed::vital)) {
-    return error(Code::overloaded, "too many large messages are arriving at once");
+    return error(Code::overloaded, "there is no memory left for a message of {} bytes", message_bytes);
   }
   move_to_buffer_of(capacity);
   return {};

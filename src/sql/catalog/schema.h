@@ -4,14 +4,13 @@
 //       its session's schema has the version that the plan was made for.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <string_view>
 
 #include "sql/catalog/table.h"
+#include "sql/types/hash_table.h"
 
 namespace spillway::sql {
 
@@ -33,7 +32,7 @@ class Schema {
  private:
   SchemaVersion version_;
   Tables tables_;
-  absl::flat_hash_map<std::string_view, const Table*> owners_;
+  HashMap<std::string_view, const Table*> owners_;
 };
 
 }  // namespace spillway::sql

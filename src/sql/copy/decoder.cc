@@ -19,7 +19,6 @@ void CopyDecoder::append(Bytes piece) {
   if (buffer_.size() > max_row_bytes) {
     fail(sqlstate::program_limit_exceeded, "a row of COPY data is longer than {} bytes", max_row_bytes);
   }
-  charge_memory(memory_, std::max(buffer_.capacity(), buffer_.size() + piece.size()));
   buffer_.append(piece);
 }
 

@@ -9,7 +9,6 @@
 #include <string>
 #include <vector>
 
-#include "base/memory_budget.h"
 #include "base/units.h"
 #include "sql/copy/format.h"
 
@@ -51,7 +50,6 @@ class CopyDecoder {
   void check_field_count() const;
   void check_header() const;
 
-  MemoryShare memory_{MemoryBudget::of_process()};
   std::string buffer_;
   size_t consumed_ = 0;
   uint64_t rows_ = 0;

@@ -25,7 +25,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::shared_ptr<const Schema> schema;
   std::shared_ptr<const ParseTree> parse_tree;
   Arena arena;
-  MemoryShare memory;  // An estimate of all but the large blocks of arenas, which count themselves.
+  size_t estimated_bytes = 0;  // Beside its arena. The plan cache goes by it.
   std::vector<std::unique_ptr<Subquery>> subqueries;
   std::vector<std::unique_ptr<External>> externals;
 
@@ -42,6 +42,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
   SearchPath search_path;            // As it was when it was made.
   bool is_reusable = true;           // Otherwise it depends on the state of its session.
   bool is_query = false;             // It fixes the transaction's isolation level.
+  bool frees_memory = false;         // It may run on a connection that has more than its share.
   bool ends_failed_block = false;    // It may run in a transaction that has failed.
 };
 

@@ -32,7 +32,7 @@ class KeptRows final : public Rows, public RowSink {
  private:
   MemoryGrant memory_;
   std::span<Value> current_;
-  Arena arena_ = Arena::prepaid();
+  Arena arena_;
   std::vector<Value> values_;
   size_t position_ = 0;
 };

@@ -4,6 +4,7 @@
 #include "io/tasks/clock.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
+#include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
 
@@ -35,6 +36,7 @@ bool SessionState::is_current(const Plan& plan) const {
 }
 
 void SessionState::require_runnable(const Plan& plan) const {
+  if (!plan.frees_memory && is_out_of_memory(grace_between_statements_bytes)) throw out_of_memory_error();
   if (!block.has_failed() || plan.ends_failed_block) return;
   fail(sqlstate::in_failed_sql_transaction,
        "current transaction is aborted, commands ignored until end of transaction block");

@@ -29,7 +29,8 @@ class SessionState final : public FunctionHost {
   TimeContext time() const { return {settings.time_zone(), block.start_time(), statement_start_}; }
 
   bool is_current(const Plan& plan) const;
-  // Fails with 25P02 in a failed block, unless the statement ends that.
+  // Fails with 25P02 in a failed block, unless the statement ends that. Fails with 53200 if earlier
+  // statements have left the connection with more than its share of memory, unless this one frees some.
   void require_runnable(const Plan& plan) const;
   // False if the schema has changed, perhaps during the wait. DDL publishes before it unlocks, so a
   // plan that is current under its locks stays right until the transaction ends.

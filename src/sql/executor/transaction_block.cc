@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/memory_account.h"
 #include "io/tasks/preemption.h"
 #include "sql/catalog/engine_errors.h"
 
@@ -22,6 +23,7 @@ void TransactionBlock::make_implicit_block() {
 void TransactionBlock::commit() {
   // A commit that has happened must not be reported as cancelled.
   const auto finish = io::InterruptScope::uninterruptible();
+  const auto refusal = MemoryRefusal::forbidden();
   cursors_.close_all();
   const Status committed = catalog_.commit();
   if (committed.ok()) {
@@ -35,6 +37,7 @@ void TransactionBlock::commit() {
 }
 
 void TransactionBlock::rollback() {
+  const auto refusal = MemoryRefusal::forbidden();
   undo_all();
   end();
 }

@@ -4,8 +4,6 @@
 
 namespace spillway::sql {
 
-std::unique_ptr<io::File> Workspace::temporary_file() { return or_fail(disk_.open_temporary(directory_)); }
-
 void MemoryGrant::use(size_t bytes, std::string_view purpose) {
   if (use_within(bytes, workspace_.memory_.limit_bytes() / 2, MemoryNeed::refusable)) return;
   fail(sqlstate::out_of_memory, "{} needs more memory than a statement may have", purpose);

@@ -9,24 +9,24 @@
 
 #include "base/memory_budget.h"
 #include "io/disk.h"
+#include "sql/executor/temporary_space.h"
 
 namespace spillway::sql {
 
 class Workspace {
  public:
-  Workspace(io::Disk& disk, std::string directory, size_t operator_bytes, size_t total_bytes)
-      : disk_(disk),
-        directory_(std::move(directory)),
+  Workspace(io::Disk& disk, std::string directory, uint64_t file_bytes, size_t operator_bytes,
+            size_t total_bytes)
+      : temporary_space_(disk, std::move(directory), file_bytes),
         operator_bytes_(operator_bytes),
         memory_(total_bytes) {}
 
-  std::unique_ptr<io::File> temporary_file();
+  TemporarySpace& temporary_space() { return temporary_space_; }
 
  private:
   friend class MemoryGrant;
 
-  io::Disk& disk_;
-  const std::string directory_;
+  TemporarySpace temporary_space_;
   const size_t operator_bytes_;
   MemoryBudget memory_;
 };

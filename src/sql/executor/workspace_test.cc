@@ -1,4 +1,5 @@
 #include "base/units.h"
+#include "sql/executor/temporary_space.h"
 #include "sql/testing/test_engine.h"
 
 namespace spillway::sql {
@@ -66,13 +67,62 @@ TEST(Workspace, WhileOthersHaveTheMemoryASortSpillsAndAHashTableIsRefusedLater) 
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
     const std::string distinct = fmt::format("SELECT count(DISTINCT n) FROM {}", scrambled(20'000));
-    MemoryShare others;
-    others.resize(raw(MemoryNeed::refusable) - 8 * MiB);
+    MemoryReservation others;
+    {
+      const ChargedTo nobody(nullptr);
+      others.resize(raw(MemoryNeed::refusable) - 8 * MiB);
+    }
     EXPECT_EQ(sql(fmt::format("SELECT n FROM {} ORDER BY n OFFSET 299999", scrambled(300'000))), "299999");
     EXPECT_EQ(sql(distinct), "20000");
-    others.resize(raw(MemoryNeed::refusable));
+    others.resize(raw(MemoryNeed::vital) - 1 * MiB);
     EXPECT_EQ(sql(distinct), "53200");
     EXPECT_EQ(sql("SELECT 1"), "1");
+  });
+}
+
+TEST(Workspace, ASortGetsOnlyItsShareOfTheTemporaryFilesAndGivesItBack) {
+  EngineOptions options = little_memory;
+  options.temporary_file_bytes = 16 * MiB;
+  with_engine(
+      [](TestEngine& engine) {
+        TestSession sql(engine);
+        const auto sort = [](int megabytes) {
+          return fmt::format("SELECT n FROM generate_series(1, {}) n ORDER BY repeat('x', 1000) || n",
+                             megabytes * 1000);
+        };
+        const auto count = [&](int megabytes) {
+          return fmt::format("SELECT count(*) FROM ({}) s", sort(megabytes));
+        };
+        EXPECT_EQ(sql(count(20)), "53400");
+        EXPECT_EQ(sql(count(4)), "4000");
+      },
+      options);
+}
+
+TEST(TemporarySpace, AUserGetsHalfOfWhatOthersLeaveAndAllTogetherHalfOfTheDisk) {
+  with_engine([](TestEngine& engine) {
+    io::Disk& disk = engine.environment().disk();
+    const auto megabytes_until_refused = [](TemporaryFile& file) {
+      for (uint64_t count = 0;; ++count) {
+        try {
+          file.write(count * MiB, "x");
+        } catch (const SqlError& error) {
+          EXPECT_EQ(error.state, sqlstate::configuration_limit_exceeded);
+          return count;
+        }
+      }
+    };
+    TemporarySpace space(disk, "/tmp", 32 * MiB);
+    const User analyst{"analyst", Access::read_only};
+    TemporaryFile first(space, analyst), second(space, analyst),
+        others(space, {"auditor", Access::read_only});
+    EXPECT_EQ(megabytes_until_refused(first), 12);
+    EXPECT_EQ(megabytes_until_refused(second), 3);
+    EXPECT_EQ(megabytes_until_refused(others), 6);
+
+    TemporarySpace unlimited(disk, "/tmp", UINT64_MAX);
+    TemporaryFile file(unlimited, {"spillway", Access::administrator});
+    EXPECT_THROW(file.write(*disk.free_bytes("/tmp") / 2, "x"), SqlError);
   });
 }
 

@@ -2,13 +2,12 @@
 // again and must not change it twice.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <string>
 #include <utility>
 
 #include "spillway/keys.h"
 #include "sql/executor/workspace.h"
+#include "sql/types/hash_table.h"
 
 namespace spillway::sql {
 
@@ -26,7 +25,7 @@ class WrittenRows {
   using Row = std::pair<TreeId, std::string>;
 
   MemoryGrant memory_;
-  absl::flat_hash_set<Row> rows_;
+  HashSet<Row> rows_;
 };
 
 }  // namespace spillway::sql

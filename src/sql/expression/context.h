@@ -1,7 +1,6 @@
 // What an expression may use while it is evaluated.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
@@ -11,6 +10,7 @@
 #include <string_view>
 
 #include "sql/types/arena.h"
+#include "sql/types/hash_table.h"
 #include "sql/types/time_zone.h"
 #include "sql/types/value.h"
 
@@ -72,7 +72,7 @@ class StatementCache {
   }
 
  private:
-  absl::flat_hash_map<const void*, Value> results_;
+  HashMap<const void*, Value> results_;
   Arena arena_;
 };
 

@@ -3,6 +3,7 @@
 #include <pg_query/pg_query.pb-c.h>
 
 #include <cstring>
+#include <exception>
 #include <span>
 
 #include "sql/types/error.h"
@@ -50,13 +51,24 @@ std::string pack(const ProtobufCMessage& message) {
 
 ProtobufCMessage* unpack(const ProtobufCMessageDescriptor& descriptor, std::string_view packed,
                          Arena& arena) {
-  // No exception may cross the library, so a size that the arena would refuse is refused here.
+  // No exception may cross the library, so it is kept until the library has given up.
+  struct Source {
+    Arena& arena;
+    std::exception_ptr failure;
+  } source{arena};
   const auto allocate = [](void* owner, size_t bytes) -> void* {
-    return bytes > max_value_bytes ? nullptr : static_cast<Arena*>(owner)->allocate(bytes);
+    Source& from = *static_cast<Source*>(owner);
+    try {
+      return from.arena.allocate(bytes);
+    } catch (...) {
+      from.failure = std::current_exception();
+      return nullptr;
+    }
   };
-  ProtobufCAllocator allocator{.alloc = allocate, .free = [](void*, void*) {}, .allocator_data = &arena};
+  ProtobufCAllocator allocator{.alloc = allocate, .free = [](void*, void*) {}, .allocator_data = &source};
   ProtobufCMessage* message = protobuf_c_message_unpack(&descriptor, &allocator, packed.size(),
                                                         reinterpret_cast<const uint8_t*>(packed.data()));
+  if (source.failure) std::rethrow_exception(source.failure);
   if (message == nullptr) fail(sqlstate::program_limit_exceeded, "statement is too large");
   return message;
 }

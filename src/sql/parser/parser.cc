@@ -75,11 +75,11 @@ size_t count_tokens(std::string_view text) {
 }
 
 // libpg_query builds two trees of its own, from memory that we cannot watch.
-MemoryShare charge_for_library(std::string_view text, size_t tokens) {
+MemoryReservation charge_for_library(std::string_view text, size_t tokens) {
   constexpr size_t bytes_per_token = 128;
   constexpr size_t copies_of_text = 4;
   if (tokens == 0) return {};
-  return charge_memory(tokens * bytes_per_token + copies_of_text * text.size());
+  return reserve_memory(tokens * bytes_per_token + copies_of_text * text.size());
 }
 
 [[noreturn]] void too_deep() {
@@ -128,12 +128,17 @@ const PgQuery__ParseResult& parse(const char* text, Arena& arena) {
 // keeps its memory until then, so the budget also bounds the number of such threads.
 struct ParseJob {
   Arena arena;
-  MemoryShare library_memory;
+  MemoryReservation library_memory;
   const char* text = nullptr;
 };
 
 std::future<const PgQuery__ParseResult*> parse_on_thread(std::shared_ptr<ParseJob> job) {
-  std::packaged_task parsing([&job = *job] { return &parse(job.text, job.arena); });
+  // The job's own memory keeps the account in use, should its connection end first (MA1).
+  std::packaged_task parsing([&job = *job, account = MemoryContext::current().account] {
+    const ChargedTo connection(account);
+    const auto refusal = MemoryRefusal::allowed();
+    return &parse(job.text, job.arena);
+  });
   auto tree = parsing.get_future();
   std::thread([job = std::move(job), parsing = std::move(parsing)]() mutable { parsing(); }).detach();
   return tree;
@@ -157,7 +162,7 @@ ParseTree::ParseTree(std::string_view text) {
   if (nesting >= nesting_for_thread) too_deep();
 
   const size_t tokens = count_tokens(text);
-  MemoryShare library_memory = charge_for_library(text, tokens);
+  MemoryReservation library_memory = charge_for_library(text, tokens);
   char* terminated = arena_.allocate(text.size() + 1);
   *std::ranges::copy(text, terminated).out = '\0';
   const PgQuery__ParseResult* tree = nullptr;

@@ -24,6 +24,7 @@ class Workspace;
 
 struct EngineOptions {
   std::string temporary_directory = "/tmp";  // For sorts that spill.
+  uint64_t temporary_file_bytes = 64 * GiB;  // For all their files together.
   size_t operator_memory_bytes = 16 * MiB;   // For each sort, grouping or hash table.
   size_t total_memory_bytes = 192 * MiB;     // For all of them together.
 };

@@ -4,8 +4,6 @@
 //   C2. Its size is bounded. When full it starts afresh, and the statements in use soon return.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <mutex>
 #include <string>
@@ -13,6 +11,7 @@
 
 #include "base/units.h"
 #include "sql/executor/plan.h"
+#include "sql/types/hash_table.h"
 
 namespace spillway::sql {
 
@@ -25,7 +24,7 @@ class PlanCache {
   void add(std::string_view key, std::shared_ptr<const Plan> plan);
 
  private:
-  using Plans = absl::flat_hash_map<std::string, std::shared_ptr<const Plan>>;
+  using Plans = HashMap<std::string, std::shared_ptr<const Plan>>;
 
   mutable std::mutex mutex_;
   SchemaVersion version_{};

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t max_recent = 64;
 
-// Operators and parse trees grow with the text, until they lie in blocks that count themselves.
+// Operators and parse trees grow with the text.
 size_t estimated_plan_bytes(std::string_view text) {
   return 2 * KiB + 32 * std::min(text.size(), PlanCache::max_text_bytes);
 }
@@ -100,7 +100,7 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
   }
   std::shared_ptr<Plan> plan =
       make_plan(session_, tree, parsed.empty() ? nullptr : parsed[0].node, std::move(parameters));
-  plan->memory.resize(estimated_plan_bytes(text));
+  plan->estimated_bytes = estimated_plan_bytes(text);
   newest_ = std::make_shared<Statement>(text, plan);
   if (!plan->is_reusable || key.size() > PlanCache::max_text_bytes) return newest_;
   if (!session_.catalog.changes().empty()) return remember(key, newest_);

@@ -4,8 +4,6 @@
 //   N3. A plan that sees the session's uncommitted DDL is never given to another session.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <span>
 #include <string>
@@ -14,6 +12,7 @@
 #include "sql/expression/binding/binder.h"
 #include "sql/parser/normalizer.h"
 #include "sql/session/statement.h"
+#include "sql/types/hash_table.h"
 
 namespace spillway::sql {
 
@@ -54,7 +53,7 @@ class RecentStatements {
 
   SessionState& session_;
   PlanCache& shared_;
-  absl::flat_hash_map<std::string, std::shared_ptr<Statement>> recent_;
+  HashMap<std::string, std::shared_ptr<Statement>> recent_;
   std::shared_ptr<Statement> newest_;
   std::string key_;
 };

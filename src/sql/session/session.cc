@@ -7,6 +7,7 @@
 #include "sql/executor/session_state.h"
 #include "sql/types/codecs/codec.h"
 #include "sql/types/interrupts.h"
+#include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
 namespace {
@@ -39,8 +40,16 @@ Session::~Session() = default;
 template <typename Action>
 Failure Session::guarded(Action action) {
   Failure failure;
+  bool has_run_out = false;
   try {
-    const auto check = [this] { return state_->transaction.check_interrupt(); };
+    const auto check = [&] {
+      if (!is_out_of_memory(grace_within_statement_bytes)) [[likely]] {
+        return state_->transaction.check_interrupt();
+      }
+      has_run_out = true;
+      return Status(Code::overloaded, "out of memory");
+    };
+    const auto refusal = MemoryRefusal::allowed();
     const io::InterruptScope interruptible(check);
     action();
     return nullptr;
@@ -49,7 +58,11 @@ Failure Session::guarded(Action action) {
   } catch (const Interrupted& interrupted) {
     failure = std::make_unique<SqlError>(to_sql_error(interrupted.reason));
   } catch (const std::bad_alloc&) {
-    failure = std::make_unique<SqlError>(sqlstate::out_of_memory, "out of memory");
+    has_run_out = true;
+  }
+  // The engine passes the failed check on as an error of its own.
+  if (has_run_out && (!failure || failure->state == sqlstate::insufficient_resources)) {
+    failure = std::make_unique<SqlError>(out_of_memory_error());
   }
   fail();
   return failure;
@@ -142,6 +155,10 @@ void Session::fail() { state_->block.fail(); }
 void Session::prefetch(const Statement& statement, std::span<const RawParameter> parameters) {
   const Plan& plan = statement.plan();
   if (plan.hints.empty() || parameters.size() != plan.parameter_types.size()) return;
+  constexpr size_t longest_key_part_bytes = 4 * KiB;  // Nothing here could refuse the memory for more.
+  for (const uint32_t i : plan.hinted_parameters) {
+    if (parameters[i].bytes && parameters[i].bytes->size() > longest_key_part_bytes) return;
+  }
   Arena arena;
   prefetch_values_.resize(parameters.size());
   const TimeContext time = state_->time();

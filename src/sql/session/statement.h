@@ -5,7 +5,6 @@
 #include <string>
 
 #include "sql/executor/plan.h"
-#include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
 
@@ -17,12 +16,7 @@ inline constexpr size_t statements_ahead = 48;
 // parameter and result types stay.
 class Statement {
  public:
-  Statement(std::string_view text, std::shared_ptr<const Plan> plan) : plan_(std::move(plan)) {
-    // A short statement is never refused: it may be the ROLLBACK or DEALLOCATE that frees memory.
-    if (text.size() > short_text_bytes) charge_memory(memory_, text.size());
-    memory_.resize(sizeof(Statement) + text.size());
-    text_ = text;
-  }
+  Statement(std::string_view text, std::shared_ptr<const Plan> plan) : text_(text), plan_(std::move(plan)) {}
 
   const Plan& plan() const { return *plan_; }
   std::span<const Type> parameter_types() const { return plan_->parameter_types; }
@@ -31,9 +25,6 @@ class Statement {
  private:
   friend class RecentStatements;
 
-  static constexpr size_t short_text_bytes = 4 * KiB;
-
-  MemoryShare memory_;
   std::string text_;
   std::shared_ptr<const Plan> plan_;
 };

@@ -79,6 +79,12 @@ std::unique_ptr<Command> plan_other_statement(const Node& statement, Planner& pl
   }
 }
 
+bool closes_something(const Node& statement) {
+  return statement.node_case == PG_QUERY__NODE__NODE_DEALLOCATE_STMT ||
+         statement.node_case == PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT ||
+         statement.node_case == PG_QUERY__NODE__NODE_DISCARD_STMT;
+}
+
 }  // namespace
 
 std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
@@ -87,6 +93,7 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
   plan->schema = session.catalog.schema();
   plan->search_path = session.settings.search_path();
   plan->ends_failed_block = statement == nullptr || ends_failed_block(*statement);
+  plan->frees_memory = plan->ends_failed_block || closes_something(*statement);
   session.require_runnable(*plan);
 
   Planner planner(*plan, parameters);

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/memory_account.h"
 #include "sql/expression/tree.h"
 #include "sql/system/functions.h"
 #include "sql/system/object_names.h"
@@ -44,6 +45,7 @@ bool matches(std::string_view text, std::string_view pattern, bool case_sensitiv
   options.set_case_sensitive(case_sensitive);
   options.set_dot_nl(true);
   options.set_max_mem(1 * MiB);
+  const auto refusal = MemoryRefusal::forbidden();  // RE2 is not written for exceptions.
   const RE2 expression({pattern.data(), pattern.size()}, options);
   if (!expression.ok()) unsupported(fmt::format("this regular expression ({})", expression.error()));
   if (text.size() * expression.ProgramSize() > max_steps) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/memory_account.h"
 #include "io/sim/simulation.h"
 #include "sql/types/codecs/codec.h"
 
@@ -38,6 +39,8 @@ void with_engine(const std::function<void(TestEngine&)>& story, const EngineOpti
   simulation.run([&] {
     machine.run([&] {
       TestEngine engine(machine, options, database_options);
+      const auto account = MemoryAccount::open(std::make_shared<UserMemory>(MemoryRank::administrator));
+      const ChargedTo connection(account.get());
       story(engine);
     });
   });

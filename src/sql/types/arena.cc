@@ -19,11 +19,4 @@ std::string_view Arena::copy(std::string_view bytes) {
   return {start, bytes.size()};
 }
 
-void Arena::pay_for_next_block(size_t bytes) {
-  check_value_size(bytes);
-  const size_t block_bytes = memory_.next_block_bytes(bytes);
-  if (is_prepaid_ || block_bytes <= BumpAllocator::largest_kept_block_bytes) return;
-  charge_memory(charge_, charge_.bytes() + block_bytes);
-}
-
 }  // namespace spillway::sql

@@ -1,7 +1,6 @@
 // Arena is the memory of values and plans: a BumpAllocator that heeds a statement's limits. One task
 // uses it at a time.
 //   A1. What it returned stays in place until reset() or destruction, also if the arena is moved.
-//   A2. Its large blocks draw on the memory budget, and fail with 53200 beyond it.
 #pragma once
 
 #include <cstddef>
@@ -12,7 +11,6 @@
 
 #include "base/bump_allocator.h"
 #include "base/units.h"
-#include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
 
@@ -24,17 +22,10 @@ void check_value_size(size_t bytes);
 
 class Arena {
  public:
-  // For an owner that draws on the budget itself, for this and its other memory.
-  static Arena prepaid() {
-    Arena arena;
-    arena.is_prepaid_ = true;
-    return arena;
-  }
-
   // Aligned for any type up to 8 bytes. Checks the size.
   char* allocate(size_t bytes) {
     if (!memory_.has_room(bytes)) [[unlikely]] {
-      pay_for_next_block(bytes);
+      check_value_size(bytes);
     }
     return memory_.allocate(bytes);
   }
@@ -55,19 +46,13 @@ class Arena {
   }
 
   void reset() {
-    if (memory_.used_bytes() == 0) return;
-    memory_.reset();
-    charge_.resize(0);
+    if (memory_.used_bytes() > 0) memory_.reset();
   }
 
   size_t reserved_bytes() const { return memory_.reserved_bytes(); }
 
  private:
-  void pay_for_next_block(size_t bytes);
-
   BumpAllocator memory_;
-  MemoryShare charge_;  // For the blocks that reset() does not keep.
-  bool is_prepaid_ = false;
 };
 
 }  // namespace spillway::sql

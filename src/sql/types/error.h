@@ -88,6 +88,7 @@ inline constexpr SqlState insufficient_resources{"53000"};
 inline constexpr SqlState disk_full{"53100"};
 inline constexpr SqlState out_of_memory{"53200"};
 inline constexpr SqlState too_many_connections{"53300"};
+inline constexpr SqlState configuration_limit_exceeded{"53400"};
 inline constexpr SqlState program_limit_exceeded{"54000"};
 inline constexpr SqlState statement_too_complex{"54001"};
 inline constexpr SqlState too_many_columns{"54011"};

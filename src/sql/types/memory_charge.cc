@@ -1,19 +1,18 @@
 #include "sql/types/memory_charge.h"
 
-#include "sql/types/error.h"
-
 namespace spillway::sql {
 
-void charge_memory(MemoryShare& share, size_t bytes) {
-  if (share.try_resize(bytes, MemoryNeed::refusable)) return;
-  fail(sqlstate::out_of_memory, "the memory that all statements share has no room for {} more",
-       format_size(bytes - share.bytes()));
+SqlError out_of_memory_error() {
+  SqlError error(sqlstate::out_of_memory, "out of memory");
+  error.detail = "The connection, or its user, would have more than its share of the server's memory.";
+  error.hint = "Close prepared statements and cursors, or run fewer large statements at once.";
+  return error;
 }
 
-MemoryShare charge_memory(size_t bytes) {
-  MemoryShare share;
-  charge_memory(share, bytes);
-  return share;
+MemoryReservation reserve_memory(size_t bytes) {
+  MemoryReservation reservation;
+  if (!reservation.try_resize(bytes, MemoryNeed::refusable)) throw out_of_memory_error();
+  return reservation;
 }
 
 }  // namespace spillway::sql

@@ -1,11 +1,10 @@
 #include "sql/types/time_zone.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <filesystem>
 #include <string>
 
 #include "sql/types/datetime.h"
+#include "sql/types/hash_table.h"
 #include "sql/types/text_scanner.h"
 
 namespace spillway::sql {
@@ -16,10 +15,10 @@ constexpr int64_t hours_per_week = 168;
 
 // PostgreSQL ignores the case of a zone's name. Listing the names first also keeps a client from
 // making Abseil open any file it likes, or remember any number of names that do not exist.
-const absl::flat_hash_map<std::string, std::string>& zone_names_by_lower_case() {
+const HashMap<std::string, std::string>& zone_names_by_lower_case() {
   static const auto names = [] {
     const std::filesystem::path root = "/usr/share/zoneinfo";
-    absl::flat_hash_map<std::string, std::string> found;
+    HashMap<std::string, std::string> found;
     std::error_code ignored;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(root, ignored)) {
       const std::string name = entry.path().lexically_relative(root);

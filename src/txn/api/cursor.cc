@@ -1,5 +1,6 @@
 #include "spillway/cursor.h"
 
+#include "base/memory_account.h"
 #include "txn/reads/reader.h"
 #include "txn/reads/scan.h"
 
@@ -16,6 +17,7 @@ void Cursor::Release::operator()(txn::Scan* scan) const { scan->view().reader().
 Cursor::Cursor(txn::Scan* scan) : scan_(scan), row_(&no_row), batch_end_(&no_row + 1) {}
 
 Result<bool> Cursor::next_batch() {
+  const auto refusal = MemoryRefusal::forbidden();
   row_ = &no_row;
   batch_end_ = &no_row + 1;
   ASSIGN_OR_RETURN(const std::span<const Row> rows, scan_->next_batch());
@@ -28,11 +30,13 @@ Result<bool> Cursor::next_batch() {
 void View::Release::operator()(txn::ReadView* view) const { view->reader().release(view); }
 
 Result<bool> View::get(TreeId tree, Bytes key, std::string& value) const {
+  const auto refusal = MemoryRefusal::forbidden();
   txn::Reader& reader = view_->reader();
   return reader.context().gate().pass(reader.get(*view_, tree, key, value));
 }
 
 Result<Cursor> View::scan(TreeId tree, const KeyRange& range, Direction direction) const {
+  const auto refusal = MemoryRefusal::forbidden();
   txn::Reader& reader = view_->reader();
   const Result<txn::Scan*> scan = reader.open_scan(*view_, tree, range, direction);
   if (!scan.ok()) return reader.context().gate().pass(scan.status());

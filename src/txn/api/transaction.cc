@@ -1,5 +1,8 @@
+// The engine holds latches and locks across its allocations, and no exception may pass through it. So each
+// call that allocates forbids the heap to refuse.
 #include "spillway/transaction.h"
 
+#include "base/memory_account.h"
 #include "txn/api/database_parts.h"
 #include "txn/session.h"
 
@@ -19,16 +22,30 @@ Transaction::Transaction(Transaction&&) noexcept = default;
 Transaction& Transaction::operator=(Transaction&&) noexcept = default;
 Transaction::~Transaction() = default;
 
-Status Transaction::begin(const TransactionOptions& options) { return session_->begin(options); }
-Status Transaction::set_options(const TransactionOptions& options) { return session_->set_options(options); }
+Status Transaction::begin(const TransactionOptions& options) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->begin(options);
+}
+Status Transaction::set_options(const TransactionOptions& options) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->set_options(options);
+}
 bool Transaction::is_open() const { return session_->context().is_open(); }
 Status Transaction::commit(const std::function<void()>& on_placed) {
+  const auto refusal = MemoryRefusal::forbidden();
   return answer(*session_, session_->commit(on_placed));
 }
-void Transaction::rollback() { session_->rollback(); }
-Status Transaction::confirm() { return session_->context().gate().confirm(); }
+void Transaction::rollback() {
+  const auto refusal = MemoryRefusal::forbidden();
+  session_->rollback();
+}
+Status Transaction::confirm() {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->context().gate().confirm();
+}
 
 void Transaction::excuse_statement(TreeId tree, Bytes key, const std::function<bool(Bytes)>& would_succeed) {
+  const auto refusal = MemoryRefusal::forbidden();
   txn::Gate& gate = session_->context().gate();
   if (!gate.is_held_by_statement()) return;
   std::string value;
@@ -36,9 +53,18 @@ void Transaction::excuse_statement(TreeId tree, Bytes key, const std::function<b
   if (found.ok() && *found && would_succeed(value)) gate.excuse_statement();
 }
 
-Result<Savepoint> Transaction::savepoint() { return session_->savepoint(); }
-Status Transaction::rollback_to(Savepoint savepoint) { return session_->rollback_to(savepoint); }
-Status Transaction::release(Savepoint savepoint) { return session_->release(savepoint); }
+Result<Savepoint> Transaction::savepoint() {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->savepoint();
+}
+Status Transaction::rollback_to(Savepoint savepoint) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->rollback_to(savepoint);
+}
+Status Transaction::release(Savepoint savepoint) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->release(savepoint);
+}
 
 void Transaction::begin_statement(const StatementLimits& limits) {
   session_->context().interrupt().begin_statement(limits);
@@ -48,6 +74,7 @@ void Transaction::cancel() { session_->context().cancel(); }
 Status Transaction::check_interrupt() const { return session_->context().interrupt().check(); }
 
 Result<View> Transaction::view(ViewPurpose purpose) {
+  const auto refusal = MemoryRefusal::forbidden();
   if (purpose == ViewPurpose::locking) session_->context().note_lock();
   ASSIGN_OR_RETURN(txn::ReadView* const view,
                    session_->reader().open_view(txn::Reader::Freshness::by_isolation));
@@ -68,51 +95,67 @@ Result<Cursor> Transaction::scan(TreeId tree, const KeyRange& range, Direction d
 }
 
 Result<Cursor> Transaction::scan_for_update(TreeId tree) {
+  const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(lock_tree(tree, LockMode::exclusive));
   ASSIGN_OR_RETURN(txn::ReadView* const latest, session_->reader().open_view(txn::Reader::Freshness::latest));
   return View(latest).scan(tree);
 }
 
 Result<bool> Transaction::get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait) {
+  const auto refusal = MemoryRefusal::forbidden();
   return answer(*session_, session_->writer().get_for_update(tree, key, value, wait));
 }
 
-bool Transaction::prefetch(TreeId tree, Bytes key) { return session_->reader().prefetch(tree, key); }
+bool Transaction::prefetch(TreeId tree, Bytes key) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->reader().prefetch(tree, key);
+}
 
 bool Transaction::prefetch_scan(TreeId tree, const KeyRange& range, Direction direction) {
+  const auto refusal = MemoryRefusal::forbidden();
   return session_->reader().prefetch_scan(tree, range, direction);
 }
 
 Result<InsertOutcome> Transaction::insert(TreeId tree, Bytes key, Bytes value) {
+  const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(value.size()));
   return answer(*session_, session_->writer().insert(tree, key, value));
 }
 
 Status Transaction::put(TreeId tree, Bytes key, Bytes value) {
+  const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(value.size()));
   return answer(*session_, session_->writer().put(tree, key, value));
 }
 
 Status Transaction::erase(TreeId tree, Bytes key) {
+  const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(0));
   return answer(*session_, session_->writer().erase(tree, key));
 }
 
-Result<TreeId> Transaction::create_tree() { return session_->writer().create_tree(); }
+Result<TreeId> Transaction::create_tree() {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->writer().create_tree();
+}
 
 Status Transaction::drop_tree(TreeId tree) {
+  const auto refusal = MemoryRefusal::forbidden();
   return answer(*session_, session_->writer().replace_tree(tree, txn::Draft::Kind::drop));
 }
 
 Status Transaction::truncate_tree(TreeId tree) {
+  const auto refusal = MemoryRefusal::forbidden();
   return answer(*session_, session_->writer().replace_tree(tree, txn::Draft::Kind::replacement));
 }
 
 Status Transaction::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
+  const auto refusal = MemoryRefusal::forbidden();
   return answer(*session_, session_->lock_tree(tree, mode, wait));
 }
 
 Status Transaction::lock_key(TreeId tree, Bytes key, LockWait wait) {
+  const auto refusal = MemoryRefusal::forbidden();
   return answer(*session_, session_->writer().lock_key(tree, key, wait));
 }
 

@@ -47,7 +47,7 @@ void Engine::report(MetricsVisitor& visitor) const {
   visitor.gauge("transaction_memory_bytes", "Memory that large transactions use for reads and writes",
                 static_cast<double>(memory_.used_bytes()));
   visitor.gauge("memory_budget_used_bytes", "Memory that clients, statements and transactions have drawn",
-                static_cast<double>(MemoryBudget::of_process().used_bytes()));
+                static_cast<double>(MemoryAccount::bytes_of_process()));
   visitor.gauge("trees_to_free", "Discarded trees whose pages are not free yet",
                 static_cast<double>(store_->discarded_count()));
   locks_.report(visitor);

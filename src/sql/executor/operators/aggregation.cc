@@ -1,12 +1,10 @@
 #include "sql/executor/operators/aggregation.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
 #include "base/codec.h"
 #include "sql/executor/explanation.h"
 #include "sql/executor/operators/sorter.h"
 #include "sql/rows/key_format.h"
+#include "sql/types/hash_table.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
@@ -71,7 +69,7 @@ class Totals {
   std::span<const Aggregate> aggregates_;
   Value* frame_;
   std::vector<Accumulator> accumulators_;
-  absl::flat_hash_set<std::string> distinct_inputs_;
+  HashSet<std::string> distinct_inputs_;
   MemoryGrant distinct_memory_;
   MemoryGrant grown_memory_;
 };
@@ -207,8 +205,8 @@ class Groups {
 
   Totals totals_;
   MemoryGrant memory_;
-  Arena arena_ = Arena::prepaid();
-  absl::flat_hash_map<Bytes, size_t> groups_;
+  Arena arena_;
+  HashMap<Bytes, size_t> groups_;
   std::vector<Bytes> packed_keys_;
   size_t emitted_ = 0;
 

@@ -11,12 +11,10 @@ struct ValueCollector final : RowSink {
   void row(std::span<const Value> row) override {
     for (const Value value : row) values.push_back(value.copy_to(arena));
     check_value_size(values.size() * sizeof(Value) + arena.reserved_bytes());
-    charge_memory(memory, values.capacity() * sizeof(Value));
   }
 
   Arena arena;
   std::vector<Value> values;
-  MemoryShare memory{MemoryBudget::of_process()};
 };
 
 struct CommonTableScan final : Operator {

@@ -1,9 +1,8 @@
 #include "sql/executor/operators/join.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include "sql/executor/explanation.h"
 #include "sql/executor/workspace.h"
+#include "sql/types/hash_table.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
@@ -100,8 +99,8 @@ class HashLookupRows final : public Rows {
   Execution& execution_;
   Evaluation evaluation_;
   MemoryGrant memory_;
-  Arena arena_ = Arena::prepaid();
-  absl::flat_hash_map<Bytes, Chain> chains_;
+  Arena arena_;
+  HashMap<Bytes, Chain> chains_;
   bool is_built_ = false;
   std::string key_;
   const Entry* next_ = nullptr;

@@ -3,12 +3,18 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "sql/settings/settings.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
 
-constexpr size_t merge_width = 64;
+// While memory is short, a merge reads fewer runs at once and so takes more passes.
+size_t affordable_merge_width() {
+  size_t width = 64;
+  while (width > 2 && !has_memory_for(2 * width * SpillFile::buffer_bytes, MemoryNeed::refusable)) width /= 2;
+  return width;
+}
 constexpr size_t min_dropped = 256;
 
 uint64_t start_of(Bytes key) {
@@ -55,14 +61,14 @@ void Sorter::drop_unwanted() {
   sort_entries();
   entries_.resize(wanted_);
   cutoff_ = entries_.back().record().key;
-  const Arena old_arena = std::exchange(arena_, Arena::prepaid());
+  const Arena old_arena = std::exchange(arena_, Arena());
   memory_.release();
   for (const Entry& entry : std::exchange(entries_, {})) keep(entry.record());
 }
 
 void Sorter::spill() {
   sort_entries();
-  if (!file_) file_.emplace(execution_.workspace().temporary_file());
+  if (!file_) file_.emplace(execution_.workspace().temporary_space(), execution_.settings().user());
   for (const Entry& entry : entries_) file_->append(entry.record());
   runs_.push_back(file_->finish_run());
   entries_ = std::vector<Entry>();
@@ -73,6 +79,7 @@ void Sorter::spill() {
 void Sorter::finish() {
   if (!file_) return sort_entries();
   spill();
+  const size_t merge_width = affordable_merge_width();
   while (runs_.size() > merge_width) {
     begin_merge(std::min(merge_width, runs_.size() - merge_width + 1));
     while (next_merged()) file_->append(record_);
@@ -91,7 +98,6 @@ bool Sorter::next() {
 
 void Sorter::begin_merge(size_t runs) {
   readers_.clear();
-  charge_memory(reader_memory_, runs * SpillFile::buffer_bytes);
   for (; runs > 0; --runs, runs_.pop_front()) {
     SpillFile::Reader& reader = readers_.emplace_back(*file_, runs_.front());
     if (reader.next()) heap_.push_back(&reader);

@@ -48,13 +48,12 @@ class Sorter {
   std::optional<std::string> cutoff_;
 
   MemoryGrant memory_;
-  Arena arena_ = Arena::prepaid();
+  Arena arena_;
   std::vector<Entry> entries_;
   size_t position_ = 0;
 
   std::optional<SpillFile> file_;
   std::list<SpillFile::Extent> runs_;
-  MemoryShare reader_memory_;
   std::list<SpillFile::Reader> readers_;
   std::vector<SpillFile::Reader*> heap_;
   SpillFile::Reader* current_ = nullptr;

@@ -28,7 +28,7 @@ SpillFile::Extent SpillFile::finish_run() {
 
 void SpillFile::flush() {
   if (buffer_.empty()) return;
-  or_fail(file_->write(run_.end, buffer_));
+  file_.write(run_.end, buffer_);
   run_.end += buffer_.size();
   buffer_.clear();
 }
@@ -52,7 +52,7 @@ void SpillFile::Reader::require(size_t bytes) {
   const size_t wanted = std::min<uint64_t>(std::max(bytes, buffer_bytes) - kept, unread_.end - unread_.begin);
   if (kept + wanted < bytes) fail(sqlstate::data_corrupted, "a temporary file is damaged");
   buffer_.resize(kept + wanted);
-  or_fail(file_->read(unread_.begin, {buffer_.data() + kept, wanted}));
+  file_->read(unread_.begin, {buffer_.data() + kept, wanted});
   unread_.begin += wanted;
 }
 

@@ -2,12 +2,11 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <string>
 
 #include "base/units.h"
-#include "io/disk.h"
 #include "spillway/keys.h"
+#include "sql/executor/temporary_space.h"
 
 namespace spillway::sql {
 
@@ -27,7 +26,7 @@ class SpillFile {
 
   class Reader {
    public:
-    Reader(const SpillFile& file, Extent run) : file_(file.file_.get()), unread_(run) {}
+    Reader(const SpillFile& file, Extent run) : file_(&file.file_), unread_(run) {}
 
     bool next();
     // Holds until the next call.
@@ -36,14 +35,14 @@ class SpillFile {
    private:
     void require(size_t bytes);
 
-    io::File* file_;
+    const TemporaryFile* file_;
     Extent unread_;
     std::string buffer_;
     size_t consumed_ = 0;
     Record record_;
   };
 
-  explicit SpillFile(std::unique_ptr<io::File> file) : file_(std::move(file)) {}
+  SpillFile(TemporarySpace& space, const User& user) : file_(space, user) {}
 
   void append(const Record& record);
   // The records appended since the last call.
@@ -52,7 +51,7 @@ class SpillFile {
  private:
   void flush();
 
-  std::unique_ptr<io::File> file_;
+  TemporaryFile file_;
   std::string buffer_;
   Extent run_;
 };

@@ -1,12 +1,11 @@
 #include "sql/expression/binding/routine.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 
 #include "sql/expression/binding/binder.h"
 #include "sql/expression/tree.h"
 #include "sql/types/error.h"
+#include "sql/types/hash_table.h"
 
 namespace spillway::sql {
 namespace {
@@ -83,7 +82,7 @@ bool accepts(const Routine& routine, Expressions arguments) {
 
 std::span<const Routine> routines_named(std::string_view name) {
   static const auto by_name = [] {
-    absl::flat_hash_map<std::string_view, Routines> all;
+    HashMap<std::string_view, Routines> all;
     for (const Routines& group : {number_routines(), string_routines(), pattern_routines(),
                                   datetime_routines(), calendar_routines(), session_routines()}) {
       for (const Routine& routine : group) all[routine.name].push_back(routine);

@@ -1,0 +1,54 @@
+# Counting memory in the heap
+
+**In short.** `operator new` charges every block to the connection that allocates it. Each user and each connection may
+have a fraction of what the others leave. This replaces the charges that [the first budget](memory-budget.md) made place
+by place.
+
+## The problem
+
+The first budget counted only where somebody had thought of it. A hundred read-only connections that joined `pg_type`
+five times took 7 GiB, where 528 MiB were promised. It also had no owners: one connection's prepared statements could
+fill it, and then nobody could prepare, and the administrator could not log in. Nothing limited temporary files.
+
+## How to count
+
+| Option | Against it |
+|---|---|
+| Charge the places that were missed | The next feature brings new ones. Savepoints, names of statements, the row that a cursor holds and the pieces of a long query were all uncounted too |
+| An allocator parameter on every container | It is as easy to forget, and `std::string` and `std::function` run through all the code |
+| A mimalloc heap for each connection | Each size of block would take a page of its own, where a connection now has 28 KiB in all |
+| Count what a task allocates less what it frees | Plans and the engine's spare state are freed by other tasks, so the count of a long-lived connection would drift |
+| **A header of 16 bytes on each block, which names its account** | Chosen |
+
+Only the last was built. The earlier entry had rejected counting in the allocator because it "can only throw at places
+that are not ready for it". That is true, so counting and refusing are apart. The heap counts everywhere. It throws only
+for large blocks, and only in SQL code, which has always had to expect an exception. Small blocks are noticed by the check
+for interrupts, which every long loop passes anyway. Two kinds of code inside a statement cannot take an exception and
+forbid it: the engine, and Abseil's hash tables, which change their capacity before they allocate.
+
+## How to share
+
+Fixed shares would have to be tiny, since nobody knows how many users will come. So a share is a fraction of what is
+left, as network switches share their buffers among ports (Choudhury and Hahne's dynamic thresholds). A lone user gets
+half, and a second one half of the rest. The price is that a statement which needs 90 MiB on an idle server can fail
+while another user is greedy. Taking memory back would avoid that, but only by cancelling statements that were within
+their share when they began.
+
+The ledger's thousands of connections would use up any such share. So the first 128 KiB of each connection are shared
+out apart, and a user who may write gets nearly all of that.
+
+## What was measured
+
+Peak resident size of a primary with 32 MiB of cache, which may have 544 MiB, under attacks from
+`test/operations/test_greedy_clients.py`, one run each:
+
+| Attack by a read-only user | MiB |
+|---|---|
+| 100 connections that join `pg_type` five times | 210 |
+| One connection that prepares statements of 1 MiB | 161 |
+| 8 connections that prepare statements with names of 60 KB, the worst of the 19 | 265 |
+| 30 connections that set savepoints | 182 |
+| 30 connections that ask for a row of 4 GB | 169 |
+
+One wrong guess showed in the unit tests. A sort that spilled for want of memory was refused all the same, because the
+simulated disk keeps its files on the heap. A file's memory is now nobody's.

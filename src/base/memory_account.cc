@@ -1,0 +1,175 @@
+#include "base/memory_account.h"
+
+#include <algorithm>
+#include <mutex>
+#include <new>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "base/ids.h"
+
+namespace spillway {
+namespace {
+
+// An account draws whole steps, and gives them back only when it has this much to spare (MA4).
+constexpr size_t draw_step_bytes = 1 * KiB;
+constexpr size_t spare_draw_bytes = 16 * KiB;
+
+// The top of the vital ceiling. Half of it is for statements that are not small, such as psql's \d.
+constexpr size_t administrator_bytes = 8 * MiB;
+constexpr size_t login_margin_bytes = 4 * MiB;
+
+alignas(cache_line_bytes) constinit std::atomic<size_t> process_bytes = 0;
+
+// Accounts are used again and never freed. Whoever frees an account's last block may still be looking
+// at it when another thread finds it empty.
+constinit Latch spare_accounts_latch;
+constinit MemoryAccount* spare_accounts = nullptr;
+
+size_t minus(size_t bytes, size_t taken) { return bytes - std::min(bytes, taken); }
+size_t large_part(size_t bytes) { return minus(bytes, MemoryAccount::small_bytes); }
+
+// What a ceiling leaves for somebody who holds `own_bytes` of the process's.
+size_t left_by_others(size_t ceiling_bytes, size_t own_bytes) {
+  return minus(ceiling_bytes, minus(process_bytes, own_bytes));
+}
+
+// The ledger is a writer with thousands of connections.
+size_t small_share(MemoryRank rank, size_t own_bytes) {
+  const size_t left = left_by_others(raw(MemoryNeed::vital) - administrator_bytes, own_bytes);
+  switch (rank) {
+    case MemoryRank::stranger:
+      return left / 2;
+    case MemoryRank::reader:
+      return left / 4;
+    case MemoryRank::writer:
+      return left / 16 * 15;
+    case MemoryRank::administrator:
+      return left_by_others(raw(MemoryNeed::vital), own_bytes);
+  }
+  UNREACHABLE();
+}
+
+size_t large_share(MemoryRank rank, size_t own_bytes, MemoryNeed need) {
+  const size_t left = left_by_others(raw(need), own_bytes);
+  if (rank != MemoryRank::administrator) return left / 2;
+  if (need == MemoryNeed::spillable) return left;
+  return std::max(left, std::min(administrator_bytes / 2, left_by_others(raw(MemoryNeed::vital), own_bytes)));
+}
+
+}  // namespace
+
+MemoryAccount::Handle MemoryAccount::open(std::shared_ptr<UserMemory> user) {
+  MemoryAccount* account = nullptr;
+  {
+    const std::lock_guard held(spare_accounts_latch);
+    if (spare_accounts != nullptr) account = std::exchange(spare_accounts, spare_accounts->next_spare_);
+  }
+  if (account == nullptr) {
+    const ChargedTo nobody(nullptr);
+    account = new MemoryAccount;
+  }
+  const std::lock_guard held(account->latch_);
+  CHECK(account->used_bytes_ == 0);
+  account->user_ = std::move(user);
+  account->is_open_ = true;
+  account->granted_bytes_ = 0;
+  account->settle_below_bytes_ = 0;
+  return Handle(account);
+}
+
+size_t MemoryAccount::bytes_of_process() { return process_bytes; }
+
+bool MemoryAccount::has_room(size_t bytes, MemoryNeed need) const {
+  if (used_bytes() + bytes > small_bytes) return has_large_room(bytes, need);
+  return need == MemoryNeed::spillable ? process_bytes + bytes <= raw(need) : has_small_room(bytes);
+}
+
+bool MemoryAccount::has_room_to_begin() const {
+  return has_small_room(user_->rank_ == MemoryRank::administrator ? 0 : login_margin_bytes);
+}
+
+bool MemoryAccount::has_small_room(size_t bytes) const {
+  const size_t own_bytes = user_->small_bytes_;
+  return own_bytes + bytes <= small_share(user_->rank_, own_bytes);
+}
+
+bool MemoryAccount::has_large_room(size_t bytes, MemoryNeed need) const {
+  const size_t of_user = user_->large_bytes_;
+  const size_t of_other_connections = minus(of_user, large_part(drawn_bytes_));
+  const size_t left = minus(large_share(user_->rank_, of_user, need), of_other_connections);
+  return large_part(used_bytes() + bytes) <= left / 4 * 3;
+}
+
+void MemoryAccount::settle() {
+  std::shared_ptr<UserMemory> last_user;  // Freeing it may settle another account, so not under the latch.
+  const std::lock_guard held(latch_);
+  if (!user_) return;
+  const size_t drawn = round_up(used_bytes_.load(), draw_step_bytes);
+  const size_t before = drawn_bytes_.exchange(drawn);
+  if (is_open_) settle_below_bytes_ = minus(drawn, spare_draw_bytes);
+  // These may wrap, to subtract.
+  const size_t large_change = large_part(drawn) - large_part(before);
+  user_->large_bytes_ += large_change;
+  user_->small_bytes_ += drawn - before - large_change;
+  process_bytes += drawn - before;
+  if (is_open_ || drawn > 0) return;
+
+  last_user = std::move(user_);
+  const std::lock_guard spare(spare_accounts_latch);
+  next_spare_ = std::exchange(spare_accounts, this);
+}
+
+void MemoryAccount::close() {
+  {
+    const std::lock_guard held(latch_);
+    is_open_ = false;
+    settle_below_bytes_ = SIZE_MAX;
+  }
+  settle();
+}
+
+bool has_memory_for(size_t bytes, MemoryNeed need) {
+  const MemoryAccount* account = MemoryContext::current().account;
+  return account != nullptr ? account->has_room(bytes, need) : process_bytes + bytes <= raw(need);
+}
+
+// Of two racing requests the later sees the earlier in its second look. The first look keeps a
+// hopeless request from crowding others out meanwhile.
+MemoryAccount* charge_block(size_t bytes) {
+  const auto [account, may_refuse] = MemoryContext::current();
+  if (account == nullptr) return nullptr;
+  const bool is_refusable = may_refuse && bytes >= MemoryRefusal::smallest_refused_bytes;
+  if (is_refusable && !account->has_room(bytes, MemoryNeed::refusable)) throw std::bad_alloc();
+  account->charge(bytes);
+  if (is_refusable && !account->has_room(0, MemoryNeed::refusable)) {
+    account->credit(bytes);
+    throw std::bad_alloc();
+  }
+  return account;
+}
+
+void MemoryReservation::resize(size_t bytes) {
+  if (bytes == bytes_) return;
+  if (bytes_ == 0) account_ = MemoryContext::current().account;
+  const size_t before = std::exchange(bytes_, bytes);
+  if (account_ == nullptr) {
+    process_bytes += bytes - before;
+  } else if (bytes > before) {
+    account_->charge(bytes - before);
+  } else {
+    account_->credit(before - bytes);
+  }
+}
+
+// It looks twice, as charge_block() does.
+bool MemoryReservation::try_resize(size_t bytes, MemoryNeed need) {
+  const size_t before = bytes_;
+  if (bytes > before && !has_memory_for(bytes - before, need)) return false;
+  resize(bytes);
+  if (bytes <= before || has_memory_for(0, need)) return true;
+  resize(before);
+  return false;
+}
+
+}  // namespace spillway

@@ -1,0 +1,185 @@
+// Who holds the primary's memory, and who may have more. Each connection has a MemoryAccount. The heap
+// charges every block to the account of the task that allocates it (sql/types/counted_heap.cc), so new
+// code is counted without doing anything. docs/memory.md has the whole picture. Any thread may call these.
+//   MA1. A block stays charged to its account until it is freed, by whatever task, even after the
+//        connection has gone.
+//   MA2. A share is a fraction of what the others leave: a user's of the process, and a connection's of
+//        its user's. So nobody can take the last of it, however many there are.
+//   MA3. The first small_bytes of each connection are shared out apart, under a higher ceiling. So large
+//        statements cannot starve small ones or keep clients out, and the last room is the administrator's.
+//   MA4. An account that neither grows nor shrinks by more than a few kilobytes touches nothing shared.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+#include "base/latch.h"
+#include "base/units.h"
+
+namespace spillway {
+
+// How badly memory is needed. The value is how full the request may leave the process's budget.
+enum class MemoryNeed : size_t {
+  spillable = 192 * MiB,  // Otherwise the work goes on, more slowly.
+  refusable = 256 * MiB,  // Otherwise a statement fails.
+  vital = 288 * MiB,      // Otherwise a client is turned away, or others must wait.
+};
+
+// Decides the size of a user's shares. A stranger has not logged in yet.
+enum class MemoryRank : uint8_t { stranger, reader, writer, administrator };
+
+// What all connections of one user hold together.
+class UserMemory {
+ public:
+  explicit UserMemory(MemoryRank rank) : rank_(rank) {}
+
+  size_t used_bytes() const { return small_bytes_ + large_bytes_; }
+
+ private:
+  friend class MemoryAccount;
+
+  const MemoryRank rank_;
+  std::atomic<size_t> small_bytes_ = 0;
+  std::atomic<size_t> large_bytes_ = 0;
+};
+
+class alignas(cache_line_bytes) MemoryAccount {
+ public:
+  static constexpr size_t small_bytes = 128 * KiB;
+
+  struct Close {
+    void operator()(MemoryAccount* account) const { account->close(); }
+  };
+  using Handle = std::unique_ptr<MemoryAccount, Close>;
+
+  static Handle open(std::shared_ptr<UserMemory> user);
+  // Of all accounts, and of the reservations that have none.
+  static size_t bytes_of_process();
+
+  // These only count. Refusing is for the caller, at a place where it can fail.
+  void charge(size_t bytes) {
+    if (used_bytes_.fetch_add(bytes) + bytes > drawn_bytes_.load()) [[unlikely]] {
+      settle();
+    }
+  }
+  void credit(size_t bytes) {
+    if (used_bytes_.fetch_sub(bytes) - bytes < settle_below_bytes_.load()) [[unlikely]] {
+      settle();
+    }
+  }
+
+  size_t used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
+  bool has_room(size_t bytes, MemoryNeed need) const;
+  // Whether to let a new connection in. It leaves a margin, in which those that are in can still grow.
+  bool has_room_to_begin() const;
+
+  // Whether it has grown by more than `grace_bytes` since it last had room, and has none now. One that
+  // does not grow is never overdrawn, whatever others have taken since. Only its own task calls this.
+  bool is_overdrawn(size_t grace_bytes) {
+    const size_t used = used_bytes();
+    if (used > granted_bytes_) {
+      if (used <= granted_bytes_ + grace_bytes) return false;
+      if (!has_room(0, MemoryNeed::refusable)) return true;
+    }
+    granted_bytes_ = used;
+    return false;
+  }
+
+ private:
+  MemoryAccount() = default;
+
+  bool has_small_room(size_t bytes) const;
+  bool has_large_room(size_t bytes, MemoryNeed need) const;
+  void settle();
+  void close();
+
+  std::atomic<size_t> used_bytes_ = 0;
+  std::atomic<size_t> drawn_bytes_ = 0;  // What the user and the process know of.
+  std::atomic<size_t> settle_below_bytes_ = 0;
+  size_t granted_bytes_ = 0;
+
+  Latch latch_;
+  bool is_open_ = false;
+  std::shared_ptr<UserMemory> user_;
+  MemoryAccount* next_spare_ = nullptr;
+};
+
+// What the heap needs to know about the running task. The scheduler swaps it with the task's stack.
+struct MemoryContext {
+  static MemoryContext& current() {
+    static constinit thread_local MemoryContext context;
+    return context;
+  }
+
+  MemoryAccount* account = nullptr;
+  bool may_refuse = false;
+};
+
+// While it lives, what this task or thread allocates is charged to `account`, which may be null.
+class ChargedTo {
+ public:
+  explicit ChargedTo(MemoryAccount* account)
+      : outer_(std::exchange(MemoryContext::current().account, account)) {}
+  ChargedTo(const ChargedTo&) = delete;
+  ChargedTo& operator=(const ChargedTo&) = delete;
+  ~ChargedTo() { MemoryContext::current().account = outer_; }
+
+ private:
+  MemoryAccount* const outer_;
+};
+
+// Says whether a large allocation for which there is no room throws std::bad_alloc. That is allowed while a
+// statement runs, and forbidden again within code that an exception would leave broken, such as the engine.
+class MemoryRefusal {
+ public:
+  static constexpr size_t smallest_refused_bytes = 32 * KiB;
+
+  [[nodiscard]] static MemoryRefusal allowed() { return MemoryRefusal(true); }
+  [[nodiscard]] static MemoryRefusal forbidden() { return MemoryRefusal(false); }
+  MemoryRefusal(const MemoryRefusal&) = delete;
+  MemoryRefusal& operator=(const MemoryRefusal&) = delete;
+  ~MemoryRefusal() { MemoryContext::current().may_refuse = outer_; }
+
+ private:
+  explicit MemoryRefusal(bool may_refuse)
+      : outer_(std::exchange(MemoryContext::current().may_refuse, may_refuse)) {}
+
+  const bool outer_;
+};
+
+// For the running task. Without an account, only the ceiling of the process counts.
+bool has_memory_for(size_t bytes, MemoryNeed need);
+
+// For an allocator: charges a block to the running task's account and returns that, or null if it has
+// none. It throws std::bad_alloc as MemoryRefusal says.
+MemoryAccount* charge_block(size_t bytes);
+
+// Counts memory that does not come from operator new: a stack, or what a C library takes.
+class MemoryReservation {
+ public:
+  MemoryReservation() = default;
+  MemoryReservation(MemoryReservation&& other) noexcept { *this = std::move(other); }
+  MemoryReservation& operator=(MemoryReservation&& other) noexcept {
+    std::swap(account_, other.account_);
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~MemoryReservation() {
+    if (bytes_ > 0) resize(0);
+  }
+
+  size_t bytes() const { return bytes_; }
+  // One that is empty is charged to the running task's account, or else just to the process.
+  void resize(size_t bytes);
+  // A refusal changes nothing.
+  [[nodiscard]] bool try_resize(size_t bytes, MemoryNeed need);
+
+ private:
+  MemoryAccount* account_ = nullptr;
+  size_t bytes_ = 0;
+};
+
+}  // namespace spillway

@@ -1,0 +1,103 @@
+#include "base/memory_account.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace spillway {
+namespace {
+
+std::shared_ptr<UserMemory> new_user(MemoryRank rank) { return std::make_shared<UserMemory>(rank); }
+
+class Client {
+ public:
+  explicit Client(std::shared_ptr<UserMemory> user) : account_(MemoryAccount::open(std::move(user))) {}
+
+  MemoryAccount* operator->() const { return account_.get(); }
+
+  bool take(size_t bytes) {
+    const ChargedTo connection(account_.get());
+    return held_.try_resize(held_.bytes() + bytes, MemoryNeed::refusable);
+  }
+  // Returns how much it then holds.
+  size_t take_all() {
+    while (take(16 * KiB)) {
+    }
+    return held_.bytes();
+  }
+
+ private:
+  MemoryAccount::Handle account_;
+  MemoryReservation held_;
+};
+
+// Each takes 32 KiB.
+std::vector<Client> connect_until_refused(const std::shared_ptr<UserMemory>& user) {
+  std::vector<Client> clients;
+  while (clients.emplace_back(user)->has_room_to_begin()) EXPECT_TRUE(clients.back().take(32 * KiB));
+  return clients;
+}
+
+TEST(MemoryAccount, AGreedyConnectionLeavesRoomForItsUserAndAGreedyUserForOthers) {
+  const auto analyst = new_user(MemoryRank::reader);
+  std::vector<Client> greedy;
+  EXPECT_NEAR(greedy.emplace_back(analyst).take_all(), 96 * MiB, 1 * MiB);
+  EXPECT_NEAR(greedy.emplace_back(analyst).take_all(), 24 * MiB, 1 * MiB);
+  for (int more = 0; more < 20; ++more) EXPECT_GE(greedy.emplace_back(analyst).take_all(), 128 * KiB);
+  EXPECT_LT(analyst->used_bytes(), 131 * MiB);
+  EXPECT_GT(Client(new_user(MemoryRank::reader)).take_all(), 45 * MiB);
+}
+
+TEST(MemoryAccount, TheLedgerConnectsInThousandsBesideAReaderThatHasAllThatItCanGet) {
+  const auto analyst = new_user(MemoryRank::reader);
+  std::vector<Client> greedy = connect_until_refused(analyst);
+  for (Client& client : greedy) client.take_all();
+  EXPECT_GT(connect_until_refused(new_user(MemoryRank::writer)).size(), 3000);
+}
+
+TEST(MemoryAccount, NoNumberOfUsersTakesTheRoomOfTheAdministrator) {
+  std::vector<std::vector<Client>> users;
+  for (int count = 0; count < 50; ++count) {
+    for (Client& client : users.emplace_back(connect_until_refused(new_user(MemoryRank::writer))))
+      client.take_all();
+  }
+  Client administrator(new_user(MemoryRank::administrator));
+  EXPECT_TRUE(administrator->has_room_to_begin());
+  EXPECT_GT(administrator.take_all(), 2 * MiB);
+  EXPECT_LE(MemoryAccount::bytes_of_process(), raw(MemoryNeed::vital));
+}
+
+TEST(MemoryAccount, OnlyAConnectionThatGrowsIsOverdrawnWhenOthersTakeTheRoom) {
+  Client client(new_user(MemoryRank::writer));
+  ASSERT_TRUE(client.take(50 * MiB));
+  EXPECT_FALSE(client->is_overdrawn(4 * KiB));
+  MemoryReservation others;
+  others.resize(200 * MiB);
+  EXPECT_FALSE(client->is_overdrawn(4 * KiB));
+  client->charge(8 * KiB);
+  EXPECT_TRUE(client->is_overdrawn(4 * KiB));
+  client->credit(8 * KiB);
+}
+
+TEST(MemoryAccount, BlocksThatOutliveTheirConnectionCountUntilOtherThreadsFreeThem) {
+  const auto user = new_user(MemoryRank::writer);
+  for (int round = 0; round < 300; ++round) {
+    std::vector<std::jthread> threads;
+    const MemoryAccount::Handle account = MemoryAccount::open(user);
+    account->charge(4 * 100 * KiB);
+    EXPECT_EQ(user->used_bytes(), 400 * KiB);
+    for (int count = 0; count < 4; ++count) {
+      threads.emplace_back([owner = account.get()] {
+        for (int block = 0; block < 100; ++block) owner->credit(1 * KiB);
+      });
+    }
+  }
+  EXPECT_EQ(user->used_bytes(), 0);
+  EXPECT_EQ(MemoryAccount::bytes_of_process(), 0);
+}
+
+}  // namespace
+}  // namespace spillway

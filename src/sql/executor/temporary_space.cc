@@ -1,0 +1,61 @@
+#include "sql/executor/temporary_space.h"
+
+#include <algorithm>
+
+#include "base/memory_account.h"
+#include "base/units.h"
+#include "sql/catalog/engine_errors.h"
+
+namespace spillway::sql {
+
+void TemporarySpace::take(const User& user, uint64_t file_bytes, uint64_t more_bytes) {
+  const uint64_t free_bytes = or_fail(disk_.free_bytes(directory_));
+  const std::lock_guard held(mutex_);
+  const auto left = [](uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); };
+  uint64_t& of_user = bytes_of_user_[user.name];
+  const uint64_t for_all = std::min(limit_bytes_, used_bytes_ / 2 + free_bytes / 2);
+  const uint64_t for_user =
+      left(for_all, used_bytes_ - of_user) / (user.access == Access::administrator ? 1 : 2);
+  const uint64_t for_file = left(for_user, of_user - file_bytes) / 4 * 3;
+  if (file_bytes + more_bytes > for_file) {
+    if (of_user == 0) bytes_of_user_.erase(user.name);
+    SqlError error(sqlstate::configuration_limit_exceeded,
+                   fmt::format("a temporary file would exceed its share of the disk, which is {} now",
+                               format_size(for_file)));
+    error.hint = "Sort fewer rows, or give the server more room: see its temporary-file-limit.";
+    throw error;
+  }
+  of_user += more_bytes;
+  used_bytes_ += more_bytes;
+}
+
+void TemporarySpace::give_back(const User& user, uint64_t bytes) {
+  const std::lock_guard held(mutex_);
+  used_bytes_ -= bytes;
+  if ((bytes_of_user_.at(user.name) -= bytes) == 0) bytes_of_user_.erase(user.name);
+}
+
+TemporaryFile::TemporaryFile(TemporarySpace& space, User user)
+    : space_(space), user_(std::move(user)), file_(or_fail(space.disk_.open_temporary(space.directory_))) {}
+
+TemporaryFile::~TemporaryFile() {
+  file_.reset();
+  if (taken_bytes_ > 0) space_.give_back(user_, taken_bytes_);
+}
+
+void TemporaryFile::write(uint64_t offset, Bytes bytes) {
+  constexpr uint64_t step_bytes = 1 * MiB;
+  const ChargedTo nobody(nullptr);  // A simulated disk keeps the file on the heap.
+  if (const uint64_t end = round_up(offset + bytes.size(), step_bytes); end > taken_bytes_) {
+    space_.take(user_, taken_bytes_, end - taken_bytes_);
+    taken_bytes_ = end;
+  }
+  or_fail(file_->write(offset, bytes));
+}
+
+void TemporaryFile::read(uint64_t offset, std::span<char> buffer) const {
+  const auto refusal = MemoryRefusal::forbidden();
+  or_fail(file_->read(offset, buffer));
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,58 @@
+// TemporarySpace shares out the disk among the files to which statements spill. Any thread may call it.
+//   TS1. Together they take no more than the limit, and no more than half of what would be free without
+//        them. The rest is for the history of old snapshots, and for whoever else uses that disk.
+//   TS2. As with memory, a user may have half of what the others leave, and the administrator all of it.
+//        One file may have three quarters of what its user's other files leave.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "io/disk.h"
+#include "sql/settings/user.h"
+
+namespace spillway::sql {
+
+class TemporarySpace {
+ public:
+  TemporarySpace(io::Disk& disk, std::string directory, uint64_t limit_bytes)
+      : disk_(disk), directory_(std::move(directory)), limit_bytes_(limit_bytes) {}
+
+ private:
+  friend class TemporaryFile;
+
+  // Fails with 53400.
+  void take(const User& user, uint64_t file_bytes, uint64_t more_bytes);
+  void give_back(const User& user, uint64_t bytes);
+
+  io::Disk& disk_;
+  const std::string directory_;
+  const uint64_t limit_bytes_;
+
+  std::mutex mutex_;
+  uint64_t used_bytes_ = 0;
+  std::map<std::string, uint64_t> bytes_of_user_;
+};
+
+// A file without a name, which one task uses. Its methods throw SqlError.
+class TemporaryFile {
+ public:
+  TemporaryFile(TemporarySpace& space, User user);
+  TemporaryFile(const TemporaryFile&) = delete;
+  TemporaryFile& operator=(const TemporaryFile&) = delete;
+  ~TemporaryFile();
+
+  void write(uint64_t offset, Bytes bytes);
+  void read(uint64_t offset, std::span<char> buffer) const;
+
+ private:
+  TemporarySpace& space_;
+  const User user_;
+  std::unique_ptr<io::File> file_;
+  uint64_t taken_bytes_ = 0;
+};
+
+}  // namespace spillway::sql

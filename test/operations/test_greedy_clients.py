@@ -1,0 +1,146 @@
+"""Whatever a read-only user asks for, it alone is refused, and the primary stays within its cache plus 512 MiB
+(docs/memory.md). The size is the kernel's figure, so memory that the primary fails to count shows here."""
+import os
+import socket
+import struct
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+import pytest
+from psycopg.conninfo import make_conninfo
+
+from clients.raw import Raw, frame, query
+from harness import Cluster, allow_many_connections, eventually, peak_resident_bytes
+
+MIB = 1 << 20
+CACHE_MIB = 32
+SYNC = frame(b"S")
+
+
+def parse(name, text):
+    return frame(b"P", f"{name}\0{text}\0\0\0".encode())
+
+
+def bind(portal, statement, *values):
+    parameters = b"".join(struct.pack("!i", -1) if value is None else struct.pack("!i", len(value)) + value for value in values)
+    return frame(b"B", f"{portal}\0{statement}\0\0\0".encode() + struct.pack("!H", len(values)) + parameters + b"\0\0")
+
+
+def listed(item, count, separator=", "):
+    return separator.join(item.format(number) for number in range(count))
+
+
+BEGIN = parse("", "BEGIN") + bind("", "") + frame(b"E", b"\0\0\0\0\0")
+NESTED = "SELECT " + "1 + (" * 20 + listed("abs(", 20, "") + "(SELECT " * 3 + "1" + ")" * 43
+
+# The number of connections, what each sends, and how often. All of it ends in one ReadyForQuery.
+ATTACKS = {
+    "catalog joins": (100, lambda: query("SELECT count(*) FROM " + listed("pg_type t{}", 5))),
+    "catalog series": (30, lambda: query("SELECT count(*) FROM pg_am, generate_series(1, 1000000000)")),
+    "long prepared statements": (1, lambda: b"".join(parse(f"s{n}", f"SELECT {n} --{'x' * MIB}") for n in range(300)) + SYNC),
+    "many prepared statements": (12, lambda: b"".join(parse(f"s{n}", f"SELECT {n} FROM pg_class") for n in range(9000)) + SYNC),
+    "long names": (8, lambda: b"".join(parse(f"{n}{'x' * 60_000}", "SELECT 1") for n in range(1500)) + SYNC),
+    "portals": (8, lambda: BEGIN + parse("s", "SELECT $1::text") + b"".join(bind(n, "s", b"x" * 10_000) for n in range(9000)) + SYNC),
+    "cursors on a long row": (4, lambda: query("BEGIN;" + listed("DECLARE c{0} CURSOR FOR SELECT length(body) FROM document; "
+                                                                "FETCH 1 FROM c{0}", 100, ";"))),
+    "cursors on sorts": (8, lambda: query("BEGIN;" + listed("DECLARE c{0} CURSOR FOR SELECT n FROM generate_series(1, 2000) n "
+                                                           "ORDER BY repeat('x', 20), -n; FETCH 1 FROM c{0}", 1000, ";"))),
+    "savepoints": (30, lambda: BEGIN + parse("s", "SAVEPOINT " + "x" * 60) + (bind("", "s") + frame(b"E", b"\0\0\0\0\0")) * 30_000 + SYNC),
+    "settings": (30, lambda: query("SELECT count(set_config('search_path', repeat('x', 1000), true)) FROM generate_series(1, 9000)")),
+    "parse trees": (16, lambda: query(f"SELECT 1 IN ({listed('1', 200_000)})")),
+    "many statements": (30, lambda: query("END;" * 500_000)),
+    "hash tables": (16, lambda: query("SELECT count(DISTINCT n::text) FROM generate_series(1, 100000000) n")),
+    "large values": (30, lambda: query("SELECT " + listed("length(upper(repeat('x', 30000000 + n)))", 9) + " FROM generate_series(1, 1) n")),
+    "wide results": (30, lambda: query(f"SELECT {listed('body', 1000)} FROM document")),
+    "wide sort keys": (30, lambda: query(f"SELECT 1 FROM {listed('document d{}', 24)} ORDER BY {listed('d{}.body', 24)}")),
+    "arrays": (30, lambda: parse("", "SELECT 1 = ANY ($1::int[])") + bind("", "", b"{" + b"1," * 3_000_000 + b"1}") + SYNC),
+    "large messages": (16, lambda: parse("", "SELECT length($1::text)") + bind("", "", b"x" * (60 * MIB)) + SYNC),
+    "connections with deep stacks": (2500, lambda: query(NESTED)),
+}
+
+
+class Client(Raw):
+    """psycopg cannot wait on a descriptor over 1023, so libpq alone logs in."""
+
+    def __init__(self, dsn):
+        self.login = psycopg.pq.PGconn.connect(dsn.encode())
+        self.is_in = self.login.status == psycopg.pq.ConnStatus.OK
+        if self.is_in:
+            self.socket = socket.socket(fileno=os.dup(self.login.socket))
+            self.socket.settimeout(120)
+
+    def attack(self, request):
+        """The SQLSTATEs that it gets. It sends while it reads, since the replies may fill the socket."""
+        if not self.is_in:
+            assert b"no memory left" in self.login.error_message
+            return ["53300"]
+        sender = threading.Thread(target=self.send_unless_closed, args=[request])
+        sender.start()
+        states = self.outcome()
+        sender.join()
+        return states
+
+    def send_unless_closed(self, request):
+        with suppress(ConnectionError):
+            self.send(request)
+
+    def leave(self):
+        if self.is_in:
+            with suppress(OSError):
+                self.socket.shutdown(socket.SHUT_RDWR)
+            self.socket.close()
+        self.login.finish()
+
+
+@pytest.fixture(scope="module")
+def bank():
+    allow_many_connections()
+    with Cluster(local_cache=f"{CACHE_MIB}MiB", remote_memory="256MiB", memory_nodes=2, standbys=0, database_workers=8) as cluster:
+        cluster.sql("CREATE USER analyst PASSWORD 'a'; CREATE USER auditor PASSWORD 'a';"
+                    "CREATE USER ledger PASSWORD 'a' IN ROLE pg_write_all_data")
+        cluster.sql("CREATE TABLE wallet (id int PRIMARY KEY, balance bigint); INSERT INTO wallet VALUES (1, 0), (2, 0);"
+                    "CREATE TABLE document (body text); INSERT INTO document VALUES (repeat('x', 4000000))")
+        yield cluster
+
+
+def dsn_of(cluster, user):
+    return make_conninfo(cluster.dsn, user=user, password="a", sslmode="disable", connect_timeout=60)
+
+
+def others_go_on(cluster):
+    """Each logs in, prepares a statement, and uses some megabytes."""
+    for dsn in cluster.dsn, dsn_of(cluster, "ledger"), dsn_of(cluster, "auditor"):
+        client = psycopg.pq.PGconn.connect(dsn.encode())
+        assert not client.prepare(b"s", b"SELECT length(body) FROM document").error_message, client.error_message
+        assert client.exec_prepared(b"s", []).ntuples == 1, client.error_message
+        client.finish()
+
+
+@pytest.mark.parametrize("name", ATTACKS)
+def test_only_the_greedy_user_is_refused(bank, name):
+    count, make_request = ATTACKS[name]
+    request, primary = make_request(), bank.primary()
+    Path(f"/proc/{primary['pid']}/clear_refs").write_text("5")  # Forgets the peak so far.
+    with psycopg.connect(dsn_of(bank, "ledger"), autocommit=True) as ledger, ThreadPoolExecutor(100) as pool:
+        clients = list(pool.map(Client, [dsn_of(bank, "analyst")] * count))
+        try:
+            outcomes = [pool.submit(client.attack, request) for client in clients]
+            while True:
+                is_over = all(outcome.done() for outcome in outcomes)
+                ledger.execute("UPDATE wallet SET balance = balance + %s WHERE id = 1", [1], prepare=True)
+                others_go_on(bank)
+                if is_over:
+                    break
+            peak = peak_resident_bytes(primary["pid"])
+        finally:
+            for client in clients:
+                client.leave()
+    states = {state for outcome in outcomes for state in outcome.result()} - {"closed"}
+    print(f"{name}: {peak // MIB} MiB resident, {sorted(states)}")
+    assert peak < (CACHE_MIB + 512) * MIB
+    assert states and all(state.startswith("53") for state in states), states
+    # What stays is the cache of plans, and the engine's spare buffers.
+    eventually(lambda: bank.metrics(primary["name"])["spillway_memory_budget_used_bytes"] < 24 * MIB)
