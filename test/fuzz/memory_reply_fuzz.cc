@@ -29,7 +29,8 @@ void fuzz(Bytes input) {
 
   if (pages.size() < 2 || !pages[1]->is_slice() || !pages[0]->graft(*pages[1]).ok()) return;
   pages[0]->seal();
-  CHECK_OK(pages[0]->verify(pages[1]->id(), pages[1]->lsn()));
+  CHECK_OK(pages[0]->verify());
+  CHECK(pages[0]->id() == pages[1]->id() && pages[0]->lsn() == pages[1]->lsn());
 }
 
 }  // namespace spillway

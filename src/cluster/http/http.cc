@@ -92,7 +92,7 @@ void HttpServer::answer(io::Socket& socket) {
   }();
   HttpResponse response{.status = 400, .body = "only GET is understood here\n"};
   if (request.ok() && request->method() == http::verb::get) {
-    const std::string_view target = request->target();
+    const std::string_view target(request->target().data(), request->target().size());
     response = handler_(target.substr(0, target.find('?')));
   }
   http::response<http::string_body> message(http::int_to_status(response.status), http_1_1,
