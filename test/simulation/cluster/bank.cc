@@ -52,15 +52,20 @@ void Bank::serve(io::Machine& machine, Database& database) {
     return model().violate(fmt::format("R6: two nodes lead in epoch {}", database.epoch()));
   }
   io::TaskGroup tasks(machine);
-  for (size_t index = 0; index <= books_.setup.tellers; ++index) {
-    tasks.spawn_on(index, [&, index] {
+  // When storage goes away, the others are soon all waiting for their commits, and would show nothing wrong.
+  std::vector<const Business*> only_business;
+  for (const auto look : {look_at_newest_commit, look_up_balances}) {
+    only_business.push_back(&*std::ranges::find(kinds_of_business(), look, &Business::transact));
+  }
+  only_business.resize(only_business.size() + books_.setup.tellers);
+  for (size_t index = 0; index < only_business.size(); ++index) {
+    tasks.spawn_on(index, [&, business = only_business[index]] {
       const auto teller = tellers_.emplace(tellers_.end(), books_, machine, database);
       if (!std::exchange(is_opening_, true)) {
         const Status opened = open(*teller);
         if (!opened.ok()) model().violate(fmt::format("the bank could not be opened: {}", opened));
       }
-      // When storage goes away, the others are soon all waiting for their commits.
-      work(*teller, /*only_looks=*/index == books_.setup.tellers);
+      work(*teller, business);
       tellers_.erase(teller);
     });
   }
@@ -79,7 +84,13 @@ Status Bank::open(Teller& teller) {
   return {};
 }
 
-void Bank::work(Teller& teller, bool only_looks) {
+const Bank::Business& Bank::choose_business(io::Random& random) const {
+  if (books_.must_keep_serving && random.chance(0.5))
+    return kinds_of_business()[random.below(kinds_of_business().size())];
+  return *chosen_business_[random.below(chosen_business_.size())];
+}
+
+void Bank::work(Teller& teller, const Business* only_business) {
   io::Random& random = teller.random();
   // A new primary's first transactions meet its recovery.
   io::Duration longest_pause = 5ms;
@@ -89,12 +100,7 @@ void Bank::work(Teller& teller, bool only_looks) {
       has_passed_final_audit_ = audit_everything(teller).ok();
       --busy_tellers_;
     } else if (is_open_ && !is_closed_) {
-      const Business* business = chosen_business_[random.below(chosen_business_.size())];
-      if (books_.must_keep_serving && random.chance(0.5)) {
-        business = &kinds_of_business()[random.below(kinds_of_business().size())];
-      }
-      if (only_looks)
-        business = &*std::ranges::find(kinds_of_business(), &look_at_newest_commit, &Business::transact);
+      const Business* business = only_business != nullptr ? only_business : &choose_business(random);
       ++busy_tellers_;
       const Status outcome = transact(teller, business->transact(teller));
       --busy_tellers_;

@@ -52,7 +52,8 @@ class Bank {
   static const std::vector<Business>& kinds_of_business();
 
   Status open(Teller& teller);
-  void work(Teller& teller, bool only_looks);
+  void work(Teller& teller, const Business* only_business);
+  const Business& choose_business(io::Random& random) const;
   Status audit_everything(Teller& teller);
   void tally_metrics(const Database& database);
 

@@ -67,6 +67,8 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
        [](Scenario& run) {
          run.network_.isolate(run.primary().name());
          run.operator_.appoint_a_rival();
+         io::sleep_for(run.random_.between(20ms, 500ms)).ignore();
+         run.bank_.rush_for(10ms);
        }},
       {"cut the primary from storage, and then restart it", 8,
        [](Scenario& run) {

@@ -30,14 +30,12 @@ void Model::note_write(TransactionNumber writer, Row row, int64_t amount) {
 
 void Model::note_commit_request(TransactionNumber number) {
   transactions_[number].commit_requested_at = now();
+  latest_to_commit_ = number;
 }
-void Model::note_place_in_log(TransactionNumber number) {
-  transactions_[number].placed_at = now();
-  latest_placed_ = number;
-}
+void Model::note_place_in_log(TransactionNumber number) { transactions_[number].placed_at = now(); }
 
 std::optional<Row> Model::newest_row_in(Table table) const {
-  const std::map<Row, Write>& writes = transactions_[latest_placed_].writes;
+  const std::map<Row, Write>& writes = transactions_[latest_to_commit_].writes;
   const auto write = writes.lower_bound({table, 0});
   return write != writes.end() && write->first.table == table ? std::optional(write->first) : std::nullopt;
 }

@@ -55,6 +55,7 @@ class Model {
   // The transaction has read the row before.
   void note_write(TransactionNumber writer, Row row, int64_t amount);
   void note_commit_request(TransactionNumber number);
+  // It has its place by now, and may have had it for a while.
   void note_place_in_log(TransactionNumber number);
   std::optional<int64_t> amount_written(TransactionNumber writer, Row row) const;
 
@@ -70,7 +71,7 @@ class Model {
   // Call it after every row has been read once more.
   void check_serializability();
 
-  // One of the rows that the latest transaction to get a place in the log has written in this table.
+  // One of the rows that the latest transaction to ask for its commit has written in this table.
   std::optional<Row> newest_row_in(Table table) const;
   // When the latest of the acknowledged transactions began.
   Moment latest_acknowledged_begin() const { return latest_acknowledged_begin_; }
@@ -106,7 +107,7 @@ class Model {
   std::vector<Record> transactions_{Record{.shown_at = 0}};
   std::map<std::pair<Row, TransactionNumber>, TransactionNumber> successors_;
   std::map<Row, Moment> duplicates_shown_at_;
-  TransactionNumber latest_placed_ = nobody;
+  TransactionNumber latest_to_commit_ = nobody;
   Moment latest_acknowledged_begin_ = 0;
   std::string violation_;
 };

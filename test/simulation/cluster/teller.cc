@@ -126,7 +126,9 @@ Result<int64_t> Teller::scan(Table table, uint32_t end) {
 Status Teller::commit() {
   model_.note_commit_request(number_);
   Status status = call("a commit", [&] {
-    Status placed = transaction_.commit([this] { model_.note_place_in_log(number_); });
+    // Seldom, as for DDL. Every other client waits for such a commit, which would hide a breach of R5.
+    Status placed = transaction_.commit(random_.chance(0.02) ? std::function<void()>([] {}) : nullptr);
+    if (placed.ok()) model_.note_place_in_log(number_);
     if (!placed.ok() && !placed.is(Code::outcome_unknown) && machine_.is_up()) model_.refuse(number_);
     return placed.ok() && confirmation_ == Confirmation::deferred ? transaction_.confirm() : placed;
   });
