@@ -64,6 +64,7 @@ Status Housekeeper::free_old_log() {
 }
 
 Status Housekeeper::provide_segments() {
+  if (replica_.has_no_log()) return {};  // Those that are left over may take all the room there is.
   Segments& segments = replica_.segments();
   for (;;) {
     const Lsn received = replica_.received();

@@ -174,5 +174,24 @@ TEST_F(BadInput, OneDamagedCopyOfTheControlFileLosesNothingAndTwoAreALostDisk) {
   });
 }
 
+TEST_F(BadInput, SegmentsThatOutliveTheirControlFileStillCountTowardTheLimit) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.set_checkpointing(true);
+    ASSERT_OK(primary.commit_bytes(512 * KiB));
+    keepers.set_checkpointing(false);
+    EXPECT_CODE(primary.commit_bytes(2 * MiB), Code::overloaded);
+    io::SimulatedDisk& disk = keepers.node(0).machine.disk();
+    const size_t files_of_a_full_log = disk.paths().size();
+
+    keepers.cut(primary, {0});
+    keepers.crash(0);
+    for (const uint64_t offset : {uint64_t{50}, 32 * KiB + 50}) disk.flip_bits("/log/control", offset);
+    keepers.start(0);
+    pass(1s);
+    EXPECT_EQ(disk.paths().size(), files_of_a_full_log);
+  });
+}
+
 }  // namespace
 }  // namespace spillway::log

@@ -109,7 +109,7 @@ Status Replica::begin_epoch(const Elected& elected) {
     spdlog::info("epoch {} cuts the log from {} back to {}", elected.epoch(), synced(), state.base);
   }
   // Segments that have outlived their control file are kept until a writer has been found without them.
-  if (acceptor_.adopted() == Epoch{} && state.acceptor.incomplete) RETURN_IF_ERROR(segments_.remove_all());
+  if (has_no_log()) RETURN_IF_ERROR(segments_.remove_all());
   RETURN_IF_ERROR(save(std::move(state)));
   log_.cut(saved_.base, elected.epoch());
   guidance_ = {.durable = saved_.durable};

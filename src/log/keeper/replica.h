@@ -37,6 +37,8 @@ class Replica {
 
   const Acceptor& acceptor() const { return acceptor_; }
   bool is_being_rebuilt() const { return acceptor_.standing() == Standing::incomplete; }
+  // It has lost its control file, and no writer has been found since. Any segments are left over from before.
+  bool has_no_log() const { return is_being_rebuilt() && acceptor_.adopted() == Epoch{}; }
   bool is_fetching() const { return guidance_.fetch_until > received(); }
   const CatchUpPace& pace() const { return pace_; }
   const Guidance& guidance() const { return guidance_; }
