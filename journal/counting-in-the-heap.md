@@ -50,5 +50,13 @@ Peak resident size of a primary with 32 MiB of cache, which may have 544 MiB, un
 | 30 connections that set savepoints | 182 |
 | 30 connections that ask for a row of 4 GB | 169 |
 
-One wrong guess showed in the unit tests. A sort that spilled for want of memory was refused all the same, because the
+Under 8,000 payments a second from 400 clients, the functions that count took 0.2% of the primary's samples in a profile.
+The two that hold the rest of the new work, the switch between tasks and the check before a statement, took 0.5% with all
+that they did before. The machine was too busy to compare rates.
+
+The first version had a real bug of the kind that the earlier entry feared. A simple query commits and then appends its
+completion to the replies, and if that doubled the buffer, the heap could refuse it. The client saw 53200 for a row that
+was there. A test now runs such a statement with every amount of room, in steps of 4 KiB.
+
+A wrong guess showed in the unit tests. A sort that spilled for want of memory was refused all the same, because the
 simulated disk keeps its files on the heap. A file's memory is now nobody's.

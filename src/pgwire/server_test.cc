@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/memory_budget.h"
+#include "pgwire/sessions.h"
 #include "pgwire/testing/test_server.h"
 
 namespace spillway::pgwire {
@@ -110,6 +111,38 @@ TEST(Limits, WithoutMemoryLongRowsFailFirstAndNewClientsAndNamesLast) {
     others.resize(raw(MemoryNeed::refusable));
     EXPECT_EQ(client.query("SELECT 1"), "T D(1) C(SELECT 1) Z(I)");
   });
+}
+
+TEST(Limits, AStatementThatIsRefusedMemoryHasNotCommitted) {
+  with_server({}, [](TestServer& server) {
+    server.log_in().query("CREATE TABLE t (id int PRIMARY KEY)");
+    int refused = 0;
+    for (int id = 0; id < 40; ++id) {
+      TestClient client = server.log_in();
+      MemoryReservation others;
+      others.resize(raw(MemoryNeed::vital) - MemoryAccount::bytes_of_process() - id * 4 * KiB);
+      const std::string insert =
+          fmt::format("INSERT INTO t VALUES ({}) RETURNING repeat('x', 20000 + id)", id);
+      const bool has_failed = client.query(insert).find("53200") != std::string::npos;
+      others.resize(0);
+      refused += has_failed ? 1 : 0;
+      EXPECT_THAT(client.query(fmt::format("SELECT count(*) FROM t WHERE id = {}", id)),
+                  testing::HasSubstr(has_failed ? "D(0)" : "D(1)"));
+    }
+    EXPECT_THAT(refused, testing::AllOf(testing::Gt(0), testing::Lt(40)));
+  });
+}
+
+TEST(Limits, AReadOnlyUserLeavesHalfOfThePlacesToOthers) {
+  Sessions sessions(103);
+  const auto places_of = [&](const sql::User& user) {
+    int count = 0;
+    while (sessions.enter(user)) ++count;
+    return count;
+  };
+  EXPECT_EQ(places_of({"analyst", sql::Access::read_only}), 50);
+  EXPECT_EQ(places_of({"ledger", sql::Access::read_write}), 50);
+  EXPECT_EQ(places_of({"spillway", sql::Access::administrator}), 3);
 }
 
 TEST(Limits, AClientThatNeverReadsLosesItsLocks) {

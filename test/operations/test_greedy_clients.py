@@ -34,9 +34,9 @@ def listed(item, count, separator=", "):
 
 
 BEGIN = parse("", "BEGIN") + bind("", "") + frame(b"E", b"\0\0\0\0\0")
-NESTED = "SELECT " + "1 + (" * 20 + listed("abs(", 20, "") + "(SELECT " * 3 + "1" + ")" * 43
+NESTED = "SELECT " + "(SELECT " * 14 + "random()" + ")" * 14
 
-# The number of connections, what each sends, and how often. All of it ends in one ReadyForQuery.
+# The number of connections, and what each sends. All of it ends in one ReadyForQuery.
 ATTACKS = {
     "catalog joins": (100, lambda: query("SELECT count(*) FROM " + listed("pg_type t{}", 5))),
     "catalog series": (30, lambda: query("SELECT count(*) FROM pg_am, generate_series(1, 1000000000)")),

@@ -1,10 +1,13 @@
 #include "io/tasks/task.h"
 
+#include <absl/functional/function_ref.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include <stdexcept>
 #include <thread>
 
+#include "base/memory_account.h"
 #include "base/testing/status_matchers.h"
 #include "io/tasks/sync.h"
 #include "io/testing/any_environment.h"
@@ -164,6 +167,37 @@ TEST(Deadlines, ExpireOnTimeHoweverManyThereAre) {
     }
     group.join();
   });
+}
+
+// Calls `at_bottom` with the address of a frame that lies about 256 bytes deeper for each level.
+[[gnu::noinline]] void descend(int levels, absl::FunctionRef<void(volatile char*)> at_bottom) {
+  volatile char frame[200] = {1};
+  if (levels == 0) return at_bottom(frame);
+  descend(levels - 1, at_bottom);
+  frame[0] = frame[1];
+}
+
+TEST(Stacks, AClientPaysForADeepStackWhileItWaitsThereAndGivesItBackAfterwards) {
+  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer)) GTEST_SKIP();
+  RealEnvironment environment;
+  TaskGroup group(environment);
+  const auto client = [] {
+    const auto account = MemoryAccount::open(std::make_shared<UserMemory>(MemoryRank::reader));
+    const ChargedTo connection(account.get());
+    void* page = nullptr;
+    descend(2000, [&](volatile char* frame) {
+      page = const_cast<char*>(frame) - reinterpret_cast<uintptr_t>(frame) % 4096;
+      yield();
+      EXPECT_GT(account->used_bytes(), 350 * KiB);
+    });
+    yield();
+    unsigned char is_resident = 1;
+    ASSERT_EQ(mincore(page, 1, &is_resident), 0);
+    EXPECT_EQ(is_resident & 1, 0);
+    EXPECT_EQ(account->used_bytes(), 0);
+  };
+  group.spawn(client, StackSize::large);
+  group.join();
 }
 
 TEST(OrdinaryThreads, WaitAndWakeLikeTasks) {

@@ -1,5 +1,6 @@
 #include "sql/session/simple_query.h"
 
+#include "base/memory_account.h"
 #include "sql/executor/session_state.h"
 #include "sql/parser/lexer.h"
 #include "sql/session/plan_cache.h"
@@ -94,6 +95,8 @@ void SimpleQuery::run_statement(std::string_view text, bool is_last) {
   Client& client = session_.client;
   if (const ResultColumns& columns = plan->command->columns()) client.describe(*columns);
   const Completion completion = run_.run(*plan, client);
+  // Were the room for its completion refused, the client would take a commit for a failure.
+  const auto refusal = MemoryRefusal::forbidden();
   // An error in the commit takes the place of the last statement's completion.
   if (is_last) session_.block.commit_if_implicit();
   client.complete(completion);
