@@ -21,10 +21,9 @@ namespace spillway::log {
 
 // All are positions between groups. A new page store starts at zero, and so does a new log.
 struct StoreProgress {
-  Lsn replay_from{};      // Where the store would resume reading after a power cut.
-  Lsn checkpoint{};       // Every page is held durably with all changes before this (R9).
-  Lsn applied{};          // The furthest that any store has come. The log before it is durable (R1).
-  Lsn can_apply_until{};  // How far it can read without waiting for its flusher. Any offset.
+  Lsn replay_from{};                // Where the store would resume reading after a power cut.
+  Lsn checkpoint{};                 // Every page is held durably with all changes before this (R9).
+  Lsn can_apply_until{};            // How far it can read without waiting for its flusher. Any offset.
   bool is_held_by_archive = false;  // The first two stand still because the archive cannot be written.
 };
 

@@ -161,7 +161,7 @@ Status Keeper::on_append(Session& session, const Append& append, Bytes groups) {
   if (session.incarnation == Incarnation{}) {
     return error(Code::invalid_argument, "an append from an unknown writer");
   }
-  RETURN_IF_ERROR(replica_->heed(append, feed_.progress().applied));
+  RETURN_IF_ERROR(replica_->heed(append));
   if (!groups.empty()) {
     RETURN_IF_ERROR(replica_->append(append.epoch, append.start, groups, io::after(timing_.silence / 2)));
   }

@@ -43,30 +43,6 @@ TEST_F(Rejoin, AfterAPowerCutToAllNeedsEveryNodeAndSaysWhich) {
   });
 }
 
-TEST_F(Rejoin, AfterAPowerCutPassesOnWhatOnlyAPageStoreKnowsToBeDurable) {
-  run([&](SimulatedKeepers& keepers) {
-    SimulatedPrimary& first = keepers.elect();
-    keepers.node(0).checkpoints = true;
-    keepers.crash(2);
-    ASSERT_OK(first.commit("paid"));
-    pass(50ms);
-    const Lsn applied = keepers.node(0).checkpoint;
-    first.crash();
-    keepers.crash(0);
-    keepers.crash(1);
-    keepers.wipe(1);
-
-    // The other two cannot catch up, so the next writer gets no majority to tell it what is durable.
-    for (const size_t other : {1, 2}) {
-      network().cut(keepers.node(0).machine.name(), keepers.node(other).machine.name());
-    }
-    for (size_t node = 0; node < 3; ++node) keepers.start(node);
-    ASSERT_LT(keepers.survey(0).report.durable, applied);
-    EXPECT_FALSE(keepers.add_primary().take_over(1s).ok());
-    EXPECT_EQ(keepers.survey(0).report.durable, applied);
-  });
-}
-
 TEST_F(Rejoin, OfAllNodesUnderALivingWriterNeedsNoNewEpoch) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& primary = keepers.elect();

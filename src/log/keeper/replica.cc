@@ -117,7 +117,7 @@ Status Replica::begin_epoch(const Elected& elected) {
   return {};
 }
 
-Status Replica::heed(const Append& append, Lsn applied_by_stores) {
+Status Replica::heed(const Append& append) {
   RETURN_IF_ERROR(check_follows(append.epoch));
   if (append.checkpoint > append.durable) {
     return error(Code::invalid_argument, "a checkpoint beyond the durable log");
@@ -126,12 +126,8 @@ Status Replica::heed(const Append& append, Lsn applied_by_stores) {
   acceptor_.grant_lease(now);
   pace_.on_durable(append.durable, now);
   const Lsn durable_before = durable();
-  // After a power cut, a page store may know of more durable log than any keeper has saved. Example: store
-  // A has applied up to 9, and needs a copy from B that is as recent. B stays at 8, since no keeper remembers
-  // more. And no writer can find out anew, because it needs A's vote, which A gets when its copy is done.
-  const Lsn known_durable = std::max({guidance_.durable, append.durable, applied_by_stores});
-  guidance_ = {known_durable, std::max(guidance_.checkpoint, append.checkpoint), append.slowest,
-               append.fetch_until};
+  guidance_ = {std::max(guidance_.durable, append.durable), std::max(guidance_.checkpoint, append.checkpoint),
+               append.slowest, append.fetch_until};
   if (durable() > durable_before) progress_.notify();
   if (is_fetching()) needs_peers_.notify();
   return {};

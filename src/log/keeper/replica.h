@@ -52,7 +52,7 @@ class Replica {
   // For the writer's requests. They fail as fenced if it has been superseded.
   Status promise(const Vote& vote);
   Status adopt(const Elected& elected);
-  Status heed(const Append& append, Lsn applied_by_stores);
+  Status heed(const Append& append);
   Status admit(const Admit& admit);
   void on_hang_up(Epoch epoch) { acceptor_.on_hang_up(epoch, io::now()); }
   void on_resign(const Resign& resign) { acceptor_.on_resign(resign); }

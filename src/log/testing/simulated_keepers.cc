@@ -21,10 +21,7 @@ void follow_feed(SimulatedKeepers::Node& node, RedoFeed& feed) {
   std::string groups;
   for (Lsn applied = node.checkpoint; !io::is_cancelled();) {
     if (node.checkpoints) node.checkpoint = applied;
-    feed.report({.replay_from = node.checkpoint,
-                 .checkpoint = node.checkpoint,
-                 .applied = node.checkpoint,
-                 .can_apply_until = max_lsn});
+    feed.report({node.checkpoint, node.checkpoint, max_lsn});
     const Status read = feed.read(node.reads_feed ? applied : max_lsn, groups, io::after(20ms));
     if (read.is(Code::not_found)) applied = feed.oldest();
     if (!read.ok()) continue;

@@ -43,8 +43,7 @@ void FleetTracker::forget_strangers(io::Instant now) {
 }
 
 log::StoreProgress FleetTracker::progress(io::Instant now) {
-  log::StoreProgress progress{
-      .replay_from = still_needed(now), .applied = own_.applied, .can_apply_until = own_.can_apply_until};
+  log::StoreProgress progress{.replay_from = still_needed(now), .can_apply_until = own_.can_apply_until};
   if (placement_ && placement_->is_spread()) {
     add_holders(progress);
   } else if (own_.sound == ShardSet::all()) {
@@ -63,7 +62,6 @@ void FleetTracker::add_holders(log::StoreProgress& progress) const {
     // Whoever may take a backup must not be able to speak for a store by giving its address.
     const bool is_heard = heard != others_.end() && heard->second.report.store.role != StoreRole::backup;
     reports.push_back(address == own_.store.address ? &own_ : is_heard ? &heard->second.report : &unheard_of);
-    progress.applied = std::max(progress.applied, reports.back()->applied);
   }
 
   progress.checkpoint = own_.applied;  // K2.
