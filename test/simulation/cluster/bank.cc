@@ -120,6 +120,12 @@ Status Bank::audit_everything(Teller& teller) {
   return {};
 }
 
+Status Bank::audit_copy(io::Machine& machine, Database& copy, Moment as_of) {
+  Teller teller(books_, machine, copy);
+  teller.accept_snapshots_as_old_as(as_of);
+  return audit_everything(teller);
+}
+
 void Bank::rush_for(io::Duration duration) {
   rush_until_ = books_.simulation.time() + duration;
   changed_.notify();

@@ -37,6 +37,8 @@ class Bank {
   // The tellers begin nothing more. When all have finished, one of them reads every row once more.
   void close();
   bool has_passed_final_audit() const { return has_passed_final_audit_; }
+  // Reads every row of a database that must be at least as recent as this moment.
+  Status audit_copy(io::Machine& machine, Database& copy, Moment as_of);
 
  private:
   struct Term {

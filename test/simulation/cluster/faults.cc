@@ -144,6 +144,8 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
       // The operator.
       {"switch over", 3, [](Scenario& run) { run.operator_.switch_over(); }},
       {"verify", 1, [](Scenario& run) { run.operator_.verify(); }},
+      {"take a backup", 5, [](Scenario& run) { run.backups_.begin(); }},
+      {"restart the machine that takes backups", 2, [](Scenario& run) { run.backups_.restart_machine(); }},
       {"replace a keeper", 3, [](Scenario& run) { run.operator_.replace_a_keeper(); }},
       {"replace a keeper, and lose a disk meanwhile", 2,
        [](Scenario& run) {

@@ -42,6 +42,7 @@ constexpr std::array required_events = {"payments",
                                         "commands: drain-memory",
                                         "commands: drain-storage",
                                         "commands: abort",
+                                        "commands: backup",
                                         "commands: switchover",
                                         "pages from memory nodes",
                                         "copies rejected"};

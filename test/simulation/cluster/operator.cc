@@ -5,6 +5,7 @@
 #include "cli/admin/operations.h"
 #include "cli/admin/orders.h"
 #include "cli/admin/storage_operations.h"
+#include "storage/backup/verify.h"
 
 namespace spillway::simulation {
 namespace {
@@ -18,7 +19,13 @@ using cluster::OrderKind;
 // The database nodes are set up with the first keepers, of which one must remain.
 constexpr size_t max_replacements = 2;
 
-Status verify_trees(Target& target) {
+// As cli::verify does, but with the simulation's layout.
+Status verify_all(Target& target, const storage::Layout& layout) {
+  ASSIGN_OR_RETURN(const std::vector<io::Address> keepers, target.keepers());
+  ASSIGN_OR_RETURN(const storage::ReplicaReport replicas,
+                   storage::verify_replicas(target.environment(), target.cluster_id(), keepers, layout,
+                                            [](const std::string&) {}));
+  if (!replicas.problems.empty()) return error(Code::corrupt, "verify says: {}", replicas.problems.front());
   return target.ask_primary({.kind = cluster::ControlKind::verify}, io::no_deadline).status();
 }
 
@@ -134,7 +141,7 @@ void Operator::drain_a_memory_node() {
 
 void Operator::verify() {
   if (is_busy()) return;
-  run_once("verify", verify_trees);
+  run_once("verify", [this](Target& target) { return verify_all(target, cluster_.layout()); });
 }
 
 Status Operator::verify_and_wait() {

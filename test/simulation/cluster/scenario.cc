@@ -66,7 +66,8 @@ Scenario::Scenario(io::Simulation& simulation, Tally& tally)
       bank_(simulation, setup_, tally),
       cluster_(simulation, setup_, bank_),
       disks_(cluster_, setup_, random_),
-      operator_(simulation, cluster_, bank_, tally) {}
+      operator_(simulation, cluster_, bank_, tally),
+      backups_(simulation, cluster_, bank_, tally) {}
 
 std::string Scenario::run() {
   spdlog::info("{}", to_string(setup_));
@@ -105,6 +106,7 @@ Status Scenario::wait_for_recovery() {
       return error(Code::timed_out, "nothing commits");
     RETURN_IF_ERROR(bank_.check_no_call_is_older_than(healed));
     RETURN_IF_ERROR(operator_.check_is_idle());
+    RETURN_IF_ERROR(backups_.check_is_idle());
     return check_every_node_is_up();
   });
 }
@@ -189,7 +191,8 @@ Status Scenario::audit() {
     node->set_lie(std::nullopt);
     node->crash();
   }
-  return eventually([&] { return operator_.check_status_is_healthy(); });
+  RETURN_IF_ERROR(eventually([&] { return operator_.check_status_is_healthy(); }));
+  return backups_.restore_and_audit();
 }
 
 }  // namespace spillway::simulation

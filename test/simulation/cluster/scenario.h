@@ -1,14 +1,16 @@
 // Scenario is one seeded run of a whole cluster: the bank opens, faults strike at random, and then they
 // stop. The Model judges all that clients see. On top of that, once the faults have stopped:
-//   L1. Commits resume, every call has an answer, every node is up, and the operator's command ends.
+//   L1. Commits resume, every call has an answer, every node is up, and commands and backups end.
 //   L2. During an Outage reads go on, and each write has an answer or a refusal within 5 s (P3, P4). Unless
 //       the flushers stall, commits go on too. `status` does not say Healthy while they are refused (R14).
-//   L3. In the end every row can be read, every tree is sound, and `status` says Healthy.
+//   L3. In the end every row can be read, `verify` finds nothing, `status` says Healthy, and the last
+//       backup restores to what it must.
 #pragma once
 
 #include <functional>
 #include <string>
 
+#include "backups.h"
 #include "disk_faults.h"
 #include "operator.h"
 
@@ -72,6 +74,7 @@ class Scenario {
   Cluster cluster_;
   DiskFaults disks_;
   Operator operator_;
+  Backups backups_;
   bool has_waited_long_ = false;
 };
 

@@ -17,7 +17,7 @@ Teller::Teller(Books& books, io::Machine& machine, Database& database)
 Status Teller::begin(TransactionOptions options, bool may_time_out) {
   options_ = options;
   number_ = model_.begin(options.isolation == Isolation::serializable);
-  begun_at_ = model_.now();
+  begun_at_ = oldest_snapshot_.value_or(model_.now());
   must_be_served_ = books_.must_keep_serving;
   has_time_limit_ = may_time_out && random_.chance(0.1);
   StatementLimits limits;

@@ -32,6 +32,8 @@ class Teller {
   // For what the model does not follow row by row. Wrap each of its calls in call().
   Transaction& transaction() { return transaction_; }
 
+  void accept_snapshots_as_old_as(Moment moment) { oldest_snapshot_ = moment; }
+
   // With `may_time_out`, it now and then sets a short time limit for the statements.
   Status begin(TransactionOptions options, bool may_time_out = true);
   Result<Version> get(Row row);
@@ -75,6 +77,7 @@ class Teller {
   const Confirmation confirmation_;
   Transaction transaction_;
   std::optional<Wait> wait_;
+  std::optional<Moment> oldest_snapshot_;
   std::string value_;
 
   TransactionOptions options_;
