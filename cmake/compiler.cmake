@@ -26,8 +26,9 @@ if(SPILLWAY_SANITIZER MATCHES "^(address|fuzzer)$")
   add_link_options(-fsanitize=address,undefined)
 elseif(SPILLWAY_SANITIZER STREQUAL "thread")
   add_compile_options(-O1 -fsanitize=thread)
-  # Its operator new would clash with that of src/sql/types/counted_heap.cc. It still watches malloc.
-  add_link_options(-fsanitize=thread -fno-sanitize-link-c++-runtime)
+  # Linking as C leaves out its operator new, which would clash with that of src/sql/types/counted_heap.cc.
+  # It still watches malloc.
+  add_link_options(-fsanitize=thread --driver-mode=gcc -lstdc++ -lm)
 elseif(SPILLWAY_SANITIZER STREQUAL "")
   add_compile_options(-O2 -DNDEBUG)
 else()

@@ -25,7 +25,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::shared_ptr<const Schema> schema;
   std::shared_ptr<const ParseTree> parse_tree;
   Arena arena;
-  size_t estimated_bytes = 0;  // Beside its arena. The plan cache goes by it.
+  size_t bytes = 0;  // What making it took, by which the plan cache limits its size.
   std::vector<std::unique_ptr<Subquery>> subqueries;
   std::vector<std::unique_ptr<External>> externals;
 

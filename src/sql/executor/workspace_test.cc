@@ -149,6 +149,20 @@ TEST(Workspace, NeitherALongStatementNorManyLongValuesExhaustTheProcess) {
   });
 }
 
+TEST(Workspace, ThePlanCacheGoesByTheRealSizeOfItsPlans) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    std::string columns = "c int";
+    for (int number = 0; number < 1500; ++number) columns += fmt::format(", c{} int", number);
+    sql.must(fmt::format("CREATE TABLE wide ({})", columns));
+    const size_t before = MemoryAccount::bytes_of_process();
+    for (int number = 0; number < 200; ++number) {
+      sql.must(fmt::format("SELECT * FROM wide AS t{}", number));
+      ASSERT_LT(MemoryAccount::bytes_of_process(), before + 20 * MiB);
+    }
+  });
+}
+
 TEST(Workspace, PreparedStatementsCountTowardTheBoundUntilTheyAreClosed) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);

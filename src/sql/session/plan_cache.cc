@@ -25,7 +25,7 @@ void PlanCache::add(std::string_view key, std::shared_ptr<const Plan> plan) {
     bytes_ = 0;
     version_ = version;
   }
-  bytes_ += plan->estimated_bytes + plan->arena.reserved_bytes();
+  bytes_ += plan->bytes;
   plans_[std::string(key)] = std::move(plan);
 }
 

@@ -1,6 +1,7 @@
 #include "sql/session/recent_statements.h"
 
 #include "base/codec.h"
+#include "base/memory_account.h"
 #include "sql/session/plan_cache.h"
 #include "sql/statements/statements.h"
 
@@ -9,9 +10,16 @@ namespace {
 
 constexpr size_t max_recent = 64;
 
-// Operators and parse trees grow with the text.
-size_t estimated_plan_bytes(std::string_view text) {
-  return 2 * KiB + 32 * std::min(text.size(), PlanCache::max_text_bytes);
+size_t bytes_of_connection() {
+  const MemoryAccount* account = MemoryContext::current().account;
+  return account == nullptr ? 0 : account->used_bytes();
+}
+
+// The text says little about the size of a plan, since a star or a view stands for much more. So it is
+// measured. The floor is for its entry in the cache, and for a session that has no account.
+size_t plan_bytes(size_t bytes_before) {
+  constexpr size_t least_bytes = 4 * KiB;
+  return std::max(bytes_of_connection(), bytes_before + least_bytes) - bytes_before;
 }
 
 }  // namespace
@@ -93,6 +101,7 @@ const std::shared_ptr<Statement>* RecentStatements::find(std::string_view key, s
 
 const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, std::string_view text,
                                                         ParameterTypes parameters) {
+  const size_t bytes_before = bytes_of_connection();
   const auto tree = std::make_shared<const ParseTree>(text);
   const std::span<const ParsedStatement> parsed = tree->statements();
   if (parsed.size() > 1) {
@@ -100,7 +109,7 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
   }
   std::shared_ptr<Plan> plan =
       make_plan(session_, tree, parsed.empty() ? nullptr : parsed[0].node, std::move(parameters));
-  plan->estimated_bytes = estimated_plan_bytes(text);
+  plan->bytes = plan_bytes(bytes_before);
   newest_ = std::make_shared<Statement>(text, plan);
   if (!plan->is_reusable || key.size() > PlanCache::max_text_bytes) return newest_;
   if (!session_.catalog.changes().empty()) return remember(key, newest_);
