@@ -45,11 +45,12 @@ class Stopwatch:
         self._connection.execute(f"BEGIN; SET LOCAL statement_timeout = {timeout_ms}")
         link = self._connection.pgconn
         due = self._cpu_seconds() + timeout_ms / 1000
+        statement, _, data = statement.partition(" DATA ")
         if extended:
             link.send_query_params(statement.encode(), [])
         else:
             link.send_query(statement.encode())
-        unanswered_at, state = self._read_answer(link, due + 5 * ALLOWANCE_S)
+        unanswered_at, state = self._read_answer(link, data.encode(), due + 5 * ALLOWANCE_S)
         overrun = unanswered_at - due
         if state == NO_END:
             return overrun, state
@@ -64,7 +65,7 @@ class Stopwatch:
     def is_parsing(self):
         return self._threads() > self._idle_threads
 
-    def _read_answer(self, link, cpu_limit):
+    def _read_answer(self, link, data, cpu_limit):
         give_up_at = time.monotonic() + PATIENCE_S
         state, is_copying = "00000", False
         unanswered_at = 0
@@ -82,6 +83,10 @@ class Stopwatch:
                     return unanswered_at, state
                 elif result.status == ExecStatus.FATAL_ERROR:
                     state = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE).decode()
+                elif result.status == ExecStatus.COPY_IN:
+                    for start in range(0, len(data), 65536):
+                        link.put_copy_data(data[start:start + 65536])
+                    link.put_copy_end()
                 else:
                     is_copying = result.status == ExecStatus.COPY_OUT
             unanswered_at = cpu_time

@@ -36,6 +36,7 @@ INSERT INTO sink (s) SELECT E FROM generate_series(1, N); UPDATE t SET s = E; CO
 EXPLAIN SELECT 1 FROM t WHERE s = E; ALTER TABLE t ADD CHECK (s <> E); ALTER TABLE t ADD COLUMN d text DEFAULT (E)"""
 
 # <item|separator|most> becomes a list of up to `most` items, in which # is the item's number.
+# What follows DATA is sent to a COPY.
 # [before|core|after|most] becomes `core`, nested that deep at most.
 SHAPES = """SELECT <#|,|1600>; SELECT <1 AS c#|,|1600> ORDER BY <c#|,|1600>; SELECT <c# + 1|,|1000> FROM wide GROUP BY <c# + 1|,|1000>;
 SELECT DISTINCT <c#|,|1000> FROM wide ORDER BY <c#|,|1000>; SELECT <sum(a + #)|+|100>, <max(b + #)|,|1500> FROM t;
@@ -74,7 +75,9 @@ CREATE TABLE u (a int, <CHECK (a != #)|,|50000>); CREATE TABLE u (a int, <UNIQUE
 CREATE TABLE u (a int CHECK (a IN (<#|,|400000>))); CREATE TABLE u (a date CHECK (a IN (<'2020-01-01'|,|200000>)));
 ALTER TABLE t <ADD CHECK (a != -#1)|,|20000>; ALTER TABLE t <ADD COLUMN d# float8 DEFAULT random()|,|1500>;
 ALTER TABLE t <ADD UNIQUE (a, s)|,|500>; DROP TABLE IF EXISTS <u#|,|300000>; TRUNCATE <sink|,|300000>; ANALYZE <wide|,|300000>;
-COPY wide (<c#|,|100000>) TO STDOUT; COPY (SELECT * FROM t, t u) TO STDOUT (FORMAT binary); SET LOCAL search_path = <s#|,|500000>"""
+COPY wide (<c#|,|100000>) TO STDOUT; COPY (SELECT * FROM t, t u) TO STDOUT (FORMAT binary); SET LOCAL search_path = <s#|,|500000>;
+COPY sink (n) FROM STDIN DATA <#1|\n|1500000>; COPY sink (s) FROM STDIN DATA <\\||15000000>; COPY sink (n) FROM STDIN DATA <1||15000000>;
+COPY sink (s) FROM STDIN (FORMAT csv) DATA "<""|\n|5000000>"; COPY sink (s) FROM STDIN DATA <\\|\n|7000000>"""
 
 
 def forms(text):

@@ -69,6 +69,17 @@ def test_a_timeout_ends_a_long_computation(lone_worker, name, extended):
     assert overrun < ALLOWANCE_S
 
 
+def test_a_timeout_ends_a_statement_whose_key_is_computed_ahead_of_its_turn(lone_worker):
+    lookup = "SELECT 1 FROM keyed WHERE id = (repeat('a', %s) LIKE '%%a' || repeat('_', %s) || 'b')::int"
+    with lone_worker.connect() as connection:
+        connection.execute("CREATE TABLE keyed (id int PRIMARY KEY)")
+        connection.execute(lookup, (100000, 100000), prepare=True)
+        connection.execute("SET statement_timeout = '1s'")
+        with pytest.raises(psycopg.errors.QueryCanceled), connection.pipeline():
+            connection.execute(lookup, (100000, 100000), prepare=True)
+            connection.execute(lookup, (2000000, 1000000), prepare=True)
+
+
 def test_a_cancel_does_not_wait_for_the_parser(lone_worker):
     pid = lone_worker.primary()["pid"]
     stopwatch = Stopwatch(lone_worker)

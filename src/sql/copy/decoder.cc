@@ -3,6 +3,7 @@
 #include "sql/copy/binary_decoder.h"
 #include "sql/copy/line_decoders.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
@@ -24,6 +25,7 @@ void CopyDecoder::append(Bytes piece) {
 
 bool CopyDecoder::next() {
   while (!ended_) {
+    check_for_interrupts();
     line_number_ = rows_ + 1;
     fields_.clear();
     const auto used = decode_row(Bytes(buffer_).substr(consumed_));

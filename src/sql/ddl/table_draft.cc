@@ -9,6 +9,7 @@
 #include "sql/expression/tree.h"
 #include "sql/parser/identifiers.h"
 #include "sql/planner/table_rules.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/name.h"
 #include "sql/types/utf8.h"
 
@@ -152,6 +153,7 @@ void TableDraft::add_check(const PgQuery__Constraint& constraint) {
 }
 
 void TableDraft::add_key(const PendingConstraint& pending) {
+  check_for_interrupts();
   const PgQuery__Constraint& constraint = *pending.constraint;
   check_storage_options(nodes(constraint.options, constraint.n_options));
   const bool is_primary = is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY);
@@ -177,6 +179,7 @@ std::vector<IndexColumn> TableDraft::key_columns(const PendingConstraint& pendin
   if (names.empty()) names.push_back(pending.column);
   std::vector<IndexColumn> columns;
   for (const std::string_view name : names) {
+    check_for_interrupts();
     if (std::ranges::count(names, name) > 1) {
       fail(sqlstate::duplicate_column, R"(column "{}" appears twice in a key)", name);
     }
@@ -206,6 +209,7 @@ void TableDraft::claim(std::string_view name) {
 
 std::string TableDraft::choose_name(std::string_view middle, std::string_view label, bool is_relation) {
   for (int attempt = 0;; ++attempt) {
+    check_for_interrupts();
     std::string name = compose_name(table_.name, middle,
                                     attempt == 0 ? std::string(label) : fmt::format("{}{}", label, attempt));
     if (!has_constraint(name) && (!is_relation || try_claim(name))) return name;

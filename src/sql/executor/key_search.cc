@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "sql/types/array.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 
@@ -68,11 +69,15 @@ void KeyRanges::compute_prefixes(std::span<const KeyPart> parts, EvaluationConte
   if (alternatives.is_null() || !append_key_parts({list + 1, parts.end()}, context, after)) return;
   const Array array(alternatives);
   for (size_t i = 0; i < array.size(); ++i) {
+    check_for_interrupts();
     if (array[i].is_null()) continue;
     append_key(list->field, array[i], prefixes_.emplace_back(before));
     prefixes_.back().append(after);
   }
-  std::ranges::sort(prefixes_);
+  std::ranges::sort(prefixes_, [](const std::string& left, const std::string& right) {
+    check_for_interrupts();
+    return left < right;
+  });
   prefixes_.erase(std::unique(prefixes_.begin(), prefixes_.end()), prefixes_.end());
 }
 

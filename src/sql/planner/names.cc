@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expression/tree.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 
@@ -17,6 +18,7 @@ NamedValues columns_of(const Table& table, Slot first, Arena& arena) {
 }
 
 const NamedValue* find_named(std::span<const NamedValue> columns, std::string_view name) {
+  check_for_interrupts();
   const NamedValue* found = nullptr;
   for (const NamedValue& column : columns) {
     if (column.name != name) continue;
@@ -31,6 +33,7 @@ Names::Names(std::string alias, NamedValues columns)
 
 void Names::add(const Names& other) {
   for (const Aliased& table : other.tables_) {
+    check_for_interrupts();
     if (find_table(table.alias) != nullptr) {
       fail(sqlstate::duplicate_alias, R"(table name "{}" specified more than once)", table.alias);
     }

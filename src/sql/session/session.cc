@@ -162,14 +162,24 @@ void Session::prefetch(const Statement& statement, std::span<const RawParameter>
   Arena arena;
   prefetch_values_.resize(parameters.size());
   const TimeContext time = state_->time();
+  // No timeout or cancel request applies yet, and a key may be as dear to compute as a client likes.
+  constexpr io::Duration most_for_a_hint = std::chrono::milliseconds(5);
+  std::optional<io::Deadline> deadline;
+  const auto check = [&] {
+    if (!deadline) deadline = io::after(most_for_a_hint);
+    return io::now() < *deadline ? Status() : Status(Code::timed_out, "the hint is not worth more");
+  };
+  const io::InterruptScope interruptible(check);
   try {
     for (const uint32_t i : plan.hinted_parameters) {
       prefetch_values_[i] = read_parameter(plan.parameter_types[i], parameters[i], time, arena);
     }
+    plan.prefetch(state_->transaction, prefetch_values_, prefetch_key_);
   } catch (const SqlError&) {
     return;  // bind() reports it.
+  } catch (const Interrupted&) {
+    return;
   }
-  plan.prefetch(state_->transaction, prefetch_values_, prefetch_key_);
 }
 
 void Session::prefetch(std::string_view text, std::span<const Type> parameter_types,
