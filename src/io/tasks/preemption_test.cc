@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "base/testing/status_matchers.h"
 #include "io/testing/any_environment.h"
 
@@ -52,6 +54,58 @@ TEST_P(Preemption, AScopeBelongsToItsTaskAndTheInnermostCounts) {
       EXPECT_OK(preemption_point(1000));
     }
     EXPECT_TRUE(preemption_point(1000).is(Code::cancelled));
+  });
+}
+
+// Thirty computations on one simulated worker, which count the slices that they get.
+class Scheduling : public testing::Test {
+ protected:
+  template <typename Story>
+  void run_beside_long_work(Story story) {
+    Simulation simulation(1);
+    Machine& machine = simulation.add_machine("machine", 1);
+    simulation.run([&] {
+      machine.run([&] {
+        TaskGroup group(machine);
+        for (size_t task = 0; task < slices_.size(); ++task) group.spawn([this, task] { compute(task); });
+        while (std::ranges::min(slices_) < 50) EXPECT_OK(sleep_for(1ms));
+        story();
+      });
+    });
+  }
+
+  int all_slices() const { return std::accumulate(slices_.begin(), slices_.end(), 0); }
+
+  std::array<int, 30> slices_{};
+
+ private:
+  // Simulated time moves only between turns.
+  void compute(size_t task) {
+    for (Instant last = now(); !is_cancelled();) {
+      EXPECT_OK(preemption_point(1000));
+      if (std::exchange(last, now()) != now()) ++slices_.at(task);
+    }
+  }
+};
+
+TEST_F(Scheduling, AShortTaskWaitsForOneSliceAtMostAndStarvesNobody) {
+  run_beside_long_work([&] {
+    const std::array at_first = slices_;
+    for (const Instant end = after(50ms); now() < end;) {
+      const int before = all_slices();
+      yield();
+      ASSERT_LE(all_slices(), before + 1);
+    }
+    for (size_t task = 0; task < slices_.size(); ++task) EXPECT_GT(slices_.at(task), at_first.at(task));
+  });
+}
+
+TEST_F(Scheduling, AComputationOfAFewSlicesDoesNotQueueBehindAllTheEndlessOnes) {
+  run_beside_long_work([&] {
+    const int before = all_slices();
+    constexpr int looks_in_ten_slices = 160;
+    for (int look = 0; look < looks_in_ten_slices; ++look) EXPECT_OK(preemption_point(1000));
+    EXPECT_LE(all_slices(), before + 11);
   });
 }
 

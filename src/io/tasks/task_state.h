@@ -35,6 +35,7 @@ struct Task : GroupMembership {
   // Belong to the worker.
   Wakeup* interruptible_wait = nullptr;
   const InterruptScope* interrupt_scope = nullptr;
+  uint32_t slices_since_wait = 0;
   Deadline deadline = no_deadline;
   size_t timer_slot = no_timer;
   Fiber fiber;

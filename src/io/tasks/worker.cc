@@ -16,6 +16,11 @@ constexpr size_t max_tasks_per_turn = 256;
 constexpr Duration time_slice = std::chrono::microseconds(250);
 constexpr uint32_t looks_in_simulated_slice = 16;
 
+// The first may have ended only because the kernel ran something else in the middle of it.
+constexpr uint32_t slices_of_short_work = 1;
+constexpr uint32_t slices_of_long_work = 40;
+constexpr Duration longest_wait_of_long_work = 3 * time_slice;
+
 constinit thread_local Worker* current_worker = nullptr;
 
 }  // namespace
@@ -34,6 +39,20 @@ void Worker::run_turn() {
   while (Task* expired = timers_.pop_expired(start)) interrupt(*expired);
   while (!next_turn_.empty()) ready_.push_back(next_turn_.pop_front());
 
+  const auto has_short_work = [this] {
+    return !ready_.empty() || !end_of_turn_.empty() || inbox_.load(std::memory_order_relaxed) != nullptr;
+  };
+  if (has_long_work() && (start >= long_work_due_ || !has_short_work())) {
+    run_slice_of_long_work();
+  } else {
+    run_ready_tasks(start);
+  }
+
+  TaskQueue closing = std::exchange(end_of_turn_, {});
+  while (!closing.empty()) run(closing.pop_front());
+}
+
+void Worker::run_ready_tasks(Instant start) {
   for (size_t count = 1; count <= max_tasks_per_turn; ++count) {
     if (inbox_.load(std::memory_order_relaxed) != nullptr) read_inbox();
     if (ready_.empty()) break;
@@ -42,14 +61,18 @@ void Worker::run_turn() {
     run(task);
     if (count % 4 == 0 && now() - start > longest_turn) break;
   }
+}
 
-  TaskQueue closing = std::exchange(end_of_turn_, {});
-  while (!closing.empty()) run(closing.pop_front());
+void Worker::run_slice_of_long_work() {
+  const bool is_very_long = long_work_.empty() || (very_long_goes_next_ && !very_long_work_.empty());
+  very_long_goes_next_ = !is_very_long;
+  run((is_very_long ? very_long_work_ : long_work_).pop_front());
+  long_work_due_ = after(longest_wait_of_long_work);
 }
 
 bool Worker::has_work() const {
   return !ready_.empty() || !next_turn_.empty() || !end_of_turn_.empty() || inbox_.load() != nullptr ||
-         has_cancelled_tasks_.load();
+         has_cancelled_tasks_.load() || has_long_work();
 }
 
 // We announce and then look; a waker posts and then looks. One of the two sees the other.
@@ -66,6 +89,7 @@ void Worker::ring_if_sleeping() {
 void Worker::wait_for(Wakeup& wakeup, Deadline deadline, bool cancellable) {
   Task& task = *running_;
   if (!wakeup.enlist(reinterpret_cast<uintptr_t>(&task))) return;
+  task.slices_since_wait = 0;
   if (cancellable) {
     task.interruptible_wait = &wakeup;
     task.deadline = deadline;
@@ -91,7 +115,14 @@ void Worker::yield_if_slice_has_ended() {
   if (looks_in_slice_++ == 0) slice_start_ = time;
   if (clock_is_virtual() ? looks_in_slice_ <= looks_in_simulated_slice : time - slice_start_ < time_slice)
     return;
-  yield();
+  Task& task = *running_;
+  if (task.slices_since_wait <= slices_of_long_work) ++task.slices_since_wait;
+  if (task.slices_since_wait <= slices_of_short_work) {
+    next_turn_.push_back(task);
+  } else {
+    (task.slices_since_wait <= slices_of_long_work ? long_work_ : very_long_work_).push_back(task);
+  }
+  task.fiber.suspend();
   // The next step may be a dear one, and must count towards the new slice.
   looks_in_slice_ = 1;
   slice_start_ = now();

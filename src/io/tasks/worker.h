@@ -4,6 +4,11 @@
 //   K6. Other threads pass work only by the inbox and the list of cancelled tasks. They ring the doorbell
 //       if the worker has said that it is going to sleep, and then only the first of them does.
 //   K7. A turn is bounded, so tasks that keep waking each other cannot starve I/O or timers.
+//   K8. Short work goes first. A task that has used up two time slices since it last waited is put
+//       aside. Such tasks run one slice at a time, with a turn and its I/O in between, so a task that
+//       becomes ready waits for one slice at most, however many of them there are.
+//   K9. Tasks that are put aside get a quarter of a busy worker's time, since they may hold rows that
+//       the others want. Those that have computed for under 10 ms get every second slice of that.
 #pragma once
 
 #include <atomic>
@@ -54,6 +59,9 @@ class Worker {
   void prompt_look_at_clock();
 
  private:
+  void run_ready_tasks(Instant start);
+  void run_slice_of_long_work();
+  bool has_long_work() const { return !long_work_.empty() || !very_long_work_.empty(); }
   void enqueue(Task& task);
   void run(Task& task);
   void retire(Task& task);
@@ -68,6 +76,10 @@ class Worker {
   TaskQueue ready_;
   TaskQueue end_of_turn_;
   TaskQueue next_turn_;
+  TaskQueue long_work_;
+  TaskQueue very_long_work_;
+  bool very_long_goes_next_ = false;
+  Instant long_work_due_;
   Timers timers_;
 
   // The running task's time slice begins at its first preemption point, so others read no clock.
