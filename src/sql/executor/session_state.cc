@@ -18,6 +18,23 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, Workspac
       block(transaction, catalog, settings, cursors),
       backend_id_(backend_id) {}
 
+void SessionState::start_timer() {
+  StatementLimits limits = settings.limits();
+  timer_start_.reset();
+  if (limits.timeout.count() > 0) {
+    using std::chrono::milliseconds;
+    timer_start_ = io::now() - time_carried_over_;
+    limits.timeout =
+        std::max(limits.timeout - std::chrono::floor<milliseconds>(time_carried_over_), milliseconds(1));
+  }
+  reset_timer();
+  transaction.begin_statement(limits);
+}
+
+void SessionState::pause_timer() {
+  if (timer_start_) time_carried_over_ = io::now() - *timer_start_;
+}
+
 void SessionState::fail_if_cancelled() const {
   if (const Status status = transaction.check_interrupt(); status.is(Code::cancelled)) fail(status);
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "io/tasks/clock.h"
 #include "sql/catalog/catalog_view.h"
 #include "sql/executor/client.h"
 #include "sql/executor/cursors.h"
@@ -20,8 +21,11 @@ class SessionState final : public FunctionHost {
   SessionState(Database& database, Catalog& shared_catalog, Workspace& shared_workspace, Client& its_client,
                Settings& its_settings, int32_t backend_id);
 
-  // The statement's timeout counts from here, and earlier cancel requests are forgotten.
-  void start_timer() { transaction.begin_statement(settings.limits()); }
+  // The statement's timeout counts from here, and earlier cancel requests are forgotten. Parse, Bind and
+  // Execute share one timeout, so the first two end with pause_timer(), which carries their time over.
+  void start_timer();
+  void pause_timer();
+  void reset_timer() { time_carried_over_ = {}; }
   // For the gap between two statements of one query, where a cancel request must not be forgotten.
   void fail_if_cancelled() const;
   // Starts the timer, notes the time, and begins a transaction unless one is open.
@@ -63,6 +67,8 @@ class SessionState final : public FunctionHost {
  private:
   int32_t backend_id_;
   int64_t statement_start_ = 0;
+  std::optional<io::Instant> timer_start_;  // Only if there is a timeout.
+  io::Duration time_carried_over_{};
   std::vector<uint64_t> random_words_;
 };
 

@@ -69,6 +69,7 @@ Failure Session::guarded(Action action) {
 }
 
 Failure Session::query(std::string_view text) {
+  state_->reset_timer();
   Failure failure = guarded([&] { simple_query_.run(text); });
   statements_.forget_newest();
   return failure;
@@ -81,6 +82,7 @@ Failure Session::prepare(std::string_view text, std::span<const Type> parameter_
     state_->catalog.refresh();
     statement = statements_.prepare(text, parameter_types);
     state_->require_runnable(statement->plan());
+    state_->pause_timer();
   });
 }
 
@@ -114,6 +116,7 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
     // A FETCH has the columns of its cursor, and other portals must keep those that they were bound with.
     portal.statement_ = is_reusable ? statement : statements_.prepare_again(*statement);
     state_->block.portals().add(*portal.member_);
+    state_->pause_timer();
   });
 }
 
@@ -143,6 +146,7 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
 }
 
 Failure Session::sync() {
+  state_->reset_timer();
   if (!state_->block.is_open() || state_->block.is_explicit()) return nullptr;
   return guarded([&] {
     state_->start_timer();

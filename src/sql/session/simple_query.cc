@@ -26,6 +26,7 @@ void SimpleQuery::run(std::string_view text) {
     // Only CREATE RULE and CREATE FUNCTION hold semicolons of their own.
     if (checked.statements().size() != pieces_.size()) unsupported("a statement that contains statements");
   }
+  session_.pause_timer();
   for (size_t i = 0; i < pieces_.size(); ++i) {
     if (i > 0) session_.fail_if_cancelled();
     const std::string_view piece = pieces_[i];
