@@ -48,7 +48,8 @@ by message.
   task sleeps, a statement also yields after 10 ms, and LIKE yields. Beside an INSERT of 210,000 rows, other sessions
   then waited 0.07 s at most; beside one of 60,000 they had waited 0.7 s. A single row whose expressions take a second
   can still do it. Giving the lease a thread of its own would end that, but was only reasoned about: it would also keep
-  a primary in office whose workers are stuck.
+  a primary in office whose workers are stuck. (Overturned: the lease now has its thread, and a watchdog deals with
+  stuck workers. See [interrupts.md](interrupts.md).)
 
 ## Differences that remain, and that the test allows
 

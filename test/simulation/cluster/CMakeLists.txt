@@ -1,7 +1,9 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
-add_executable(cluster_simulation ${sources})
-target_link_libraries(cluster_simulation PRIVATE spillway_cli spillway_memory_testing)
+list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+add_library(simulated_cluster STATIC ${sources})
+target_link_libraries(simulated_cluster PUBLIC spillway_cli spillway_memory_testing)
+add_executable(cluster_simulation main.cc)
+target_link_libraries(cluster_simulation PRIVATE simulated_cluster)
 
 # Each build takes seeds of its own, in batches that CTest runs side by side. `make simulate` runs far more.
 if(SPILLWAY_SANITIZER STREQUAL "")
@@ -21,6 +23,10 @@ endforeach()
 if(SPILLWAY_SANITIZER STREQUAL "")
   add_test(NAME cluster_simulation.coverage COMMAND cluster_simulation --first 30001 --seeds 4096 --until-covered)
 endif()
+
+add_executable(step_down_test step_down_test.cc)
+target_link_libraries(step_down_test PRIVATE simulated_cluster GTest::gmock_main)
+spillway_add_sharded_test(step_down_test 1)
 
 add_executable(bank_model_test model.cc model_test.cc)
 target_link_libraries(bank_model_test PRIVATE spillway_base GTest::gmock_main)

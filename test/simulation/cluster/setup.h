@@ -2,6 +2,7 @@
 // seed. The sizes are tiny, so that a few hundred transactions meet every limit.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "io/random.h"
@@ -43,6 +44,9 @@ struct Setup {
 
   size_t faults = 0;
   Outage outage{};
+
+  // Never drawn. A story can make a primary's sessions slow to end with it.
+  std::function<void()> when_sessions_end = [] {};
 };
 
 std::string to_string(const Setup& setup);

@@ -1,0 +1,43 @@
+#include <gmock/gmock.h>
+
+#include "base/testing/status_matchers.h"
+#include "cluster.h"
+#include "io/tasks/wakeup.h"
+#include "operator.h"
+
+namespace spillway::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(SteppingDown, TheSuccessorLeadsWhileASessionOfTheOldPrimaryHasNotEnded) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    io::Random random(1);
+    simulation::Setup setup = simulation::Setup::draw(random);
+    setup.database_nodes = 2;
+    io::Wakeup session_may_end;
+    bool has_stuck_session = false;
+    setup.when_sessions_end = [&] {
+      if (!std::exchange(has_stuck_session, true)) session_may_end.wait_ignoring_cancellation();
+    };
+    Tally tally;
+    Bank bank(simulation, setup, tally);
+    Cluster cluster(simulation, setup, bank);
+    Operator the_operator(simulation, cluster, bank, tally);
+    EXPECT_OK(io::sleep_for(3s));
+    const NodeMachine* old_primary = cluster.primary();
+    EXPECT_NE(old_primary, nullptr);
+    EXPECT_FALSE(has_stuck_session);
+
+    the_operator.switch_over();
+    EXPECT_OK(io::sleep_for(500ms));
+    EXPECT_TRUE(has_stuck_session);
+    EXPECT_THAT(cluster.primary(), testing::AllOf(testing::NotNull(), testing::Ne(old_primary)));
+    EXPECT_OK(the_operator.check_is_idle());
+    session_may_end.wake();
+  });
+}
+
+}  // namespace
+}  // namespace spillway::simulation
