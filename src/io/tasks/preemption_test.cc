@@ -68,7 +68,7 @@ class Scheduling : public testing::Test {
       machine.run([&] {
         TaskGroup group(machine);
         for (size_t task = 0; task < slices_.size(); ++task) group.spawn([this, task] { compute(task); });
-        while (std::ranges::min(slices_) < 50) EXPECT_OK(sleep_for(1ms));
+        while (std::ranges::min(slices_) < 250) EXPECT_OK(sleep_for(1ms));
         story();
       });
     });

@@ -12,14 +12,16 @@ namespace {
 constexpr Duration longest_turn = std::chrono::microseconds(200);
 constexpr size_t max_tasks_per_turn = 256;
 
-// Ten times what a payment needs, and long enough that the switches cost a report about 1%.
-constexpr Duration time_slice = std::chrono::microseconds(250);
+// Several times what a payment needs, so that it is not stopped while it holds a hot row.
+constexpr Duration slice_of_short_work = std::chrono::microseconds(250);
+// What a payment may have to wait for, each time that it is woken.
+constexpr Duration slice_of_long_work = std::chrono::microseconds(50);
 constexpr uint32_t looks_in_simulated_slice = 16;
 
 // The first may have ended only because the kernel ran something else in the middle of it.
 constexpr uint32_t slices_of_short_work = 1;
-constexpr uint32_t slices_of_long_work = 40;
-constexpr Duration longest_wait_of_long_work = 3 * time_slice;
+constexpr uint32_t slices_of_long_work = std::chrono::milliseconds(10) / slice_of_long_work;
+constexpr Duration longest_wait_of_long_work = 3 * slice_of_long_work;
 
 constinit thread_local Worker* current_worker = nullptr;
 
@@ -111,11 +113,13 @@ void Worker::yield_until_end_of_turn() {
 }
 
 void Worker::yield_if_slice_has_ended() {
+  Task& task = *running_;
   const Instant time = now();
   if (looks_in_slice_++ == 0) slice_start_ = time;
-  if (clock_is_virtual() ? looks_in_slice_ <= looks_in_simulated_slice : time - slice_start_ < time_slice)
-    return;
-  Task& task = *running_;
+  const Duration slice =
+      task.slices_since_wait > slices_of_short_work ? slice_of_long_work : slice_of_short_work;
+  if (clock_is_virtual() ? looks_in_slice_ <= looks_in_simulated_slice : time - slice_start_ < slice) return;
+
   if (task.slices_since_wait <= slices_of_long_work) ++task.slices_since_wait;
   if (task.slices_since_wait <= slices_of_short_work) {
     next_turn_.push_back(task);

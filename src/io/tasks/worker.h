@@ -5,9 +5,9 @@
 //       if the worker has said that it is going to sleep, and then only the first of them does.
 //   K7. A turn is bounded, so tasks that keep waking each other cannot starve I/O or timers.
 //   K8. Short work goes first. A task that has used up two time slices since it last waited is put
-//       aside. Such tasks run one slice at a time, with a turn and its I/O in between, so a task that
+//       aside. Such tasks run one shorter slice at a time, with a turn and its I/O in between, so a task that
 //       becomes ready waits for one slice at most, however many of them there are.
-//   K9. Tasks that are put aside get a quarter of a busy worker's time, since they may hold rows that
+//   K9. Tasks that are put aside get about a fifth of a busy worker's time, since they may hold rows that
 //       the others want. Those that have computed for under 10 ms get every second slice of that.
 #pragma once
 
