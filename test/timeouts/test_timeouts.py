@@ -31,7 +31,7 @@ ENDLESS_LIKE = "SELECT repeat('a', 2000000) LIKE '%a' || repeat('_', 1000000) ||
 ENDLESS = {
     "like": ENDLESS_LIKE,
     "one row": "SELECT " + ", ".join(["md5(x)"] * 1500) + " FROM (SELECT repeat('a', 30000000 + (random() * 0)::int) x) t",
-    "array": "SELECT (repeat('a', 20000000) || repeat(' ', 9000000))::bpchar = ANY (('{' || repeat('1,', 900000) || '1}')::bpchar[])",
+    "array": "SELECT ('a' || repeat(' ', 4000000))::bpchar = ANY (('{' || repeat('1,', 100000) || '1}')::bpchar[])",
     "planner": "SELECT coalesce(" + ",".join(f"sum(i + {n})" for n in range(60000)) + ") FROM generate_series(1, 9000000) i",
     "catalog": "SELECT 1 FROM " + ", ".join(f"pg_type {name}" for name in "abcdefg") + " WHERE g.typlen + a.typlen = 9999",
 }
