@@ -19,6 +19,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [Which protocol do clients speak?](postgres-protocol.md) | PostgreSQL's, to an executor of our own |
 | [How does code wait?](io-model.md) | In tasks with their own stacks, on one io_uring for each thread |
 | [Who runs on which core?](cores.md) | Each worker of the primary has its own |
+| [How does a long computation yield and stop?](interrupts.md) | At preemption points, behind short work; the log has its own thread |
 
 ## The log and the storage nodes
 

@@ -91,7 +91,7 @@ inline void reject(bool is_present, std::string_view feature) {
   if (is_present) unsupported(feature);
 }
 
-// Planning compares the entries of a list with one another, and cannot be interrupted.
+// Planning compares the entries of a list with one another, which takes quadratic time.
 inline void limit_list(size_t entries, std::string_view list) {
   constexpr size_t most = 1664;
   if (entries > most) fail(sqlstate::too_many_columns, "{} can have at most {} entries", list, most);
