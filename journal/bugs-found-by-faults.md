@@ -98,6 +98,13 @@ may cause. A name in brackets is the test that now guards the fix.
     inside OpenSSL, and then wait for the socket. PostgreSQL never sends more than 8 KiB, so it does not show there. With
     stock psycopg 3, 239 of 1,168 sizes of result near a multiple of 16 KiB hung. Our records now have at most 8 KiB.
     (`test_over_tls_libpq_gets_the_end_of_a_result_of_any_size`)
+16. **After a power cut, no primary ever started again** (the log's simulation, seed 122893). One keeper had been wiped and
+    another had been away until its log was freed, so both were copying pages from the third, and neither could vote before
+    that was done. Their page stores had applied the log a little further than any keeper had saved as durable, and asked
+    for copies that recent. The third could not apply so far until a writer said that it was durable, which took their votes.
+    **Our first fix lost commits**, as the usual seeds showed at once: it let a keeper count as durable whatever a store had
+    applied, but a store may have followed a newer epoch than that keeper. Now a store that is being seeded is fed only log
+    whose durability its keeper has saved. (`AStoreThatIsBeingSeededIsNeverAheadOfWhatItsKeeperRemembersAfterAPowerCut`)
 
 ## Mistakes of the suite's own
 

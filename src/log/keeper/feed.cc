@@ -44,14 +44,24 @@ Status Feed::read(Lsn from, std::string& groups, io::Deadline deadline) {
   return status;
 }
 
+// A store that is being seeded asks for copies as recent as the log that it has applied, so it must not
+// get ahead of what a keeper will remember after a power cut. Example: it has applied up to 9, but every
+// keeper has saved only that 8 is durable. Its peer stays at 8 until a writer has a majority again, and
+// that takes the vote of this node, which gets it only when its copy is done.
+Lsn Feed::readable_end() const {
+  const Lsn durable = replica_.durable();
+  return is_store_being_seeded() ? std::min(durable, replica_.saved_durable()) : durable;
+}
+
 Status Feed::read_on_keeper(Lsn from, std::string& groups, io::Deadline deadline) {
   groups.clear();
   for (;;) {
-    RETURN_IF_ERROR(replica_.progress().wait_until(deadline, [&] { return replica_.durable() > from; }));
+    Lsn durable{};
+    RETURN_IF_ERROR(
+        replica_.progress().wait_until(deadline, [&] { return (durable = readable_end()) > from; }));
     if (from < replica_.start()) {
       return error(Code::not_found, "the log at {} is freed; it starts at {}", from, replica_.start());
     }
-    const Lsn durable = replica_.durable();
     const Lsn until = std::min(durable, from + std::max(batch_bytes, first_group_size(groups)));
     const Lsn reached = replica_.read(from + groups.size(), until, groups);
     if (const size_t whole = whole_groups_size(groups); whole > 0) {

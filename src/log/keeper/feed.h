@@ -15,6 +15,8 @@ class Feed final : public RedoFeed {
   Feed(io::Environment& environment, Replica& replica);
   void publish();
   StoreProgress progress() const;
+  // Whether the pages lack changes that the log no longer has, and so are being copied from a peer.
+  bool is_store_being_seeded() const { return progress().checkpoint < oldest(); }
 
   Status read(Lsn from, std::string& groups, io::Deadline deadline) override;
   Lsn oldest() const override { return oldest_.load(); }
@@ -23,6 +25,7 @@ class Feed final : public RedoFeed {
   std::vector<io::Address> peers() const override;
 
  private:
+  Lsn readable_end() const;
   Status read_on_keeper(Lsn from, std::string& groups, io::Deadline deadline);
 
   io::Environment& environment_;

@@ -56,7 +56,7 @@ Status Housekeeper::free_old_log() {
                             segments.index_of(replica_.saved_end()) + segments_between_saves;
   if (segments.index_of(target) > segments.index_of(replica_.start())) {
     RETURN_IF_ERROR(replica_.free_before(target));
-  } else if (is_far_ahead || io::now() >= next_save_at_) {
+  } else if (is_far_ahead || feed_.is_store_being_seeded() || io::now() >= next_save_at_) {
     next_save_at_ = io::after(time_between_saves);
     RETURN_IF_ERROR(replica_.save_progress());
   }

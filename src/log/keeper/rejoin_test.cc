@@ -43,6 +43,25 @@ TEST_F(Rejoin, AfterAPowerCutToAllNeedsEveryNodeAndSaysWhich) {
   });
 }
 
+TEST_F(Rejoin, AStoreThatIsBeingSeededIsNeverAheadOfWhatItsKeeperRemembersAfterAPowerCut) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.set_checkpointing(true);
+    ASSERT_OK(primary.commit_bytes(2 * MiB));
+    keepers.crash(0);
+    keepers.wipe(0);
+    SimulatedKeepers::Node& seeded = keepers.node(0);
+    seeded.checkpoints = false;
+    seeded.fed.clear();
+    keepers.start(0);
+    while (seeded.fed.size() < 100) ASSERT_OK(primary.commit("meanwhile"));
+
+    primary.crash();
+    keepers.restart(0);
+    EXPECT_GT(keepers.survey(0).report.durable, seeded.fed.rbegin()->first);
+  });
+}
+
 TEST_F(Rejoin, OfAllNodesUnderALivingWriterNeedsNoNewEpoch) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& primary = keepers.elect();

@@ -233,7 +233,10 @@ Status Replica::free_before(Lsn position) {
 Status Replica::save_progress() {
   const std::lock_guard guard(stepping_);
   ControlState state = current_state();
-  return state == saved_ ? Status() : save(std::move(state));
+  if (state == saved_) return {};
+  RETURN_IF_ERROR(save(std::move(state)));
+  progress_.notify();
+  return {};
 }
 
 }  // namespace spillway::log

@@ -77,6 +77,7 @@ class Replica {
   Status free_before(Lsn position);
   // Shortens the next recovery, and lets it tell damage to the latest write from a torn one.
   Status save_progress();
+  Lsn saved_durable() const { return saved_.durable; }
   Lsn saved_end() const { return saved_.base; }
 
   io::Signal& progress() { return progress_; }        // synced(), durable(), start() or the segments changed.
