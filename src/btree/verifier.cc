@@ -41,7 +41,9 @@ class Verifier {
   }
 
  private:
-  static constexpr size_t read_ahead_pages = 64;
+  // The next batch is asked for before the last is checked, so the link is never idle. Two batches are about
+  // what it carries in a round trip between machines. More would only queue in front of the payments' pages.
+  static constexpr size_t read_ahead_pages = 32;
 
   struct Tree {
     RootId root{};
@@ -87,7 +89,8 @@ class Verifier {
     for (size_t i = 0; i < inner.size(); ++i) {
       const page::KeySpan keys{inner.key(i), i + 1 < inner.size() ? inner.key(i + 1) : fences.upper};
       if (!keys.is_below_upper(tree_.checked_until)) continue;
-      if (i % read_ahead_pages == 0) read_ahead(inner, i);
+      if (i == 0) read_ahead(inner, 0);
+      if (i % read_ahead_pages == 0) read_ahead(inner, i + read_ahead_pages);
       RETURN_IF_ERROR(visit(child_at(inner, i), &inner, keys));
       if (!keys.upper.empty()) tree_.checked_until = keys.upper;
     }

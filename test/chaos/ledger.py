@@ -114,6 +114,11 @@ class Ledger:
         self.acknowledged, self._posted = self.acknowledged + acknowledged, result["payments"]
         return [Violation("books", problem) for problem in [*sorted(wrong), *result["wrong"]]]
 
+    def wrong_in_books(self):
+        """For a copy of the ledger, whose payments were posted elsewhere."""
+        result = self._yardstick("audit")
+        return [result["error"]] if "error" in result else result["wrong"]
+
     def _yardstick(self, *words):
         done = subprocess.run([sys.executable, _YARDSTICK / "payments", *words, "--dsn", any_of(self._dsns), "--scale", str(self._scale)],
                               capture_output=True, text=True)

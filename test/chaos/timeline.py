@@ -19,10 +19,15 @@ def _read_log(path):
     return seconds + fraction / 1e6, (micros / 1e3).astype(numpy.float32)
 
 
+def read_latencies(logs):
+    """When each transaction ended, by the wall clock, and how many milliseconds it took."""
+    with multiprocessing.Pool(8) as pool:
+        return tuple(map(numpy.concatenate, zip(*pool.map(_read_log, logs))))
+
+
 def read_timeline(logs, fault_time, first, last):
     """A transaction belongs to the second in which it ended. `fault_time` is by the wall clock, as the logs are."""
-    with multiprocessing.Pool(8) as pool:
-        ends, latencies = map(numpy.concatenate, zip(*pool.map(_read_log, logs)))
+    ends, latencies = read_latencies(logs)
     seconds = numpy.floor(ends - fault_time).astype(numpy.int16)
     parts = ((at, latencies[seconds == at]) for at in range(first, max(last, int(seconds.max())) + 1))
     return [Second(at, len(part), round(float(numpy.percentile(part, 99)), 1), round(float(part.max()), 1)) if len(part)

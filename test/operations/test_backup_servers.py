@@ -1,0 +1,181 @@
+"""Backups on separate machines, step by step as docs/backup.md tells. Each node has an address of its own."""
+import contextlib
+import json
+import os
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness import SPILLWAY, PortBlock, eventually, run_spillway
+
+KEEPERS, SERVERS, DATABASE, ETCD = (1, 2, 3), (51, 52, 53), 40, 99
+
+
+class Machines:
+    def __init__(self, directory, cleanup):
+        self.directory, self._cleanup, self._ports = directory, cleanup, cleanup.enter_context(PortBlock())
+        self.config, self.processes = directory / "spillway.toml", {}
+        self.servers = "spillway://" + self.addresses(SERVERS)
+        run_spillway("credentials", "--to", directory / "keys")
+        self.choose_cluster_id()
+        self._start(ETCD, ["etcd", "--data-dir", directory / "etcd", "--logger=zap", "--log-level=error",
+                           "--listen-peer-urls", f"http://{self.address(ETCD, 1)}", "--listen-client-urls", f"http://{self.address(ETCD)}",
+                           "--advertise-client-urls", f"http://{self.address(ETCD)}"])
+        for number in SERVERS:
+            self.start("backup-server", number)
+
+    def choose_cluster_id(self):
+        self._cluster = os.urandom(8).hex()
+        self.config.write_text(f"""
+            cluster = "{self._cluster}"
+            etcd = "{self.address(ETCD)}"
+            secret-file = "{self.key('administrator')}"
+            encrypt-loopback = true
+            [database]
+            secret-file = "{self.key('database')}"
+            local-cache = "64MiB"
+            workers = 2
+            [storage]
+            secret-file = "{self.key('storage')}"
+            log-limit = "256MiB"
+            archive = "{self.servers}/archive"
+            [backup-server]
+            secret-file = "{self.key('backup')}"
+            workers = 2
+        """)
+
+    def key(self, role):
+        return self.directory / "keys" / f"{role}.key"
+
+    def address(self, number, port=0):
+        return f"127.0.2.{number}:{self._ports.first + port}"
+
+    def addresses(self, numbers):
+        return ",".join(map(self.address, numbers))
+
+    def disk(self, number):
+        return self.directory / (str(number) if number in SERVERS else f"{self._cluster}-{number}")
+
+    def run_on(self, number, role, *flags, check=True):
+        return run_spillway(*self._words(role, number, flags), check=check)
+
+    def start(self, role, number, *flags):
+        self._start(number, [SPILLWAY, *self._words(role, number, flags)])
+
+    def start_cluster(self, stores):
+        for number in KEEPERS + stores:
+            self.start("storage", number, *(["--keepers", self.addresses(KEEPERS)] if number in stores else []))
+        self.start("database", DATABASE, "--clients", self.address(DATABASE, 2))
+
+    def kill(self, *numbers):
+        for number in numbers:
+            self.processes[number].kill()
+            self.processes[number].wait()
+
+    def operate(self, command, *flags, check=True):
+        return run_spillway(command, "--config", self.config, *flags, check=check)
+
+    def sql(self, text):
+        host, port = self.address(DATABASE, 2).split(":")
+        with eventually(lambda: psycopg.connect(host=host, port=port, user="spillway", autocommit=True),
+                        tolerate=psycopg.OperationalError) as connection:
+            cursor = connection.execute(text)
+            return cursor.fetchall() if cursor.description else None
+
+    def _words(self, role, number, flags):
+        return [role, "--config", self.config, "--listen", self.address(number), "--dir", self.disk(number), *flags]
+
+    def _start(self, number, words):
+        self.processes[number] = process = self._cleanup.enter_context(subprocess.Popen(words))
+        self._cleanup.callback(process.kill)
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        yield Machines(tmp_path, cleanup)
+
+
+def create_cluster(machines, stores=()):
+    for number in KEEPERS:
+        machines.run_on(number, "storage", "--create", machines.addresses(KEEPERS))
+    machines.start_cluster(stores)
+    machines.sql("CREATE TABLE entry (id int PRIMARY KEY, memo text)")
+
+
+def add_rows(machines, first, end):
+    for start in range(first, end, 5000):
+        machines.sql("INSERT INTO entry VALUES " + ",".join(f"({id}, repeat('x', 3000))" for id in range(start, min(end, start + 5000))))
+
+
+def size_of(directory):
+    return sum(file.stat().st_size for file in directory.rglob("*") if file.is_file())
+
+
+def test_a_backup_to_servers_survives_faults_and_restores_onto_another_number_of_stores(machines):
+    create_cluster(machines, stores=(4,))
+    add_rows(machines, 0, 30_000)  # Three extents, so each server has one.
+    daily, archive = f"{machines.servers}/daily", f"{machines.servers}/archive"
+
+    # With one server frozen the backup cannot end, so both kills come in the middle of it.
+    with subprocess.Popen([SPILLWAY, "backup", "--config", machines.config, "--to", f"{daily}/monday"]) as command:
+        eventually(lambda: (machines.disk(SERVERS[0]) / "daily/monday/plan").exists())
+        machines.processes[SERVERS[1]].send_signal(signal.SIGSTOP)
+        command.kill()
+    machines.kill(SERVERS[1])
+    machines.start("backup-server", SERVERS[1])
+    again = machines.operate("backup", "--to", f"{daily}/monday", check=False)
+    assert again.returncode == 0 or "holds a complete backup" in again.stderr, again.stderr
+    shares = [size_of(machines.disk(number) / "daily/monday") for number in SERVERS]
+    assert max(shares) < sum(shares) / 2
+
+    add_rows(machines, 30_000, 30_100)
+    assert "on top of monday" in machines.operate("backup", "--to", f"{daily}/tuesday", "--incremental").stdout
+    assert sum(size_of(machines.disk(number) / "daily/tuesday") for number in SERVERS) < sum(shares) / 10
+    machines.sql("INSERT INTO entry VALUES (-1, 'only in the archive')")
+    eventually(lambda: any(b"only in the archive" in file.read_bytes() for file in machines.directory.glob("5?/archive/*/*/*")))
+    [(moment,)] = machines.sql("SELECT now()::text")
+    machines.sql("DROP TABLE entry")
+    assert "without a gap" in machines.operate("check-backup", "--from", f"{daily}/tuesday", "--from-archive", archive).stdout
+    assert "as the base of a later one" in machines.operate("expire-backups", "--in", daily, "--keep", 1, "--archive", archive).stdout
+
+    machines.kill(DATABASE, *KEEPERS, 4)
+    machines.choose_cluster_id()
+    stores = (4, 5, 6, 7)
+
+    def restore(number):
+        return machines.run_on(number, "storage", "--create" if number in KEEPERS else "--keepers", machines.addresses(KEEPERS),
+                               "--restore", f"{daily}/tuesday", "--from-archive", archive, "--until", moment,
+                               "--stores", machines.addresses(stores), "--zones", "a,b,c,a,b,c,a").stdout
+
+    with ThreadPoolExecutor() as operator:
+        assert len(set(operator.map(restore, KEEPERS + stores))) == 1
+    assert sum(size_of(machines.disk(number)) for number in KEEPERS + stores) < 4.5 * sum(shares)
+    machines.start_cluster(stores)
+    assert machines.sql("SELECT count(*), min(id), max(id) FROM entry") == [(30_101, -1, 30_099)]
+    machines.sql("INSERT INTO entry VALUES (-2, 'in the new cluster')")
+    eventually(lambda: json.loads(machines.operate("status", "--json").stdout)["health"] == "healthy")
+    assert "copies of" in machines.operate("verify").stdout
+
+
+def test_each_role_may_do_only_its_own_part_on_a_server(machines):
+    create_cluster(machines)
+    backup = f"{machines.servers}/daily/monday"
+    machines.operate("backup", "--to", backup, "--secret-file", machines.key("backup"))
+    machines.operate("backup", "--to", f"{machines.servers}/daily/tuesday")
+
+    def refusal(role, *words):
+        done = machines.operate(*words, "--secret-file", machines.key(role), check=False)
+        assert done.returncode == 1
+        return done.stderr
+
+    for role in "memory", "database", "storage":
+        assert "no right" in refusal(role, "backup", "--to", f"{machines.servers}/stolen")
+        assert "no right" in refusal(role, "expire-backups", "--in", f"{machines.servers}/daily", "--keep", 1)
+    stolen = run_spillway("restore", "--from", backup, "--dir", machines.directory / "stolen", "--port", machines.address(1, 100).split(":")[1],
+                          "--secret-file", machines.key("memory"), check=False)
+    assert "no right to read backups" in stolen.stderr
+    assert "is sound" in machines.operate("check-backup", "--from", backup).stdout
