@@ -58,7 +58,8 @@ struct ImageHeader {
   Lsn lsn;
 };
 
-// For those who pass an image on without opening it. It checks nothing.
+// For those who pass an image on without opening it. They check nothing.
+Kind kind_of_image(Bytes image);
 inline ImageHeader header_of_image(Bytes image) { return Decoder(image).get<ImageHeader>(); }
 
 class alignas(8) Page {

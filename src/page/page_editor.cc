@@ -25,6 +25,12 @@ uint16_t narrow(size_t size) { return static_cast<uint16_t>(size); }
 
 }  // namespace
 
+Kind kind_of_image(Bytes image) {
+  Decoder in(image);
+  in.get<ImageHeader>();
+  return in.get<ShapeHeader>().kind;
+}
+
 void write_shape(Encoder out, const Shape& shape) {
   const auto [lower, upper] = shape.fences;
   out.put(ShapeHeader{shape.root, narrow(lower.size()), narrow(upper.size()), shape.kind, shape.level, 0});

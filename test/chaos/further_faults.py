@@ -31,11 +31,11 @@ def _begin_to_call(line, port):
 
 class FurtherFaults(Faults):
     FURTHER = ("stop", "wipe_database_node", "swap_memory_node", "break_off_calls", "demand_commit", "lose_most_disks", "back_up_across_a_kill",
-               "replace_across_a_second_fault")
+               "replace_across_a_second_fault", "resume_backup_to_servers")
     FURTHER_ON_VOLUMES = ("read_with_full_disks",)
     ERRANDS = (*Faults.ERRANDS, "swap_memory_node")
     ONLY_WHEN_WHOLE = (*Faults.DISK_LOSSES, "demand_commit", "lose_most_disks", "back_up_across_a_kill", "read_with_full_disks",
-                       "replace_across_a_second_fault")
+                       "replace_across_a_second_fault", "resume_backup_to_servers")
 
     @contextmanager
     def stop(self):
@@ -151,4 +151,35 @@ class FurtherFaults(Faults):
         if taken.returncode:
             self._trial.fail("backup failed", taken.stderr)
         self._judge_backup(taken, *details)
+        yield
+
+    @contextmanager
+    def resume_backup_to_servers(self):
+        """In the middle of the transfer, the command, a server and a storage node are killed. The same command must
+        finish it. An incremental backup follows, and both must restore onto another number of stores."""
+        rig = self._rig
+        servers, place = rig.start_backup_servers()
+        slow, victim = servers[0], self._disk_victim(self._with_disks())
+        slow.host.limit_rate(megabits=2)
+        command = subprocess.Popen(rig.command_line("backup", "--to", f"{place}/full"), stderr=subprocess.DEVNULL)
+        deadline = time.monotonic() + 60
+        while not list(slow.directory.glob("full/pages-*")) and command.poll() is None and time.monotonic() < deadline:
+            time.sleep(0.01)
+        command.kill()
+        if command.wait() != -signal.SIGKILL or list(slow.directory.glob("full/label")):
+            self._trial.fail("backup not interrupted", f"exit status {command.returncode}")
+        with killed(slow, victim):
+            time.sleep(self._random.uniform(0, 1))
+        slow.host.limit_rate(None)
+        for name, flags in ("full", []), ("incremental", ["--incremental"]):
+            start, taken = time.monotonic(), rig.operate("backup", "--to", f"{place}/{name}", *flags)
+            end = time.monotonic()
+            if taken.returncode:
+                self._trial.fail("backup failed", taken.stderr)
+                break
+            with rig.restored(f"{place}/{name}", "--storage-nodes=4", *rig.credential_flags) as dsn:
+                self._trial.record_backup(start, end, dsn)
+        for server in servers:
+            rig.retire(server)
+            shutil.rmtree(server.directory)
         yield

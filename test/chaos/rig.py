@@ -79,9 +79,12 @@ class Rig:
         self.spillway, self._directory, self._disk_type = spillway, directory, disk_type
         self._config = directory / "nodes" / "spillway.toml"
         self._config.parent.mkdir()
+        self._secret = self._write_secret("secret", os.urandom(32).hex())
         self.archive = self._config.parent / "archive"
         (directory / "logs").mkdir()
         self._certificate, self._key = self._make_certificate() if shape.uses_tls else (None, None)
+        self.credential_flags = ["--secret-file", self._secret] + shape.uses_tls * [
+            "--tls-certificate", self._certificate, "--tls-key", self._key, "--tls-authority", self._certificate]
         self.etcd = self._add_etcd()
         self._write_config()
         self.storage = [self.add_keeper() for _ in range(shape.keepers)]
@@ -126,8 +129,19 @@ class Rig:
 
     def operate(self, command, *arguments):
         """An operator's command. Exit status 124 means that it hung."""
-        words = ["timeout", "180", self.spillway, command, "--config", self._config, *arguments]
-        return subprocess.run(words, capture_output=True, text=True)
+        return subprocess.run(["timeout", "180", *self.command_line(command, *arguments)], capture_output=True, text=True)
+
+    def command_line(self, command, *arguments):
+        return [self.spillway, command, "--config", self._config, *arguments]
+
+    def start_backup_servers(self):
+        """Returns them, and the place that names them all. Retire them before asking whether the cluster is whole."""
+        servers = [self._new_node("backup") for _ in range(2)]
+        for node in servers:
+            node.directory = self._config.parent / node.name
+            node.command = self.command_line("backup-server", "--listen", f"{node.address}:{NODE_PORT}", "--dir", node.directory, "--workers=2")
+            node.start()
+        return servers, "spillway://" + ",".join(f"{node.address}:{NODE_PORT}" for node in servers)
 
     @contextlib.contextmanager
     def restored(self, backup, *flags):
@@ -221,7 +235,7 @@ class Rig:
     def _write_config(self):
         tls = self.shape.uses_tls * f'tls-certificate = "{self._certificate}"\ntls-key = "{self._key}"\ntls-authority = "{self._certificate}"\n'
         self._config.write_text(f'cluster = "{os.urandom(8).hex()}"\netcd = "{self.etcd.address}:{_ETCD_PORT}"\n'
-                                f'secret-file = "{self._write_secret("secret", os.urandom(32).hex())}"\n{tls}')
+                                f'secret-file = "{self._secret}"\n{tls}')
 
     def _write_secret(self, name, text):
         path = self._config.parent / name

@@ -67,6 +67,10 @@ Status check_backup(const Access& access, const storage::RestoreSource& source) 
     fmt::print("{} is sound{}. It restores {} of pages, as of {}.\n", source.backup,
                check.bases == 0 ? "" : ", and so is what it needs of its bases",
                format_size(check.page_bytes), storage::format_time(check.end_of_backup.as_of));
+    if (check.quarantined_pages != 0) {
+      fmt::print("{} of them are quarantined, as they were in the cluster; see `spillway release-page`.\n",
+                 check.quarantined_pages);
+    }
     if (const auto& end = check.end_of_archive) {
       fmt::print("The archive goes on from there without a gap for {}, up to {}.\n",
                  format_size(end->position - check.end_of_backup.position), storage::format_time(end->as_of));

@@ -131,10 +131,7 @@ void add_restore(Commands& commands) {
                    [request] { return restore(*request); });
   add_restore_flags(command, "--from", request->source)->required();
   command.add_option("--dir", request->directory, "A new or empty directory")->required()->type_name("DIR");
-  command
-      .add_option("--secret-file", request->access.secret_file,
-                  "The credentials with which to call backup servers")
-      ->type_name("FILE");
+  add_credential_flags(command, request->access, "For calling backup servers");
   add_cluster_settings(command, request->settings);
 }
 

@@ -89,9 +89,6 @@ CLI::Option* add_addresses(CLI::App& command, const std::string& flag, std::vect
 
 void add_access_flags(CLI::App& command, Access& access) {
   const std::string group = "For a cluster on separate machines";
-  const auto add_file = [&](const std::string& flag, std::string& path, const std::string& help) {
-    return command.add_option(flag, path, help)->type_name("FILE")->group(group);
-  };
   command.add_option("--config", "A TOML file of these flags; the command line overrides it")
       ->type_name("FILE")
       ->group(group);
@@ -99,12 +96,19 @@ void add_access_flags(CLI::App& command, Access& access) {
       ->type_name("HEX")
       ->group(group);
   add_addresses(command, "--etcd", access.etcd, "Where nodes register and find each other")->group(group);
-  add_file("--secret-file", access.secret_file,
-           "This role's file from `spillway credentials`, or the master secret");
   command
       .add_flag("--encrypt-loopback", access.encrypts_on_loopback,
                 "Encrypt also what never leaves the machine")
       ->group(group);
+  add_credential_flags(command, access, group);
+}
+
+void add_credential_flags(CLI::App& command, Access& access, const std::string& group) {
+  const auto add_file = [&](const std::string& flag, std::string& path, const std::string& help) {
+    return command.add_option(flag, path, help)->type_name("FILE")->group(group);
+  };
+  add_file("--secret-file", access.secret_file,
+           "This role's file from `spillway credentials`, or the master secret");
   CLI::Option* certificate =
       add_file("--tls-certificate", access.tls.certificate, "Turns on mutual TLS between nodes and to etcd");
   CLI::Option* key = add_file("--tls-key", access.tls.key, "That certificate's key");

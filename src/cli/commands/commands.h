@@ -52,6 +52,7 @@ CLI::Option* add_address(CLI::App& command, const std::string& flag, io::Address
 CLI::Option* add_addresses(CLI::App& command, const std::string& flag, std::vector<io::Address>& addresses,
                            const std::string& help);
 void add_access_flags(CLI::App& command, Access& access);
+void add_credential_flags(CLI::App& command, Access& access, const std::string& group);
 // Returns the flag that names the backup.
 CLI::Option* add_restore_flags(CLI::App& command, const std::string& flag, storage::RestoreSource& source);
 void add_cluster_settings(CLI::App& command, LocalSettings& settings);

@@ -1,7 +1,6 @@
 #include "storage/backup/restore.h"
 
 #include <algorithm>
-#include <atomic>
 
 #include "storage/backup/common/parallel.h"
 #include "storage/backup/first_placement.h"
@@ -90,17 +89,21 @@ Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSour
   ASSIGN_OR_RETURN(const std::vector<BackupPart> parts, open_backup(backup, backup.path));
   const BackupLabel& label = parts.front().label();
 
-  std::atomic<uint64_t> page_bytes = 0;
+  std::vector<ShardCheck> shards(shard_count);
   ProgressMeter meter(show, "building pages", shard_count);
   RETURN_IF_ERROR(for_each_in_parallel(
       environment, shard_count, shards_checked_at_once * parts.size(), [&](Shard shard) -> Status {
-        ASSIGN_OR_RETURN(const uint64_t bytes,
+        ASSIGN_OR_RETURN(shards[shard],
                          parts[shard % parts.size()].repository->check_shard(backup.path, shard));
-        page_bytes += bytes;
-        meter.add(1, bytes);
+        meter.add(1, shards[shard].page_bytes);
         return {};
       }));
-  BackupCheck check{{label.position, label.taken_at}, page_bytes, parts.front().chain.size() - 1};
+  BackupCheck check{.end_of_backup = {label.position, label.taken_at},
+                    .bases = parts.front().chain.size() - 1};
+  for (const ShardCheck& shard : shards) {
+    check.page_bytes += shard.page_bytes;
+    check.quarantined_pages += shard.quarantined_pages;
+  }
   if (!archive) return check;
 
   const ArchiveQuery query{label.plan.cluster, label.position, source.until, label.plan.layout};

@@ -40,6 +40,7 @@ Result<RestorePoint> restore_pages(io::Environment& environment, const RestoreOp
 struct BackupCheck {
   RestorePoint end_of_backup;
   uint64_t page_bytes = 0;
+  uint64_t quarantined_pages = 0;  // The log had redo that does not apply to them.
   size_t bases = 0;
   std::optional<RestorePoint> end_of_archive;
 };

@@ -249,6 +249,11 @@ TEST(Restore, RedoThatDoesNotApplyQuarantinesItsPageAsItDidInTheCluster) {
         pass(1s);
         const RestorePoint point = must(story.rebuild(with_archive));
         EXPECT_TRUE(story.model_at(point.position).pages().at(PageId{1000}).is_quarantined());
+        must(story.back_up_at_rest({.location = "/later"}));
+        EXPECT_EQ(must(story.tool().run([&] {
+                    return check_backup(story.tool(), {"/later"}, quietly);
+                  })).quarantined_pages,
+                  1);
       },
       BackupStory::archiving_to(with_archive.archive));
 }

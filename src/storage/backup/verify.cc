@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "storage/backup/common/log_end.h"
 #include "storage/backup/common/store_survey.h"
@@ -19,6 +20,10 @@ constexpr size_t digests_at_once_per_store = 2;
 // The digests of an extent wait in memory for its slowest holder, so no store runs further ahead than this.
 constexpr size_t most_extents_open = 2048;
 constexpr size_t most_problems_per_store = 20;
+constexpr size_t most_differences = 1'000'000;
+
+// By the page, and the newest version that any of its copies had.
+using Differences = std::map<std::pair<PageId, Lsn>, std::string>;
 
 class CopyComparer {
  public:
@@ -36,6 +41,8 @@ class CopyComparer {
     readers.join();
     return std::move(report_);
   }
+
+  const Differences& differences() const { return differences_; }
 
  private:
   struct Copy {
@@ -117,18 +124,18 @@ class CopyComparer {
   }
 
   void compare(ExtentId extent, const std::vector<Copy>& copies) {
-    bool has_complained = false;
     for (Slot slot = 0; slot < layout_.extent_pages; ++slot) {
       const auto has_page = [slot](const Copy& copy) { return copy.pages[slot].version != no_lsn; };
       report_.pages += std::ranges::any_of(copies, has_page);
       report_.copies += std::ranges::count_if(copies, has_page);
-      for (size_t i = 0; i < copies.size() && !has_complained; ++i) {
+      for (size_t i = 0; i < copies.size(); ++i) {
         const Copy& next = copies[(i + 1) % copies.size()];
-        has_complained = !agree(copies[i].pages[slot], next.pages[slot]);
-        if (!has_complained) continue;
-        report_.problems.push_back(fmt::format("page {} differs between {} and {}",
-                                               layout_.first_page(extent) + slot, copies[i].store,
-                                               next.store));
+        if (agree(copies[i].pages[slot], next.pages[slot]) || differences_.size() == most_differences)
+          continue;
+        const PageId id = layout_.first_page(extent) + slot;
+        differences_.try_emplace(
+            {id, std::max(copies[i].pages[slot].version, next.pages[slot].version)},
+            fmt::format("page {} differs between {} and {}", id, copies[i].store, next.store));
       }
     }
   }
@@ -140,7 +147,32 @@ class CopyComparer {
   std::map<ExtentId, OpenExtent> extents_;  // Those that have not been compared yet.
   std::deque<Queue> queues_;
   ReplicaReport report_;
+  Differences differences_;
 };
+
+// A page that is freed between the reading of two copies is missing from one, and nothing there says since
+// when. So the extents that differ are read once more, and a difference counts only if it has lasted.
+Status confirm_differences(io::Environment& environment, ClusterId cluster,
+                           const std::vector<io::Address>& keepers, const Layout& layout,
+                           const Differences& suspected, ReplicaReport& report) {
+  std::set<ExtentId> extents;
+  for (const auto& [page, problem] : suspected) extents.insert(layout.extent_of(page.first));
+  ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, cluster, keepers));
+  ASSIGN_OR_RETURN(StoreSurvey survey,
+                   survey_stores(environment, cluster, keepers, end.durable, io::after(time_to_catch_up)));
+  for (StoreSurvey::Store& store : survey.stores) store.list.extents.assign(extents.begin(), extents.end());
+
+  CopyComparer comparer(environment, cluster, layout, end.durable);
+  for (const std::string& problem : comparer.run(survey, [](const std::string&) {}).problems) {
+    if (std::ranges::count(report.problems, problem) == 0) report.problems.push_back(problem);
+  }
+  for (const auto& [page, problem] : comparer.differences()) {
+    // One line for each extent is enough.
+    if (suspected.contains(page) && extents.erase(layout.extent_of(page.first)) != 0)
+      report.problems.push_back(problem);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -150,7 +182,12 @@ Result<ReplicaReport> verify_replicas(io::Environment& environment, ClusterId cl
   ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, cluster, keepers));
   ASSIGN_OR_RETURN(const StoreSurvey survey,
                    survey_stores(environment, cluster, keepers, end.durable, io::after(time_to_catch_up)));
-  ReplicaReport report = CopyComparer(environment, cluster, layout, end.durable).run(survey, show);
+  CopyComparer comparer(environment, cluster, layout, end.durable);
+  ReplicaReport report = comparer.run(survey, show);
+  if (!comparer.differences().empty()) {
+    RETURN_IF_ERROR(
+        confirm_differences(environment, cluster, keepers, layout, comparer.differences(), report));
+  }
   report.log_bytes = compare_logs(environment, cluster, keepers, report.problems, show);
   return report;
 }

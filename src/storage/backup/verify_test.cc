@@ -1,6 +1,7 @@
 #include "storage/backup/verify.h"
 
-#include "storage/testing/store_story.h"
+#include "storage/store/store_loader.h"
+#include "storage/testing/backup_story.h"
 
 namespace spillway::storage {
 namespace {
@@ -32,6 +33,46 @@ TEST(Verify, CountsEveryCopyAndNamesDamageAndAbsence) {
 
     fleet.crash(1);
     EXPECT_EQ(verify(simulation, fleet).problems.size(), 1);
+  });
+}
+
+TEST(Verify, PagesThatAreFreedMeanwhileAreNoDifference) {
+  BackupStory::tell([](BackupStory& story) {
+    for (uint64_t page = 0; page < 200; ++page) story.change(PageId{page});
+    story.simulation().network().slow_down(story.fleet().address(1).host, {20ms, 20ms});
+    std::optional<ReplicaReport> report;
+    io::TaskGroup check(story.simulation().environment());
+    check.spawn([&] { report = verify(story.simulation(), story.fleet()); });
+    for (uint64_t page = 200; page-- > 0 && !report; pass(5ms)) story.free(PageId{page});
+    check.join();
+    EXPECT_EQ(report.value().problems, std::vector<std::string>());
+  });
+}
+
+TEST(Verify, FindsACopyThatPassesItsChecksumsAndIsWrong) {
+  BackupStory::tell([](BackupStory& story) {
+    SimulatedFleet& fleet = story.fleet();
+    for (const uint64_t page : {1, 2}) story.change(PageId{page});
+    pass(1s);
+    fleet.crash(1);
+    io::Machine& machine = fleet.machine(1);
+    machine.restart();
+    for (const std::string& path : BackupStory::paths_on(machine, "/node/pages/"))
+      ASSERT_OK(machine.disk().remove(path));
+    machine.run([&] {
+      const auto loader = must(StoreLoader::create(
+          machine,
+          {.cluster = fleet.options(1).cluster, .directory = "/node/pages", .layout = Layout::tiny()}));
+      std::string image;
+      fleet.model().pages().at(PageId{1}).write_image(image);
+      EXPECT_OK(loader->add_extent(ExtentId{0}, {{{1, fleet.model().version(PageId{1}), image}}}));
+      EXPECT_OK(loader->finish(fleet.model().end(), {}));
+    });
+    ASSERT_OK(fleet.start(1));
+    pass(2s);
+    const ReplicaReport report = verify(story.simulation(), fleet);
+    ASSERT_EQ(report.problems.size(), 1);
+    EXPECT_TRUE(report.problems[0].starts_with("page 2 differs")) << report.problems[0];
   });
 }
 

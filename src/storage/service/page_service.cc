@@ -187,6 +187,8 @@ Status PageService::digest_extent(const Request& request) {
   ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
   std::vector<PageDigest> digests;
   RETURN_IF_ERROR(scan_beside_commits(wanted.extent, wanted.position, no_lsn, [&](Bytes image) {
+    // One store may still remember that a page was freed when another has forgotten it altogether.
+    if (page::kind_of_image(image) == page::Kind::free) return Status();
     const page::ImageHeader header = page::header_of_image(image);
     digests.push_back({header.lsn, table_.layout().slot_of(header.id), crc32c(image.substr(sizeof header))});
     return Status();

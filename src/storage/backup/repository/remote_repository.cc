@@ -48,8 +48,8 @@ class RemoteRepository final : public Repository {
   Status seal_part(const std::string& directory, const PartEnd& end) override {
     return tell(RepositoryMessage::seal_part, directory, end);
   }
-  Result<uint64_t> check_shard(const std::string& directory, Shard shard) override {
-    return ask<uint64_t>(RepositoryMessage::check_shard, directory, shard);
+  Result<ShardCheck> check_shard(const std::string& directory, Shard shard) override {
+    return ask<ShardCheck>(RepositoryMessage::check_shard, directory, shard);
   }
   Status set_expiry_mark(const std::string& directory, bool is_marked) override {
     return tell(RepositoryMessage::set_expiry_mark, directory, is_marked);

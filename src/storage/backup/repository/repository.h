@@ -54,6 +54,11 @@ struct PartEnd {
   static auto fields(auto& e) { return std::tie(e.command, e.copy, e.position, e.taken_at); }
 };
 
+struct ShardCheck {
+  uint64_t page_bytes = 0;
+  uint64_t quarantined_pages = 0;
+};
+
 class Repository {
  public:
   virtual ~Repository() = default;
@@ -75,8 +80,8 @@ class Repository {
   virtual Result<PartState> advance_part(const std::string& directory, const PartOrder& order) = 0;
   // Writes the label.
   virtual Status seal_part(const std::string& directory, const PartEnd& end) = 0;
-  // Builds each page of the shard as a restore would, and returns the size of their images.
-  virtual Result<uint64_t> check_shard(const std::string& directory, Shard shard) = 0;
+  // Builds each page of the shard as a restore would.
+  virtual Result<ShardCheck> check_shard(const std::string& directory, Shard shard) = 0;
 
   virtual Status set_expiry_mark(const std::string& directory, bool is_marked) = 0;
   // Only one that has the mark. It leaves the files that are not a backup's, and then the directory too.

@@ -122,26 +122,28 @@ Status LocalRepository::seal_part(const std::string& directory, const PartEnd& e
   });
 }
 
-Result<uint64_t> LocalRepository::check_shard(const std::string& directory, Shard shard) {
+Result<ShardCheck> LocalRepository::check_shard(const std::string& directory, Shard shard) {
   ASSIGN_OR_RETURN(BackupPart part, BackupPart::open(*this, directory));
   if (shard >= shard_count || !part.label().plan.shards().contains(shard)) {
     return error(Code::invalid_argument, "shard {} does not belong in {}", shard, directory);
   }
   RebuildOptions options{.temporary_directory = directory, .redo_memory_bytes = redo_memory_for_check};
   options.shards.insert(shard);
-  uint64_t bytes = 0;
+  ShardCheck check;
   const auto page = std::make_unique<page::Page>();
   const auto open_each = [&](ExtentId, const std::vector<std::string>& images) -> Status {
     for (const std::string& image : images) {
-      if (!image.empty()) RETURN_IF_ERROR(page->read_image(image));
-      bytes += image.size();
+      if (image.empty()) continue;
+      RETURN_IF_ERROR(page->read_image(image));
+      check.page_bytes += image.size();
+      check.quarantined_pages += page->is_quarantined();
       RETURN_IF_ERROR(io::preemption_point(steps_to_open_image));
     }
     return {};
   };
   RETURN_IF_ERROR(
       rebuild_pages(environment_, {std::move(part)}, options, open_each, [](const std::string&) {}).status());
-  return bytes;
+  return check;
 }
 
 Status LocalRepository::set_expiry_mark(const std::string& directory, bool is_marked) {

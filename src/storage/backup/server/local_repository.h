@@ -28,7 +28,7 @@ class LocalRepository final : public Repository {
   Status sync_archive(const std::string& path) override;
   Result<PartState> advance_part(const std::string& directory, const PartOrder& order) override;
   Status seal_part(const std::string& directory, const PartEnd& end) override;
-  Result<uint64_t> check_shard(const std::string& directory, Shard shard) override;
+  Result<ShardCheck> check_shard(const std::string& directory, Shard shard) override;
   Status set_expiry_mark(const std::string& directory, bool is_marked) override;
   Status remove_part(const std::string& directory) override;
   Status remove_from_archive(const std::string& path) override;
