@@ -105,6 +105,19 @@ TEST(Archiver, SoDoesLogWhoseFirstSyncFailed) {
   });
 }
 
+TEST(Archiver, ChunksWhoseSyncFailedAreNotLeftForARestartedNodeToTrust) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    LocalRepository repository(simulation.environment());
+    const std::string path = "/archive/" + ArchiveFileName().to_string();
+    ASSERT_OK(repository.append_to_archive(path, 0, "saved"));
+    simulation.environment().disk().fail_next_sync();
+    EXPECT_CODE(repository.append_to_archive(path, 5, "in doubt"), Code::io_error);
+    EXPECT_CODE(repository.append_to_archive(path, 0, "over it"), Code::already_exists);
+    EXPECT_EQ(must(repository.read(path)), "saved");
+  });
+}
+
 TEST(Archiver, AFullArchiveIsNamedToOperatorsAndToClients) {
   BackupStory::tell(
       [](BackupStory& story) {

@@ -61,6 +61,19 @@ TEST(Backup, EachServerGetsOnlyItsShareAndTheCommandNone) {
   });
 }
 
+TEST(Backup, ItsEndLiesBeyondEveryPageThoughOneServerLagsWithItsRedo) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(500);
+    story.simulation().network().slow_down(story.server(0).name(), {10ms, 10ms});
+    slow_down(story.server(1), 2ms);
+    for (int round = 0; round < 5; ++round) {
+      const std::string location = BackupStory::on_servers(fmt::format("/{}", round));
+      must(story.back_up_under_load({.location = location}));
+      ASSERT_OK(story.rebuild({location}));
+    }
+  });
+}
+
 TEST(Backup, AnIncrementalOneCostsWhatChangedAndFreedPagesStayFree) {
   BackupStory::tell([](BackupStory& story) {
     story.write(2000);

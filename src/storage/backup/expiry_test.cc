@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "storage/testing/backup_story.h"
 
 namespace spillway::storage {
@@ -106,27 +108,28 @@ TEST(Expiry, APowerCutAtAnyMomentLeavesEachBackupWholeOrPlainlyGone) {
 
 TEST(Expiry, ItNeverTakesTheBaseFromABackupThatBeginsMeanwhile) {
   BackupStory::tell([](BackupStory& story) {
+    const std::string directory = "spillway://server-0:7300/backups";
     story.write(4);
-    for (const char* name : {"/backups/1", "/backups/2"}) must(story.back_up_at_rest({.location = name}));
-    io::Machine& tool = story.tool();
-    const io::SimulatedDisk::Snapshot before = tool.disk().snapshot();
-    size_t successes = 0;
-    for (io::Duration delay = -15ms; delay < 10ms; delay += 500us) {
-      io::TaskGroup expiry(tool);
-      expiry.spawn([&] {
-        pass(delay);
-        EXPECT_OK(expire_backups(tool, {"/backups"}));
-      });
-      pass(-delay);
+    for (const char* name : {"/1", "/2"}) must(story.back_up_at_rest({.location = directory + name}));
+    const io::SimulatedDisk::Snapshot before = story.server(0).disk().snapshot();
+    // The expiry is so slow that a whole backup fits between any two of its steps.
+    io::Machine& slow = story.simulation().environment();
+    story.simulation().network().slow_down(slow.name(), {100ms, 100ms});
+    std::set<bool> outcomes;
+    for (io::Duration delay = 0s; delay < 12s; delay += 300ms) {
+      io::TaskGroup expiry(slow);
+      expiry.spawn([&] { EXPECT_OK(expire_backups(slow, {directory})); });
+      pass(delay);
       const bool has_succeeded =
-          story.back_up_at_rest({.location = "/backups/3", .is_incremental = true, .base = "1"}).ok();
+          story.back_up_at_rest({.location = directory + "/3", .is_incremental = true, .base = "1"}).ok();
       expiry.join();
-      if (has_succeeded) ASSERT_OK(story.rebuild({"/backups/3"}));
-      successes += has_succeeded;
-      tool.disk().restore(before);
+      if (has_succeeded) ASSERT_OK(story.rebuild({directory + "/3"}));
+      outcomes.insert(has_succeeded);
+      story.server(0).crash();
+      story.server(0).disk().restore(before);
+      story.start_server(0);
     }
-    EXPECT_GT(successes, 5);
-    EXPECT_LT(successes, 45);
+    EXPECT_EQ(outcomes.size(), 2);
   });
 }
 
