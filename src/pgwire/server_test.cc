@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "base/memory_budget.h"
 #include "pgwire/sessions.h"
 #include "pgwire/testing/test_server.h"
@@ -130,6 +132,18 @@ TEST(Limits, AStatementThatIsRefusedMemoryHasNotCommitted) {
                   testing::HasSubstr(has_failed ? "D(0)" : "D(1)"));
     }
     EXPECT_THAT(refused, testing::AllOf(testing::Gt(0), testing::Lt(40)));
+  });
+}
+
+TEST(Limits, ClientsThatNeverLogInAreDroppedWhenTheyHaveTheirShareOfMemory) {
+  with_server({}, [](TestServer& server) {
+    MemoryReservation others;
+    others.resize(raw(MemoryNeed::vital) - 9 * MiB);
+    std::deque<TestClient> strangers;
+    for (int count = 0; count < 200; ++count) strangers.push_back(server.connect());
+    EXPECT_EQ(server.log_in().query("SELECT 1"), "T D(1) C(SELECT 1) Z(I)");
+    EXPECT_THAT(strangers.front().replies(), testing::HasSubstr("closed"));
+    EXPECT_LT(MemoryAccount::bytes_of_process(), others.bytes() + 1 * MiB);
   });
 }
 

@@ -185,7 +185,7 @@ void add_database(Commands& commands) {
   add_size(command, "--local-cache", settings.local_cache_bytes, "The memory that it gives to pages")
       ->required();
   add_size(command, "--temporary-file-limit", settings.temporary_file_bytes,
-           "For all sorts together; 64GiB by default");
+           "For all sorts together; by default half of the free disk");
   add_addresses(command, "--storage-nodes", settings.storage_nodes,
                 "Lets it find them even if etcd is down when it first starts");
   command

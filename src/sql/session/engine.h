@@ -23,10 +23,10 @@ class Revocations;
 class Workspace;
 
 struct EngineOptions {
-  std::string temporary_directory = "/tmp";  // For sorts that spill.
-  uint64_t temporary_file_bytes = 64 * GiB;  // For all their files together.
-  size_t operator_memory_bytes = 16 * MiB;   // For each sort, grouping or hash table.
-  size_t total_memory_bytes = 192 * MiB;     // For all of them together.
+  std::string temporary_directory = "/tmp";    // For sorts that spill.
+  uint64_t temporary_file_bytes = UINT64_MAX;  // For all their files. They leave half the disk in any case.
+  size_t operator_memory_bytes = 16 * MiB;     // For each sort, grouping or hash table.
+  size_t total_memory_bytes = 192 * MiB;       // For all of them together.
 };
 
 class Engine {
