@@ -46,6 +46,10 @@ Our first version of it let the first writer be elected as well, and did not end
 Beginning with that writer in office made it small enough. The old logic is kept as
 `test/simulation/planted_bugs/joint-before-catching-up.patch`, which fails four of the `Replacement` stories.
 
+The chaos fault `replace_across_a_second_fault` at first passed on the old logic too. It cut the newcomer off from its
+peers, but a young cluster's whole log is still in the primary's memory, and the newcomer replayed that in three seconds.
+It now also limits the newcomer's link to 2 Mbit/s, and the old logic then commits nothing for a minute.
+
 ## What remains
 
 If C is dead and the pages are spread, D gets its vote when C's shards have been copied or C has been silent for 60 s,

@@ -241,7 +241,7 @@ class Faults:
     def _replace(self, old, new):
         for _ in range(30):  # The new node must register first.
             time.sleep(1)
-            if (done := self._rig.operate("replace-storage", old.name, "--with", new.name)).returncode == 0:
+            if (done := self._rig.operate("replace-storage", old.name, "--with", new.name)).returncode == 0 or self._trial.violations:
                 break
         self._note(f"by {new.name}: {(done.stdout + done.stderr).strip()}")
         return done

@@ -13,7 +13,7 @@ from contextlib import ExitStack, contextmanager, suppress
 
 from . import lists
 from .connection import Lost, Refused
-from .faults import Faults, killed
+from .faults import Faults, killed, slowed
 from .rig import CLIENT_PORT, MONITOR_PORT, NODE_PORT
 
 _TLS_REQUEST, _HALF_A_HELLO = struct.pack("!II", 8, 80877103), bytes.fromhex("160301020001")
@@ -102,12 +102,13 @@ class FurtherFaults(Faults):
 
     @contextmanager
     def replace_across_a_second_fault(self):
-        """While the newcomer cannot get its pages, another keeper dies or loses its disk. Commits must go on."""
+        """While the newcomer cannot catch up, another keeper dies or loses its disk. Commits must go on."""
         rig = self._rig
         old, other = self._chosen(self._random.sample(rig.storage, 2))
         new = rig.add_keeper()
         with ThreadPoolExecutor() as thread:
-            with rig.network.parted([new.address], [node.address for node in self._with_disks()]):
+            # A young cluster's whole log is still in the primary's memory, so the partition alone would not hold it back.
+            with rig.network.parted([new.address], [node.address for node in self._with_disks()]), slowed(new, megabits=2):
                 new.start()
                 replacing = thread.submit(self._replace, old, new)
                 while not replacing.done() and not self._orders():
