@@ -8,6 +8,12 @@ target_link_libraries(pool_bench PRIVATE bench_processes spillway_pool)
 add_executable(storage_bench storage/main.cc storage/node_process.cc storage/redo_load.cc)
 target_link_libraries(storage_bench PRIVATE bench_processes)
 
+add_executable(store_share_bench storage/made_up_log.cc storage/share.cc)
+target_link_libraries(store_share_bench PRIVATE bench_processes mimalloc)
+
+add_executable(store_restart_bench storage/restart.cc)
+target_link_libraries(store_restart_bench PRIVATE bench_processes mimalloc)
+
 add_executable(engine_bench engine/ledger.cc engine/main.cc engine/node_processes.cc)
 target_link_libraries(engine_bench PRIVATE bench_processes spillway_txn)
 

@@ -31,7 +31,8 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [How does the log lie on disk?](log-on-disk.md) | In sectors that each have a checksum, written and synced by one request |
 | [What happens as the log fills?](back-pressure.md) | Commits are paced by the room that is left, and then refused |
 | [How are pages stored?](page-store.md) | As sorted runs of redo and images, for each 32 MiB |
-| [redo-that-does-not-apply.md](redo-that-does-not-apply.md) | Why a page with a bad record is quarantined by a mark in its own image |
+| [How does one store hold 1.75 TiB of busy pages?](large-page-store.md) | With small runs, a binomial schedule of merges, and a manifest of edits |
+| [What if durable redo does not apply to its page?](redo-that-does-not-apply.md) | That page alone is quarantined, by a mark in its image |
 | [How is a wiped node rebuilt without holding up commits?](catching-up-beside-commits.md) | In small pieces, with rests that follow the disk |
 | [How are pages spread over many nodes?](placement.md) | In 256 shards, whose holders are a record in the log |
 | [When does a standby take over?](election-and-failover.md) | When the storage nodes no longer hear a writer |

@@ -4,6 +4,9 @@
 buffers each extent's redo, and writes it out as a sorted *run*. Only now and then does it *fold* an extent's runs into
 whole pages, or *images*. [docs/page-store.md](../docs/page-store.md) describes the design.
 
+[A later entry](large-page-store.md) overturns the limit of 8 runs, the bound on disk, the rules for merging, the format of
+runs and of the manifest, and the file that never shrinks.
+
 Unless it says otherwise, figures are from `storage_bench` with three nodes on one 32-core machine and one disk, 6 GiB
 of pages that are 98% full, and other work running beside it. Bytes and CPU time hardly depend on that other work.
 Latencies do.

@@ -47,6 +47,8 @@ class File {
   // write to each block still changes metadata, so write a log's zeros out to make its syncs cheap.
   // The kernel walks the whole range, what is reserved already too, and may keep a core meanwhile.
   virtual Status allocate(uint64_t offset, uint64_t bytes) = 0;
+  // Gives a range of whole blocks back to the file system. It then reads as zeros. The file keeps its size.
+  virtual Status punch_hole(uint64_t offset, uint64_t bytes) = 0;
   virtual Status truncate(uint64_t size) = 0;
   virtual Result<uint64_t> size() = 0;
 };

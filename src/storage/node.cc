@@ -43,18 +43,18 @@ struct Node::Parts {
     // First, so that a second process with the same settings fails before it has touched a file.
     ASSIGN_OR_RETURN(server, io::ChannelServer::listen(environment, options.listen, options.cluster));
     options.listen.port = server->address().port;
+    RETURN_IF_ERROR(
+        ManifestFiles::check_format(environment.disk(), pages_directory(options.directory)));  // N2.
     if (options.keepers.empty()) {
       RETURN_IF_ERROR(open_log(environment, options));
+      keeper->serve(*server);  // N3.
     } else {
       RETURN_IF_ERROR(confirm_restore(environment, options.directory, options.cluster, options.keepers));
       remote = std::make_unique<RemoteSource>(environment, store_options(options), options.keepers);
     }
     RedoSource& source = keeper ? static_cast<RedoSource&>(*relay) : *remote;
     ASSIGN_OR_RETURN(store, PageStore::open(environment, store_options(options), source));
-    if (keeper) {
-      keeper->serve(*server);
-      relay->serve(*server);
-    }
+    if (relay) relay->serve(*server);
     store->serve(*server);
     return {};
   }

@@ -2,6 +2,7 @@
 //   N1. Only create() makes a new database. A node that starts on an empty directory takes itself
 //       for a member that has lost its disk, and copies everything from its peers before it votes.
 //   N2. It refuses the directory of another cluster or format version, and leaves it as it is.
+//   N3. The keeper serves the log while the page store is still being opened.
 // It is made and destroyed in a task. The keeper runs on worker 0 and the page store on the others,
 // so that flushing never stands between a commit and its sync.
 #pragma once

@@ -3,11 +3,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/checksum.h"
 #include "base/testing/status_matchers.h"
 #include "io/testing/any_environment.h"
+#include "log/vacancy.h"
 #include "page/group_builder.h"
 #include "storage/client/page_client.h"
 #include "storage/testing/cluster.h"
+#include "storage/testing/store_story.h"
 
 namespace spillway::storage {
 namespace {
@@ -87,6 +90,60 @@ TEST_P(StorageNodes, AreNotCreatedOverAnExistingOne) {
     const NodeOptions options{.cluster = ClusterId{1}, .directory = path("node")};
     ASSERT_OK(Node::create(environment, options, {{"a", 1}}));
     EXPECT_CODE(Node::create(environment, options, {{"a", 1}}), Code::already_exists);
+  });
+}
+
+std::map<std::string, std::string> files_of(io::Machine& machine) {
+  std::map<std::string, std::string> files;
+  for (const auto& [path, content] : machine.disk().snapshot().files) {
+    files[path].resize(content.size());
+    content.read(0, files[path]);
+  }
+  return files;
+}
+
+TEST(StorageNode, RefusesPagesOfAnOlderFormatAndTouchesNoFile) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    ASSERT_OK(fleet.write(100));
+    fleet.crash(0);
+    std::string body;
+    Encoder(body).put_raw("SPILLMAN").put(uint32_t{1}).put_raw(std::string(10 * KiB, 'x'));
+    std::string manifest;
+    Encoder(manifest).put(crc32c(body)).put_sized(body);
+    io::Machine& machine = fleet.machine(0);
+    machine.restart();
+    for (const char* path : {"/node/pages/manifest-0", "/node/pages/manifest-1"}) {
+      ASSERT_OK(machine.run([&] { return machine.disk().replace_file(path, manifest); }));
+    }
+    const auto before = files_of(machine);
+
+    const Status refusal = fleet.start(0);
+    EXPECT_CODE(refusal, Code::invalid_argument);
+    EXPECT_NE(refusal.message().find("format version 1"), Bytes::npos) << refusal.message();
+    EXPECT_TRUE(files_of(machine) == before);
+  });
+}
+
+TEST(StorageNode, ServesTheLogWhileItsPageStoreIsStillBeingOpened) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    ASSERT_OK(fleet.write(1000));
+    pass(5s);
+    fleet.crash(0);
+    fleet.machine(0).disk().set_delay({20ms, 20ms});
+    bool has_started = false;
+    io::TaskGroup start(simulation.environment());
+    start.spawn([&] {
+      EXPECT_OK(fleet.start(0));
+      has_started = true;
+    });
+    const ClusterId cluster = fleet.options(0).cluster;
+    while (!has_started &&
+           !log::survey(simulation.environment(), cluster, fleet.address(0), io::after(1s)).ok()) {
+      pass(1ms);
+    }
+    pass(100ms);
+    EXPECT_FALSE(has_started);
+    start.join();
   });
 }
 

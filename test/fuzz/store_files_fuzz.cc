@@ -16,9 +16,7 @@ using namespace storage;
 
 constexpr Layout layout = Layout::tiny();
 
-void read_manifest(Bytes body) {
-  std::string bytes;
-  Encoder(bytes).put(crc32c(body)).put_sized(body);
+void read_manifest(Bytes bytes) {
   const Result<Manifest> manifest = Manifest::decode(bytes);
   if (!manifest.ok()) return;
   CHECK_OK(Manifest::decode(manifest->encode()).status());
@@ -41,7 +39,7 @@ void read_archive(Bytes bytes) {
   }
 }
 
-// The input is the index, and then the fragments of slots 0, 1 and so on, each after its size.
+// The input is the index, and then the frames that begin at slots 0, 1 and so on, each after its size.
 void read_run(Bytes input, io::Machine& machine) {
   constexpr uint64_t run_id = 1;
   Decoder in(input);
@@ -56,16 +54,18 @@ void read_run(Bytes input, io::Machine& machine) {
 
   CHECK_OK(machine.disk().create_directories("/pages"));
   const std::unique_ptr<BlockFile> file = *BlockFile::open(machine, "/pages", layout.block_bytes);
-  const BlockId block = *BlockFile::Lease(*file).extend();
+  BlockFile::Lease lease(*file);
   io::AlignedBuffer buffer(content.size());
   copy_bytes(buffer.data(), content);
-  CHECK_OK(file->write(block, buffer.bytes()));
+  CHECK_OK(file->write(*lease.extend(content.size()), buffer.bytes()));
 
   const RunDescriptor descriptor{
-      run_id, index_offset, static_cast<uint32_t>(content.size() - index_offset), {block}};
-  const Result<Run::WithVersions> loaded = Run::load(*file, descriptor, layout);
-  if (!loaded.ok()) return;
-  const ExtentView view{.runs = {loaded->run, loaded->run}};
+      run_id, {}, index_offset, static_cast<uint32_t>(content.size() - index_offset)};
+  const auto run = std::make_shared<Run>(descriptor, std::move(lease));
+  Sectors sectors = run->index_sectors();
+  CHECK_OK(file->read(std::array{sectors.request()}));
+  if (!run->load_index(sectors, layout).ok()) return;
+  const ExtentView view{.runs = {run, run}};
   ExtentScanner scanner(*file, layout, view, 1);
   const auto page = std::make_unique<page::Page>();
   for (Slot slot = 0; slot < layout.extent_pages; ++slot) {

@@ -35,7 +35,7 @@ std::string with_whole_table(Bytes input) {
   return bytes;
 }
 
-void decode_reply(const io::Message& message) {
+void decode_reply(io::Environment& environment, const io::Message& message) {
   Reply::parse(message).status().ignore();
   KeeperList::decode(message.payload).status().ignore();
   FleetView::decode(message.payload).status().ignore();
@@ -44,7 +44,8 @@ void decode_reply(const io::Message& message) {
     use_placement(*placement);
   }
   if (const Result<RedoReply> reply = log::decode<RedoReply>(message.payload, "excerpt"); reply.ok()) {
-    ExtentTable table(Layout::tiny(), {});
+    const auto file = *BlockFile::open(environment, "", Layout::tiny().block_bytes);
+    ExtentTable table({.layout = Layout::tiny()}, {}, {}, *file);
     table.restart_at({});
     table.learn_placement({});
     table.apply({.end = reply->end, .is_excerpt = true, .bytes = reply->excerpt}).ignore();
@@ -77,7 +78,7 @@ void fuzz(Bytes input) {
       const auto size = in.get<uint16_t>();
       const io::Message message{type, in.get_raw(std::min<size_t>(size, in.rest().size()))};
       destination < services.size() ? send_request(stores, services[destination], message)
-                                    : decode_reply(message);
+                                    : decode_reply(stores.simulation().environment(), message);
     }
     CHECK_OK(stores.check_all_pages(0));
   });

@@ -98,6 +98,14 @@ class RealFile final : public File {
     return check(perform(prepare), "allocating", path_);
   }
 
+  Status punch_hole(uint64_t offset, uint64_t bytes) override {
+    const auto prepare = [&](io_uring_sqe* entry) {
+      io_uring_prep_fallocate(entry, file_.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                              static_cast<off_t>(offset), static_cast<off_t>(bytes));
+    };
+    return check(perform(prepare), "punching a hole in", path_);
+  }
+
   Status truncate(uint64_t size) override {
     return check(ftruncate(file_.number(), static_cast<off_t>(size)) == 0 ? 0 : -errno, "truncating", path_);
   }

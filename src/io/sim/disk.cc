@@ -99,7 +99,7 @@ Result<uint64_t> SimulatedDisk::free_bytes(const std::string& /*directory*/) {
 
 uint64_t SimulatedDisk::used_bytes() const {
   uint64_t bytes = 0;
-  for (const auto& [path, inode] : names_) bytes += inode->content().size();
+  for (const auto& [path, inode] : names_) bytes += inode->used_bytes();
   return bytes;
 }
 

@@ -35,7 +35,15 @@ Status SimulatedFile::write_durably(uint64_t offset, Bytes bytes) {
 Status SimulatedFile::sync() { return make_durable(inode_->unsynced_changes()); }
 
 Status SimulatedFile::allocate(uint64_t offset, uint64_t bytes) {
+  inode_->set_hole(offset, bytes, false);
   return offset + bytes > inode_->content().size() ? truncate(offset + bytes) : disk_.operate(boot_);
+}
+
+Status SimulatedFile::punch_hole(uint64_t offset, uint64_t bytes) {
+  const AlignedBuffer zeros(bytes);
+  RETURN_IF_ERROR(write(offset, zeros.bytes()));
+  inode_->set_hole(offset, bytes, true);
+  return {};
 }
 
 Status SimulatedFile::truncate(uint64_t size) { return change(size, {}).status(); }

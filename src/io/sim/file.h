@@ -19,6 +19,7 @@ class SimulatedFile final : public File {
   Status write_durably(uint64_t offset, Bytes bytes) override;
   Status sync() override;
   Status allocate(uint64_t offset, uint64_t bytes) override;
+  Status punch_hole(uint64_t offset, uint64_t bytes) override;
   Status truncate(uint64_t size) override;
   Result<uint64_t> size() override;
 

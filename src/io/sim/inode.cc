@@ -68,7 +68,17 @@ Content::Block& Content::writable_block(uint64_t number) {
   return *block;
 }
 
+void Inode::set_hole(uint64_t offset, uint64_t bytes, bool is_hole) {
+  holes_.erase(holes_.lower_bound(align_down(offset)), holes_.lower_bound(offset + bytes));
+  for (uint64_t block = offset; is_hole && block < offset + bytes; block += block_size) holes_.insert(block);
+}
+
+uint64_t Inode::used_bytes() const {
+  return current_.size() - std::min(current_.size(), holes_.size() * block_size);
+}
+
 std::shared_ptr<Inode::Change> Inode::begin_change(uint64_t offset, Bytes bytes) {
+  set_hole(offset, bytes.empty() ? UINT64_MAX - offset : bytes.size(), false);
   changes_.push_back(std::make_shared<Change>(Change{offset, std::string(bytes)}));
   apply(*changes_.back(), current_);
   return changes_.back();

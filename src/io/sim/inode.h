@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -50,6 +51,10 @@ class Inode {
 
   const Content& content() const { return current_; }
 
+  // Holes only count as free space. A write fills them, and a power cut leaves them as they are.
+  void set_hole(uint64_t offset, uint64_t bytes, bool is_hole);
+  uint64_t used_bytes() const;
+
   // Readers see it at once. The caller decides its fate, and then calls settle().
   std::shared_ptr<Change> begin_change(uint64_t offset, Bytes bytes);
   std::vector<std::shared_ptr<Change>> unsynced_changes() const;
@@ -65,6 +70,7 @@ class Inode {
 
   Content current_;
   Content durable_;
+  std::set<uint64_t> holes_;                     // The offsets of blocks.
   std::deque<std::shared_ptr<Change>> changes_;  // They turn durable_ into current_.
 };
 

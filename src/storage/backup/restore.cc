@@ -29,7 +29,7 @@ Status load_extent(const std::vector<LoadedStore>& stores, ExtentId extent,
                    const std::vector<std::string>& images) {
   std::vector<StoreLoader::Image> pages;
   for (Slot slot = 0; slot < images.size(); ++slot) {
-    if (!images[slot].empty()) pages.push_back({slot, page::header_of_image(images[slot]).lsn, images[slot]});
+    if (!images[slot].empty()) pages.push_back({slot, images[slot]});
   }
   for (const LoadedStore& store : stores) {
     if (!pages.empty() && store.shards.contains(shard_of(extent)))

@@ -65,7 +65,7 @@ TEST(Verify, FindsACopyThatPassesItsChecksumsAndIsWrong) {
           {.cluster = fleet.options(1).cluster, .directory = "/node/pages", .layout = Layout::tiny()}));
       std::string image;
       fleet.model().pages().at(PageId{1}).write_image(image);
-      EXPECT_OK(loader->add_extent(ExtentId{0}, {{{1, fleet.model().version(PageId{1}), image}}}));
+      EXPECT_OK(loader->add_extent(ExtentId{0}, {{{1, image}}}));
       EXPECT_OK(loader->finish(fleet.model().end(), {}));
     });
     ASSERT_OK(fleet.start(1));

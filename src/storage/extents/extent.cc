@@ -5,12 +5,23 @@
 
 namespace spillway::storage {
 
-Extent::Extent(ExtentId id, State state, const Layout& layout, uint64_t& buffered_bytes)
+Extent::Extent(ExtentId id, State state, const Layout& layout, ExtentTotals& totals, Runs runs)
     : id_(id),
       layout_(layout),
-      buffered_bytes_(buffered_bytes),
+      totals_(totals),
       state_(state),
-      versions_(layout.extent_pages) {}
+      is_loaded_(runs.empty()),
+      versions_(layout.extent_pages),
+      runs_(std::move(runs)) {
+  note_new_runs();
+}
+
+void Extent::finish_loading(std::span<const std::vector<PageVersion>> indexes) {
+  CHECK(!is_loaded_ && indexes.size() == runs_.size());
+  for (const std::vector<PageVersion>& versions : indexes) take_versions(versions);
+  for (const auto& run : runs_) run_index_bytes_ += run->memory_bytes();
+  is_loaded_ = true;
+}
 
 ExtentView Extent::view() const {
   ExtentView view{layout_.first_page(id_), runs_, frozen_};
@@ -24,9 +35,11 @@ ExtentView Extent::indexed_view() {
 }
 
 void Extent::add(Slot slot, const page::Record& record, Lsn applied) {
-  if (state_ == State::missing || record.lsn <= versions_[slot]) return;
-  active_buffer(applied).add(slot, record, versions_[slot]);
-  set_version(slot, record.lsn);
+  if (state_ == State::missing || record.lsn < stored_until_) return;
+  const Lsn version = versions_.at(slot);
+  if (record.lsn <= version) return;
+  active_buffer(applied).add(slot, record, version);
+  set_version(slot, record.lsn, page::frees_page(record.kind));
   if (page::replaces_page(record.kind)) lift_quarantine(slot);
 }
 
@@ -36,14 +49,14 @@ bool Extent::has_long_chain(Slot slot) const {
 
 Status Extent::adopt(Slot slot, std::unique_ptr<page::Page> page, Lsn applied) {
   CHECK(state_ == State::present);
-  if (page->lsn() < versions_[slot] && active_) {
+  if (page->lsn() < version(slot) && active_) {
     PageHistory history;
     history.start(page->id());
     active_->collect(slot, history);
     RETURN_IF_ERROR(history.roll_forward(*page));
   }
-  if (page->lsn() < versions_[slot]) return error(Code::unavailable, "page {} has changed again", page->id());
-  set_version(slot, page->lsn());
+  if (page->lsn() < version(slot)) return error(Code::unavailable, "page {} has changed again", page->id());
+  set_version(slot, page->lsn(), page->kind() == page::Kind::free);
   if (page->is_quarantined()) {
     quarantined_.insert(slot);
   } else {
@@ -53,8 +66,8 @@ Status Extent::adopt(Slot slot, std::unique_ptr<page::Page> page, Lsn applied) {
   return {};
 }
 
-Extent::Frozen Extent::begin_flush() {
-  CHECK(can_flush());
+Extent::Frozen Extent::begin_flush(Lsn applied) {
+  CHECK(can_flush() && is_loaded_);
   is_flushing_ = true;
   // A flush that failed is tried again as it was, unless it needs the repairs that came after it.
   if (frozen_.empty() || active_holds_repairs_) {
@@ -63,19 +76,29 @@ Extent::Frozen Extent::begin_flush() {
       frozen_.push_back(std::exchange(active_, nullptr));
     }
     frozen_holds_repairs_ |= std::exchange(active_holds_repairs_, false);
-    frozen_versions_ = versions_;
+    frozen_until_ = std::max(applied, stored_until_);
+    frozen_dead_pages_ = dead_pages_;
   }
-  return {{layout_.first_page(id_), runs_, frozen_}, frozen_versions_};
+  return {{layout_.first_page(id_), runs_, frozen_}, frozen_until_};
 }
 
-void Extent::finish_flush(size_t first_merged_run, std::shared_ptr<const Run> run) {
+void Extent::finish_flush(size_t first_merged_run, Run::WithVersions written) {
+  for (const auto& run : std::span(runs_).subspan(first_merged_run))
+    totals_.replaced_bytes += run->disk_bytes();
   runs_.resize(first_merged_run);
-  runs_.push_back(std::move(run));
-  CHECK(runs_.size() <= max_runs_per_extent);
+  runs_.push_back(std::move(written.run));
+  note_new_runs();
+  for (const PageVersion& page : written.versions) {
+    CHECK(page.version <= versions_.at(page.slot));  // X1.
+    if (page.is_quarantined) mark_quarantined(page.slot);
+    if (page.is_free && page.version == versions_.at(page.slot)) set_version(page.slot, page.version, true);
+  }
   frozen_.clear();
-  frozen_versions_ = Versions();
   frozen_holds_repairs_ = false;
-  if (first_merged_run == 0) needs_fold_ = false;
+  if (first_merged_run == 0) {
+    needs_fold_ = are_dead_pages_overdue_ = false;
+    dead_pages_ -= std::exchange(frozen_dead_pages_, 0);
+  }
   scattered_reads_ = 0;
   is_flushing_ = false;
 }
@@ -89,18 +112,44 @@ void Extent::abandon_copy() {
   CHECK(state_ == State::copying);
   state_ = State::missing;
   active_.reset();
-  std::ranges::fill(versions_, no_lsn);
-  page_count_ = 0;
+  versions_ = VersionTable(layout_.extent_pages);
+  dead_pages_ = 0;
+  quarantined_.clear();
 }
 
-void Extent::install(Run::WithVersions stored) {
-  for (Slot slot = 0; slot < layout_.extent_pages; ++slot) {
-    if (stored.versions[slot] <= versions_[slot]) continue;
-    set_version(slot, stored.versions[slot]);
-    if (active_) active_->forget(slot);  // A format record there would hide the newer image.
-  }
-  runs_.push_back(std::move(stored.run));
+void Extent::install(Run::WithVersions copy) {
+  CHECK(state_ == State::copying);
+  take_versions(copy.versions);
+  runs_.push_back(std::move(copy.run));
+  note_new_runs();
   state_ = State::present;
+}
+
+void Extent::take_versions(std::span<const PageVersion> versions) {
+  for (const PageVersion& page : versions) {
+    if (page.version <= versions_.at(page.slot)) {
+      if (!page.is_free && versions_.is_free(page.slot) && dead_pages_ < layout_.extent_pages) ++dead_pages_;
+      continue;
+    }
+    // The run is ahead of the buffer, where a format record would hide its newer image.
+    if (active_ && versions_.at(page.slot) >= std::max(active_->since(), stored_until_)) {
+      active_->forget(page.slot);
+    }
+    set_version(page.slot, page.version, page.is_free);
+    // If a later run has lifted it, examining the suspect finds that out.
+    if (page.is_quarantined) mark_quarantined(page.slot);
+  }
+}
+
+void Extent::note_new_runs() {
+  CHECK(runs_.size() <= max_runs_per_extent);
+  stored_until_ = runs_.empty() ? no_lsn : runs_.back()->origin().until;
+  disk_bytes_ = run_index_bytes_ = 0;
+  for (const auto& run : runs_) {
+    disk_bytes_ += run->disk_bytes();
+    if (is_loaded_) run_index_bytes_ += run->memory_bytes();
+  }
+  totals_.changed.insert(id_);
 }
 
 void Extent::mark_repaired(Slot slot) {
@@ -118,8 +167,7 @@ void Extent::lift_quarantine(Slot slot) {
 }
 
 bool Extent::is_sound() const {
-  return state_ == State::present && damaged_.empty() && suspects_.empty() && !needs_fold_ &&
-         !active_holds_repairs_ && !frozen_holds_repairs_;
+  return state_ == State::present && damaged_.empty() && suspects_.empty() && !holds_repairs();
 }
 
 uint64_t Extent::memory_bytes() const {
@@ -128,20 +176,14 @@ uint64_t Extent::memory_bytes() const {
   return bytes;
 }
 
-uint64_t Extent::disk_bytes() const {
-  uint64_t bytes = 0;
-  for (const auto& run : runs_) bytes += run->disk_bytes();
-  return bytes;
-}
-
 RedoBuffer& Extent::active_buffer(Lsn applied) {
-  if (!active_) active_ = std::make_shared<RedoBuffer>(layout_, applied, buffered_bytes_);
+  if (!active_) active_ = std::make_shared<RedoBuffer>(layout_, applied, totals_.buffered_bytes);
   return *active_;
 }
 
-void Extent::set_version(Slot slot, Lsn version) {
-  if (versions_[slot] == no_lsn) ++page_count_;
-  versions_[slot] = version;
+void Extent::set_version(Slot slot, Lsn version, bool is_free) {
+  if (is_free && versions_.is_live(slot)) ++dead_pages_;
+  versions_.set(slot, version, is_free);
 }
 
 }  // namespace spillway::storage

@@ -1,7 +1,7 @@
 // Extent is all that a store knows of one range of pages. It does no I/O, and belongs to the store's
 // worker.
-//   X1. While it is present, its runs and buffers together hold each page up to version(), unless
-//       the disk has damaged them.
+//   X1. While it is present and loaded, its runs and buffers together hold each page up to version(),
+//       unless the disk has damaged them. Until it is loaded it takes redo, and answers for no page.
 //   X2. A record that a page already has is ignored. So the log may be replayed from any earlier
 //       position, and a page from a peer may be ahead of the log.
 //   X3. Nothing is discarded before its replacement is written.
@@ -14,8 +14,17 @@
 #include <vector>
 
 #include "storage/extents/extent_view.h"
+#include "storage/extents/version_table.h"
 
 namespace spillway::storage {
+
+// What the extents of a store keep account of together.
+struct ExtentTotals {
+  uint64_t buffered_bytes = 0;
+  // Since the last checkpoint: the runs that it will free, and the extents that it must record.
+  uint64_t replaced_bytes = 0;
+  std::set<ExtentId> changed;
+};
 
 class Extent {
  public:
@@ -25,19 +34,26 @@ class Extent {
     copying,  // Redo is buffered, to go on top of the copy.
   };
 
-  // What a flush is to write: the buffers of the view, and the versions that they lead to.
+  // What a flush is to write: the buffers of the view, which hold all changes before `until`.
   struct Frozen {
     ExtentView view;
-    Versions versions;
+    Lsn until;
   };
 
-  // It counts the memory of its buffers in `buffered_bytes`.
-  Extent(ExtentId id, State state, const Layout& layout, uint64_t& buffered_bytes);
+  // The runs are those of a manifest. With any, it is not loaded until it has been given their indexes.
+  Extent(ExtentId id, State state, const Layout& layout, ExtentTotals& totals, Runs runs = {});
 
   ExtentId id() const { return id_; }
   State state() const { return state_; }
-  Lsn version(Slot slot) const { return versions_[slot]; }
-  Lsn latest_version() const { return std::ranges::max(versions_); }
+  bool is_loaded() const { return is_loaded_; }
+  // What each of its runs lists, oldest first.
+  void finish_loading(std::span<const std::vector<PageVersion>> indexes);
+
+  Lsn version(Slot slot) const { return versions().at(slot); }
+  const VersionTable& versions() const {
+    CHECK(is_loaded_);  // X1.
+    return versions_;
+  }
   const Runs& runs() const { return runs_; }
   ExtentView view() const;
   // For collecting many pages.
@@ -51,16 +67,16 @@ class Extent {
   Status adopt(Slot slot, std::unique_ptr<page::Page> page, Lsn applied);
 
   // One flush at a time. After one that was abandoned, the next takes up its buffers.
-  Frozen begin_flush();
-  void finish_flush(size_t first_merged_run, std::shared_ptr<const Run> run);
+  Frozen begin_flush(Lsn applied);
+  void finish_flush(size_t first_merged_run, Run::WithVersions written);
   void abandon_flush() { is_flushing_ = false; }
+  bool is_flushing() const { return is_flushing_; }
   bool can_flush() const { return state_ == State::present && !is_flushing_ && damaged_.empty(); }
 
   // The copy must hold all changes that were applied before begin_copy().
   void begin_copy();
   void abandon_copy();
-  // Takes the run of a copy, or the runs of a manifest one by one.
-  void install(Run::WithVersions stored);
+  void install(Run::WithVersions copy);
 
   void mark_damaged(Slot slot) { damaged_.insert(slot); }
   // Once the page has been adopted.
@@ -76,14 +92,23 @@ class Extent {
   // The index in memory is still good, so a fold mends it.
   void mark_index_damaged() { needs_fold_ = true; }
   bool needs_fold() const { return needs_fold_; }
+  // Whether a repair is waiting for a flush.
+  bool holds_repairs() const { return needs_fold_ || active_holds_repairs_ || frozen_holds_repairs_; }
   // Whether, as far as we know, every page can be built from the runs and the log.
   bool is_sound() const;
 
   // The oldest buffer, if there are changes that no run holds.
   const RedoBuffer* oldest_buffer() const { return frozen_.empty() ? active_.get() : frozen_.front().get(); }
   uint64_t memory_bytes() const;
-  uint64_t disk_bytes() const;
-  size_t page_count() const { return page_count_; }
+  uint64_t disk_bytes() const { return disk_bytes_; }
+  uint64_t index_bytes() const { return versions_.memory_bytes() + run_index_bytes_; }
+  // Free pages do not count.
+  size_t page_count() const { return versions_.live_pages(); }
+  // Roughly how many of the free pages still have their old content in the runs, until the next fold.
+  size_t dead_pages() const { return dead_pages_; }
+  // However few they are, they are not to stay for long.
+  void expire_dead_pages() { are_dead_pages_overdue_ = dead_pages_ > 0; }
+  bool are_dead_pages_overdue() const { return are_dead_pages_overdue_; }
 
   // Pages that had to be read from several runs since the last flush, which fewer runs would help.
   void count_scattered_read() { ++scattered_reads_; }
@@ -91,22 +116,32 @@ class Extent {
 
  private:
   RedoBuffer& active_buffer(Lsn applied);
-  void set_version(Slot slot, Lsn version);
+  void set_version(Slot slot, Lsn version, bool is_free);
+  void take_versions(std::span<const PageVersion> versions);
+  void note_new_runs();
   void lift_quarantine(Slot slot);
 
   const ExtentId id_;
   const Layout layout_;
-  uint64_t& buffered_bytes_;
+  ExtentTotals& totals_;
   State state_;
-  Versions versions_;
-  size_t page_count_ = 0;
+  bool is_loaded_;
+  bool is_flushing_ = false;
+  VersionTable versions_;
+  std::shared_ptr<RedoBuffer> active_;
+  std::vector<std::shared_ptr<const RedoBuffer>> frozen_;
+  Lsn frozen_until_{};
 
   Runs runs_;
-  std::vector<std::shared_ptr<const RedoBuffer>> frozen_;
-  Versions frozen_versions_;
-  std::shared_ptr<RedoBuffer> active_;
-  bool is_flushing_ = false;
+  // These three follow from the runs. Each record and each survey would miss the cache to work them out.
+  Lsn stored_until_{};
+  uint64_t disk_bytes_ = 0;
+  uint64_t run_index_bytes_ = 0;
   uint64_t scattered_reads_ = 0;
+
+  size_t dead_pages_ = 0;
+  size_t frozen_dead_pages_ = 0;
+  bool are_dead_pages_overdue_ = false;
 
   std::set<Slot> damaged_;
   std::set<Slot> quarantined_;

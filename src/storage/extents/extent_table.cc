@@ -5,26 +5,42 @@
 #include <algorithm>
 
 namespace spillway::storage {
+namespace {
 
-Status ExtentTable::load(const Manifest& manifest, BlockFile& file) {
+constexpr int attempts_to_load = 20;
+constexpr io::Duration rest_after_failed_load = std::chrono::milliseconds(500);
+
+}  // namespace
+
+ExtentTable::ExtentTable(const Manifest& manifest, std::vector<Manifest::Extent> extents, StoreIdentity self,
+                         BlockFile& file)
+    : layout_(manifest.layout), self_(std::move(self)), file_(file) {
   applied_ = manifest.replay_from;
   placement_ = manifest.placement;
   held_ = placement_ ? placement_->shards_of(self_) : ShardSet();
   listed_ = manifest.listed & held_;
-  for (const Manifest::Extent& named : manifest.extents) {
-    Extent& extent = put(named.id, named.is_missing ? Extent::State::missing : Extent::State::present);
-    for (const RunDescriptor& descriptor : named.runs) {
-      Result<Run::WithVersions> stored = Run::load(file, descriptor, layout_);
-      if (stored.status().is(Code::corrupt)) {
-        spdlog::error("extent {} will be copied from another storage node: {}", named.id, stored.status());
-        put(named.id, Extent::State::missing);
-        break;
-      }
-      RETURN_IF_ERROR(stored.status());
-      extent.install(*std::move(stored));
-    }
+  for (Manifest::Extent& named : extents) {
+    claim(std::move(named));
   }
-  return {};
+}
+
+void ExtentTable::claim(Manifest::Extent named) {
+  Runs runs;
+  for (RunDescriptor& descriptor : named.runs) {
+    Result<std::shared_ptr<Run>> run = Run::claim(file_, std::move(descriptor));
+    if (!run.ok()) return replace_by_copy(named.id, run.status());
+    runs.push_back(*std::move(run));
+  }
+  const bool is_present = named.state == Manifest::Extent::State::present;
+  put(named.id, is_present ? Extent::State::present : Extent::State::missing, std::move(runs));
+  totals_.changed.erase(named.id);
+}
+
+void ExtentTable::replace_by_copy(ExtentId id, const Status& reason) {
+  spdlog::error("extent {} will be copied from another storage node; check this disk: {}", id, reason);
+  put(id, Extent::State::missing);
+  repair_needed.notify();
+  note_change();
 }
 
 Status ExtentTable::apply(const RedoBatch& batch) {
@@ -58,6 +74,7 @@ Status ExtentTable::apply(const page::Record& record) {
 }
 
 void ExtentTable::restart_at(Lsn position) {
+  for (const auto& [id, extent] : extents_) totals_.changed.insert(id);
   extents_.clear();
   applied_ = position;
   placement_.reset();
@@ -72,7 +89,11 @@ void ExtentTable::learn_placement(Placement placement) {
   placement_ = std::make_shared<const Placement>(std::move(placement));
   const ShardSet held_before = std::exchange(held_, placement_->shards_of(self_));
   listed_ = listed_ & held_;
-  std::erase_if(extents_, [this](const auto& entry) { return !held_.contains(shard_of(entry.first)); });
+  std::erase_if(extents_, [this](const auto& entry) {
+    if (held_.contains(shard_of(entry.first))) return false;
+    totals_.changed.insert(entry.first);
+    return true;
+  });
   if (!(held_ - held_before).empty()) {
     ++tenure_;
     repair_needed.notify();
@@ -119,6 +140,48 @@ Result<std::shared_ptr<Extent>> ExtentTable::find(ExtentId id) const {
   return error(Code::unavailable, "extent {} is still to be copied from another storage node", id);
 }
 
+Result<std::shared_ptr<Extent>> ExtentTable::find_loaded(ExtentId id) {
+  // A read that fails may pass. Giving the extent up at once could lose all copies on a disk that is shared.
+  for (int failures = 0;;) {
+    ASSIGN_OR_RETURN(std::shared_ptr<Extent> extent, find(id));
+    if (!extent || extent->is_loaded()) return extent;
+    if (!being_loaded_.insert(id).second) {
+      RETURN_IF_ERROR(load_ended_.wait(io::no_deadline));
+      continue;
+    }
+    const Status status = load(*extent);
+    being_loaded_.erase(id);
+    load_ended_.notify();
+    if (status.ok()) continue;
+    if (status.is(Code::cancelled)) return status;
+    if (!status.is(Code::corrupt) && ++failures < attempts_to_load) {
+      RETURN_IF_ERROR(io::sleep_for(rest_after_failed_load));
+    } else if (const auto found = extents_.find(id); found != extents_.end() && found->second == extent) {
+      replace_by_copy(id, status);
+    }
+  }
+}
+
+Status ExtentTable::load(Extent& extent) {
+  const Runs& runs = extent.runs();
+  std::vector<Sectors> sectors;
+  std::vector<io::ReadRequest> requests;
+  for (const auto& run : runs) requests.push_back(sectors.emplace_back(run->index_sectors()).request());
+  RETURN_IF_ERROR(file_.read(requests));
+  std::vector<std::vector<PageVersion>> indexes(runs.size());
+  for (size_t run = 0; run < runs.size(); ++run) {
+    ASSIGN_OR_RETURN(indexes[run], runs[run]->load_index(sectors[run], layout_));
+  }
+  extent.finish_loading(indexes);
+  if (!extent.suspects().empty()) repair_needed.notify();
+  return {};
+}
+
+std::set<ExtentId> ExtentTable::take_changed_extents() {
+  totals_.replaced_bytes = 0;
+  return std::exchange(totals_.changed, {});
+}
+
 Lsn ExtentTable::flushed() const {
   Lsn position = applied_;
   for (const auto& [id, extent] : extents_) {
@@ -135,12 +198,6 @@ ShardSet ExtentTable::sound() const {
   return shards;
 }
 
-bool ExtentTable::is_consistent() const {
-  return sound() == ShardSet::all() && std::ranges::all_of(extents_, [this](const auto& entry) {
-           return entry.second->latest_version() < applied_;
-         });
-}
-
 std::optional<PageId> ExtentTable::take_hot_page() {
   if (hot_pages_.empty()) return std::nullopt;
   return hot_pages_.extract(hot_pages_.begin()).value();
@@ -152,8 +209,8 @@ Extent& ExtentTable::find_or_add(ExtentId id) {
   return put(id, Extent::State::missing);
 }
 
-Extent& ExtentTable::put(ExtentId id, Extent::State state) {
-  return *(extents_[id] = std::make_shared<Extent>(id, state, layout_, buffered_bytes_));
+Extent& ExtentTable::put(ExtentId id, Extent::State state, Runs runs) {
+  return *(extents_[id] = std::make_shared<Extent>(id, state, layout_, totals_, std::move(runs)));
 }
 
 }  // namespace spillway::storage

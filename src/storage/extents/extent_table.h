@@ -21,10 +21,9 @@ class ExtentTable {
  public:
   using Extents = std::unordered_map<ExtentId, std::shared_ptr<Extent>>;
 
-  ExtentTable(const Layout& layout, StoreIdentity self) : layout_(layout), self_(std::move(self)) {}
-
-  // Reads the indexes of the manifest's runs. An extent with a damaged one is missing.
-  Status load(const Manifest& manifest, BlockFile& file);
+  // It claims the space of the runs, and reads nothing. An extent whose space is not in the file is missing.
+  ExtentTable(const Manifest& manifest, std::vector<Manifest::Extent> extents, StoreIdentity self,
+              BlockFile& file);
 
   // The batch starts at applied(), and was asked for with the shards that are held now.
   Status apply(const RedoBatch& batch);
@@ -58,14 +57,20 @@ class ExtentTable {
   io::Duration rest_between_surveys() const { return std::chrono::microseconds(4) * extents_.size(); }
   // Null if the extent has no pages. Fails as unavailable if it is elsewhere, or yet to be copied.
   Result<std::shared_ptr<Extent>> find(ExtentId id) const;
+  // The same for one who needs its versions or its pages. The first time, it waits while the extent's indexes
+  // are read. If one of those is damaged, the extent is missing from then on.
+  Result<std::shared_ptr<Extent>> find_loaded(ExtentId id);
 
   // The runs hold all changes before this position, for the extents that are present.
   Lsn flushed() const;
   // The shards of which, as far as we know, every page can be built from the runs and the log.
   ShardSet sound() const;
-  // Whether it has every page of the database, and none with a change after applied().
-  bool is_consistent() const;
-  uint64_t buffered_bytes() const { return buffered_bytes_; }
+  uint64_t buffered_bytes() const { return totals_.buffered_bytes; }
+  // What the next checkpoint would free, and whether it has an extent to record.
+  uint64_t replaced_bytes() const { return totals_.replaced_bytes; }
+  bool has_changed_extents() const { return !totals_.changed.empty(); }
+  // For the checkpoint: the extents that have come, gone or changed their runs since the last call.
+  std::set<ExtentId> take_changed_extents();
 
   // A page whose buffered redo is too long to be replayed at each read.
   std::optional<PageId> take_hot_page();
@@ -79,12 +84,18 @@ class ExtentTable {
  private:
   Status apply(const page::Record& record);
   Extent& find_or_add(ExtentId id);
-  Extent& put(ExtentId id, Extent::State state);
+  Extent& put(ExtentId id, Extent::State state, Runs runs = {});
+  void claim(Manifest::Extent named);
+  Status load(Extent& extent);
+  void replace_by_copy(ExtentId id, const Status& reason);
 
   const Layout layout_;
   const StoreIdentity self_;
-  uint64_t buffered_bytes_ = 0;
+  BlockFile& file_;
+  ExtentTotals totals_;
   Extents extents_;
+  std::set<ExtentId> being_loaded_;
+  io::Signal load_ended_;
   std::set<PageId> hot_pages_;
   Lsn applied_{};
   io::Instant last_applied_at_ = io::now();

@@ -13,23 +13,23 @@ Result<size_t> ExtentView::collect_stored(BlockFile& file, Slot slot, size_t run
                                           PageHistory& history) const {
   struct Read {
     const Run& run;
-    const Run::Place& place;
+    const Run::Frame& frame;
     Sectors sectors;
   };
   absl::InlinedVector<Read, max_runs_per_extent> reads;
   absl::InlinedVector<io::ReadRequest, max_runs_per_extent> requests;
   bool is_complete = history.is_complete();
   for (size_t i = run_count; i-- > 0 && !is_complete;) {
-    const Run::Place* place = runs[i]->find(slot);
-    if (place == nullptr) continue;
-    reads.push_back({*runs[i], *place, Sectors(runs[i]->file_offset(place->offset), place->size)});
+    const Run::Frame* frame = runs[i]->find(slot);
+    if (frame == nullptr) continue;
+    reads.push_back({*runs[i], *frame, Sectors(runs[i]->file_offset(frame->offset), frame->size)});
     requests.push_back(reads.back().sectors.request());
-    is_complete = place->is_image;
+    is_complete = frame->is_image;
   }
   if (!requests.empty()) RETURN_IF_ERROR(file.read(requests));
-  for (const auto& [run, place, sectors] : reads) {
-    ASSIGN_OR_RETURN(const Fragment fragment,
-                     run.unwrap(place, sectors.at(run.file_offset(place.offset), place.size)));
+  for (const auto& [run, frame, sectors] : reads) {
+    ASSIGN_OR_RETURN(FrameReader fragments, run.unwrap(frame, sectors));
+    ASSIGN_OR_RETURN(const Fragment fragment, fragments.find(slot));
     history.add_older(fragment);
   }
   return reads.size();
@@ -38,7 +38,9 @@ Result<size_t> ExtentView::collect_stored(BlockFile& file, Slot slot, size_t run
 Result<std::optional<Fragment>> ExtentScanner::merge(Slot slot) {
   view_.collect_buffered(slot, history_);
   for (size_t run = view_.runs.size(); run-- > first_run_ && !history_.is_complete();) {
-    RETURN_IF_ERROR(collect_from_run(run, slot));
+    if (const Run::Frame* frame = view_.runs[run]->find(slot)) {
+      RETURN_IF_ERROR(collect_from_run(run, *frame, slot));
+    }
   }
   if (history_.is_empty()) return std::optional<Fragment>();
   if (first_run_ == 0 || history_.size_bytes() > layout_.chain_bytes) {
@@ -50,19 +52,22 @@ Result<std::optional<Fragment>> ExtentScanner::merge(Slot slot) {
   return std::optional(fragment);
 }
 
-Status ExtentScanner::collect_from_run(size_t index, Slot slot) {
+Status ExtentScanner::collect_from_run(size_t index, const Run::Frame& frame, Slot slot) {
   const Run& run = *view_.runs[index];
-  const Run::Place* place = run.find(slot);
-  if (place == nullptr) return {};
-  const uint64_t offset = run.file_offset(place->offset);
-  std::optional<Sectors>& block = blocks_[index];
-  if (!block || !block->contains(offset, place->size)) {
-    const size_t rest_of_block = layout_.block_bytes - place->offset % layout_.block_bytes;
-    Sectors next(offset, std::min<size_t>(rest_of_block, run.content_bytes() - place->offset));
-    RETURN_IF_ERROR(file_.read(std::array{next.request()}));
-    block = std::move(next);
+  Cursor& cursor = cursors_[index];
+  if (cursor.frame != &frame || !cursor.fragments) {
+    cursor.fragments.reset();
+    const uint64_t offset = run.file_offset(frame.offset);
+    if (!cursor.block || !cursor.block->contains(offset, frame.size)) {
+      const size_t rest_of_block = layout_.block_bytes - frame.offset % layout_.block_bytes;
+      Sectors next(offset, std::min<size_t>(rest_of_block, run.content_bytes() - frame.offset));
+      RETURN_IF_ERROR(file_.read(std::array{next.request()}));
+      cursor.block = std::move(next);
+    }
+    ASSIGN_OR_RETURN(cursor.fragments, run.unwrap(frame, *cursor.block));
+    cursor.frame = &frame;
   }
-  ASSIGN_OR_RETURN(const Fragment fragment, run.unwrap(*place, block->at(offset, place->size)));
+  ASSIGN_OR_RETURN(const Fragment fragment, cursor.fragments->find(slot));
   history_.add_older(fragment);
   return {};
 }

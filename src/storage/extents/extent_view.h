@@ -28,22 +28,29 @@ struct ExtentView {
 class ExtentScanner {
  public:
   ExtentScanner(BlockFile& file, const Layout& layout, const ExtentView& view, size_t first_run)
-      : file_(file), layout_(layout), view_(view), first_run_(first_run), blocks_(view.runs.size()) {}
+      : file_(file), layout_(layout), view_(view), first_run_(first_run), cursors_(view.runs.size()) {}
 
   // The page's merged fragment, or nothing if it has none. It is an image if the scan covers all
-  // runs, and valid until the next call. Slots should rise. An error concerns only this page.
+  // runs, and valid until the next call. Slots must rise. An error concerns only this page.
   Result<std::optional<Fragment>> merge(Slot slot);
 
  private:
-  Status collect_from_run(size_t run, Slot slot);
+  // What was last read from a run.
+  struct Cursor {
+    std::optional<Sectors> block;
+    const Run::Frame* frame = nullptr;
+    std::optional<FrameReader> fragments;
+  };
+
+  Status collect_from_run(size_t run, const Run::Frame& frame, Slot slot);
 
   BlockFile& file_;
   const Layout layout_;
   const ExtentView& view_;
   const size_t first_run_;
-  std::vector<std::optional<Sectors>> blocks_;  // What was last read from each run.
+  std::vector<Cursor> cursors_;
   PageHistory history_;
-  const std::unique_ptr<page::Page> scratch_ = std::make_unique<page::Page>();
+  const std::unique_ptr<page::Page> scratch_ = std::make_unique_for_overwrite<page::Page>();
   std::string merged_;
 };
 

@@ -71,8 +71,17 @@ Status PageHistory::apply_redo(Apply apply, Bytes body, Lsn limit, page::Page& p
 Result<Fragment> PageHistory::condense(page::Page& scratch, std::string& out) const {
   if (is_complete()) return to_image(scratch, out);
   out.clear();
-  for (size_t part = parts_.size(); part-- > 0;) out.append(body_of(part));
-  return Fragment{FragmentKind::redo, out};
+  // Each fragment says which version it goes on from. Written anew, only the first needs to.
+  std::optional<Lsn> version;
+  for (size_t part = parts_.size(); part-- > 0;) {
+    FragmentReader records(page_, body_of(part));
+    while (const std::optional<page::Record> record = records.next()) {
+      out.append(RecordPrefix(*record, std::exchange(version, record->lsn)).bytes()).append(record->payload);
+    }
+    if (!records.ok()) version.reset();
+    if (!version) return error(Code::corrupt, "the redo of page {} is malformed", page_);
+  }
+  return Fragment{FragmentKind::redo, out, version.value_or(no_lsn)};
 }
 
 Result<Fragment> PageHistory::to_image(page::Page& scratch, std::string& out) const {

@@ -60,17 +60,19 @@ Status PageReader::build(Extent& extent, Slot slot, Lsn limit, page::Page& out) 
 }
 
 Result<std::vector<Lsn>> PageReader::read_versions(PageId first, size_t count, Lsn position,
-                                                   io::Deadline deadline) {
+                                                   io::Deadline deadline, FreePages free_pages) {
   RETURN_IF_ERROR(wait_for_position(position, deadline));
   const Layout& layout = table_.layout();
   std::vector<Lsn> versions;
   while (versions.size() < count) {
     const PageId next = first + versions.size();
-    const Result<std::shared_ptr<Extent>> extent = table_.find(layout.extent_of(next));
+    const Result<std::shared_ptr<Extent>> extent = table_.find_loaded(layout.extent_of(next));
     if (!extent.ok() && versions.empty()) return extent.status();
     if (!extent.ok()) break;
     for (Slot slot = layout.slot_of(next); slot < layout.extent_pages && versions.size() < count; ++slot) {
-      versions.push_back(*extent ? (*extent)->version(slot) : no_lsn);
+      const bool is_listed =
+          *extent && (free_pages == FreePages::listed || (*extent)->versions().is_live(slot));
+      versions.push_back(is_listed ? (*extent)->version(slot) : no_lsn);
     }
   }
   return versions;
@@ -93,7 +95,7 @@ Result<ExtentList> PageReader::list_extents(Lsn position, io::Deadline deadline)
 Status PageReader::scan_extent(ExtentId id, Lsn position, Lsn since, io::Deadline deadline,
                                absl::FunctionRef<Status(Bytes)> take) {
   RETURN_IF_ERROR(wait_for_position(position, deadline));
-  ASSIGN_OR_RETURN(const std::shared_ptr<Extent> extent, table_.find(id));
+  ASSIGN_OR_RETURN(const std::shared_ptr<Extent> extent, table_.find_loaded(id));
   if (!extent) return {};
   const ExtentView view = extent->indexed_view();
   ExtentScanner scanner(file_, table_.layout(), view, 0);
@@ -116,7 +118,7 @@ Status PageReader::scan_extent(ExtentId id, Lsn position, Lsn since, io::Deadlin
 Result<std::shared_ptr<Extent>> PageReader::wait_for_version(PageId id, Lsn version, io::Deadline deadline) {
   const Layout& layout = table_.layout();
   while (true) {
-    ASSIGN_OR_RETURN(std::shared_ptr<Extent> extent, table_.find(layout.extent_of(id)));
+    ASSIGN_OR_RETURN(std::shared_ptr<Extent> extent, table_.find_loaded(layout.extent_of(id)));
     const Lsn latest = extent ? extent->version(layout.slot_of(id)) : no_lsn;
     if (latest != no_lsn && latest >= version) return extent;
     if (version < table_.applied()) {

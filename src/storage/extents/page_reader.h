@@ -1,7 +1,7 @@
 // PageReader builds pages for whoever asks: the primary, a peer, or the store itself. It runs on the
 // store's worker.
-//   B1. A page takes at most max_runs_per_extent disk reads, which are made at the same time.
-//   B2. It answers only from extents that are present, and reports the damage that it meets.
+//   PR1. A page takes at most max_runs_per_extent disk reads, which are made at the same time.
+//   PR2. It answers only from extents that are present, and reports the damage that it meets.
 // A request for what has not been applied yet waits until the deadline, and fails as unavailable.
 #pragma once
 
@@ -15,6 +15,9 @@ namespace spillway::storage {
 
 class PageReader {
  public:
+  // A copy of the store must know that a page was freed, and when. To a primary there is no such page.
+  enum class FreePages : bool { listed, absent };
+
   PageReader(ExtentTable& table, BlockFile& file) : table_(table), file_(file) {}
 
   // These two fail as corrupt if the page is quarantined on all stores, so that it is of no use to ask
@@ -26,7 +29,8 @@ class PageReader {
 
   // These tell the state at `position`, or at any later time. The versions end early at an extent
   // that is not here, unless that is the first.
-  Result<std::vector<Lsn>> read_versions(PageId first, size_t count, Lsn position, io::Deadline deadline);
+  Result<std::vector<Lsn>> read_versions(PageId first, size_t count, Lsn position, io::Deadline deadline,
+                                         FreePages free_pages = FreePages::listed);
   Result<SharedPlacement> read_placement(Lsn position, io::Deadline deadline);
   Result<ExtentList> list_extents(Lsn position, io::Deadline deadline);
   // Passes on an image of each page whose version is `since` or later, in order.

@@ -1,38 +1,30 @@
 #include "storage/files/fragment.h"
 
+#include "storage/files/varint.h"
+
 namespace spillway::storage {
 namespace {
 
-// Each item is two numbers, in groups of seven bits. For a record they are its payload's size with
+// Each item is two varints. For a record they are its payload's size with
 // its kind, and its distance from the page's previous version. An anchor says what that version is.
 constexpr uint64_t anchor = 0;
 constexpr unsigned kind_bits = 3;
-constexpr unsigned group_bits = 7;
-constexpr uint8_t more_groups = 1U << group_bits;
 
 }  // namespace
 
 RecordPrefix::RecordPrefix(const page::Record& record, std::optional<Lsn> version) {
   CHECK(raw(record.kind) < 1U << kind_bits);
-  if (version != record.previous) {
-    put(anchor);
-    put(raw(record.previous));
-  }
-  put(record.payload.size() << kind_bits | raw(record.kind));
-  put(record.lsn - record.previous);
-}
-
-void RecordPrefix::put(uint64_t number) {
-  for (; number >= more_groups; number >>= group_bits) {
-    bytes_[size_++] = static_cast<char>(number | more_groups);
-  }
-  bytes_[size_++] = static_cast<char>(number);
+  char* end = bytes_.data();
+  if (version != record.previous) end = put_varint(put_varint(end, anchor), raw(record.previous));
+  end = put_varint(end, record.payload.size() << kind_bits | raw(record.kind));
+  end = put_varint(end, record.lsn - record.previous);
+  size_ = end - bytes_.data();
 }
 
 std::optional<page::Record> FragmentReader::next() {
   while (!in_.at_end()) {
-    const uint64_t tag = get();
-    const uint64_t number = get();
+    const uint64_t tag = get_varint(in_);
+    const uint64_t number = get_varint(in_);
     if (tag == anchor) {
       version_ = Lsn{number};
       continue;
@@ -47,17 +39,6 @@ std::optional<page::Record> FragmentReader::next() {
     if (in_.ok()) return record;
   }
   return std::nullopt;
-}
-
-uint64_t FragmentReader::get() {
-  uint64_t number = 0;
-  for (unsigned shift = 0; shift < 64; shift += group_bits) {
-    const auto group = in_.get<uint8_t>();
-    number |= static_cast<uint64_t>(group % more_groups) << shift;
-    if (group < more_groups) return number;
-  }
-  in_.fail();
-  return 0;
 }
 
 }  // namespace spillway::storage

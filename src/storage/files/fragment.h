@@ -21,6 +21,7 @@ enum class FragmentKind : uint8_t {
 struct Fragment {
   FragmentKind kind{};
   Bytes body;
+  Lsn version = no_lsn;  // That of the last record, if it is redo that is to be written.
 
   bool is_quarantined() const {
     return kind == FragmentKind::image && page::header_of_image(body).is_quarantined != 0;
@@ -36,8 +37,6 @@ class RecordPrefix {
   Bytes bytes() const { return {bytes_.data(), size_}; }
 
  private:
-  void put(uint64_t number);
-
   std::array<char, 32> bytes_;
   size_t size_ = 0;
 };
@@ -52,8 +51,6 @@ class FragmentReader {
   bool ok() const { return in_.ok(); }
 
  private:
-  uint64_t get();
-
   PageId page_;
   Decoder in_;
   Lsn version_ = no_lsn;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "log/protocol/encoding.h"
 
@@ -9,53 +11,75 @@ namespace spillway::storage {
 namespace {
 
 constexpr Bytes magic = "SPILLMAN";
-constexpr uint32_t format_version = 2;
+constexpr uint32_t format_version = 3;
+
+// The header has room for the most edits that there can be.
+constexpr size_t header_bytes = 4 * KiB;
+constexpr uint64_t max_edits = 200;
+// Each edit restates this fraction of the extents, or all of a small store.
+constexpr size_t restating_divisor = 128;
+constexpr size_t min_restated_extents = 16;
+
+std::string path_of(const std::string& directory, size_t copy) {
+  return fmt::format("{}/manifest-{}", directory, copy);
+}
 
 void encode_extent(Encoder out, const Manifest::Extent& extent) {
-  out.put(extent.id).put<uint8_t>(extent.is_missing).put(static_cast<uint8_t>(extent.runs.size()));
-  for (const RunDescriptor& run : extent.runs) {
-    out.put(run.id).put(run.index_offset).put(run.index_size).put_vector(run.blocks);
+  out.put(extent.id).put(extent.state).put(extent.kept_runs).put(static_cast<uint8_t>(extent.runs.size()));
+  for (const auto& [id, origin, index_offset, index_size, allocation] : extent.runs) {
+    out.put(id).put(origin.until).put(origin.level).put(index_offset).put(index_size);
+    out.put_vector(allocation.blocks).put(allocation.first_sector_of_last).put(allocation.sectors_of_last);
   }
 }
 
 Manifest::Extent decode_extent(Decoder& in) {
-  Manifest::Extent extent{.id = in.get<ExtentId>(), .is_missing = in.get<uint8_t>() != 0};
+  using State = Manifest::Extent::State;
+  Manifest::Extent extent{.id = in.get<ExtentId>(), .state = in.get<State>(), .kept_runs = in.get<uint8_t>()};
   const auto count = in.get<uint8_t>();
-  if (count > max_runs_per_extent) in.fail();
+  if (extent.state > State::dropped || extent.kept_runs + count > max_runs_per_extent) in.fail();
   while (in.ok() && extent.runs.size() < count) {
-    extent.runs.push_back(
-        {in.get<uint64_t>(), in.get<uint32_t>(), in.get<uint32_t>(), in.get_vector<BlockId>()});
+    extent.runs.push_back({in.get<uint64_t>(),
+                           {in.get<Lsn>(), in.get<uint8_t>()},
+                           in.get<uint32_t>(),
+                           in.get<uint32_t>(),
+                           {in.get_vector<BlockId>(), in.get<uint8_t>(), in.get<uint8_t>()}});
   }
   return extent;
+}
+
+Status apply_change(Manifest::Extent change, absl::btree_map<ExtentId, Manifest::Extent>& extents) {
+  if (change.state == Manifest::Extent::State::dropped) {
+    extents.erase(change.id);
+  } else if (change.kept_runs == 0) {
+    extents[change.id] = std::move(change);
+  } else if (const auto found = extents.find(change.id); found != extents.end()) {
+    std::vector<RunDescriptor>& runs = found->second.runs;
+    if (change.kept_runs > runs.size()) {
+      return error(Code::invalid_argument, "an edit keeps runs that extent {} does not have", change.id);
+    }
+    runs.resize(change.kept_runs);
+    std::ranges::move(change.runs, std::back_inserter(runs));
+  }
+  // Otherwise the edit that this one built on has been dropped, so a later one restates the extent (M3).
+  return {};
 }
 
 }  // namespace
 
 std::string Manifest::encode() const {
-  std::string body;
-  Encoder out(body);
-  out.put_raw(magic).put(format_version).put(cluster).put(layout).put(generation);
+  std::string bytes;
+  Encoder out(bytes);
+  out.put(cluster).put(layout);
   out.put(replay_from).put(listed).put(sound).put_sized(placement ? placement->encode() : "");
   log::encoding::write(out, owner);
   for (const Extent& extent : extents) encode_extent(out, extent);
-
-  std::string bytes;
-  Encoder(bytes).put(crc32c(body)).put_sized(body);
   return bytes;
 }
 
 Result<Manifest> Manifest::decode(Bytes bytes) {
-  Decoder frame(bytes);  // What follows the frame is left over from a longer manifest.
-  const auto checksum = frame.get<uint32_t>();
-  Decoder in(frame.get_sized());
-  if (in.at_end() || crc32c(in.rest()) != checksum) return error(Code::corrupt, "it fails its checksum");
-  if (in.get_raw(magic.size()) != magic) return error(Code::invalid_argument, "it is not a manifest");
-  if (const auto version = in.get<uint32_t>(); version != format_version) {
-    return error(Code::invalid_argument, "it has format version {}; expected {}", version, format_version);
-  }
+  Decoder in(bytes);
   Manifest manifest{.cluster = in.get<ClusterId>(),
                     .layout = in.get<Layout>(),
-                    .generation = in.get<uint64_t>(),
                     .replay_from = in.get<Lsn>(),
                     .placement = nullptr,
                     .listed = in.get<ShardSet>(),
@@ -70,33 +94,115 @@ Result<Manifest> Manifest::decode(Bytes bytes) {
   return manifest;
 }
 
+Status ManifestFiles::check_format(io::Disk& disk, const std::string& directory) {
+  for (size_t copy = 0; copy < copy_count; ++copy) {
+    const Result<std::unique_ptr<io::File>> file = disk.open(path_of(directory, copy), {});
+    if (file.status().is(Code::not_found)) continue;
+    RETURN_IF_ERROR(file.status());
+    const Status status = read_header(**file).status();
+    if (!status.is(Code::corrupt)) RETURN_IF_ERROR(status.with_context(path_of(directory, copy)));
+  }
+  return {};
+}
+
 Result<ManifestFiles> ManifestFiles::open(io::Environment& environment, const StoreOptions& options) {
+  RETURN_IF_ERROR(check_format(environment.disk(), options.directory));
   ManifestFiles files(environment,
                       {.cluster = options.cluster, .layout = options.layout, .owner = options.self});
-  for (size_t copy = 0; copy < files.files_.size(); ++copy) {
-    const std::string path = fmt::format("{}/manifest-{}", options.directory, copy);
-    RETURN_IF_ERROR(files.open_copy(copy, path).with_context(path));
+  std::array<Header, copy_count> headers;
+  for (size_t copy = 0; copy < copy_count; ++copy) {
+    const std::string path = path_of(options.directory, copy);
+    ASSIGN_OR_RETURN(files.files_[copy], environment.disk().open(path, {.create = true}));
+    // A process that was killed may have left it unsynced, and we are about to rely on it.
+    RETURN_IF_ERROR(environment.halt_unless_synced("the manifest", files.files_[copy]->sync()));
+    Result<Header> header = read_header(*files.files_[copy]);
+    if (header.status().is(Code::corrupt)) {
+      spdlog::warn("{} is torn or damaged, and will be written again", path);
+      continue;
+    }
+    ASSIGN_OR_RETURN(headers[copy], std::move(header));
+  }
+
+  const size_t newer = headers[1].generation > headers[0].generation ? 1 : 0;
+  files.generation_ = headers[newer].generation;
+  for (const size_t copy : {newer, 1 - newer}) {
+    if (headers[copy].edits.empty()) continue;
+    const std::string path = path_of(options.directory, copy);
+    Result<std::deque<Edit>> edits = files.read_edits(headers[copy]);
+    if (edits.status().is(Code::corrupt)) {
+      spdlog::warn("{} is torn or damaged, and will be written again", path);
+      continue;
+    }
+    RETURN_IF_ERROR(edits.status());
+    RETURN_IF_ERROR(files.replay(headers[copy].generation, *std::move(edits)).with_context(path));
+    files.newest_copy_ = copy;
+    break;
   }
   return files;
 }
 
-Status ManifestFiles::open_copy(size_t copy, const std::string& path) {
-  ASSIGN_OR_RETURN(files_[copy], environment_.disk().open(path, {.create = true}));
-  // A process that was killed may have left it unsynced, and we are about to rely on it.
-  RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", files_[copy]->sync()));
-  ASSIGN_OR_RETURN(const std::string bytes, environment_.disk().read_file(path));
-  Result<Manifest> manifest = Manifest::decode(bytes);
-  if (manifest.status().is(Code::corrupt)) {
-    if (!bytes.empty()) spdlog::warn("{} is torn or damaged, and will be written again", path);
-    return {};
+// Every format has begun with a checksum, a size, the magic and the version.
+Result<ManifestFiles::Header> ManifestFiles::read_header(io::File& file) {
+  ASSIGN_OR_RETURN(const uint64_t file_bytes, file.size());
+  if (file_bytes == 0) return Header();
+  std::array<uint32_t, 2> frame{};
+  RETURN_IF_ERROR(file.read(0, {reinterpret_cast<char*>(frame.data()), sizeof frame}));
+  const auto [checksum, size] = frame;
+  if (size == 0 || size > file_bytes) return error(Code::corrupt, "its header is damaged");
+  std::string body(size, 0);
+  RETURN_IF_ERROR(file.read(sizeof frame, body));
+  if (crc32c(body) != checksum) return error(Code::corrupt, "its header fails its checksum");
+
+  Decoder in(body);
+  if (in.get_raw(magic.size()) != magic) return error(Code::invalid_argument, "it is not a manifest");
+  if (const auto version = in.get<uint32_t>(); version != format_version) {
+    return error(
+        Code::invalid_argument,
+        "these pages have format version {}, and this release reads only version {}. Nothing has been "
+        "changed; start the release that wrote them",
+        version, format_version);
   }
-  RETURN_IF_ERROR(manifest.status());
-  RETURN_IF_ERROR(check_belongs_here(*manifest));
-  if (manifest->generation > generation_) {
-    generation_ = manifest->generation;
-    found_ = *std::move(manifest);
-    newest_copy_ = copy;
+  Header header{in.get<uint64_t>(), in.get_vector<EditPlace>()};
+  if (header.edits.size() > std::min(header.generation, max_edits)) in.fail();
+  RETURN_IF_ERROR(in.finish("header of a manifest"));
+  return header;
+}
+
+// An edit lies at the same place in both copies, so each may come from either.
+Result<std::deque<ManifestFiles::Edit>> ManifestFiles::read_edits(const Header& header) const {
+  std::deque<Edit> edits;
+  for (const EditPlace& place : header.edits) {
+    Edit& edit = edits.emplace_back(Edit{place});
+    for (size_t copy = 0; copy < copy_count; ++copy) {
+      ASSIGN_OR_RETURN(const uint64_t file_bytes, files_[copy]->size());
+      if (place.size > file_bytes || place.offset > file_bytes - place.size) continue;
+      std::string bytes(place.size, 0);
+      RETURN_IF_ERROR(files_[copy]->read(place.offset, bytes));
+      edit.is_in_copy[copy] = crc32c(bytes) == place.checksum;
+      if (edit.is_in_copy[copy]) edit.bytes = std::move(bytes);
+    }
+    if (edit.bytes.empty()) return error(Code::corrupt, "an edit fails its checksum");
   }
+  return edits;
+}
+
+Status ManifestFiles::replay(uint64_t generation, std::deque<Edit> edits) {
+  absl::btree_map<ExtentId, Manifest::Extent> extents;
+  Manifest manifest;
+  generation_ = generation - edits.size();
+  for (Edit& edit : edits) {
+    ++generation_;
+    ASSIGN_OR_RETURN(manifest, Manifest::decode(edit.bytes));
+    for (Manifest::Extent& extent : std::exchange(manifest.extents, {})) {
+      note_restated(extent, generation_);
+      RETURN_IF_ERROR(apply_change(std::move(extent), extents));
+    }
+    if (edit.is_in_copy[0] && edit.is_in_copy[1]) std::string().swap(edit.bytes);
+  }
+  RETURN_IF_ERROR(check_belongs_here(manifest));
+  for (auto& [id, extent] : extents) manifest.extents.push_back(std::move(extent));
+  found_ = std::move(manifest);
+  edits_ = std::move(edits);
   return {};
 }
 
@@ -122,16 +228,80 @@ Status ManifestFiles::check_belongs_here(const Manifest& manifest) const {
   return {};
 }
 
-Status ManifestFiles::write(Manifest manifest) {
-  manifest.generation = ++generation_;
-  const std::string bytes = manifest.encode();
-  for (size_t written = 0; written < files_.size(); ++written) {
+std::vector<ExtentId> ManifestFiles::due_for_restating() const {
+  const size_t share = std::max(min_restated_extents, by_age_.size() / restating_divisor + 1);
+  std::vector<ExtentId> due;
+  for (const auto& [generation, id] : by_age_) {
+    if (due.size() >= share && generation + max_edits > generation_ + 1) break;
+    due.push_back(id);
+  }
+  return due;
+}
+
+Result<uint64_t> ManifestFiles::write(const Manifest& edit) {
+  std::string bytes = edit.encode();
+  CHECK(bytes.size() <= UINT32_MAX);
+  const EditPlace place{find_room(bytes.size()), static_cast<uint32_t>(bytes.size()), crc32c(bytes)};
+  edits_.push_back({.place = place, .bytes = std::move(bytes)});
+  ++generation_;
+  for (const Manifest::Extent& extent : edit.extents) note_restated(extent, generation_);
+  const uint64_t oldest_needed = by_age_.empty() ? generation_ : by_age_.begin()->first;  // M3.
+  while (edits_.size() > generation_ - oldest_needed + 1) edits_.pop_front();
+  CHECK(edits_.size() <= max_edits);
+
+  uint64_t written_bytes = 0;
+  for (size_t written = 0; written < copy_count; ++written) {
     const size_t copy = 1 - newest_copy_;  // M1.
-    RETURN_IF_ERROR(files_[copy]->write(0, bytes));
-    RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", files_[copy]->sync()));
+    ASSIGN_OR_RETURN(const uint64_t added, bring_up_to_date(copy));
+    written_bytes += added;
     newest_copy_ = copy;
   }
-  return {};
+  for (Edit& saved : edits_) std::string().swap(saved.bytes);
+  return written_bytes;
+}
+
+void ManifestFiles::note_restated(const Manifest::Extent& extent, uint64_t generation) {
+  if (extent.kept_runs > 0) return;
+  if (const auto earlier = restated_in_.extract(extent.id)) by_age_.erase({earlier.mapped(), extent.id});
+  if (extent.state == Manifest::Extent::State::dropped) return;
+  restated_in_[extent.id] = generation;
+  by_age_.insert({generation, extent.id});
+}
+
+// The first gap between the edits that the header lists now.
+uint64_t ManifestFiles::find_room(size_t bytes) const {
+  std::vector<EditPlace> places;
+  for (const Edit& edit : edits_) places.push_back(edit.place);
+  std::ranges::sort(places, {}, &EditPlace::offset);
+  uint64_t offset = header_bytes;
+  for (const EditPlace& place : places) {
+    if (offset + bytes <= place.offset) break;
+    offset = io::align_up(place.offset + place.size);
+  }
+  return offset;
+}
+
+// One sync serves for the edits and the header. If a crash keeps only the header, the edits fail their
+// checksums, and the other copy is read.
+Result<uint64_t> ManifestFiles::bring_up_to_date(size_t copy) {
+  io::File& file = *files_[copy];
+  uint64_t written_bytes = header_bytes;
+  std::vector<EditPlace> places;
+  for (const Edit& edit : edits_) {
+    places.push_back(edit.place);
+    if (edit.is_in_copy[copy]) continue;
+    RETURN_IF_ERROR(file.write(edit.place.offset, edit.bytes));
+    written_bytes += io::align_up(edit.bytes.size());
+  }
+  std::string body;
+  Encoder(body).put_raw(magic).put(format_version).put(generation_).put_vector(places);
+  std::string header;
+  Encoder(header).put(crc32c(body)).put_sized(body);
+  CHECK(header.size() <= header_bytes);
+  RETURN_IF_ERROR(file.write(0, header));
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", file.sync()));
+  for (Edit& edit : edits_) edit.is_in_copy[copy] = true;
+  return written_bytes;
 }
 
 }  // namespace spillway::storage

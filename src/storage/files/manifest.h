@@ -1,10 +1,18 @@
-// The manifest says which runs make up each extent, and where in the log to go on from. It is kept
-// twice, and overwritten in place.
+// The manifest says which runs make up each extent, and where in the log to go on from. A large store's is
+// 100 MB, and changes every second. So it is kept as a short series of edits. Each edit has what changed,
+// and restates in full the few extents that have gone longest without that. An edit is dropped when all
+// that it restated has been restated again, so there is never a pause to write the whole.
+// It is kept twice. Each file has a header that lists the edits, and is overwritten in place.
 //   M1. At every instant one copy is whole, and the newest whole copy is the one that is read.
 //   M2. After write() succeeds both copies are the same, so damage to one loses nothing.
+//   M3. Every extent is stated in full by one of the edits that the header lists.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include <array>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,17 +25,24 @@
 
 namespace spillway::storage {
 
+// The whole manifest, or an edit of it. An edit names only some extents.
 struct Manifest {
   struct Extent {
+    enum class State : uint8_t {
+      present,
+      missing,  // It has to be copied from a peer.
+      dropped,  // Only in an edit.
+    };
+
     ExtentId id{};
-    bool is_missing = false;  // It has to be copied from a peer.
+    State state = State::present;
+    uint8_t kept_runs = 0;  // In an edit: so many of the oldest stay, and `runs` replace the others.
     std::vector<RunDescriptor> runs;
   };
 
   ClusterId cluster{};
   Layout layout;
   StoreIdentity owner;
-  uint64_t generation = 0;
   Lsn replay_from{};
   SharedPlacement placement = std::make_shared<Placement>();  // Null if it has to be learnt from a peer.
   ShardSet listed = ShardSet::all();                          // The shards whose extents are all known.
@@ -35,34 +50,67 @@ struct Manifest {
   std::vector<Extent> extents;
 
   std::string encode() const;
-  // Fails as corrupt if the bytes are damaged, and as invalid_argument if they are of another format.
   static Result<Manifest> decode(Bytes bytes);
 };
 
 class ManifestFiles {
  public:
+  // Fails as invalid_argument if the directory holds a store of another format. It is quick, and changes
+  // nothing.
+  static Status check_format(io::Disk& disk, const std::string& directory);
   // Refuses, and leaves alone, the files of another cluster, store, layout or format version.
   static Result<ManifestFiles> open(io::Environment& environment, const StoreOptions& options);
 
   // What open() found. That of an empty store if the directory is new or both copies are damaged.
   const Manifest& found() const { return found_; }
+  // Moves them out of found().
+  std::vector<Manifest::Extent> take_found_extents() { return std::exchange(found_.extents, {}); }
 
-  // Fills in the generation. A failed sync halts the node. After any other
-  // failure, a restart may find this manifest or an earlier one.
-  Status write(Manifest manifest);
+  // The next edit must state these extents in full, or drop them.
+  std::vector<ExtentId> due_for_restating() const;
+  // Returns the bytes written. A failed sync halts the node. After any other failure, a restart may find
+  // the manifest with or without this edit, and the next edit goes on top of it.
+  Result<uint64_t> write(const Manifest& edit);
 
  private:
+  static constexpr size_t copy_count = 2;
+
+  struct EditPlace {
+    uint64_t offset;
+    uint32_t size;
+    uint32_t checksum;
+  };
+  struct Header {
+    uint64_t generation = 0;  // That of the last edit. Those before it count down.
+    std::vector<EditPlace> edits;
+  };
+  struct Edit {
+    EditPlace place;
+    std::array<bool, copy_count> is_in_copy{};
+    std::string bytes;  // For as long as a copy lacks them.
+  };
+
   ManifestFiles(io::Environment& environment, Manifest empty)
       : environment_(environment), found_(std::move(empty)) {}
 
-  Status open_copy(size_t copy, const std::string& path);
+  static Result<Header> read_header(io::File& file);
+  Result<std::deque<Edit>> read_edits(const Header& header) const;
+  Status replay(uint64_t generation, std::deque<Edit> edits);
   Status check_belongs_here(const Manifest& manifest) const;
+  void note_restated(const Manifest::Extent& extent, uint64_t generation);
+  uint64_t find_room(size_t bytes) const;
+  Result<uint64_t> bring_up_to_date(size_t copy);
 
   io::Environment& environment_;
   Manifest found_;
-  uint64_t generation_ = 0;
-  std::array<std::unique_ptr<io::File>, 2> files_;
+  std::array<std::unique_ptr<io::File>, copy_count> files_;
   size_t newest_copy_ = 0;
+
+  uint64_t generation_ = 0;
+  std::deque<Edit> edits_;
+  // The generation in which each extent was last stated in full, and the same the other way round.
+  absl::btree_map<ExtentId, uint64_t> restated_in_;
+  absl::btree_set<std::pair<uint64_t, ExtentId>> by_age_;
 };
 
 }  // namespace spillway::storage

@@ -3,77 +3,136 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "storage/files/varint.h"
 
 namespace spillway::storage {
+namespace {
+
+// In an index these go with the distance of a page's slot from the one before.
+constexpr uint64_t free_flag = 1;
+constexpr uint64_t quarantined_flag = 2;
+constexpr unsigned flag_bits = 2;
+
+}  // namespace
 
 Sectors::Sectors(uint64_t offset, size_t size)
     : first_(io::align_down(offset)), buffer_(offset - first_ + size) {}
 
-Result<Run::WithVersions> Run::load(BlockFile& file, const RunDescriptor& descriptor, const Layout& layout) {
+Result<Fragment> FrameReader::find(Slot slot) {
+  if (is_image_ && slot == slot_) return Fragment{FragmentKind::image, in_.rest()};
+  while (!is_image_ && !in_.at_end()) {
+    slot_ += static_cast<Slot>(get_varint(in_));
+    const Bytes body = in_.get_raw(get_varint(in_));
+    if (slot_ == slot && in_.ok()) return Fragment{FragmentKind::redo, body};
+  }
+  return error(Code::corrupt, "a frame lacks a page that the index of its run lists");
+}
+
+Result<std::shared_ptr<Run>> Run::claim(BlockFile& file, RunDescriptor descriptor) {
   BlockFile::Lease lease(file);
-  RETURN_IF_ERROR(lease.claim(descriptor.blocks));
-  auto run = std::make_shared<Run>(descriptor, std::move(lease), std::vector<Place>());
-  ASSIGN_OR_RETURN(Versions versions, run->load_index(layout));
-  return WithVersions{std::move(run), std::move(versions)};
+  RETURN_IF_ERROR(lease.claim(std::exchange(descriptor.allocation, {})));
+  auto run = std::make_shared<Run>(descriptor, std::move(lease));
+  if (!run->holds(descriptor.index_offset, descriptor.index_size)) return run->damaged_index();
+  return run;
 }
 
-Status Run::damaged_index() const {
-  return error(Code::corrupt, "the index of run {:x} is damaged", descriptor_.id);
+Run::Run(const RunDescriptor& descriptor, BlockFile::Lease lease)
+    : id_(descriptor.id),
+      origin_(descriptor.origin),
+      index_offset_(descriptor.index_offset),
+      index_size_(descriptor.index_size),
+      lease_(std::move(lease)) {}
+
+std::string Run::encode_index(const std::vector<Frame>& frames, const std::vector<PageVersion>& versions) {
+  const Lsn oldest =
+      versions.empty() ? no_lsn : std::ranges::min(versions, {}, &PageVersion::version).version;
+  std::string index;
+  Encoder(index).put_vector(frames).put(oldest);
+  Slot previous = 0;
+  for (const PageVersion& page : versions) {
+    const uint64_t flags = (page.is_free ? free_flag : 0) | (page.is_quarantined ? quarantined_flag : 0);
+    put_varint(index, uint64_t{page.slot - std::exchange(previous, page.slot)} << flag_bits | flags);
+    put_varint(index, page.version - oldest);
+  }
+  return index;
 }
 
-Result<std::string> Run::read_index() const {
-  if (!holds(descriptor_.index_offset, descriptor_.index_size)) return damaged_index();
-  const uint64_t offset = file_offset(descriptor_.index_offset);
-  Sectors sectors(offset, descriptor_.index_size);
-  RETURN_IF_ERROR(lease_.file().read(std::array{sectors.request()}));
-
-  Decoder in(sectors.at(offset, descriptor_.index_size));
-  const auto expected = in.get<uint32_t>();
-  if (checksum(descriptor_.id, index_slot, in.rest()) != expected) return damaged_index();
-  return std::string(in.rest());
-}
-
-Result<Versions> Run::load_index(const Layout& layout) {
-  ASSIGN_OR_RETURN(const std::string index, read_index());
+Result<std::vector<PageVersion>> Run::load_index(const Sectors& sectors, const Layout& layout) {
+  ASSIGN_OR_RETURN(const Bytes index, unwrap_index(sectors));
   Decoder in(index);
-  places_ = in.get_vector<Place>();
-  Versions versions = in.get_vector<Lsn>();
-  const auto is_inside = [this](const Place& place) {
-    return holds(place.offset, place.size) && place.offset + uint32_t{place.size} <= content_bytes();
+  std::vector<Frame> frames = in.get_vector<Frame>();
+  const auto oldest = in.get<Lsn>();
+  std::vector<PageVersion> versions;
+  for (uint64_t slot = 0; !in.at_end();) {
+    const uint64_t tag = get_varint(in);
+    slot += tag >> flag_bits;
+    if (slot >= layout.extent_pages) return damaged_index();
+    versions.push_back({.version = oldest + get_varint(in),
+                        .slot = static_cast<Slot>(slot),
+                        .is_free = (tag & free_flag) != 0,
+                        .is_quarantined = (tag & quarantined_flag) != 0});
+  }
+  const auto is_inside = [this](const Frame& frame) {
+    return holds(frame.offset, frame.size) && frame.offset + uint32_t{frame.size} <= content_bytes();
   };
-  if (!in.ok() || versions.size() != layout.extent_pages || !std::ranges::all_of(places_, is_inside)) {
+  const bool covers_all = versions.empty() || (!frames.empty() && frames[0].first_slot <= versions[0].slot);
+  if (!in.ok() || !covers_all || !std::ranges::all_of(frames, is_inside) ||
+      !std::ranges::is_sorted(frames, {}, &Frame::first_slot)) {
     return damaged_index();
   }
+  set_index(std::move(frames), versions);
   return versions;
 }
 
-bool Run::holds(uint64_t offset, uint64_t size) const {
-  const size_t block_bytes = lease_.file().block_bytes();
-  return size >= sizeof(uint32_t) && offset < disk_bytes() && offset % block_bytes + size <= block_bytes;
+Status Run::check_index() const {
+  Sectors sectors = index_sectors();
+  RETURN_IF_ERROR(lease_.file().read(std::array{sectors.request()}));
+  return unwrap_index(sectors).status();
 }
 
-const Run::Place* Run::find(Slot slot) const {
-  const auto found = std::ranges::lower_bound(places_, slot, {}, &Place::slot);
-  return found != places_.end() && found->slot == slot ? &*found : nullptr;
+void Run::set_index(std::vector<Frame> frames, const std::vector<PageVersion>& versions) {
+  frames_ = std::move(frames);
+  frames_.shrink_to_fit();
+  has_page_.assign(versions.empty() ? 0 : versions.back().slot / 64 + 1, 0);
+  for (const PageVersion& page : versions) has_page_[page.slot / 64] |= uint64_t{1} << page.slot % 64;
 }
 
-uint64_t Run::file_offset(uint32_t offset) const {
-  const BlockFile& file = lease_.file();
-  return file.offset_of(descriptor_.blocks[offset / file.block_bytes()]) + offset % file.block_bytes();
-}
-
-Result<Fragment> Run::unwrap(const Place& place, Bytes stored) const {
-  Decoder in(stored);
+Result<FrameReader> Run::unwrap(const Frame& frame, const Sectors& sectors) const {
+  Decoder in(sectors.at(file_offset(frame.offset), frame.size));
   const auto expected = in.get<uint32_t>();
-  if (checksum(descriptor_.id, place.slot, in.rest()) != expected) {
-    return error(Code::corrupt, "a fragment at offset {} of the file of pages fails its checksum",
-                 file_offset(place.offset));
+  if (checksum(id_, frame.first_slot, in.rest()) != expected) {
+    return error(Code::corrupt, "a frame at offset {} of the file of pages fails its checksum",
+                 file_offset(frame.offset));
   }
-  return Fragment{place.is_image ? FragmentKind::image : FragmentKind::redo, in.rest()};
+  return FrameReader(frame.first_slot, frame.is_image, in.rest());
+}
+
+uint64_t Run::memory_bytes() const {
+  return sizeof *this + frames_.capacity() * sizeof(Frame) + has_page_.capacity() * sizeof(uint64_t) +
+         lease_.allocation().blocks.capacity() * sizeof(BlockId);
 }
 
 uint32_t Run::checksum(uint64_t run_id, Slot slot, Bytes body) {
   return crc32c(body, crc32c(bytes_of(std::array<uint64_t, 2>{run_id, slot})));
+}
+
+Status Run::damaged_index() const { return error(Code::corrupt, "the index of run {:x} is damaged", id_); }
+
+Result<Bytes> Run::unwrap_index(const Sectors& sectors) const {
+  Decoder in(sectors.at(file_offset(index_offset_), index_size_));
+  const auto expected = in.get<uint32_t>();
+  if (checksum(id_, index_slot, in.rest()) != expected) return damaged_index();
+  return in.rest();
+}
+
+const Run::Frame* Run::frame_of(Slot slot) const {
+  return &*std::prev(std::ranges::upper_bound(frames_, slot, {}, &Frame::first_slot));
+}
+
+bool Run::holds(uint64_t offset, uint64_t size) const {
+  const size_t block_bytes = lease_.file().block_bytes();
+  return size >= sizeof(uint32_t) && offset + size <= disk_bytes() &&
+         offset % block_bytes + size <= block_bytes;
 }
 
 }  // namespace spillway::storage

@@ -1,9 +1,12 @@
-// A Run is what one flush wrote for one extent: at most one fragment for each page, in the order of
-// pages, and then an index, which is also kept in memory. It never changes, so any worker may read it.
-//   U1. A fragment lies inside one block, so it takes one disk read.
-//   U2. Every checksum covers the run's random id, and a fragment's also its slot. What a lost or
+// A Run is what one flush wrote for one extent: at most one fragment for each page, in the order of pages,
+// and then an index. Fragments are packed into frames, which are what is checksummed, indexed and read: an
+// image has a frame to itself, and redo shares one of a few KiB. Once its index is in memory a run never
+// changes, so any worker may read it.
+//   U1. A frame lies inside one block, so a page takes one disk read from each run that has it.
+//   U2. Every checksum covers the run's random id, and a frame's also its first slot. What a lost or
 //       misplaced write leaves behind is therefore found to be damaged, never mistaken for the page.
-//   U3. Its blocks are not used again while anyone holds it: a reader, an extent or a manifest.
+//   U3. Its space is not used again while anyone holds it: a reader, an extent or a manifest.
+//   U4. Every record keeps its LSN through all merges. Only an image forgets earlier versions of a page.
 #pragma once
 
 #include <memory>
@@ -15,68 +18,32 @@
 
 namespace spillway::storage {
 
-// The version of each page of an extent; no_lsn where there is no page.
-using Versions = std::vector<Lsn>;
+// What a run makes of one page.
+struct PageVersion {
+  Lsn version{};
+  Slot slot = 0;
+  bool is_free = false;
+  bool is_quarantined = false;
+};
+
+// What the flusher knows of a run that it is about to write.
+struct RunOrigin {
+  static constexpr uint8_t folded = UINT8_MAX;
+
+  // With the runs before it, it holds all changes to its extent before this position.
+  Lsn until{};
+  // How often its oldest redo has been merged, or `folded`.
+  uint8_t level = 0;
+};
 
 // What a manifest says about a run.
 struct RunDescriptor {
   uint64_t id = 0;
+  RunOrigin origin;
   uint32_t index_offset = 0;
   uint32_t index_size = 0;
-  std::vector<BlockId> blocks;
+  Allocation allocation;
 };
-
-class Run {
- public:
-  // Where a checksum and the fragment after it lie. Offsets count through the run's blocks.
-  struct Place {
-    uint32_t offset : 31;
-    uint32_t is_image : 1;
-    uint16_t size;
-    uint16_t slot;
-  };
-  static_assert(sizeof(Place) == 8 && Plain<Place>);
-
-  // A run's index also holds the versions of all pages of the extent, as of that run.
-  struct WithVersions {
-    std::shared_ptr<const Run> run;
-    Versions versions;
-  };
-
-  // Fails as corrupt if the index is damaged.
-  static Result<WithVersions> load(BlockFile& file, const RunDescriptor& descriptor, const Layout& layout);
-
-  Run(RunDescriptor descriptor, BlockFile::Lease lease, std::vector<Place> places)
-      : descriptor_(std::move(descriptor)), lease_(std::move(lease)), places_(std::move(places)) {}
-
-  const Place* find(Slot slot) const;
-  uint64_t file_offset(uint32_t offset) const;
-  // Checks the bytes that were read from `place`.
-  Result<Fragment> unwrap(const Place& place, Bytes stored) const;
-  // Whether the index on disk, which only the next start will need, is still intact.
-  Status check_index() const { return read_index().status(); }
-
-  const RunDescriptor& descriptor() const { return descriptor_; }
-  uint64_t disk_bytes() const { return descriptor_.blocks.size() * lease_.file().block_bytes(); }
-  // The fragments lie before this offset.
-  uint32_t content_bytes() const { return descriptor_.index_offset; }
-
-  static constexpr Slot index_slot = UINT32_MAX;
-  static uint32_t checksum(uint64_t run_id, Slot slot, Bytes body);
-
- private:
-  Status damaged_index() const;
-  Result<std::string> read_index() const;
-  Result<Versions> load_index(const Layout& layout);
-  bool holds(uint64_t offset, uint64_t size) const;
-
-  const RunDescriptor descriptor_;
-  const BlockFile::Lease lease_;
-  std::vector<Place> places_;
-};
-
-// Oldest first.
-using Runs = std::vector<std::shared_ptr<const Run>>;
 
 // The whole sectors that direct I/O must read to get at some bytes of the file.
 class Sectors {
@@ -93,5 +60,88 @@ class Sectors {
   uint64_t first_;
   io::AlignedBuffer buffer_;
 };
+
+// Finds the fragments in a frame that has passed its checksum. It accepts any bytes.
+class FrameReader {
+ public:
+  FrameReader(Slot first_slot, bool is_image, Bytes body)
+      : in_(body), slot_(first_slot), is_image_(is_image) {}
+
+  // Slots must rise from call to call.
+  Result<Fragment> find(Slot slot);
+
+ private:
+  Decoder in_;
+  Slot slot_;
+  bool is_image_;
+};
+
+class Run {
+ public:
+  // Where a checksum and the frame after it lie. Offsets count through the run's allocation.
+  struct Frame {
+    uint32_t offset : 31;
+    uint32_t is_image : 1;
+    uint16_t size;
+    uint16_t first_slot;
+  };
+  static_assert(sizeof(Frame) == 8 && Plain<Frame>);
+
+  // The versions are in the order of slots. They are the extent's to keep.
+  struct WithVersions {
+    std::shared_ptr<Run> run;
+    std::vector<PageVersion> versions;
+  };
+
+  // Takes the run's space, and reads nothing. Fails as corrupt if that space is not to be had.
+  static Result<std::shared_ptr<Run>> claim(BlockFile& file, RunDescriptor descriptor);
+
+  // The descriptor's allocation is ignored, since the lease has it.
+  Run(const RunDescriptor& descriptor, BlockFile::Lease lease);
+
+  static std::string encode_index(const std::vector<Frame>& frames, const std::vector<PageVersion>& versions);
+  // Where the index lies, for the caller to read together with those of other runs.
+  Sectors index_sectors() const { return {file_offset(index_offset_), index_size_}; }
+  // These two fail as corrupt if the index is damaged. The first keeps it in memory.
+  Result<std::vector<PageVersion>> load_index(const Sectors& sectors, const Layout& layout);
+  Status check_index() const;
+  void set_index(std::vector<Frame> frames, const std::vector<PageVersion>& versions);
+
+  // Null if the run has nothing of that page.
+  const Frame* find(Slot slot) const {
+    return slot / 64 < has_page_.size() && (has_page_[slot / 64] >> slot % 64 & 1) != 0 ? frame_of(slot)
+                                                                                        : nullptr;
+  }
+  uint64_t file_offset(uint32_t offset) const { return lease_.file_offset(offset); }
+  // Checks the bytes that were read for `frame`.
+  Result<FrameReader> unwrap(const Frame& frame, const Sectors& sectors) const;
+
+  RunDescriptor descriptor() const { return {id_, origin_, index_offset_, index_size_, lease_.allocation()}; }
+  const RunOrigin& origin() const { return origin_; }
+  uint64_t disk_bytes() const { return lease_.size_bytes(); }
+  // The frames lie before this offset.
+  uint32_t content_bytes() const { return index_offset_; }
+  uint64_t memory_bytes() const;
+
+  static constexpr Slot index_slot = UINT32_MAX;
+  static uint32_t checksum(uint64_t run_id, Slot slot, Bytes body);
+
+ private:
+  Status damaged_index() const;
+  Result<Bytes> unwrap_index(const Sectors& sectors) const;
+  const Frame* frame_of(Slot slot) const;
+  bool holds(uint64_t offset, uint64_t size) const;
+
+  const uint64_t id_;
+  const RunOrigin origin_;
+  const uint32_t index_offset_;
+  const uint32_t index_size_;
+  const BlockFile::Lease lease_;
+  std::vector<Frame> frames_;
+  std::vector<uint64_t> has_page_;  // A bit for each slot.
+};
+
+// Oldest first.
+using Runs = std::vector<std::shared_ptr<Run>>;
 
 }  // namespace spillway::storage

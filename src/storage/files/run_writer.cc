@@ -1,46 +1,87 @@
 #include "storage/files/run_writer.h"
 
+#include "storage/files/varint.h"
+
 namespace spillway::storage {
+namespace {
+
+// A frame of redo takes at most this fraction of a block, 8 KiB, unless it has only one page. Larger frames
+// would make reads dearer, and smaller ones the indexes larger.
+constexpr size_t frames_per_block = 32;
+
+}  // namespace
 
 Status RunWriter::add(Slot slot, const Fragment& fragment) {
-  CHECK(places_.empty() || places_.back().slot < slot);
-  ASSIGN_OR_RETURN(const Stored stored, append(slot, fragment.body));
-  CHECK(stored.size <= UINT16_MAX);
-  places_.push_back({.offset = stored.offset,
-                     .is_image = fragment.kind == FragmentKind::image,
-                     .size = static_cast<uint16_t>(stored.size),
-                     .slot = static_cast<uint16_t>(slot)});
+  CHECK(versions_.empty() || versions_.back().slot < slot);
+  if (fragment.kind == FragmentKind::image) {
+    const page::ImageHeader header = page::header_of_image(fragment.body);
+    versions_.push_back({.version = header.lsn,
+                         .slot = slot,
+                         .is_free = page::kind_of_image(fragment.body) == page::Kind::free,
+                         .is_quarantined = header.is_quarantined != 0});
+    RETURN_IF_ERROR(end_redo_frame());
+    return add_frame(slot, true, fragment.body);
+  }
+  CHECK(fragment.kind == FragmentKind::redo && fragment.version != no_lsn);
+  if (redo_frame_.size() + fragment.body.size() > lease_.file().block_bytes() / frames_per_block) {
+    RETURN_IF_ERROR(end_redo_frame());
+  }
+  if (redo_frame_.empty()) first_slot_of_redo_ = slot;
+  put_varint(redo_frame_, redo_frame_.empty() ? 0 : slot - versions_.back().slot);
+  put_varint(redo_frame_, fragment.body.size());
+  redo_frame_.append(fragment.body);
+  versions_.push_back({.version = fragment.version, .slot = slot});
   return {};
 }
 
-Result<std::shared_ptr<const Run>> RunWriter::finish(const Versions& versions) {
-  std::string index;
-  Encoder(index).put_vector(places_).put_vector(versions);
-  ASSIGN_OR_RETURN(const Stored stored, append(Run::index_slot, index));
-  RETURN_IF_ERROR(write_block());
-  places_.shrink_to_fit();
-  RunDescriptor descriptor{run_id_, stored.offset, stored.size, lease_.blocks()};
-  return std::make_shared<const Run>(std::move(descriptor), std::move(lease_), std::move(places_));
+Result<Run::WithVersions> RunWriter::finish(const RunOrigin& origin) {
+  RETURN_IF_ERROR(end_redo_frame());
+  const std::string index = Run::encode_index(frames_, versions_);
+  ASSIGN_OR_RETURN(const uint32_t index_offset, append(Run::index_slot, index));
+  RETURN_IF_ERROR(write_block(block_.size()));
+  const auto index_size = static_cast<uint32_t>(sizeof(uint32_t) + index.size());
+  auto run =
+      std::make_shared<Run>(RunDescriptor{run_id_, origin, index_offset, index_size}, std::move(lease_));
+  run->set_index(std::move(frames_), versions_);
+  return Run::WithVersions{std::move(run), std::move(versions_)};
 }
 
-Result<RunWriter::Stored> RunWriter::append(Slot slot, Bytes body) {
+Status RunWriter::end_redo_frame() {
+  if (redo_frame_.empty()) return {};
+  RETURN_IF_ERROR(add_frame(first_slot_of_redo_, false, redo_frame_));
+  redo_frame_.clear();
+  return {};
+}
+
+Status RunWriter::add_frame(Slot first_slot, bool is_image, Bytes body) {
   const size_t size = sizeof(uint32_t) + body.size();
-  CHECK(size <= block_.size());
-  if (filled_ + size > block_.size()) RETURN_IF_ERROR(write_block());  // U1.
-  const size_t offset = lease_.blocks().size() * block_.size() + filled_;
-  store(block_.data() + filled_, Run::checksum(run_id_, slot, body));
-  copy_bytes(block_.data() + filled_ + sizeof(uint32_t), body);
-  filled_ += size;
-  return Stored{static_cast<uint32_t>(offset), static_cast<uint32_t>(size)};
+  CHECK(size <= UINT16_MAX);
+  ASSIGN_OR_RETURN(const uint32_t offset, append(first_slot, body));
+  frames_.push_back({.offset = offset,
+                     .is_image = is_image,
+                     .size = static_cast<uint16_t>(size),
+                     .first_slot = static_cast<uint16_t>(first_slot)});
+  return {};
 }
 
-Status RunWriter::write_block() {
-  const Bytes sectors = block_.bytes().substr(0, io::align_up(filled_));
+Result<uint32_t> RunWriter::append(Slot slot, Bytes body) {
+  const size_t block_bytes = lease_.file().block_bytes();
+  const size_t size = sizeof(uint32_t) + body.size();
+  CHECK(size <= block_bytes);
+  if (block_.size() + size > block_bytes) RETURN_IF_ERROR(write_block(block_bytes));  // U1.
+  const auto offset = static_cast<uint32_t>(lease_.size_bytes() + block_.size());
+  Encoder(block_).put(Run::checksum(run_id_, slot, body)).put_raw(body);
+  return offset;
+}
+
+Status RunWriter::write_block(size_t room_bytes) {
+  io::AlignedBuffer sectors(block_.size());
+  copy_bytes(sectors.data(), block_);
+  block_.clear();
   RETURN_IF_ERROR(pacer_.pace(sectors.size()));
-  ASSIGN_OR_RETURN(const BlockId block, lease_.extend());
-  filled_ = 0;
+  ASSIGN_OR_RETURN(const uint64_t offset, lease_.extend(room_bytes));
   const io::Instant began = io::now();
-  RETURN_IF_ERROR(lease_.file().write(block, sectors));
+  RETURN_IF_ERROR(lease_.file().write(offset, sectors.bytes()));
   write_time_ += io::now() - began;
   return {};
 }

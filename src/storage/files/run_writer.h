@@ -1,5 +1,5 @@
 // RunWriter makes a Run, one paced block at a time. It does not sync: the checkpointer does, before
-// a manifest names the run. If it is dropped unfinished, its blocks are free again.
+// a manifest names the run. If it is dropped unfinished, its space is free again.
 #pragma once
 
 #include <utility>
@@ -11,31 +11,29 @@ namespace spillway::storage {
 
 class RunWriter {
  public:
-  RunWriter(BlockFile& file, Pacer& pacer, uint64_t run_id)
-      : pacer_(pacer), run_id_(run_id), lease_(file), block_(file.block_bytes()) {}
+  RunWriter(BlockFile& file, Pacer& pacer, uint64_t run_id) : pacer_(pacer), run_id_(run_id), lease_(file) {}
 
   // In the order of slots.
   Status add(Slot slot, const Fragment& fragment);
-  Result<std::shared_ptr<const Run>> finish(const Versions& versions);
+  Result<Run::WithVersions> finish(const RunOrigin& origin);
   // How long it has waited for the disk since the last call.
   io::Duration take_write_time() { return std::exchange(write_time_, {}); }
 
  private:
-  struct Stored {
-    uint32_t offset;
-    uint32_t size;
-  };
-
-  Result<Stored> append(Slot slot, Bytes body);
-  Status write_block();
+  Status end_redo_frame();
+  Status add_frame(Slot first_slot, bool is_image, Bytes body);
+  Result<uint32_t> append(Slot slot, Bytes body);
+  Status write_block(size_t room_bytes);
 
   Pacer& pacer_;
   const uint64_t run_id_;
   BlockFile::Lease lease_;
-  io::AlignedBuffer block_;
-  size_t filled_ = 0;
+  std::string redo_frame_;
+  Slot first_slot_of_redo_ = 0;
+  std::string block_;
   io::Duration write_time_{};
-  std::vector<Run::Place> places_;
+  std::vector<Run::Frame> frames_;
+  std::vector<PageVersion> versions_;
 };
 
 }  // namespace spillway::storage

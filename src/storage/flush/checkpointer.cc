@@ -28,7 +28,7 @@ Checkpointer::Checkpointer(const StoreOptions& options, ExtentTable& table, Bloc
               .replay_from = manifests_.found().replay_from,
               .sound = manifests_.found().sound & table.sound()},
       written_revision_(table.revision()) {
-  describe(named_);
+  for (const auto& [id, extent] : table.extents()) recorded_[id] = extent->runs();
 }
 
 void Checkpointer::run() {
@@ -50,51 +50,70 @@ void Checkpointer::run() {
 }
 
 bool Checkpointer::is_up_to_date() const {
-  return table_.revision() == written_revision_ && table_.flushed() == report_.replay_from &&
-         table_.sound() == report_.sound;
+  return table_.revision() == written_revision_ && !table_.has_changed_extents() &&
+         table_.flushed() == report_.replay_from && table_.sound() == report_.sound;
 }
 
 bool Checkpointer::is_due() const {
   if (is_up_to_date()) return false;
   const uint64_t log_won = table_.flushed() - report_.replay_from;
-  uint64_t disk_won = 0;
-  for (const auto& run : named_) disk_won += run.use_count() == 1 ? run->disk_bytes() : 0;
   return io::now() - written_at_ >= usual_interval || log_won > options_.log_limit_bytes / log_divisor ||
-         disk_won > file_.size_bytes() / file_divisor;
+         table_.replaced_bytes() > file_.size_bytes() / file_divisor;
 }
 
 Status Checkpointer::take_checkpoint() {
-  RunSet runs;
-  const Manifest manifest = describe(runs);
+  Manifest edit{.cluster = options_.cluster,
+                .layout = options_.layout,
+                .owner = options_.self,
+                .replay_from = table_.flushed(),
+                .placement = table_.placement(),
+                .listed = table_.listed(),
+                .sound = table_.sound()};
   const uint64_t revision = table_.revision();
-  named_.insert(runs.begin(), runs.end());  // A write that fails may still take effect.
-  RETURN_IF_ERROR(file_.sync());
-  RETURN_IF_ERROR(manifests_.write(manifest));
+  std::set<ExtentId> changed = table_.take_changed_extents();
+  for (const ExtentId id : manifests_.due_for_restating()) {
+    edit.extents.push_back(record(id, true));
+    changed.erase(id);
+  }
+  for (const ExtentId id : changed) edit.extents.push_back(record(id, false));
 
-  named_ = std::move(runs);
-  report_.replay_from = manifest.replay_from;
-  report_.sound = manifest.sound;
+  RETURN_IF_ERROR(file_.sync());  // If that fails the node stops, so the edit is not missed.
+  written_revision_.reset();
+  ASSIGN_OR_RETURN(const uint64_t written_bytes, manifests_.write(edit));
+  written_bytes_.add(written_bytes);
+
+  replaced_.clear();
+  report_.replay_from = edit.replay_from;
+  report_.sound = edit.sound;
   written_revision_ = revision;
   written_at_ = io::now();
   return {};
 }
 
-Manifest Checkpointer::describe(RunSet& named) const {
-  Manifest manifest{.cluster = options_.cluster,
-                    .layout = options_.layout,
-                    .owner = options_.self,
-                    .replay_from = table_.flushed(),
-                    .placement = table_.placement(),
-                    .listed = table_.listed(),
-                    .sound = table_.sound()};
-  for (const auto& [id, extent] : table_.extents()) {
-    manifest.extents.push_back({.id = id, .is_missing = extent->state() != Extent::State::present});
-    for (const auto& run : extent->runs()) {
-      manifest.extents.back().runs.push_back(run->descriptor());
-      named.insert(run);
-    }
+Manifest::Extent Checkpointer::record(ExtentId id, bool in_full) {
+  using State = Manifest::Extent::State;
+  const auto found = table_.extents().find(id);
+  const Extent* const extent = found == table_.extents().end() ? nullptr : found->second.get();
+  const Runs runs = extent != nullptr ? extent->runs() : Runs();
+  const Runs before = std::exchange(recorded_[id], runs);
+  const auto [first_replaced, first_new] = std::ranges::mismatch(before, runs);
+  replaced_.insert(replaced_.end(), first_replaced, before.end());
+  if (extent == nullptr) {
+    recorded_.erase(id);
+    return {.id = id, .state = State::dropped};
   }
-  return manifest;
+
+  Manifest::Extent change{
+      .id = id,
+      .state = extent->state() == Extent::State::present ? State::present : State::missing,
+      .kept_runs = static_cast<uint8_t>(in_full ? 0 : first_new - runs.begin())};
+  for (const auto& run : std::span(runs).subspan(change.kept_runs)) change.runs.push_back(run->descriptor());
+  return change;
+}
+
+void Checkpointer::report(MetricsVisitor& visitor) const {
+  visitor.counter("store_manifest_written_bytes_total", "Bytes written to the two copies of the manifest.",
+                  written_bytes_.value());
 }
 
 void Checkpointer::send_report() {

@@ -1,12 +1,12 @@
 // Checkpointer makes the runs durable, records them in the manifest, and reports what the log may
 // free. It runs on the store's worker.
-//   C1. A manifest names only runs that were synced before it was written, and their blocks are not
+//   C1. A manifest names only runs that were synced before it was written, and their space is not
 //       used again while a restart might find that manifest.
 //   C2. A shard with a page that is known to be missing or damaged is not reported as sound, and so
 //       counts for nothing (R9). The position to replay from moves on, so seeding does not pin the log.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <unordered_map>
 
 #include "storage/common/redo_source.h"
 #include "storage/common/store_options.h"
@@ -28,14 +28,13 @@ class Checkpointer {
   bool has_room_for_redo() const { return table_.applied() < report_.can_apply_until; }
 
   const StoreReport& last_report() const { return report_; }
-  bool is_up_to_date() const;
+  void report(MetricsVisitor& visitor) const;
 
  private:
-  using RunSet = absl::flat_hash_set<std::shared_ptr<const Run>>;
-
+  bool is_up_to_date() const;
   bool is_due() const;
   Status take_checkpoint();
-  Manifest describe(RunSet& named) const;
+  Manifest::Extent record(ExtentId id, bool in_full);
 
   const StoreOptions& options_;
   ExtentTable& table_;
@@ -44,9 +43,13 @@ class Checkpointer {
   RedoSource& source_;
 
   StoreReport report_;
-  uint64_t written_revision_;
+  std::optional<uint64_t> written_revision_;  // None after a write that failed.
   io::Instant written_at_ = io::now();
-  RunSet named_;  // By any manifest that may be on disk (C1).
+  // The runs that the latest edit leaves in the manifest, and those that only earlier ones name (C1).
+  std::unordered_map<ExtentId, Runs> recorded_;
+  Runs replaced_;
+
+  Counter written_bytes_;
 };
 
 }  // namespace spillway::storage

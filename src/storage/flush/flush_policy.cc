@@ -21,20 +21,23 @@ struct Span {
 };
 constexpr Span memory_span{0.65, 0.85};
 constexpr Span lag_span{0.25, 0.45};
-constexpr Span disk_span{1.18, 1.26};
+constexpr Span disk_span{1.34, 1.44};
 
 // A store with few pages would otherwise be over its share of disk from rounding to blocks alone.
 constexpr uint64_t min_counted_blocks = 16;
 
+// In a large store a buffer may grow older, or a trickle of changes would keep the disk busy.
 constexpr io::Duration longest_age = 60s;
+constexpr io::Duration longest_age_per_extent = 20ms;
 constexpr io::Duration quiet_time = 2s;
 constexpr double slowest_bytes_per_second = 48 * MiB;
 constexpr double doublings_at_full_pressure = 6;
 
-// A random read takes the disk as long as merging this much, read and written in sequence.
-constexpr uint64_t merged_bytes_per_read = 16 * KiB;
+// An extent is folded for its freed pages when they are this fraction of it.
+constexpr uint64_t dead_pages_divisor = 4;
+constexpr double reclaiming_pressure = 0.2;
 
-constexpr size_t surveyed_extents_per_flush = 512;
+constexpr size_t surveyed_extents_per_flush = 128;
 
 // The extents with the greatest positive scores, as many as one survey has to pay for.
 template <typename Score>
@@ -53,9 +56,17 @@ std::deque<ExtentId> best(std::span<const ExtentSurvey> extents, Score score) {
 
 FlushPlan relieve_memory(std::span<const ExtentSurvey> extents, const StoreOptions& options) {
   uint64_t total = 0;
-  for (const ExtentSurvey& extent : extents) total += extent.memory_bytes;
-  return {.extents = best(extents, [](const ExtentSurvey& extent) { return extent.memory_bytes; }),
-          .pressure = memory_span.pressure(total, options.buffer_bytes)};
+  uint64_t staying = 0;
+  for (const ExtentSurvey& extent : extents) {
+    total += extent.memory_bytes;
+    if (!extent.is_flushing) staying += extent.memory_bytes;
+  }
+  FlushPlan plan{.pressure = memory_span.pressure(total, options.buffer_bytes)};
+  // Many flushes run at once. If those under way will do, more would only write smaller runs.
+  if (memory_span.pressure(staying, options.buffer_bytes) > 0) {
+    plan.extents = best(extents, [](const ExtentSurvey& extent) { return extent.memory_bytes; });
+  }
+  return plan;
 }
 
 // The worst lag that there will be if extents are flushed oldest first, at the even rate that would get
@@ -92,20 +103,34 @@ FlushPlan relieve_disk(std::span<const ExtentSurvey> extents, const StoreOptions
   uint64_t page_bytes = 0;
   for (const ExtentSurvey& extent : extents) {
     disk_bytes += extent.disk_bytes;
-    page_bytes += extent.pages * page::page_bytes;
+    // Otherwise dropping a table would set the flusher to full speed.
+    page_bytes +=
+        std::min<uint64_t>(extent.pages + extent.dead_pages, options.layout.extent_pages) * page::page_bytes;
   }
   const auto bloat = [](const ExtentSurvey& extent) {
-    return extent.runs < 2 ? 0 : static_cast<double>(extent.disk_bytes) / static_cast<double>(extent.pages);
+    return extent.runs < 2 ? 0
+                           : static_cast<double>(extent.disk_bytes) / static_cast<double>(extent.pages + 1);
   };
   page_bytes = std::max(page_bytes, min_counted_blocks * options.layout.block_bytes);
   return {
       .extents = best(extents, bloat), .fold = true, .pressure = disk_span.pressure(disk_bytes, page_bytes)};
 }
 
+FlushPlan reclaim_freed_pages(std::span<const ExtentSurvey> extents) {
+  const auto gain = [](const ExtentSurvey& extent) {
+    const bool is_worthwhile = extent.dead_pages * dead_pages_divisor >= extent.dead_pages + extent.pages;
+    return is_worthwhile || extent.are_dead_pages_overdue ? extent.dead_pages : 0;
+  };
+  FlushPlan plan{.extents = best(extents, gain), .fold = true};
+  if (!plan.extents.empty()) plan.pressure = reclaiming_pressure;
+  return plan;
+}
+
 // Without pressure the checkpoint still advances, so that a restart has little to replay.
 FlushPlan tidy_up(std::span<const ExtentSurvey> extents, io::Duration idle) {
+  const io::Duration allowed_age = std::max(longest_age, longest_age_per_extent * std::ssize(extents));
   const auto overdue = [&](const ExtentSurvey& extent) {
-    return (idle > quiet_time || extent.delays_a_move ? extent.age : extent.age - longest_age).count();
+    return (idle > quiet_time || extent.delays_a_move ? extent.age : extent.age - allowed_age).count();
   };
   return {.extents = best(extents, overdue)};
 }
@@ -119,8 +144,8 @@ double FlushPlan::bytes_per_second() const {
 FlushPlan plan_flush(std::span<const ExtentSurvey> extents, io::Duration idle, const StoreOptions& options) {
   FlushPlan plan = tidy_up(extents, idle);
   double highest = 0;
-  for (const FlushPlan& relief :
-       {relieve_memory(extents, options), relieve_lag(extents, options), relieve_disk(extents, options)}) {
+  for (const FlushPlan& relief : {relieve_memory(extents, options), relieve_lag(extents, options),
+                                  relieve_disk(extents, options), reclaim_freed_pages(extents)}) {
     if (!relief.extents.empty() && relief.pressure > plan.pressure) plan = relief;
     highest = std::max(highest, relief.pressure);
   }
@@ -129,26 +154,6 @@ FlushPlan plan_flush(std::span<const ExtentSurvey> extents, io::Duration idle, c
   // The checkpoint stands still until repairs are durable.
   const auto repaired = best(extents, [](const ExtentSurvey& extent) { return extent.holds_repairs; });
   return repaired.empty() ? plan : FlushPlan{.extents = repaired, .pressure = plan.pressure};
-}
-
-size_t runs_to_keep(ExtentId id, std::span<const uint64_t> run_bytes, uint64_t buffered_bytes,
-                    uint64_t scattered_reads, const Layout& layout) {
-  // Extents are flushed in turn. With one limit for all, every merge would fall in the same round.
-  const size_t max_runs = max_runs_per_extent - raw(id) % (max_runs_per_extent / 2);
-  const bool is_full = run_bytes.size() >= max_runs;
-  uint64_t merged_bytes = buffered_bytes;
-  uint64_t paid_by_reads = scattered_reads * merged_bytes_per_read;
-  size_t kept = run_bytes.size();
-  for (; kept > 0; --kept) {
-    const uint64_t bytes = run_bytes[kept - 1];
-    // Once a merge is forced, it takes in every run of like size, so that the next one is far off.
-    const bool is_forced = kept >= max_runs || (is_full && bytes <= merged_bytes * 3 / 2);
-    const bool is_small = bytes <= layout.block_bytes / 2;
-    if (!is_forced && !is_small && bytes > paid_by_reads) break;
-    paid_by_reads -= std::min(bytes, paid_by_reads);
-    merged_bytes += bytes;
-  }
-  return kept;
 }
 
 }  // namespace spillway::storage

@@ -5,8 +5,10 @@
 // extent that relieves it most, one extent at a time, which staggers the extents. It also
 // sets the pace, so the flusher settles at the lowest speed that keeps up. A survey of a large store is
 // dear, so there a plan names several extents, and a flush costs the same at any size.
+// Giving back the space of freed pages has a low, fixed pressure. merge_policy.h says what a flush merges.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <span>
 #include <vector>
@@ -19,6 +21,7 @@ namespace spillway::storage {
 struct ExtentSurvey {
   ExtentId id{};
   bool can_flush = true;
+  bool is_flushing = false;
   bool holds_repairs = false;
   bool delays_a_move = false;  // A shard cannot change hands until it has been flushed.
   uint64_t memory_bytes = 0;
@@ -27,6 +30,8 @@ struct ExtentSurvey {
   uint64_t disk_bytes = 0;
   uint64_t pages = 0;
   size_t runs = 0;
+  uint64_t dead_pages = 0;  // Freed, but still in the runs.
+  bool are_dead_pages_overdue = false;
 };
 
 struct FlushPlan {
@@ -35,15 +40,15 @@ struct FlushPlan {
   double pressure = 0;
 
   double bytes_per_second() const;
-  size_t flushes_at_once() const { return pressure > 0.5 ? 2 : 1; }
+  // Each flush that is under way takes from this many shares by its size, so it is one or two large ones,
+  // or many small ones.
+  size_t shares() const { return (pressure > 0.5 ? 2 : 1) * shares_of(UINT64_MAX); }
+  static size_t shares_of(uint64_t flush_bytes) {
+    return std::min<uint64_t>(1 + flush_bytes / (128 * KiB), 8);
+  }
 };
 
 // `idle` is how long ago the log last grew.
 FlushPlan plan_flush(std::span<const ExtentSurvey> extents, io::Duration idle, const StoreOptions& options);
-
-// How many of an extent's runs, oldest first, to leave as they are when flushing `buffered_bytes`.
-// The others are merged into the new run.
-size_t runs_to_keep(ExtentId id, std::span<const uint64_t> run_bytes, uint64_t buffered_bytes,
-                    uint64_t scattered_reads, const Layout& layout);
 
 }  // namespace spillway::storage

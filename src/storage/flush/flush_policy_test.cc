@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <numeric>
-
 namespace spillway::storage {
 namespace {
 
@@ -45,7 +43,7 @@ TEST(FlushPolicy, TheHighestPressurePicksTheExtentAndSetsThePace) {
   EXPECT_FALSE(for_lag.fold);
   EXPECT_GT(for_lag.bytes_per_second(), for_memory.bytes_per_second());
 
-  extents[2].disk_bytes = 60 * MiB;
+  extents[2].disk_bytes = 74 * MiB;
   const FlushPlan for_disk = plan_flush(extents, 0s, options);
   EXPECT_THAT(for_disk.extents, ElementsAre(ExtentId{2}));
   EXPECT_TRUE(for_disk.fold);
@@ -57,6 +55,16 @@ TEST(FlushPolicy, AnExtentThatCannotBeFlushedDoesNotHoldUpTheOthers) {
   extents[0].lag_bytes = 900 * MiB;
   extents[1].memory_bytes = 70 * MiB;
   EXPECT_THAT(plan_flush(extents, 0s, options).extents, ElementsAre(ExtentId{1}));
+}
+
+TEST(FlushPolicy, NoMoreIsFlushedForMemoryThatTheFlushesUnderWayWillFree) {
+  std::vector extents{calm(0), calm(1)};
+  extents[0].can_flush = false;
+  extents[0].is_flushing = true;
+  extents[0].memory_bytes = 70 * MiB;
+  const FlushPlan plan = plan_flush(extents, 0s, options);
+  EXPECT_TRUE(plan.extents.empty());
+  EXPECT_GT(plan.pressure, 0);
 }
 
 TEST(FlushPolicy, ExtentsThatFellBehindTogetherAreFlushedAtAnEvenRate) {
@@ -76,37 +84,27 @@ TEST(FlushPolicy, ExtentsThatFellBehindTogetherAreFlushedAtAnEvenRate) {
 
 TEST(FlushPolicy, OneSurveyOfALargeStorePlansSeveralFlushes) {
   std::vector<ExtentSurvey> extents;
-  for (uint64_t id = 0; id < 1200; ++id) extents.push_back(calm(id));
-  extents[700].memory_bytes = 4 * MiB;
+  for (uint64_t id = 0; id < 300; ++id) extents.push_back(calm(id));
+  extents[70].memory_bytes = 4 * MiB;
   extents[20].memory_bytes = 3 * MiB;
-  extents[1100].memory_bytes = 2 * MiB;
+  extents[110].memory_bytes = 2 * MiB;
   EXPECT_THAT(plan_flush(extents, 0s, options).extents,
-              ElementsAre(ExtentId{700}, ExtentId{20}, ExtentId{1100}));
+              ElementsAre(ExtentId{70}, ExtentId{20}, ExtentId{110}));
 }
 
-TEST(FlushPolicy, RunsAreMergedOnlyAtTheLimitOrWhenReadsPayForIt) {
-  std::vector<uint64_t> runs{32 * MiB, MiB, MiB, MiB};
-  EXPECT_EQ(runs_to_keep(ExtentId{0}, runs, MiB, 0, {}), 4);
-  EXPECT_EQ(runs_to_keep(ExtentId{0}, runs, MiB, 200, {}), 1);
-  runs.resize(max_runs_per_extent, MiB);
-  EXPECT_EQ(runs_to_keep(ExtentId{0}, runs, MiB, 0, {}), 1);
-}
+TEST(FlushPolicy, FreedPagesAreFoldedAwayWithoutHurry) {
+  std::vector extents{calm(0), calm(1)};
+  extents[0].pages -= 100;
+  extents[0].dead_pages = 100;
+  EXPECT_TRUE(plan_flush(extents, 0s, options).extents.empty());
+  extents[0].are_dead_pages_overdue = true;
+  EXPECT_THAT(plan_flush(extents, 0s, options).extents, ElementsAre(ExtentId{0}));
 
-TEST(FlushPolicy, ExtentsThatAreFlushedInTurnDoNotAllMergeInTheSameRound) {
-  std::vector<std::vector<uint64_t>> extents(100, {32 * MiB});
-  for (int round = 0; round < 16; ++round) {
-    size_t merges = 0;
-    for (uint64_t id = 0; id < extents.size(); ++id) {
-      std::vector<uint64_t>& runs = extents[id];
-      const size_t kept = runs_to_keep(ExtentId{id}, runs, MiB, 0, {});
-      merges += kept < runs.size() ? 1 : 0;
-      const uint64_t merged_bytes = std::reduce(runs.begin() + static_cast<ptrdiff_t>(kept), runs.end(), MiB);
-      runs.resize(kept);
-      runs.push_back(merged_bytes);
-      ASSERT_LE(runs.size(), max_runs_per_extent);
-    }
-    EXPECT_LE(merges, extents.size() / 2) << "in round " << round;
-  }
+  extents[1].dead_pages = std::exchange(extents[1].pages, 0);
+  const FlushPlan plan = plan_flush(extents, 0s, options);
+  EXPECT_THAT(plan.extents, ElementsAre(ExtentId{1}));
+  EXPECT_TRUE(plan.fold);
+  EXPECT_LT(plan.bytes_per_second(), 128 * MiB);
 }
 
 }  // namespace

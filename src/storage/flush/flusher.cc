@@ -14,11 +14,15 @@ constexpr io::Duration survey_interval = 10ms;
 constexpr io::Duration idle_survey_interval = 500ms;
 constexpr io::Duration rest_after_failure = 500ms;
 
-size_t runs_to_keep(const Extent& extent, const Layout& layout) {
-  std::vector<uint64_t> run_bytes;
-  for (const auto& run : extent.runs()) run_bytes.push_back(run->content_bytes());
-  return storage::runs_to_keep(extent.id(), run_bytes, extent.memory_bytes(), extent.scattered_reads(),
-                               layout);
+// Holes of at most 8 MiB then give back 400 MiB a second, and leave the file to others in between.
+constexpr io::Duration rest_between_holes = 20ms;
+constexpr io::Duration trim_interval = 2s;
+
+Merge merge_for(const Extent& extent, bool fold, const Layout& layout) {
+  std::vector<RunSurvey> runs;
+  for (const auto& run : extent.runs()) runs.push_back({run->content_bytes(), run->origin().level});
+  if (fold || extent.needs_fold()) return plan_fold(runs, extent.memory_bytes());
+  return plan_merge(extent.id(), runs, extent.memory_bytes(), extent.scattered_reads(), layout);
 }
 
 }  // namespace
@@ -38,11 +42,11 @@ void Flusher::run() {
       plan_expires = io::after(interval);
       pacer_.set_rate(plan.bytes_per_second());
     }
-    if (!plan.extents.empty() && under_way_ < plan.flushes_at_once() && !paused_ &&
+    if (!plan.extents.empty() && shares_under_way_ < plan.shares() && !paused_ &&
         io::now() >= resting_until_) {
-      start_flush(plan.extents.front(), plan.fold, flushes);
+      start_flush(plan.extents.front(), plan, flushes);
       plan.extents.pop_front();
-    } else if (under_way_ > 0 || table_.buffered_bytes() > 0) {
+    } else if (shares_under_way_ > 0 || table_.buffered_bytes() > 0) {
       flush_ended_.wait(io::after(interval)).ignore();
     } else {
       table_.log_applied.wait(io::after(idle_survey_interval)).ignore();
@@ -50,11 +54,18 @@ void Flusher::run() {
   }
 }
 
+void Flusher::give_back_space() {
+  for (bool has_complained = false; io::sleep_for(trim_interval).ok();) {
+    Result<bool> trimmed = file_.trim();
+    while (trimmed.ok() && *trimmed && io::sleep_for(rest_between_holes).ok()) trimmed = file_.trim();
+    if (!trimmed.ok() && !io::is_cancelled() && !std::exchange(has_complained, true)) {
+      spdlog::warn("free space stays in the file of pages: {}", trimmed.status());
+    }
+  }
+}
+
 FlushPlan Flusher::make_plan() const {
-  const io::Duration idle = is_draining_ ? io::Duration::max() : io::now() - table_.last_applied_at();
-  FlushPlan plan = plan_flush(survey(), idle, options_);
-  if (is_draining_) plan.pressure = 1;
-  return plan;
+  return plan_flush(survey(), io::now() - table_.last_applied_at(), options_);
 }
 
 std::vector<ExtentSurvey> Flusher::survey() const {
@@ -66,27 +77,34 @@ std::vector<ExtentSurvey> Flusher::survey() const {
     const RedoBuffer* oldest = extent->oldest_buffer();
     extents.push_back({.id = id,
                        .can_flush = extent->can_flush(),
-                       .holds_repairs = !extent->is_sound(),
+                       .is_flushing = extent->is_flushing(),
+                       .holds_repairs = extent->holds_repairs(),
                        .delays_a_move = oldest && oldest->since() < awaited,
                        .memory_bytes = extent->memory_bytes(),
                        .lag_bytes = oldest ? table_.applied() - oldest->since() : 0,
                        .age = oldest ? now - oldest->created() : 0s,
-                       .disk_bytes = extent->disk_bytes(),
+                       // Until it is loaded, its pages are not known.
+                       .disk_bytes = extent->is_loaded() ? extent->disk_bytes() : 0,
                        .pages = extent->page_count(),
-                       .runs = extent->runs().size()});
+                       .runs = extent->runs().size(),
+                       .dead_pages = extent->dead_pages(),
+                       .are_dead_pages_overdue = extent->are_dead_pages_overdue()});
   }
   return extents;
 }
 
-void Flusher::start_flush(ExtentId id, bool fold, io::TaskGroup& flushes) {
-  // Since the survey, it may have gone to another store or been found damaged.
-  const auto found = table_.extents().find(id);
-  if (found == table_.extents().end() || !found->second->can_flush()) return;
-  const std::shared_ptr<Extent> extent = found->second;
-  const size_t kept_runs = fold || extent->needs_fold() ? 0 : runs_to_keep(*extent, options_.layout);
-  ++under_way_;
-  flushes.spawn([this, extent, kept_runs, frozen = extent->begin_flush()]() mutable {
-    const Status status = flush(*extent, frozen, kept_runs);
+void Flusher::start_flush(ExtentId id, const FlushPlan& plan, io::TaskGroup& flushes) {
+  // Since the survey, it may have gone to another store, been found damaged, or been flushed.
+  const Result<std::shared_ptr<Extent>> found = table_.find_loaded(id);
+  if (!found.ok() || !*found || !(*found)->can_flush()) return;
+  const std::shared_ptr<Extent>& extent = *found;
+  if (!plan.fold && !extent->needs_fold() && extent->oldest_buffer() == nullptr) return;
+
+  const Merge merge = merge_for(*extent, plan.fold, options_.layout);
+  const size_t shares = FlushPlan::shares_of(merge.input_bytes);
+  shares_under_way_ += shares;
+  flushes.spawn([this, extent, merge, shares, frozen = extent->begin_flush(table_.applied())]() mutable {
+    const Status status = flush(*extent, frozen, merge);
     frozen = {};  // Its memory must count as free by the time that anyone hears of the flush.
     if (status.ok()) {
       table_.note_change();
@@ -96,44 +114,42 @@ void Flusher::start_flush(ExtentId id, bool fold, io::TaskGroup& flushes) {
       failures_.add();
     }
     is_failing_ = !status.ok();
-    --under_way_;
+    shares_under_way_ -= shares;
     flush_ended_.notify();
   });
 }
 
-Status Flusher::flush(Extent& extent, const Extent::Frozen& frozen, size_t kept_runs) {
-  Findings findings;
-  Result<std::shared_ptr<const Run>> run = io::run_task(
-      environment_, options_.first_worker + 1, [&] { return write_run(frozen, kept_runs, findings); });
-  for (const auto& [slot, reason] : findings.damage) table_.report_damage(extent, slot, reason);
-  for (const Slot slot : findings.quarantined) table_.report_quarantined(extent, slot);
-  if (!run.ok()) {
+Status Flusher::flush(Extent& extent, const Extent::Frozen& frozen, const Merge& merge) {
+  std::vector<Damage> damage;
+  Result<Run::WithVersions> written =
+      io::run_task(environment_, options_.first_worker + 1, [&] { return write_run(frozen, merge, damage); });
+  for (const auto& [slot, reason] : damage) table_.report_damage(extent, slot, reason);
+  if (!written.ok()) {
     extent.abandon_flush();
-    return run.status().with_context(fmt::format("extent {}", extent.id()));
+    return written.status().with_context(fmt::format("extent {}", extent.id()));
   }
   flushes_.add();
-  if (kept_runs == 0 && !frozen.view.runs.empty()) folds_.add();
-  extent.finish_flush(kept_runs, *std::move(run));
+  if (merge.kept_runs == 0 && !frozen.view.runs.empty()) folds_.add();
+  extent.finish_flush(merge.kept_runs, *std::move(written));
+  if (!extent.suspects().empty()) table_.repair_needed.notify();
   return {};
 }
 
-Result<std::shared_ptr<const Run>> Flusher::write_run(const Extent::Frozen& frozen, size_t kept_runs,
-                                                      Findings& findings) {
-  std::vector<Damage>& damage = findings.damage;
+Result<Run::WithVersions> Flusher::write_run(const Extent::Frozen& frozen, const Merge& merge,
+                                             std::vector<Damage>& damage) {
   for (const auto& buffer : frozen.view.buffers) buffer->prefetch_all();
-  ExtentScanner scanner(file_, options_.layout, frozen.view, kept_runs);
+  ExtentScanner scanner(file_, options_.layout, frozen.view, merge.kept_runs);
   RunWriter writer(file_, pacer_, environment_.random());
   for (Slot slot = 0; slot < options_.layout.extent_pages; ++slot) {
     const Result<std::optional<Fragment>> fragment = scanner.merge(slot);
     if (!fragment.ok()) {
       damage.push_back({slot, fragment.status()});  // Go on, to have it all repaired in one round.
     } else if (*fragment && damage.empty()) {
-      if ((*fragment)->is_quarantined()) findings.quarantined.push_back(slot);
       RETURN_IF_ERROR(writer.add(slot, **fragment));
     }
   }
   if (!damage.empty()) return damage.front().reason;
-  return writer.finish(frozen.versions);
+  return writer.finish({.until = frozen.until, .level = merge.level});
 }
 
 void Flusher::report(MetricsVisitor& visitor) const {

@@ -9,6 +9,7 @@
 #include "storage/extents/extent_table.h"
 #include "storage/files/pacer.h"
 #include "storage/flush/flush_policy.h"
+#include "storage/flush/merge_policy.h"
 
 namespace spillway::storage {
 
@@ -16,11 +17,9 @@ class Flusher {
  public:
   Flusher(io::Environment& environment, const StoreOptions& options, ExtentTable& table, BlockFile& file);
 
-  // Until the task is cancelled.
+  // Each until its task is cancelled.
   void run();
-
-  // From now on it flushes all that there is, as fast as it can.
-  void drain() { is_draining_ = true; }
+  void give_back_space();
 
   // Any thread may call these.
   void set_paused(bool paused) { paused_ = paused; }
@@ -32,17 +31,12 @@ class Flusher {
     Status reason;
   };
 
-  struct Findings {
-    std::vector<Damage> damage;
-    std::vector<Slot> quarantined;
-  };
-
   FlushPlan make_plan() const;
   std::vector<ExtentSurvey> survey() const;
-  void start_flush(ExtentId id, bool fold, io::TaskGroup& flushes);
-  Status flush(Extent& extent, const Extent::Frozen& frozen, size_t kept_runs);
-  Result<std::shared_ptr<const Run>> write_run(const Extent::Frozen& frozen, size_t kept_runs,
-                                               Findings& findings);
+  void start_flush(ExtentId id, const FlushPlan& plan, io::TaskGroup& flushes);
+  Status flush(Extent& extent, const Extent::Frozen& frozen, const Merge& merge);
+  Result<Run::WithVersions> write_run(const Extent::Frozen& frozen, const Merge& merge,
+                                      std::vector<Damage>& damage);
 
   io::Environment& environment_;
   const StoreOptions& options_;
@@ -51,11 +45,10 @@ class Flusher {
 
   Pacer pacer_{FlushPlan().bytes_per_second()};
   std::atomic<bool> paused_ = false;
-  size_t under_way_ = 0;
+  size_t shares_under_way_ = 0;
   io::Signal flush_ended_;
   io::Instant resting_until_;
   bool is_failing_ = false;
-  bool is_draining_ = false;
 
   Counter flushes_;
   Counter folds_;

@@ -18,11 +18,12 @@ constexpr auto format_as(ExtentId id) { return raw(id); }
 using Slot = uint32_t;
 
 // A page has at most one fragment in each run of its extent, and a fragment takes one disk read.
-inline constexpr size_t max_runs_per_extent = 8;
+inline constexpr size_t max_runs_per_extent = 16;
 
 struct Layout {
   uint32_t extent_pages = 2048;
-  // The unit of disk space, and the most that one write carries: a commit's sync may queue behind it.
+  // The unit of disk space for large runs, and the most that one write carries: a commit's sync may queue
+  // behind it.
   uint32_t block_bytes = 256 * KiB;
   // A page's redo is replaced by an image when it outgrows this, in memory and in each run.
   uint32_t chain_bytes = 24 * KiB;

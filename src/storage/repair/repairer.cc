@@ -108,16 +108,13 @@ Status Repairer::copy_extent(Extent& extent) {
 Result<Run::WithVersions> Repairer::write_copy(PeerLink& link, ExtentId id, Lsn position) {
   const Layout& layout = options_.layout;
   RunWriter writer(file_, pacer_, environment_.random());
-  Versions versions(layout.extent_pages);
   RETURN_IF_ERROR(
       link.copy_extent(id, position, haste_for(id), layout, [&](const page::Page& page, Bytes image) {
-        versions[layout.slot_of(page.id())] = page.lsn();
         copy_pace_.on_page(page.lsn());
         RETURN_IF_ERROR(writer.add(layout.slot_of(page.id()), {FragmentKind::image, image}));
         return rest_after(writer.take_write_time());
       }));
-  ASSIGN_OR_RETURN(std::shared_ptr<const Run> run, writer.finish(versions));
-  return Run::WithVersions{std::move(run), std::move(versions)};
+  return writer.finish({.until = position});
 }
 
 Status Repairer::rest_after(io::Duration write) {

@@ -40,6 +40,7 @@ void scrub_continually(ExtentTable& table, PageReader& reader, uint64_t seed) {
       // The reader reports what it finds.
       reader.scan_extent(id, Lsn{}, no_lsn, io::now(), [](Bytes) { return io::sleep_for(100us); }).ignore();
       check_indexes(table, id);
+      if (table.extents().contains(id)) table.extents().at(id)->expire_dead_pages();
     }
   }
 }

@@ -122,8 +122,9 @@ Status PageService::read_versions(const Request& request) {
   if (wanted.count > VersionsRequest::max_count) {
     return error(Code::invalid_argument, "a request for {} versions is too large", wanted.count);
   }
-  ASSIGN_OR_RETURN(const auto versions, reader_.read_versions(wanted.first, wanted.count, wanted.position,
-                                                              io::after(primary_patience)));
+  ASSIGN_OR_RETURN(const auto versions,
+                   reader_.read_versions(wanted.first, wanted.count, wanted.position,
+                                         io::after(primary_patience), PageReader::FreePages::absent));
   return send_data(request.channel, request.id, bytes_of_all(versions), io::after(longest_send));
 }
 

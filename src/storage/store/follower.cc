@@ -17,7 +17,7 @@ constexpr io::Duration rest_after_failure = 20ms;
 }  // namespace
 
 void Follower::follow_log() {
-  while (!io::is_cancelled() && !is_stopped_) {
+  while (!io::is_cancelled()) {
     if (!checkpointer_.has_room_for_redo()) {
       table_.changed.wait(io::after(rest_after_failure)).ignore();
     } else if (!apply_next().ok()) {
@@ -34,7 +34,7 @@ Status Follower::apply_next() {
   const uint64_t tenure = table_.tenure();
   const Status read =
       source_.read(table_.applied(), ShardSet(table_.held()), batch_, io::after(longest_wait));
-  if (is_stopped_ || table_.tenure() != tenure) return {};  // The batch may lack the shards gained meanwhile.
+  if (table_.tenure() != tenure) return {};  // The batch may lack the shards gained meanwhile.
   if (const Lsn oldest = source_.oldest(); read.is(Code::not_found) && oldest > table_.applied()) {
     // A store that begins empty, as a backup's does, has lost nothing.
     spdlog::log(

@@ -23,9 +23,6 @@ class Follower {
   void follow_log();
   void condense_hot_pages();
 
-  // For good: no more redo is applied.
-  void stop() { is_stopped_ = true; }
-
  private:
   Status apply_next();
   Status condense(PageId id);
@@ -36,7 +33,6 @@ class Follower {
   Checkpointer& checkpointer_;
   RedoSource& source_;
   RedoBatch batch_;
-  bool is_stopped_ = false;
 };
 
 }  // namespace spillway::storage

@@ -9,11 +9,31 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration figures_interval = std::chrono::milliseconds(250);
-constexpr io::Duration polling_interval = std::chrono::milliseconds(20);
-constexpr io::Duration longest_standstill = std::chrono::seconds(60);
 
 // A buffer counts its bytes in 32 bits, and in the worst case one extent gets them all.
 constexpr uint64_t max_buffer_bytes = 3 * GiB;
+
+// That is enough for a small store, which then knows of any damaged index before it first reports.
+constexpr io::Duration time_for_indexes_at_start = std::chrono::milliseconds(250);
+constexpr size_t extents_loaded_at_once = 4;
+
+void load_indexes(io::Environment& environment, ExtentTable& table, io::Deadline deadline) {
+  std::vector<ExtentId> waiting;
+  for (const auto& [id, extent] : table.extents()) {
+    if (!extent->is_loaded()) waiting.push_back(id);
+  }
+  io::TaskGroup loaders(environment);
+  for (size_t loader = 0; loader < extents_loaded_at_once; ++loader) {
+    loaders.spawn([&] {
+      while (!waiting.empty() && io::now() < deadline && !io::is_cancelled()) {
+        const ExtentId id = waiting.back();
+        waiting.pop_back();
+        table.find_loaded(id).status().ignore();  // It has gone to another store, or will be copied.
+      }
+    });
+  }
+  loaders.join();
+}
 
 }  // namespace
 
@@ -23,16 +43,24 @@ Result<std::unique_ptr<PageStore>> PageStore::open(io::Environment& environment,
     return error(Code::invalid_argument, "a page store's buffer must be between 1 byte and {}",
                  format_size(max_buffer_bytes));
   }
+  // The caller's worker may be a keeper's, which is serving the log already.
+  return io::run_task(environment, options.first_worker,
+                      [&] { return open_here(environment, options, source); });
+}
+
+Result<std::unique_ptr<PageStore>> PageStore::open_here(io::Environment& environment,
+                                                        const StoreOptions& options, RedoSource& source) {
   RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
   ASSIGN_OR_RETURN(ManifestFiles manifests, ManifestFiles::open(environment, options));
   ASSIGN_OR_RETURN(auto file, BlockFile::open(environment, options.directory, options.layout.block_bytes));
   RETURN_IF_ERROR(environment.disk().sync_directory(options.directory));
-  auto table = std::make_unique<ExtentTable>(options.layout, options.self);
-  RETURN_IF_ERROR(table->load(manifests.found(), *file));
+  auto table =
+      std::make_unique<ExtentTable>(manifests.found(), manifests.take_found_extents(), options.self, *file);
+  load_indexes(environment, *table, io::after(time_for_indexes_at_start));
 
   std::unique_ptr<PageStore> store(
       new PageStore(environment, options, std::move(file), std::move(table), std::move(manifests), source));
-  io::run_task(environment, options.first_worker, [&] { store->start(); });
+  store->start();
   return store;
 }
 
@@ -56,6 +84,8 @@ void PageStore::start() {
   tasks_.spawn([this] { follower_.follow_log(); });
   tasks_.spawn([this] { follower_.condense_hot_pages(); });
   tasks_.spawn([this] { flusher_.run(); });
+  tasks_.spawn([this] { flusher_.give_back_space(); });
+  tasks_.spawn([this] { load_indexes(environment_, *table_, io::no_deadline); });
   tasks_.spawn([this] { checkpointer_.run(); });
   tasks_.spawn([this] { repairer_.run(); });
   tasks_.spawn([this] { scrub_continually(*table_, reader_, environment_.random()); });
@@ -73,32 +103,6 @@ void PageStore::serve(io::ChannelServer& server) {
   service_.sender().serve(server, io::Service::transfer_from_store, worker);
 }
 
-Result<Lsn> PageStore::freeze(Lsn at_least) {
-  return io::run_task(environment_, options_.first_worker, [&]() -> Result<Lsn> {
-    RETURN_IF_ERROR(wait_until([&] { return table_->applied() >= at_least && table_->is_consistent(); }));
-    follower_.stop();
-    flusher_.drain();
-    RETURN_IF_ERROR(wait_until([&] {
-      return table_->flushed() == table_->applied() && table_->is_consistent() &&
-             checkpointer_.is_up_to_date();
-    }));
-    return table_->applied();
-  });
-}
-
-Status PageStore::wait_until(absl::FunctionRef<bool()> satisfied) {
-  uint64_t revision = table_->revision();
-  for (io::Deadline deadline = io::after(longest_standstill); !satisfied();) {
-    RETURN_IF_ERROR(io::sleep_for(polling_interval));
-    if (file_->is_full()) return error(Code::disk_full, "there is no more room in {}", options_.directory);
-    if (std::exchange(revision, table_->revision()) != revision) deadline = io::after(longest_standstill);
-    if (io::now() > deadline) {
-      return error(Code::unavailable, "the storage nodes do not deliver all pages and redo");
-    }
-  }
-  return {};
-}
-
 StoreFigures PageStore::take_figures() const {
   StoreFigures figures{
       .applied = table_->applied(),
@@ -110,6 +114,8 @@ StoreFigures PageStore::take_figures() const {
                             : shard_count};
   for (const auto& [id, extent] : table_->extents()) {
     figures.run_bytes += extent->disk_bytes();
+    figures.index_bytes += extent->index_bytes();
+    figures.unloaded_extents += !extent->is_loaded();
     figures.pages += extent->page_count();
     figures.most_runs = std::max<uint64_t>(figures.most_runs, extent->runs().size());
     figures.missing_extents += extent->state() != Extent::State::present;
@@ -125,7 +131,7 @@ StoreFigures PageStore::take_figures() const {
 }
 
 void PageStore::keep_figures_fresh() {
-  while (io::sleep_for(figures_interval).ok()) {
+  while (io::sleep_for(std::max(figures_interval, 4 * table_->rest_between_surveys())).ok()) {
     const StoreFigures figures = take_figures();
     const std::lock_guard lock(figures_latch_);
     figures_ = figures;
@@ -147,7 +153,11 @@ void PageStore::report(MetricsVisitor& visitor) const {
         figures.applied - figures.checkpoint);
   gauge("store_buffered_bytes", "Memory that holds unflushed redo.", figures.buffered_bytes);
   gauge("store_run_bytes", "Disk space that holds images and redo.", figures.run_bytes);
-  gauge("store_pages", "Pages that this node holds.", figures.pages);
+  gauge("store_index_bytes", "Memory that holds the versions of pages and the indexes of runs.",
+        figures.index_bytes);
+  gauge("store_unloaded_extents", "Extents whose indexes have not been read since the start.",
+        figures.unloaded_extents);
+  gauge("store_pages", "Pages that this node holds, apart from free ones.", figures.pages);
   gauge("store_most_runs", "The most disk reads that a page can take now.", figures.most_runs);
   gauge("store_shards", "Shards that this node holds or is being given, of 256.", figures.shards);
   gauge("store_unsound_shards", "Shards of which something is missing or damaged here.",
@@ -158,6 +168,7 @@ void PageStore::report(MetricsVisitor& visitor) const {
         figures.quarantined_pages);
   file_->report(visitor);
   reader_.report(visitor);
+  checkpointer_.report(visitor);
   flusher_.report(visitor);
   repairer_.report(visitor);
   service_.report(visitor);

@@ -1,6 +1,6 @@
 // PageStore turns durable redo into pages, and serves them. docs/page-store.md describes it.
 //   S1. It takes only what its source yields, which is durable on a majority (R1).
-//   S2. It builds any page in at most 8 disk reads, from a bounded amount of redo (R7).
+//   S2. It builds any page in at most 16 disk reads, from a bounded amount of redo (R7).
 //   S3. The checkpoint that it reports survives a power cut, and a restart replays only from there.
 //   S4. What it finds damaged or missing it copies from its peers, and meanwhile refuses to serve.
 // It is made and destroyed in a task on any worker. Stop the server before destroying it.
@@ -24,14 +24,11 @@ namespace spillway::storage {
 class PageStore {
  public:
   // An empty directory is a store at the start of the log. If the log has moved on, it seeds itself.
+  // It does not wait for all indexes to be read: each extent's are read when it is first needed.
   static Result<std::unique_ptr<PageStore>> open(io::Environment& environment, const StoreOptions& options,
                                                  RedoSource& source);
 
   void serve(io::ChannelServer& server);
-
-  // For backups. Waits until it holds every page as of one position, at least `at_least`. It then
-  // follows the log no further, writes out all that it has, and returns that position.
-  Result<Lsn> freeze(Lsn at_least);
 
   // Any thread may call these. Pausing the flusher is for drills: it is what a stalled disk does.
   void set_flusher_paused(bool paused) { flusher_.set_paused(paused); }
@@ -42,8 +39,9 @@ class PageStore {
   PageStore(io::Environment& environment, StoreOptions options, std::unique_ptr<BlockFile> file,
             std::unique_ptr<ExtentTable> table, ManifestFiles manifests, RedoSource& source);
 
+  static Result<std::unique_ptr<PageStore>> open_here(io::Environment& environment,
+                                                      const StoreOptions& options, RedoSource& source);
   void start();
-  Status wait_until(absl::FunctionRef<bool()> satisfied);
   StoreFigures take_figures() const;
   void keep_figures_fresh();
 

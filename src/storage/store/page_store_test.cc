@@ -48,9 +48,9 @@ TEST(PageStore, ReadsLagAndDiskStayBoundedHoweverLongTheLogIs) {
           most_runs = std::max(most_runs, stores.metric(0, "store_most_runs"));
           ASSERT_LT(stores.model().end() - stores.feed(0).progress().checkpoint,
                     options.log_limit_bytes * 6 / 10);
-          ASSERT_LT(stores.metric(0, "store_run_bytes"), 1.3 * pages * page::page_bytes);
+          ASSERT_LT(stores.metric(0, "store_run_bytes"), 1.5 * pages * page::page_bytes);
         }
-        EXPECT_EQ(most_runs, max_runs_per_extent);
+        EXPECT_GE(most_runs, 8);
         EXPECT_GT(stores.metric(0, "store_folds_total"), 0);
 
         const auto client = stores.connect({0});
@@ -59,10 +59,101 @@ TEST(PageStore, ReadsLagAndDiskStayBoundedHoweverLongTheLogIs) {
         for (PageId id{}; raw(id) < pages; id = id + 1) {
           const double reads_before = stores.metric(0, "store_disk_reads_total");
           ASSERT_OK(stores.check_page(*client, id));
-          ASSERT_LE(stores.metric(0, "store_disk_reads_total") - reads_before, 8);
+          ASSERT_LE(stores.metric(0, "store_disk_reads_total") - reads_before, max_runs_per_extent);
         }
       },
       options);
+}
+
+// Like a large store: the buffer has a few KiB for each extent, and every extent is busy.
+TEST(PageStore, WithLittleBufferForEachExtentItWritesLittleForEachByteOfRedo) {
+  StoreOptions options = SimulatedStores::small_options();
+  options.layout = {.extent_pages = 256, .block_bytes = 64 * KiB};
+  options.buffer_bytes = 160 * KiB;
+  options.log_limit_bytes = 4 * MiB;
+  constexpr uint64_t pages = 16 * 256;
+  with_stores(
+      [&](SimulatedStores& stores) {
+        stores.crash(1);
+        stores.crash(2);
+        for (PageId id{}; raw(id) < pages; id = id + 1) stores.append(stores.model().format(id, 20));
+        ASSERT_TRUE(stores.await_checkpoint(0));
+        const Lsn start = stores.model().end();
+        const double written_before = stores.metric(0, "store_disk_written_bytes_total");
+        double most_runs = 0;
+        for (int round = 0; round < 2000; ++round) {
+          for (int change = 0; change < 50; ++change) {
+            stores.append(stores.model().change(PageId{stores.simulation().random().below(pages)}));
+          }
+          pass(10ms);
+          if (round % 25 == 0) most_runs = std::max(most_runs, stores.metric(0, "store_most_runs"));
+        }
+        EXPECT_LT(stores.metric(0, "store_disk_written_bytes_total") - written_before,
+                  4 * static_cast<double>(stores.model().end() - start));
+        EXPECT_GT(most_runs, 8);
+        stores.crash(0);
+        ASSERT_OK(stores.start(0));
+        EXPECT_OK(stores.check_all_pages(0));
+      },
+      options);
+}
+
+TEST(PageStore, ItTakesRedoAndAnswersBeforeItHasReadAllItsIndexes) {
+  with_stores([](SimulatedStores& stores) {
+    stores.crash(1);
+    stores.crash(2);
+    constexpr uint64_t pages = 300 * 16;
+    for (PageId id{}; raw(id) < pages; id = id + 1) stores.append(stores.model().format(id, 1));
+    stores.write(3000, pages);
+    stores.crash(0);
+    stores.write(500, pages);
+    stores.machine(0).disk().set_delay({50ms, 50ms});
+    ASSERT_OK(stores.start(0));
+
+    const auto client = stores.connect({0});
+    for (PageId id{}; raw(id) < 10 * 16; id = id + 16) EXPECT_OK(stores.check_page(*client, id));
+    EXPECT_EQ(stores.metric(0, "store_applied_position"), raw(stores.model().end()));
+    EXPECT_GT(stores.metric(0, "store_unloaded_extents"), 100);
+    stores.machine(0).disk().set_delay({20us, 300us});
+    EXPECT_OK(stores.check_all_pages(0));
+  });
+}
+
+TEST(PageStore, FreedPagesLeaveTheDiskAndTheListOfVersions) {
+  with_stores([](SimulatedStores& stores) {
+    constexpr uint64_t pages = 1600;
+    for (PageId id{}; raw(id) < pages; id = id + 1) stores.append(stores.model().format(id, 100));
+    ASSERT_TRUE(stores.await_checkpoint(0));
+    const uint64_t full_bytes = stores.machine(0).disk().used_bytes();
+    for (PageId id{}; raw(id) < pages; id = id + 1) {
+      if (raw(id) % 16 != 0) stores.append(stores.model().free(id));
+    }
+    EXPECT_OK(stores.check_all_pages(0));
+
+    pass(30s);
+    EXPECT_EQ(stores.metric(0, "store_pages"), pages / 16);
+    EXPECT_LT(stores.machine(0).disk().used_bytes(), full_bytes / 4);
+    stores.crash(0);
+    ASSERT_OK(stores.start(0));
+    EXPECT_OK(stores.check_all_pages(0));
+    stores.write(2000, pages);
+    EXPECT_OK(stores.check_all_pages(0));
+  });
+}
+
+TEST(PageStore, EvenASingleFreedPageLeavesItsRunWithinADay) {
+  with_stores([](SimulatedStores& stores) {
+    for (PageId id{}; raw(id) < 16; id = id + 1) stores.append(stores.model().format(id, 100));
+    ASSERT_TRUE(stores.await_checkpoint(0));
+    stores.append(stores.model().free(PageId{3}));
+    ASSERT_TRUE(stores.await_checkpoint(0));
+    stores.crash(0);
+    ASSERT_OK(stores.start(0));
+    pass(1min);
+    EXPECT_EQ(stores.metric(0, "store_folds_total"), 0);
+    pass(25h);
+    EXPECT_EQ(stores.metric(0, "store_folds_total"), 1);
+  });
 }
 
 TEST(PageStore, AHotPageIsNotRebuiltFromAllItsRedo) {

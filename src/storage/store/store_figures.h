@@ -14,6 +14,8 @@ struct StoreFigures {
   uint64_t shards = 0;
   uint64_t unsound_shards = 0;  // Something of them is missing or damaged, or was at the last checkpoint.
   uint64_t run_bytes = 0;
+  uint64_t index_bytes = 0;
+  uint64_t unloaded_extents = 0;
   uint64_t pages = 0;
   uint64_t most_runs = 0;
   uint64_t missing_extents = 0;

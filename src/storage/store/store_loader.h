@@ -16,7 +16,6 @@ class StoreLoader {
  public:
   struct Image {
     Slot slot;
-    Lsn version;
     Bytes bytes;
   };
 

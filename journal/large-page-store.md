@@ -1,0 +1,94 @@
+# A page store that can hold its share
+
+**In short.** With 56,000 busy extents, a store's buffer has about 10 KiB for each. Everything that had a fixed cost for
+each extent or each flush had to go: in the buffer, in the runs, in their indexes and in the manifest. Merging now follows
+the binomial schedule. [docs/page-store.md](../docs/page-store.md) describes the result. It overturns parts of
+[page-store.md](page-store.md).
+
+## The problem
+
+A 15 TB ledger gives each of 24 stores 56,000 extents, which is 1.75 TiB or 115 million pages. The first design had been
+measured with 200. At size it failed in five ways.
+
+- A changed extent took 40 KiB of buffer, so the default buffer was full with 14,000 of them before it held any redo.
+- Every run had the versions of all 2,048 pages, 16 KiB, and took a block of 256 KiB however small it was.
+- With 8 runs, and small runs always merged into the next, the same redo was written again and again.
+- Every checkpoint wrote the whole manifest twice.
+- A start read the index of every run, one after the other, and the keeper served nothing until then.
+
+The aim: 40 MB of log a second within 1 GiB besides the indexes, at most 6 and better 4 bytes written for each byte of
+redo, a disk under 1.5 times the pages, and at most 16 reads for a page.
+
+## The arithmetic
+
+A record takes 60 bytes in the log, 40 in a large run, and about 54 where it is the only one of its page.
+
+**Flushes.** The buffer holds about 400 MiB at the pressure at which it settles. Extents are flushed in turn, so one that
+is flushed has twice the average, 14 KiB. That is 2,500 flushes a second.
+
+**Folds.** The disk leaves 0.4 of the pages' size to redo. Extents are folded in turn too, so one that is folded has twice
+that, some 27 MiB, for which 32 MiB are written. That is 0.8 for each byte of log, and it means about 2,500 flushes between
+two folds of an extent.
+
+**Merges.** One of the 16 reads is for the image, which leaves 15 runs to absorb 2,500 flushes. With `k` runs, no schedule
+gets through more than `C(k + w, w)` flushes while writing each at most `w` times, and the binomial one reaches that.
+
+| Runs of redo | Flushes with 3 writes | With 4 | With 5 | Average writes for 2,500 flushes |
+|---|---|---|---|---|
+| 7 | 120 | 330 | 792 | about 6 |
+| 15 | 816 | 3,876 | 15,504 | 3.6 |
+
+The first write costs about 1.0 for each byte of log, the second 0.85 and later ones 0.7. With the folds that predicts 3.8.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A larger buffer | 3 GiB kept up, and wrote 18 bytes for each byte of redo ([sizing.md](../docs/sizing.md) at `790d261`) |
+| One run for each flush of the whole buffer, in tiers that are split by ranges of pages further down | Not built. It writes the same bytes, since the schedule and the ratio of disk to buffer decide those, and saves only the rounding of 14 KiB to sectors, and 2,500 small writes a second of the 43,000 that the disk can do. But a run would then hold many extents, and its space could be freed only when all of them had been merged. Handing over a shard, copying an extent, damage, freeing and a hot table beside a cold one would each need a collector |
+| Levels in place of tiers | Each level rewrites its data several times. Far over 6 |
+| **A stack of runs for each extent, with no fixed costs, and the binomial schedule** | Chosen. We expected to need the second option, until the arithmetic showed that sharing a run between extents saves no bytes |
+
+The second option would be right for a disk that charges by the request. It would change only how the lowest level is
+allocated and written.
+
+## Decisions inside it
+
+**Sectors, not blocks.** A block has 64 sectors, so its free space is one word. A small run takes the tightest gap that
+fits. Nothing is ever moved to make room.
+
+**Frames, not fragments, are indexed.** A page has a fragment in about 8 runs, so 8 bytes for each would be 7 GB. An index
+now has one entry for each image and each 8 KiB of redo, and one bit for each page, which keeps a read away from the runs
+that have nothing for it. A run lists the versions only of the pages that it holds.
+
+**The first merge of each level comes early.** After a load all extents are at the same point of the schedule, and the third
+level would have had 500 GB to merge in one round of 22 s. Limits that differ by extent, as we had, give only a few phases.
+Now each extent draws when its first merge of each level comes. Once it has been folded it keeps to the schedule, since
+folds are staggered by the pressure on the disk.
+
+**Few runs where they cost nothing.** Where flushes are large, as on the standard rig, an extent still has at most 8 runs.
+
+**A manifest of edits that restates itself in turn.** A log of edits with an occasional snapshot, as LevelDB has, would
+write 70 MB in one go every few minutes. Instead each edit restates a 128th of the extents, so the last 128 edits are the
+whole manifest. The two copies and their three syncs are as they were.
+
+**Indexes are read when needed.** There are 700,000 of them, which no disk reads in five seconds. An extent that is not yet
+loaded takes redo, as one that is being copied does. Each run says how far it reaches, so the replay after a crash skips
+what the runs have without knowing any page's version.
+
+**Holes, not files.** Deleting files would give space back too, but a file could go only when all its runs had. The store
+punches holes only when over a sixteenth of the file is free, so the coming and going of merges causes none.
+
+## Reading the past
+
+[The design](../docs/page-store.md#reading-the-past) keeps history beside the runs of the present, written at most once.
+We also worked through keeping it inside them, as an LSM tree keeps what its snapshots need. But every fold would then
+rewrite a day of redo, and the hottest page alone makes 130 GB of that, all in one extent.
+
+At 40 MB/s an extent is folded about every 17 hours. So a day of history would keep a day of redo, 2.4 TB, and one or two
+older generations of images, 1.9 TB each. At the ledger's 24 MB/s over six stores it is 0.7 TB of redo on each. If the
+images prove too dear, a retired generation can give up its own and be built from the one before, at more reads.
+
+## Measured
+
+The figures follow.
