@@ -23,6 +23,7 @@ class Orders : public testing::Test {
       const txn::SimulatedMemoryNodes nodes(simulation_, txn::test_cluster, 2);
       members_ = nodes.members();
       database_.emplace(simulation_.environment(), txn::TestOptions{.memory_nodes = members_});
+      database_->storage().serve_transfers({simulation_.environment().name(), 7100}, txn::test_cluster);
       open(txn::test_cluster);
       story();
       book_.reset();
