@@ -39,7 +39,8 @@ primary uses beyond the timeout. It was written after the preemption points, and
 
 Reading found three more. A long parse could not be interrupted, and is now left to its thread. RE2 is linear in the text
 times the pattern, so that product has a limit. A pipeline's keys were computed for prefetching before any timeout applied,
-and that is now given up after 5 ms. After these, none of 1,026 statements with timeouts of up to 4 s was more than 0.4 s late.
+and that is now given up after 5 ms. After these, none of 2,531 statements with timeouts of up to 4 s was more than 0.4 s late.
+On the old code, 10 of 113 were more than a second late.
 
 LIKE is linear unless a `_` follows the first literals after a `%`. That case is known to need convolutions, so it stays
 quadratic and can be interrupted.
@@ -75,6 +76,11 @@ each with two workers. These are medians of seven runs of 5 s.
 Where cores are free, the thread has a price. It answers sooner than a busy worker did, so batches are smaller, and it
 sleeps and wakes for each. With one worker, in runs that took turns, the rate and the latency were the same within the
 noise, but the primary's CPU time for a commit rose from 43 to 62 us flat out, and from 152 to 202 us at 8,000 a second.
+
+**The standard rig has not been measured on an idle machine.** With its threads tied to cores that others kept busy, it ran
+at a tenth of its usual rate. There the thread lost in each of six pairs of runs flat out, with medians of 17,900 against
+24,700 transactions a second. Our guess is that a spinning thread on a shared core waits its turn, and that every commit
+then waits with it.
 
 ## The watchdog
 
