@@ -81,7 +81,8 @@ Status check_backup(const Access& access, const storage::RestoreSource& source) 
 
 Status expire_backups(const Access& access, const storage::ExpiryOptions& options) {
   return run_bulk_work(access, [&](io::Environment& environment) -> Status {
-    ASSIGN_OR_RETURN(const storage::ExpiryReport report, storage::expire_backups(environment, options));
+    ASSIGN_OR_RETURN(const storage::ExpiryReport report,
+                     storage::expire_backups(environment, options, show_progress));
     if (report.backups.empty()) return error(Code::not_found, "there are no backups in {}", options.backups);
     for (size_t index = 0; index < report.backups.size(); ++index) {
       fmt::print("{} ({}): {}\n", report.backups[index].name, describe(report.backups[index]),

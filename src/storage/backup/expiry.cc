@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "storage/backup/common/parallel.h"
 #include "storage/backup/rebuild/archive_reader.h"
 #include "storage/backup/server/local_repository.h"
 
@@ -11,6 +12,8 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration patience_of_expiry = std::chrono::seconds(10);
+// A day of a busy ledger is 90,000 files.
+constexpr size_t files_removed_at_once = 16;
 
 // The backup and all its bases, as far as they are there. The second result says whether they all are.
 std::pair<std::vector<size_t>, bool> chain_of(const std::vector<CatalogEntry>& backups, size_t first) {
@@ -68,12 +71,13 @@ std::map<ClusterId, Lsn> oldest_needed_log(const ExpiryReport& report) {
   return needed;
 }
 
-Result<size_t> expire_archive(const Destination& archive, ClusterId cluster, Lsn needed, bool is_dry_run) {
+Result<std::vector<ArchiveFile>> find_expired_files(const Destination& archive, ClusterId cluster,
+                                                    Lsn needed) {
   ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, list_archive(archive, cluster));
   std::map<std::string, ArchiveFileName> newest_of_node;
   for (const ArchiveFile& file : files) newest_of_node[file.node] = file.name;
 
-  size_t expired = 0;
+  std::vector<ArchiveFile> expired;
   for (const ArchiveFile& file : files) {
     if (file.name.start >= needed) break;
     if (file.name.start + archive_file_reach > needed) {
@@ -82,8 +86,7 @@ Result<size_t> expire_archive(const Destination& archive, ClusterId cluster, Lsn
                        file.repository->read_archive(file.path, {cluster, needed}));
       if (rest.end > needed || rest.stop != ArchiveExcerpt::Stop::end_of_file) continue;
     }
-    if (!is_dry_run) RETURN_IF_ERROR(file.repository->remove_from_archive(file.path));
-    ++expired;
+    expired.push_back(file);
   }
   return expired;
 }
@@ -121,7 +124,8 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
   return fates;
 }
 
-Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOptions& options) {
+Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOptions& options,
+                                    const ShowProgress& show) {
   ASSIGN_OR_RETURN(const Destination where,
                    open_destination(environment, options.backups, patience_of_expiry));
   ASSIGN_OR_RETURN(ExpiryReport report, mark_expired(where, options));
@@ -137,8 +141,14 @@ Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOp
   ASSIGN_OR_RETURN(const Destination archive,
                    open_destination(environment, options.archive, patience_of_expiry));
   for (const auto& [cluster, needed] : oldest_needed_log(report)) {
-    ASSIGN_OR_RETURN(const size_t files, expire_archive(archive, cluster, needed, options.is_dry_run));
-    report.expired_archive_files += files;
+    ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, find_expired_files(archive, cluster, needed));
+    report.expired_archive_files += files.size();
+    if (options.is_dry_run) continue;
+    ProgressMeter meter(show, "removing old log", files.size());
+    RETURN_IF_ERROR(for_each_in_parallel(environment, files.size(), files_removed_at_once, [&](size_t index) {
+      meter.add(1);
+      return files[index].repository->remove_from_archive(files[index].path);
+    }));
   }
   return report;
 }

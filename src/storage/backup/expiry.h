@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "io/environment.h"
+#include "storage/backup/common/progress_meter.h"
 #include "storage/backup/repository/catalog.h"
 
 namespace spillway::storage {
@@ -40,6 +41,7 @@ struct ExpiryReport {
   size_t expired_archive_files = 0;
 };
 
-Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOptions& options);
+Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOptions& options,
+                                    const ShowProgress& show);
 
 }  // namespace spillway::storage

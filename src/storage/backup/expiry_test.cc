@@ -49,7 +49,7 @@ TEST(ExpiryPolicy, OnlyBackupsThatCanBeRestoredCountAndEachClusterHasItsOwn) {
 
 Result<ExpiryReport> expire(BackupStory& story, const ExpiryOptions& options) {
   if (!story.tool().is_up()) story.tool().restart();
-  return story.tool().run([&] { return expire_backups(story.tool(), options); });
+  return story.tool().run([&] { return expire_backups(story.tool(), options, quietly); });
 }
 
 TEST(Expiry, FreesSpaceOnEveryServerAndWhatIsKeptRestoresToTheEnd) {
@@ -93,7 +93,7 @@ TEST(Expiry, APowerCutAtAnyMomentLeavesEachBackupWholeOrPlainlyGone) {
     io::Machine& tool = story.tool();
     const io::SimulatedDisk::Snapshot before = tool.disk().snapshot();
     for (io::Duration delay = 5ms; delay < 30ms; delay += 50us) {
-      tool.start([&] { expire_backups(tool, {"/backups"}).status().ignore(); });
+      tool.start([&] { expire_backups(tool, {"/backups"}, quietly).status().ignore(); });
       pass(delay);
       tool.crash();
       for (const std::string& label : BackupStory::paths_on(tool, "/label")) {
@@ -118,7 +118,7 @@ TEST(Expiry, ItNeverTakesTheBaseFromABackupThatBeginsMeanwhile) {
     std::set<bool> outcomes;
     for (io::Duration delay = 0s; delay < 12s; delay += 300ms) {
       io::TaskGroup expiry(slow);
-      expiry.spawn([&] { EXPECT_OK(expire_backups(slow, {directory})); });
+      expiry.spawn([&] { EXPECT_OK(expire_backups(slow, {directory}, quietly)); });
       pass(delay);
       const bool has_succeeded =
           story.back_up_at_rest({.location = directory + "/3", .is_incremental = true, .base = "1"}).ok();

@@ -107,6 +107,10 @@ std::optional<std::pair<uint64_t, uint64_t>> numbers_in_name(std::string_view wo
   return numbered_name(word, numbers.first, numbers.second) == name ? std::optional(numbers) : std::nullopt;
 }
 
+bool is_plain_name(std::string_view name) {
+  return name != ".." && name.find_first_of(Bytes("/\0", 2)) == Bytes::npos;
+}
+
 std::string path_in(std::string_view directory, std::string_view name) {
   return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);
 }

@@ -50,6 +50,8 @@ bool is_draft(std::string_view name);
 std::string numbered_name(std::string_view word, uint64_t first, uint64_t second);
 std::optional<std::pair<uint64_t, uint64_t>> numbers_in_name(std::string_view word, std::string_view name);
 
+// Whether it stays within the directory to which it is added.
+bool is_plain_name(std::string_view name);
 std::string path_in(std::string_view directory, std::string_view name);
 
 }  // namespace spillway::storage

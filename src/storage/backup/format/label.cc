@@ -29,8 +29,7 @@ bool is_consistent(const BackupLabel& label) {
 
 bool BackupPlan::is_valid() const {
   return part < part_count && part_count <= shard_count && layout.extent_pages > 0 &&
-         layout.extent_pages <= max_extent_pages && base_name.find('/') == std::string::npos &&
-         base_name != "..";
+         layout.extent_pages <= max_extent_pages && is_plain_name(base_name);
 }
 
 ShardSet BackupPlan::shards() const {

@@ -1,5 +1,7 @@
 #include "storage/backup/format/piece.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "page/page.h"
 
@@ -19,7 +21,47 @@ struct UnchangedPage {
   Lsn version;
 };
 
+// `awaited` has the version of each page whose image is still to be found.
+Status take_images(io::Disk& disk, const std::string& path, const PieceChain::Link& link, bool is_newest,
+                   std::vector<Lsn>& awaited, std::vector<std::string>& images) {
+  ASSIGN_OR_RETURN(const std::string file, disk.read_file(path));
+  ASSIGN_OR_RETURN(const Piece piece, Piece::decode(file, link.plan, link.name));
+  for (Slot slot = 0; slot < images.size(); ++slot) {
+    const auto& [version, image] = piece.pages[slot];
+    if (!is_newest && awaited[slot] == no_lsn) continue;  // BP1.
+    // A store may list the version at which a page was freed. The base then has no such page.
+    if (!is_newest && version != no_lsn && version != awaited[slot]) {
+      return error(Code::corrupt, "it has page {} at version {}, where a later backup needs {}",
+                   link.plan.layout.first_page(link.name.extent) + slot, version, awaited[slot]);
+    }
+    images[slot] = image;
+    awaited[slot] = image.empty() ? version : no_lsn;
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<std::vector<std::string>> PieceChain::read_images(io::Disk& disk, const std::string& directory) const {
+  const auto is_malformed = [this](const Link& link) {
+    return !link.plan.is_valid() || link.plan.layout != links.front().plan.layout ||
+           !is_plain_name(link.backup);
+  };
+  if (links.empty() || std::ranges::any_of(links, is_malformed))
+    return error(Code::invalid_argument, "malformed chain of pieces");
+
+  std::vector<std::string> images(links.front().plan.layout.extent_pages);
+  std::vector<Lsn> awaited(images.size());
+  for (const Link& link : links) {
+    const std::string path = path_in(path_in(directory, link.backup), link.name.to_string());
+    const Status taken = take_images(disk, path, link, &link == &links.front(), awaited, images);
+    if (taken.is(Code::not_found)) return error(Code::corrupt, "the backup is damaged: {} is missing", path);
+    RETURN_IF_ERROR(taken.with_context(path));
+    if (std::ranges::max(awaited) == no_lsn) return images;
+  }
+  return error(Code::corrupt, "the backup is damaged: its bases lack pages of extent {}",
+               links.front().name.extent);
+}
 
 Result<Piece> Piece::decode(Bytes file, const BackupPlan& plan, const PieceName& name) {
   ASSIGN_OR_RETURN(const Bytes body, body_of_backup_file(file));

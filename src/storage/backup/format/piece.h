@@ -23,6 +23,24 @@ struct Piece {
   static Result<Piece> decode(Bytes file, const BackupPlan& plan, const PieceName& name);
 };
 
+// The pieces of one extent: that of a backup, then that of its base, and so on.
+struct PieceChain {
+  struct Link {
+    std::string backup;  // The name of its directory.
+    BackupPlan plan;
+    PieceName name;
+
+    static auto fields(auto& l) { return std::tie(l.backup, l.plan, l.name); }
+  };
+
+  std::vector<Link> links;
+
+  // The image of each page by its slot, or an empty one. It reads the bases only as far as it has to.
+  // `directory` holds the backups.
+  Result<std::vector<std::string>> read_images(io::Disk& disk, const std::string& directory) const;
+  static auto fields(auto& c) { return std::tie(c.links); }
+};
+
 class PieceWriter {
  public:
   static Result<PieceWriter> create(io::Disk& disk, const std::string& directory, const BackupPlan& plan,

@@ -2,11 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "io/tasks/preemption.h"
 #include "page/apply.h"
-#include "storage/backup/format/piece.h"
+#include "storage/backup/repository/location.h"
 
 namespace spillway::storage {
 namespace {
@@ -24,35 +22,20 @@ ExtentBuilder::ExtentBuilder(const BackupPart& part, ExtentId extent, OnBadRedo 
       pages_(layout_.extent_pages) {}
 
 Status ExtentBuilder::read_pieces() {
-  const auto awaits_image = [](const PageState& page) {
-    return page.version != no_lsn && page.image.empty();
-  };
-  for (const BackupPart::Link& link : part_.chain) {
-    const PieceName* name = link.label.find_piece(extent_);
+  PieceChain chain;
+  for (const auto& [directory, label] : part_.chain) {
+    const PieceName* name = label.find_piece(extent_);
     if (name == nullptr) break;
-    const Status taken = take_images(link, *name, &link == &part_.chain.front());
-    const std::string path = part_.repository->describe(path_in(link.directory, name->to_string()));
-    if (taken.is(Code::not_found)) return error(Code::corrupt, "the backup is damaged: {} is missing", path);
-    RETURN_IF_ERROR(taken.with_context(path));
-    if (std::ranges::none_of(pages_, awaits_image)) return {};
+    chain.links.push_back({last_name_of_path(directory), label.plan, *name});
   }
-  if (std::ranges::none_of(pages_, awaits_image)) return {};
-  return error(Code::corrupt, "the backup is damaged: its bases lack pages of extent {}", extent_);
-}
+  if (chain.links.empty()) return {};  // The extent was first written while the backup was being taken.
 
-Status ExtentBuilder::take_images(const BackupPart::Link& link, const PieceName& name, bool is_newest) {
-  ASSIGN_OR_RETURN(const std::string file, part_.repository->read(path_in(link.directory, name.to_string())));
-  ASSIGN_OR_RETURN(const Piece piece, Piece::decode(file, link.label.plan, name));
-  for (Slot slot = 0; slot < std::min(pages_.size(), piece.pages.size()); ++slot) {
-    PageState& page = pages_[slot];
-    const auto& [version, image] = piece.pages[slot];
-    if (!is_newest && (page.version == no_lsn || !page.image.empty())) continue;  // BP1.
-    // A store may list the version at which a page was freed. The base then has no such page.
-    if (!is_newest && version != no_lsn && version != page.version) {
-      return error(Code::corrupt, "it has page {} at version {}, where a later backup needs {}",
-                   layout_.first_page(extent_) + slot, version, page.version);
-    }
-    page = {version, std::string(image)};
+  ASSIGN_OR_RETURN(std::vector<std::string> images,
+                   part_.repository->read_pages(parent_of_path(part_.chain.front().directory), chain));
+  if (images.size() != pages_.size())
+    return error(Code::corrupt, "extent {} came with {} pages", extent_, images.size());
+  for (Slot slot = 0; slot < pages_.size(); ++slot) {
+    pages_[slot] = {page::header_of_image(images[slot]).lsn, std::move(images[slot])};
   }
   return {};
 }

@@ -19,7 +19,7 @@ class ExtentBuilder {
 
   ExtentBuilder(const BackupPart& part, ExtentId extent, OnBadRedo on_bad_redo);
 
-  // Reads the extent's piece, and those of the bases as far as it takes to have every image.
+  // The pieces of an incremental backup and its bases are merged where they lie, so each page travels once.
   Status read_pieces();
   // In the order of the log.
   Status apply(const page::Record& record);
@@ -33,8 +33,6 @@ class ExtentBuilder {
     std::unique_ptr<page::Page> opened;  // It replaces the image at the first record.
     bool lacks_image = false;
   };
-
-  Status take_images(const BackupPart::Link& link, const PieceName& name, bool is_newest);
 
   const BackupPart& part_;
   const Layout layout_;

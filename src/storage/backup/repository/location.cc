@@ -23,7 +23,13 @@ bool Location::names_servers(std::string_view text) { return text.starts_with(lo
 
 Result<Location> Location::parse(std::string_view text) {
   if (text.empty()) return error(Code::invalid_argument, "expected a path, but it is empty");
-  if (!names_servers(text)) return Location{.path = normalized(text)};
+  if (!names_servers(text)) {
+    // A backup is known to those beside it by its name, so "." must become one.
+    const std::string path = normalized(text);
+    std::error_code failure;
+    const bool lacks_name = last_name_of_path(path) == "." || last_name_of_path(path) == "..";
+    return Location{.path = lacks_name ? std::filesystem::weakly_canonical(path, failure).string() : path};
+  }
 
   const std::string_view rest = text.substr(location_scheme.size());
   const size_t slash = std::min(rest.find('/'), rest.size());
@@ -42,8 +48,6 @@ Result<Location> Location::parse(std::string_view text) {
 }
 
 std::string parent_of_path(const std::string& path) {
-  const std::string name = last_name_of_path(path);
-  if (name == "." || name == "..") return path + "/..";
   const std::string parent = std::filesystem::path(path).parent_path();
   return parent.empty() ? "." : parent;
 }

@@ -29,6 +29,10 @@ class RemoteRepository final : public Repository {
   Result<std::string> read(const std::string& path) override {
     return ask<std::string>(RepositoryMessage::read, path);
   }
+  Result<std::vector<std::string>> read_pages(const std::string& directory,
+                                              const PieceChain& chain) override {
+    return ask<std::vector<std::string>>(RepositoryMessage::read_pages, directory, chain);
+  }
   Result<std::string> read_redo(const std::string& directory, BackupId backup, const SegmentName& segment,
                                 const ShardSet& wanted) override {
     return ask<std::string>(RepositoryMessage::read_redo, directory, backup, segment, wanted);

@@ -12,7 +12,7 @@
 #include "io/network.h"
 #include "storage/backup/format/archive_format.h"
 #include "storage/backup/format/backup_file.h"
-#include "storage/backup/format/label.h"
+#include "storage/backup/format/piece.h"
 
 namespace spillway::storage {
 
@@ -68,6 +68,8 @@ class Repository {
 
   virtual Result<std::vector<std::string>> list(const std::string& directory) = 0;
   virtual Result<std::string> read(const std::string& path) = 0;
+  virtual Result<std::vector<std::string>> read_pages(const std::string& directory,
+                                                      const PieceChain& chain) = 0;
   virtual Result<std::string> read_redo(const std::string& directory, BackupId backup,
                                         const SegmentName& segment, const ShardSet& wanted) = 0;
   virtual Result<ArchiveExcerpt> read_archive(const std::string& path, const ArchiveQuery& query) = 0;

@@ -10,6 +10,7 @@ namespace spillway::storage {
 enum class RepositoryMessage : io::MessageType {
   list = 1,
   read,
+  read_pages,
   read_redo,
   read_archive,
   append_to_archive,
@@ -28,7 +29,7 @@ enum class RepositoryMessage : io::MessageType {
 
 // Whether the reply may be as large as a file.
 inline bool is_bulk_read(RepositoryMessage kind) {
-  return kind == RepositoryMessage::read || kind == RepositoryMessage::read_redo ||
+  return kind == RepositoryMessage::read_pages || kind == RepositoryMessage::read_redo ||
          kind == RepositoryMessage::read_archive;
 }
 

@@ -14,6 +14,7 @@ constexpr io::Duration longest_transfer = 60s;
 std::optional<io::Right> right_for(RepositoryMessage kind) {
   switch (kind) {
     case RepositoryMessage::read:
+    case RepositoryMessage::read_pages:
     case RepositoryMessage::read_redo:
     case RepositoryMessage::read_archive:
     case RepositoryMessage::list:
@@ -121,6 +122,8 @@ Result<std::string> BackupServer::answer(RepositoryMessage kind, Bytes request) 
       return call(&Repository::list, request);
     case RepositoryMessage::read:
       return call(&Repository::read, request);
+    case RepositoryMessage::read_pages:
+      return call(&Repository::read_pages, request);
     case RepositoryMessage::read_redo:
       return call(&Repository::read_redo, request);
     case RepositoryMessage::read_archive:

@@ -21,6 +21,10 @@ class LocalRepository final : public Repository {
     return disk_.list(directory);
   }
   Result<std::string> read(const std::string& path) override { return disk_.read_file(path); }
+  Result<std::vector<std::string>> read_pages(const std::string& directory,
+                                              const PieceChain& chain) override {
+    return chain.read_images(disk_, directory);
+  }
   Result<std::string> read_redo(const std::string& directory, BackupId backup, const SegmentName& segment,
                                 const ShardSet& wanted) override;
   Result<ArchiveExcerpt> read_archive(const std::string& path, const ArchiveQuery& query) override;
