@@ -1,27 +1,74 @@
 # Backups
 
-**In short.** A backup is one more page store, run inside the `backup` command, which copies the pages from the others
-and then stops. So it needs no protocol or format of its own. [docs/backup.md](../docs/backup.md) describes its use.
+**In short.** A backup is page images that were copied at different times, with the redo that was written meanwhile. The
+machines that keep it fetch it from all stores at once. A restore sorts the redo by extent and builds each page once.
+This overturns the first design, in which a backup was one more page store. [docs/backup.md](../docs/backup.md) describes
+its use, and [docs/backup-format.md](../docs/backup-format.md) its files.
 
 ## Problem
 
-A backup must hold the whole database as of one moment. It may take hours, while commits go on and nodes fail, and the
-cluster should not have to hold anything back for it. The options were reasoned about; only the chosen ones were built.
+A backup must hold the whole database as of one moment, while commits go on and nodes fail, and the cluster should hold
+nothing back for it. The first design ran a page store inside the command, let it copy all extents while it followed the
+log, and stopped it. That needed no format of its own, and it worked at 6 GiB. Trials from outside showed that it could
+not work at 1.5 TB:
 
-## How to get a consistent copy under load
+- It copied one extent at a time, at 64 MiB a second, which is 6.5 hours.
+- It had to *apply* the whole log in one process, over all extents. With 45,000 extents and 12 MB of log a second it fell
+  behind, and then did what a store does: it threw everything away and began again.
+- A restore fed the archive to the same store, through its buffer and its flusher. An hour of archive would have taken 17.
+- Every keeper had to take all the pages, and one machine had to carry and hold the whole backup.
+
+We had turned down images with the log in between, because "the backup holds hours of log, and every restore replays it".
+That was the wrong guess. The log of half an hour is 3% of the pages, and recording it costs far less than applying it.
+
+## How to get a consistent copy
+
+These options were reasoned about. Only the first and the last were built.
 
 | Option | |
 |---|---|
-| Dump through SQL in one snapshot | The primary would have to keep old versions for hours, and a restore would be a full load |
-| Copy one node's files, and pin its blocks meanwhile | That node's disk grows without bound, the backup dies with it, and no node has everything once pages are spread |
-| Copy the extents at different times, with all the log in between | The backup holds hours of log, and every restore replays it |
-| **Run a page store in the command, seed it, and stop it** | No new protocol and no new format. It is the path that every wiped node takes, so the simulation already tests it |
+| One more page store | See above |
+| A page store for each range of shards, on several machines | It still applies all redo, and writes each page several times. The backup's format would be the store's, which changes |
+| Each store pins its files and sends them | Its disk grows for as long as the slowest machine takes, the backup dies with that store, and the stores' positions differ, so redo is needed anyway |
+| Every page as of one position | The stores would have to keep an hour of history for it. If they come to keep history anyway, this is the special case in which all pieces have one `as of` and there is no redo |
+| **Images from any time, and the redo meanwhile** | The stores hold nothing for it. Each extent is a unit of work that any of its three holders can do |
 
-The store stops once it has every extent and has applied the log beyond the newest page. A restore is then a checked
-copy of three files, and restoring to a time is the same store again, fed from an archive.
+**Progress is the list of files.** Each piece has its extent and its position in its name, and gets that name after its
+sync. A separate record of progress would have been one more thing to keep in step with the files after a crash.
 
-The label has checksums of the whole files although every fragment has its own. Otherwise damage to a replaced fragment
-would go unnoticed, and "this backup is intact" would need a footnote.
+**When the log is lost.** The keepers keep log for a backup only while they have room, since it must never stop payments.
+So a backup that was stopped for long has a gap in its redo. Its pieces are then exactly what the base of an incremental
+backup is, and the same request brings them up to date. That is no cheaper than a fresh copy for pages that change all
+the time. Filling the gap from the archive would be, but not every cluster has one, and it was not built.
+
+**The end is taken from the keepers**, after the last piece. The newest version among the pages looks like enough, and
+is not: a page that is missing from a piece may have been freed after all of them.
+
+**An incremental backup lists the pages that it leaves to its base**, with their versions, at 20 bytes each. Listing the
+freed pages instead would be smaller, but a store may forget those. With versions, a wrong base is also an error and
+not an old page.
+
+## Where the pieces go
+
+| Option | |
+|---|---|
+| The stores write to a shared file system or an object store | It needs a service that the user may not have, and gives every store the power to overwrite backups. A directory on such a file system still works as a place |
+| The operator runs one command on each backup machine | They must agree on one end, and a restore needs something that serves the pieces anyway |
+| **Backup servers that pull their shards** | The command carries nothing. The same code runs inside the command for a local directory |
+
+The server's calls are whole operations, such as "the pages of this extent" and "these shards of this file of the
+archive", and not reads of bytes. So the bases of an incremental backup are merged, and the archive is filtered, before
+anything travels. A backup is not replicated among the servers.
+
+## Restoring
+
+Redo is sorted by extent, through a temporary file, and each extent is then built from its piece and its own redo. This
+is the single-pass restore of Sauer, Graefe and Härder. No sorting by page is needed, since the 2,048 pages of an extent
+fit in memory, and its redo is already in order.
+
+On a busy machine, one task sorted 220 to 240 MiB of payments' redo a second. With four, and room reserved for each
+excerpt, it was 310 to 490. The whole restore of 325 MiB of pages and 512 MiB of archive went from 5.2 s, under a
+profiler, to between 3.0 and 3.5 s. What remains is mostly the search for each record's key in its page.
 
 ## Who archives the log
 
@@ -32,11 +79,29 @@ three copies.
 
 ## Measured
 
-On separate machines, with 3.9 GiB of pages on 8 stores and no load: a backup of 3.4 GiB took 32 s, and `verify` 53 s
-for 766,287 copies and the trees. That was before each store limited such copies to 64 MiB a second; three stores now
-give at most 192.
+MEASURED
 
-## Bugs
+## What the simulation found
+
+Both were found by `test/simulation/backup_test.cc` within its first 64 seeds.
+
+- An order to go on with a part took its label away, on the reasoning that a command gives orders only while the backup
+  is incomplete. But an order can be held up on its way, and arrive after the end. An order now names the label that it
+  may take away.
+- A command was killed while its first orders were on their way. The next found no plan, made its own, and the servers
+  ended up with one each. The first server now decides before the others are told.
+
+Each of the 14 syncs in backups, the archive, expiry and the loading of a store was taken out in turn, and a test failed
+each time. Of eight other bugs that were planted, three went unnoticed by the unit tests at first: an end that was too
+early, an expiry that did not look again after marking, and chunks that were left in a file after a failed sync. Each
+has a test now.
+
+## What is left
+
+The primary's walk of the trees in `verify` brings every page over its own link. At 30,000 pages a second that is an hour
+for 1.5 TB, whatever the number of stores. The stores could check the leaves, which they build anyway.
+
+## Bugs of the first design
 
 The first two were found by review, before anyone ran into them.
 

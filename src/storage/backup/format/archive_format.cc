@@ -69,6 +69,8 @@ std::string archive_directory_of(const std::string& archive, ClusterId cluster) 
 Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query) {
   if (query.layout.extent_pages == 0) return error(Code::invalid_argument, "an extent cannot be empty");
   ArchiveExcerpt excerpt{.end = query.from};
+  // Its LSN adds about a sixth to a payment's record. Growing by steps would touch twice the memory.
+  excerpt.records.reserve(file.size() * query.wanted.size() / shard_count * 5 / 4);
   while (const std::optional<ArchiveChunk> chunk = ArchiveChunk::find(query.cluster, file)) {
     if (chunk->end() <= excerpt.end) continue;
     if (chunk->start > excerpt.end || chunk->seen_at > query.until) {

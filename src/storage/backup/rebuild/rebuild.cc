@@ -1,6 +1,8 @@
 #include "storage/backup/rebuild/rebuild.h"
 
 #include <algorithm>
+#include <bit>
+#include <deque>
 
 #include "io/tasks/preemption.h"
 #include "storage/backup/common/parallel.h"
@@ -20,8 +22,12 @@ class Rebuild {
         parts_(parts),
         label_(parts.front().label()),
         options_(options),
-        show_(show),
-        spool_(environment.disk(), options.temporary_directory, options.redo_memory_bytes) {
+        show_(show) {
+    const size_t spool_count = std::bit_floor(std::min(options.extents_at_once, most_spools));
+    while (spools_.size() < spool_count) {
+      spools_.emplace_back(environment.disk(), options.temporary_directory,
+                           options.redo_memory_bytes / spool_count);
+    }
     for (const BackupPart& part : parts) {
       for (const PieceName& piece : part.label().pieces) {
         if (options.shards.contains(shard_of(piece.extent))) as_of_[piece.extent] = piece.as_of;
@@ -53,7 +59,8 @@ class Rebuild {
   }
 
   Status build_extents(TakeExtent take) {
-    std::vector<ExtentId> extents = spool_.extents();
+    std::vector<ExtentId> extents;
+    for (const RedoSpool& spool : spools_) std::ranges::copy(spool.extents(), std::back_inserter(extents));
     for (const auto& [extent, as_of] : as_of_) extents.push_back(extent);
     std::ranges::sort(extents);
     extents.erase(std::ranges::unique(extents).begin(), extents.end());
@@ -61,7 +68,7 @@ class Rebuild {
     // The extents with the most redo go first, or the others would end up waiting for one of them.
     const auto work_for = [this](ExtentId extent) {
       return label_.plan.layout.extent_pages * page::page_bytes +
-             work_of_redo_byte * spool_.bytes_of_extent(extent);
+             work_of_redo_byte * spools_[spool_of(extent)].bytes_of_extent(extent);
     };
     std::vector<std::pair<uint64_t, ExtentId>> jobs;
     uint64_t total_work = 0;
@@ -82,6 +89,7 @@ class Rebuild {
   }
 
  private:
+  static constexpr size_t most_spools = 4;
   // Roughly how much longer it takes to apply a byte of redo than to copy a byte of an image.
   static constexpr uint64_t work_of_redo_byte = 4;
 
@@ -97,14 +105,21 @@ class Rebuild {
     return excerpt;
   }
 
+  size_t spool_of(ExtentId extent) const { return raw(extent) & (spools_.size() - 1); }
+
+  // Each task reads all of the excerpt, which costs little beside filing the records of its own extents.
   Status sort(Bytes excerpt, Lsn end) {
-    return for_each_in_excerpt(excerpt, [&](const page::Record& record) {
-      RETURN_IF_ERROR(io::preemption_point());
-      // The placement is that of the old cluster's stores.
-      if (record.lsn >= end || record.page >= Placement::page_id) return Status();
-      const ExtentId extent = label_.plan.layout.extent_of(record.page);
-      const auto piece = as_of_.find(extent);
-      return piece != as_of_.end() && record.lsn < piece->second ? Status() : spool_.add(extent, record);
+    return for_each_in_parallel(environment_, spools_.size(), spools_.size(), [&](size_t spool) {
+      return for_each_in_excerpt(excerpt, [&](const page::Record& record) {
+        const ExtentId extent = label_.plan.layout.extent_of(record.page);
+        // The placement is that of the old cluster's stores.
+        if (spool_of(extent) != spool || record.lsn >= end || record.page >= Placement::page_id)
+          return Status();
+        RETURN_IF_ERROR(io::preemption_point());
+        const auto piece = as_of_.find(extent);
+        return piece != as_of_.end() && record.lsn < piece->second ? Status()
+                                                                   : spools_[spool].add(extent, record);
+      });
     });
   }
 
@@ -123,7 +138,8 @@ class Rebuild {
                                          ExtentBuilder::OnBadRedo on_bad_redo) const {
     ExtentBuilder builder(part, extent, on_bad_redo);
     RETURN_IF_ERROR(builder.read_pieces());
-    RETURN_IF_ERROR(spool_.replay(extent, [&](const page::Record& record) { return builder.apply(record); }));
+    RETURN_IF_ERROR(spools_[spool_of(extent)].replay(
+        extent, [&](const page::Record& record) { return builder.apply(record); }));
     return builder.finish();
   }
 
@@ -133,7 +149,7 @@ class Rebuild {
   const RebuildOptions& options_;
   const ShowProgress& show_;
   absl::flat_hash_map<ExtentId, Lsn> as_of_;  // Of each wanted piece.
-  RedoSpool spool_;
+  std::deque<RedoSpool> spools_;              // A power of two of them.
 };
 
 }  // namespace

@@ -16,7 +16,8 @@
 
 namespace spillway::storage {
 
-class RedoSpool {
+// Several of them are filled side by side, so each keeps to cache lines of its own.
+class alignas(64) RedoSpool {
  public:
   RedoSpool(io::Disk& disk, std::string temporary_directory, uint64_t memory_bytes)
       : disk_(disk), directory_(std::move(temporary_directory)), memory_bytes_(memory_bytes) {}
