@@ -83,7 +83,8 @@ MEASURED
 
 ## What the simulation found
 
-Both were found by `test/simulation/backup_test.cc` within its first 64 seeds.
+Within its first 64 seeds, `test/simulation/backup_test.cc` twice ended with a backup that was taken for complete and was
+not. Looking for the cause showed two races, each of which has a test of its own now.
 
 - An order to go on with a part took its label away, on the reasoning that a command gives orders only while the backup
   is incomplete. But an order can be held up on its way, and arrive after the end. An order now names the label that it

@@ -133,8 +133,8 @@ class BackupCoordinator {
       Result<PartState> state = destination_.repositories[part]->advance_part(
           destination_.path,
           {command_, plan_.for_part(part), options_.keepers, std::exchange(void_labels_[part], {})});
-      if (state.ok()) states_[part] = *std::move(state);
       failures[part] = state.status();
+      if (state.ok()) states_[part] = *std::move(state);
       return may_pass(failures[part]) ? Status() : failures[part];
     }));
     const auto failure = std::ranges::find_if_not(failures, &Status::ok);

@@ -186,6 +186,23 @@ TEST(Backup, ServersGoOnRecordingWhileTheCommandIsDead) {
   });
 }
 
+TEST(Backup, ACommandThatFindsNoPlanYetGoesOnWithThatOfOneThatWasKilled) {
+  BackupStory::tell([](BackupStory& story) {
+    const std::string location = BackupStory::on_servers("/monday");
+    slow_down(story.server(0), 200ms);
+    story.simulation().network().slow_down(story.server(1).name(), {20ms, 20ms});
+    story.simulation().network().slow_down(story.server(2).name(), {20ms, 20ms});
+    story.begin_backup({.location = location});
+    while (story.server(0).disk().paths().empty()) pass(1ms);
+    story.server(0).disk().set_delay({1s, 1s});
+    story.tool().crash();
+    pass(200ms);
+    slow_down(story.server(0), 1ms);
+    EXPECT_OK(story.back_up_at_rest({.location = location}));
+    EXPECT_OK(story.rebuild({location}));
+  });
+}
+
 TEST(Backup, AFullDiskStopsItAndLosesNothing) {
   BackupStory::tell([](BackupStory& story) {
     story.write(2000);

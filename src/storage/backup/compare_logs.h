@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "io/environment.h"
 #include "storage/backup/common/progress_meter.h"
 

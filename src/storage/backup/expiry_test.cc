@@ -83,6 +83,19 @@ TEST(Expiry, FreesSpaceOnEveryServerAndWhatIsKeptRestoresToTheEnd) {
       BackupStory::archiving_to(archive));
 }
 
+TEST(Expiry, ItLeavesAloneWhatIsNoBackup) {
+  BackupStory::tell([](BackupStory& story) {
+    for (const char* name : {"/backups/1", "/backups/2"}) must(story.back_up_at_rest({.location = name}));
+    io::Disk& disk = story.tool().disk();
+    ASSERT_OK(disk.create_directories("/backups/coupons"));
+    const std::vector<std::string> others{"/backups/1/notes.new", "/backups/coupons/expired",
+                                          "/backups/coupons/valid", "/backups/list"};
+    for (const std::string& path : others) ASSERT_OK(disk.replace_file(path, "mine"));
+    EXPECT_THAT(must(expire(story, {"/backups"})).fates, ElementsAre(expired, kept));
+    EXPECT_THAT(story.tool().disk().paths(), testing::IsSupersetOf(others));
+  });
+}
+
 TEST(Expiry, APowerCutAtAnyMomentLeavesEachBackupWholeOrPlainlyGone) {
   BackupStory::tell([](BackupStory& story) {
     for (const char* name : {"1", "2", "3"}) {

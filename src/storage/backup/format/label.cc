@@ -67,6 +67,12 @@ std::optional<SegmentName> SegmentName::parse(std::string_view name) {
   return SegmentName{Lsn{numbers->first}, Lsn{numbers->second}};
 }
 
+bool is_file_of_backup(std::string_view name) {
+  if (is_draft(name)) name = name.substr(0, name.rfind('.'));
+  return name == plan_file_name || name == label_file_name || name == expiry_mark_name ||
+         PieceName::parse(name) || SegmentName::parse(name);
+}
+
 const PieceName* BackupLabel::find_piece(ExtentId extent) const {
   const auto found = std::ranges::lower_bound(pieces, extent, {}, &PieceName::extent);
   return found != pieces.end() && found->extent == extent ? &*found : nullptr;

@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
+#include "base/status.h"
 #include "io/tasks/clock.h"
 #include "storage/placement/shards.h"
 
@@ -64,6 +66,9 @@ struct SegmentName {
   static std::optional<SegmentName> parse(std::string_view name);
   bool operator==(const SegmentName&) const = default;
 };
+
+// Whether a backup may have a file of that name, finished or not.
+bool is_file_of_backup(std::string_view name);
 
 struct BackupLabel {
   BackupPlan plan;

@@ -38,8 +38,11 @@ Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const s
     const Result<std::vector<std::string>> names = repository.list(directory);
     if (may_pass(names.status())) return names.status();
     if (!names.ok()) continue;  // It is a file, or missing on this machine.
+    // Without a plan it is what an expiry has left of a backup, or something else with a file of that name.
+    const bool has_plan = std::ranges::count(*names, plan_file_name) != 0;
+    if (!has_plan && !std::ranges::all_of(*names, is_file_of_backup)) continue;
     has_expiry_mark |= std::ranges::count(*names, expiry_mark_name) != 0;
-    if (std::ranges::count(*names, plan_file_name) == 0) continue;
+    if (!has_plan) continue;
     ASSIGN_OR_RETURN(plan, read_plan(repository, directory));
     RETURN_IF_ERROR(check_place(where, index, directory, *plan));
   }

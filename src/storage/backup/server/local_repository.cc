@@ -166,7 +166,7 @@ Status LocalRepository::remove_part(const std::string& directory) {
   if (has(label_file_name)) RETURN_IF_ERROR(disk_.remove(path_in(directory, label_file_name)));
   RETURN_IF_ERROR(disk_.sync_directory(directory));
   for (const std::string& file : *files) {
-    if (PieceName::parse(file) || SegmentName::parse(file) || is_draft(file) || file == plan_file_name) {
+    if (is_file_of_backup(file) && file != label_file_name && file != expiry_mark_name) {
       RETURN_IF_ERROR(disk_.remove(path_in(directory, file)));
     }
   }
