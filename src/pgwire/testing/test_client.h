@@ -21,6 +21,7 @@ class TestClient {
  public:
   // Only connects.
   TestClient(io::Environment& environment, const io::Address& server);
+  explicit TestClient(std::unique_ptr<io::Socket> socket) : socket_(std::move(socket)) {}
 
   void send(Bytes bytes);
   // The replies up to the next ReadyForQuery, in short: "T D(1,a) C(SELECT 1) Z(I)", "E(ERROR 42601)".

@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
 add_library(simulated_cluster STATIC ${sources})
-target_link_libraries(simulated_cluster PUBLIC spillway_cli spillway_memory_testing)
+target_link_libraries(simulated_cluster PUBLIC spillway_cli spillway_memory_testing spillway_pgwire_testing)
 add_executable(cluster_simulation main.cc)
 target_link_libraries(cluster_simulation PRIVATE simulated_cluster)
 

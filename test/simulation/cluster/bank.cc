@@ -93,8 +93,8 @@ const Bank::Business& Bank::choose_business(io::Random& random) const {
 void Bank::work(Teller& teller, const Business* only_business) {
   io::Random& random = teller.random();
   // A new primary's first transactions meet its recovery.
-  io::Duration longest_pause = 5ms;
-  while (!changed_.wait(io::after(random.between(0ms, longest_pause))).is(Code::cancelled)) {
+  for (Status paused = io::sleep_for(random.between(0ms, 5ms)); paused.ok();
+       paused = pause(random, books_.setup.tellers)) {
     if (is_closed_ && busy_tellers_ == 0 && !has_passed_final_audit_) {
       ++busy_tellers_;
       has_passed_final_audit_ = audit_everything(teller).ok();
@@ -106,9 +106,14 @@ void Bank::work(Teller& teller, const Business* only_business) {
       --busy_tellers_;
       ++tally_[outcome.ok() ? business->name : fmt::format("errors: {}", to_string(outcome.code()))];
     }
-    const bool is_rushed = books_.simulation.time() < rush_until_;
-    longest_pause = is_rushed ? 1ms : 100ms * static_cast<int>(books_.setup.tellers);
   }
+}
+
+Status Bank::pause(io::Random& random, size_t clients) {
+  const bool is_rushed = books_.simulation.time() < rush_until_;
+  Status status =
+      changed_.wait(io::after(random.between(0ms, is_rushed ? 1ms : 100ms * static_cast<int>(clients))));
+  return status.is(Code::timed_out) ? Status() : status;
 }
 
 Status Bank::audit_everything(Teller& teller) {

@@ -29,6 +29,9 @@ class Bank {
   // Tellers mostly idle, since a transaction costs more than a second of waiting. For this long they do not,
   // so that a fault finds work under way.
   void rush_for(io::Duration duration);
+  // Between two transactions of one of so many clients.
+  Status pause(io::Random& random, size_t clients);
+  bool must_keep_serving() const { return books_.must_keep_serving; }
   // Meanwhile they also make more bulk changes, to fill the log.
   void set_must_keep_serving(bool must) { books_.must_keep_serving = must; }
   // Of those that have had no answer yet.

@@ -16,6 +16,7 @@ namespace spillway::simulation {
 class Cluster {
  public:
   using Nodes = std::vector<NodeMachine*>;
+  static constexpr uint16_t client_port = 5432;
 
   Cluster(io::Simulation& simulation, const Setup& setup, Bank& bank);
   ~Cluster();

@@ -30,6 +30,7 @@ struct Options {
 // A run of many seeds in which one of these never happened has checked less than it seems to.
 constexpr std::array required_events = {"payments",
                                         "slow audits",
+                                        "transactions in SQL",
                                         "rewrites of archives",
                                         "errors: outcome unknown",
                                         "write_set_spills_total",

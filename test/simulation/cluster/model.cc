@@ -10,7 +10,7 @@
 namespace spillway::simulation {
 
 std::string to_string(const Row& row) {
-  constexpr std::array names = {"account", "receipt", "the head of archive", "archive row"};
+  constexpr std::array names = {"account", "receipt", "the head of archive", "archive row", "wallet"};
   return fmt::format("{} {}", names.at(static_cast<size_t>(row.table)), row.number);
 }
 

@@ -20,7 +20,7 @@
 
 namespace spillway::simulation {
 
-enum class Table : uint8_t { accounts, receipts, archive_heads, archives };
+enum class Table : uint8_t { accounts, receipts, archive_heads, archives, wallets };
 
 struct Row {
   Table table{};

@@ -67,7 +67,8 @@ Scenario::Scenario(io::Simulation& simulation, Tally& tally)
       cluster_(simulation, setup_, bank_),
       disks_(cluster_, setup_, random_),
       operator_(simulation, cluster_, bank_, tally),
-      backups_(simulation, cluster_, bank_, tally) {}
+      backups_(simulation, cluster_, bank_, tally),
+      sql_clients_(simulation, setup_, cluster_, bank_, tally) {}
 
 std::string Scenario::run() {
   spdlog::info("{}", to_string(setup_));
@@ -79,6 +80,7 @@ std::string Scenario::run() {
 Status Scenario::go_through_the_phases() {
   RETURN_IF_ERROR(eventually(
       [&] { return bank_.is_open() ? Status() : error(Code::timed_out, "the bank does not open"); }));
+  RETURN_IF_ERROR(sql_clients_.open().with_context("creating the wallets"));
   inflict_faults();
   spdlog::info("the faults have ended");
   RETURN_IF_ERROR(wait_for_recovery().with_context("L1"));
@@ -180,6 +182,7 @@ void Scenario::begin_outage() {
 }
 
 Status Scenario::audit() {
+  RETURN_IF_ERROR(eventually([&] { return sql_clients_.close_and_audit(); }));
   bank_.close();
   RETURN_IF_ERROR(eventually([&] {
     RETURN_IF_ERROR(bank_.check_no_call_is_older_than(io::now() - 1s));

@@ -13,6 +13,7 @@
 #include "backups.h"
 #include "disk_faults.h"
 #include "operator.h"
+#include "sql_clients.h"
 
 namespace spillway::simulation {
 
@@ -75,6 +76,7 @@ class Scenario {
   DiskFaults disks_;
   Operator operator_;
   Backups backups_;
+  SqlClients sql_clients_;
   bool has_waited_long_ = false;
 };
 

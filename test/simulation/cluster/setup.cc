@@ -41,6 +41,7 @@ Setup Setup::draw(io::Random& random) {
   // It takes over a thousand row locks to escalate.
   setup.rows_per_archive =
       std::min<uint64_t>(one_of({48 * KiB, 160 * KiB}) / row_bytes, setup.value_bytes < 100 ? 1200 : 300);
+  setup.wallets = one_of({0, 0, 0, 0, 20, 200});
 
   setup.faults = 8 + random.below(20);
   setup.outage = static_cast<Outage>(one_of({0, 0, 0, 0, 0, 1, 1, 2, 3, 4}));
@@ -51,12 +52,13 @@ std::string to_string(const Setup& setup) {
   return fmt::format(
       "{} keepers with {} of log, {} further page stores, {} memory nodes of {}, {} database nodes with {} "
       "of "
-      "cache and write sets of {}; {} tellers, {} accounts, {} archives of {} rows, keys of {} bytes, values "
+      "cache and write sets of {}; {} tellers, {} accounts, {} wallets, {} archives of {} rows, keys of {} "
+      "bytes, values "
       "of "
       "up to {}",
       setup.keepers, format_size(setup.log_limit_bytes), setup.page_stores, setup.memory_nodes,
       format_size(setup.memory_node_bytes), setup.database_nodes, format_size(setup.local_cache_bytes),
-      format_size(setup.limits.write_set_bytes), setup.tellers, setup.accounts, setup.archives,
+      format_size(setup.limits.write_set_bytes), setup.tellers, setup.accounts, setup.wallets, setup.archives,
       setup.rows_per_archive, setup.key_bytes, setup.value_bytes);
 }
 

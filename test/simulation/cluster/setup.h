@@ -39,6 +39,7 @@ struct Setup {
   uint32_t accounts = 0;
   uint32_t archives = 0;
   uint32_t rows_per_archive = 0;
+  uint32_t wallets = 0;    // The rows of the SQL clients. Zero if there are none.
   size_t key_bytes = 0;    // Long keys make tall trees.
   size_t value_bytes = 0;  // The most, but for a few values that are cut into chunks.
 

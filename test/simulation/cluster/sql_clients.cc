@@ -1,0 +1,196 @@
+#include "sql_clients.h"
+
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+namespace spillway::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t client_count = 3;
+constexpr io::Duration patience = 5s;
+constexpr std::string_view select_wallets = "SELECT id, writer, balance FROM wallets";
+
+bool has(const std::string& replies, std::string_view part) {
+  return replies.find(part) != std::string::npos;
+}
+
+std::string_view any_begin(io::Random& random) {
+  return std::array{"BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ",
+                    "BEGIN ISOLATION LEVEL SERIALIZABLE"}[random.below(4)];
+}
+
+}  // namespace
+
+SqlClients::SqlClients(io::Simulation& simulation, const Setup& setup, Cluster& cluster, Bank& bank,
+                       Tally& tally)
+    : setup_(setup),
+      cluster_(cluster),
+      bank_(bank),
+      model_(bank.model()),
+      tally_(tally),
+      machine_(simulation.add_machine("clients")) {}
+
+Status SqlClients::open() {
+  if (setup_.wallets == 0) return {};
+  Session session{io::Random(machine_.random())};
+  RETURN_IF_ERROR(machine_.run([&] { return create_table(session); }));
+  for (size_t count = 0; count < client_count; ++count) machine_.start([this] { work(); });
+  return {};
+}
+
+Status SqlClients::close_and_audit() {
+  if (setup_.wallets == 0) return {};
+  is_closed_ = true;
+  Session session{io::Random(machine_.random())};
+  return machine_.run([&] { return audit(session); });
+}
+
+void SqlClients::work() {
+  Session session{io::Random(machine_.random())};
+  while (bank_.pause(session.random, client_count).ok() && !is_closed_) {
+    const uint64_t choice = session.random.below(100);
+    const uint64_t bulk_share = bank_.must_keep_serving() ? 15 : 3;
+    const Status outcome = choice < bulk_share ? alter_and_rewrite(session)
+                           : choice < 60       ? transfer(session)
+                           : choice < 95       ? look_up(session)
+                                               : audit(session);
+    ++tally_[outcome.ok() ? "transactions in SQL" : "errors in SQL"];
+    if (!outcome.ok() && session.connection) run(session, "ROLLBACK").status().ignore();
+  }
+}
+
+Status SqlClients::connect(Session& session) {
+  const Cluster::Nodes nodes = cluster_.nodes(cluster::NodeKind::database);
+  for (size_t tried = 0; tried < nodes.size(); ++tried) {
+    const io::Address address{nodes[session.node++ % nodes.size()]->name(), Cluster::client_port};
+    Result<std::unique_ptr<io::Socket>> socket = machine_.network().connect(address, io::after(300ms));
+    if (socket.ok() && session.connection.emplace(*std::move(socket)).log_in() == "ready") return {};
+  }
+  session.connection.reset();
+  return error(Code::unavailable, "no node lets a client in");
+}
+
+// Fails as outcome_unknown unless the server has said what became of the statements.
+Result<std::string> SqlClients::run(Session& session, const std::string& statements, bool only_reads) {
+  if (!session.connection) RETURN_IF_ERROR(connect(session));
+  const bool must_be_served = bank_.must_keep_serving() && session.was_answered;
+  session.connection->send(pgwire::query_message(statements));
+  std::string replies = session.connection->replies(patience);
+  spdlog::debug("{:.200}: {:.200}", statements, replies);
+  const bool is_connected = has(replies, "Z(");
+  session.was_answered = is_connected && (session.was_answered || bank_.must_keep_serving());
+  if (is_connected && !has(replies, "E(")) return replies;
+
+  const bool is_due_to_rival = has(replies, "E(ERROR 40");
+  const bool is_refused_write = has(replies, "E(ERROR 53") && !only_reads;
+  const bool is_wrong = has(replies, " XX") || has(replies, "E(ERROR 42") || has(replies, "E(ERROR 2");
+  if (is_wrong || (must_be_served && bank_.must_keep_serving() && !is_due_to_rival && !is_refused_write)) {
+    model_.violate(fmt::format("{}: \"{:.150}\" was answered with {}", is_wrong ? "P5" : "L2", statements,
+                               replies.substr(replies.size() - std::min<size_t>(replies.size(), 40))));
+  }
+  if (!is_connected) session.connection.reset();
+  return Status(is_connected ? Code::unavailable : Code::outcome_unknown, replies);
+}
+
+Result<SqlClients::Balances> SqlClients::read(Session& session, TransactionNumber reader,
+                                              const std::string& query, size_t count) {
+  const Moment asked_at = model_.now();
+  ASSIGN_OR_RETURN(const std::string replies, run(session, query, /*only_reads=*/reader == nobody));
+  Balances balances;
+  std::vector<RowRead> reads;
+  for (const absl::string_view reply : absl::StrSplit(replies, ' ')) {
+    RowRead read{.row = {Table::wallets}, .asked_at = asked_at};
+    int64_t balance = 0;
+    // NOLINTNEXTLINE(cert-err34-c): a number that is out of range differs from the model's.
+    if (std::sscanf(std::string(reply).c_str(), "D(%u,%u,%ld)", &read.row.number, &read.writer, &balance) !=
+        3)
+      continue;
+    if (model_.amount_written(read.writer, read.row) != balance) break;
+    model_.show_read(read);
+    if (reader != nobody) model_.note_read(reader, read);
+    reads.push_back(read);
+    balances[read.row.number] = balance;
+  }
+  if (reads.size() != count || balances.size() != count) {
+    model_.violate(
+        fmt::format("P2: \"{}\" gave rows that nobody wrote, or the wrong number: {:.200}", query, replies));
+    return error(Code::corrupt, "wrong rows");
+  }
+  model_.check_snapshot(reads);
+  return balances;
+}
+
+Status SqlClients::commit(Session& session, TransactionNumber number, const std::string& statements) {
+  model_.note_commit_request(number);
+  Status status = run(session, statements + "; COMMIT").status();
+  if (status.ok()) model_.acknowledge(number);
+  if (status.is(Code::unavailable)) model_.refuse(number);
+  return status;
+}
+
+Status SqlClients::create_table(Session& session) {
+  const TransactionNumber number = model_.begin(/*is_serializable=*/false);
+  for (uint32_t id = 0; id < setup_.wallets; ++id) {
+    model_.note_read(number, {{Table::wallets, id}});
+    model_.note_write(number, {Table::wallets, id}, 0);
+  }
+  return commit(
+      session, number,
+      fmt::format("BEGIN; CREATE TABLE wallets (id int PRIMARY KEY, writer int, balance bigint, memo text); "
+                  "INSERT INTO wallets SELECT id, {}, 0, '' FROM generate_series(0, {}) id; "
+                  "CREATE INDEX by_writer ON wallets (writer)",
+                  number, setup_.wallets - 1));
+}
+
+Status SqlClients::transfer(Session& session) {
+  io::Random& random = session.random;
+  const TransactionNumber number = model_.begin(/*is_serializable=*/false);
+  const uint64_t payer = random.below(2);
+  const uint64_t payee = 2 + random.below(setup_.wallets - 2);
+  const std::string query =
+      fmt::format("{}; {} WHERE id IN ({}, {}) FOR UPDATE", any_begin(random), select_wallets, payer, payee);
+  ASSIGN_OR_RETURN(const Balances balances, read(session, number, query, 2));
+  std::vector<std::string> updates;
+  for (const auto& [id, balance] : balances) {
+    const int64_t amount = id == payer ? -1 : 1;
+    model_.note_write(number, {Table::wallets, id}, balance + amount);
+    updates.push_back(fmt::format("UPDATE wallets SET writer = {}, balance = balance + {} WHERE id = {}",
+                                  number, amount, id));
+  }
+  return commit(session, number, fmt::to_string(fmt::join(updates, "; ")));
+}
+
+Status SqlClients::alter_and_rewrite(Session& session) {
+  io::Random& random = session.random;
+  const TransactionNumber number = model_.begin(/*is_serializable=*/false);
+  const std::string change = std::array<std::string, 3>{
+      "", fmt::format("ALTER TABLE wallets ADD COLUMN c{} int; ", number),
+      "DROP INDEX by_writer; CREATE INDEX by_writer ON wallets (writer); "}[random.below(3)];
+  ASSIGN_OR_RETURN(
+      const Balances balances,
+      read(session, number, fmt::format("BEGIN; {}{} FOR UPDATE", change, select_wallets), setup_.wallets));
+  for (const auto& [id, balance] : balances) model_.note_write(number, {Table::wallets, id}, balance);
+  return commit(
+      session, number,
+      fmt::format("UPDATE wallets SET writer = {}, memo = repeat('m', {})", number, random.below(800)));
+}
+
+Status SqlClients::look_up(Session& session) {
+  const uint64_t id = session.random.below(session.random.chance(0.5) ? 2 : setup_.wallets);
+  return read(session, nobody, fmt::format("{} WHERE id = {}", select_wallets, id), 1).status();
+}
+
+// Half of the time through the index.
+Status SqlClients::audit(Session& session) {
+  const std::string query = fmt::format(
+      "{}{}", select_wallets, session.random.chance(0.5) ? " WHERE writer > 0 ORDER BY writer" : "");
+  ASSIGN_OR_RETURN(const Balances balances, read(session, nobody, query, setup_.wallets));
+  int64_t sum = 0;
+  for (const auto& [id, balance] : balances) sum += balance;
+  if (sum != 0) model_.violate(fmt::format("the books do not balance: the wallets add up to {}", sum));
+  return {};
+}
+
+}  // namespace spillway::simulation

@@ -1,0 +1,56 @@
+// SqlClients work on a table of wallets from a machine of their own, through PostgreSQL's protocol. They find
+// the primary as libpq does, by trying each node. The Model judges what they are told, as it does for
+// tellers.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster.h"
+#include "pgwire/testing/test_client.h"
+
+namespace spillway::simulation {
+
+class SqlClients {
+ public:
+  SqlClients(io::Simulation& simulation, const Setup& setup, Cluster& cluster, Bank& bank, Tally& tally);
+  ~SqlClients() { machine_.crash(); }
+
+  // Creates the table, and starts the clients.
+  Status open();
+  // Stops them, and reads every row once more.
+  Status close_and_audit();
+
+ private:
+  struct Session {
+    io::Random random;
+    size_t node = 0;
+    std::optional<pgwire::TestClient> connection;
+    bool was_answered = false;  // Since the outage began. An older connection may have been broken before.
+  };
+  using Balances = std::map<uint32_t, int64_t>;
+
+  void work();
+  Status connect(Session& session);
+  Result<std::string> run(Session& session, const std::string& statements, bool only_reads = false);
+  // The query gives the id, the writer and the balance of `count` wallets. `reader` is nobody if it only
+  // reads.
+  Result<Balances> read(Session& session, TransactionNumber reader, const std::string& query, size_t count);
+  Status commit(Session& session, TransactionNumber number, const std::string& statements);
+
+  Status create_table(Session& session);
+  Status transfer(Session& session);
+  Status alter_and_rewrite(Session& session);
+  Status look_up(Session& session);
+  Status audit(Session& session);
+
+  const Setup& setup_;
+  Cluster& cluster_;
+  Bank& bank_;
+  Model& model_;
+  Tally& tally_;
+  io::Machine& machine_;
+  bool is_closed_ = false;
+};
+
+}  // namespace spillway::simulation
