@@ -47,6 +47,14 @@ class ForestModel : public testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(!lookup.found || value == expected.at(lower));
   }
 
+  // The verifier's counts are exact only while no leaves are being merged.
+  void check_everything(TestForest& forest) {
+    EXPECT_OK(forest->verify(io::no_deadline));
+    EXPECT_TRUE(must(forest.read(first_root)) == latest_);
+    ASSERT_OK(io::sleep_for(std::chrono::seconds(1)));
+    EXPECT_EQ(must(forest->verify(io::no_deadline)).entries, latest_.size());
+  }
+
   void apply_random_changes(TestForest& forest, double erase_chance) {
     const Changes changes = random_changes(erase_chance);
     last_position_ = must(forest.apply(first_root, changes));
@@ -82,7 +90,7 @@ TEST_P(ForestModel, EveryPositionReadsAsItWas) {
       apply_random_changes(forest, step / 600 % 2 == 0 ? 0.1 : 0.95);
       if (step % 100 == 0) snapshots_[last_position_] = latest_;
       if (step % 20 == 0) check_a_random_read(forest);
-      if (step % 300 == 0) EXPECT_EQ(must(forest->verify(io::no_deadline)).entries, latest_.size());
+      if (step % 300 == 0) check_everything(forest);
       if (random_.chance(0.001)) crash_with_one_batch_undurable(forest);
     }
   });
