@@ -26,6 +26,18 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Storage node {{ $labels.node }} does not vote. One more loss may stop commits."}
 
+      - alert: SpillwayStorageNodeLags
+        expr: spillway_storage_node_lag_bytes > 64 * 2^20 and spillway_storage_node_voting == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Storage node {{ $labels.node }} lags the log, so new commits are on one disk fewer."}
+
+      - alert: SpillwayPageStoreLags
+        expr: spillway_page_store_lag_bytes > 256 * 2^20
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The pages on storage node {{ $labels.node }} are far behind the log."}
+
       - alert: SpillwayNodeDown
         expr: up{job=~"spillway.*"} == 0
         for: 2m

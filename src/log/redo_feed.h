@@ -25,6 +25,8 @@ struct StoreProgress {
   Lsn checkpoint{};                 // Every page is held durably with all changes before this (R9).
   Lsn can_apply_until{};            // How far it can read without waiting for its flusher. Any offset.
   bool is_held_by_archive = false;  // The first two stand still because the archive cannot be written.
+  // Another store, which lags or is away, would like the log from here on. It is kept while there is room.
+  Lsn wanted_from = max_lsn;
 };
 
 class RedoFeed {

@@ -8,6 +8,9 @@
 namespace spillway::log {
 namespace {
 
+// A keeper that keeps within the tail is sent the log by the writer, and need not burden its peers.
+constexpr size_t bulk_allowance_divisor = 8;
+
 uint64_t nanoseconds_of(io::Instant instant) {
   return std::max<int64_t>(instant.time_since_epoch().count(), 0);
 }
@@ -26,7 +29,8 @@ Tail::Tail(Lsn start, size_t capacity_bytes)
       admission_(start),
       ring_(capacity_bytes, start),
       end_(raw(start)),
-      durable_(raw(start)) {
+      durable_(raw(start)),
+      bulk_pace_(capacity_bytes / bulk_allowance_divisor) {
   advance_durable(start);
 }
 
@@ -116,6 +120,11 @@ Status Tail::failure() const {
   }
   const std::lock_guard guard(failure_latch_);
   return failure_;
+}
+
+void Tail::report(MetricsVisitor& visitor) const {
+  admission_.report(visitor);
+  bulk_pace_.report(visitor);
 }
 
 }  // namespace spillway::log

@@ -17,6 +17,7 @@
 #include "base/units.h"
 #include "io/tasks/clock.h"
 #include "log/admission.h"
+#include "log/bulk_pace.h"
 #include "log/ring.h"
 #include "log/watermark.h"
 
@@ -70,6 +71,9 @@ class Tail {
   // What to tell a client after one of those has timed out.
   Status explain_silence() const { return admission_.explain_silence(); }
 
+  // For those who write in bulk.
+  BulkPace& bulk_pace() { return bulk_pace_; }
+
   // For readers. The bytes must lie before end(). False if they are older than oldest().
   [[nodiscard]] bool read(Lsn from, std::span<char> out) const { return ring_.read(from, out); }
   Status wait_for_appends_after(Lsn position, io::Deadline deadline);
@@ -81,7 +85,7 @@ class Tail {
   void fail(const Status& reason);
   Status failure() const;
 
-  void report(MetricsVisitor& visitor) const { admission_.report(visitor); }
+  void report(MetricsVisitor& visitor) const;
 
  private:
   Lsn append_locked(Reservation& reservation, Bytes group);
@@ -95,6 +99,7 @@ class Tail {
   Watermark end_;
   Watermark durable_;
   Watermark lease_expiry_ns_{0};
+  alignas(cache_line_bytes) BulkPace bulk_pace_;
 
   std::atomic<bool> failed_ = false;
   mutable Latch failure_latch_;

@@ -114,6 +114,7 @@ void Node::set_flusher_paused(bool paused) { parts_->store->set_flusher_paused(p
 
 void Node::report(MetricsVisitor& visitor) const {
   if (parts_->keeper) parts_->keeper->report(visitor);
+  if (parts_->relay) parts_->relay->report(visitor);
   parts_->store->report(visitor);
   visitor.gauge("archive_failing", "1 while the archive is full or cannot be written.",
                 archive_trouble().empty() ? 0 : 1);

@@ -18,7 +18,7 @@ void use_placement(const Placement& placement) {
   if (!placement.is_spread()) return;
   const std::vector<StoreState> states(placement.stores.size(), {Health::up});
   CHECK_OK(Placement::decode(plan_moves(placement, states).encode()).status());
-  FleetTracker tracker(1 * MiB);
+  FleetTracker tracker;
   tracker.on_own_report({}, std::make_shared<Placement>(placement));
   tracker.progress({});
 }

@@ -41,9 +41,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemoryLink, name, answers, drain
 struct LogLink {
   io::Address address;
   bool votes = false;
+  uint64_t lag_bytes = 0;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogLink, address, votes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogLink, address, votes, lag_bytes)
 
 // A storage node's share of the pages, as the primary sees it.
 struct StoreLink {
@@ -51,9 +52,11 @@ struct StoreLink {
   size_t shards = 0;
   size_t incoming_shards = 0;
   size_t outgoing_shards = 0;
+  uint64_t lag_bytes = 0;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreLink, address, shards, incoming_shards, outgoing_shards)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreLink, address, shards, incoming_shards, outgoing_shards,
+                                                lag_bytes)
 
 struct NodeStatus {
   std::string name;

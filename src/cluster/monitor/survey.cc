@@ -7,6 +7,11 @@
 namespace spillway::cluster {
 namespace {
 
+// Bulk work alone never takes a keeper that far behind (BW1). deploy/alerts.yml has the same two limits.
+constexpr uint64_t worrying_log_lag_bytes = 64 * MiB;
+// Stores report ten times a second, and a load may write 100 MiB in between.
+constexpr uint64_t worrying_store_lag_bytes = 256 * MiB;
+
 Result<NodeStatus> ask(io::Environment& environment, const NodeRecord& node, io::Deadline deadline) {
   if (node.kind == NodeKind::etcd) {
     const std::optional<io::TlsContext>& tls = environment.credentials().tls;
@@ -55,6 +60,15 @@ std::string trouble_seen_by(const NodeStatus& primary, const NodeRecord& node) {
       return is_learner(primary, node) ? "has no vote yet" : "is not among those that keep the log";
     }
     if (!link->votes) return "is not in touch with the primary";
+    if (link->lag_bytes > worrying_log_lag_bytes) {
+      return fmt::format("lags the log by {}, so the latest commits are on one disk fewer",
+                         format_size(link->lag_bytes));
+    }
+  }
+  const auto store = std::ranges::find(primary.store_links, node.address, &StoreLink::address);
+  if (store != primary.store_links.end() && store->lag_bytes > worrying_store_lag_bytes) {
+    return fmt::format("has {} of log to apply before its pages are up to date",
+                       format_size(store->lag_bytes));
   }
   return "";
 }

@@ -89,11 +89,12 @@ NodeStatus Primary::status() const {
   Readings readings(*database_);
   status.verified_pages = readings.level("verified_pages_total");
   for (const io::Address& node : database_->storage_nodes()) {
-    status.log_links.push_back({node, readings.level("storage_node_voting", node.to_string()) != 0});
+    status.log_links.push_back({node, readings.level("storage_node_voting", node.to_string()) != 0,
+                                readings.level("storage_node_lag_bytes", node.to_string())});
   }
   for (const storage::StoreStatus& store : database_->page_stores()) {
-    status.store_links.push_back(
-        {store.identity.address, store.shards, store.incoming_shards, store.outgoing_shards});
+    status.store_links.push_back({store.identity.address, store.shards, store.incoming_shards,
+                                  store.outgoing_shards, store.lag_bytes});
   }
   std::ranges::copy_if(orders_->orders(), std::back_inserter(status.orders), &Order::is_outstanding);
   return status;

@@ -34,8 +34,8 @@ io::Instant CatchUpPace::turn_for(size_t bytes, Lsn end, Standing standing, io::
   const double gain =
       standing == Standing::incomplete ? rebuilding_gain_bytes_per_second : gain_bytes_per_second;
   const io::Instant turn = now - moved_at_ > standstill ? now : take_turn(bytes, gain, now);
-  piece_bytes_ =
-      std::clamp(turn > now ? piece_bytes_ * 7 / 8 : piece_bytes_ * 9 / 8, smallest_piece_bytes, batch_bytes);
+  window_bytes_ = std::clamp(turn > now ? window_bytes_ * 7 / 8 : window_bytes_ * 9 / 8,
+                             smallest_window_bytes, most_pieces_at_once * batch_bytes);
   return turn;
 }
 

@@ -4,7 +4,7 @@
 //       The rate is lower for one that is being rebuilt, which has all its pages to copy in any case.
 //   C2. It holds nothing back while the log stands still, since the writer may be waiting for this
 //       keeper, nor when the keeper is nearly there.
-//   C3. It is fetched in the smallest pieces that keep up with the pace: commits queue behind each piece.
+//   C3. It asks for the least at once that keeps up with the pace: commits queue behind what it asks for.
 #pragma once
 
 #include <array>
@@ -18,13 +18,15 @@ namespace spillway::log {
 
 class CatchUpPace {
  public:
+  static constexpr size_t most_pieces_at_once = 8;
+
   void on_durable(Lsn durable, io::Instant now);
   // When the keeper may add these bytes to a log that ends at `end`.
   io::Instant turn_for(size_t bytes, Lsn end, Standing standing, io::Instant now);
-  size_t piece_bytes() const { return piece_bytes_; }
+  size_t window_bytes() const { return window_bytes_; }
 
  private:
-  static constexpr size_t smallest_piece_bytes = 128 * KiB;
+  static constexpr size_t smallest_window_bytes = 128 * KiB;
 
   io::Instant take_turn(size_t bytes, double gain, io::Instant now);
 
@@ -36,7 +38,7 @@ class CatchUpPace {
   std::array<double, 2> log_bytes_per_second_{};  // In the last two intervals.
 
   io::Instant next_turn_;
-  size_t piece_bytes_ = smallest_piece_bytes;
+  size_t window_bytes_ = smallest_window_bytes;
 };
 
 }  // namespace spillway::log

@@ -38,23 +38,23 @@ TEST(CatchUpPace, AKeeperThatIsBeingRebuiltTakesLonger) {
 }
 
 // After a while of fetching one piece after another, each of which takes `round_trip` to come.
-size_t settled_piece_bytes(io::Duration round_trip) {
+size_t settled_window_bytes(io::Duration round_trip) {
   CatchUpPace pace;
   Lsn end{};
   io::Instant now{1h};
   for (uint64_t piece = 0; piece < 200; ++piece) {
     now += round_trip;
     pace.on_durable(Lsn{missed_bytes + piece}, now);
-    const size_t bytes = pace.piece_bytes();
+    const size_t bytes = pace.window_bytes();
     now = std::max(now, pace.turn_for(bytes, end, Standing::admitted, now));
     end += bytes;
   }
-  return pace.piece_bytes();
+  return pace.window_bytes();
 }
 
-TEST(CatchUpPace, PiecesAreSmallUnlessTheLinkIsTooLongForThat) {
-  EXPECT_EQ(settled_piece_bytes(200us), 128 * KiB);
-  EXPECT_EQ(settled_piece_bytes(50ms), 1 * MiB);
+TEST(CatchUpPace, LittleIsAskedForAtOnceUnlessTheLinkIsTooLongForThat) {
+  EXPECT_EQ(settled_window_bytes(200us), 128 * KiB);
+  EXPECT_EQ(settled_window_bytes(500ms), 8 * MiB);
 }
 
 TEST(CatchUpPace, AKeeperGainsOnALogThatGrowsFast) { EXPECT_LT(time_to_catch_up(400 * KiB), 10s); }

@@ -8,6 +8,8 @@ namespace spillway::log {
 namespace {
 
 constexpr uint64_t segments_ahead = 2;
+// Log that is only wanted leaves this fraction of the segments to appends, which then never wait for freeing.
+constexpr uint64_t headroom_divisor = 8;
 // Together these bound what a recovery has to scan.
 constexpr uint64_t segments_between_saves = 8;
 constexpr io::Duration time_between_saves = std::chrono::seconds(1);
@@ -43,14 +45,34 @@ Lsn Housekeeper::freeable() const {
   return std::max(unneeded, replica_.start());
 }
 
+Lsn Housekeeper::wanted_from() const {
+  // The page store may not have heard yet that the start has moved, and would then name the next in line.
+  const Lsn wanted = std::clamp(feed_.progress().wanted_from, replica_.start(), freeable());
+  const Lsn slowest = replica_.guidance().slowest;
+  if (slowest == no_lsn) return replica_.start();  // A new writer does not know how far an absent keeper is.
+  return slowest >= replica_.start() ? std::min(wanted, slowest) : wanted;
+}
+
+Lsn Housekeeper::oldest_that_fits() {
+  const Segments& segments = replica_.segments();
+  const Lsn latest = freeable();
+  if (possible_starts_.empty() || segments.index_of(latest) > segments.index_of(possible_starts_.back())) {
+    possible_starts_.push_back(latest);
+  }
+  const uint64_t headroom = std::max(segment_limit_ / headroom_divisor, segments_ahead + 1);
+  const auto fits = [&](Lsn start) {
+    return start >= replica_.start() && !is_disk_full_ &&
+           segments.index_of(replica_.wanted_end()) + headroom < segments.index_of(start) + segment_limit_;
+  };
+  while (!possible_starts_.empty() && !fits(possible_starts_.front())) possible_starts_.pop_front();
+  if (const Lsn wanted = wanted_from(); fits(wanted)) return wanted;
+  return possible_starts_.empty() ? latest : std::min(possible_starts_.front(), latest);
+}
+
 Status Housekeeper::free_old_log() {
   Segments& segments = replica_.segments();
-  const Lsn slowest = replica_.guidance().slowest;
-  const bool has_plenty =
-      !is_disk_full_ && replica_.wanted_end() - replica_.start() < capacity_bytes() / 4 * 3;
-  const Lsn target = has_plenty && slowest >= replica_.start() ? std::min(freeable(), slowest) : freeable();
-
-  CHECK(target <= replica_.durable());  // R9.
+  const Lsn target = oldest_that_fits();  // H2.
+  CHECK(target <= replica_.durable());    // R9.
 
   const bool is_far_ahead = segments.index_of(replica_.synced()) >=
                             segments.index_of(replica_.saved_end()) + segments_between_saves;

@@ -1,10 +1,13 @@
 // Housekeeper frees old log and has segments ready before they are needed.
 //   H1. Log is freed only when a majority of the page stores have checkpointed beyond it (R9), and
 //       this node's own page store no longer replays it.
-//   H2. Log that a lagging member still needs is kept, but only while there is plenty of room. So a
-//       dead member neither pins the log nor slows the writer.
+//   H2. Log that a lagging or absent keeper or page store wants is kept for as long as it fits, and then
+//       the oldest of it goes first. It counts as free in the room that the writer is told of, so no
+//       commit is ever slowed or refused for its sake.
 //   H3. The segments, spares included, stay within the limit.
 #pragma once
+
+#include <deque>
 
 #include "log/keeper/feed.h"
 #include "log/keeper/replica.h"
@@ -23,8 +26,9 @@ class Housekeeper {
   void describe_room(Report& report) const;
 
  private:
-  uint64_t capacity_bytes() const { return segment_limit_ * replica_.segments().payload_bytes(); }
   void tidy();
+  Lsn wanted_from() const;
+  Lsn oldest_that_fits();
   Status free_old_log();
   Status provide_segments();
   bool skips_zeros(Lsn received_before) const;
@@ -33,6 +37,8 @@ class Housekeeper {
   Replica& replica_;
   const Feed& feed_;
   const uint64_t segment_limit_;
+  // The log can start only between two groups. These are such positions, which were freeable in their time.
+  std::deque<Lsn> possible_starts_;
   io::Instant next_save_at_;
   bool is_disk_full_ = false;
 };

@@ -25,7 +25,9 @@ Fetched answer_fetch(Replica& replica, const Fetch& request) {
 
 Mender::Mender(io::Environment& environment, const KeeperOptions& options, Replica& replica,
                const Housekeeper& housekeeper)
-    : timing_(options.timing), replica_(replica), housekeeper_(housekeeper), peers_(environment, options) {}
+    : environment_(environment), timing_(options.timing), replica_(replica), housekeeper_(housekeeper) {
+  while (lanes_.size() < CatchUpPace::most_pieces_at_once) lanes_.emplace_back(environment, options);
+}
 
 void Mender::run() {
   io::LogThrottle complaints(5 * timing_.silence);
@@ -33,7 +35,7 @@ void Mender::run() {
   while (!io::is_cancelled()) {
     const auto has_work = [&] { return replica_.damage() || replica_.is_fetching(); };
     if (!replica_.needs_peers().wait_until(io::after(timing_.silence), has_work).ok()) {
-      peers_.hang_up();
+      for (PeerClient& lane : lanes_) lane.hang_up();
       complaints.keep_quiet_for(timing_.silence);
       continue;
     }
@@ -46,31 +48,58 @@ void Mender::run() {
   }
 }
 
-PeerClient::Answer Mender::fetch(Lsn from, Lsn until) {
+PeerClient::Answer Mender::fetch(size_t lane, Lsn from, Lsn until) {
   const Acceptor& acceptor = replica_.acceptor();
-  return peers_.fetch(acceptor.voting_peers(),
-                      {acceptor.adopted(), replica_.guidance().durable, from, until});
+  Members peers = acceptor.voting_peers();
+  if (!peers.empty()) std::ranges::rotate(peers, peers.begin() + static_cast<ptrdiff_t>(lane % peers.size()));
+  return lanes_[lane].fetch(std::move(peers), {acceptor.adopted(), replica_.guidance().durable, from, until});
+}
+
+std::vector<Mender::Piece> Mender::fetch_pieces(Lsn from, Lsn until) {
+  const size_t piece_bytes = std::min<size_t>(batch_bytes, replica_.segments().payload_bytes());
+  until = std::min(until, from + replica_.pace().window_bytes());
+  std::vector<Piece> pieces;
+  for (; from < until && pieces.size() < lanes_.size(); from += piece_bytes) {
+    pieces.push_back({from, std::min(until, from + piece_bytes)});
+  }
+  io::TaskGroup fetches(environment_);
+  for (size_t lane = 0; lane < pieces.size(); ++lane) {
+    fetches.spawn(
+        [this, lane, &piece = pieces[lane]] { piece.answer = fetch(lane, piece.from, piece.until); });
+  }
+  fetches.join();
+  return pieces;
 }
 
 Status Mender::catch_up() {
   const Epoch epoch = replica_.acceptor().adopted();
-  const Lsn from = replica_.received();
+  const Lsn began_at = replica_.received();
   const Lsn until = replica_.guidance().fetch_until;
-  std::string bytes;
-  size_t whole = 0;
-  while (whole == 0 && from + bytes.size() < until) {
-    const Lsn next = from + bytes.size();
-    const PeerClient::Answer answer = fetch(next, std::min(until, next + replica_.pace().piece_bytes()));
-    if (!replica_.acceptor().follows(epoch)) {
-      return error(Code::fenced, "the writer of epoch {} is gone", epoch);
+  Lsn appended = began_at;
+  std::string bytes;  // What follows that: the beginning of a group.
+  while (appended == began_at && appended + bytes.size() < until) {
+    for (const Piece& piece : fetch_pieces(appended + bytes.size(), until)) {
+      if (!replica_.acceptor().follows(epoch)) {
+        return error(Code::fenced, "the writer of epoch {} is gone", epoch);
+      }
+      if (piece.from != appended + bytes.size()) break;  // The peer had only part of the piece before it.
+      if (piece.answer.bytes.empty()) {
+        return appended == began_at ? do_without(piece.from, piece.answer) : Status();
+      }
+      bytes += piece.answer.bytes;
+      ASSIGN_OR_RETURN(const size_t whole, checked_groups_size(bytes));
+      if (whole == 0) continue;
+      fetched_bytes_.add(whole);
+      RETURN_IF_ERROR(
+          replica_.append(epoch, appended, Bytes(bytes).substr(0, whole), io::after(timing_.silence)));
+      appended += whole;
+      bytes.erase(0, whole);
     }
-    if (answer.bytes.empty()) return do_without(next, answer);
-    bytes += answer.bytes;
-    ASSIGN_OR_RETURN(whole, checked_groups_size(bytes));
   }
-  if (whole == 0 && from < until) return error(Code::invalid_argument, "no group ends at {}", until);
-  fetched_bytes_.add(whole);
-  return replica_.append(epoch, from, Bytes(bytes).substr(0, whole), io::after(timing_.silence));
+  if (appended == began_at && began_at < until) {
+    return error(Code::invalid_argument, "no group ends at {}", until);
+  }
+  return {};
 }
 
 Status Mender::repair(Lsn suspect) {
@@ -82,7 +111,7 @@ Status Mender::repair(Lsn suspect) {
   if (damaged == until) replica_.set_damage(std::nullopt);
   if (damaged == until || adopted != replica_.acceptor().adopted()) return {};
 
-  const PeerClient::Answer answer = fetch(damaged, until);
+  const PeerClient::Answer answer = fetch(0, damaged, until);
   if (adopted != replica_.acceptor().adopted() || damaged < replica_.start()) return {};
   if (!answer.bytes.empty()) {
     spdlog::warn("the log was damaged at position {}, and is repaired from a peer", damaged);

@@ -3,7 +3,10 @@
 //       every earlier one there, or both sides know the bytes to be durable.
 //   M2. Damaged log is given up only if a majority's checkpoint has made it needless, or if every peer
 //       says that it never had it. The keeper then loses its vote until it has caught up.
+//   M3. A tail is fetched in several pieces at once, from all peers, and appended in order.
 #pragma once
+
+#include <deque>
 
 #include "base/metrics.h"
 #include "log/keeper/housekeeper.h"
@@ -25,15 +28,23 @@ class Mender {
   void report(MetricsVisitor& visitor) const;
 
  private:
-  PeerClient::Answer fetch(Lsn from, Lsn until);
+  struct Piece {
+    Lsn from;
+    Lsn until;
+    PeerClient::Answer answer;
+  };
+
+  PeerClient::Answer fetch(size_t lane, Lsn from, Lsn until);
+  std::vector<Piece> fetch_pieces(Lsn from, Lsn until);
   Status catch_up();
   Status repair(Lsn suspect);
   Status do_without(Lsn position, const PeerClient::Answer& answer);
 
+  io::Environment& environment_;
   const Timing timing_;
   Replica& replica_;
   const Housekeeper& housekeeper_;
-  PeerClient peers_;
+  std::deque<PeerClient> lanes_;  // One for each piece that may be under way.
   Counter fetched_bytes_;
   Counter repairs_;
 };

@@ -11,7 +11,7 @@ PeerClient::PeerClient(io::Environment& environment, const KeeperOptions& option
       patience_(timing_.silence / 8) {}
 
 PeerClient::Answer PeerClient::fetch(Members peers, const Fetch& request) {
-  std::ranges::partition(peers, [&](const io::Address& peer) { return peer == last_helpful_; });
+  std::ranges::rotate(peers, std::ranges::find(peers, last_helpful_));
   Answer answer;
   bool some_timed_out = false;
   for (const io::Address& peer : peers) {

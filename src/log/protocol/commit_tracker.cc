@@ -13,6 +13,9 @@ constexpr size_t rounds_remembered = 256;
 // The writer trusts a lease for only this much of its length, since clocks run at different rates.
 constexpr int lease_percent = 90;
 
+// A keeper that has synced nothing for this long is frozen, or its disk is full or stuck.
+constexpr io::Duration longest_pause_at_work = std::chrono::seconds(1);
+
 }  // namespace
 
 CommitTracker::CommitTracker(const Mandate& mandate, Lsn marker_end, io::Instant now)
@@ -66,6 +69,7 @@ Status CommitTracker::on_report(const io::Address& node, const Report& report, i
     round_starts_.push_back(now);
     keeper = {.may_have_acknowledged = released_};
   }
+  if (report.synced > keeper.report.synced) keeper.at_work_until = now + longest_pause_at_work;
   keeper.report = report;
   keeper.contact = Contact::connected;
   note_round(keeper, report);
@@ -120,6 +124,16 @@ Lsn CommitTracker::slowest() const {
   Lsn slowest = max_lsn;
   for (const Members* members : {&membership_.voters, &membership_.proposed, &membership_.incoming}) {
     for (const io::Address& node : *members) slowest = std::min(slowest, report_of(node).synced);
+  }
+  return slowest;
+}
+
+Lsn CommitTracker::slowest_at_work(io::Instant now) const {
+  Lsn slowest = max_lsn;
+  for (const auto& [node, keeper] : keepers_) {
+    if (keeper.contact == Contact::connected && now < keeper.at_work_until) {
+      slowest = std::min(slowest, keeper.report.synced);
+    }
   }
   return slowest;
 }

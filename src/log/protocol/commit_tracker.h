@@ -46,6 +46,8 @@ class CommitTracker {
   Lsn durable() const { return durable_; }
   Lsn checkpoint() const { return checkpoint_; }
   Lsn slowest() const;
+  // The same among the members that have lately taken some log. max_lsn if there is none.
+  Lsn slowest_at_work(io::Instant now) const;
   io::Instant lease_end() const;
   Space space() const;
 
@@ -77,6 +79,7 @@ class CommitTracker {
     Report report;
     Contact contact = Contact::not_yet;
     io::Instant lease_end;
+    io::Instant at_work_until;
     Lsn may_have_acknowledged{};
     bool knows_latest_epoch = false;
 

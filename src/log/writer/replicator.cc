@@ -135,6 +135,7 @@ Status Replicator::on_report(const io::Address& keeper, const Report& report) {
   }
   RETURN_IF_ERROR(status);
   tail_.extend_lease(tracker_.lease_end());
+  tail_.bulk_pace().set_slowest(tracker_.slowest_at_work(now));
   if (tracker_.durable() > tail_.durable()) on_durable(now);
   update_space_limit(now);
   ship();

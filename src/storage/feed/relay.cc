@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // Short, so that a store soon turns to another keeper if this one is cut off from the writer.
 constexpr io::Duration longest_wait_for_redo = 50ms;
 constexpr io::Duration longest_send = 10s;
+constexpr uint64_t excerpt_cache_bytes = 48 * MiB;
 
 }  // namespace
 
@@ -19,7 +20,7 @@ Relay::Relay(io::Environment& environment, StoreOptions options, log::RedoFeed& 
     : environment_(environment),
       options_(std::move(options)),
       feed_(feed),
-      tracker_(options_.log_limit_bytes),
+      excerpts_(feed, options_.layout, std::min(excerpt_cache_bytes, options_.log_limit_bytes / 8)),
       reporter_(environment, options_) {}
 
 void Relay::serve(io::ChannelServer& server) {
@@ -52,7 +53,7 @@ void Relay::report(const StoreReport& report, const SharedPlacement& placement) 
 
 void Relay::tell_keeper() {
   tracker_.forget_strangers(io::now());
-  feed_.report(tracker_.progress(io::now()));
+  feed_.report(tracker_.progress(feed_.oldest()));
 }
 
 Status Relay::answer_next(io::Channel& channel) {
@@ -65,9 +66,9 @@ Result<std::string> Relay::answer(const io::Channel& channel, const io::Message&
   switch (static_cast<FleetMessage>(request.type)) {
     case FleetMessage::fetch_redo: {
       ASSIGN_OR_RETURN(const auto wanted, log::decode<RedoRequest>(request.payload, "request for redo"));
-      // Sifting the log is work for the worker that serves no reads.
+      const Lsn checkpoint = tracker_.checkpoint();
       return io::run_task(environment_, options_.first_worker + 1,
-                          [&] { return log::encode(fetch_redo(wanted)); });
+                          [&] { return log::encode(fetch_redo(wanted, checkpoint)); });
     }
     case FleetMessage::report: {
       ASSIGN_OR_RETURN(const auto report,
@@ -88,21 +89,10 @@ Result<std::string> Relay::answer(const io::Channel& channel, const io::Message&
   return error(Code::invalid_argument, "unknown request {} to a keeper's node", request.type);
 }
 
-RedoReply Relay::fetch_redo(const RedoRequest& request) {
-  RedoReply reply{.end = request.from};
-  RedoBatch batch;
-  const auto take_if_wanted = [&](const page::Record& record) {
-    if (record.page == Placement::page_id ||
-        request.wanted.contains(shard_of(options_.layout.extent_of(record.page)))) {
-      page::write_record(Encoder(reply.excerpt).put(record.lsn), record);
-    }
-    return Status();
-  };
-  if (read(request.from, request.wanted, batch, io::after(longest_wait_for_redo)).ok() &&
-      batch.for_each_record(take_if_wanted).ok()) {
-    reply.end = batch.end;
-  }
+RedoReply Relay::fetch_redo(const RedoRequest& request, Lsn checkpoint) {
+  RedoReply reply = excerpts_.fetch(request, io::after(longest_wait_for_redo));
   reply.oldest = feed_.oldest();
+  reply.checkpoint = checkpoint;
   return reply;
 }
 

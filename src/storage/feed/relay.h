@@ -7,6 +7,7 @@
 #include "io/channel/channel_server.h"
 #include "log/redo_feed.h"
 #include "storage/common/redo_source.h"
+#include "storage/feed/excerpt_cache.h"
 #include "storage/feed/reporter.h"
 #include "storage/fleet/fleet_tracker.h"
 
@@ -24,15 +25,19 @@ class Relay final : public RedoSource {
   bool admitted() const override { return feed_.admitted(); }
   std::vector<io::Address> keepers() const override { return feed_.peers(); }
 
+  // Any thread may call it.
+  void report(MetricsVisitor& visitor) const { excerpts_.report(visitor); }
+
  private:
   Status answer_next(io::Channel& channel);
   Result<std::string> answer(const io::Channel& channel, const io::Message& request);
-  RedoReply fetch_redo(const RedoRequest& request);
+  RedoReply fetch_redo(const RedoRequest& request, Lsn checkpoint);
   void tell_keeper();
 
   io::Environment& environment_;
   const StoreOptions options_;
   log::RedoFeed& feed_;
+  ExcerptCache excerpts_;  // On the worker after the store's, which serves no reads.
   FleetTracker tracker_;
   Reporter reporter_;
 };

@@ -30,7 +30,7 @@ void RemoteSource::report(const StoreReport& report, const SharedPlacement&) {
 
 Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline) {
   const std::vector<io::Address> addresses = reporter_.responsive_keepers();
-  Lsn least_oldest = max_lsn;
+  Lsn restart_at = max_lsn;
   for (size_t tried = 0; tried < addresses.size(); ++tried) {
     if (io::now() >= turn_ends_at_) {
       ++turn_;
@@ -41,11 +41,13 @@ Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io
       batch = {.start = from, .end = reply->end, .is_excerpt = true, .bytes = std::move(reply->excerpt)};
       return {};
     }
-    if (reply.ok() && reply->oldest > from) least_oldest = std::min(least_oldest, reply->oldest);
+    if (reply.ok() && reply->oldest > from) {
+      restart_at = std::min(restart_at, std::max(reply->oldest, reply->checkpoint));
+    }
     turn_ends_at_ = io::now();
   }
-  if (least_oldest == max_lsn) return error(Code::unavailable, "no keeper has redo after {} yet", from);
-  oldest_ = least_oldest;
+  if (restart_at == max_lsn) return error(Code::unavailable, "no keeper has redo after {} yet", from);
+  oldest_ = restart_at;
   return error(Code::not_found, "the log at {} is freed", from);
 }
 

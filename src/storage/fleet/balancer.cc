@@ -160,20 +160,26 @@ void Balancer::retire_stores(Placement& placement) {
     const io::Address address = store.identity.address;
     const bool is_keeper = log::includes(keepers_, address);
     if (const auto word = drains_.find(address); word != drains_.end()) store.is_draining = word->second;
-    if (!is_keeper && health_of(address) == Health::lost && placement.shards_of(store.identity).empty()) {
+    const bool is_given_up = health_of(address) == Health::lost && !store.is_awaited;
+    if (!is_keeper && is_given_up && placement.shards_of(store.identity).empty()) {
       drains_.erase(address);
       store = {};
     }
   }
 }
 
-// Silence counts only while some keeper answers, and from when this primary began to listen.
+// It counts only while some keeper answers, and from when this primary began to listen.
+io::Duration Balancer::silence_of(const io::Address& store) const {
+  const auto found = roll_.stores().find(store);
+  const bool is_known = found != roll_.stores().end();
+  return roll_.answered_at() - (is_known ? std::max(found->second.heard_at, started_at_) : started_at_);
+}
+
 Health Balancer::health_of(const io::Address& store) const {
   const auto found = roll_.stores().find(store);
   const bool is_known = found != roll_.stores().end();
   if (is_known && io::now() - found->second.heard_at < options_.away_after) return Health::up;
-  const io::Instant since = is_known ? std::max(found->second.heard_at, started_at_) : started_at_;
-  return roll_.answered_at() - since > options_.lost_after ? Health::lost : Health::away;
+  return silence_of(store) > options_.lost_after ? Health::lost : Health::away;
 }
 
 std::vector<StoreState> Balancer::states_of(const Placement& placement) const {
@@ -182,7 +188,8 @@ std::vector<StoreState> Balancer::states_of(const Placement& placement) const {
     const auto found = roll_.stores().find(store.identity.address);
     states.push_back({health_of(store.identity.address),
                       found == roll_.stores().end() ? StoreReport() : found->second.report,
-                      is_leaving(placement, store.identity)});
+                      is_leaving(placement, store.identity),
+                      silence_of(store.identity.address) > options_.gone_after});
   }
   return states;
 }
@@ -203,6 +210,9 @@ void Balancer::adopt(SharedPlacement placement) {
 }
 
 void Balancer::publish_status() {
+  // The reports are a moment old, so they are compared with each other and not with the end of the log.
+  Lsn front{};
+  for (const auto& [address, entry] : roll_.stores()) front = std::max(front, entry.report.applied);
   std::vector<StoreStatus> stores;
   for (size_t index = 0; index < placement_->stores.size(); ++index) {
     const Placement::Store& store = placement_->stores[index];
@@ -213,6 +223,10 @@ void Balancer::publish_status() {
       status.shards += holders.current.contains(index);
       status.incoming_shards += (holders.next - holders.current).contains(index);
       status.outgoing_shards += (holders.current - holders.next).contains(index);
+    }
+    if (status.health == Health::up) {
+      const Lsn applied = roll_.stores().at(store.identity.address).report.applied;
+      status.lag_bytes = std::max(applied, front) - applied;
     }
     stores.push_back(std::move(status));
   }
@@ -288,6 +302,8 @@ void Balancer::report(MetricsVisitor& visitor) const {
   size_t moving = 0;
   size_t on_absent_stores = 0;
   for (const StoreStatus& store : stores()) {
+    visitor.gauge("page_store_lag_bytes", "Log that a page store has yet to apply, and the foremost one has.",
+                  static_cast<double>(store.lag_bytes), {{"node", store.identity.address.to_string()}});
     moving += store.incoming_shards;
     on_absent_stores += store.health == Health::up ? 0 : store.shards;
   }

@@ -26,6 +26,8 @@ struct BalancerOptions {
   io::Duration away_after = std::chrono::seconds(2);
   // Long enough for a restart, because copying a store's pages again costs far more than waiting.
   io::Duration lost_after = std::chrono::seconds(60);
+  // Long enough to have a machine mended. After that, few of its pages would be of use.
+  io::Duration gone_after = std::chrono::hours(24);
 };
 
 class Balancer {
@@ -62,6 +64,7 @@ class Balancer {
   Result<Placement> first_placement() const;
   void admit_stores(Placement& placement) const;
   void retire_stores(Placement& placement);
+  io::Duration silence_of(const io::Address& store) const;
   Health health_of(const io::Address& store) const;
   std::vector<StoreState> states_of(const Placement& placement) const;
   Status write(const Placement& placement);

@@ -77,6 +77,24 @@ TEST(Spreading, ANodeThatRestartsInTimeKeepsItsPages) {
   });
 }
 
+TEST(Spreading, TheLogIsKeptForAnAbsentStoreAlsoByKeepersThatRestart) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    fleet.crash(3);
+    const Lsn left_at = fleet.writer().tail().end();
+    ASSERT_OK(fleet.write(1500));
+    for (size_t keeper = 0; keeper < 3; ++keeper) {
+      pass(1min);
+      fleet.crash(keeper);
+      ASSERT_OK(fleet.start(keeper));
+    }
+    pass(1min);
+    for (size_t keeper = 0; keeper < 3; ++keeper) {
+      EXPECT_GE(metric_of(fleet.node(keeper), "log_bytes"), fleet.writer().tail().end() - left_at);
+    }
+  });
+}
+
 TEST(Spreading, ADrainedKeeperKeepsTheLogButNoPages) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);

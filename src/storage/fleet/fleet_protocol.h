@@ -26,10 +26,11 @@ struct RedoRequest {
 
 struct RedoReply {
   Lsn oldest{};
-  Lsn end{};  // The request's `from` if there was nothing to be had.
+  Lsn checkpoint{};  // A store that the log has left behind need not read what lies before it.
+  Lsn end{};         // The request's `from` if there was nothing to be had.
   std::string excerpt;
 
-  static auto fields(auto& m) { return std::tie(m.oldest, m.end, m.excerpt); }
+  static auto fields(auto& m) { return std::tie(m.oldest, m.checkpoint, m.end, m.excerpt); }
 };
 
 struct KeeperList {

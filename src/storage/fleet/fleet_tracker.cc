@@ -7,10 +7,9 @@
 namespace spillway::storage {
 namespace {
 
-// Of the log's limit. A store's usual lag is under half of that, and the rest must leave room for commits.
-constexpr double kept_for_stragglers = 0.6;
-constexpr io::Duration stragglers_awaited_for = std::chrono::seconds(30);
 constexpr io::Duration strangers_remembered_for = std::chrono::seconds(10);
+// Long enough for somebody to notice that the command has died, and to start it again.
+constexpr io::Duration backups_remembered_for = std::chrono::minutes(15);
 
 // The highest position that a majority of `stores` have reached.
 template <typename PositionOf>
@@ -29,21 +28,21 @@ void FleetTracker::on_own_report(const StoreReport& report, const SharedPlacemen
 }
 
 void FleetTracker::on_report(const StoreReport& report, io::Instant now) {
-  Heard& heard = others_.try_emplace(report.store.address, Heard{report, now, now}).first->second;
-  const bool has_moved =
-      report.applied != heard.report.applied || report.replay_from != heard.report.replay_from;
-  heard = {report, now, has_moved ? now : heard.moved_at};
+  others_[report.store.address] = {report, now};
 }
 
 void FleetTracker::forget_strangers(io::Instant now) {
   std::erase_if(others_, [&](const auto& entry) {
-    return now - entry.second.at > strangers_remembered_for &&
+    const bool is_backup = entry.second.report.store.role == StoreRole::backup;
+    return now - entry.second.at > (is_backup ? backups_remembered_for : strangers_remembered_for) &&
            !(placement_ && placement_->index_of(entry.first));
   });
 }
 
-log::StoreProgress FleetTracker::progress(io::Instant now) {
-  log::StoreProgress progress{.replay_from = still_needed(now), .can_apply_until = own_.can_apply_until};
+log::StoreProgress FleetTracker::progress(Lsn oldest) {
+  log::StoreProgress progress{.replay_from = own_.replay_from,
+                              .can_apply_until = own_.can_apply_until,
+                              .wanted_from = wanted_from(oldest)};
   if (placement_ && placement_->is_spread()) {
     add_holders(progress);
   } else if (own_.sound == ShardSet::all()) {
@@ -78,21 +77,22 @@ void FleetTracker::add_holders(log::StoreProgress& progress) const {
   }
 }
 
-Lsn FleetTracker::still_needed(io::Instant now) const {
-  const auto kept_bytes = static_cast<uint64_t>(static_cast<double>(log_limit_bytes_) * kept_for_stragglers);
-  // Not from this node's own position, which may be stuck for the very room that is being kept.
-  Lsn front = own_.applied;
-  for (const auto& [address, heard] : others_) front = std::max(front, heard.report.applied);
+Lsn FleetTracker::wanted_from(Lsn oldest) const {
+  // This node may have restarted while a store is away, and then does not know how far that had come.
+  const auto is_unheard_of = [this](const Placement::Store& store) {
+    const io::Address& address = store.identity.address;
+    return !store.is_vacant() && address != own_.store.address && !others_.contains(address);
+  };
+  if (!placement_ || std::ranges::any_of(placement_->stores, is_unheard_of)) return oldest;
 
-  Lsn needed = own_.replay_from;
+  Lsn wanted = max_lsn;
   for (const auto& [address, heard] : others_) {
-    if (now - heard.moved_at > stragglers_awaited_for) continue;
-    // With the first it can restart, and with the second at least go on, without being seeded again.
+    // With the first it can restart, and with the second at least go on, without comparing its pages.
     for (const Lsn position : {heard.report.replay_from, heard.report.applied}) {
-      if (position + kept_bytes >= front) needed = std::min(needed, position);
+      if (position >= oldest) wanted = std::min(wanted, position);
     }
   }
-  return needed;
+  return wanted;
 }
 
 FleetView FleetTracker::view(io::Instant now) const {

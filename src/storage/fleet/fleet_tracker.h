@@ -3,7 +3,8 @@
 //   K1. The checkpoint passes a position only when a majority of the holders of every shard have
 //       (R9); in the joint state, a majority of the old and of the new ones (L3).
 //   K2. It never passes the position up to which this node knows the placement.
-//   K3. The log is also kept for a store that lags or is away, but only while that costs little.
+//   K3. It asks for the log to be kept for every store or backup that could still go on from it, however
+//       long that has been away. The keeper grants this while it has room (H2).
 #pragma once
 
 #include <map>
@@ -15,27 +16,25 @@ namespace spillway::storage {
 
 class FleetTracker {
  public:
-  explicit FleetTracker(uint64_t log_limit_bytes) : log_limit_bytes_(log_limit_bytes) {}
-
   void on_own_report(const StoreReport& report, const SharedPlacement& placement);
   void on_report(const StoreReport& report, io::Instant now);
   // Forgets the silent stores that the placement does not name.
   void forget_strangers(io::Instant now);
 
-  log::StoreProgress progress(io::Instant now);
+  // `oldest` is where the keeper's log starts.
+  log::StoreProgress progress(Lsn oldest);
+  Lsn checkpoint() const { return checkpoint_; }
   FleetView view(io::Instant now) const;
 
  private:
   struct Heard {
     StoreReport report;
     io::Instant at;
-    io::Instant moved_at;
   };
 
   void add_holders(log::StoreProgress& progress) const;
-  Lsn still_needed(io::Instant now) const;
+  Lsn wanted_from(Lsn oldest) const;
 
-  const uint64_t log_limit_bytes_;
   StoreReport own_;
   SharedPlacement placement_;
   std::map<io::Address, Heard> others_;

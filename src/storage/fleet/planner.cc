@@ -9,7 +9,8 @@
 namespace spillway::storage {
 namespace {
 
-// A store copies one extent at a time anyway. This only keeps a change of plan from wasting much.
+// When several stores are added, the first to report would otherwise be sent all that belongs on the others.
+// A repair has no such limit.
 constexpr size_t max_shards_joining_a_store = 64;
 
 // Small databases fill only the first shards. Any regular order of moves spreads those badly for some
@@ -20,6 +21,9 @@ std::array<Shard, shard_count> shuffled_shards() {
   std::ranges::sort(order, {}, [](Shard shard) { return io::Random(shard).next(); });
   return order;
 }
+
+// Missing copies, surplus or missing holders, holders that are going, and pairs that share a zone.
+using Faults = std::tuple<size_t, int, size_t, size_t>;
 
 class Planner {
  public:
@@ -49,19 +53,64 @@ class Planner {
   void begin_moves() {
     for (const Placement::Holders& holders : placement_.shards) count(holders, 1);
     const std::array order = shuffled_shards();
+    for (size_t store = 0; store < states_.size(); ++store) await(store, order);
     // Repairs come first.
     for (const bool only_repairs : {true, false}) {
       for (const Shard shard : order) {
         Placement::Holders& holders = placement_.shards[shard];
         if (holders.is_moving() || (only_repairs && (holders.current - staying_).empty())) continue;
         count(holders, -1);
-        holders.next = best_holders(shard);
+        holders.next = best_holders(shard, only_repairs ? shard_count : max_shards_joining_a_store);
         count(holders, 1);
       }
     }
   }
 
  private:
+  // N4.
+  void await(size_t store, std::span<const Shard> order) {
+    Placement::Store& listed = placement_.stores[store];
+    const StoreState& state = states_[store];
+    if (listed.is_vacant() || listed.is_draining || state.is_leaving || state.is_gone_for_good) {
+      listed.is_awaited = false;
+    } else if (state.health == Health::lost) {
+      listed.is_awaited |= !placement_.shards_of(listed.identity).empty();
+    } else if (listed.is_awaited && state.health == Health::up) {
+      // Until it has read the log up to here, the checkpoint could come to wait for it (N2).
+      listed.is_awaited = state.report.applied < placement_.version;
+      for (const Shard shard : order) {
+        if (state.report.kept.contains(shard)) take_back(store, shard, !listed.is_awaited);
+      }
+    }
+    if (listed.is_awaited) awaited_.insert(store);
+  }
+
+  void take_back(size_t store, Shard shard, bool may_join) {
+    Placement::Holders& holders = placement_.shards[shard];
+    if (holders.next.contains(store) || !(holders.current.contains(store) || may_join)) return;
+    count(holders, -1);
+    if (holders.current.contains(store)) {
+      holders = {holders.current, holders.current};
+    } else if (const StoreSet next = best_holders_with(store, holders.current);
+               faults(next) <= faults(holders.next)) {
+      holders = {holders.current, next};
+    }
+    count(holders, 1);
+  }
+
+  StoreSet best_holders_with(size_t store, const StoreSet& current) const {
+    std::vector<StoreSet> choices = remainders_of(current);
+    for (StoreSet& choice : choices) choice.insert(store);
+    return std::ranges::min(choices, {}, [this](const StoreSet& choice) { return cost(choice); });
+  }
+
+  // The set itself, and each that lacks one of its stores.
+  static std::vector<StoreSet> remainders_of(const StoreSet& holders) {
+    std::vector<StoreSet> remainders{holders};
+    holders.for_each([&](size_t leaving) { remainders.emplace_back(holders).erase(leaving); });
+    return remainders;
+  }
+
   // By a store that has been lost or told to drain since the move began. Giving up is always safe.
   bool is_spoilt(const Placement::Holders& holders) const {
     const size_t good_copies = std::min((holders.current & staying_).size(), copies_per_shard);
@@ -79,11 +128,8 @@ class Planner {
   }
 
   // The best of the sets that differ from the current one by at most one store each way.
-  StoreSet best_holders(Shard shard) const {
+  StoreSet best_holders(Shard shard, size_t most_joining) const {
     const StoreSet& current = placement_.shards[shard].current;
-    std::vector<StoreSet> remainders{current};
-    current.for_each([&](size_t leaving) { remainders.emplace_back(current).erase(leaving); });
-
     StoreSet best = current;
     const auto consider = [&](const StoreSet& next) {
       if (next.empty() || !(cost(next) < cost(current))) return;
@@ -92,29 +138,33 @@ class Planner {
         best = next;
       }
     };
-    for (const StoreSet& remainder : remainders) {
+    for (const StoreSet& remainder : remainders_of(current)) {
       consider(remainder);
-      ((up_ & staying_) - current).for_each([&](size_t joining) {
+      ((up_ & staying_) - awaited_ - current).for_each([&](size_t joining) {
         StoreSet next = remainder;
         next.insert(joining);
-        if (joining_[joining] < static_cast<int>(max_shards_joining_a_store)) consider(next);
+        if (joining_[joining] < static_cast<int>(most_joining)) consider(next);
       });
     }
     return best;
   }
 
   // N3. Lower is better.
-  std::tuple<size_t, int, size_t, size_t, int> cost(const StoreSet& holders) const {
-    const size_t good = (holders & staying_).size();
+  std::pair<Faults, int> cost(const StoreSet& holders) const {
     int load = 0;
+    holders.for_each([&](size_t store) { load += load_[store]; });
+    return {faults(holders), load};
+  }
+
+  Faults faults(const StoreSet& holders) const {
+    const size_t good = (holders & staying_).size();
     size_t shared_zones = 0;
     holders.for_each([&](size_t store) {
-      load += load_[store];
       holders.for_each([&](size_t other) { shared_zones += other < store && share_zone(store, other); });
     });
     return {copies_per_shard - std::min(good, copies_per_shard),
             std::abs(static_cast<int>(holders.size()) - static_cast<int>(copies_per_shard)),
-            holders.size() - good, shared_zones, load};
+            holders.size() - good, shared_zones};
   }
 
   bool share_zone(size_t one, size_t other) const {
@@ -136,6 +186,7 @@ class Planner {
   const std::span<const StoreState> states_;
   StoreSet up_;
   StoreSet staying_;
+  StoreSet awaited_;
   std::array<int, max_stores> load_{};
   std::array<int, max_stores> joining_{};
 };

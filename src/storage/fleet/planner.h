@@ -4,6 +4,8 @@
 //       checkpointed the shard beyond the start of the joint state (L3).
 //   N2. The joint state begins only when they have the shard, so the checkpoint never waits for a copy.
 //   N3. In order of importance, it seeks three good copies, different zones, and even loads.
+//   N4. A lost store that comes back is given the shards again that it has kept (L4), and the moves that
+//       were to replace it are given up. So it copies only what it has missed.
 #pragma once
 
 #include <span>
@@ -16,7 +18,8 @@ namespace spillway::storage {
 struct StoreState {
   Health health = Health::away;
   StoreReport report;
-  bool is_leaving = false;  // With its keeper. It is drained for as long as this holds.
+  bool is_leaving = false;        // With its keeper. It is drained for as long as this holds.
+  bool is_gone_for_good = false;  // It has been lost for so long that it is no longer awaited.
 };
 
 // `states` has one entry for each of the placement's stores.

@@ -41,7 +41,7 @@ class Planning : public testing::Test {
   void checkpoint(size_t store) {
     StoreReport& report = states_[store].report;
     report.applied = report.replay_from = end_;
-    report.sound = placement_.shards_of(report.store);
+    report.kept = report.sound = placement_.shards_of(report.store);
   }
 
   void settle() {
@@ -53,7 +53,7 @@ class Planning : public testing::Test {
   size_t load(size_t store) const { return placement_.shards_of(placement_.stores[store].identity).size(); }
 
   Lsn checkpoint_of_fleet() const {
-    FleetTracker tracker(1 * GiB);
+    FleetTracker tracker;
     tracker.on_own_report({.applied = end_}, std::make_shared<Placement>(placement_));
     for (const StoreState& state : states_) tracker.on_report(state.report, {});
     return tracker.progress({}).checkpoint;
@@ -132,6 +132,55 @@ TEST_F(Planning, AStoreLeavesOnlyAfterTheNextHoldersHaveCheckpointedInTheJointSt
   checkpoint(3);
   plan();
   EXPECT_EQ(shard().current, set_of({0, 1, 3}));
+}
+
+TEST_F(Planning, TheMovesThatReplaceALostStoreAreGivenUpWhenItComesBack) {
+  add_stores(std::vector<std::string>(6));
+  settle();
+  const Placement before = placement_;
+  states_[4].health = Health::lost;
+  ASSERT_TRUE(plan());
+  states_[4].health = Health::up;
+  ASSERT_TRUE(plan());
+  EXPECT_TRUE(placement_.shards == before.shards);
+}
+
+TEST_F(Planning, TheMovesGoOnIfItComesBackEmpty) {
+  add_stores(std::vector<std::string>(6));
+  settle();
+  states_[4].health = Health::lost;
+  ASSERT_TRUE(plan());
+  states_[4] = {Health::up, {.store = placement_.stores[4].identity}};
+  EXPECT_FALSE(plan());
+}
+
+TEST_F(Planning, AStoreThatHasBeenReplacedIsGivenTheVeryShardsThatItHasKept) {
+  for (int round = 0; round < 4; ++round) add_stores({"a", "b", "c"});
+  settle();
+  const StoreReport before = states_[4].report;
+  states_[4].health = Health::lost;
+  settle();
+  ASSERT_EQ(load(4), 0);
+
+  states_[4] = {Health::up, before};
+  EXPECT_FALSE(plan());  // It has yet to read the log.
+  states_[4].report.applied = end_;
+  ASSERT_TRUE(plan());
+  EXPECT_FALSE(placement_.stores[4].is_awaited);
+  settle();
+  EXPECT_LE((placement_.shards_of(before.store) - before.kept).size(), 2);
+  EXPECT_NEAR(load(4), 64, 1);
+}
+
+TEST_F(Planning, ALostStoreIsAwaitedUntilItIsDrainedOrGoneForGood) {
+  add_stores(std::vector<std::string>(6));
+  settle();
+  states_[4].health = states_[5].health = Health::lost;
+  settle();
+  EXPECT_TRUE(placement_.stores[4].is_awaited && placement_.stores[5].is_awaited);
+  placement_.stores[4].is_draining = states_[5].is_gone_for_good = true;
+  settle();
+  EXPECT_FALSE(placement_.stores[4].is_awaited || placement_.stores[5].is_awaited);
 }
 
 TEST_F(Planning, AMoveToAStoreThatIsLostIsGivenUp) {

@@ -19,6 +19,7 @@ struct StoreStatus {
   size_t shards = 0;  // Of 256.
   size_t incoming_shards = 0;
   size_t outgoing_shards = 0;
+  uint64_t lag_bytes = 0;  // Behind the foremost store. Zero unless it is up.
 };
 
 // A replacement of a keeper, with the newcomer's pages.

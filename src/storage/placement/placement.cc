@@ -55,6 +55,11 @@ ShardSet Placement::shards_of(const StoreIdentity& store) const {
   return held;
 }
 
+bool Placement::awaits(const StoreIdentity& store) const {
+  const std::optional<size_t> index = index_of(store.address);
+  return index && stores[*index].is_awaited;
+}
+
 Lsn Placement::latest_joint_state() const {
   return is_spread() ? std::ranges::max(shards, {}, &Holders::joint_since).joint_since : no_lsn;
 }

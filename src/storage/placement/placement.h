@@ -5,6 +5,9 @@
 //   L3. A shard moves in two steps. First a joining store copies it, and counts for nothing. Then, in
 //       the joint state, the log is freed only as far as both a majority of the current holders and
 //       a majority of the next ones have checkpointed (R9). A store leaves only after that.
+//   L4. A store that is lost is awaited. When it comes back it keeps the shards that have been moved away
+//       meanwhile, and brings them up to date, until a placement either gives them back or ends the wait.
+//       They count for nothing until then.
 #pragma once
 
 #include <memory>
@@ -49,9 +52,10 @@ struct Placement {
   struct Store {
     StoreIdentity identity;
     bool is_draining = false;
+    bool is_awaited = false;  // L4.
 
     bool is_vacant() const { return identity.address.host.empty(); }
-    static auto fields(auto& s) { return std::tie(s.identity, s.is_draining); }
+    static auto fields(auto& s) { return std::tie(s.identity, s.is_draining, s.is_awaited); }
     bool operator==(const Store&) const = default;
   };
 
@@ -76,6 +80,7 @@ struct Placement {
   std::optional<size_t> index_of(const io::Address& address) const;
   std::vector<io::Address> addresses(const StoreSet& members) const;
   ShardSet shards_of(const StoreIdentity& store) const;
+  bool awaits(const StoreIdentity& store) const;
   // The moves that are under way end once the stores have checkpointed beyond this.
   Lsn latest_joint_state() const;
   Shard shard_of_page(PageId page) const { return shard_of(ExtentId{raw(page) / extent_pages}); }

@@ -12,10 +12,11 @@ struct StoreReport {
   // After a power cut it would go on from here, and have all earlier changes to the `sound` shards.
   Lsn replay_from{};
   ShardSet sound;
+  ShardSet kept;  // The shards of which it has pages, however old. It can be given these cheaply (L4).
 
   Lsn checkpoint_of(Shard shard) const { return sound.contains(shard) ? replay_from : Lsn{}; }
   static auto fields(auto& r) {
-    return std::tie(r.store, r.applied, r.can_apply_until, r.replay_from, r.sound);
+    return std::tie(r.store, r.applied, r.can_apply_until, r.replay_from, r.sound, r.kept);
   }
 };
 

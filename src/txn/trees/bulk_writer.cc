@@ -31,6 +31,7 @@ Status BulkWriter::write_groups(Validator... validator) {
   for (std::span<const btree::Mutation> rest = mutations_; !rest.empty();) {
     RETURN_IF_ERROR(interrupt_.check());
     const size_t count = std::min(rest.size(), keys_per_group_);
+    const Lsn end_before = store_.tail().end();
     const Result<Lsn> applied = store_.apply(rest.first(count), interrupt_.deadline(), validator...);
     if (applied.status().is(Code::too_large) && count > 1) {
       keys_per_group_ = count / 2;
@@ -38,7 +39,7 @@ Status BulkWriter::write_groups(Validator... validator) {
     }
     RETURN_IF_ERROR(applied.status());
     rest = rest.subspan(count);
-    keep_pace_with_the_log(*applied);
+    keep_pace_with_the_log(end_before, *applied);
   }
   return {};
 }
@@ -48,10 +49,13 @@ Status BulkWriter::flush(btree::Validator validator) { return write_groups(valid
 
 // Every other commit has to wait until what we have put ahead of it is durable. If the log has stopped
 // altogether, it is for the next group's reservation to say so.
-void BulkWriter::keep_pace_with_the_log(Lsn group_end) {
+void BulkWriter::keep_pace_with_the_log(Lsn end_before, Lsn group_end) {
   constexpr io::Duration patience = std::chrono::milliseconds(250);
   const Lsn earlier_end = std::exchange(recent_ends_[groups_++ % groups_ahead], group_end);
   store_.tail().wait_durable(earlier_end, std::min(io::after(patience), interrupt_.deadline())).ignore();
+  // What others wrote in the same moment counts too, but for no more than a few groups of our own.
+  const uint64_t bytes = std::min(std::max(group_end, end_before) - end_before, groups_ahead * group_bytes);
+  store_.tail().bulk_pace().wait(bytes, group_end, std::min(io::after(patience), interrupt_.deadline()));
   io::yield();
 }
 

@@ -41,7 +41,7 @@ class BulkWriter {
  private:
   template <typename... Validator>
   Status write_groups(Validator... validator);
-  void keep_pace_with_the_log(Lsn group_end);
+  void keep_pace_with_the_log(Lsn end_before, Lsn group_end);
 
   // Small enough that other commits hardly notice such a group, or the latches that it holds.
   static constexpr size_t group_bytes = 128 * KiB;

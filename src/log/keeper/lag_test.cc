@@ -1,0 +1,97 @@
+// A keeper that falls behind: what is kept for it, how it catches up, and who waits for it.
+#include "log/testing/keeper_story.h"
+
+namespace spillway::log {
+namespace {
+
+using Lag = KeeperStory;
+
+// As a bulk writer does: it keeps a few groups ahead of the majority. Returns the most that keeper 2 lacked.
+uint64_t write_in_bulk(SimulatedKeepers& keepers, SimulatedPrimary& primary, uint64_t bytes) {
+  const std::string text(32 * KiB, 'x');
+  Tail& tail = primary.writer().tail();
+  uint64_t worst_lag = 0;
+  for (uint64_t written = 0; written < bytes; written += text.size()) {
+    const Lsn end = must(primary.append(text));
+    CHECK_OK(tail.wait_durable(back_from(end, 2 * text.size()), io::after(5s)));
+    tail.bulk_pace().wait(text.size(), end, io::no_deadline);
+    worst_lag = std::max(worst_lag, end - Lsn{static_cast<uint64_t>(keepers.metric(2, "log_end_bytes"))});
+  }
+  return worst_lag;
+}
+
+constexpr SimulatedKeepers::Options roomy{.limit_bytes = 64 * MiB, .tail_bytes = 2 * MiB};
+
+TEST_F(Lag, TheLogIsKeptForAnAbsentKeeperAcrossAFailover) {
+  run([&](SimulatedKeepers& keepers) {
+    keepers.set_checkpointing(true);
+    SimulatedPrimary& first = keepers.elect();
+    ASSERT_OK(first.commit_bytes(100'000));
+    pass(1s);
+    keepers.crash(2);
+    first.crash();
+    ASSERT_OK(keepers.elect().commit_bytes(500'000));
+    pass(5min);
+    keepers.start(2);
+    EXPECT_EQ(keepers.durable_log(2).size(), 600);
+  });
+}
+
+TEST_F(Lag, LogThatIsOnlyKeptTakesNoRoomFromCommits) {
+  run([&](SimulatedKeepers& keepers) {
+    keepers.set_checkpointing(true);
+    keepers.elect().crash();
+    keepers.crash(2);
+    SimulatedPrimary& primary = keepers.elect();
+    for (int round = 0; round < 40; ++round) {
+      ASSERT_OK(primary.commit_bytes(100'000));
+      pass(200ms);
+      const Report report = keepers.survey(0).report;
+      EXPECT_GT(report.room - report.synced, 850 * KiB);
+      if (round > 10) EXPECT_GT(report.synced - report.start, 550 * KiB);
+    }
+  });
+}
+
+TEST_F(Lag, AKeeperOnALongLinkFetchesSeveralPiecesAtOnce) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.crash(2);
+    ASSERT_OK(primary.commit_bytes(600'000));
+    network().slow_down(keepers.node(2).machine.name(), {20ms, 20ms});
+    keepers.start(2);
+    while (keepers.metric(2, "log_fetched_bytes_total") == 0) pass(1ms);
+    // A piece is a segment, of 64 KiB at most.
+    EXPECT_GT(keepers.metric(2, "log_fetched_bytes_total"), 100 * KiB);
+    EXPECT_EQ(keepers.durable_log(2).size(), 600);
+  });
+}
+
+TEST_F(Lag, BulkWorkWaitsForTheSlowestKeeper) {
+  run(roomy, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.node(2).machine.disk().set_delay({10ms, 10ms});
+    EXPECT_LT(write_in_bulk(keepers, primary, 16 * MiB), 1 * MiB);
+    EXPECT_EQ(keepers.metric(2, "log_fetched_bytes_total"), 0);
+  });
+}
+
+TEST_F(Lag, BulkWorkIsOnlySlowedByACrawlingKeeperAndLeavesAFrozenOneBehind) {
+  run(roomy, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.node(2).machine.disk().set_delay({400ms, 400ms});
+    io::Instant began = io::now();
+    write_in_bulk(keepers, primary, 8 * MiB);
+    EXPECT_LT(io::now() - began, 1200ms);
+
+    keepers.node(2).machine.pause();
+    pass(1100ms);
+    began = io::now();
+    write_in_bulk(keepers, primary, 8 * MiB);
+    EXPECT_LT(io::now() - began, 500ms);
+    keepers.node(2).machine.resume();
+  });
+}
+
+}  // namespace
+}  // namespace spillway::log
