@@ -175,6 +175,8 @@ void BufferPool::report(MetricsVisitor& visitor) const {
         counters.rejected_copies);
   count("refilled_pages_total", "Pages taken to their home in the background", counters.refilled_pages);
   show("pages_to_refill", "Pages whose copy is lost or away from its home", parts_->refill.pages_to_go());
+  show("refill_under_way", "1 from a change of the memory nodes until the refill has ended",
+       parts_->refill.is_balanced() ? 0 : 1);
   show("refill_seconds_left", "How long those will take, at the recent rate", parts_->refill.seconds_to_go());
   show("forwarding_lag_bytes", "Durable redo that memory nodes have yet to be sent",
        parts_->forwarder.lag_bytes());
