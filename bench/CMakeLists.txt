@@ -5,6 +5,9 @@ target_link_libraries(bench_processes PUBLIC spillway_memory spillway_storage)
 add_executable(pool_bench pool/main.cc)
 target_link_libraries(pool_bench PRIVATE bench_processes spillway_pool)
 
+add_executable(directory_bench directory/main.cc)
+target_link_libraries(directory_bench PRIVATE bench_processes spillway_pool)
+
 add_executable(storage_bench storage/main.cc storage/node_process.cc storage/redo_load.cc)
 target_link_libraries(storage_bench PRIVATE bench_processes)
 

@@ -13,7 +13,7 @@ from contextlib import ExitStack, contextmanager, suppress
 
 from . import lists
 from .connection import Lost, Refused
-from .faults import Faults, killed, slowed
+from .faults import Faults, cut_off, frozen, killed, slowed
 from .rig import CLIENT_PORT, MONITOR_PORT, NODE_PORT
 
 _TLS_REQUEST, _HALF_A_HELLO = struct.pack("!II", 8, 80877103), bytes.fromhex("160301020001")
@@ -31,7 +31,7 @@ def _begin_to_call(line, port):
 
 class FurtherFaults(Faults):
     FURTHER = ("stop", "wipe_database_node", "swap_memory_node", "break_off_calls", "demand_commit", "lose_most_disks", "back_up_across_a_kill",
-               "replace_across_a_second_fault", "resume_backup_to_servers")
+               "replace_across_a_second_fault", "resume_backup_to_servers", "strike_in_mid_refill")
     FURTHER_ON_VOLUMES = ("read_with_full_disks",)
     ERRANDS = (*Faults.ERRANDS, "swap_memory_node")
     ONLY_WHEN_WHOLE = (*Faults.DISK_LOSSES, "demand_commit", "lose_most_disks", "back_up_across_a_kill", "read_with_full_disks",
@@ -64,6 +64,22 @@ class FurtherFaults(Faults):
             self._rig.memory[-1].start()
         with self._draining("drain-memory", old, self._rig.memory):
             yield
+
+    @contextmanager
+    def strike_in_mid_refill(self):
+        """Pages are on their way to a memory node, over a slow link, when it, a store or the primary fails."""
+        home = self._some(self._rig.memory, at_most=1)[0]
+        with slowed(home, megabits=50):
+            with killed(*self._random.choice([[home], self._rig.memory])):
+                time.sleep(0.5)
+            deadline, awaited = time.monotonic() + 5, 0
+            while not awaited and time.monotonic() < deadline:
+                awaited = home.metrics(timeout_s=0.5).get("memory_awaited_pages", 0)
+            self._note(f"{awaited:.0f} pages awaited")
+            victim = self._random.choice([lambda: home, self._primary, lambda: self._some(self._with_disks(), at_most=1)[0]])()
+            strike = self._random.choice([killed, frozen, lambda node: cut_off(self._rig, node)])
+            with strike(victim):
+                yield
 
     @contextmanager
     def break_off_calls(self):

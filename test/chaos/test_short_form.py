@@ -39,5 +39,9 @@ def test_a_backup_that_is_broken_off_is_resumed_and_restores(tmp_path):
     run_faults(tmp_path, ["resume_backup_to_servers"], "--page-stores=1")
 
 
+def test_they_hold_whoever_fails_in_the_middle_of_a_refill(tmp_path):
+    run_faults(tmp_path, ["strike_in_mid_refill", "swap_memory_node"])
+
+
 def test_they_hold_with_tls_too_whoever_breaks_off_a_call(tmp_path):
     run_faults(tmp_path, ["break_off_calls", "freeze_primary", "stop", "lose_most_disks"], "--tls")

@@ -58,7 +58,7 @@ def test_the_credentials_of_a_memory_node_open_no_service(cluster):
     """But for the delivery of pages, which takes the primary's ticket as well."""
     stolen = RoleFile(cluster, "memory")
     for service in SERVICES:
-        address = address_of(cluster, {"memory": "memory-0", "transfer_from_memory": "memory-0", "control": "database-0"}.get(service, "storage-0"))
+        address = address_of(cluster, {"memory": "memory-0", "transfer_from_memory": "memory-0", "transfer_from_memory": "memory-0", "control": "database-0"}.get(service, "storage-0"))
         with Call(cluster, address, service, stolen) as call:
             assert call.verdict == "no right", service
         for role in "database", "administrator":

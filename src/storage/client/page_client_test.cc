@@ -128,6 +128,69 @@ TEST(SlowStorage, AddsThreeMillisecondsAndCapsTheRate) {
       slow_options());
 }
 
+// Stands in for a primary that orders all it can from every store, and for the memory node that gets it.
+class EndlessTransfers {
+ public:
+  explicit EndlessTransfers(SimulatedStores& stores)
+      : host_(stores.simulation().add_machine("memory")),
+        server_(must(
+            host_.run([&] { return io::ChannelServer::listen(host_, {"memory", 7000}, stores.cluster); }))),
+        orders_(host_) {
+    server_->serve(io::Service::delivery, [this](io::Channel& store) { count_pages(store).ignore(); });
+    for (size_t order = 0; order < 8 * stores.store_count; ++order) {
+      orders_.spawn(
+          [this, &stores, order] { keep_ordering(stores.address(order % stores.store_count)).ignore(); });
+    }
+  }
+
+  size_t take_count() { return std::exchange(pages_, 0); }
+
+ private:
+  Status count_pages(io::Channel& store) {
+    while (true) {
+      ASSIGN_OR_RETURN(const io::Message message, store.receive(io::no_deadline));
+      pages_ += message.attachment.empty() ? 0 : 1;
+      if (message.attachment.empty()) store.try_send({io::type_of(page::TransferMessage::receipt)});
+    }
+  }
+
+  Status keep_ordering(const io::Address& store) {
+    ASSIGN_OR_RETURN(const auto channel,
+                     io::Channel::connect(host_, store, SimulatedStores::cluster,
+                                          io::Service::transfer_from_store, io::no_deadline));
+    page::TransferOrder order{.destination = server_->address()};
+    for (uint64_t id = 0; id < order.max_pages; ++id) order.pages.push_back({PageId{id}, no_lsn});
+    while (true) RETURN_IF_ERROR(page::give_order(*channel, order));
+  }
+
+  io::Machine& host_;
+  size_t pages_ = 0;
+  std::unique_ptr<io::ChannelServer> server_;
+  io::TaskGroup orders_;
+};
+
+TEST(SlowStorage, TransfersTakeWhatTheMissesLeaveAndDoNotDelayThem) {
+  with_stores(
+      [](SimulatedStores& stores) {
+        write_each_page(stores);
+        const auto client = stores.connect();
+        EndlessTransfers transfers(stores);
+        pass(50ms);
+
+        transfers.take_count();
+        const Reads few = read_for(stores, *client, 30, 200ms);
+        EXPECT_LT(few.longest, 4500us);
+        EXPECT_NEAR(few.count + transfers.take_count(), 30'000 * 0.2, 30'000 * 0.2 * 0.05);
+
+        const Reads crowd = read_for(stores, *client, 600, 400ms);
+        const size_t transferred = transfers.take_count();
+        EXPECT_GT(crowd.count, 26'000 * 0.4);
+        EXPECT_GT(transferred, 1000 * 0.4);
+        EXPECT_LT(crowd.count + transferred, 31'000 * 0.4);
+      },
+      slow_options());
+}
+
 TEST(PageClient, BackgroundReadsGiveWayToDemands) {
   with_stores(
       [](SimulatedStores& stores) {

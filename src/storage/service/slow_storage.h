@@ -12,20 +12,27 @@ namespace spillway::storage {
 class SlowStorage {
  public:
   static constexpr io::Duration added_delay = std::chrono::milliseconds(3);
+  // Transfers book turns this far ahead, since an unused one is lost, and a task does not wake on the dot.
+  static constexpr io::Duration booking_horizon = std::chrono::milliseconds(2);
 
   // For all the stores together. Zero turns it off.
   explicit SlowStorage(uint64_t pages_per_second) : pages_per_second_(pages_per_second) {}
 
   bool is_on() const { return pages_per_second_ != 0; }
 
-  // Call it when the page is ready to be sent. Each of the cluster's stores gets an equal share.
-  Status hold_back_page(size_t store_count) { return io::sleep_until(book_page(store_count)); }
+  // For a miss. Call it when the page is ready to be sent. Each of the cluster's stores gets an equal share.
+  // It goes before the turns that transfers have booked ahead, which then come that much later.
+  Status hold_back_page(size_t store_count) {
+    const io::Instant turn = std::max({next_turn_of_a_miss_, next_turn_ - booking_horizon, io::now()});
+    next_turn_of_a_miss_ = turn + time_for_a_page(store_count);
+    book_page(store_count);
+    return io::sleep_until(turn + added_delay);
+  }
 
-  // The same, but it only says when the page may leave.
+  // For a transfer. It takes the first turn that nobody has, and says when the page may leave.
   io::Instant book_page(size_t store_count) {
-    const uint64_t nanoseconds = store_count * std::nano::den;
     const io::Instant turn = std::max(next_turn_, io::now());
-    next_turn_ = turn + io::Duration((nanoseconds + pages_per_second_ - 1) / pages_per_second_);
+    next_turn_ = turn + time_for_a_page(store_count);
     return turn + added_delay;
   }
 
@@ -33,8 +40,13 @@ class SlowStorage {
   io::Instant next_turn() const { return next_turn_; }
 
  private:
+  io::Duration time_for_a_page(size_t store_count) const {
+    return io::Duration((store_count * std::nano::den + pages_per_second_ - 1) / pages_per_second_);
+  }
+
   const uint64_t pages_per_second_;
   io::Instant next_turn_;
+  io::Instant next_turn_of_a_miss_;
 };
 
 }  // namespace spillway::storage

@@ -13,8 +13,6 @@ using namespace std::chrono_literals;
 constexpr size_t busy_reads = 32;
 constexpr size_t reads_that_transfers_always_get = 2;
 
-// Turns are booked this far ahead, since an unused one is lost, and a task does not wake on the dot.
-constexpr io::Duration booking_horizon = 2ms;
 constexpr io::Duration longest_wait_for_a_turn = 2ms;
 // Another store may have the page at once.
 constexpr io::Duration longest_wait_for_redo = 200ms;
@@ -66,6 +64,7 @@ Status TransferReader::begin_reads(std::span<const page::WantedPage> pages, size
 }
 
 Status TransferReader::wait_for_a_spare_turn() {
+  constexpr io::Duration booking_horizon = SlowStorage::booking_horizon;
   const io::Deadline patience = io::after(longest_wait_for_a_turn);
   while (slow_storage_.next_turn() > io::now() + booking_horizon && io::now() < patience) {
     // Waking a little later than need be lets one wake-up begin several reads.

@@ -1,9 +1,8 @@
 // TransferReader builds the pages that a store sends to memory nodes, with whatever the misses leave of
 // its disk and its link. It runs on the store's worker.
 //   TR1. While misses are being read, transfers keep few reads of their own under way.
-//   TR2. On slow storage a transfer takes only turns that are about to go unused, so a miss waits at most
-//        a moment longer for it. But it gets a small share even of a store that misses keep busy, so that
-//        a refill ends.
+//   TR2. On slow storage a transfer takes only turns that are about to go unused, and a miss goes first.
+//        But it gets a small share even of a store that misses keep busy, so that a refill ends.
 #pragma once
 
 #include <absl/functional/function_ref.h>

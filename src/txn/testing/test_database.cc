@@ -48,6 +48,7 @@ class InProcessBackend final : public Backend {
 
 TestDatabase::TestDatabase(io::Environment& environment, TestOptions options)
     : environment_(environment), options_(std::move(options)), storage_(environment, options_.tail_bytes) {
+  if (!options_.memory_nodes.empty()) storage_.serve_transfers({"127.0.0.1", 0}, test_cluster);
   open();
 }
 

@@ -1,6 +1,7 @@
 // The faults and the operator's commands that a Scenario draws from.
 #include <spdlog/spdlog.h>
 
+#include "base/readings.h"
 #include "scenario.h"
 
 namespace spillway::simulation {
@@ -126,6 +127,10 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
            run.network_.reset_connections(node.name());
          });
        }},
+      {"strike in the middle of a transfer to a memory node", 4,
+       [](Scenario& run) {
+         run.with_a_memory_node([&](NodeMachine& home) { run.strike_in_mid_transfer(home); });
+       }},
       {"make a memory node lie", 4,
        [](Scenario& run) {
          if (run.setup_.has_secret) return;  // The liar is a relay, which cannot pass for the primary.
@@ -208,6 +213,30 @@ NodeMachine& Scenario::any_of(const Cluster::Nodes& nodes) {
 void Scenario::with_a_memory_node(const std::function<void(NodeMachine&)>& act) {
   const Cluster::Nodes nodes = cluster_.nodes(NodeKind::memory);
   if (!nodes.empty()) act(any_of(nodes));
+}
+
+// A restart has the node's pages sent to it again: by the stores, or by the nodes that stood in for it.
+void Scenario::strike_in_mid_transfer(NodeMachine& home) {
+  home.crash();
+  io::sleep_for(random_.between(0ms, 200ms)).ignore();
+  home.start_if_down();
+  bank_.rush_for(10ms);
+  const auto awaits_pages = [&] {
+    return home.role() != nullptr && metric_of(*home.role(), "memory_awaited_pages") > 0;
+  };
+  for (const io::Deadline deadline = io::after(400ms); !awaits_pages(); io::sleep_for(200us).ignore()) {
+    if (io::now() > deadline) return;
+  }
+  ++tally_["faults in the middle of a transfer"];
+  NodeMachine& victim =
+      any_of({&home, &primary(), &any_storage_node(), &any_of(cluster_.nodes(NodeKind::memory))});
+  const std::array<std::function<void()>, 4> blows{
+      [&] { restart(victim); },
+      [&] { victim.machine().pause(); },
+      [&] { network_.cut(victim.name(), home.name()); },
+      [&] { network_.reset_connections(victim.name()); },
+  };
+  blows[random_.below(blows.size())]();
 }
 
 // Into two sides. Sometimes only the database nodes are cut off from the other side.

@@ -51,6 +51,7 @@ class Scenario {
   NodeMachine& any_database_node() { return any_of(cluster_.nodes(cluster::NodeKind::database)); }
   NodeMachine& primary() { return cluster_.primary() != nullptr ? *cluster_.primary() : any_database_node(); }
   void with_a_memory_node(const std::function<void(NodeMachine&)>& act);
+  void strike_in_mid_transfer(NodeMachine& home);
   void split();
   void hold_up_workers();
   void let_pass(io::Duration duration);
