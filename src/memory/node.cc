@@ -98,13 +98,13 @@ Status Node::take_deliveries(io::Channel& source) {
       const std::lock_guard lock(latch_);
       service_.take_delivery(ticket, message.attachment);
     }
-    if (count % pages_between_yields == 0) io::yield();
+    give_way_to_fetches(count);
   }
 }
 
 Status Node::read_images(std::span<const page::WantedPage> pages, std::vector<std::string>& images) {
   for (size_t i = 0; i < pages.size(); ++i) {
-    if (i % pages_between_yields == 0) io::yield();
+    give_way_to_fetches(i);
     const std::lock_guard lock(latch_);
     if (std::optional<std::string> image = service_.image_of(pages[i].id))
       images.push_back(*std::move(image));
@@ -119,9 +119,16 @@ void Node::release_empty_slots() {
   };
   while (io::sleep_for(1s).ok()) {
     for (size_t count = 1; !io::is_cancelled() && release_one(); ++count) {
-      if (count % pages_between_yields == 0) io::yield();
+      give_way_to_fetches(count);
     }
   }
+}
+
+// Yielding alone would put a few pages from each of 27 stores into every turn of the worker.
+void Node::give_way_to_fetches(size_t pages_done) {
+  if (pages_done % pages_between_yields != 0) return;
+  const std::lock_guard one_at_a_time(background_turn_);
+  io::yield();
 }
 
 Occupancy Node::occupancy() const {
