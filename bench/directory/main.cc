@@ -25,7 +25,9 @@ struct Settings {
   size_t memory_nodes = 16;
   uint16_t first_port = 7600;
 
-  io::Address address_of(size_t node) const { return {"127.0.0.1", static_cast<uint16_t>(first_port + node)}; }
+  io::Address address_of(size_t node) const {
+    return {"127.0.0.1", static_cast<uint16_t>(first_port + node)};
+  }
   uint64_t node_bytes() const { return 2 * pages * page::page_bytes / memory_nodes; }
 };
 
@@ -73,12 +75,16 @@ void run_primary(io::Environment& environment, const Settings& settings) {
     }
   };
   watch_until([&] { return pool.statistics().pages_to_refill == settings.pages; });
-  fmt::print("All {} pages were counted as lost after {:.1f} s.\n", settings.pages, io::to_seconds(io::now() - start));
+  fmt::print("All {} pages were counted as lost after {:.1f} s.\n", settings.pages,
+             io::to_seconds(io::now() - start));
   const io::Deadline end = io::after(10s);
   watch_until([&] { return io::now() > end; });
-  const auto microseconds = [&](double rank) { return io::to_seconds(turns.totals().percentile(rank)) * 1e6; };
-  fmt::print("Another task on the worker waited {:.0f} us at p99, {:.0f} us at p99.9 and {:.0f} us at most.\n",
-             microseconds(0.99), microseconds(0.999), microseconds(1));
+  const auto microseconds = [&](double rank) {
+    return io::to_seconds(turns.totals().percentile(rank)) * 1e6;
+  };
+  fmt::print(
+      "Another task on the worker waited {:.0f} us at p99, {:.0f} us at p99.9 and {:.0f} us at most.\n",
+      microseconds(0.99), microseconds(0.999), microseconds(1));
   fmt::print("The process took {} at most.\n", format_size(bench::peak_resident_bytes({getpid()})));
 }
 
