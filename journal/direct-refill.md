@@ -39,8 +39,45 @@ table's rows. Now the nodes list what they hold.
 the log, from the filter by shard to a read of the past, relies on a record being for one page. One record for each
 page is 1.5 GB for a terabyte, and the parents' entries, which were always erased, cost about as much again.
 
+## Measured
+
+`bench/refill` at scale 256 on an idle machine of 32 cores, with `--slow-storage`. Each line is one run. "Storage" is what
+the stores sent for the refill and for misses together, of the 30,000 pages a second that they may. "Moved" leaves out
+the pages that misses brought home. The time runs from the fault or the command, and for `add` includes starting the node.
+
+| Step | Memory nodes | Payments a second | Time, s | Moved a second | Storage, % | p99 before, ms | p99 meanwhile, ms | Longest wait, ms |
+|---|---|---|---|---|---|---|---|---|
+| Lose one | 16 | 100,000 | 1.2 | 20,600 | 83 | 11.1 | 12.4 | 43 |
+| Lose one | 8 | 60,000 | 2.0 | 22,100 | 95 | 7.1 | 9.9 | 42 |
+| Lose one | 16 | 10,000 | 1.2 | 23,700 | 81 | 1.7 | 9.1 | 29 |
+| Lose all | 16 | 100,000 | 15.7 | 4,800 | 97 | 5.4 | 8,727 | 8,780 |
+| Lose all | 16 | 10,000 | 15.0 | 19,900 | 97 | 330 | 79 | 124 |
+| Add | 16 | 100,000 | 1.5 | 18,000 | 0 | 6.2 | 6.7 | 20 |
+| Add | 8 | 60,000 | 1.9 | 26,100 | 0 | 2.5 | 5.0 | 17 |
+| Drain | 16 | 100,000 | 1.1 | 23,400 | 0 | 5.2 | 7.1 | 26 |
+| Drain | 8 | 60,000 | 1.7 | 29,100 | 0 | 3.3 | 5.2 | 13 |
+
+- A node of this rig holds about one second's worth of pages, so the start and the end of each pass weigh heavily. The
+  longer the step, the nearer it comes to its limit. Nothing here was run at full size or between machines.
+- At 97% of storage, a node of 8 million pages takes 275 s, and all 107 million take 61 minutes. A drain at 29,100 a second
+  takes 275 s. An addition at 26,100 takes 306 s, which is just over the five minutes that are the aim.
+- When all nodes are lost, 100,000 payments a second miss six times what storage can send, so they queue until most pages
+  are back. No refill can change that. Even at 10,000 a second the misses alone take 60% of storage at first.
+- Why the p99 was 330 ms before one of the faults is not known.
+
+`directory_bench` gives a new primary 107 million pages and 16 empty memory nodes. On a busy machine it had learned the
+directory and counted every page as lost after 22.5 s. Meanwhile another task on the same worker waited at most 0.8 ms of
+processor time at p99, and 12 ms at the worst.
+
 ## What went wrong
 
+- Transfers book their turns on slow storage 2 ms ahead, and misses at first queued behind those. The median read from
+  storage then took nearly 6 ms, not 3. Misses now go first, and the booked turns move back.
+- A memory node yielded after every four delivered pages, but did so for each source, so a fetch could wait behind four
+  pages from every one of them. Now one source at a time goes between two fetches. On a busy machine the p99 during an addition
+  had been 22 and 44 ms in two runs, and was then 11 and 12 ms at another size.
+- A batch was announced before anyone knew whether its source could reach the home. The simulation of the whole cluster had a
+  memory node that took no deliveries, and there the refill went on giving up good copies for ever. An order without pages now goes first.
 - A miss on a page in mid-transfer at first went to storage, although the old holder still had it. The test that a drain
   reads nothing from storage failed by one page. The home now names the old holder in its answer.
 - The listing dropped stale copies before any read could meet them, and so `remote_copies_rejected` stayed at zero after

@@ -16,12 +16,11 @@ constexpr io::Duration time_for_a_list = 4ms;
 
 void Inventory::start(size_t worker) {
   tasks_.spawn_on(worker, [this] {
-    bool knows_directory = false;
     while (io::sleep_for(layout_polling_interval).ok()) {
       const uint64_t layout = parts_.remote.layout_changes();
       if (!parts_.remote.has_members() || is_complete(layout)) continue;
-      knows_directory = knows_directory || learn_directory().ok();
-      if (knows_directory && list_new_connections()) complete_at_ = layout;
+      knows_directory_ = knows_directory_ || learn_directory().ok();
+      if (knows_directory_ && list_new_connections()) complete_at_ = layout;
     }
   });
 }

@@ -19,6 +19,7 @@ class Inventory {
   void start(size_t worker);
   void stop() { tasks_.cancel_and_join(); }
 
+  bool knows_directory() const { return knows_directory_; }
   // For the nodes as they were at that value of RemoteTier::layout_changes().
   bool is_complete(uint64_t layout) const { return complete_at_ == layout; }
 
@@ -30,6 +31,7 @@ class Inventory {
   io::Environment& environment_;
   const Loader::Parts parts_;
   std::map<memory::NodeSlot, uint64_t> listed_connections_;
+  std::atomic<bool> knows_directory_ = false;
   std::atomic<uint64_t> complete_at_ = UINT64_MAX;
   io::TaskGroup tasks_;
 };

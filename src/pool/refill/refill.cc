@@ -50,11 +50,15 @@ uint64_t Refill::seconds_to_go() const {
 
 void Refill::keep_balanced() {
   while (io::sleep_for(polling_interval).ok()) {
-    if (!parts_.remote.has_members()) pages_to_go_ = 0;
+    // A count of only those pages that have been learned so far would promise too much.
+    if (!parts_.remote.has_members() || !inventory_.knows_directory()) {
+      pages_to_go_ = 0;
+      continue;
+    }
     const io::Duration pause =
         std::max(shortest_census_interval, census_time_ * census_times_between_tidyings);
     const bool is_untidy = disturbances() != tidy_at_ && io::now() > counted_at_ + pause;
-    if (parts_.remote.has_members() && (!is_balanced() || is_untidy)) {
+    if (!is_balanced() || is_untidy) {
       if (const Status done = do_round(); !done.ok() && !done.is(Code::cancelled)) {
         if (failures_.allows()) spdlog::warn("some pages have yet to reach their memory nodes: {}", done);
         io::sleep_for(pause_after_a_failure).ignore();
@@ -91,7 +95,8 @@ Result<Census> Refill::count_pages(bool has_inventory) {
       std::max(least_notable_loss, raw(parts_.versions.end()) / pages_per_negligible_loss);
   const uint64_t pages = is_balanced() && census.pages < notable ? 0 : census.pages;
   const uint64_t before = pages_to_go_.exchange(pages);
-  if (before == 0) {
+  // Most pages do not move before the inventory is complete, which says nothing about the rate afterwards.
+  if (before == 0 || !has_inventory) {
     pages_per_second_ = static_cast<double>(context_.pages_per_second);
   } else if (pages <= before && elapsed > io::Duration::zero()) {
     const double rate = static_cast<double>(before - pages) / io::to_seconds(elapsed);
