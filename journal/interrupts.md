@@ -79,8 +79,9 @@ noise, but the primary's CPU time for a commit rose from 43 to 62 us flat out, a
 
 **The standard rig has not been measured on an idle machine.** With its threads tied to cores that others kept busy, it ran
 at a tenth of its usual rate. There the thread lost in each of six pairs of runs flat out, with medians of 17,900 against
-24,700 transactions a second. Our guess is that a spinning thread on a shared core waits its turn, and that every commit
-then waits with it.
+24,700 transactions a second. In a second series it lost in three of six, with 46,200 against 52,700, while single runs lay
+between 21,000 and 111,000. We guessed that a spinning thread on a shared core was to blame, but without the spinning the
+median was 32,500.
 
 ## The watchdog
 
