@@ -3,7 +3,9 @@
 // position.
 //   SPILLWAY_SEED=1234 build/simulation_test --gtest_filter='*Backups*'
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
+#include <csignal>
 #include <cstdlib>
 
 #include "storage/testing/backup_story.h"
@@ -22,6 +24,7 @@ class FaultyBackups {
       : story_(story), fleet_(story.fleet()), random_(story.simulation().random()) {}
 
   void run() {
+    if (std::getenv("SPILLWAY_SEED") != nullptr) spdlog::set_level(spdlog::level::info);
     story_.write(300);
     for (uint64_t added = random_.below(3); added > 0; --added, ++store_count_) fleet_.add_store();
     const std::string directory = random_.chance(0.7) ? BackupStory::on_servers("/backups/") : "/backups/";
@@ -105,7 +108,10 @@ class FaultyBackups {
           holder.resume();
         },
     };
-    faults[random_.below(std::size(faults))]();
+    const size_t fault = random_.below(std::size(faults));
+    spdlog::info("at {:.3f} s: fault {}, with node {}, server {} and {}",
+                 io::to_seconds(io::now().time_since_epoch()), fault, node, server, holder.name());
+    faults[fault]();
   }
 
   void write_for_a_while() {
@@ -126,6 +132,13 @@ class FaultyBackups {
   size_t store_count_ = SimulatedFleet::keeper_count;
 };
 
+uint64_t running_backup_seed = 0;
+
+// A CHECK that fails ends the whole process.
+void name_the_backup_seed(int /*signal*/) {
+  fmt::print(stderr, "replay with SPILLWAY_SEED={}\n", running_backup_seed);
+}
+
 class FaultsDuringBackups : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(FaultsDuringBackups, EachIsFinishedInTheEndAndHoldsTheDatabaseAtOnePosition) {
@@ -135,9 +148,11 @@ TEST_P(FaultsDuringBackups, EachIsFinishedInTheEndAndHoldsTheDatabaseAtOnePositi
   const uint64_t end = first + (only != nullptr    ? 1
                                 : count != nullptr ? std::stoull(count)
                                                    : usual_backup_seeds);
+  std::signal(SIGABRT, name_the_backup_seed);
   NodeOptions options = BackupStory::archiving_to(BackupStory::on_servers("/archive"));
   options.log_limit_bytes = 1 * MiB;
   for (uint64_t seed = first + GetParam(); seed < end; seed += backup_batches) {
+    running_backup_seed = seed;
     BackupStory::tell([](BackupStory& story) { FaultyBackups(story).run(); }, options, seed);
     ASSERT_FALSE(HasFailure()) << "replay with SPILLWAY_SEED=" << seed;
   }
