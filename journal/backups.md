@@ -79,7 +79,7 @@ three copies.
 
 ## Measured
 
-MEASURED
+`bench/backups` measures the rates, and what payments feel meanwhile.
 
 ## What the simulation found
 
@@ -91,6 +91,10 @@ not. Looking for the cause showed two races, each of which has a test of its own
   may take away.
 - A command was killed while its first orders were on their way. The next found no plan, made its own, and the servers
   ended up with one each. The first server now decides before the others are told.
+
+It also found commits refused for more than ten seconds beside one frozen server. The two timeouts for a server's answer
+had been swapped, so an append waited a minute. And since any failure made a keeper avoid a server for a while, two
+harmless restarts had sent all three keepers to the third. They now avoid only a server that has hung.
 
 Each of the 14 syncs in backups, the archive, expiry and the loading of a store was taken out in turn, and a test failed
 each time. Of eight other bugs that were planted, three went unnoticed by the unit tests at first: an end that was too

@@ -20,7 +20,7 @@ constexpr size_t worthwhile_chunk_bytes = 256 * KiB;
 constexpr io::Duration gathering_time = 5ms;
 constexpr io::Duration sync_interval = 200ms;
 constexpr io::Duration rest_after_failure = 1s;
-constexpr io::Duration failed_server_avoided_for = 30s;
+constexpr io::Duration hung_server_avoided_for = 30s;
 
 }  // namespace
 
@@ -116,7 +116,7 @@ Status Archiver::begin_file() {
       std::ranges::count_if(feed_.peers(), [this](const io::Address& peer) { return peer < self_; });
   const size_t first = rank + raw(synced_) / file_bytes_;
   const size_t count = archive_.repositories.size();
-  // A server that hangs costs seconds each time, so one that has failed comes last for a while.
+  // A server that hangs costs seconds each time, so one that has done so comes last for a while.
   std::vector<size_t> servers(count);
   std::iota(servers.begin(), servers.end(), 0);
   std::ranges::sort(servers, {}, [&](size_t server) {
@@ -141,8 +141,7 @@ Status Archiver::begin_file_on(size_t server) {
 
 Status Archiver::append(size_t server, const std::string& path, uint64_t offset) {
   Status status = archive_.repositories[server]->append_to_archive(path, offset, chunks_);
-  if (!status.ok() && !status.is(Code::already_exists))
-    avoided_until_[server] = io::after(failed_server_avoided_for);
+  if (status.is(Code::timed_out)) avoided_until_[server] = io::after(hung_server_avoided_for);
   return status;
 }
 

@@ -94,7 +94,7 @@ class RemoteRepository final : public Repository {
 
   // Calls are large or rare, so a connection for each costs little, and there is none to keep alive.
   Status call_once(RepositoryMessage kind, Bytes request, TakeReply take) {
-    const io::Duration silence = is_bulk_read(kind) ? longest_silence : longest_silence_in_bulk;
+    const io::Duration silence = is_bulk_read(kind) ? longest_silence_in_bulk : longest_silence;
     ASSIGN_OR_RETURN(const auto channel,
                      io::Channel::connect(environment_, server_, any_cluster, io::Service::backup,
                                           io::after(time_to_reach_server), repository_channel_limits));

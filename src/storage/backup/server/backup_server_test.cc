@@ -21,5 +21,20 @@ TEST(BackupServer, NoRequestLeavesItsDirectoryOrRemovesWhatHasNotExpired) {
   });
 }
 
+TEST(BackupServer, OneThatFreezesInTheMiddleOfAnAppendCostsAnArchiverOnlySeconds) {
+  BackupStory::tell([](BackupStory& story) {
+    story.server(0).disk().set_delay({100ms, 100ms});
+    io::TaskGroup freezer(story.simulation().environment());
+    freezer.spawn([&] {
+      pass(50ms);
+      story.server(0).pause();
+    });
+    const auto server = make_remote_repository(story.simulation().environment(), {"server-0", 7300}, {});
+    const io::Instant began = io::now();
+    EXPECT_CODE(server->append_to_archive("/" + ArchiveFileName().to_string(), 0, "chunks"), Code::timed_out);
+    EXPECT_LT(io::now() - began, 6s);
+  });
+}
+
 }  // namespace
 }  // namespace spillway::storage
