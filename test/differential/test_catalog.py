@@ -132,3 +132,16 @@ def test_search_path(twins, path):
         "DROP TABLE t"])
     twins.check("DROP TABLE public.pg_am")
     assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize("width", [3, 17, 25, 200])
+def test_order_of_rows(twins, width):
+    """A sort of up to 16 rows keeps equal ones in place by chance, so wider tables are what counts."""
+    twins.check(f"CREATE TABLE t ({', '.join(f'c{number * 37 % 211} int' for number in range(width))})")
+    columns = f"FROM pg_attribute WHERE attrelid {OF_TABLE} AND attnum > 0"
+    for query in [f"SELECT attname {columns} ORDER BY attnum", f"SELECT attname {columns} ORDER BY 1 DESC",
+                  f"SELECT * FROM (SELECT attname {columns} ORDER BY attnum DESC) s LIMIT 20",
+                  f"SELECT ARRAY(SELECT attname {columns} ORDER BY attname)",
+                  f"SELECT array_agg(attname) FROM (SELECT attname {columns} ORDER BY attnum) s",
+                  "SELECT column_name::text FROM information_schema.columns WHERE table_name = 't' ORDER BY ordinal_position"]:
+        twins.check(Statement(query, ordered=True))

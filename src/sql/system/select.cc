@@ -22,13 +22,13 @@ class Run {
 
   Rows result() {
     if (all_hold(select_.preconditions)) join_from(0);
-    sort(saved_, saved_keys_);
+    sort_rows(saved_, saved_keys_);
     if (select_.is_grouped) {
       output_groups();
     } else {
       output_rows();
     }
-    sort(output_, select_.order);
+    sort_rows(output_, select_.order);
     for (Row& row : output_) row.erase(row.begin(), row.begin() + std::ssize(select_.order));
     if (select_.distinct) remove_duplicates();
     output_.erase(output_.begin(), output_.begin() + row_count(select_.offset, 0));
@@ -118,11 +118,6 @@ class Run {
     evaluation_.add(output_, std::move(row));
   }
 
-  static void sort(Rows& rows, const Ordering& ordering) {
-    std::ranges::sort(
-        rows, [&](const Row& left, const Row& right) { return compare_keys(ordering, left, right) < 0; });
-  }
-
   void remove_duplicates() {
     Ordering all;
     for (const Expression* output : select_.outputs) all.push_back({output});
@@ -160,6 +155,21 @@ Row key_values(Evaluation& evaluation, const Ordering& ordering) {
   Row row;
   for (const SortKey& key : ordering) row.push_back(evaluation.value_of(*key.value));
   return row;
+}
+
+void sort_rows(Rows& rows, const Ordering& ordering) {
+  if (ordering.empty()) return;
+  // Debian's std::stable_sort calls a deprecated function, which Clang reports.
+  std::vector<Row*> order;
+  for (Row& row : rows) order.push_back(&row);
+  std::ranges::sort(order, [&](const Row* left, const Row* right) {
+    const int by_keys = compare_keys(ordering, *left, *right);
+    return by_keys != 0 ? by_keys < 0 : left < right;
+  });
+  Rows sorted;
+  sorted.reserve(rows.size());
+  for (Row* row : order) sorted.push_back(std::move(*row));
+  rows = std::move(sorted);
 }
 
 int compare_keys(const Ordering& ordering, const Row& left, const Row& right) {

@@ -53,5 +53,7 @@ struct Select {
 Row key_values(Evaluation& evaluation, const Ordering& ordering);
 // Compares the first values of two rows, one for each key.
 int compare_keys(const Ordering& ordering, const Row& left, const Row& right);
+// Rows with equal keys keep their order, so a query without ORDER BY keeps that of its source.
+void sort_rows(Rows& rows, const Ordering& ordering);
 
 }  // namespace spillway::sql::system

@@ -201,8 +201,7 @@ const Expression* SelectScope::collected(const PgQuery__FuncCall& call, bool as_
           rows.back().push_back(evaluation.value_of(*value));
           if (as_string && rows.back().back().is_null()) rows.pop_back();
         });
-        std::ranges::sort(
-            rows, [&](const Row& left, const Row& right) { return compare_keys(order, left, right) < 0; });
+        sort_rows(rows, order);
         for (Row& row : rows) row = {row.back()};
         return rows.empty() ? Value::null() : first_column_as_array(rows, evaluation.arena());
       });
