@@ -1,6 +1,7 @@
 """What the catalog says about a table is PostgreSQL's very text, which clients pick apart."""
 from random import Random
 
+import psycopg
 import pytest
 
 from .expressions import ExpressionMaker
@@ -145,3 +146,19 @@ def test_order_of_rows(twins, width):
                   f"SELECT array_agg(attname) FROM (SELECT attname {columns} ORDER BY attnum) s",
                   "SELECT column_name::text FROM information_schema.columns WHERE table_name = 't' ORDER BY ordinal_position"]:
         twins.check(Statement(query, ordered=True))
+
+
+@pytest.mark.parametrize("innermost", ["1", "'pg_am'::regclass::int", "('numeric(' || repeat('(', 40) || '9' || repeat(')', 41))::regtype::int"])
+def test_a_chain_of_deep_queries_cannot_overflow_the_stack(spillway_dsn, innermost):
+    def chain(length):
+        entries = [f"c{n} AS (SELECT {'abs(' * 130}(SELECT x FROM c{n - 1}){')' * 130} x)" for n in range(1, length + 1)]
+        return f"WITH c0 AS (SELECT {innermost} x FROM pg_am LIMIT 1), {', '.join(entries)} SELECT * FROM c{length}"
+
+    with psycopg.connect(spillway_dsn, autocommit=True) as connection:
+        outcomes = set()
+        for length in [*range(1, 70, 3), 190]:
+            try:
+                outcomes.add(len(connection.execute(chain(length)).fetchall()))
+            except psycopg.errors.StatementTooComplex:
+                outcomes.add("too deep")
+        assert 1 in outcomes and outcomes <= {1, "too deep"}

@@ -27,6 +27,11 @@ class Fiber {
   // Starts loading the frames that resume() will return through first.
   void prefetch() const;
 
+  // From inside: how much deeper its calls may go.
+  size_t stack_bytes_left() const {
+    return static_cast<const char*>(__builtin_frame_address(0)) - stack_.bottom();
+  }
+
   bool finished() const { return finished_; }
 
  private:

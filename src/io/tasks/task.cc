@@ -15,6 +15,10 @@ bool is_cancelled() {
 
 size_t worker_index() { return Worker::current() != nullptr ? Worker::current()->index() : 0; }
 
+size_t stack_bytes_left() {
+  return in_task() ? Worker::current()->running()->fiber.stack_bytes_left() : SIZE_MAX;
+}
+
 void yield() {
   if (in_task()) Worker::current()->yield();
 }

@@ -39,6 +39,9 @@ bool is_cancelled();
 // Below WorkerSet::worker_count(), or else reserved_worker_index. Zero on an ordinary thread.
 size_t worker_index();
 
+// How much deeper the running task's calls may go. On an ordinary thread it is SIZE_MAX.
+size_t stack_bytes_left();
+
 // Lets other tasks and I/O proceed. A long computation uses io/tasks/preemption.h instead.
 void yield();
 

@@ -3,10 +3,21 @@
 #include <algorithm>
 #include <set>
 
+#include "base/units.h"
+#include "io/tasks/task.h"
 #include "sql/types/compare.h"
 
 namespace spillway::sql::system {
 namespace {
+
+// The parser bounds the depth of each entry of WITH, but one entry runs inside the next that reads it. The
+// reserve is for what lies between two SELECTs: one expression, which may parse a name or a definition.
+void check_stack_depth() {
+  constexpr size_t reserve_bytes = 512 * KiB;
+  if (io::stack_bytes_left() < reserve_bytes) {
+    fail(sqlstate::statement_too_complex, "stack depth limit exceeded");
+  }
+}
 
 // One run of a Select. A saved row is the values of its sort keys, if any, and then of all sources.
 class Run {
@@ -145,6 +156,7 @@ class Run {
 }  // namespace
 
 SharedRows Select::run(Evaluation& evaluation) const {
+  check_stack_depth();
   const Evaluation::Group* enclosing = evaluation.set_group(nullptr);
   auto rows = std::make_shared<Rows>(Run(*this, evaluation).result());
   evaluation.set_group(enclosing);
