@@ -162,3 +162,24 @@ def test_a_chain_of_deep_queries_cannot_overflow_the_stack(spillway_dsn, innermo
             except psycopg.errors.StatementTooComplex:
                 outcomes.add("too deep")
         assert 1 in outcomes and outcomes <= {1, "too deep"}
+
+
+def test_names_are_not_shown_as_numbers(twins):
+    twins.check("CREATE TABLE t (id int PRIMARY KEY DEFAULT 1, other int DEFAULT 2); SET lock_timeout = '5min'")
+    expressions = ["array_agg(oid::regclass)", "ARRAY(SELECT 't'::regclass)", "ARRAY['t'::regclass, 't_pkey'::regclass]",
+                   "(ARRAY['int'::regtype])[1]", "(SELECT x FROM unnest(ARRAY['t'::regclass]) x)", "'table ' || oid::regclass",
+                   "array_to_string(array_agg(oid::regclass), ',')", "oid = ANY (ARRAY(SELECT 't'::regclass))",
+                   "string_agg(relname, NULL)", "pg_get_indexdef('t_pkey'::regclass, NULL, true)",
+                   "(SELECT setting FROM pg_settings WHERE name = 'lock_timeout')"]
+    differences = differences_in(twins, [f"SELECT ({each})::text AS a FROM pg_class WHERE oid {OF_TABLE}" for each in expressions])
+    assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize("expression", [
+    "concat(oid::regclass)", "CASE WHEN true THEN oid::regclass END", "oid::regclass::varchar(30)",
+    "array_position(ARRAY[1.0, 2.0], 2)", "array_to_string(ARRAY[true], ',')", "format_type(1186, 2147418115)",
+    "pg_encoding_to_char(8)", r"'a b' ~ 'a\b'", "'é' ~* 'É'", "'a' ~ '[[.a.]]'", r"E'a\nb' ~ '(?m)a.b'",
+    "(SELECT count(c.oid) FROM pg_am)"])
+def test_what_is_not_answered_alike_is_refused(twins, expression):
+    ours, theirs = twins.run(Statement(f"SELECT {expression} FROM pg_class c WHERE relname = 'pg_am'"))
+    assert ours == theirs or ours.sqlstate == "0A000"

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/expression/tree.h"
+#include "sql/system/object_names.h"
 #include "sql/system/relations.h"
 #include "sql/system/select_scope.h"
 #include "sql/types/array.h"
@@ -12,6 +13,8 @@ namespace spillway::sql::system {
 namespace {
 
 using Arguments = std::span<const Value>;
+
+Type element_type(Type array) { return is_reference(array) ? array.element() : Type(array.id); }
 
 // None for NULL.
 Row elements_of(Value array) {
@@ -40,7 +43,7 @@ const Expression* as_vector(Compiler& compiler, const Expression* literal, Type 
 }
 
 Query unnested(std::string name, const Expression* array) {
-  return {{{std::move(name), array->type.id}}, [=](Evaluation& evaluation) {
+  return {{{std::move(name), element_type(array->type)}}, [=](Evaluation& evaluation) {
             auto rows = std::make_shared<Rows>();
             for (const Value element : elements_of(evaluation.value_of(*array))) {
               evaluation.add(*rows, {element});
@@ -67,12 +70,13 @@ const Expression* SelectScope::array_operator(std::string_view symbol, const Exp
                             std::ranges::equal(elements_of(values[0]), elements_of(values[1]), same));
     });
   }
-  return compiler_.computed(type, sides, [](Evaluation& evaluation, Arguments values) {
-    if (values[0].is_null()) return values[1];
-    Row elements = elements_of(values[0]);
-    std::ranges::copy(elements_of(values[1]), std::back_inserter(elements));
-    return Array::pack(elements, evaluation.arena(), Array(values[0]).lower_bound());
-  });
+  return compiler_.computed(
+      is_reference(left->type) ? left->type : type, sides, [](Evaluation& evaluation, Arguments values) {
+        if (values[0].is_null()) return values[1];
+        Row elements = elements_of(values[0]);
+        std::ranges::copy(elements_of(values[1]), std::back_inserter(elements));
+        return Array::pack(elements, evaluation.arena(), Array(values[0]).lower_bound());
+      });
 }
 
 // A subscript, or a field of what expanded() yields.
@@ -91,7 +95,7 @@ const Expression* SelectScope::element(const PgQuery__AIndirection& indirection)
   }
 
   const Expression* arguments[] = {array, position};
-  return compiler_.computed(array->type.id, arguments, [=](Evaluation&, Arguments values) {
+  return compiler_.computed(element_type(array->type), arguments, [=](Evaluation&, Arguments values) {
     if (values[0].is_null() || values[1].is_null()) return Value::null();
     const Array elements(values[0]);
     const auto index = static_cast<size_t>(values[1].integer()) - elements.lower_bound();

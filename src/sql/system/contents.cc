@@ -273,7 +273,10 @@ void fill_roles(RowWriter& writer) {
 void fill_settings(RowWriter& writer) {
   const Settings& settings = writer.evaluation().execution().settings();
   for (const Parameter& parameter : all_parameters()) {
-    writer.add({{"name", parameter.name}, {"setting", settings.value_of(parameter)}});
+    std::string value(settings.value_of(parameter));
+    // SHOW says "5min", and this view the number of milliseconds.
+    if (parameter.name.ends_with("_timeout")) value = std::to_string(duration_setting(value).count());
+    writer.add({{"name", parameter.name}, {"setting", value}});
   }
 }
 

@@ -75,7 +75,9 @@ Value format_type(Evaluation& evaluation, Arguments values) {
   if (!type) return evaluation.text(values[0].integer() == 0 ? "-" : "???");
   const bool takes_modifier = type->id == bpchar || type->id == varchar || type->id == numeric ||
                               type->id == timestamp || type->id == timestamp_tz;
-  if (takes_modifier && !values[1].is_null() && values[1].integer() >= 0) {
+  const bool has_modifier = !values[1].is_null() && values[1].integer() >= 0;
+  if (has_modifier && type->id == interval) unsupported("an interval with fields or a precision");
+  if (takes_modifier && has_modifier) {
     type->modifier = static_cast<int32_t>(values[1].integer());
   }
   return evaluation.text(values[1].is_null() ? to_string(*type) : to_string_as_cast(*type));
@@ -103,6 +105,11 @@ Value user_name(Evaluation& evaluation, Arguments values) {
   return evaluation.text(fmt::format("unknown (OID={})", values[0].integer()));
 }
 
+// array_position compares texts, and so would miss 2.0 when asked for 2.
+bool is_equal_only_if_spelt_alike(Type type) {
+  return !type.is(numeric) && !type.is(float8) && !type.is(interval) && !is_reference(type);
+}
+
 Value array_position(Evaluation&, Arguments values) {
   const Array array(values[0]);
   for (size_t i = 0; i < array.size(); ++i) {
@@ -114,7 +121,6 @@ Value array_position(Evaluation&, Arguments values) {
 }
 
 Value array_to_string(Evaluation& evaluation, Arguments values) {
-  if (values[1].is_null()) return Value::null();
   const Array array(values[0]);
   std::string text;
   std::string_view separator;
@@ -142,7 +148,8 @@ Value array_upper(Evaluation&, Arguments values) {
 }
 
 Value encoding_name(Evaluation& evaluation, Arguments values) {
-  return evaluation.text(values[0].integer() == 6 ? "UTF8" : "");
+  if (values[0].integer() != 6) unsupported("an encoding other than UTF8");
+  return evaluation.text("UTF8");
 }
 Value quoted(Evaluation& evaluation, Arguments values) {
   return evaluation.text(quote_identifier(values[0].bytes()));
@@ -155,7 +162,7 @@ Value yes(Evaluation&, Arguments) { return Value::of_bool(true); }
 Value nothing(Evaluation&, Arguments) { return Value::null(); }
 Value size_in_bytes(Evaluation&, Arguments) { unsupported("pg_size_pretty"); }
 
-// Each gives NULL if its first argument is NULL. Arguments that are left out are NULL.
+// Most give NULL if any argument is NULL. Arguments that are left out reach `compute` as NULL.
 struct Function {
   std::string_view name;
   Type result;
@@ -210,7 +217,13 @@ const Expression* call_catalog_function(Compiler& compiler, std::string_view nam
   ExpressionList coerced;
   // The functions of arrays take elements of any type, and work on their text.
   const bool takes_any_array = name.starts_with("array_") && arguments[0]->type.is_array;
+  const Type element = arguments[0]->type.element();
+  if (name == "array_to_string" ? element.is(boolean) || element.is(bpchar)
+                                : name == "array_position" && !is_equal_only_if_spelt_alike(element)) {
+    unsupported(fmt::format("{} of {}", name, to_string(arguments[0]->type)));
+  }
   for (const Expression* argument : arguments) {
+    if (name == "array_to_string") argument = spelt_out(compiler, argument);
     const bool is_element = takes_any_array && (coerced.empty() || name == "array_position");
     coerced.push_back(compiler.coerced(argument, function->parameters[coerced.size()],
                                        is_element ? Coercion::explicit_cast : Coercion::implicit));
@@ -218,7 +231,9 @@ const Expression* call_catalog_function(Compiler& compiler, std::string_view nam
   return compiler.computed(function->result, coerced, [function](Evaluation& evaluation, Arguments given) {
     Row values(given.begin(), given.end());
     values.resize(function->parameters.size());
-    return values[0].is_null() ? Value::null() : function->compute(evaluation, values);
+    const bool takes_null = function->compute == format_type || function->compute == array_position;
+    const bool has_null = std::ranges::any_of(given.first(takes_null ? 1 : given.size()), &Value::is_null);
+    return has_null ? Value::null() : function->compute(evaluation, values);
   });
 }
 

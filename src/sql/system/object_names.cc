@@ -7,6 +7,7 @@
 #include "sql/settings/settings.h"
 #include "sql/system/contents.h"
 #include "sql/system/relations.h"
+#include "sql/types/array.h"
 
 namespace spillway::sql::system {
 namespace {
@@ -83,9 +84,36 @@ const Expression* as_reference(Compiler& compiler, const Expression* value, Type
 
 const Expression* spelt_out(Compiler& compiler, const Expression* value) {
   const Type type = value->type;
-  if (type != regclass && type != regtype && type != regnamespace) return value;
-  return compiler.computed(TypeId::text, {&value, 1}, [=](Evaluation& evaluation, Arguments values) {
-    return values[0].is_null() ? values[0] : evaluation.text(spelling_of(evaluation, type, values[0]));
+  if (!is_reference(type)) return value;
+  const Type result(TypeId::text, Type::no_modifier, type.is_array);
+  return compiler.computed(result, {&value, 1}, [=](Evaluation& evaluation, Arguments values) {
+    const auto spell = [&](Value oid) {
+      evaluation.poll();
+      return oid.is_null() ? oid : evaluation.text(spelling_of(evaluation, type.element(), oid));
+    };
+    if (!type.is_array || values[0].is_null()) return spell(values[0]);
+    const Array oids(values[0]);
+    Row names;
+    for (size_t i = 0; i < oids.size(); ++i) names.push_back(spell(oids[i]));
+    return Array::pack(names, evaluation.arena());
+  });
+}
+
+bool is_reference(Type type) {
+  return type.element() == regclass || type.element() == regtype || type.element() == regnamespace;
+}
+
+void check_references_keep_their_names(const Expression& expression) {
+  sql::visit(expression, [](const Expression& part) {
+    if (part.kind == ExpressionKind::external) return true;
+    const Type result = part.type.element();
+    const bool shows_number = category_of(result) == TypeCategory::string ||
+                              (result == Type(TypeId::oid) && part.kind != ExpressionKind::cast);
+    const auto is_named = [](const Expression* argument) { return is_reference(argument->type); };
+    if (shows_number && std::ranges::any_of(part.arguments, is_named)) {
+      unsupported("this use of a regclass, regtype or regnamespace without a cast to text or oid");
+    }
+    return true;
   });
 }
 

@@ -13,8 +13,13 @@ std::optional<Type> reference_type_named(std::string_view name);
 
 // From a name or a number.
 const Expression* as_reference(Compiler& compiler, const Expression* value, Type type);
-// A reference as text. Any other expression is returned as it is.
+// A reference as text, or an array of them as text[]. Any other expression is returned as it is.
 const Expression* spelt_out(Compiler& compiler, const Expression* value);
+
+// Whether it is one of the three types, or an array of one.
+bool is_reference(Type type);
+// Ordinary functions and casts would take a reference for its number. Fails if one of them would show that.
+void check_references_keep_their_names(const Expression& expression);
 
 // The OID of the relation that this text names, or NULL.
 Value find_class(Evaluation& evaluation, std::string_view name);

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Relation relations[] = {
     {"pg_am", 2601, "oid oid, amname name, amtype char", fill_access_methods},
-    {"pg_attrdef", 2604, "oid oid, adrelid oid, adnum int2, adbin text", fill_defaults},
+    {"pg_attrdef", 2604, "adrelid oid, adnum int2, adbin text", fill_defaults},
     {"pg_attribute", 1249,
      "attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, attnum int2, "
      "attndims int4, atttypmod int4, attstorage char, attcompression char, attnotnull bool, "

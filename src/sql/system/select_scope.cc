@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expression/tree.h"
+#include "sql/system/object_names.h"
 
 namespace spillway::sql::system {
 namespace {
@@ -59,6 +60,12 @@ Query SelectScope::finish(const PgQuery__SelectStmt& statement) {
     if (select_->having != nullptr) check_grouped(*select_->having);
   }
   return {columns_, [select = select_](Evaluation& evaluation) { return select->run(evaluation); }};
+}
+
+const Expression* SelectScope::bind(const Node& node) {
+  const Expression* bound = compiler_.binder().bind(node, *this);
+  check_references_keep_their_names(*bound);
+  return bound;
 }
 
 const Expression* SelectScope::bind_clause(const Node* node, Type type, std::string_view clause) {
@@ -169,16 +176,31 @@ Ordering SelectScope::ordering(NodeList clause, bool may_name_outputs) {
   return keys;
 }
 
+bool SelectScope::is_own_column(const Expression& expression) const {
+  return expression.kind == ExpressionKind::column &&
+         std::ranges::any_of(select_->sources, [&](const Source& source) {
+           return expression.index - source.first_slot < source.query.columns.size();
+         });
+}
+
+bool SelectScope::reads_only_outer_columns(const Expression& expression) const {
+  bool reads_any = false;
+  bool reads_own = false;
+  sql::visit(expression, [&](const Expression& part) {
+    reads_any |= part.kind == ExpressionKind::column;
+    reads_own |= is_own_column(part);
+    return true;
+  });
+  return outer_ != nullptr && reads_any && !reads_own;
+}
+
 void SelectScope::check_grouped(const Expression& expression) const {
   sql::visit(expression, [&](const Expression& part) {
     const auto is_part = [&](const SortKey& key) {
       return key.value == &part || equivalent(*key.value, part);
     };
-    const auto has_part = [&](const Source& source) {
-      return part.index - source.first_slot < source.query.columns.size();
-    };
     if (std::ranges::any_of(select_->group_keys, is_part)) return false;
-    if (part.kind == ExpressionKind::column && std::ranges::any_of(select_->sources, has_part)) {
+    if (is_own_column(part)) {
       fail(sqlstate::grouping_error,
            R"(column "{}" must appear in the GROUP BY clause or be used in an aggregate function)",
            part.name);

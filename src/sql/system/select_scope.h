@@ -23,7 +23,7 @@ class SelectScope final : public Scope {
   const Expression* intercept(const Node& node) override;
 
  private:
-  const Expression* bind(const Node& node) { return compiler_.binder().bind(node, *this); }
+  const Expression* bind(const Node& node);
   const Expression* bind_value(const Node& node) { return compiler_.binder().resolve(bind(node)); }
   const Expression* bind_clause(const Node* node, Type type, std::string_view clause);
 
@@ -36,6 +36,8 @@ class SelectScope final : public Scope {
   const Expression* output_or_expression(const Node& node, bool outputs_by_name);
   Ordering ordering(NodeList clause, bool may_name_outputs);
   void check_grouped(const Expression& expression) const;
+  bool is_own_column(const Expression& expression) const;
+  bool reads_only_outer_columns(const Expression& expression) const;
   Query finish(const PgQuery__SelectStmt& statement);
 
   // special_forms.cc

@@ -1,4 +1,6 @@
 // Subqueries, regular expressions, casts to names, and aggregates, in catalog queries.
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -20,6 +22,8 @@ std::string_view name_of(const PgQuery__FuncCall& call) {
   return last_name(nodes(call.funcname, call.n_funcname));
 }
 
+Type array_of(Type element) { return (is_reference(element) ? element : element.unmodified()).array(); }
+
 Value first_column_as_array(const Rows& rows, Arena& arena) {
   Row elements;
   for (const Row& row : rows) elements.push_back(row.front());
@@ -33,6 +37,22 @@ Value only_value(const Rows& rows) {
   return rows.empty() ? Value::null() : rows.front().front();
 }
 
+// RE2 and PostgreSQL agree on plain patterns. Beyond those they give other meanings to the same text: \b is
+// a backspace to PostgreSQL, and in the C collation only ASCII has case.
+bool means_the_same_to_re2(std::string_view pattern, bool case_sensitive) {
+  for (size_t at = 0; at < pattern.size(); ++at) {
+    const std::string_view rest = pattern.substr(at);
+    if (!case_sensitive && !absl::ascii_isascii(rest[0])) return false;
+    if (rest.starts_with("(?") && !rest.starts_with("(?:")) return false;
+    if (rest.starts_with("[[.") || rest.starts_with("[[=")) return false;
+    if (rest[0] == '\\' && rest.size() > 1) {
+      if (absl::ascii_isalnum(rest[1]) && !absl::StrContains("dDsSwWfnrt", rest[1])) return false;
+      ++at;
+    }
+  }
+  return true;
+}
+
 // RE2 cannot be interrupted. At worst it takes a step of some 20 ns for each byte of the text and each
 // instruction of the pattern's program, so what could take it more than a moment is refused.
 bool matches(std::string_view text, std::string_view pattern, bool case_sensitive) {
@@ -41,6 +61,7 @@ bool matches(std::string_view text, std::string_view pattern, bool case_sensitiv
   if (pattern.size() > max_pattern_bytes) {
     fail(sqlstate::program_limit_exceeded, "regular expression is longer than {} bytes", max_pattern_bytes);
   }
+  if (!means_the_same_to_re2(pattern, case_sensitive)) unsupported("this regular expression");
   RE2::Options options(RE2::Quiet);
   options.set_case_sensitive(case_sensitive);
   options.set_dot_nl(true);
@@ -94,7 +115,7 @@ const Expression* SelectScope::sublink(const PgQuery__SubLink& link) {
         type, {}, [=](Evaluation& evaluation, Arguments) { return only_value(*query.run(evaluation)); });
   }
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK && !type.is_array) {
-    return compiler_.computed(type.unmodified().array(), {}, [=](Evaluation& evaluation, Arguments) {
+    return compiler_.computed(array_of(type), {}, [=](Evaluation& evaluation, Arguments) {
       return first_column_as_array(*query.run(evaluation), evaluation.arena());
     });
   }
@@ -125,6 +146,10 @@ const Expression* SelectScope::special_operator(const PgQuery__AExpr& operation)
   if ((symbol == "=" || symbol == "||") && !has_rows) {
     const Expression* left = bind(*operation.lexpr);
     const Expression* right = bind(*operation.rexpr);
+    if (symbol == "||" && !left->type.is_array && !right->type.is_array) {
+      left = spelt_out(compiler_, left);
+      right = spelt_out(compiler_, right);
+    }
     return left->type.is_array ? array_operator(symbol, left, right)
                                : compiler_.binder().apply_operator(symbol, left, right);
   }
@@ -176,15 +201,18 @@ const Expression* SelectScope::row_number(const PgQuery__WindowDef& window) {
 
 const Expression* SelectScope::aggregate(const AggregateCall& call) {
   if (call.distinct) unsupported("an aggregate with DISTINCT on the catalog");
-  return over_group(call.type, [call](Evaluation& evaluation, Arguments) {
-    Accumulator accumulator;
-    evaluation.for_each_in_group([&] {
-      if (call.filter == nullptr || evaluation.value_of(*call.filter).is_true()) {
-        call.add(accumulator, evaluation.value_of(*call.argument));
-      }
-    });
-    return call.result(accumulator, evaluation.arena());
-  });
+  if (reads_only_outer_columns(*call.argument)) unsupported("an aggregate of the columns of an outer query");
+  return over_group(
+      is_reference(call.argument->type) && call.type.is(TypeId::oid) ? call.argument->type : call.type,
+      [call](Evaluation& evaluation, Arguments) {
+        Accumulator accumulator;
+        evaluation.for_each_in_group([&] {
+          if (call.filter == nullptr || evaluation.value_of(*call.filter).is_true()) {
+            call.add(accumulator, evaluation.value_of(*call.argument));
+          }
+        });
+        return call.result(accumulator, evaluation.arena());
+      });
 }
 
 // array_agg and string_agg.
@@ -193,20 +221,23 @@ const Expression* SelectScope::collected(const PgQuery__FuncCall& call, bool as_
       as_string ? compiler_.coerced(bind(*call.args[0]), TypeId::text) : bind_value(*call.args[0]);
   if (value->type.is_array) unsupported("an array of arrays");
   const Ordering order = ordering(nodes(call.agg_order, call.n_agg_order), false);
-  const Expression* array =
-      over_group(value->type.unmodified().array(), [=](Evaluation& evaluation, Arguments) {
-        Rows rows;
-        evaluation.for_each_in_group([&] {
-          rows.push_back(key_values(evaluation, order));
-          rows.back().push_back(evaluation.value_of(*value));
-          if (as_string && rows.back().back().is_null()) rows.pop_back();
-        });
-        sort_rows(rows, order);
-        for (Row& row : rows) row = {row.back()};
-        return rows.empty() ? Value::null() : first_column_as_array(rows, evaluation.arena());
-      });
+  const Expression* array = over_group(array_of(value->type), [=](Evaluation& evaluation, Arguments) {
+    Rows rows;
+    evaluation.for_each_in_group([&] {
+      rows.push_back(key_values(evaluation, order));
+      rows.back().push_back(evaluation.value_of(*value));
+      if (as_string && rows.back().back().is_null()) rows.pop_back();
+    });
+    sort_rows(rows, order);
+    for (Row& row : rows) row = {row.back()};
+    return rows.empty() ? Value::null() : first_column_as_array(rows, evaluation.arena());
+  });
   if (!as_string) return array;
-  const Expression* arguments[] = {array, bind(*call.args[1])};
+  const Expression* separator = bind(*call.args[1]);
+  if (separator->kind == ExpressionKind::constant && separator->constant.is_null()) {
+    separator = make_constant(TypeId::text, Value::of_bytes(""), compiler_.arena());
+  }
+  const Expression* arguments[] = {array, separator};
   return function("array_to_string", arguments);
 }
 
