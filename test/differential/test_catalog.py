@@ -183,3 +183,9 @@ def test_names_are_not_shown_as_numbers(twins):
 def test_what_is_not_answered_alike_is_refused(twins, expression):
     ours, theirs = twins.run(Statement(f"SELECT {expression} FROM pg_class c WHERE relname = 'pg_am'"))
     assert ours == theirs or ours.sqlstate == "0A000"
+
+
+@pytest.mark.parametrize("path", ['"a,public,b"', "a,,b", "public,", "a public", '"public', " ", '"", public', '"a""b" , PUBLIC'])
+def test_how_a_search_path_is_cut(twins, path):
+    twins.check(f"SELECT set_config('search_path', '{path}', false)")
+    twins.check("SELECT current_schema")

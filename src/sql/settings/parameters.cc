@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/name.h"
 #include "sql/types/text_scanner.h"
 #include "sql/types/time_zone.h"
@@ -34,8 +35,6 @@ std::string one_of(const Parameter& parameter, std::string_view value, Words hon
   if (!is_among(word, honoured)) invalid(parameter, value);
   return word;
 }
-
-std::string any_text(const Parameter&, std::string_view value) { return std::string(value); }
 
 std::string label(const Parameter&, std::string_view value) {
   std::string text(value.substr(0, max_name_bytes));
@@ -112,6 +111,31 @@ std::string encoding(const Parameter& parameter, std::string_view value) {
   not_honoured(parameter, value);
 }
 
+// The position of the first comma that is not in quotes, or else the end.
+size_t end_of_item(std::string_view list) {
+  bool is_quoted = false;
+  for (size_t at = 0; at < list.size(); ++at) {
+    if (list[at] == ',' && !is_quoted) return at;
+    is_quoted ^= list[at] == '"';
+  }
+  return list.size();
+}
+
+std::string list_of_names(const Parameter& parameter, std::string_view value) {
+  if (trimmed(value).empty()) return std::string(value);
+  for (size_t start = 0; start <= value.size();) {
+    check_for_interrupts();
+    const size_t length = end_of_item(value.substr(start));
+    const std::string_view name = trimmed(value.substr(start, length));
+    const bool is_well_formed = name.starts_with('"')
+                                    ? name.ends_with('"') && std::ranges::count(name, '"') % 2 == 0
+                                    : !name.empty() && std::ranges::none_of(name, is_space);
+    if (!is_well_formed) invalid(parameter, value);
+    start += length + 1;
+  }
+  return std::string(value);
+}
+
 std::string date_style(const Parameter& parameter, std::string_view value) {
   for (const std::string& word : list_setting(value)) {
     one_of(parameter, word, {"iso", "mdy", "us", "noneuro", "noneuropean", "default"},
@@ -153,7 +177,7 @@ constexpr Parameter parameters[] = {
     {.name = "password_encryption", .default_value = "scram-sha-256", .canonical = fixed_word},
     {.name = "role", .default_value = "none", .canonical = fixed_word},
     {.name = "row_security", .default_value = "on", .canonical = boolean},
-    {.name = "search_path", .default_value = R"("$user", public)", .canonical = any_text},
+    {.name = "search_path", .default_value = R"("$user", public)", .canonical = list_of_names},
     {.name = "server_encoding", .default_value = "UTF8", .reported = true},
     {.name = "server_version", .default_value = "15.0 (Spillway)", .reported = true},
     {.name = "server_version_num", .default_value = "150000"},
@@ -191,7 +215,7 @@ std::chrono::milliseconds duration_setting(std::string_view value) {
 std::vector<std::string> list_setting(std::string_view value) {
   std::vector<std::string> items;
   while (!value.empty()) {
-    const size_t end = std::min(value.find(','), value.size());
+    const size_t end = end_of_item(value);
     const std::string_view item = trimmed(value.substr(0, end));
     const bool quoted = item.size() >= 2 && item.front() == '"' && item.back() == '"';
     items.push_back(quoted ? std::string(item.substr(1, item.size() - 2)) : lower_case(item));
