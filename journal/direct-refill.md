@@ -43,7 +43,7 @@ page is 1.5 GB for a terabyte, and the parents' entries, which were always erase
 
 `bench/refill` at scale 256 on an idle machine of 32 cores, with `--slow-storage`. Each line is one run. "Storage" is what
 the stores sent for the refill and for misses together, of the 30,000 pages a second that they may. "Moved" leaves out
-the pages that misses brought home. The time runs from the fault or the command, and for `add` includes starting the node.
+the pages that misses brought home. These runs had the page store as it was before it was rebuilt for many extents. The time runs from the fault or the command, and for `add` includes starting the node.
 
 | Step | Memory nodes | Payments a second | Time, s | Moved a second | Storage, % | p99 before, ms | p99 meanwhile, ms | Longest wait, ms |
 |---|---|---|---|---|---|---|---|---|
@@ -61,6 +61,8 @@ the pages that misses brought home. The time runs from the fault or the command,
   longer the step, the nearer it comes to its limit. Nothing here was run at full size or between machines.
 - At 97% of storage, a node of 8 million pages takes 275 s, and all 107 million take 61 minutes. A drain at 29,100 a second
   takes 275 s. An addition at 26,100 takes 306 s, which is just over the five minutes that are the aim.
+- On a busy machine, with 2,000 payments a second, 12 stores and steps of 2 to 6 s, storage was 88% and 94% used for losing one
+  node and all, and an addition and a drain moved 30,600 and 30,000 pages a second.
 - When all nodes are lost, 100,000 payments a second miss six times what storage can send, so they queue until most pages
   are back. No refill can change that. Even at 10,000 a second the misses alone take 60% of storage at first.
 - Why the p99 was 330 ms before one of the faults is not known.
@@ -73,6 +75,8 @@ processor time at p99, and 12 ms at the worst.
 
 - Transfers book their turns on slow storage 2 ms ahead, and misses at first queued behind those. The median read from
   storage then took nearly 6 ms, not 3. Misses now go first, and the booked turns move back.
+- So that a refill ends, a transfer took a turn after waiting 2 ms at most. That is one in twenty with three stores, but
+  nearly every second one with 27, each of which has a ninth of the turns. The wait is now counted in turns.
 - A memory node yielded after every four delivered pages, but did so for each source, so a fetch could wait behind four
   pages from every one of them. Now one source at a time goes between two fetches. On a busy machine the p99 during an addition
   had been 22 and 44 ms in two runs, and was then 11 and 12 ms at another size.

@@ -1,5 +1,6 @@
 // A memory node survives any requests, and whatever it hands out afterwards is a sound copy of some
-// page. The input is a run of requests, each after its size.
+// page. The input is a run of requests, each after its size. Each is also taken for an order to
+// transfer pages, and for a page that another node delivers.
 #include <memory>
 
 #include "fuzz.h"
@@ -19,6 +20,8 @@ void fuzz(Bytes input) {
   };
   for (Decoder in(input); !in.at_end();) {
     const Bytes request = in.get_raw(in.get<uint16_t>());
+    page::TransferOrder::decode(request).status().ignore();
+    service.take_delivery(page::Ticket{0}, request);
     if (!service.serve(Epoch{1}, request, reply).ok()) continue;
     CHECK_OK(memory::read_reply(request, {.payload = reply.payload, .attachment = reply.copies}, check_copy)
                  .status());

@@ -2,6 +2,8 @@
 import random
 import signal
 
+import pytest
+
 from harness import Background, eventually, load_cold_table
 
 ROWS = 40_000  # Of a kilobyte each.
@@ -87,15 +89,24 @@ def test_status_counts_the_pages_that_a_stalled_refill_has_left(start_cluster):
     wait_until_healthy(cluster)
 
 
-def test_the_pages_of_a_dropped_table_leave_the_memory_nodes_and_are_not_refilled(start_cluster):
+@pytest.mark.parametrize("statement", ["DROP TABLE cold", "TRUNCATE cold", "DROP INDEX by_filler"])
+def test_freed_pages_leave_the_memory_nodes_and_not_even_a_new_primary_refills_them(start_cluster, statement):
     cluster = start_cluster(memory_nodes=1, local_cache="4MiB")
-    load_cold_table(cluster, ROWS)
-    held = eventually(lambda: (node := cluster.node("memory-0"))["held_bytes"] > ROWS * 1000 and node)
+    rows = ROWS // 2
+    load_cold_table(cluster, rows)
+    kept_bytes = 0
+    if "INDEX" in statement:
+        kept_bytes = 1.1 * rows * 1024
+        cluster.sql("CREATE INDEX by_filler ON cold (filler)")
+    before = eventually(lambda: (node := cluster.node("memory-0"))["held_bytes"] > 0.9 * kept_bytes + rows * 1000 and node)
 
-    cluster.sql("DROP TABLE cold")
+    cluster.sql(statement)
 
-    eventually(lambda: cluster.node("memory-0")["held_bytes"] < 0.02 * held["held_bytes"])
-    eventually(lambda: cluster.node("memory-0")["resident_bytes"] < held["resident_bytes"] - 0.8 * held["held_bytes"])
+    allowed_bytes = kept_bytes + 30 * PAGE_BYTES
+    eventually(lambda: cluster.node("memory-0")["held_bytes"] < allowed_bytes)
+    eventually(lambda: cluster.node("memory-0")["resident_bytes"] < before["resident_bytes"] - 0.8 * rows * 1000)
+    cluster.kill(cluster.primary()["name"])
     restart_memory_nodes(cluster)
     wait_until_healthy(cluster)
-    assert total(cluster, "storage", "store_pages_transferred_total") < 50
+    assert total(cluster, "storage", "store_pages_transferred_total") * PAGE_BYTES < allowed_bytes
+    assert cluster.metrics(cluster.primary()["name"])["spillway_remote_copies_lost_total"] < 30

@@ -160,7 +160,8 @@ class EndlessTransfers {
                                           io::Service::transfer_from_store, io::no_deadline));
     page::TransferOrder order{.destination = server_->address()};
     for (uint64_t id = 0; id < order.max_pages; ++id) order.pages.push_back({PageId{id}, no_lsn});
-    while (true) RETURN_IF_ERROR(page::give_order(*channel, order));
+    while (!io::is_cancelled() && channel->is_open()) page::give_order(*channel, order).ignore();
+    return {};
   }
 
   io::Machine& host_;
@@ -189,6 +190,21 @@ TEST(SlowStorage, TransfersTakeWhatTheMissesLeaveAndDoNotDelayThem) {
         EXPECT_LT(crowd.count + transferred, 31'000 * 0.4);
       },
       slow_options());
+}
+
+// Each of these three stores is then as slow as one of 30 is.
+TEST(SlowStorage, MissesKeepNearlyAllOfAStoreHoweverSmallItsShareIs) {
+  StoreOptions options = slow_options();
+  options.slow_pages_per_second = 3000;
+  with_stores(
+      [](SimulatedStores& stores) {
+        write_each_page(stores);
+        const auto client = stores.connect();
+        const EndlessTransfers transfers(stores);
+        pass(50ms);
+        EXPECT_GT(read_for(stores, *client, 60, 1s).count, 2600);
+      },
+      options);
 }
 
 TEST(PageClient, BackgroundReadsGiveWayToDemands) {

@@ -38,12 +38,11 @@ class SlowStorage {
 
   // From then on no page is waiting for its turn.
   io::Instant next_turn() const { return next_turn_; }
-
- private:
   io::Duration time_for_a_page(size_t store_count) const {
     return io::Duration((store_count * std::nano::den + pages_per_second_ - 1) / pages_per_second_);
   }
 
+ private:
   const uint64_t pages_per_second_;
   io::Instant next_turn_;
   io::Instant next_turn_of_a_miss_;

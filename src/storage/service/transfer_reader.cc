@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr size_t busy_reads = 32;
 constexpr size_t reads_that_transfers_always_get = 2;
 
-constexpr io::Duration longest_wait_for_a_turn = 2ms;
+constexpr int most_turns_between_two_of_a_transfer = 20;
 // Another store may have the page at once.
 constexpr io::Duration longest_wait_for_redo = 200ms;
 
@@ -57,15 +57,16 @@ Status TransferReader::begin_reads(std::span<const page::WantedPage> pages, size
     RETURN_IF_ERROR(read_ended_.wait_until(deadline, [this] {
       return reads_ < reads_that_transfers_always_get || reads_ + misses_ < busy_reads;
     }));
-    if (slow_storage_.is_on()) RETURN_IF_ERROR(wait_for_a_spare_turn());
+    if (slow_storage_.is_on()) RETURN_IF_ERROR(wait_for_a_spare_turn(store_count));
     begin(wanted, slow_storage_.is_on() ? slow_storage_.book_page(store_count) : io::Instant());
   }
   return {};
 }
 
-Status TransferReader::wait_for_a_spare_turn() {
+Status TransferReader::wait_for_a_spare_turn(size_t store_count) {
   constexpr io::Duration booking_horizon = SlowStorage::booking_horizon;
-  const io::Deadline patience = io::after(longest_wait_for_a_turn);
+  const io::Deadline patience =
+      io::after(slow_storage_.time_for_a_page(store_count) * most_turns_between_two_of_a_transfer);
   while (slow_storage_.next_turn() > io::now() + booking_horizon && io::now() < patience) {
     // Waking a little later than need be lets one wake-up begin several reads.
     RETURN_IF_ERROR(io::sleep_until(std::min(slow_storage_.next_turn() - booking_horizon * 3 / 4, patience)));

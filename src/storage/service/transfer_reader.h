@@ -34,7 +34,7 @@ class TransferReader {
  private:
   Status begin_reads(std::span<const page::WantedPage> pages, size_t store_count, io::Deadline deadline,
                      absl::FunctionRef<void(const page::WantedPage&, io::Instant leaves_at)> begin);
-  Status wait_for_a_spare_turn();
+  Status wait_for_a_spare_turn(size_t store_count);
   Status read_image(const page::WantedPage& wanted, std::vector<std::string>& images);
 
   io::Environment& environment_;
