@@ -49,7 +49,7 @@ void InProcessStorage::serve_transfers(const io::Address& listen, ClusterId clus
       environment_, cluster,
       [this](auto pages, io::Deadline, auto& images) { return read_images(pages, images); });
   auto server = io::ChannelServer::listen(environment_, listen, cluster);
-  CHECK_OK(server.status());
+  CHECK(server.ok());
   server_ = *std::move(server);
   sender_->serve(*server_, io::Service::transfer_from_store, /*worker=*/0);
 }

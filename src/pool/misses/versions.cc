@@ -36,8 +36,9 @@ Status Versions::learn(PageId id, io::Deadline deadline) {
 }
 
 Status Versions::learn_range(PageId first, io::Deadline deadline) {
-  // A miss may be half way through the range, so every page is looked at.
-  for (PageId id = first; id < first + pages_per_range; id = id + 1) RETURN_IF_ERROR(learn(id, deadline));
+  for (PageId id = first; id < first + pages_per_range; id = id + 1) {
+    if (!is_known(id)) return learn(id, deadline);
+  }
   return {};
 }
 

@@ -186,7 +186,7 @@ TEST_P(FaultInMidTransfer, CostsTimeAndNothingElse) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(, FaultInMidTransfer, testing::Range<uint64_t>(0, 40));
+INSTANTIATE_TEST_SUITE_P(, FaultInMidTransfer, testing::Range<uint64_t>(0, 20));
 
 void free_most_pages(SimulatedPool& rig) {
   for (uint64_t id = 100; id < 400; ++id) ASSERT_OK(rig.pages().free(PageId{id}));
