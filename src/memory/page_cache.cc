@@ -15,6 +15,8 @@ constexpr size_t slots_kept_for_reuse = 64;
 PageCache::PageCache(size_t capacity_pages)
     : capacity_(capacity_pages), memory_(capacity_pages * sizeof(Slot), Growth::gradual) {
   CHECK(capacity_pages > 0);
+  // A refill brings millions of pages in minutes, and each time the index doubled, all fetches would wait.
+  index_.reserve(capacity_pages);
 }
 
 CheckedPage* PageCache::find(PageId id) {
