@@ -16,9 +16,9 @@ constexpr uint32_t format_version = 3;
 // The header has room for the most edits that there can be.
 constexpr size_t header_bytes = 4 * KiB;
 constexpr uint64_t max_edits = 200;
-// Each edit restates this fraction of the extents, or all of a small store.
+// Each edit restates this fraction of the extents, and at least a few.
 constexpr size_t restating_divisor = 128;
-constexpr size_t min_restated_extents = 16;
+constexpr size_t min_restated_extents = 4;
 
 std::string path_of(const std::string& directory, size_t copy) {
   return fmt::format("{}/manifest-{}", directory, copy);

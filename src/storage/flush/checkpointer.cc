@@ -9,9 +9,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A checkpoint costs three syncs. It is taken early only to win this fraction of the log's limit, or
-// of the file.
+// A checkpoint costs three syncs and an edit of the manifest. While redo flows there is always something to
+// record, so one is taken only now and then, or to win this fraction of the log's limit or of the file.
 constexpr io::Duration usual_interval = 1s;
+constexpr io::Duration longest_interval = 10s;
 constexpr uint64_t log_divisor = 32;
 constexpr uint64_t file_divisor = 100;
 
@@ -57,8 +58,16 @@ bool Checkpointer::is_up_to_date() const {
 bool Checkpointer::is_due() const {
   if (is_up_to_date()) return false;
   const uint64_t log_won = table_.flushed() - report_.replay_from;
-  return io::now() - written_at_ >= usual_interval || log_won > options_.log_limit_bytes / log_divisor ||
+  return io::now() - written_at_ >= (is_awaited() ? usual_interval : longest_interval) ||
+         log_won > options_.log_limit_bytes / log_divisor ||
          table_.replaced_bytes() > file_.size_bytes() / file_divisor;
+}
+
+// Whether it would finish something: the flushing of all redo, a repair, or a move of shards.
+bool Checkpointer::is_awaited() const {
+  const SharedPlacement& placement = table_.placement();
+  return table_.buffered_bytes() == 0 || table_.sound() != report_.sound ||
+         (placement && placement->version >= report_.replay_from && placement->is_spread());
 }
 
 Status Checkpointer::take_checkpoint() {

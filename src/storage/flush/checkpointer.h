@@ -33,6 +33,7 @@ class Checkpointer {
  private:
   bool is_up_to_date() const;
   bool is_due() const;
+  bool is_awaited() const;
   Status take_checkpoint();
   Manifest::Extent record(ExtentId id, bool in_full);
 
