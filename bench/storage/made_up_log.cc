@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "io/tasks/run_task.h"
-
 namespace spillway::bench {
 namespace {
 
@@ -21,46 +19,55 @@ uint64_t balance_at(Lsn version) { return io::Random(raw(version)).next(); }
 
 MadeUpLog::MadeUpLog(io::Environment& environment, const storage::StoreOptions& store, uint64_t pages,
                      uint64_t rows)
-    : environment_(environment),
-      store_(store),
+    : store_(store),
       rows_(rows),
       batch_bytes_(std::min<size_t>(256 * KiB, store.buffer_bytes / 64)),
-      versions_(pages) {}
+      versions_(pages),
+      maker_(environment) {}
 
 bool MadeUpLog::is_right(const page::Page& page) const {
   return page.size() == rows_ &&
          page.value(raw(page.id()) % rows_).starts_with(bytes_of(balance_at(version(page.id()))));
 }
 
-Status MadeUpLog::read(Lsn from, const storage::ShardSet&, storage::RedoBatch& batch, io::Deadline) {
-  CHECK(from == end());
-  const double rate = bytes_per_second_;
-  if (!has_room() || (is_loaded() && rate == 0)) {
-    if (rate == 0) next_batch_due_ = io::now();
+Status MadeUpLog::read(Lsn from, const storage::ShardSet&, storage::RedoBatch& batch, io::Deadline deadline) {
+  maker_.join();
+  if (next_.bytes.empty()) {
+    next_batch_due_ = io::now();
+    begin_batch();
     return {Code::unavailable, "there is no redo"};
   }
-  const bool is_loading = !is_loaded();
-  if (!is_loading) RETURN_IF_ERROR(io::sleep_until(next_batch_due_));
-
-  batch = {.start = from};
-  io::run_task(environment_, 0, [&] {
-    while (batch.bytes.size() < batch_bytes_ && is_loading != is_loaded()) {
-      is_loading ? add_format(batch.bytes) : add_changes(batch.bytes);
-    }
-  });
-  batch.end = end();
-  if (!is_loading) {
-    const std::chrono::duration<double> time(static_cast<double>(batch.bytes.size()) / rate);
+  RETURN_IF_ERROR(reported_.wait_until(deadline, [&] { return has_room(); }));
+  if (const double rate = bytes_per_second_; rate > 0) {
+    RETURN_IF_ERROR(io::sleep_until(next_batch_due_));
+    const std::chrono::duration<double> time(static_cast<double>(next_.bytes.size()) / rate);
     next_batch_due_ = std::max(next_batch_due_, io::now() - longest_backlog) +
                       std::chrono::duration_cast<io::Duration>(time);
   }
+  CHECK(from == next_.start);
+  batch = std::exchange(next_, {});
+  begin_batch();
   return {};
+}
+
+// On another worker, while the store applies the batch before.
+void MadeUpLog::begin_batch() {
+  const bool is_loading = !is_loaded();
+  if (!is_loading && bytes_per_second_ == 0) return;
+  maker_.spawn_on(0, [this, is_loading] {
+    next_.start = end();
+    while (next_.bytes.size() < batch_bytes_ && is_loading != is_loaded()) {
+      is_loading ? add_format(next_.bytes) : add_changes(next_.bytes);
+    }
+    next_.end = end();
+  });
 }
 
 void MadeUpLog::report(const storage::StoreReport& report, const storage::SharedPlacement&) {
   checkpoint_ = report.replay_from;
   free_buffer_bytes_ =
       std::max(report.can_apply_until - report.applied, page::max_group_bytes) - page::max_group_bytes;
+  reported_.notify();
 }
 
 // A store takes one largest group beyond its buffer, which must not count for a buffer that has been cut

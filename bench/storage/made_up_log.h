@@ -8,6 +8,7 @@
 
 #include "io/environment.h"
 #include "io/random.h"
+#include "io/tasks/signal.h"
 #include "page/group_builder.h"
 #include "storage/common/redo_source.h"
 #include "storage/common/store_options.h"
@@ -39,12 +40,12 @@ class MadeUpLog final : public storage::RedoSource {
 
  private:
   bool has_room() const;
+  void begin_batch();
   void add_format(std::string& groups);
   void add_changes(std::string& groups);
   void finish_group(std::string& groups);
   Lsn next_lsn() const { return end() + group_.size(); }
 
-  io::Environment& environment_;
   const storage::StoreOptions store_;
   const uint64_t rows_;
   const size_t batch_bytes_;
@@ -53,11 +54,14 @@ class MadeUpLog final : public storage::RedoSource {
   io::Random random_{1};
   io::Instant next_batch_due_;
   uint64_t free_buffer_bytes_ = 0;
+  io::Signal reported_;
+  storage::RedoBatch next_;
 
   std::atomic<double> bytes_per_second_ = 0;
   std::atomic<uint64_t> formatted_pages_ = 0;
   std::atomic<Lsn> end_{};
   std::atomic<Lsn> checkpoint_{};
+  io::TaskGroup maker_;
 };
 
 }  // namespace spillway::bench

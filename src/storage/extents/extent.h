@@ -59,6 +59,20 @@ class Extent {
   // For collecting many pages.
   ExtentView indexed_view();
 
+  // The steps by which add() finds its way. Each reads what the one before has asked for.
+  void prefetch() const {
+    __builtin_prefetch(&layout_);
+    __builtin_prefetch(&active_);
+    __builtin_prefetch(&stored_until_);
+  }
+  void prefetch_version(Slot slot) const {
+    versions_.prefetch(slot);
+    if (active_) active_->prefetch();
+  }
+  void prefetch_end_of_buffer(Slot slot) const {
+    if (active_) active_->prefetch_end(slot);
+  }
+
   // `applied` is a position in the log before the record.
   void add(Slot slot, const page::Record& record, Lsn applied);
   bool has_long_chain(Slot slot) const;

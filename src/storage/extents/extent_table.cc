@@ -1,11 +1,14 @@
 #include "storage/extents/extent_table.h"
 
+#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 namespace spillway::storage {
 namespace {
+
+constexpr size_t records_applied_together = 32;
 
 constexpr int attempts_to_load = 20;
 constexpr io::Duration rest_after_failed_load = std::chrono::milliseconds(500);
@@ -45,7 +48,18 @@ void ExtentTable::replace_by_copy(ExtentId id, const Status& reason) {
 
 Status ExtentTable::apply(const RedoBatch& batch) {
   CHECK(batch.start == applied_);
-  RETURN_IF_ERROR(batch.for_each_record([this](const page::Record& record) { return apply(record); }));
+  absl::InlinedVector<page::Record, records_applied_together> records;
+  const auto apply_gathered = [&] {
+    prefetch(records);
+    for (const page::Record& record : records) apply(record);
+    records.clear();
+  };
+  RETURN_IF_ERROR(batch.for_each_record([&](const page::Record& record) {
+    records.push_back(record);
+    if (records.size() == records_applied_together) apply_gathered();
+    return Status();
+  }));
+  apply_gathered();
   applied_ = batch.end;
   last_applied_at_ = io::now();
   log_applied.notify();
@@ -53,7 +67,21 @@ Status ExtentTable::apply(const RedoBatch& batch) {
   return {};
 }
 
-Status ExtentTable::apply(const page::Record& record) {
+// In a large store a record misses the processor's cache five times, each on the way to the next. Taking one
+// step for many records at a time lets those misses overlap.
+void ExtentTable::prefetch(std::span<const page::Record> records) const {
+  absl::InlinedVector<std::pair<const Extent*, Slot>, records_applied_together> pages;
+  for (const page::Record& record : records) {
+    const auto found = extents_.find(layout_.extent_of(record.page));
+    if (found == extents_.end()) continue;
+    found->second->prefetch();
+    pages.emplace_back(found->second.get(), layout_.slot_of(record.page));
+  }
+  for (const auto& [extent, slot] : pages) extent->prefetch_version(slot);
+  for (const auto& [extent, slot] : pages) extent->prefetch_end_of_buffer(slot);
+}
+
+void ExtentTable::apply(const page::Record& record) {
   if (record.page == Placement::page_id) [[unlikely]] {
     // Every store and every primary then keeps the placement that it has, so the log can go on.
     Result<Placement> placement = Placement::from_record(record);
@@ -62,15 +90,14 @@ Status ExtentTable::apply(const page::Record& record) {
     } else {
       spdlog::error("skipping the record at {}, which is no placement: {}", record.lsn, placement.status());
     }
-    return {};
+    return;
   }
   const ExtentId id = layout_.extent_of(record.page);
-  if (!held_.contains(shard_of(id))) return {};
+  if (!held_.contains(shard_of(id))) return;
   Extent& extent = find_or_add(id);
   const Slot slot = layout_.slot_of(record.page);
   extent.add(slot, record, applied_);
   if (extent.has_long_chain(slot)) hot_pages_.insert(record.page);
-  return {};
 }
 
 void ExtentTable::restart_at(Lsn position) {

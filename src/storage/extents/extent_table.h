@@ -82,7 +82,8 @@ class ExtentTable {
   io::Signal changed;
 
  private:
-  Status apply(const page::Record& record);
+  void prefetch(std::span<const page::Record> records) const;
+  void apply(const page::Record& record);
   Extent& find_or_add(ExtentId id);
   Extent& put(ExtentId id, Extent::State state, Runs runs = {});
   void claim(Manifest::Extent named);

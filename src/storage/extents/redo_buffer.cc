@@ -146,12 +146,16 @@ RedoBuffer::Link RedoBuffer::link_at(size_t offset) const {
 
 void RedoBuffer::append(Bytes bytes) {
   CHECK(stream_bytes_ + bytes.size() <= UINT32_MAX);
-  while (chunks_.size() * chunk_bytes < stream_bytes_ + bytes.size()) {
-    chunks_.push_back(std::make_unique_for_overwrite<Chunk>());
-    count(chunk_bytes + sizeof chunks_.back());
+  while (!bytes.empty()) {
+    if (room_in_chunk() == 0) {
+      end_ = chunks_.emplace_back(std::make_unique_for_overwrite<Chunk>())->data();
+      count(chunk_bytes + sizeof chunks_.back());
+    }
+    const Bytes part = bytes.substr(0, room_in_chunk());
+    end_ = copy_bytes(end_, part);
+    stream_bytes_ += part.size();
+    bytes.remove_prefix(part.size());
   }
-  copy_in(stream_bytes_, bytes);
-  stream_bytes_ += bytes.size();
 }
 
 void RedoBuffer::copy_in(size_t offset, Bytes bytes) {

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/latch.h"
 #include "io/tasks/clock.h"
 #include "storage/extents/page_history.h"
 #include "storage/placement/layout.h"
@@ -34,6 +35,16 @@ class RedoBuffer {
   void collect(Slot slot, PageHistory& history) const;
   // Reading the stream in order is far cheaper than missing on each link.
   void prefetch_all() const;
+  // Before add(): first the buffer itself, and then where it will write.
+  void prefetch() const {
+    __builtin_prefetch(&layout_);
+    __builtin_prefetch(&chains_);
+  }
+  void prefetch_end(Slot slot) const {
+    if (!chains_.empty()) __builtin_prefetch(&chains_[slot]);
+    if (room_in_chunk() > 0) __builtin_prefetch(end_);
+    if (room_in_chunk() > cache_line_bytes) __builtin_prefetch(end_ + cache_line_bytes);
+  }
   // These two know nothing while there is no index.
   size_t chain_bytes(Slot slot) const { return chains_.empty() ? 0 : chains_[slot].bytes; }
   bool has_image(Slot slot) const { return !chains_.empty() && chains_[slot].kind == FragmentKind::image; }
@@ -71,6 +82,7 @@ class RedoBuffer {
   static void extend(Chain& chain, Link& link, uint32_t offset);
   void collect_without_index(Slot slot, PageHistory& history) const;
   Link link_at(size_t offset) const;
+  size_t room_in_chunk() const { return chunks_.size() * chunk_bytes - stream_bytes_; }
   void append(Bytes bytes);
   void copy_in(size_t offset, Bytes bytes);
   void copy_out(size_t offset, size_t size, char* to) const;
@@ -82,6 +94,7 @@ class RedoBuffer {
   uint64_t& total_bytes_;
   uint64_t memory_bytes_ = 0;
   uint32_t stream_bytes_ = 0;
+  char* end_ = nullptr;  // Of the stream, in the last chunk.
   std::vector<std::unique_ptr<Chunk>> chunks_;
   std::vector<Chain> chains_;  // The index: one for each page, or none.
   std::vector<HotPage> hot_pages_;

@@ -18,6 +18,9 @@ class VersionTable {
   bool is_live(Slot slot) const { return entry(slot) != 0 && !is_free(slot); }
   size_t live_pages() const { return live_pages_; }
   uint64_t memory_bytes() const { return entries_.size() * sizeof(uint64_t); }
+  void prefetch(Slot slot) const {
+    if (!entries_.empty()) __builtin_prefetch(&entries_[slot]);
+  }
 
   void set(Slot slot, Lsn version, bool is_free) {
     if (entries_.empty()) entries_.resize(extent_pages_);
