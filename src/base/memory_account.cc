@@ -52,6 +52,8 @@ size_t small_share(MemoryRank rank, size_t own_bytes) {
 
 size_t large_share(MemoryRank rank, size_t own_bytes, MemoryNeed need) {
   const size_t left = left_by_others(raw(need), own_bytes);
+  // Writing the longest row takes some nine times its size, when it arrives as text.
+  if (rank == MemoryRank::writer) return left / 4 * 3;
   if (rank != MemoryRank::administrator) return left / 2;
   if (need == MemoryNeed::spillable) return left;
   return std::max(left, std::min(administrator_bytes / 2, left_by_others(raw(MemoryNeed::vital), own_bytes)));

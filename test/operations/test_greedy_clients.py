@@ -144,3 +144,35 @@ def test_only_the_greedy_user_is_refused(bank, name):
     assert states and all(state.startswith("53") for state in states), states
     # What stays is the cache of plans, and the engine's spare buffers.
     eventually(lambda: bank.metrics(primary["name"])["spillway_memory_budget_used_bytes"] < 24 * MIB)
+
+
+LONGEST = 16 * MIB - 200
+
+
+@pytest.mark.parametrize("form", ["text", "csv", "binary"])
+def test_the_longest_rows_can_be_copied_out_by_a_reader_and_in_by_a_writer(bank, form):
+    with psycopg.connect(dsn_of(bank, "ledger"), autocommit=True) as ledger, psycopg.connect(dsn_of(bank, "auditor"), autocommit=True) as auditor:
+        ledger.execute("DROP TABLE IF EXISTS scan; CREATE TABLE scan (image bytea, note text)")
+        image = os.urandom(LONGEST)
+        ledger.execute("INSERT INTO scan VALUES (%b, NULL)", [image])
+        ledger.execute(f"INSERT INTO scan VALUES (NULL, '{'x' * LONGEST}')")
+        ledger.execute("INSERT INTO scan VALUES (%t, NULL)", [image])
+        with auditor.cursor().copy(f"COPY scan TO STDOUT (FORMAT {form})") as copy:
+            dump = b"".join(copy)
+        with ledger.cursor().copy(f"COPY scan FROM STDIN (FORMAT {form})") as copy:
+            copy.write(dump)
+        assert ledger.execute("SELECT count(*) FROM scan WHERE image = %b", [image]).fetchone() == (4,)
+        ledger.execute("DROP TABLE scan")
+
+
+def test_the_longest_value_can_be_written_beside_a_reader_that_has_all_that_it_can_get(bank):
+    clients = [Client(dsn_of(bank, "analyst")) for _ in range(6)]
+    try:
+        for client in clients:
+            assert "53200" in client.attack(ATTACKS["long prepared statements"][1]())
+        with psycopg.connect(dsn_of(bank, "ledger")) as ledger:
+            ledger.execute("UPDATE document SET body = %s", ["x" * LONGEST])
+            ledger.rollback()
+    finally:
+        for client in clients:
+            client.leave()

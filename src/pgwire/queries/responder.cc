@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/long_strings.h"
 #include "base/memory_account.h"
 #include "io/tasks/task.h"
 #include "pgwire/wire/failures.h"
@@ -190,6 +191,7 @@ void Responder::begin_copy_out(size_t columns, bool binary) {
 void Responder::write_copy_data(Bytes line) {
   replies_.copy_data(line);
   if (is_full()) flush_or_throw();
+  if (line.size() >= long_string_bytes) replies_.shrink();  // Spelling the next row needs that memory.
 }
 
 void Responder::end_copy_out() { replies_.empty_reply(EmptyReply::copy_done); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/long_strings.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/copy/decoder.h"
 #include "sql/copy/encoder.h"
@@ -109,6 +110,7 @@ class CopySink final : public RowSink {
   void row(std::span<const Value> values) override {
     for (size_t i = 0; i < values.size(); ++i) fields_[i] = spell(columns_[i].type, values[i], spellings_[i]);
     encoder_.append_row(fields_, line_);
+    for (std::string& spelling : spellings_) clear_and_free_if_long(spelling);
     send_line();
     ++rows_;
   }
@@ -123,7 +125,6 @@ class CopySink final : public RowSink {
  private:
   CopyField spell(Type type, Value value, std::string& spelling) const {
     if (value.is_null()) return std::nullopt;
-    spelling.clear();
     if (is_binary(format_)) {
       append_binary(type, value, spelling);
     } else {
@@ -134,7 +135,7 @@ class CopySink final : public RowSink {
 
   void send_line() {
     if (!line_.empty()) execution_.client().write_copy_data(line_);
-    line_.clear();
+    clear_and_free_if_long(line_);
   }
 
   Execution& execution_;

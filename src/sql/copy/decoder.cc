@@ -1,5 +1,6 @@
 #include "sql/copy/decoder.h"
 
+#include "base/long_strings.h"
 #include "sql/copy/binary_decoder.h"
 #include "sql/copy/line_decoders.h"
 #include "sql/types/error.h"
@@ -20,6 +21,7 @@ void CopyDecoder::append(Bytes piece) {
   if (buffer_.size() > max_row_bytes) {
     fail(sqlstate::program_limit_exceeded, "a row of COPY data is longer than {} bytes", max_row_bytes);
   }
+  reserve_if_long(buffer_, piece.size());
   buffer_.append(piece);
 }
 

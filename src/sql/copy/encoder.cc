@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/long_strings.h"
 #include "sql/types/codecs/big_endian.h"
 
 namespace spillway::sql {
@@ -36,6 +37,9 @@ void CopyEncoder::append_header(std::string& out) const {
 }
 
 void CopyEncoder::append_row(std::span<const CopyField> fields, std::string& out) const {
+  size_t bytes = 0;
+  for (const CopyField& field : fields) bytes += field.value_or("").size();
+  reserve_if_long(out, bytes);
   if (format_.kind == Kind::binary) return append_binary_row(fields, out);
   for (size_t i = 0; i < fields.size(); ++i) {
     if (i > 0) out += format_.delimiter;

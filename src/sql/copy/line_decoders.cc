@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/long_strings.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
@@ -66,7 +67,7 @@ std::optional<size_t> LineCopyDecoder::decode_row(Bytes input) {
     ended_ = true;
     return std::nullopt;
   }
-  scratch_.clear();
+  clear_and_free_if_long(scratch_);
   scratch_.reserve(line.size());
   split(line);
   return used;

@@ -1,5 +1,6 @@
 #include "sql/types/codecs/byte_string.h"
 
+#include "base/long_strings.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/text_scanner.h"
@@ -33,6 +34,7 @@ std::string_view parse_hex(std::string_view text, Arena& arena) {
 
 void append_hex(std::string_view bytes, std::string& out) {
   constexpr std::string_view hex_digits = "0123456789abcdef";
+  reserve_if_long(out, 2 * bytes.size());
   for (const char byte : bytes) {
     check_for_interrupts();
     out += hex_digits[(byte >> 4) & 0xf];
