@@ -36,7 +36,7 @@ groups:
         expr: spillway_page_store_lag_bytes > 256 * 2^20
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "The pages on storage node {{ $labels.node }} are far behind the log."}
+        annotations: {summary: "A page store of {{ $labels.job }} is far behind the log."}
 
       - alert: SpillwayNodeDown
         expr: up{job=~"spillway.*"} == 0

@@ -34,6 +34,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [How does one store hold 1.75 TiB of busy pages?](large-page-store.md) | With small runs, a binomial schedule of merges, and a manifest of edits |
 | [What if durable redo does not apply to its page?](redo-that-does-not-apply.md) | That page alone is quarantined, by a mark in its image |
 | [How is a wiped node rebuilt without holding up commits?](catching-up-beside-commits.md) | In small pieces, with rests that follow the disk |
+| [What does a store that was away have to copy?](repair.md) | Nothing while the log fits, and then the pages that differ |
 | [How are pages spread over many nodes?](placement.md) | In 256 shards, whose holders are a record in the log |
 | [When does a standby take over?](election-and-failover.md) | When the storage nodes no longer hear a writer |
 | [How is a backup taken?](backups.md) | As page images from any time, with the redo meanwhile; a restore sorts that redo and builds each page once |

@@ -4,6 +4,8 @@
 pieces, and its copy of the pages rests after each write, the longer the more the disk struggles. A rebuild under load
 takes half as long again.
 
+[repair.md](repair.md) has since changed two things: several extents and several pieces of log may be under way at once.
+
 ## Problem
 
 A wiped storage node must fetch about 1 GB of log and 6 GB of pages while payments go on, and none may wait 1 s. That

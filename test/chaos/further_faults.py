@@ -31,7 +31,7 @@ def _begin_to_call(line, port):
 
 class FurtherFaults(Faults):
     FURTHER = ("stop", "wipe_database_node", "swap_memory_node", "break_off_calls", "demand_commit", "lose_most_disks", "back_up_across_a_kill",
-               "replace_across_a_second_fault", "resume_backup_to_servers", "strike_in_mid_refill")
+               "replace_across_a_second_fault", "resume_backup_to_servers", "strike_in_mid_refill", "disturb_a_return")
     FURTHER_ON_VOLUMES = ("read_with_full_disks",)
     ERRANDS = (*Faults.ERRANDS, "swap_memory_node")
     ONLY_WHEN_WHOLE = (*Faults.DISK_LOSSES, "demand_commit", "lose_most_disks", "back_up_across_a_kill", "read_with_full_disks",
@@ -143,6 +143,22 @@ class FurtherFaults(Faults):
             self._trial.fail("not replaced", done.stderr)
         rig.replace_keeper(old, new)
         self.damaged = None if self.damaged is old else self.damaged
+        yield
+
+    @contextmanager
+    def disturb_a_return(self):
+        """A store misses more log than is kept. While it compares and copies pages over a slow link, it or a peer dies."""
+        store = self._some(self._with_disks(), at_most=1)[0]
+        with slowed(store, megabits=40):
+            with killed(store):
+                self._use_up_the_log()
+            for _ in range(2):
+                deadline = time.monotonic() + 5
+                while time.monotonic() < deadline and not (figures := store.metrics() or {}).get("store_missing_extents"):
+                    time.sleep(0.02)
+                self._note(f"{figures.get('store_missing_extents', 0):.0f} extents are missing")
+                with killed(*self._random.choice([[store], self._some(self._with_disks(), at_most=1)])):
+                    pass
         yield
 
     def _orders(self):

@@ -18,7 +18,7 @@ Status append_bad_redo(cli::Target& target, Bytes text) {
   ASSIGN_OR_RETURN(auto link,
                    storage::PeerLink::connect(target.environment(), keepers[0], target.cluster_id()));
   page::GroupBuilder group;
-  RETURN_IF_ERROR(link.copy_extent({}, tail.start(), {}, {}, [&](const page::Page& page, Bytes image) {
+  RETURN_IF_ERROR(link.copy_extent({.position = tail.start()}, {}, [&](const page::Page& page, Bytes image) {
     if (image.find(text) == Bytes::npos) return Status();
     group.begin_change(page);
     group.erase("no such row", "");

@@ -34,7 +34,13 @@ std::string trouble_of(const storage::Node& node) {
         store.quarantined_pages == 1 ? "" : fmt::format(" and {} more", store.quarantined_pages - 1));
   }
   if (store.damaged_pages != 0) return fmt::format("has {} damaged pages to repair", store.damaged_pages);
-  return store.unsound_shards == 0 ? "" : "is still copying pages from the others";
+  if (store.unsound_shards == 0) return "";
+  if (store.copied_extents == 0 || store.missing_extents == 0)
+    return "is still copying pages from the others";
+  return fmt::format(
+      "is still copying pages from the others: {} of {} extents are done, and about {} is left",
+      store.copied_extents, store.copied_extents + store.missing_extents,
+      format_seconds(store.copy_seconds_left));
 }
 
 class StorageRole final : public Role {

@@ -32,20 +32,20 @@ Result<ExtentList> PeerLink::list_extents(Lsn position) {
   return list;
 }
 
-Status PeerLink::copy_extent(ExtentId extent, Lsn position, Haste haste, const Layout& layout,
-                             TakePage take) {
-  RETURN_IF_ERROR(send(MessageKind::copy_extent, bytes_of(ExtentRequest{extent, position, haste})));
-  return receive_pages(extent, layout, take);
+Result<std::vector<Lsn>> PeerLink::list_versions(ExtentId extent, Lsn position, const Layout& layout) {
+  RETURN_IF_ERROR(send(MessageKind::list_versions, bytes_of(ExtentRequest{extent, position})));
+  return receive_versions(layout);
+}
+
+Status PeerLink::copy_extent(const ExtentRequest& request, const Layout& layout, TakePage take) {
+  RETURN_IF_ERROR(send(MessageKind::copy_extent, bytes_of(request)));
+  return receive_pages(request.extent, layout, take);
 }
 
 Result<std::vector<Lsn>> PeerLink::copy_changes(const ChangesRequest& request, const Layout& layout,
                                                 TakePage take) {
   RETURN_IF_ERROR(send(MessageKind::copy_changes, bytes_of(request)));
-  ASSIGN_OR_RETURN(const Reply reply, receive());
-  Decoder in(reply.content);
-  std::vector<Lsn> versions(layout.extent_pages);
-  for (Lsn& version : versions) version = in.get<Lsn>();
-  RETURN_IF_ERROR(in.finish("list of versions"));
+  ASSIGN_OR_RETURN(std::vector<Lsn> versions, receive_versions(layout));
   RETURN_IF_ERROR(receive_pages(request.extent, layout, take));
   return versions;
 }
@@ -60,6 +60,15 @@ Result<std::vector<PageDigest>> PeerLink::digest_extent(ExtentId extent, Lsn pos
   }
   RETURN_IF_ERROR(in.finish("digest of an extent"));
   return digests;
+}
+
+Result<std::vector<Lsn>> PeerLink::receive_versions(const Layout& layout) {
+  ASSIGN_OR_RETURN(const Reply reply, receive());
+  Decoder in(reply.content);
+  std::vector<Lsn> versions(layout.extent_pages);
+  for (Lsn& version : versions) version = in.get<Lsn>();
+  RETURN_IF_ERROR(in.finish("list of versions"));
+  return versions;
 }
 
 Status PeerLink::receive_pages(ExtentId extent, const Layout& layout, TakePage take) {

@@ -23,9 +23,10 @@ class PeerLink {
   // These tell the state at `position`, or at any later time.
   Result<Placement> read_placement(Lsn position);
   Result<ExtentList> list_extents(Lsn position);
-  // Passes on each page, verified and in order.
-  Status copy_extent(ExtentId extent, Lsn position, Haste haste, const Layout& layout, TakePage take);
-  // The same for the pages whose version is `since` or later. Returns the versions that all pages had at
+  Result<std::vector<Lsn>> list_versions(ExtentId extent, Lsn position, const Layout& layout);
+  // Passes on each page that is recent enough, verified and in order.
+  Status copy_extent(const ExtentRequest& request, const Layout& layout, TakePage take);
+  // The same at a backup's pace. Returns the versions that all pages had at
   // some time before they were read, and after `position`.
   Result<std::vector<Lsn>> copy_changes(const ChangesRequest& request, const Layout& layout, TakePage take);
   Result<std::vector<PageDigest>> digest_extent(ExtentId extent, Lsn position, const Layout& layout);
@@ -38,6 +39,7 @@ class PeerLink {
 
   Status send(MessageKind kind, Bytes request);
   Result<Reply> receive(io::Duration patience = std::chrono::seconds(3));
+  Result<std::vector<Lsn>> receive_versions(const Layout& layout);
   Status receive_pages(ExtentId extent, const Layout& layout, TakePage take);
 
   std::unique_ptr<io::Channel> channel_;

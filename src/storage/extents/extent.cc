@@ -104,24 +104,27 @@ void Extent::finish_flush(size_t first_merged_run, Run::WithVersions written) {
 }
 
 void Extent::begin_copy() {
-  CHECK(state_ == State::missing);
+  CHECK(state_ == State::missing && is_loaded_ && runs_.size() < max_runs_per_extent);
   state_ = State::copying;
+  versions_before_copy_ = std::make_unique<VersionTable>(versions_);
 }
 
+// A quarantine that the dropped redo has lifted stays lifted, since the next copy brings that page.
 void Extent::abandon_copy() {
   CHECK(state_ == State::copying);
   state_ = State::missing;
   active_.reset();
-  versions_ = VersionTable(layout_.extent_pages);
-  dead_pages_ = 0;
-  quarantined_.clear();
+  versions_ = std::move(*std::exchange(versions_before_copy_, nullptr));
 }
 
-void Extent::install(Run::WithVersions copy) {
+void Extent::install(std::optional<Run::WithVersions> copy) {
   CHECK(state_ == State::copying);
-  take_versions(copy.versions);
-  runs_.push_back(std::move(copy.run));
+  if (copy) {
+    take_versions(copy->versions);
+    runs_.push_back(std::move(copy->run));
+  }
   note_new_runs();
+  versions_before_copy_.reset();
   state_ = State::present;
 }
 

@@ -30,7 +30,9 @@ class Extent {
  public:
   enum class State : uint8_t {
     present,
-    missing,  // It has to be copied from a peer. Redo is dropped until then.
+    // It has to be copied from a peer, and redo is dropped until then. It may have runs, which are out of
+    // date.
+    missing,
     copying,  // Redo is buffered, to go on top of the copy.
   };
 
@@ -55,6 +57,8 @@ class Extent {
     return versions_;
   }
   const Runs& runs() const { return runs_; }
+  // The runs hold all changes before this position.
+  Lsn stored_until() const { return stored_until_; }
   ExtentView view() const;
   // For collecting many pages.
   ExtentView indexed_view();
@@ -90,7 +94,10 @@ class Extent {
   // The copy must hold all changes that were applied before begin_copy().
   void begin_copy();
   void abandon_copy();
-  void install(Run::WithVersions copy);
+  // What the runs hold. Only while it is copying.
+  const VersionTable& versions_before_copy() const { return *versions_before_copy_; }
+  // The run has the pages that were out of date, if there were any.
+  void install(std::optional<Run::WithVersions> copy);
 
   void mark_damaged(Slot slot) { damaged_.insert(slot); }
   // Once the page has been adopted.
@@ -142,6 +149,7 @@ class Extent {
   bool is_loaded_;
   bool is_flushing_ = false;
   VersionTable versions_;
+  std::unique_ptr<VersionTable> versions_before_copy_;
   std::shared_ptr<RedoBuffer> active_;
   std::vector<std::shared_ptr<const RedoBuffer>> frozen_;
   Lsn frozen_until_{};

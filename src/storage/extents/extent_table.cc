@@ -20,11 +20,18 @@ ExtentTable::ExtentTable(const Manifest& manifest, std::vector<Manifest::Extent>
     : layout_(manifest.layout), self_(std::move(self)), file_(file) {
   applied_ = manifest.replay_from;
   placement_ = manifest.placement;
-  held_ = placement_ ? placement_->shards_of(self_) : ShardSet();
-  listed_ = manifest.listed & held_;
+  ShardSet named_shards = manifest.listed;
   for (Manifest::Extent& named : extents) {
+    named_shards.insert(shard_of(named.id));
     claim(std::move(named));
   }
+  held_ = shards_to_hold(named_shards);
+  listed_ = manifest.listed & held_;
+}
+
+ShardSet ExtentTable::shards_to_hold(const ShardSet& held_before) const {
+  if (!placement_) return held_before;
+  return placement_->shards_of(self_) | (placement_->awaits(self_) ? held_before : ShardSet());  // L4.
 }
 
 void ExtentTable::claim(Manifest::Extent named) {
@@ -101,11 +108,14 @@ void ExtentTable::apply(const page::Record& record) {
 }
 
 void ExtentTable::restart_at(Lsn position) {
-  for (const auto& [id, extent] : extents_) totals_.changed.insert(id);
-  extents_.clear();
+  for (auto& [id, extent] : extents_) {
+    // The record of damage, and the repairs that are still in a buffer, would be lost with the old Extent.
+    const bool is_damaged = extent->state() == Extent::State::present && !extent->is_sound();
+    put(id, Extent::State::missing, is_damaged ? Runs() : extent->runs());
+  }
   applied_ = position;
   placement_.reset();
-  held_ = listed_ = {};
+  listed_ = {};
   ++tenure_;
   repair_needed.notify();
   note_change();
@@ -114,17 +124,15 @@ void ExtentTable::restart_at(Lsn position) {
 void ExtentTable::learn_placement(Placement placement) {
   if (placement_ && placement.version <= placement_->version) return;
   placement_ = std::make_shared<const Placement>(std::move(placement));
-  const ShardSet held_before = std::exchange(held_, placement_->shards_of(self_));
+  const ShardSet held_before = std::exchange(held_, shards_to_hold(held_));
   listed_ = listed_ & held_;
   std::erase_if(extents_, [this](const auto& entry) {
     if (held_.contains(shard_of(entry.first))) return false;
     totals_.changed.insert(entry.first);
     return true;
   });
-  if (!(held_ - held_before).empty()) {
-    ++tenure_;
-    repair_needed.notify();
-  }
+  if (!(held_ - held_before).empty()) ++tenure_;
+  repair_needed.notify();
   note_change();
 }
 
@@ -134,6 +142,30 @@ void ExtentTable::learn_extents(const ExtentList& list) {
     if (learnt.contains(shard_of(id))) find_or_add(id);
   }
   listed_ = listed_ | learnt;
+  repair_needed.notify();
+  note_change();
+}
+
+Result<std::shared_ptr<Extent>> ExtentTable::prepare_for_copy(ExtentId id) {
+  return wait_until_loaded(id, [&]() -> Result<std::shared_ptr<Extent>> {
+    const auto found = extents_.find(id);
+    if (found == extents_.end() || found->second->state() != Extent::State::missing) {
+      return std::shared_ptr<Extent>();
+    }
+    // Without its newest run it is only a little more out of date.
+    if (const Runs& runs = found->second->runs(); runs.size() == max_runs_per_extent) {
+      put(id, Extent::State::missing, Runs(runs.begin(), runs.end() - 1));
+    }
+    return found->second;
+  });
+}
+
+void ExtentTable::discard_old_pages(const Extent& extent) {
+  CHECK(extent.state() == Extent::State::missing);
+  const auto found = extents_.find(extent.id());
+  if (found == extents_.end() || found->second.get() != &extent) return;
+  totals_.replaced_bytes += extent.disk_bytes();
+  put(extent.id(), Extent::State::missing);
   note_change();
 }
 
@@ -168,9 +200,13 @@ Result<std::shared_ptr<Extent>> ExtentTable::find(ExtentId id) const {
 }
 
 Result<std::shared_ptr<Extent>> ExtentTable::find_loaded(ExtentId id) {
+  return wait_until_loaded(id, [&] { return find(id); });
+}
+
+Result<std::shared_ptr<Extent>> ExtentTable::wait_until_loaded(ExtentId id, Lookup look_up) {
   // A read that fails may pass. Giving the extent up at once could lose all copies on a disk that is shared.
   for (int failures = 0;;) {
-    ASSIGN_OR_RETURN(std::shared_ptr<Extent> extent, find(id));
+    ASSIGN_OR_RETURN(std::shared_ptr<Extent> extent, look_up());
     if (!extent || extent->is_loaded()) return extent;
     if (!being_loaded_.insert(id).second) {
       RETURN_IF_ERROR(load_ended_.wait(io::no_deadline));
@@ -221,6 +257,14 @@ ShardSet ExtentTable::sound() const {
   ShardSet shards = listed_;
   for (const auto& [id, extent] : extents_) {
     if (!extent->is_sound()) shards.erase(shard_of(id));
+  }
+  return shards;
+}
+
+ShardSet ExtentTable::kept() const {
+  ShardSet shards = sound();
+  for (const auto& [id, extent] : extents_) {
+    if (!extent->runs().empty()) shards.insert(shard_of(id));
   }
   return shards;
 }

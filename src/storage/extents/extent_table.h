@@ -3,7 +3,11 @@
 //   T1. Every extent that is present holds all changes before applied().
 //   T2. In a shard that is listed, an extent that is not in the table has no pages. A shard that the
 //       store gains is unlisted, and its extents are missing, until a peer has named them.
+//   T3. A store that the log has left behind keeps its runs, but all its extents are missing and all its
+//       shards unlisted. The manifest says so no later than it names the new position in the log.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <set>
@@ -27,12 +31,17 @@ class ExtentTable {
 
   // The batch starts at applied(), and was asked for with the shards that are held now.
   Status apply(const RedoBatch& batch);
-  // For a store that the log has left behind: it forgets all that it had, and goes on from here.
+  // For a store that the log has left behind: it goes on from here (T3).
   void restart_at(Lsn position);
 
   // These take the word of a peer that had reached applied() when it was asked, in this same tenure.
   void learn_placement(Placement placement);
   void learn_extents(const ExtentList& list);
+
+  // The extent, loaded and with room for one more run. Null if it is no longer missing.
+  Result<std::shared_ptr<Extent>> prepare_for_copy(ExtentId id);
+  // Puts one without runs in the place of an extent that is missing.
+  void discard_old_pages(const Extent& extent);
 
   void report_damage(Extent& extent, Slot slot, const Status& reason);
   void report_quarantined(Extent& extent, Slot slot);
@@ -65,6 +74,8 @@ class ExtentTable {
   Lsn flushed() const;
   // The shards of which, as far as we know, every page can be built from the runs and the log.
   ShardSet sound() const;
+  // Those, and the shards of which it has some pages, however old.
+  ShardSet kept() const;
   uint64_t buffered_bytes() const { return totals_.buffered_bytes; }
   // What the next checkpoint would free, and whether it has an extent to record.
   uint64_t replaced_bytes() const { return totals_.replaced_bytes; }
@@ -87,6 +98,9 @@ class ExtentTable {
   Extent& find_or_add(ExtentId id);
   Extent& put(ExtentId id, Extent::State state, Runs runs = {});
   void claim(Manifest::Extent named);
+  ShardSet shards_to_hold(const ShardSet& held_before) const;
+  using Lookup = absl::FunctionRef<Result<std::shared_ptr<Extent>>()>;
+  Result<std::shared_ptr<Extent>> wait_until_loaded(ExtentId id, Lookup look_up);
   Status load(Extent& extent);
   void replace_by_copy(ExtentId id, const Status& reason);
 

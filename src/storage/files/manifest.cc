@@ -57,6 +57,7 @@ Status apply_change(Manifest::Extent change, absl::btree_map<ExtentId, Manifest:
     if (change.kept_runs > runs.size()) {
       return error(Code::invalid_argument, "an edit keeps runs that extent {} does not have", change.id);
     }
+    found->second.state = change.state;
     runs.resize(change.kept_runs);
     std::ranges::move(change.runs, std::back_inserter(runs));
   }

@@ -80,7 +80,8 @@ Result<std::vector<PageVersion>> Run::load_index(const Sectors& sectors, const L
       !std::ranges::is_sorted(frames, {}, &Frame::first_slot)) {
     return damaged_index();
   }
-  set_index(std::move(frames), versions);
+  // An extent that has fallen out of date is loaded anew, while a flush may still be reading its runs.
+  if (!is_indexed_) set_index(std::move(frames), versions);
   return versions;
 }
 
@@ -91,6 +92,7 @@ Status Run::check_index() const {
 }
 
 void Run::set_index(std::vector<Frame> frames, const std::vector<PageVersion>& versions) {
+  is_indexed_ = true;
   frames_ = std::move(frames);
   frames_.shrink_to_fit();
   has_page_.assign(versions.empty() ? 0 : versions.back().slot / 64 + 1, 0);

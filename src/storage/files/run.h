@@ -137,6 +137,7 @@ class Run {
   const uint32_t index_offset_;
   const uint32_t index_size_;
   const BlockFile::Lease lease_;
+  bool is_indexed_ = false;
   std::vector<Frame> frames_;
   std::vector<uint64_t> has_page_;  // A bit for each slot.
 };

@@ -301,9 +301,9 @@ SharedPlacement Balancer::placement() const {
 void Balancer::report(MetricsVisitor& visitor) const {
   size_t moving = 0;
   size_t on_absent_stores = 0;
+  uint64_t worst_lag_bytes = 0;
   for (const StoreStatus& store : stores()) {
-    visitor.gauge("page_store_lag_bytes", "Log that a page store has yet to apply, and the foremost one has.",
-                  static_cast<double>(store.lag_bytes), {{"node", store.identity.address.to_string()}});
+    worst_lag_bytes = std::max(worst_lag_bytes, store.lag_bytes);
     moving += store.incoming_shards;
     on_absent_stores += store.health == Health::up ? 0 : store.shards;
   }
@@ -311,6 +311,9 @@ void Balancer::report(MetricsVisitor& visitor) const {
                 static_cast<double>(moving));
   visitor.gauge("shard_copies_absent", "Copies of shards on nodes that do not answer.",
                 static_cast<double>(on_absent_stores));
+  visitor.gauge("page_store_lag_bytes",
+                "How far the last page store that answers is behind the first in the log.",
+                static_cast<double>(worst_lag_bytes));
 }
 
 }  // namespace spillway::storage

@@ -95,6 +95,54 @@ TEST(Spreading, TheLogIsKeptForAnAbsentStoreAlsoByKeepersThatRestart) {
   });
 }
 
+// It has been replaced completely by then.
+void lose_and_bring_back(SimulatedFleet& fleet, size_t node, absl::FunctionRef<void()> meanwhile) {
+  fleet.crash(node);
+  pass(2 * SimulatedFleet::lost_after);
+  ASSERT_TRUE(fleet.settle_on(5));
+  meanwhile();
+  fleet.fail_over();
+  ASSERT_OK(fleet.start(node));
+  ASSERT_TRUE(fleet.settle_on(6));
+  EXPECT_EQ(pages_on(fleet, {0, 1, 2, 3, 4, 5}), 3 * fleet.model().pages().size());
+  EXPECT_OK(fleet.check_all_pages());
+}
+
+TEST(Spreading, AStoreThatComesBackAfterItWasReplacedReadsTheLogAndCopiesNothing) {
+  for (const size_t node : {0, 3}) {
+    NodeOptions options = SimulatedFleet::small_options();
+    options.log_limit_bytes = 8 * MiB;
+    with_fleet(
+        [&](io::Simulation&, SimulatedFleet& fleet) {
+          spread_over_six(fleet);
+          lose_and_bring_back(fleet, node, [] { pass(3min); });
+          EXPECT_EQ(metric_of(fleet.node(node), "store_copied_bytes_total"), 0);
+        },
+        options);
+  }
+}
+
+TEST(Spreading, IfTheLogHasLeftItBehindItCopiesWhatDiffers) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    log::Tail& tail = fleet.writer().tail();
+    const auto write = [&](PageId id) {
+      log::Tail::Reservation reservation = must(tail.reserve(2 * page::page_bytes, io::after(10s)));
+      fleet.model().skip_to(tail.end());
+      tail.append(reservation, fleet.model().format(id, 80));
+      pass(5ms);
+    };
+    for (PageId id{1000}; raw(id) < 2000; id = id + 1) write(id);
+    pass(10s);
+    lose_and_bring_back(fleet, 3, [&] {
+      for (int round = 0; round < 600; ++round) write(PageId{7});
+      pass(1s);
+    });
+    EXPECT_GT(metric_of(fleet.node(3), "store_copied_extents_total"), 0);
+    EXPECT_GT(metric_of(fleet.node(3), "store_kept_pages_total"), 400);
+  });
+}
+
 TEST(Spreading, ADrainedKeeperKeepsTheLogButNoPages) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);

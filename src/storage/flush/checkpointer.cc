@@ -27,7 +27,8 @@ Checkpointer::Checkpointer(const StoreOptions& options, ExtentTable& table, Bloc
       source_(source),
       report_{.store = options.self,
               .replay_from = manifests_.found().replay_from,
-              .sound = manifests_.found().sound & table.sound()},
+              .sound = manifests_.found().sound & table.sound(),
+              .kept = table.kept()},
       written_revision_(table.revision()) {
   for (const auto& [id, extent] : table.extents()) recorded_[id] = extent->runs();
 }
@@ -94,6 +95,7 @@ Status Checkpointer::take_checkpoint() {
   replaced_.clear();
   report_.replay_from = edit.replay_from;
   report_.sound = edit.sound;
+  report_.kept = table_.kept();
   written_revision_ = revision;
   written_at_ = io::now();
   return {};

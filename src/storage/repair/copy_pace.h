@@ -1,7 +1,7 @@
 // CopyPace keeps a copy of pages out of the way of commits. After each write it rests, and far longer after
 // one that was slower than usual. So a disk that struggles, which is when commits suffer, is left to them
 // (journal/catching-up-beside-commits.md). It does no I/O, and assumes nothing about the speed of the disk.
-//   W1. While the log moves, the copy writes for two fifths of the time at most.
+//   W1. While the log moves, it rests for at least half as long again as it has written.
 //   W2. The log comes first: while the peers' pages show that this node's log is far behind, the copy crawls.
 //   W3. While the log stands still it does not rest, since commits may be waiting for this very copy.
 //   W4. No rest is so long that the peer gives up.

@@ -17,7 +17,8 @@ class Peers {
  public:
   using Request = absl::FunctionRef<Status(PeerLink&)>;
 
-  Peers(io::Environment& environment, ClusterId cluster) : environment_(environment), cluster_(cluster) {}
+  Peers(io::Environment& environment, ClusterId cluster, size_t first_turn = 0)
+      : environment_(environment), cluster_(cluster), turn_(first_turn) {}
 
   // Tries one after the other, until the request succeeds.
   Status ask_any(std::vector<io::Address> addresses, Request request);
@@ -35,7 +36,7 @@ class Peers {
   io::Environment& environment_;
   const ClusterId cluster_;
   std::map<io::Address, Peer> peers_;
-  size_t turn_ = 0;
+  size_t turn_;
 };
 
 }  // namespace spillway::storage

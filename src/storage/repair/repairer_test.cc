@@ -134,7 +134,7 @@ TEST(Seeding, AWipedStoreCopiesItsPagesWhileTheyChange) {
   });
 }
 
-TEST(Seeding, AStoreThatTheLogHasLeftBehindStartsAfresh) {
+TEST(Seeding, AStoreThatTheLogHasLeftBehindCatchesUp) {
   with_stores([](SimulatedStores& stores) {
     write_and_free_log(stores);
     stores.crash(0);

@@ -82,6 +82,8 @@ Status PageService::answer_peer(const Request& request) {
       return read_placement(request);
     case MessageKind::list_extents:
       return list_extents(request);
+    case MessageKind::list_versions:
+      return list_versions(request);
     case MessageKind::copy_extent:
       return copy_extent(request);
     case MessageKind::copy_changes:
@@ -152,6 +154,15 @@ Status PageService::list_extents(const Request& request) {
   return send_data(request.channel, request.id, data, io::after(longest_send));
 }
 
+Status PageService::list_versions(const Request& request) {
+  ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
+  const Layout& layout = table_.layout();
+  ASSIGN_OR_RETURN(const auto versions,
+                   reader_.read_versions(layout.first_page(wanted.extent), layout.extent_pages,
+                                         wanted.position, io::after(peer_patience)));
+  return send_data(request.channel, request.id, bytes_of_all(versions), io::after(longest_send));
+}
+
 Status PageService::copy_extent(const Request& request) {
   ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
   size_t unpaced_bytes = 0;
@@ -164,7 +175,7 @@ Status PageService::copy_extent(const Request& request) {
     return send_page(request.channel, request.id, image, io::after(longest_send));
   };
   RETURN_IF_ERROR(
-      reader_.scan_extent(wanted.extent, wanted.position, no_lsn, io::after(peer_patience), send));
+      reader_.scan_extent(wanted.extent, wanted.position, wanted.since, io::after(peer_patience), send));
   return send_data(request.channel, request.id, {}, io::after(longest_send));
 }
 

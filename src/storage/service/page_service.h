@@ -58,6 +58,7 @@ class PageService {
   Status read_latest_page(const Request& request);
   Status read_placement(const Request& request);
   Status list_extents(const Request& request);
+  Status list_versions(const Request& request);
   Status copy_extent(const Request& request);
   Status copy_changes(const Request& request);
   Status digest_extent(const Request& request);

@@ -20,6 +20,7 @@ enum class MessageKind : io::MessageType {
   read_placement,    // ExtentRequest without an extent; answered by `data`.
   list_extents,      // ExtentRequest without an extent; answered by `data`.
   copy_extent,       // ExtentRequest; answered by a `page` for each, and an empty `data`.
+  list_versions,     // ExtentRequest; answered by `data`, which has the version of each page, freed or not.
   // From a backup, or from `verify`.
   copy_changes = 32,  // ChangesRequest; answered by the versions as `data`, and then like copy_extent.
   digest_extent,      // ExtentRequest; answered by `data`, which has a PageDigest for each page.
@@ -53,6 +54,7 @@ struct ExtentRequest {
   ExtentId extent;
   Lsn position;
   Haste haste;
+  Lsn since;  // For a copy: only the pages with this version or a later one are sent.
 };
 
 struct ChangesRequest {

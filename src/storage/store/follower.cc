@@ -37,10 +37,9 @@ Status Follower::apply_next() {
   if (table_.tenure() != tenure) return {};  // The batch may lack the shards gained meanwhile.
   if (const Lsn oldest = source_.oldest(); read.is(Code::not_found) && oldest > table_.applied()) {
     // A store that begins empty, as a backup's does, has lost nothing.
-    spdlog::log(
-        table_.applied() == no_lsn ? spdlog::level::info : spdlog::level::warn,
-        "the pages here end at {}, and the log now starts at {}: copying them from other storage nodes",
-        table_.applied(), oldest);
+    spdlog::log(table_.applied() == no_lsn ? spdlog::level::info : spdlog::level::warn,
+                "the pages here end at {}, and the log now starts at {}: copying those that differ",
+                table_.applied(), oldest);
     table_.restart_at(oldest);
   }
   RETURN_IF_ERROR(read);

@@ -1,5 +1,6 @@
 #include "storage/store/page_store.h"
 
+#include <cmath>
 #include <mutex>
 
 #include "io/tasks/run_task.h"
@@ -74,7 +75,8 @@ PageStore::PageStore(io::Environment& environment, StoreOptions options, std::un
       checkpointer_(options_, *table_, *file_, std::move(manifests), source),
       flusher_(environment, options_, *table_, *file_),
       follower_(options_, *table_, reader_, checkpointer_, source),
-      repairer_(environment, options_, *table_, *file_, reader_, source),
+      repairer_(environment, options_, *table_, reader_, source),
+      copier_(environment, options_, *table_, *file_, source),
       service_(environment, options_, *table_, reader_, source),
       figures_(take_figures()),
       tasks_(environment) {}
@@ -88,6 +90,7 @@ void PageStore::start() {
   tasks_.spawn([this] { load_indexes(environment_, *table_, io::no_deadline); });
   tasks_.spawn([this] { checkpointer_.run(); });
   tasks_.spawn([this] { repairer_.run(); });
+  tasks_.spawn([this] { copier_.run(); });
   tasks_.spawn([this] { scrub_continually(*table_, reader_, environment_.random()); });
   tasks_.spawn([this] { keep_figures_fresh(); });
 }
@@ -127,6 +130,12 @@ StoreFigures PageStore::take_figures() const {
     }
     figures.quarantined_pages += extent->quarantined().size();
   }
+  if (const auto [copied, elapsed] = copier_.progress(); copied > 0) {
+    figures.copied_extents = copied;
+    figures.copy_seconds_left = static_cast<uint64_t>(
+        std::ceil(io::to_seconds(elapsed) * static_cast<double>(figures.missing_extents) /
+                  static_cast<double>(copied)));
+  }
   return figures;
 }
 
@@ -163,6 +172,7 @@ void PageStore::report(MetricsVisitor& visitor) const {
   gauge("store_unsound_shards", "Shards of which something is missing or damaged here.",
         figures.unsound_shards);
   gauge("store_missing_extents", "Extents still to be copied from other nodes.", figures.missing_extents);
+  gauge("store_copy_seconds_left", "How long that will take at the pace so far.", figures.copy_seconds_left);
   gauge("store_damaged_pages", "Damaged pages that are not repaired yet.", figures.damaged_pages);
   gauge("store_quarantined_pages", "Pages for which the log holds redo that does not apply.",
         figures.quarantined_pages);
@@ -171,6 +181,7 @@ void PageStore::report(MetricsVisitor& visitor) const {
   checkpointer_.report(visitor);
   flusher_.report(visitor);
   repairer_.report(visitor);
+  copier_.report(visitor);
   service_.report(visitor);
 }
 

@@ -14,6 +14,7 @@
 #include "storage/common/store_options.h"
 #include "storage/flush/checkpointer.h"
 #include "storage/flush/flusher.h"
+#include "storage/repair/extent_copier.h"
 #include "storage/repair/repairer.h"
 #include "storage/service/page_service.h"
 #include "storage/store/follower.h"
@@ -54,6 +55,7 @@ class PageStore {
   Flusher flusher_;
   Follower follower_;
   Repairer repairer_;
+  ExtentCopier copier_;
   PageService service_;
 
   mutable Latch figures_latch_;

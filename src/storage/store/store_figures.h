@@ -19,6 +19,8 @@ struct StoreFigures {
   uint64_t pages = 0;
   uint64_t most_runs = 0;
   uint64_t missing_extents = 0;
+  uint64_t copied_extents = 0;  // Since none was missing.
+  uint64_t copy_seconds_left = 0;
   uint64_t damaged_pages = 0;
   uint64_t quarantined_pages = 0;
   PageId first_quarantined_page{};

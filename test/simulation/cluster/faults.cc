@@ -36,6 +36,7 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
          run.any_storage_node().crash();
          run.let_pass(run.random_.between(60s, 62s));
        }},
+      {"leave a store behind, and disturb its return", 3, [](Scenario& run) { run.disturb_a_return(); }},
 
       // Processes and machines.
       {"crash a node", 3, [](Scenario& run) { run.any_node().crash(); }},
@@ -265,6 +266,21 @@ void Scenario::hold_up_workers() {
     machine.hold_worker(random_.below(machine.worker_count()),
                         random_.between(0ms, random_.chance(0.05) ? 600ms : 4ms));
     io::sleep_for(random_.between(0ms, 3ms)).ignore();
+  }
+}
+
+// The log may or may not outlast the absence. Then the store, or a peer, is struck while it catches up.
+void Scenario::disturb_a_return() {
+  NodeMachine& store = any_storage_node();
+  store.crash();
+  const io::Duration absence = random_.between(50ms, 400ms);
+  bank_.rush_for(absence);
+  io::sleep_for(absence).ignore();
+  store.start_if_down();
+  store.machine().disk().set_delay({1ms, 20ms});
+  for (uint64_t strikes = random_.below(3); strikes > 0; --strikes) {
+    io::sleep_for(random_.between(0ms, random_.chance(0.5) ? 150ms : 1500ms)).ignore();
+    restart(random_.chance(0.7) ? store : any_storage_node());
   }
 }
 

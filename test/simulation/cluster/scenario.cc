@@ -4,6 +4,8 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
+#include "base/readings.h"
+
 namespace spillway::simulation {
 namespace {
 
@@ -84,11 +86,22 @@ Status Scenario::go_through_the_phases() {
   inflict_faults();
   spdlog::info("the faults have ended");
   RETURN_IF_ERROR(wait_for_recovery().with_context("L1"));
+  tally_repairs();
   if (setup_.outage != Outage::none) {
     RETURN_IF_ERROR(serve_through_outage().with_context("L2"));
     RETURN_IF_ERROR(wait_for_recovery().with_context("L1, after the outage"));
   }
   return audit().with_context("L3");
+}
+
+void Scenario::tally_repairs() {
+  for (NodeMachine* node : cluster_.nodes(cluster::NodeKind::storage)) {
+    if (node->role() == nullptr) continue;
+    Readings readings(*node->role());
+    for (const char* name : {"store_kept_pages_total", "log_fetched_bytes_total", "relay_read_bytes_total"}) {
+      tally_[name] += readings.level(name);
+    }
+  }
 }
 
 Status Scenario::eventually(const std::function<Status()>& check) {

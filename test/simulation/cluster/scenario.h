@@ -54,6 +54,7 @@ class Scenario {
   void strike_in_mid_transfer(NodeMachine& home);
   void split();
   void hold_up_workers();
+  void disturb_a_return();
   void let_pass(io::Duration duration);
   void set_flushers_paused(bool paused);
   void heal();
@@ -66,6 +67,7 @@ class Scenario {
   Status serve_through_outage();
   void begin_outage();
   Status audit();
+  void tally_repairs();
 
   io::Simulation& simulation_;
   Tally& tally_;

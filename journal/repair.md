@@ -1,0 +1,49 @@
+# Making a repair cost what was missed
+
+**In short.** The log is kept for an absent store while it fits, at no cost to commits. Beyond that the store copies the pages
+that differ. A lost store gets its own shards back. [docs/repair.md](../docs/repair.md) describes the result.
+
+## Problem
+
+A store that was away for 30 s lost its claim on the log, and then threw all its pages away: 750 GB after every reboot. During
+a load of 102 GiB, one keeper lagged by gigabytes for twelve minutes and began its copy anew 26 times, with no alert, while the
+other two each read the log once for every store.
+
+## Decisions
+
+**The log comes first, and comparing pages second.** It was tempting to build only the comparison, since that works after any
+absence. But 150 s of 3,000 updates a second are 450,000 updates on 400,000 pages. Spread evenly, they touch two thirds of the
+pages, while their redo is under 2% of the store. No comparison of whole pages can meet a target of 15%.
+
+**Kept log must not count as used.** A straggler's position used to hold back what a keeper called freeable, and the room for
+commits was reckoned from there. That is why it was limited to 60% and to 30 s. Now the wish travels apart from the need
+(`StoreProgress::wanted_from`), and the room ignores it. When the wish no longer fits, the start slides forward and does not
+jump, or one hopeless store would cost a second one its log. A keeper that has restarted, or a new writer, does not know how far
+an absent node had come, and so keeps all that fits.
+
+**A lost store keeps what is moved away.** Giving up the moves when it returns is not enough: on the standard rig they have
+finished 20 s after they began. The store then read in the log that it held nothing, dropped everything, and was given a new
+share. We considered naming the former holder of each shard in the placement, but that would no longer have fitted its page.
+One flag for each store is enough, because the store knows what it has and says so in its report.
+
+**An outdated extent is a missing one that has runs.** That needed no new state, so every place that refuses a missing extent
+refuses an outdated one too. The position up to which the runs are complete would have told the peer what to send. We ask for the
+versions all the same, for 16 KiB an extent: they tell beforehand whether patching is worthwhile, and afterwards whether the copy
+is complete.
+
+**Bulk work is paced apart from commits.** Lowering the admission limit to the slowest keeper would have slowed payments too.
+Bulk work has a floor of 8 MiB a second in all, so that no rule has to decide whether a crawling keeper is healthy.
+
+**Stores share the keeper's reads.** Pushing the log to all stores in step would have let the slowest hold up the rest. They
+still pull, from a cache of stretches that are sorted by shard.
+
+## What went wrong
+
+- The first version served old pages after a crash in the middle of a comparison. An edit of the manifest that kept an extent's
+  runs did not carry the extent's state, since until then the state had never changed without them. 400 seeds of the whole
+  cluster passed. The seeded test of crashes during a comparison failed in 7 of 12, so the cluster's simulation now has such a fault too.
+- The copy was at first to be as recent as the end of the old runs. That can lie beyond what any keeper remembers as durable
+  after a power cut, which is the deadlock of [bug 16](bugs-found-by-faults.md). It is now as recent as the applied log.
+
+## Measured
+
