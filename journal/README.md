@@ -89,6 +89,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 ## Checking, and what it found
 
 - [Checking the log](checking-the-log.md) with a model, a simulation and planted bugs
+- [Simulating the whole cluster](simulating-the-cluster.md), and judging it by a bank
 - [Checking the running cluster from outside](checking-from-outside.md), and
   [the bugs that this found](bugs-found-by-faults.md)
 - [Bugs found by reading](bugs-found-in-review.md)

@@ -60,17 +60,17 @@ void Operator::run_once(std::string name, Command command) {
   });
 }
 
-void Operator::see_through(const Order& order) {
+void Operator::see_through(const Order& order, bool may_abort) {
   running_ = order.command();
   last_outcome_ = {};
-  machine_.start([this, order] {
-    const auto command = [&](Target& target) { return give_and_await(target, order); };
+  machine_.start([this, order, may_abort] {
+    const auto command = [&](Target& target) { return give_and_await(target, order, may_abort); };
     if (Target::run_on(machine_, cluster_.access(), command).ok()) running_.clear();
   });
 }
 
 // Fails only at the end of the run.
-Status Operator::give_and_await(Target& target, const Order& wanted) {
+Status Operator::give_and_await(Target& target, const Order& wanted, bool may_abort) {
   const auto repeat_after = [&](const Status& failure) {
     spdlog::info("{}: {}", running_, failure);
     last_outcome_ = failure;
@@ -79,7 +79,7 @@ Status Operator::give_and_await(Target& target, const Order& wanted) {
   Result<Order> order = cli::give_order(target, wanted);
   for (; !order.ok(); order = cli::give_order(target, wanted)) RETURN_IF_ERROR(repeat_after(order.status()));
   last_outcome_ = {};
-  if (random_.chance(0.25)) {
+  if (may_abort && random_.chance(0.25)) {
     RETURN_IF_ERROR(io::sleep_for(random_.between(0ms, random_.chance(0.5) ? 20ms : 1s)));
     spdlog::info("abort {}: {}", order->id, cli::abort_order(target, order->id));
   }
@@ -113,6 +113,16 @@ void Operator::replace_a_keeper() {
   see_through({.kind = OrderKind::replace_storage,
                .node = cli::as_ordered(leaving->record()),
                .successor = cli::as_ordered(joining.record())});
+}
+
+void Operator::remove_dead_node(const NodeMachine& node) {
+  Order order{.kind = OrderKind::drain_storage, .node = cli::as_ordered(node.record())};
+  if (node.record().keeps_log) {
+    if (replacements_++ == max_replacements) return;
+    order.kind = OrderKind::replace_storage;
+    order.successor = cli::as_ordered(cluster_.add_keeper().record());
+  }
+  see_through(order, /*may_abort=*/false);
 }
 
 void Operator::replace_a_keeper_with_a_page_store() {

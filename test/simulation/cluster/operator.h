@@ -18,6 +18,8 @@ class Operator {
   // Each returns at once, and does nothing while another command is running.
   void switch_over();
   void replace_a_keeper();
+  // Replaces a keeper, or drains a page store. It is never aborted.
+  void remove_dead_node(const NodeMachine& node);
   // A mistake, which must be refused.
   void replace_a_keeper_with_a_page_store();
   void drain_a_page_store();
@@ -42,8 +44,8 @@ class Operator {
   bool is_busy() const { return !running_.empty() || removed_ != nullptr; }
   NodeMachine* any_of(const Cluster::Nodes& nodes);
   void run_once(std::string name, Command command);
-  void see_through(const cluster::Order& order);
-  Status give_and_await(cli::Target& target, const cluster::Order& wanted);
+  void see_through(const cluster::Order& order, bool may_abort = true);
+  Status give_and_await(cli::Target& target, const cluster::Order& wanted, bool may_abort);
 
   Cluster& cluster_;
   Bank& bank_;

@@ -89,6 +89,8 @@ Status Scenario::go_through_the_phases() {
   tally_repairs();
   if (setup_.outage != Outage::none) {
     RETURN_IF_ERROR(serve_through_outage().with_context("L2"));
+    if (lost_storage_node_ != nullptr && random_.chance(0.5))
+      RETURN_IF_ERROR(remove_lost_node().with_context("L2"));
     RETURN_IF_ERROR(wait_for_recovery().with_context("L1, after the outage"));
   }
   return audit().with_context("L3");
@@ -190,8 +192,18 @@ void Scenario::begin_outage() {
       return lose(cluster_.etcd().machine());
     case Outage::one_storage_node:
       disks_.observe();
-      return lose(disks_.expendable_node().machine());
+      lost_storage_node_ = &disks_.expendable_node();
+      return lose(lost_storage_node_->machine());
   }
+}
+
+Status Scenario::remove_lost_node() {
+  operator_.remove_dead_node(*lost_storage_node_);
+  // Its shards are copied only after it has been away for a minute.
+  const io::Deadline deadline = io::after(1min + time_to_recover);
+  while (!operator_.check_is_idle().ok() && io::now() < deadline) io::sleep_for(50ms).ignore();
+  operator_.tidy_up();
+  return operator_.check_is_idle();
 }
 
 Status Scenario::audit() {

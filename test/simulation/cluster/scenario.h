@@ -3,6 +3,7 @@
 //   L1. Commits resume, every call has an answer, every node is up, and commands and backups end.
 //   L2. During an Outage reads go on, and each write has an answer or a refusal within 5 s (P3, P4). Unless
 //       the flushers stall, commits go on too. `status` does not say Healthy while they are refused (R14).
+//       A storage node that stays away can be replaced.
 //   L3. In the end every row can be read, `verify` finds nothing, `status` says Healthy, and the last
 //       backup restores to what it must.
 #pragma once
@@ -66,6 +67,7 @@ class Scenario {
   Status check_every_node_is_up();
   Status serve_through_outage();
   void begin_outage();
+  Status remove_lost_node();
   Status audit();
   void tally_repairs();
 
@@ -80,6 +82,7 @@ class Scenario {
   Operator operator_;
   Backups backups_;
   SqlClients sql_clients_;
+  NodeMachine* lost_storage_node_ = nullptr;
   bool has_waited_long_ = false;
 };
 
