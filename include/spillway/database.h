@@ -34,6 +34,7 @@ struct DatabaseOptions {
   uint64_t local_cache_bytes = uint64_t{64} << 20;
   uint64_t log_tail_bytes = uint64_t{128} << 20;  // Recent redo, which is also the old versions.
   std::string temporary_directory = "/var/tmp";   // For the versions that old snapshots need.
+  bool bars_all_page_stores_at_first = false;     // Until bar_page_stores() is called.
 };
 
 // Counted since open().
@@ -92,6 +93,8 @@ class Database {
   // Moves its pages to the others. After a timeout the move goes on, and the call may be repeated.
   Status drain_page_store(const io::Address& store, io::Deadline deadline);
   void cancel_page_store_drain(const io::Address& store);
+  // Nodes without a log at these addresses do not join. It replaces the earlier list.
+  void bar_page_stores(std::vector<io::Address> stores);
 
   // Walks every tree and checks every page. Fails as corrupt, naming the first damaged one.
   Result<VerifyReport> verify();

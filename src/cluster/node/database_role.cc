@@ -86,7 +86,8 @@ class DatabaseRole final : public Role {
                                   .memory_nodes = watcher_.roster().memory_members(),
                                   .local_cache_bytes = settings_.local_cache_bytes,
                                   .log_tail_bytes = settings_.log_tail_bytes,
-                                  .temporary_directory = settings_.directory};
+                                  .temporary_directory = settings_.directory,
+                                  .bars_all_page_stores_at_first = true};
     ASSIGN_OR_RETURN(primary_, Primary::open(environment_, options, settings_.limits,
                                              settings_.temporary_file_bytes, start + take_over_time_limit));
     clients_->lead(primary_->engine());
@@ -109,6 +110,7 @@ class DatabaseRole final : public Role {
       RETURN_IF_ERROR(election_.check_still_leading(database.epoch()));
       watcher_.note_intents(primary_->orders().intents());
       primary_->orders().set_memory_nodes(watcher_.roster().memory_members());
+      primary_->orders().set_storage_nodes(watcher_.roster().nodes(NodeKind::storage));
     }
   }
 

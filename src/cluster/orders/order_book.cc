@@ -215,6 +215,28 @@ void OrderBook::set_memory_nodes(std::vector<memory::Member> known) {
   apply_memory_nodes();
 }
 
+void OrderBook::set_storage_nodes(std::vector<NodeRecord> known) {
+  known_storage_nodes_ = std::move(known);
+  bar_stores();
+}
+
+// A drain ends at once if its store has not joined yet, so that one must not join meanwhile either.
+void OrderBook::bar_stores() {
+  std::map<std::string, Intent> wanted = intents();
+  std::vector<io::Address> barred;
+  for (const Order& order : orders_) {
+    if (order.kind == OrderKind::drain_storage && order.is_outstanding())
+      barred.push_back(order.node.address);
+    const std::optional<OrderedNode> removed = order.removed_node();
+    const auto has_its_address = [&](const NodeRecord& node) {
+      return node.address == removed->address && wanted[node.name] != Intent::remove;
+    };
+    if (removed && std::ranges::none_of(known_storage_nodes_, has_its_address))
+      barred.push_back(removed->address);
+  }
+  database_.bar_page_stores(std::move(barred));
+}
+
 void OrderBook::apply_memory_nodes() {
   std::map<std::string, Intent> wanted = intents();
   std::vector<memory::Member> members = known_memory_nodes_;
@@ -237,6 +259,7 @@ Status OrderBook::load_if_in_doubt() {
   orders_ = row.cluster == cluster_ ? std::move(row.orders) : std::vector<Order>();
   is_in_doubt_ = false;
   apply_memory_nodes();
+  bar_stores();
   return {};
 }
 
@@ -265,6 +288,7 @@ Status OrderBook::save(const Order& order) {
   orders_ = std::move(row.orders);
   spdlog::info("order {} ({}) is {}", order.id, order.command(), Json(order.state).get<std::string>());
   apply_memory_nodes();
+  bar_stores();
   return {};
 }
 

@@ -42,6 +42,8 @@ class OrderBook {
 
   // Passes them on to the database, less those that were removed, and with those marked that are draining.
   void set_memory_nodes(std::vector<memory::Member> known);
+  // A page store that was removed cannot join again. These say whose address has gone to another node.
+  void set_storage_nodes(std::vector<NodeRecord> known);
 
  private:
   OrderBook(io::Environment& environment, ClusterId cluster, Database& database,
@@ -53,6 +55,7 @@ class OrderBook {
   StepOutcome step(const Order& order);
   void repeat_aborts();
   void apply_memory_nodes();
+  void bar_stores();
 
   Status load_if_in_doubt();
   Status save(const Order& order);
@@ -68,6 +71,7 @@ class OrderBook {
 
   std::vector<memory::Member> known_memory_nodes_;
   std::vector<memory::Member> used_memory_nodes_;
+  std::vector<NodeRecord> known_storage_nodes_;
   io::TaskGroup task_;
 };
 

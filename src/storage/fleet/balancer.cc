@@ -89,6 +89,13 @@ bool Balancer::is_leaving(const Placement& placement, const StoreIdentity& store
   return store.address == change_->leaving && placement.index_of(change_->joining).has_value();
 }
 
+// Of a store without a log. The others come with their keepers.
+bool Balancer::may_join(const StoreIdentity& store) const {
+  if (store.role != StoreRole::pages_only) return false;
+  const std::lock_guard lock(latch_);
+  return barred_ ? !log::includes(*barred_, store.address) : !options_.bars_all_stores_at_first;
+}
+
 void Balancer::learn_placement() {
   for (const auto& [keeper, view] : roll_.views()) {
     if (view.placement && view.own.applied >= writer_.tail().start()) return adopt(view.placement);
@@ -102,7 +109,7 @@ Status Balancer::step() {
   Placement next = *placement_;
   if (!next.is_spread()) {
     const auto is_newcomer = [this](const auto& entry) {
-      return entry.second.report.store.role == StoreRole::pages_only && health_of(entry.first) == Health::up;
+      return may_join(entry.second.report.store) && health_of(entry.first) == Health::up;
     };
     if (std::ranges::none_of(roll_.stores(), is_newcomer)) return {};
     // The removal has been permitted on the grounds that the newcomer copies every page.
@@ -142,7 +149,7 @@ void Balancer::admit_stores(Placement& placement) const {
     if (health_of(address) != Health::up || !fits(identity)) continue;
     if (const std::optional<size_t> index = placement.index_of(address)) {
       placement.stores[*index].identity = identity;
-    } else if (identity.role == StoreRole::pages_only || log::includes(keepers_, address)) {
+    } else if (may_join(identity) || log::includes(keepers_, address)) {
       const auto vacant = std::ranges::find_if(placement.stores, &Placement::Store::is_vacant);
       if (vacant != placement.stores.end()) {
         *vacant = {identity};
@@ -266,6 +273,11 @@ Status Balancer::drain(const io::Address& store, io::Deadline deadline) {
 void Balancer::cancel_drain(const io::Address& store) {
   const std::lock_guard lock(latch_);
   drains_[store] = false;
+}
+
+void Balancer::bar_stores(std::vector<io::Address> stores) {
+  const std::lock_guard lock(latch_);
+  barred_ = std::move(stores);
 }
 
 Status Balancer::replace_keeper(const io::Address& leaving, const io::Address& joining,

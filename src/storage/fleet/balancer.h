@@ -6,6 +6,8 @@
 //   B3. A keeper is replaced only once its node holds no shard or is lost, and a learner is sent away
 //       only once it holds none or is silent. A node that has left the log gets no more redo, so each
 //       shard that it still held would be one copy short until that was made again.
+//   B4. A store that is barred does not join. The placement forgets a drained store once it has been stopped,
+//       and would otherwise give it shards again if somebody started it after its removal.
 // It is made and destroyed in a task. Any task may call it.
 #pragma once
 
@@ -28,6 +30,7 @@ struct BalancerOptions {
   io::Duration lost_after = std::chrono::seconds(60);
   // Long enough to have a machine mended. After that, few of its pages would be of use.
   io::Duration gone_after = std::chrono::hours(24);
+  bool bars_all_stores_at_first = false;  // Until bar_stores() is called.
 };
 
 class Balancer {
@@ -41,6 +44,8 @@ class Balancer {
 
   // Stops a drain. The store then gets its share of the pages again.
   void cancel_drain(const io::Address& store);
+  // B4. It replaces the earlier list.
+  void bar_stores(std::vector<io::Address> stores);
   // See Writer::replace_node, and B3.
   Status replace_keeper(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
   std::optional<ReplacementStatus> replacement() const;
@@ -58,6 +63,7 @@ class Balancer {
   void run();
   void learn_keepers();
   void steer_replacement();
+  bool may_join(const StoreIdentity& store) const;
   bool is_leaving(const Placement& placement, const StoreIdentity& store) const;
   void learn_placement();
   Status step();
@@ -84,6 +90,7 @@ class Balancer {
   mutable Latch latch_;
   SharedPlacement placement_;  // Null until it has been learnt.
   std::vector<StoreStatus> stores_;
+  std::optional<std::vector<io::Address>> barred_;
   std::atomic<bool> knows_stores_ = false;
   std::atomic<size_t> learners_sound_shards_ = 0;
   std::map<io::Address, bool> drains_;  // Whether each store should be draining, by the last word on it.

@@ -12,10 +12,14 @@ constexpr uint64_t min_tail_bytes = 1 * MiB;
 
 class StorageNodes final : public txn::Backend {
  public:
-  StorageNodes(io::Environment& environment, ClusterId cluster, std::unique_ptr<log::Writer> writer)
+  StorageNodes(io::Environment& environment, const DatabaseOptions& options,
+               std::unique_ptr<log::Writer> writer)
       : writer_(std::move(writer)),
-        pages_(environment, cluster, writer_->nodes()),
-        balancer_(environment, {.cluster = cluster}, *writer_, pages_) {}
+        pages_(environment, options.cluster, writer_->nodes()),
+        balancer_(
+            environment,
+            {.cluster = options.cluster, .bars_all_stores_at_first = options.bars_all_page_stores_at_first},
+            *writer_, pages_) {}
 
   Epoch epoch() const override { return writer_->epoch(); }
   log::Tail& tail() override { return writer_->tail(); }
@@ -38,6 +42,7 @@ class StorageNodes final : public txn::Backend {
   std::optional<storage::ReplacementStatus> replacement() const override { return balancer_.replacement(); }
   void cancel_replacement(const io::Address& joining) override { balancer_.cancel_replacement(joining); }
   bool knows_page_stores() const override { return balancer_.knows_stores(); }
+  void bar_stores(std::vector<io::Address> stores) override { balancer_.bar_stores(std::move(stores)); }
   void cancel_drain(const io::Address& store) override { balancer_.cancel_drain(store); }
   std::vector<storage::StoreStatus> page_stores() const override { return balancer_.stores(); }
   Status drain_page_store(const io::Address& store, io::Deadline deadline) override {
@@ -79,7 +84,7 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::open(io::Environment& envi
       .cluster = options.cluster, .nodes = options.storage_nodes, .tail_bytes = options.log_tail_bytes};
   ASSIGN_OR_RETURN(std::unique_ptr<log::Writer> writer,
                    log::Writer::take_over(environment, writer_options, deadline));
-  auto backend = std::make_unique<StorageNodes>(environment, options.cluster, std::move(writer));
+  auto backend = std::make_unique<StorageNodes>(environment, options, std::move(writer));
   return assemble(environment, std::move(backend), options, limits, deadline);
 }
 

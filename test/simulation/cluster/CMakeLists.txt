@@ -24,9 +24,10 @@ if(SPILLWAY_SANITIZER STREQUAL "")
   add_test(NAME cluster_simulation.coverage COMMAND cluster_simulation --first 30001 --seeds 4096 --until-covered)
 endif()
 
-add_executable(step_down_test step_down_test.cc)
-target_link_libraries(step_down_test PRIVATE simulated_cluster GTest::gmock_main)
-spillway_add_sharded_test(step_down_test 1)
+# Stories that are told by hand on the same simulated cluster.
+add_executable(simulated_cluster_test removal_test.cc step_down_test.cc)
+target_link_libraries(simulated_cluster_test PRIVATE simulated_cluster GTest::gmock_main)
+spillway_add_sharded_test(simulated_cluster_test 2)
 
 add_executable(bank_model_test model.cc model_test.cc)
 target_link_libraries(bank_model_test PRIVATE spillway_base GTest::gmock_main)

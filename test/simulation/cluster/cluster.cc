@@ -142,8 +142,9 @@ NodeMachine& Cluster::add_database_node() {
   return add_node({.kind = NodeKind::database}, 1 + simulation_.random().below(4), start);
 }
 
-void Cluster::switch_off_for_good(NodeMachine& node) {
+void Cluster::switch_off(NodeMachine& node) {
   std::erase(in_service_, &node);
+  removed_.push_back(&node);
   node.crash();
 }
 

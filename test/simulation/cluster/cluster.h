@@ -26,7 +26,7 @@ class Cluster {
   storage::Layout layout() const;
   FakeEtcd& etcd() { return etcd_; }
 
-  // None of these lists a node that has been switched off for good.
+  // None of these lists a node that has been removed.
   const Nodes& nodes() const { return in_service_; }
   Nodes nodes(cluster::NodeKind kind) const;
   Nodes keepers() const;
@@ -37,7 +37,9 @@ class Cluster {
   NodeMachine& add_keeper();
   NodeMachine& add_page_store();
   NodeMachine& add_memory_node();
-  void switch_off_for_good(NodeMachine& node);
+  // An order has removed it, and it is switched off. Somebody may still start it by mistake.
+  void switch_off(NodeMachine& node);
+  const Nodes& removed_nodes() const { return removed_; }
 
  private:
   NodeMachine& add_node(cluster::NodeRecord record, size_t workers, NodeMachine::StartRole start_role);
@@ -52,6 +54,7 @@ class Cluster {
   FakeEtcd etcd_;
   std::deque<NodeMachine> all_;
   Nodes in_service_;
+  Nodes removed_;
 };
 
 }  // namespace spillway::simulation

@@ -169,6 +169,10 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
          if (run.setup_.may_spread_pages && has_room) run.cluster_.add_page_store();
        }},
       {"drain a page store", 3, [](Scenario& run) { run.operator_.drain_a_page_store(); }},
+      {"start the nodes that were removed", 4,
+       [](Scenario& run) {
+         for (NodeMachine* node : run.cluster_.removed_nodes()) node->start_if_down();
+       }},
       {"add a memory node", 2,
        [](Scenario& run) {
          if (run.cluster_.nodes(NodeKind::memory).size() < max_memory_nodes) run.cluster_.add_memory_node();

@@ -186,7 +186,7 @@ void Operator::appoint_a_rival() {
 }
 
 void Operator::tidy_up() {
-  if (removed_ != nullptr) cluster_.switch_off_for_good(*std::exchange(removed_, nullptr));
+  if (removed_ != nullptr) cluster_.switch_off(*std::exchange(removed_, nullptr));
 }
 
 Status Operator::check_is_idle() const {

@@ -206,6 +206,19 @@ Status Scenario::remove_lost_node() {
   return operator_.check_is_idle();
 }
 
+Status Scenario::check_removed_nodes_hold_no_shards() const {
+  if (bank_.leader() == nullptr) return {};
+  for (const storage::StoreStatus& store : bank_.leader()->page_stores()) {
+    const auto is_it = [&](const NodeMachine* node) {
+      return node->record().address == store.identity.address;
+    };
+    if (store.shards > 0 && std::ranges::any_of(cluster_.removed_nodes(), is_it)) {
+      return error(Code::conflict, "{} was removed, and holds shards", store.identity.address);
+    }
+  }
+  return {};
+}
+
 Status Scenario::audit() {
   RETURN_IF_ERROR(eventually([&] { return sql_clients_.close_and_audit(); }));
   bank_.close();
@@ -220,6 +233,7 @@ Status Scenario::audit() {
     node->crash();
   }
   RETURN_IF_ERROR(eventually([&] { return operator_.check_status_is_healthy(); }));
+  RETURN_IF_ERROR(check_removed_nodes_hold_no_shards());
   return backups_.restore_and_audit();
 }
 

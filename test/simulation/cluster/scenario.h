@@ -70,6 +70,7 @@ class Scenario {
   Status remove_lost_node();
   Status audit();
   void tally_repairs();
+  Status check_removed_nodes_hold_no_shards() const;
 
   io::Simulation& simulation_;
   Tally& tally_;
