@@ -81,6 +81,13 @@ three copies.
 
 `bench/backups` measures the rates, and what payments feel meanwhile.
 
+**The number of extents.** For a trial, `storage_bench` was changed to have 52,000 extents of two pages each on three stores,
+and to take backups. On a machine that was overloaded, with 1 MiB of log a second, a full backup took 54 s, an
+incremental one 45 s, the check of that 2.8 s and its restore onto one store 5.2 s. So the files of a full-size ledger cost
+about a minute by their number. With 11 MiB of log a second, the stores' own workers were saturated by such tiny extents.
+The backup kept up with the log, and had copied 70% when the report ended after 100 s. It showed that a store which yielded
+after each page sent almost nothing while its turns were long, so it now yields after each 128 KiB.
+
 ## What the simulation found
 
 Within its first 64 seeds, `test/simulation/backup_test.cc` twice ended with a backup that was taken for complete and was

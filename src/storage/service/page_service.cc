@@ -212,9 +212,10 @@ Status PageService::scan_beside_commits(ExtentId extent, Lsn position, Lsn since
                                         absl::FunctionRef<Status(Bytes)> take) {
   size_t unpaced_bytes = 0;
   return reader_.scan_extent(extent, position, since, io::after(peer_patience), [&](Bytes image) -> Status {
-    io::yield();
     unpaced_bytes += image.size();
     if (unpaced_bytes >= paced_piece_bytes) {
+      // With a yield for each page, a busy worker would send only a few pages in each of its turns.
+      io::yield();
       RETURN_IF_ERROR(backups_and_checks_.pace(std::exchange(unpaced_bytes, 0)));
     }
     return take(image);
