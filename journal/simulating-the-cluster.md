@@ -46,7 +46,7 @@ On the code as it then was, before the mends that were already under way:
 | `replace-storage` with a node that keeps no log never returns, or keeps a later drain from succeeding | 14 |
 | `drain-memory` never returns once etcd has been wiped | 1 |
 
-And two that nobody knew:
+And three that nobody knew:
 
 - **An acknowledged commit was lost**, in 1 of 600 seeds, within minutes of a change by which keepers counted what a page
   store had applied as durable. A keeper that was left with the old writer heard that position from a store which the new
@@ -54,3 +54,7 @@ And two that nobody knew:
 - **A page store that had been drained and removed got shards again**, if it was started after more than a minute. The
   placement had forgotten it by then, and `status` does not list a removed node. The orders now bar it
   (`RemovedPageStore.GetsNoShardsWhenItIsStartedAfterThePlacementHasForgottenIt`).
+- **One step of a scan took over 5 s** under an old snapshot. After a large commit to its tree, the reader worked out the
+  tree's old layout anew for every batch and every row, by undoing the catalog's history from disk: 5,623 reads in that
+  seed. It now does so once (`OldSnapshot.LooksUpWhatATreeWasMadeOfOnlyOnce`). Records of the history are still read from
+  disk one at a time.

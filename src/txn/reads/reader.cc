@@ -76,11 +76,26 @@ Result<Tree*> Reader::enter(const ReadView& view, TreeId tree) {
   return context_.use_tree(tree, TreeMode::read);
 }
 
+// Once a large commit has changed the tree, an older snapshot finds its layout by undoing all that has since
+// happened to a leaf of the catalog, perhaps from disk. That must not be repeated for every row that it
+// reads.
+Result<Layout> Reader::layout_at(const Tree& tree, Lsn position) {
+  if (const std::optional<RootId> root = tree.sole_root_at(position)) [[likely]] {
+    return Layout{.base = *root};
+  }
+  const auto known = std::ranges::find(past_layouts_, tree.id(), &PastLayout::tree);
+  if (known != past_layouts_.end() && known->position == position) return known->layout;
+  ASSIGN_OR_RETURN(Layout layout, context_.engine().catalog().layout_at(tree, position, context_.deadline()));
+  std::erase_if(past_layouts_, [&](const PastLayout& past) { return past.tree == tree.id(); });
+  past_layouts_.push_back({tree.id(), position, layout});
+  return layout;
+}
+
 Result<Stack> Reader::stack_at(const Tree& tree, Lsn position, Step step) {
   Engine& engine = context_.engine();
   Stack stack(engine.forest(), context_.writes().draft_of(tree, step), step);
   if (!stack.needs_committed()) return stack;
-  ASSIGN_OR_RETURN(const Layout layout, engine.catalog().layout_at(tree, position, context_.deadline()));
+  ASSIGN_OR_RETURN(const Layout layout, layout_at(tree, position));
   // A large commit shows in the catalog a moment before it is published, and its leaves are older than it.
   if (!tree.is_settled()) context_.gate().depend_on(position);
   if (layout.base == no_root) return context_.conflict("the tree was created after the snapshot was taken");
@@ -193,6 +208,7 @@ void Reader::end_transaction() {
   live_views_.clear();
   trees_read_.clear();
   past_.clear();
+  past_layouts_.clear();
   snapshot_.reset();
   has_begun_reading_ = false;
   slot_->unpin();

@@ -71,6 +71,13 @@ class Reader {
   void end_transaction();
 
  private:
+  struct PastLayout {
+    TreeId tree;
+    Lsn position;
+    Layout layout;
+  };
+
+  Result<Layout> layout_at(const Tree& tree, Lsn position);
   Lsn new_snapshot(Lsn durable) const;
   void update_pin();
   bool prefetch_in_each_part(TreeId tree, absl::FunctionRef<bool(btree::Prefetcher&, RootId)> fetch);
@@ -84,6 +91,7 @@ class Reader {
   std::vector<std::unique_ptr<ReadView>> idle_views_;
   std::vector<std::unique_ptr<Scan>> idle_scans_;
   PastRows past_;
+  std::vector<PastLayout> past_layouts_;  // At most one for each tree.
   std::string stored_key_;
   std::string stored_end_;
 };

@@ -4,6 +4,7 @@
 #include "io/sim/simulation.h"
 #include "log/testing/in_process_storage.h"
 #include "txn/session.h"
+#include "txn/testing/story.h"
 
 namespace spillway::txn {
 namespace {
@@ -41,6 +42,31 @@ TEST(Reader, ARowOfAnOverlayIsNotConfirmedBeforeTheCommitThatNamesTheOverlayIsDu
     EXPECT_CODE(session.context().gate().confirm(), Code::unavailable);
     storage.resume();
     EXPECT_OK(session.context().gate().confirm());
+  });
+}
+
+class OldSnapshot : public Story {};
+
+TEST_F(OldSnapshot, LooksUpWhatATreeWasMadeOfOnlyOnce) {
+  using namespace std::chrono_literals;
+  tell({.tail_bytes = 1 * MiB}, [&] {
+    const TreeId tree = commit_new_tree();
+    commit_rows(numbered_rows(0, 10), tree);
+    Client auditor = client();
+    EXPECT_EQ(auditor.start(Isolation::snapshot).value("takes the snapshot"), std::nullopt);
+
+    Client rival = client();
+    ASSERT_OK(rival.start().truncate_tree(tree));
+    ASSERT_OK(rival.commit());
+    for (uint64_t batch = 0; batch < 30; ++batch) commit_rows(numbered_rows(batch * 100, 100, 1000));
+
+    machine().disk().set_delay({1s, 1s});
+    const io::Instant start = io::now();
+    EXPECT_NE(auditor.value(key_of(0), tree), std::nullopt);
+    const io::Instant after_first_read = io::now();
+    ASSERT_GE(after_first_read - start, 1s) << "the history should be on disk";
+    EXPECT_EQ(auditor.rows(tree), numbered_rows(0, 10));
+    EXPECT_LT(io::now() - after_first_read, 1s);
   });
 }
 
