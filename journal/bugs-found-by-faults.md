@@ -105,6 +105,9 @@ may cause. A name in brackets is the test that now guards the fix.
     **Our first fix lost commits**, as the usual seeds showed at once: it let a keeper count as durable whatever a store had
     applied, but a store may have followed a newer epoch than that keeper. Now a store that is being seeded is fed only log
     whose durability its keeper has saved. (`AStoreThatIsBeingSeededIsNeverAheadOfWhatItsKeeperRemembersAfterAPowerCut`)
+17. **The log's files exceeded its limit by one segment** (the log's simulation, seed 1618). A crash had left a segment short,
+    and the disk was too full to extend it. It rightly counted as missing, but was then forgotten, and so never retired.
+    (`ASegmentThatCouldNotBeOpenedOnAFullDiskIsRetiredLikeAnyOther`)
 
 ## Mistakes of the suite's own
 

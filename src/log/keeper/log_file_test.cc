@@ -130,6 +130,19 @@ TEST(LogFile, ACrashWhileRecyclingDoesNotLeaveASegmentWithTwoNames) {
   }
 }
 
+TEST(LogFile, ASegmentThatCouldNotBeOpenedOnAFullDiskIsRetiredLikeAnyOther) {
+  with_log(1, [](OneLog& log, io::Random&) {
+    io::SimulatedDisk& disk = log.machine().disk();
+    ASSERT_OK(must(disk.open("/log/000000000003.log", {}))->truncate(0));
+    disk.set_capacity(disk.used_bytes());
+    Segments segments(log.machine(), "/log", 16 * KiB);
+    ASSERT_OK(segments.open());
+    ASSERT_EQ(segments.find(3), nullptr);
+    ASSERT_OK(segments.retire_before(8, 0));
+    EXPECT_TRUE(disk.paths().empty());
+  });
+}
+
 TEST(LogFile, ARecycledSegmentHoldsNothing) {
   with_log(1, [](OneLog& log, io::Random&) {
     const size_t whole_segment = log.segments().payload_bytes() - group_of("x").size() + 1;

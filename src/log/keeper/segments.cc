@@ -57,13 +57,23 @@ Status Segments::sync_names() {
 }
 
 Status Segments::open_segment(uint64_t index) {
+  unopened_.insert(index);
   ASSIGN_OR_RETURN(std::unique_ptr<io::File> file,
                    environment_.disk().open(path_of(index, segment_extension), {.direct = true}));
   ASSIGN_OR_RETURN(const uint64_t size, file->size());
   if (size < segment_bytes_) RETURN_IF_ERROR(file->allocate(0, segment_bytes_));
   RETURN_IF_ERROR(environment_.halt_unless_synced("the log", file->sync()));
   files_[index] = std::move(file);
+  unopened_.erase(index);
   return {};
+}
+
+Status Segments::remove_if_unopened(uint64_t index) {
+  if (!unopened_.contains(index)) return {};
+  const Status removed = environment_.disk().remove(path_of(index, segment_extension));
+  if (!is_done(removed)) return removed;
+  unopened_.erase(index);
+  return sync_names();  // Or a crash could bring it back beside the file that has taken its room.
 }
 
 std::shared_ptr<io::File> Segments::find(uint64_t index) const {
@@ -85,6 +95,7 @@ Lsn Segments::skip_missing(Lsn position) const {
 Status Segments::provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
   const std::lock_guard guard(changing_);
   if (files_.contains(index)) return {};
+  RETURN_IF_ERROR(remove_if_unopened(index));
   if (spares_.empty()) RETURN_IF_ERROR(make_spare(index, in_a_hurry));
 
   io::Disk& disk = environment_.disk();
@@ -123,6 +134,8 @@ Status Segments::make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry
 Status Segments::retire_before(uint64_t index, size_t most_files) {
   const std::lock_guard guard(changing_);
   io::Disk& disk = environment_.disk();
+  while (!unopened_.empty() && *unopened_.begin() < index)
+    RETURN_IF_ERROR(remove_if_unopened(*unopened_.begin()));
   while (!files_.empty() && files_.begin()->first < index) {
     const uint64_t oldest = files_.begin()->first;
     const Status renamed = disk.rename(path_of(oldest, segment_extension), path_of(oldest, spare_extension));

@@ -10,6 +10,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,7 @@ class Segments {
   std::string path_of(uint64_t index, std::string_view extension) const;
   Status sync_names();
   Status open_segment(uint64_t index);
+  Status remove_if_unopened(uint64_t index);
   Status make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry);
 
   io::Environment& environment_;
@@ -55,6 +57,8 @@ class Segments {
   io::Mutex changing_;
   std::map<uint64_t, std::shared_ptr<io::File>> files_;
   std::vector<uint64_t> spares_;
+  // Files with a segment's name that could not be opened, such as a short one on a full disk.
+  std::set<uint64_t> unopened_;
   bool has_unsynced_retirements_ = false;
 };
 
