@@ -58,3 +58,30 @@ And three that nobody knew:
   tree's old layout anew for every batch and every row, by undoing the catalog's history from disk: 5,623 reads in that
   seed. It now does so once (`OldSnapshot.LooksUpWhatATreeWasMadeOfOnlyOnce`). Records of the history are still read from
   disk one at a time.
+
+## Planted bugs
+
+One run of `test/simulation/planted_bugs/run` found all 20 that name this simulation. The seeds change with the code.
+
+| Patch | First failing seed | Found by |
+|---|---|---|
+| acknowledge-before-the-majority | 27 | Z3 |
+| checksum-of-a-copy-ignored | 58 | Z4 |
+| copy-of-any-age-installed | 25 | a CHECK |
+| duplicate-key-not-held-back | 1 | Z3 |
+| fold-keeps-the-locks | 4 | L2 |
+| fold-overwrites-a-moved-row | 2 | Z3 |
+| joint-before-catching-up | 3 | L1 |
+| keep-old-index-entries | 5 | P2 |
+| lease-not-waited-out | 23 | Z3 |
+| locked-read-not-held-back | 1 | Z3 |
+| order-not-checked | 88 | L1 |
+| overwrite-a-newer-row | 2 | Z4 |
+| reply-sent-before-confirmation | 5 | Z3 |
+| skip-fencing | 22 | Z3 |
+| skip-read-validation | 21 | Z5 |
+| skip-the-version-check | 2 | a CHECK |
+| undurable-log-fed | 20 | L3 |
+| undurable-redo-sent-to-memory | 2 | a CHECK |
+| unknown-called-refused | 32 | Z2 |
+| versions-from-a-lagging-store | 7 | Z3 |

@@ -25,8 +25,9 @@ void fill_disk(NodeMachine& node) { node.machine().disk().set_capacity(node.mach
 
 }  // namespace
 
-const std::vector<Scenario::Fault>& Scenario::faults() {
-  static const std::vector<Fault> all = {
+// The first of these is in every run.
+std::vector<Scenario::Fault> Scenario::respites() {
+  return {
       {"heal everything", 10, [](Scenario& run) { run.heal(); }},
       {"heal the network", 4, [](Scenario& run) { run.network_.heal(); }},
       {"let 12 s pass", 1, [](Scenario& run) { run.let_pass(12s); }},
@@ -37,8 +38,11 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
          run.let_pass(run.random_.between(60s, 62s));
        }},
       {"leave a store behind, and disturb its return", 3, [](Scenario& run) { run.disturb_a_return(); }},
+  };
+}
 
-      // Processes and machines.
+std::vector<Scenario::Fault> Scenario::faults_of_machines() {
+  return {
       {"crash a node", 3, [](Scenario& run) { run.any_node().crash(); }},
       {"restart a storage node", 4, [](Scenario& run) { restart(run.any_storage_node()); }},
       {"crash the primary", 4, [](Scenario& run) { run.primary().crash(); }},
@@ -61,8 +65,11 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
                                                                    : -max_drift_per_million);
          }
        }},
+  };
+}
 
-      // The network.
+std::vector<Scenario::Fault> Scenario::faults_of_the_network() {
+  return {
       {"split the cluster anew", 8, [](Scenario& run) { run.split(); }},
       {"isolate a node", 3, [](Scenario& run) { run.network_.isolate(run.any_node().name()); }},
       {"isolate the primary, and start a rival", 4,
@@ -96,8 +103,11 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
        }},
       {"reset connections", 3, [](Scenario& run) { run.network_.reset_connections(run.any_node().name()); }},
       {"slow a link", 3, [](Scenario& run) { run.network_.slow_down(run.any_node().name(), {1ms, 60ms}); }},
+  };
+}
 
-      // Disks.
+std::vector<Scenario::Fault> Scenario::faults_of_disks() {
+  return {
       {"slow a disk", 2,
        [](Scenario& run) { run.any_storage_node().machine().disk().set_delay({1ms, 40ms}); }},
       {"fill a storage node's disk", 2, [](Scenario& run) { fill_disk(run.any_storage_node()); }},
@@ -116,8 +126,11 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
          node.machine().disk().wipe();
          node.start_if_down();
        }},
+  };
+}
 
-      // Memory nodes.
+std::vector<Scenario::Fault> Scenario::faults_of_memory_nodes() {
+  return {
       {"restart a memory node", 4, [](Scenario& run) { run.with_a_memory_node(restart); }},
       {"freeze a memory node", 3,
        [](Scenario& run) { run.with_a_memory_node([](NodeMachine& node) { node.machine().pause(); }); }},
@@ -141,13 +154,19 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
            restart(node);
          });
        }},
+  };
+}
 
-      // etcd.
+std::vector<Scenario::Fault> Scenario::faults_of_etcd() {
+  return {
       {"crash etcd", 2, [](Scenario& run) { run.cluster_.etcd().machine().crash(); }},
       {"freeze etcd", 1, [](Scenario& run) { run.cluster_.etcd().machine().pause(); }},
       {"wipe etcd", 1, [](Scenario& run) { run.cluster_.etcd().wipe(); }},
+  };
+}
 
-      // The operator.
+std::vector<Scenario::Fault> Scenario::commands() {
+  return {
       {"switch over", 3, [](Scenario& run) { run.operator_.switch_over(); }},
       {"verify", 1, [](Scenario& run) { run.operator_.verify(); }},
       {"take a backup", 5, [](Scenario& run) { run.backups_.begin(); }},
@@ -179,6 +198,16 @@ const std::vector<Scenario::Fault>& Scenario::faults() {
        }},
       {"drain a memory node", 2, [](Scenario& run) { run.operator_.drain_a_memory_node(); }},
   };
+}
+
+const std::vector<Scenario::Fault>& Scenario::faults() {
+  static const std::vector<Fault> all = [] {
+    std::vector<Fault> joined;
+    for (const auto& table : {respites(), faults_of_machines(), faults_of_the_network(), faults_of_disks(),
+                              faults_of_memory_nodes(), faults_of_etcd(), commands()})
+      joined.insert(joined.end(), table.begin(), table.end());
+    return joined;
+  }();
   return all;
 }
 

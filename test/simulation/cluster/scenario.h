@@ -41,9 +41,16 @@ class Scenario {
     unsigned weight;
     void (*inflict)(Scenario&);
   };
-  static const std::vector<Fault>& faults();
 
   // faults.cc
+  static std::vector<Fault> respites();
+  static std::vector<Fault> faults_of_machines();
+  static std::vector<Fault> faults_of_the_network();
+  static std::vector<Fault> faults_of_disks();
+  static std::vector<Fault> faults_of_memory_nodes();
+  static std::vector<Fault> faults_of_etcd();
+  static std::vector<Fault> commands();
+  static const std::vector<Fault>& faults();
   std::vector<const Fault*> choose_faults();
   void inflict_faults();
   NodeMachine& any_of(const Cluster::Nodes& nodes);
