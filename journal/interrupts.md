@@ -55,6 +55,12 @@ on 3 workers, the median of 5,000 transactions a second went from some 6 ms to 1
 With the queue for long work, on 2 workers beside 30 reports that count cheap rows, 3,000 transactions a second had a median
 of 1.8 ms and a p99 of 13 ms. The old code, running at the same time on the same busy machine, had 4.3 and 15 ms.
 
+A call into a library cannot be cut into slices, and each may come from another connection that has only just been
+woken. 300 connections that each sent 12 KB of nested comments held up an UPDATE for 11 s on 3 workers of a busy machine,
+and nothing noticed, since no single call was long. Now the scanner's steps count towards the 40 ms beyond which a parse
+gets a thread. A parse of over 2 ms, and a large regular expression, are put aside before they begin, and a slice that runs
+over earns short work a longer turn. With all three, the UPDATE took 0.5 s.
+
 A task that waits often, such as a scan that misses, still counts as short work. Fetches, log bandwidth and the cache know
 no priorities yet.
 

@@ -30,3 +30,6 @@ function forgot it: `array_position(indkey, 1)` and `(indkey::int2[])[0]` were w
 tests, and compares both styles of brackets with a real PostgreSQL. The old code differed in 1,210 answers. `test_intervals.py` does the same for 12,000 interval
 texts and computations. The interval reader had to be replaced for that. It read from the left, but PostgreSQL reads from
 the right, and which texts are valid, and where they overflow, follows from that order.
+
+Those tests compared rows as sets, and their tables were narrow. So they missed that the catalog shuffled every result of
+more than 16 rows, after ORDER BY: `\d` of a table with 25 columns showed it at once. A test of a catalog needs a wide table.

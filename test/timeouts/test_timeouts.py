@@ -1,5 +1,7 @@
 """No statement keeps a worker to itself, outlives its timeout or holds up a switchover."""
 import concurrent.futures
+import contextlib
+import os
 import random
 import signal
 import time
@@ -116,6 +118,41 @@ def test_others_are_served_beside_a_long_computation_until_it_is_cancelled(lone_
         connection.cancel()
         assert isinstance(answer.exception(timeout=60), psycopg.errors.QueryCanceled)
         assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_a_short_text_that_is_slow_to_scan_is_parsed_on_a_thread(lone_worker):
+    stopwatch = Stopwatch(lone_worker)
+
+    def is_seen_on_a_thread():
+        with concurrent.futures.ThreadPoolExecutor() as pool, lone_worker.connect(**READER) as connection:
+            answer = pool.submit(connection.execute, "SELECT " + "/*" * 3000 + "*/" * 3000)
+            while not answer.done():
+                if stopwatch.is_parsing():
+                    return True
+
+    eventually(is_seen_on_a_thread)
+
+
+def test_a_crowd_of_regular_expressions_does_not_go_ahead_of_short_work(lone_worker):
+    """They all arrive while the primary is paused, the short statement in their midst. The server's own clock gives the order."""
+    pid = lone_worker.primary()["pid"]
+    condition = "EXISTS (SELECT FROM pg_am WHERE amname !~ '[^a]{900}')"
+    with contextlib.ExitStack() as stack:
+        *crowd, short = [stack.enter_context(lone_worker.connect(**READER)).pgconn for _ in range(61)]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            for number, client in enumerate(crowd):
+                client.send_query(f"SELECT extract(epoch FROM clock_timestamp()) AS c{number} WHERE {condition}".encode())
+                if number == len(crowd) // 2:
+                    short.send_query(b"SELECT extract(epoch FROM clock_timestamp())")
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        results = [client.get_result() for client in [*crowd, short]]
+        assert not any(result.error_message for result in results), results[0].error_message
+        *others, own = [float(result.get_value(0, 0)) for result in results]
+        for client in [*crowd, short]:
+            assert client.get_result() is None
+    assert sum(other < own for other in others) < len(crowd) / 4
 
 
 def test_a_switchover_goes_through_beside_a_long_computation(start_cluster):

@@ -21,6 +21,13 @@ Status preemption_internal::look_at_clock() {
   return task != nullptr && task->interrupt_scope != nullptr ? task->interrupt_scope->check() : Status();
 }
 
+Status preemption_point_before_long_step() {
+  Task* task = running_task();
+  if (task == nullptr) return {};
+  task->worker.put_aside();
+  return task->interrupt_scope != nullptr ? task->interrupt_scope->check() : Status();
+}
+
 InterruptScope::InterruptScope(absl::FunctionRef<Status()> check) : check_(check) {
   if (Task* task = running_task()) outer_ = std::exchange(task->interrupt_scope, this);
 }

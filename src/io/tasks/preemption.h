@@ -40,6 +40,11 @@ inline Status preemption_point(int32_t steps = 1) {
   return {};
 }
 
+// A preemption point for before a step of milliseconds that has none, such as a call into a library. It
+// always yields, and waits among the long work. Otherwise a thousand clients that each sent one such step
+// would all go ahead of a payment that came after them.
+Status preemption_point_before_long_step();
+
 // While it lives, the preemption points of this task ask `check` whether to go on. The innermost
 // scope counts.
 class InterruptScope {

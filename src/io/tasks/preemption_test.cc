@@ -100,6 +100,26 @@ TEST_F(Scheduling, AShortTaskWaitsForOneSliceAtMostAndStarvesNobody) {
   });
 }
 
+TEST(LongSteps, DoNotGoAheadOfShortWorkThatCameAfterThem) {
+  Simulation simulation(1);
+  Machine& machine = simulation.add_machine("machine", 1);
+  simulation.run([&] {
+    machine.run([&] {
+      int steps = 0;
+      TaskGroup group(machine);
+      for (int task = 0; task < 30; ++task) {
+        group.spawn([&] {
+          EXPECT_OK(preemption_point_before_long_step());
+          ++steps;
+        });
+      }
+      yield();
+      EXPECT_LE(steps, 1);
+      while (steps < 30) yield();
+    });
+  });
+}
+
 TEST_F(Scheduling, AComputationOfAFewSlicesDoesNotQueueBehindAllTheEndlessOnes) {
   run_beside_long_work([&] {
     const int before = all_slices();

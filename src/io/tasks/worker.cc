@@ -1,5 +1,6 @@
 #include "io/tasks/worker.h"
 
+#include <algorithm>
 #include <mutex>
 
 #include "io/tasks/preemption.h"
@@ -21,7 +22,10 @@ constexpr uint32_t looks_in_simulated_slice = 16;
 // The first may have ended only because the kernel ran something else in the middle of it.
 constexpr uint32_t slices_of_short_work = 1;
 constexpr uint32_t slices_of_long_work = std::chrono::milliseconds(10) / slice_of_long_work;
-constexpr Duration longest_wait_of_long_work = 3 * slice_of_long_work;
+// A slice that could not be ended in time earns short work a longer turn. The bound is for one in which
+// the whole process was paused.
+constexpr int short_work_per_long_work = 3;
+constexpr Duration longest_counted_slice = std::chrono::milliseconds(100);
 
 constinit thread_local Worker* current_worker = nullptr;
 
@@ -68,8 +72,11 @@ void Worker::run_ready_tasks(Instant start) {
 void Worker::run_slice_of_long_work() {
   const bool is_very_long = long_work_.empty() || (very_long_goes_next_ && !very_long_work_.empty());
   very_long_goes_next_ = !is_very_long;
+  const Instant start = now();
   run((is_very_long ? very_long_work_ : long_work_).pop_front());
-  long_work_due_ = after(longest_wait_of_long_work);
+  const Instant end = now();
+  long_work_due_ =
+      end + short_work_per_long_work * std::clamp(end - start, slice_of_long_work, longest_counted_slice);
 }
 
 bool Worker::has_work() const {
@@ -128,6 +135,15 @@ void Worker::yield_if_slice_has_ended() {
   }
   task.fiber.suspend();
   // The next step may be a dear one, and must count towards the new slice.
+  looks_in_slice_ = 1;
+  slice_start_ = now();
+}
+
+void Worker::put_aside() {
+  Task& task = *running_;
+  task.slices_since_wait = slices_of_long_work + 1;
+  very_long_work_.push_back(task);
+  task.fiber.suspend();
   looks_in_slice_ = 1;
   slice_start_ = now();
 }

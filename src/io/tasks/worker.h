@@ -47,6 +47,7 @@ class Worker {
   void yield();
   void yield_until_end_of_turn();
   void yield_if_slice_has_ended();
+  void put_aside();
 
   // For any thread.
   void make_ready(Task& task, Urgency urgency);

@@ -27,9 +27,10 @@ constexpr size_t nesting_for_thread = 1000;
 
 constexpr size_t max_statement_bytes = 16 * MiB;
 
-// The libraries take some 2 us for a token and 5 ns for a byte, and can neither yield nor stop.
-constexpr size_t tokens_for_task = 20'000;
-constexpr size_t bytes_for_task = 1 * MiB;
+// The libraries can neither yield nor stop. A parse that is expected to take longer than the first of these
+// lets short work go first, and one that takes longer than the second gets a thread.
+constexpr io::Duration longest_short_parse = std::chrono::milliseconds(2);
+constexpr io::Duration longest_parse_on_task = std::chrono::milliseconds(40);
 
 // PostgreSQL's scanner reads a run of operator characters to its end, again for each operator or comment
 // that begins in it. For a million times "/*" that takes an hour.
@@ -48,23 +49,35 @@ class ScannerEffort {
   }
 
   void end_run() { run_ = 0; }
+  uint64_t steps() const { return steps_; }
 
  private:
   uint64_t run_ = 0;
   uint64_t steps_ = 0;
 };
 
-// Zero for a text that is too short to matter. Fails for one that the library's scanner is slow on.
-size_t count_tokens(std::string_view text) {
-  constexpr size_t short_text_bytes = 4 * KiB;
-  if (text.size() <= short_text_bytes) return 0;
+struct ParseCost {
+  size_t tokens = 0;
+  io::Duration time{};
+};
+
+// Zero for a text that is too short to matter. Fails for one that the library's scanner is too slow on.
+ParseCost estimate_cost(std::string_view text) {
+  constexpr size_t short_text_bytes = 1 * KiB;
+  constexpr size_t token_ns = 2000;
+  constexpr size_t byte_ns = 40;
+  constexpr size_t scanner_step_ns = 5;
+  if (text.size() <= short_text_bytes) return {};
   ScannerEffort effort;
   Lexer lexer(text);
   const char* counted_to = text.data();
   for (size_t tokens = 0;; ++tokens) {
     const Token token = lexer.next();
     effort.add({counted_to, token.text.data()});
-    if (token.kind == TokenKind::end) return tokens;
+    if (token.kind == TokenKind::end) {
+      return {tokens, std::chrono::nanoseconds(tokens * token_ns + text.size() * byte_ns +
+                                               effort.steps() * scanner_step_ns)};
+    }
     if (token.kind == TokenKind::symbol) {
       effort.add(token.text);
     } else {
@@ -75,11 +88,15 @@ size_t count_tokens(std::string_view text) {
 }
 
 // libpg_query builds two trees of its own, from memory that we cannot watch.
-MemoryReservation charge_for_library(std::string_view text, size_t tokens) {
+MemoryReservation charge_for_library(std::string_view text, const ParseCost& cost) {
+  constexpr size_t uncharged_text_bytes = 4 * KiB;
+  constexpr size_t thread_bytes = 1 * MiB;
   constexpr size_t bytes_per_token = 128;
   constexpr size_t copies_of_text = 4;
-  if (tokens == 0) return {};
-  return reserve_memory(tokens * bytes_per_token + copies_of_text * text.size());
+  const bool is_long = cost.time > longest_parse_on_task;
+  if (text.size() <= uncharged_text_bytes && !is_long) return {};
+  return reserve_memory(cost.tokens * bytes_per_token + copies_of_text * text.size() +
+                        (is_long ? thread_bytes : 0));
 }
 
 [[noreturn]] void too_deep() {
@@ -161,12 +178,13 @@ ParseTree::ParseTree(std::string_view text) {
   const size_t nesting = nesting_bound(text, nesting_for_thread);
   if (nesting >= nesting_for_thread) too_deep();
 
-  const size_t tokens = count_tokens(text);
-  MemoryReservation library_memory = charge_for_library(text, tokens);
+  const ParseCost cost = estimate_cost(text);
+  const bool is_long = cost.time > longest_parse_on_task;
+  if (cost.time > longest_short_parse && !is_long) give_way_before_long_step();
+  MemoryReservation library_memory = charge_for_library(text, cost);
   char* terminated = arena_.allocate(text.size() + 1);
   *std::ranges::copy(text, terminated).out = '\0';
   const PgQuery__ParseResult* tree = nullptr;
-  const bool is_long = tokens > tokens_for_task || text.size() > bytes_for_task;
   if (nesting <= nesting_for_task && !is_long) {
     tree = &parse(terminated, arena_);
   } else {

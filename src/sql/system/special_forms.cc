@@ -12,6 +12,7 @@
 #include "sql/system/object_names.h"
 #include "sql/system/select_scope.h"
 #include "sql/types/array.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql::system {
 namespace {
@@ -62,6 +63,13 @@ bool matches(std::string_view text, std::string_view pattern, bool case_sensitiv
     fail(sqlstate::program_limit_exceeded, "regular expression is longer than {} bytes", max_pattern_bytes);
   }
   if (!means_the_same_to_re2(pattern, case_sensitive)) unsupported("this regular expression");
+  // A short pattern has a short program, unless it repeats something a number of times.
+  constexpr size_t short_pattern_bytes = 256;
+  constexpr size_t short_text_bytes = 1 * KiB;
+  if (pattern.size() > short_pattern_bytes || text.size() > short_text_bytes ||
+      pattern.find('{') != std::string_view::npos) {
+    give_way_before_long_step();
+  }
   RE2::Options options(RE2::Quiet);
   options.set_case_sensitive(case_sensitive);
   options.set_dot_nl(true);

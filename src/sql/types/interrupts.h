@@ -26,4 +26,9 @@ inline void check_for_interrupts(int32_t steps = 1) {
   }
 }
 
+// The same before a call that may take milliseconds and cannot be interrupted.
+inline void give_way_before_long_step() {
+  if (const Status status = io::preemption_point_before_long_step(); !status.ok()) throw_interrupted(status);
+}
+
 }  // namespace spillway::sql
