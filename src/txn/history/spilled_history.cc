@@ -63,11 +63,20 @@ Status SpilledHistory::save_until(Lsn position) {
     buffer.resize(std::min({position - from, write_bytes, limit_bytes_ - offset_of(from)}));
     if (!tail_.read(from, buffer)) return error(Code::overloaded, "the log moved on too fast");
     const Lsn to = from + buffer.size();
+    RETURN_IF_ERROR(check_room_until(to));
     if (to - begin_.load() > limit_bytes_) begin_ = Lsn{raw(to) - limit_bytes_};
     RETURN_IF_ERROR(file_->write(offset_of(from), buffer));
     end_ = to;
   }
   return {};
+}
+
+Status SpilledHistory::check_room_until(Lsn position) const {
+  const uint64_t file_bytes = position - origin_.load();
+  if (file_bytes > limit_bytes_) return {};  // The ring has closed, and grows no more.
+  ASSIGN_OR_RETURN(const uint64_t free_bytes, environment_.disk().free_bytes(directory_));
+  if (file_bytes / 3 <= free_bytes) return {};
+  return error(Code::disk_full, "it has its share of the disk, with {}", format_size(file_bytes));
 }
 
 Status SpilledHistory::read(Lsn from, std::span<char> out) {

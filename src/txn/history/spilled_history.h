@@ -3,6 +3,8 @@
 //   H1. Nothing is written while all snapshots are young, which they nearly always are.
 //   H2. The file is a ring of at most `limit_bytes`. A snapshot that falls further behind, or that
 //       the disk has no room for, fails as snapshot_too_old. Commits go on either way.
+//   H3. The file leaves a quarter of the space that would be free without it, since any user can hold a
+//       snapshot, and the node needs that disk for its sorts and its roster.
 #pragma once
 
 #include <atomic>
@@ -39,6 +41,7 @@ class SpilledHistory final : public btree::History {
   void save_what_is_needed();
   void restart_at(Lsn position);
   Status save_until(Lsn position);
+  Status check_room_until(Lsn position) const;
   uint64_t offset_of(Lsn lsn) const { return (lsn - origin_.load()) % limit_bytes_; }
 
   io::Environment& environment_;

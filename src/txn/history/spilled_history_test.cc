@@ -4,6 +4,7 @@
 
 #include "base/testing/status_matchers.h"
 #include "io/real/environment.h"
+#include "io/sim/simulation.h"
 #include "io/testing/temporary_directory.h"
 #include "page/group_builder.h"
 
@@ -38,6 +39,36 @@ TEST(SpilledHistory, ASnapshotWithinTheBoundIsKeptWhileOthersAppend) {
 
     std::string oldest(sizeof(page::GroupHeader), ' ');
     EXPECT_OK(history.read(snapshot, oldest));
+  });
+}
+
+// A simulated disk does not count temporary files, so what it has free stays the same.
+TEST(SpilledHistory, TheFileGrowsToThreeTimesWhatItLeavesFreeAndNoFurther) {
+  io::Simulation simulation(1);
+  io::Machine& machine = simulation.add_machine("machine", 1);
+  machine.disk().set_capacity(1 * MiB);
+  simulation.run([&] {
+    machine.run([&] {
+      log::Tail tail(Lsn{8}, 16 * KiB);
+      Snapshots snapshots(tail);
+      const Snapshots::Loan slot = snapshots.new_slot();
+      const Lsn snapshot = slot->pin(tail);
+      SpilledHistory history(machine, tail, snapshots, "/", 8 * GiB);
+      page::GroupBuilder builder;
+      const Bytes group = builder.finish();
+      const auto read_after = [&](uint64_t log_bytes) {
+        while (tail.end() - snapshot < log_bytes) {
+          history.keep_up();
+          log::Tail::Reservation space = must(tail.reserve(4 * KiB, io::no_deadline));
+          while (space.bytes() >= group.size()) tail.append(space, group);
+          tail.advance_durable(tail.end());
+        }
+        std::string oldest(sizeof(page::GroupHeader), ' ');
+        return history.read(snapshot, oldest);
+      };
+      EXPECT_OK(read_after(2 * MiB));
+      EXPECT_TRUE(read_after(4 * MiB).is(Code::snapshot_too_old));
+    });
   });
 }
 
