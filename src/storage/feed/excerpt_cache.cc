@@ -10,23 +10,35 @@ namespace {
 
 // A store with few shards, or none, still hears of its progress soon.
 constexpr uint64_t most_log_in_a_reply = 8 * MiB;
+// They take 6 MiB, and cover gigabytes of a load.
+constexpr size_t most_outlines = 64 * 1024;
 
 }  // namespace
 
 RedoReply ExcerptCache::fetch(const RedoRequest& request, io::Deadline deadline) {
   RedoReply reply{.end = request.from};
-  while (find(request.from) == nullptr) {
+  while (!extend(reply, request.wanted)) {
     const bool is_being_read = being_read_.contains(request.from);  // EC1.
     if (!(is_being_read ? read_ended_.wait(deadline) : read(request.from, deadline)).ok()) return reply;
   }
   while (reply.excerpt.size() < log::batch_bytes && reply.end - request.from < most_log_in_a_reply) {
-    const Stretch* const stretch = find(reply.end);
-    if (stretch == nullptr) break;
-    stretch->copy_records(reply.end, request.wanted, reply.excerpt);
-    reply.end = stretch->end;
+    if (!extend(reply, request.wanted)) break;
   }
   covered_bytes_.add(reply.end - request.from);
   return reply;
+}
+
+// False if that would take a read.
+bool ExcerptCache::extend(RedoReply& reply, const ShardSet& wanted) {
+  if (const Stretch* const stretch = find(reply.end)) {
+    stretch->copy_records(reply.end, wanted, reply.excerpt);
+    reply.end = stretch->end;
+    return true;
+  }
+  const auto outline = outlines_.find(reply.end);
+  if (outline == outlines_.end() || !(outline->second.shards & wanted).empty()) return false;
+  reply.end = outline->second.end;  // EC4.
+  return true;
 }
 
 const ExcerptCache::Stretch* ExcerptCache::find(Lsn position) {
@@ -46,14 +58,34 @@ Status ExcerptCache::read(Lsn from, io::Deadline deadline) {
   read_bytes_.add(groups.size());
   if (find(from) != nullptr) return {};  // A store that was a little further behind has brought it.
 
-  // It ends where the next stretch begins, so that a store which comes from behind falls in with the others.
-  if (const auto next = by_end_.upper_bound(from); next != by_end_.end() && next->second->start() > from) {
-    const Bytes before = Bytes(groups).substr(0, next->second->start() - from);
-    if (log::whole_groups_size(before) == before.size()) groups.resize(before.size());
-  }
-  ASSIGN_OR_RETURN(Stretch stretch, sort_by_shard(from, groups));
+  ASSIGN_OR_RETURN(Stretch stretch,
+                   sort_by_shard(from, Bytes(groups).substr(0, bytes_to_keep(from, groups))));
+  note_outline(stretch);
   insert(std::move(stretch));
   return {};
+}
+
+// A stretch ends where another begins or once began, so that a store which comes from behind falls into step.
+size_t ExcerptCache::bytes_to_keep(Lsn from, Bytes groups) const {
+  Lsn end = from + groups.size();
+  if (const auto later = outlines_.upper_bound(end); later != outlines_.begin()) {
+    const auto& [start, last] = *std::prev(later);
+    if (start > from && last.end > end) end = start;
+  }
+  if (const auto next = by_end_.upper_bound(from); next != by_end_.end() && next->second->start() > from) {
+    end = std::min(end, next->second->start());
+  }
+  return log::whole_groups_size(groups.substr(0, end - from)) == end - from ? end - from : groups.size();
+}
+
+void ExcerptCache::note_outline(const Stretch& stretch) {
+  Outline outline{.end = stretch.end};
+  for (const Stretch::Record& record : std::span(stretch.records).first(stretch.records.size() - 1)) {
+    if (record.shard == shard_count) return;  // Every store wants a placement.
+    outline.shards.insert(record.shard);
+  }
+  outlines_.try_emplace(stretch.start(), outline);
+  if (outlines_.size() > most_outlines) outlines_.erase(outlines_.begin());
 }
 
 Result<ExcerptCache::Stretch> ExcerptCache::sort_by_shard(Lsn start, Bytes groups) const {

@@ -6,6 +6,8 @@
 //        look like a group, and whoever asks for the log from there must not mislead the others.
 //   EC3. The stretch that was used longest ago goes first. So stores that are equally far behind share
 //        their reads too.
+//   EC4. Long after a stretch has gone, it remembers which shards were in it. A load sends its redo to a few
+//        stores at a time, which fall behind. They then pass over the others' redo without a read.
 #pragma once
 
 #include <list>
@@ -53,8 +55,16 @@ class ExcerptCache {
   };
   using Stretches = std::list<Stretch>;
 
+  struct Outline {
+    Lsn end;
+    ShardSet shards;
+  };
+
+  bool extend(RedoReply& reply, const ShardSet& wanted);
   const Stretch* find(Lsn position);
   Status read(Lsn from, io::Deadline deadline);
+  size_t bytes_to_keep(Lsn from, Bytes groups) const;
+  void note_outline(const Stretch& stretch);
   Result<Stretch> sort_by_shard(Lsn start, Bytes groups) const;
   void insert(Stretch stretch);
   void erase(Stretches::iterator stretch);
@@ -66,6 +76,7 @@ class ExcerptCache {
   Stretches by_use_;                           // The most recently used is last.
   std::map<Lsn, Stretches::iterator> by_end_;  // They do not overlap.
   uint64_t memory_bytes_ = 0;
+  std::map<Lsn, Outline> outlines_;  // By their start, which is the only position that they answer for.
   std::set<Lsn> being_read_;
   io::Signal read_ended_;
 

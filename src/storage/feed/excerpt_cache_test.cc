@@ -86,6 +86,22 @@ TEST_F(Excerpts, AreRightFromAnyGroupOnWhateverIsCached) {
   });
 }
 
+TEST_F(Excerpts, ForStoresThatALoadHasLeftBehindCostReadsOnlyOfTheirOwnRedo) {
+  simulation_.run([&] {
+    ExcerptCache cache(feed_, layout, 1 * KiB);
+    for (PageId id{}; raw(id) < 640; id = id + 1) {
+      const Lsn from = end();
+      append(model_.format(id, 100));
+      append(model_.format(id, 100));
+      ASSERT_EQ(cache.fetch({from, ShardSet()}, io::now()).end, end());
+    }
+    for (size_t store = 0; store < 10; ++store) {
+      EXPECT_TRUE(fetch_all(cache, Lsn{}, every(10, store)) == excerpt_of(log_, Lsn{}, every(10, store)));
+    }
+    EXPECT_LT(metric_of(cache, "relay_read_bytes_total"), 3 * log_.size());
+  });
+}
+
 TEST_F(Excerpts, AreNotGivenFromInsideAGroup) {
   simulation_.run([&] {
     write(10);
