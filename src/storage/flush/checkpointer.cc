@@ -129,6 +129,8 @@ void Checkpointer::report(MetricsVisitor& visitor) const {
 
 void Checkpointer::send_report() {
   report_.applied = table_.applied();
+  // The log may have taken shards away since the last checkpoint. To be given those back would cost a copy.
+  report_.kept = report_.kept & table_.held();
   // Redo takes about as much room in a buffer as in the log, or less. A whole group more is promised, so
   // that the largest commit goes through even where the buffer is tiny. Once the buffer is full, the
   // promise stands still. If it followed what is really left, it would recede as the writer came near,
