@@ -1,9 +1,11 @@
 """The attacks of docs/security.md, against real nodes."""
+import json
 import re
 import signal
 import struct
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -206,3 +208,30 @@ def test_a_cluster_works_and_fails_over_with_everything_encrypted(start_cluster,
     assert cluster.counters()["remote_reads"] > 0
     run_spillway("verify", *access_flags(cluster, RoleFile(cluster, "administrator").path))
     run_spillway("backup", *access_flags(cluster, RoleFile(cluster, "backup").path), "--to", tmp_path / "backup")
+
+
+def test_a_flood_of_memory_records_is_not_kept_and_displaces_no_memory_node(start_cluster):
+    cluster = start_cluster(standbys=0)
+    etcd, stolen = Etcd(cluster), RoleFile(cluster, "memory")
+    record = etcd.get("roster/nodes/memory-0") | {"address": "127.0.0.1:1"}
+
+    def register(name, **fields):
+        key = f"roster/nodes/{name}"
+        etcd.put(key, stolen.sign(etcd.prefix + key, record | {"name": name} | fields))
+
+    def kept_records():
+        return json.loads((cluster.directory / "database-0" / "roster.json").read_text())["records"]
+
+    eventually(lambda: "memory-1" in kept_records())
+    register("bloated", zone="z" * 100_000)
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(register, map(str, range(1100))))
+    etcd.put("roster/nodes/last", RoleFile(cluster, "storage").sign(
+        etcd.prefix + "roster/nodes/last", record | {"name": "last", "kind": "storage", "keeps_log": False}))
+    eventually(lambda: "last" in kept_records())
+    assert "bloated" not in kept_records()
+    assert sum(node["kind"] == "memory" for node in kept_records().values()) == 1023
+
+    cluster.run("down")
+    cluster.up()
+    eventually(lambda: all(node["trouble"] == "" for node in cluster.nodes("memory")))

@@ -1,12 +1,17 @@
 #include "cluster/registry/registry.h"
 
+#include "base/units.h"
 #include "io/tasks/preemption.h"
 
 namespace spillway::cluster {
 namespace {
 
 constexpr int32_t steps_of_a_signature = 1000;
+// Database nodes keep records and put them back, so the most that they keep must fit in one answer of etcd's.
+constexpr size_t max_record_bytes = 2 * KiB;
 constexpr std::string_view nodes_folder = "nodes/";
+
+bool is_too_large(const NodeRecord& node) { return to_text(node).size() > max_record_bytes; }
 
 }  // namespace
 
@@ -24,6 +29,7 @@ std::string Registry::key_of(const NodeRecord& node) const {
 Status Registry::announce(const NodeRecord& node) {
   const std::string key = key_of(node);
   const std::string value = signed_values_.sign(key, node);
+  if (is_too_large(node)) return error(Code::too_large, "this node's name or zone is too long for etcd");
   ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(key));
   return entry && entry->value == value ? Status() : etcd_.put(key, value);
 }
@@ -38,8 +44,9 @@ Status Registry::remember(const NodeRecord& node) {
 
 // A bad value is no error: one of them must not hide all the other nodes.
 std::optional<NodeRecord> Registry::record_in(const Etcd::Entry& entry) {
+  if (entry.value.size() > 2 * max_record_bytes) return std::nullopt;
   const Result<NodeRecord> node = parse_json<NodeRecord>(entry.value, "record");
-  if (!node.ok() || entry.key != key_of(*node) || node->kind == NodeKind::unknown ||
+  if (!node.ok() || is_too_large(*node) || entry.key != key_of(*node) || node->kind == NodeKind::unknown ||
       node->kind == NodeKind::etcd) {
     return std::nullopt;
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "memory/holder.h"
+
 namespace spillway::cluster {
 namespace {
 
@@ -11,7 +13,10 @@ int rank_of(NodeKind kind) { return kind == NodeKind::database ? 2 : kind == Nod
 }  // namespace
 
 void Roster::merge(const Roster& news) {
+  size_t memory_nodes = nodes(NodeKind::memory).size();
   for (const auto& [name, record] : news.records) {
+    const bool is_new_memory_node = record.kind == NodeKind::memory && !records.contains(name);
+    if (is_new_memory_node && ++memory_nodes > memory::Holder::max_nodes) continue;  // O4.
     NodeRecord& known = records[name];
     if (rank_of(record.kind) >= rank_of(known.kind)) known = record;
   }

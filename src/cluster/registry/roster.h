@@ -5,6 +5,8 @@
 //       one that has left. The orders are the truth, and the intents here a copy for while nobody leads.
 //   O3. A name never passes to a kind of node that has fewer rights. So a memory node cannot hide a keeper by
 //       registering under its name.
+//   O4. It takes in no more memory nodes than a primary can use, and those that it knows keep their places.
+//       Whoever has a memory node's keys can sign any number of records, and by O1 each would stay.
 #pragma once
 
 #include <map>

@@ -8,6 +8,9 @@
 namespace spillway::cluster {
 namespace {
 
+// A memory node that was taken over can sign values without end.
+constexpr size_t max_remembered = 4096;
+
 // The library writes an object's fields in the order of their names, so both ends get the same text.
 std::string text_to_sign(const std::string& key, const Json& value) {
   return to_text(Json::array({"spillway etcd value", key, value}));
@@ -54,7 +57,8 @@ std::optional<io::Principal> SignedValues::signer_of(const Etcd::Entry& entry) {
   };
   const Result<std::optional<io::Principal>> signer = read_json(entry.value, "signed value", check);
   if (!signer.ok() || !*signer) return std::nullopt;
-  checked_[entry.key] = {entry.value, **signer};
+  if (checked_.size() < max_remembered || checked_.contains(entry.key))
+    checked_[entry.key] = {entry.value, **signer};
   return *signer;
 }
 

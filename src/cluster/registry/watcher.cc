@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <mutex>
 
 namespace spillway::cluster {
 namespace {
 
 constexpr io::Duration interval = std::chrono::milliseconds(300);
+// A node's start waits for one look, and a takeover for a fresh claim.
+constexpr size_t most_put_back_at_once = 32;
 
 Roster load_roster(io::Disk& disk, const std::string& path) {
   const Result<std::string> text = disk.read_file(path);
@@ -81,9 +84,11 @@ Status Watcher::refresh_roster() {
   const Roster before = roster_;
   roster_.merge(news);
   // A node that is down cannot put its own record back, and the operator needs its name to replace it.
-  for (const NodeRecord& node : before.nodes()) {
-    if (!news.records.contains(node.name)) RETURN_IF_ERROR(registry_.remember(node));
-  }
+  std::vector<NodeRecord> missing = before.nodes();
+  std::erase_if(missing, [&](const NodeRecord& node) { return news.records.contains(node.name); });
+  std::ranges::partition(missing, [](const NodeRecord& node) { return node.kind != NodeKind::memory; });
+  missing.resize(std::min(missing.size(), most_put_back_at_once));
+  for (const NodeRecord& node : missing) RETURN_IF_ERROR(registry_.remember(node));
   return {};
 }
 
