@@ -29,3 +29,16 @@ def test_bad_redo_is_named_harms_only_its_page_and_is_repaired(start_cluster, tm
     assert cluster.sql("SELECT * FROM victim") == [(1, "the row to look for")]
     cluster.run("verify")
     eventually(lambda: cluster.run("status", check=False).stdout.startswith("Healthy"))
+
+
+def test_a_dropped_table_with_a_quarantined_root_keeps_no_other_from_being_freed(start_cluster):
+    cluster = start_cluster()
+    cluster.sql("CREATE TABLE victim (id int PRIMARY KEY, memo text)")
+    cluster.sql("INSERT INTO victim VALUES (1, 'the row to look for')")
+    cluster.sql("CREATE TABLE bystander (id int PRIMARY KEY, memo text)")
+    cluster.sql("INSERT INTO bystander SELECT id, repeat('x', 1000) FROM generate_series(1, 5000) id")
+    subprocess.run([SPILLWAY.parent / "append_bad_redo", cluster.directory, "the row to look for"], check=True, capture_output=True)
+
+    cluster.sql("DROP TABLE victim")
+    cluster.sql("DROP TABLE bystander")
+    eventually(lambda: cluster.counters()["data_bytes"] < 1_000_000)

@@ -62,6 +62,7 @@ Status TreeStore::discard_orphans(std::span<const RootId> in_use) {
 Status TreeStore::destroy_unused() {
   if (discarded_count() == 0) return {};
   const Lsn horizon = snapshots_.horizon();
+  Status damage;
   // Others only append, so an index stays valid while the latch is released.
   std::unique_lock guard(latch_);
   for (size_t index = 0; index < discarded_.size();) {
@@ -71,12 +72,19 @@ Status TreeStore::destroy_unused() {
       continue;
     }
     guard.unlock();
-    RETURN_IF_ERROR(forest_.destroy_tree(tree.root, io::no_deadline));
+    const Status destroyed = forest_.destroy_tree(tree.root, io::no_deadline);
     guard.lock();
+    // A quarantined page stays so until an operator releases it, and must not hold up the other trees.
+    if (destroyed.is(Code::corrupt)) {
+      damage = destroyed;
+      ++index;
+      continue;
+    }
+    RETURN_IF_ERROR(destroyed);
     discarded_[index] = discarded_.back();
     discarded_.pop_back();
   }
-  return {};
+  return damage;
 }
 
 }  // namespace spillway::txn
