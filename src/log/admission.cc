@@ -122,6 +122,11 @@ Status Admission::explain_silence() const {
 void Admission::report(MetricsVisitor& visitor) const {
   visitor.counter("commits_throttled_total", "Commits that had to wait for log space", delayed_.value());
   visitor.counter("commits_refused_total", "Commits refused for want of log space", refused_.value());
+  const bool is_full = [this] {
+    const std::lock_guard guard(latch_);
+    return stuck_since_ <= io::now() - patience && stuck_at_ == space_.refuse_from;
+  }();
+  visitor.gauge("log_full", "One from when the log has no room for a commit until its limit moves", is_full);
 }
 
 }  // namespace spillway::log

@@ -42,9 +42,10 @@ struct LogLink {
   io::Address address;
   bool votes = false;
   uint64_t lag_bytes = 0;
+  bool is_overdue = false;  // It has yet to sync log that was written seconds ago.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogLink, address, votes, lag_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogLink, address, votes, lag_bytes, is_overdue)
 
 // A storage node's share of the pages, as the primary sees it.
 struct StoreLink {
@@ -53,10 +54,11 @@ struct StoreLink {
   size_t incoming_shards = 0;
   size_t outgoing_shards = 0;
   uint64_t lag_bytes = 0;
+  bool answers = true;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreLink, address, shards, incoming_shards, outgoing_shards,
-                                                lag_bytes)
+                                                lag_bytes, answers)
 
 struct NodeStatus {
   std::string name;

@@ -1,6 +1,7 @@
 #include "cluster/monitor/survey.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/http/http.h"
 
@@ -64,8 +65,11 @@ std::string trouble_seen_by(const NodeStatus& primary, const NodeRecord& node) {
       return fmt::format("lags the log by {}, so the latest commits are on one disk fewer",
                          format_size(link->lag_bytes));
     }
+    // A keeper whose disk hangs goes on answering. If a majority hang, so do all commits.
+    if (link->is_overdue) return "has not synced the log of some seconds ago; look at its disk";
   }
   const auto store = std::ranges::find(primary.store_links, node.address, &StoreLink::address);
+  if (store != primary.store_links.end() && !store->answers) return "is not in touch with the keepers";
   if (store != primary.store_links.end() && store->lag_bytes > worrying_store_lag_bytes) {
     return fmt::format("has {} of log to apply before its pages are up to date",
                        format_size(store->lag_bytes));
@@ -79,6 +83,25 @@ void add_what_the_primary_sees(Survey& survey) {
   for (Finding& node : survey.nodes) {
     if (node.is_well()) node.status.trouble = trouble_seen_by(primary->status, node.record);
   }
+}
+
+// The list of nodes comes from etcd, which may have lost or hidden the very node that is missing.
+std::set<std::string> unlisted_absentees(const Survey& survey, const NodeStatus& primary) {
+  std::set<std::string> absent;
+  const auto note_if_unlisted = [&](const io::Address& address) {
+    const auto is_there = [&](const Finding& node) { return node.record.address == address; };
+    if (std::ranges::none_of(survey.nodes, is_there)) absent.insert(fmt::format("Storage node {}", address));
+  };
+  for (const LogLink& link : primary.log_links) {
+    if (!link.votes || link.is_overdue) note_if_unlisted(link.address);
+  }
+  for (const StoreLink& link : primary.store_links) {
+    if (!link.answers && link.shards > 0) note_if_unlisted(link.address);
+  }
+  for (const MemoryLink& link : primary.memory_links) {
+    if (!link.answers && survey.find(link.name) == nullptr) absent.insert("Memory node " + link.name);
+  }
+  return absent;
 }
 
 std::string describe_refill(const Statistics& counters) {
@@ -129,6 +152,9 @@ std::vector<std::string> Survey::outstanding_work() const {
     work.push_back(fmt::format("Order {} ({}) is {}: {}", order.id, order.command(),
                                order.state == OrderState::aborting ? "being aborted" : "running",
                                order.progress));
+  }
+  for (const std::string& node : unlisted_absentees(*this, status)) {
+    work.push_back(node + " is not listed, and the primary waits for it");
   }
   size_t moving = 0;
   for (const StoreLink& store : status.store_links) moving += store.incoming_shards;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/readings.h"
 #include "txn/api/database_parts.h"
 
 namespace spillway::cluster {
@@ -75,8 +74,9 @@ Result<std::string> Primary::execute(const ControlRequest& request) {
 }
 
 NodeStatus Primary::status() const {
+  Readings readings(*database_);
   NodeStatus status{.state = NodeState::up,
-                    .trouble = trouble(),
+                    .trouble = trouble(readings),
                     .epoch = database_->epoch(),
                     .counters = database_->statistics(),
                     .commit_p99_ms = io::to_seconds(recent_commit_p99_) * 1000};
@@ -86,22 +86,27 @@ NodeStatus Primary::status() const {
                                    .answers = node.health != memory::Health::down,
                                    .draining = node.member.draining});
   }
-  Readings readings(*database_);
   status.verified_pages = readings.level("verified_pages_total");
   for (const io::Address& node : database_->storage_nodes()) {
-    status.log_links.push_back({node, readings.level("storage_node_voting", node.to_string()) != 0,
-                                readings.level("storage_node_lag_bytes", node.to_string())});
+    const uint64_t lag_bytes = readings.level("storage_node_lag_bytes", node.to_string());
+    status.log_links.push_back(
+        {.address = node,
+         .votes = readings.level("storage_node_voting", node.to_string()) != 0,
+         .lag_bytes = lag_bytes,
+         .is_overdue = readings.level("log_end_bytes") < recent_log_ends_.front() + lag_bytes});
   }
   for (const storage::StoreStatus& store : database_->page_stores()) {
     status.store_links.push_back({store.identity.address, store.shards, store.incoming_shards,
-                                  store.outgoing_shards, store.lag_bytes});
+                                  store.outgoing_shards, store.lag_bytes,
+                                  store.health == storage::Health::up});
   }
   std::ranges::copy_if(orders_->orders(), std::back_inserter(status.orders), &Order::is_outstanding);
   return status;
 }
 
-std::string Primary::trouble() const {
-  if (io::now() < refusing_until_) return "refuses commits: the log is full";
+std::string Primary::trouble(Readings& readings) const {
+  if (io::now() < refusing_until_ || readings.level("log_full") != 0)
+    return "refuses commits: the log is full";
   return io::now() < throttling_until_ ? "slows commits: the log is nearly full" : "";
 }
 
@@ -117,6 +122,8 @@ void Primary::sample_commits() {
     };
     if (has_risen("commits_refused_total")) refusing_until_ = io::after(memory_of_trouble);
     if (has_risen("commits_throttled_total")) throttling_until_ = io::after(memory_of_trouble);
+    std::shift_left(recent_log_ends_.begin(), recent_log_ends_.end(), 1);
+    recent_log_ends_.back() = latest.level("log_end_bytes");
     earlier = std::move(latest);
   }
 }

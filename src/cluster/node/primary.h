@@ -2,10 +2,12 @@
 // Only tasks of the worker that made it may call it.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <string>
 
+#include "base/readings.h"
 #include "cluster/monitor/node_status.h"
 #include "cluster/node/control.h"
 #include "cluster/orders/order_book.h"
@@ -36,7 +38,7 @@ class Primary {
 
  private:
   Result<std::string> execute(const ControlRequest& request);
-  std::string trouble() const;
+  std::string trouble(Readings& readings) const;
   void sample_commits();
 
   io::Environment& environment_;
@@ -44,6 +46,7 @@ class Primary {
   const std::unique_ptr<sql::Engine> engine_;
   const std::unique_ptr<OrderBook> orders_;
   io::Duration recent_commit_p99_{};
+  std::array<uint64_t, 4> recent_log_ends_{};  // One for each second, the oldest first.
   io::Instant refusing_until_;
   io::Instant throttling_until_;
   io::TaskGroup tasks_;

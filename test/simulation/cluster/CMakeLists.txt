@@ -29,6 +29,10 @@ add_executable(simulated_cluster_test removal_test.cc step_down_test.cc)
 target_link_libraries(simulated_cluster_test PRIVATE simulated_cluster GTest::gmock_main)
 spillway_add_sharded_test(simulated_cluster_test 2)
 
+add_executable(status_test status_test.cc)
+target_link_libraries(status_test PRIVATE simulated_cluster GTest::gmock_main)
+spillway_add_sharded_test(status_test 1)
+
 add_executable(bank_model_test model.cc model_test.cc)
 target_link_libraries(bank_model_test PRIVATE spillway_base GTest::gmock_main)
 spillway_add_sharded_test(bank_model_test 1)

@@ -1,0 +1,92 @@
+// R14: `status` does not say Healthy although every process runs, and feels well.
+#include <gmock/gmock.h>
+
+#include "base/testing/status_matchers.h"
+#include "base/units.h"
+#include "cluster.h"
+#include "cluster/monitor/survey.h"
+#include "operator.h"
+
+namespace spillway::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::NodeKind;
+using testing::HasSubstr;
+
+class Health : public testing::Test {
+ protected:
+  // The story begins with a healthy cluster, whose bank is at work.
+  void run(const std::function<void(Cluster&)>& story) {
+    simulation_.run([&] {
+      io::Random random(1);
+      simulation::Setup setup = simulation::Setup::draw(random);
+      setup.keepers = 3;
+      setup.page_stores = 1;
+      setup.memory_nodes = 2;
+      setup.log_limit_bytes = 256 * MiB;  // So that no commit is slowed, which `status` would report too.
+      Tally tally;
+      Bank bank(simulation_, setup, tally);
+      Cluster cluster(simulation_, setup, bank);
+      operator_ = std::make_unique<Operator>(simulation_, cluster, bank, tally);
+      pass(10s);
+      await_health();
+      story(cluster);
+      operator_.reset();
+    });
+  }
+
+  static void pass(io::Duration time) { CHECK_OK(io::sleep_for(time)); }
+  std::string complaint() { return std::string(operator_->check_status_is_healthy().message()); }
+
+  void await_health() {
+    for (int second = 0; second < 120 && !complaint().empty(); ++second) pass(1s);
+    EXPECT_EQ(complaint(), "");
+  }
+
+  io::Simulation simulation_{1};
+  std::unique_ptr<Operator> operator_;
+};
+
+TEST_F(Health, KeepersWhoseDisksHangAreNamed) {
+  run([&](Cluster& cluster) {
+    const Cluster::Nodes hanging{cluster.keepers()[0], cluster.keepers()[2]};
+    for (NodeMachine* node : hanging) node->machine().disk().set_delay({20s, 20s});
+    pass(5s);
+    for (NodeMachine* node : hanging) {
+      EXPECT_THAT(complaint(), HasSubstr(node->name() + " is up has not synced"));
+      node->machine().disk().set_delay({20us, 300us});
+    }
+    await_health();
+  });
+}
+
+TEST_F(Health, APageStoreThatTheOthersCannotReachIsNamed) {
+  run([&](Cluster& cluster) {
+    const NodeMachine& store = *cluster.nodes(NodeKind::storage).back();
+    for (NodeMachine* node : cluster.nodes()) simulation_.network().cut(store.name(), node->name());
+    pass(10s);
+    EXPECT_THAT(complaint(), HasSubstr(store.name() + " is up is not in touch"));
+  });
+}
+
+TEST_F(Health, ADeadNodeCountsEvenIfEtcdDoesNotListIt) {
+  run([&](Cluster& cluster) {
+    const Cluster::Nodes storage = cluster.nodes(NodeKind::storage);
+    for (NodeMachine* dead : {storage.front(), storage.back(), cluster.nodes(NodeKind::memory).front()}) {
+      dead->crash();
+      pass(20s);
+      std::vector<cluster::NodeRecord> listed;
+      for (NodeMachine* node : cluster.nodes()) {
+        if (node != dead) listed.push_back(node->record());
+      }
+      const cluster::Survey survey = cluster::take_survey(simulation_.environment(), listed, io::after(1s));
+      EXPECT_THAT(survey.outstanding_work(), testing::Contains(HasSubstr(dead->name())));
+      dead->start_if_down();
+      await_health();
+    }
+  });
+}
+
+}  // namespace
+}  // namespace spillway::simulation
