@@ -170,6 +170,23 @@ TEST_F(Large, ACrashInMidFoldLosesNothingAndRecoveryFinishesIt) {
   });
 }
 
+TEST_F(Large, AFoldThatSilentStorageHasStoppedIsFinishedOnceItAnswers) {
+  tell({.frames = 512, .tail_bytes = 1 * MiB, .limits = tiny_limits}, [&] {
+    commit_rows({{key_of(0), "old"}});
+    Rows rows = numbered_rows(0, 900, 2000);
+    Client loader = client();
+    stall_in_mid_fold(loader, rows, Code::ok);
+    join_others();
+    ASSERT_EQ(database().metric("overlay_folds_in_background"), 1);
+
+    database().storage().resume();
+    commit_rows({{key_of(899), rows[key_of(899)] = "newer"}});
+    ASSERT_OK(io::sleep_for(10s));
+    EXPECT_EQ(database().metric("overlay_folds_in_background"), 0);
+    EXPECT_TRUE(committed_rows() == rows);
+  });
+}
+
 TEST_F(Large, ACommitLargerThanTheWholeLogGoesThroughInParts) {
   tell([&] {
     log::Tail& tail = database().storage().tail();

@@ -50,5 +50,15 @@ def test_loads_and_audits_go_on_beside_5000_connections_and_greedy_statements_ar
         client.finish()
     for connection in busy:
         connection.close()
+
+    def used_bytes_once_all_have_left():
+        eventually(lambda: cluster.metrics(primary["name"])["spillway_client_connections"] == 0)
+        return cluster.metrics(primary["name"])["spillway_memory_budget_used_bytes"]
+
     # What stays is the cache of plans, and the spare state that the engine keeps for each transaction.
-    eventually(lambda: cluster.metrics(primary["name"])["spillway_memory_budget_used_bytes"] < 16 * MIB)
+    eventually(lambda: used_bytes_once_all_have_left() < 16 * MIB)
+    # Neither grows any further, so a connection that leaves even 200 bytes behind shows.
+    kept = used_bytes_once_all_have_left()
+    with ThreadPoolExecutor(LOADS) as pool:
+        list(pool.map(lambda id: connect_and_read(id).finish(), range(5000)))
+    eventually(lambda: used_bytes_once_all_have_left() < kept + MIB)
