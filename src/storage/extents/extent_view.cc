@@ -35,6 +35,18 @@ Result<size_t> ExtentView::collect_stored(BlockFile& file, Slot slot, size_t run
   return reads.size();
 }
 
+void ExtentScanner::read_ahead() {
+  std::vector<io::ReadRequest> requests;
+  for (size_t index = first_run_; index < view_.runs.size(); ++index) {
+    const Run& run = *view_.runs[index];
+    if (run.content_bytes() == 0) continue;
+    const size_t size = std::min(layout_.block_bytes, run.content_bytes());
+    requests.push_back(cursors_[index].block.emplace(run.file_offset(0), size).request());
+  }
+  // After a failure they are read one by one, which shows whose it was.
+  if (!requests.empty() && !file_.read(requests).ok()) cursors_ = std::vector<Cursor>(cursors_.size());
+}
+
 Result<std::optional<Fragment>> ExtentScanner::merge(Slot slot) {
   view_.collect_buffered(slot, history_);
   for (size_t run = view_.runs.size(); run-- > first_run_ && !history_.is_complete();) {

@@ -30,6 +30,9 @@ class ExtentScanner {
   ExtentScanner(BlockFile& file, const Layout& layout, const ExtentView& view, size_t first_run)
       : file_(file), layout_(layout), view_(view), first_run_(first_run), cursors_(view.runs.size()) {}
 
+  // For a scan of every page: reads the first block of all runs at once. Most merges need no more.
+  void read_ahead();
+
   // The page's merged fragment, or nothing if it has none. It is an image if the scan covers all
   // runs, and valid until the next call. Slots must rise. An error concerns only this page.
   Result<std::optional<Fragment>> merge(Slot slot);

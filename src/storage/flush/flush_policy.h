@@ -44,7 +44,7 @@ struct FlushPlan {
   // or many small ones.
   size_t shares() const { return (pressure > 0.5 ? 2 : 1) * shares_of(UINT64_MAX); }
   static size_t shares_of(uint64_t flush_bytes) {
-    return std::min<uint64_t>(1 + flush_bytes / (128 * KiB), 8);
+    return std::min<uint64_t>(1 + flush_bytes / (32 * KiB), 32);
   }
 };
 

@@ -14,8 +14,9 @@ constexpr io::Duration survey_interval = 10ms;
 constexpr io::Duration idle_survey_interval = 500ms;
 constexpr io::Duration rest_after_failure = 500ms;
 
-// Holes of at most 8 MiB then give back 400 MiB a second, and leave the file to others in between.
-constexpr io::Duration rest_between_holes = 20ms;
+// Punching a hole keeps the file's reads and writes waiting, so it gets at most a fifth of the time.
+constexpr int rest_per_time_punching = 4;
+constexpr io::Duration shortest_rest_between_holes = 2ms;
 constexpr io::Duration trim_interval = 2s;
 
 Merge merge_for(const Extent& extent, bool fold, const Layout& layout) {
@@ -55,10 +56,14 @@ void Flusher::run() {
 }
 
 void Flusher::give_back_space() {
-  for (bool has_complained = false; io::sleep_for(trim_interval).ok();) {
-    Result<bool> trimmed = file_.trim();
-    while (trimmed.ok() && *trimmed && io::sleep_for(rest_between_holes).ok()) trimmed = file_.trim();
-    if (!trimmed.ok() && !io::is_cancelled() && !std::exchange(has_complained, true)) {
+  bool has_complained = false;
+  for (io::Duration rest = trim_interval; io::sleep_for(rest).ok();) {
+    const io::Instant start = io::now();
+    const Result<bool> trimmed = file_.trim();
+    rest = trimmed.ok() && *trimmed
+               ? std::max(shortest_rest_between_holes, rest_per_time_punching * (io::now() - start))
+               : trim_interval;
+    if (!trimmed.ok() && !trimmed.status().is(Code::cancelled) && !std::exchange(has_complained, true)) {
       spdlog::warn("free space stays in the file of pages: {}", trimmed.status());
     }
   }
@@ -139,6 +144,7 @@ Result<Run::WithVersions> Flusher::write_run(const Extent::Frozen& frozen, const
                                              std::vector<Damage>& damage) {
   for (const auto& buffer : frozen.view.buffers) buffer->prefetch_all();
   ExtentScanner scanner(file_, options_.layout, frozen.view, merge.kept_runs);
+  scanner.read_ahead();
   RunWriter writer(file_, pacer_, environment_.random());
   for (Slot slot = 0; slot < options_.layout.extent_pages; ++slot) {
     const Result<std::optional<Fragment>> fragment = scanner.merge(slot);
