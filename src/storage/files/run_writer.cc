@@ -74,8 +74,10 @@ Result<uint32_t> RunWriter::append(Slot slot, Bytes body) {
   return offset;
 }
 
+// A block is written to its end. The file system would otherwise keep its last sectors as an extent of their
+// own, that is still unwritten, and punching a hole would take two requests to the disk for each block.
 Status RunWriter::write_block(size_t room_bytes) {
-  io::AlignedBuffer sectors(block_.size());
+  io::AlignedBuffer sectors(room_bytes);
   copy_bytes(sectors.data(), block_);
   block_.clear();
   RETURN_IF_ERROR(pacer_.pace(sectors.size()));
