@@ -189,3 +189,11 @@ def test_what_is_not_answered_alike_is_refused(twins, expression):
 def test_how_a_search_path_is_cut(twins, path):
     twins.check(f"SELECT set_config('search_path', '{path}', false)")
     twins.check("SELECT current_schema")
+
+
+@pytest.mark.parametrize("kind", ["JOIN", "LEFT JOIN"])
+def test_joins_with_using(twins, kind):
+    """JDBC sends one to learn about any type that it does not know by heart, such as uuid."""
+    twins.check(f"SELECT nspname, r.nspname, r.r FROM pg_namespace n {kind} (SELECT s.r, (current_schemas(false))[s.r] AS nspname "
+                "FROM generate_series(1, array_upper(current_schemas(false), 1)) s(r)) r USING (nspname) WHERE n.oid IN (11, 2200)")
+    twins.check("SELECT typinput = 'pg_catalog.array_in'::regproc AS is_array, typname FROM pg_type WHERE oid IN (2950, 2951)")

@@ -24,7 +24,8 @@ struct Source {
   Slot first_slot = 0;
   bool is_outer = false;
   ExpressionList join_conditions;
-  ExpressionList filters;  // The parts of WHERE that need no later source.
+  std::vector<std::string> using_columns;  // Without a table's name, these mean the left side's.
+  ExpressionList filters;                  // The parts of WHERE that need no later source.
 };
 
 // row_number() OVER (PARTITION BY ... ORDER BY ...).

@@ -85,18 +85,34 @@ void SelectScope::add_from(const Node& item) {
     const PgQuery__JoinExpr& join = *item.join_expr;
     const bool is_outer = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT;
     if ((!is_outer && join.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER) || join.is_natural ||
-        join.n_using_clause > 0 || join.alias != nullptr ||
+        join.join_using_alias != nullptr || join.alias != nullptr ||
         join.rarg->node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) {
       unsupported("a join on the catalog other than a plain inner or left one");
     }
+    const size_t first_source = select_->sources.size();
     add_from(*join.larg);
     add_from(*join.rarg);
     select_->sources.back().is_outer = is_outer;
+    add_using_columns(join, first_source);
     if (const Expression* on = bind_clause(join.quals, TypeId::boolean, "JOIN/ON")) {
       select_->sources.back().join_conditions = {on};
     }
   } else {
     unsupported(kind_name(item));
+  }
+}
+
+void SelectScope::add_using_columns(const PgQuery__JoinExpr& join, size_t first_source) {
+  Source& right = select_->sources.back();
+  for (const Node* node : nodes(join.using_clause, join.n_using_clause)) {
+    const std::string& name = right.using_columns.emplace_back(string_of(*node));
+    const Expression* on_left = column("", name);
+    const Expression* on_right = column(right.alias, name);
+    const bool is_plain = is_own_column(*on_left) &&
+                          on_left->index >= select_->sources[first_source].first_slot &&
+                          on_right->index >= right.first_slot && on_left->type == on_right->type;
+    if (!is_plain) unsupported("this use of USING on the catalog");
+    right.join_conditions.push_back(compiler_.binder().apply_operator("=", on_left, on_right));
   }
 }
 
@@ -136,6 +152,8 @@ void SelectScope::add_all_columns(std::string_view table) {
   bool found = false;
   for (const Source& source : select_->sources) {
     if (!table.empty() && source.alias != table) continue;
+    if (table.empty() && !source.using_columns.empty())
+      unsupported("a * over a join with USING on the catalog");
     found = true;
     std::ranges::copy(compiler_.columns_of(source), std::back_inserter(select_->outputs));
     std::ranges::copy(source.query.columns, std::back_inserter(columns_));
@@ -214,6 +232,7 @@ const Expression* SelectScope::column(std::string_view table, std::string_view n
   for (size_t position = 0; position < select_->sources.size(); ++position) {
     const Source& source = select_->sources[position];
     if (!table.empty() && source.alias != table) continue;
+    if (table.empty() && std::ranges::count(source.using_columns, name) > 0) continue;
     for (size_t i = 0; i < source.query.columns.size(); ++i) {
       if (source.query.columns[i].name != name) continue;
       if (found != nullptr) fail(sqlstate::ambiguous_column, R"(column reference "{}" is ambiguous)", name);

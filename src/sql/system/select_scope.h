@@ -29,6 +29,7 @@ class SelectScope final : public Scope {
 
   // select_scope.cc
   void add_from(const Node& item);
+  void add_using_columns(const PgQuery__JoinExpr& join, size_t first_source);
   void add_source(Query query, std::string_view name, const PgQuery__Alias* alias);
   void add_where(const Node& condition);
   void add_target(const PgQuery__ResTarget& target);

@@ -179,6 +179,13 @@ const Expression* SelectScope::special_cast(const PgQuery__TypeCast& cast) {
   if (const std::optional<Type> reference = reference_type_named(name)) {
     return as_reference(compiler_, bind(*cast.arg), *reference);
   }
+  // There is no pg_proc, and typinput is text. Clients name just this function, to tell arrays by it.
+  if (name == "regproc" && cast.arg->node_case == PG_QUERY__NODE__NODE_A_CONST &&
+      cast.arg->a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL) {
+    const std::string_view written = cast.arg->a_const->sval->sval;
+    if (written != "array_in" && written != "pg_catalog.array_in") return nullptr;
+    return make_constant(TypeId::text, Value::of_bytes("array_in"), compiler_.arena());
+  }
   if (name != "text" && name != "varchar" && name != "name") return nullptr;
   return compiler_.coerced(spelt_out(compiler_, bind(*cast.arg)), type_named(name), Coercion::explicit_cast);
 }
