@@ -91,4 +91,49 @@ images prove too dear, a retired generation can give up its own and be built fro
 
 ## Measured
 
-The figures follow.
+`store_share_bench` runs one store on made-up redo, and checks 2,000 random pages at the end. The old figures are from the
+same program, built on `790d261`. Bytes do not depend on what else the machine does, but times do.
+
+**Writes, disk and reads.** Every extent is full, and the buffer, the log's limit and the rate are cut in proportion to the
+number of extents. Two folds of each then take 32 hours, as they would at full size, so the clock and the disk are
+simulated: `--extents 64 --simulate`. The store is the real one.
+
+| | Wanted | Before | Now |
+|---|---|---|---|
+| Written for each byte of log, until the second fold | at most 6, better 4 | 424 in the first hour | 4.14 |
+| The same between the first fold and the second | | | 3.97 |
+| Disk, over the pages | under 1.5 | | 1.38 |
+| Disk reads for a page, on average | | | 7.8 |
+| Runs of an extent, at most | 16 | 8 | 16 |
+
+The old store cannot work at that size: its buffer is full before it holds any redo, so it flushes a few records at a time.
+Of the new figures 0.13 is the manifest, whose header and smallest edit do not shrink with the store. With 56,000 extents
+that was 0.01. The first hours cost the most, because of the early merges.
+
+**Rate and memory.** `--rows 1` has all 56,000 extents and 115 million pages, the default settings and a real disk, but the
+pages are tiny.
+
+On a machine with twice as many busy threads as cores, two runs of 160 s applied 38.7 and 38.4 of the 40 MB/s offered, on 1.0
+to 1.2 cores with the making of the redo. The first took 614 MiB besides 1.8 GiB of indexes.
+
+Such a run ends long before the deep merges and the folds, so it writes a third of what a store does in the long run. With
+1,000 extents at the same 40 MB/s (`--extents 1000 --rows 1 --speed-up 56`), extents reach 16 runs within a minute. That held
+the rate too, on 0.9 cores, writing 2.1 bytes for each. **No run has had both the full rate and the full 4 bytes.**
+
+**Restart.** `store_restart_bench` has the manifest of 56,000 full extents with 13 runs each, 77 MiB, not in the kernel's
+cache. On a busy machine the keeper answered after 0.01 s, with an empty log, and the store was open after 1.0 s. With tiny
+pages and two or three runs each, all indexes had been read after 9 to 14 s. After a crash the store then still has to
+replay its lag, about 1 GiB of log, before it can answer for pages that changed lately.
+
+**Freeing.** On the standard rig, dropping `wallet` and `payment` took each store's files from 5,376 MiB to 1,618 in 12 s,
+and to 38 in 18 s.
+
+## What went wrong
+
+| What we saw | Why |
+|---|---|
+| 5 to 7 bytes written for each in a scaled-down store, where 3.8 was predicted | Flushes were started for memory that those under way were about to free, so most were small. And a checkpoint every second cost 1.8 by itself |
+| 20 MB/s with 56,000 extents | Five dependent cache misses for each record. The first design had tried prefetching with 200 extents, and found no gain. The benchmark also made its redo in turn with the store |
+| 17 MB/s on a disk that others kept busy | Only 16 flushes were under way, and a merge read its runs one by one |
+| Holes were punched at 20 MB/s | A block's last sector was never written, so the file had two extents for each block, and the file system discards them one at a time. Blocks are now written to their end |
+| After a drop the flusher stayed at full speed | The 50 bytes that each free page keeps counted as redo that a fold would win back |

@@ -125,6 +125,7 @@ class Extent {
   uint64_t index_bytes() const { return versions_.memory_bytes() + run_index_bytes_; }
   // Free pages do not count.
   size_t page_count() const { return versions_.live_pages(); }
+  size_t free_pages() const { return versions_.free_pages(); }
   // Roughly how many of the free pages still have their old content in the runs, until the next fold.
   size_t dead_pages() const { return dead_pages_; }
   // However few they are, they are not to stay for long.

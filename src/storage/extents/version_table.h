@@ -17,6 +17,7 @@ class VersionTable {
   bool is_free(Slot slot) const { return (entry(slot) & free_bit) != 0; }
   bool is_live(Slot slot) const { return entry(slot) != 0 && !is_free(slot); }
   size_t live_pages() const { return live_pages_; }
+  size_t free_pages() const { return free_pages_; }
   uint64_t memory_bytes() const { return entries_.size() * sizeof(uint64_t); }
   void prefetch(Slot slot) const {
     if (!entries_.empty()) __builtin_prefetch(&entries_[slot]);
@@ -25,6 +26,7 @@ class VersionTable {
   void set(Slot slot, Lsn version, bool is_free) {
     if (entries_.empty()) entries_.resize(extent_pages_);
     live_pages_ -= is_live(slot) ? 1 : 0;
+    free_pages_ += (is_free ? 1 : 0) - (this->is_free(slot) ? 1 : 0);
     entries_[slot] = raw(version) | (is_free ? free_bit : 0);
     live_pages_ += is_live(slot) ? 1 : 0;
   }
@@ -36,6 +38,7 @@ class VersionTable {
 
   uint32_t extent_pages_;
   uint32_t live_pages_ = 0;
+  uint32_t free_pages_ = 0;
   std::vector<uint64_t> entries_;
 };
 

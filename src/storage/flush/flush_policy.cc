@@ -33,6 +33,9 @@ constexpr io::Duration quiet_time = 2s;
 constexpr double slowest_bytes_per_second = 48 * MiB;
 constexpr double doublings_at_full_pressure = 6;
 
+// No fold wins these back. Left out, they would keep a store whose tables were dropped folding at full speed.
+constexpr uint64_t bytes_of_a_free_page = 64;
+
 // An extent is folded for its freed pages when they are this fraction of it.
 constexpr uint64_t dead_pages_divisor = 4;
 constexpr double reclaiming_pressure = 0.2;
@@ -103,6 +106,7 @@ FlushPlan relieve_disk(std::span<const ExtentSurvey> extents, const StoreOptions
   uint64_t page_bytes = 0;
   for (const ExtentSurvey& extent : extents) {
     disk_bytes += extent.disk_bytes;
+    page_bytes += extent.free_pages * bytes_of_a_free_page;
     // Otherwise dropping a table would set the flusher to full speed.
     page_bytes +=
         std::min<uint64_t>(extent.pages + extent.dead_pages, options.layout.extent_pages) * page::page_bytes;

@@ -30,6 +30,7 @@ struct ExtentSurvey {
   uint64_t disk_bytes = 0;
   uint64_t pages = 0;
   size_t runs = 0;
+  uint64_t free_pages = 0;
   uint64_t dead_pages = 0;  // Freed, but still in the runs.
   bool are_dead_pages_overdue = false;
 };

@@ -92,6 +92,14 @@ TEST(FlushPolicy, OneSurveyOfALargeStorePlansSeveralFlushes) {
               ElementsAre(ExtentId{70}, ExtentId{20}, ExtentId{110}));
 }
 
+TEST(FlushPolicy, WhatFreePagesTakeForGoodIsNoPressure) {
+  std::vector<ExtentSurvey> extents;
+  for (uint64_t id = 0; id < 200; ++id) {
+    extents.push_back({.id = ExtentId{id}, .disk_bytes = 128 * KiB, .runs = 2, .free_pages = 2048});
+  }
+  EXPECT_TRUE(plan_flush(extents, 0s, options).extents.empty());
+}
+
 TEST(FlushPolicy, FreedPagesAreFoldedAwayWithoutHurry) {
   std::vector extents{calm(0), calm(1)};
   extents[0].pages -= 100;

@@ -92,6 +92,7 @@ std::vector<ExtentSurvey> Flusher::survey() const {
                        .disk_bytes = extent->is_loaded() ? extent->disk_bytes() : 0,
                        .pages = extent->page_count(),
                        .runs = extent->runs().size(),
+                       .free_pages = extent->free_pages(),
                        .dead_pages = extent->dead_pages(),
                        .are_dead_pages_overdue = extent->are_dead_pages_overdue()});
   }
