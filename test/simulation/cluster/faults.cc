@@ -306,13 +306,13 @@ void Scenario::hold_up_workers() {
 void Scenario::disturb_a_return() {
   NodeMachine& store = any_storage_node();
   store.crash();
-  const io::Duration absence = random_.between(50ms, 400ms);
+  const io::Duration absence = random_.between(50ms, 900ms);
   bank_.rush_for(absence);
   io::sleep_for(absence).ignore();
   store.start_if_down();
-  store.machine().disk().set_delay({1ms, 20ms});
-  for (uint64_t strikes = random_.below(3); strikes > 0; --strikes) {
-    io::sleep_for(random_.between(0ms, random_.chance(0.5) ? 150ms : 1500ms)).ignore();
+  network_.slow_down(store.name(), {20ms, 60ms});
+  for (uint64_t strikes = 1 + random_.below(3); strikes > 0; --strikes) {
+    io::sleep_for(random_.between(0ms, random_.chance(0.2) ? 150ms : 2500ms)).ignore();
     restart(random_.chance(0.7) ? store : any_storage_node());
   }
 }
