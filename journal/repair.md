@@ -42,8 +42,23 @@ still pull, from a cache of stretches that are sorted by shard.
 - The first version served old pages after a crash in the middle of a comparison. An edit of the manifest that kept an extent's
   runs did not carry the extent's state, since until then the state had never changed without them. 400 seeds of the whole
   cluster passed. The seeded test of crashes during a comparison failed in 7 of 12, so the cluster's simulation now has such a fault too.
+- At first only the writer of large commits was paced. The load at 102 GiB commits 4 MB at a time, which is an ordinary commit,
+  and two keepers fell 470 and 810 MiB behind. Now any commit of more than 128 KiB waits, after it has released its locks.
+- We expected the stores to stay within the keeper's cache. With 30 of them, a load in key order sent its redo to a few at a
+  time, which fell 250 to 570 MiB behind, and each keeper read the log 4.7 times. So the cache now remembers which shards were in
+  the stretches that it has dropped. That has been tested, but not measured at that size.
+- A store that crashed just after a move reported shards as kept that it then dropped, and was given 19 of them back to copy.
 - The copy was at first to be as recent as the end of the old runs. That can lie beyond what any keeper remembers as durable
   after a power cut, which is the deadlock of [bug 16](bugs-found-by-faults.md). It is now as recent as the applied log.
 
 ## Measured
 
+`bench/repairs`, with six storage nodes, on a 32-core machine that other work kept at a load of 50. So the bytes can be
+trusted, but the rates are lower bounds, and the payments' latencies were of no use.
+
+| Step | Size | Result |
+|---|---|---|
+| Away for 150 s and replaced meanwhile | Scale 2048, with the rate (375 a second) and the log limit cut in proportion | It wrote 8 MiB, 1.8% of what it holds, and was whole after 3.3 s |
+| Load | Scale 512: 2,687 MiB of log in 25 s | Each keeper read the log 0.64 times for three stores |
+| Lost | Scale 512, beside 15,000 payments a second | The other five copied 208 MiB a second, or 750 GB in 57 minutes |
+| Wiped | The same | 81 MiB a second, or 750 GB in 147 minutes. The copy rests while its disk struggles, and this one was overloaded |

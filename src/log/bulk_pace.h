@@ -1,6 +1,6 @@
 // BulkPace holds bulk work, such as a load or an index build, to the pace of the slowest keeper that is at
 // work. Such work writes log as fast as a majority takes it. The third keeper would fall behind by gigabytes,
-// and all new log would be on two disks only. Commits never wait here. Any thread may call it.
+// and all new log would be on two disks only. Small commits never wait here. Any thread may call it.
 //   BW1. Bulk work waits while that keeper lacks more than the allowance.
 //   BW2. However slow that keeper is, all bulk work together may write `least_bytes_per_second`.
 #pragma once

@@ -40,6 +40,7 @@ Status Session::commit(const std::function<void()>& on_placed) {
   }
   rollback();
   committer_.await_folds();
+  if (placed.ok() && *placed != no_lsn) committer_.await_slowest_keeper(*placed);
   return placed.status();
 }
 

@@ -3,7 +3,7 @@
 //   W1. take_over() returns only when every earlier writer can neither commit nor answer a read,
 //       and when all that any of them acknowledged lies before the start of the new Tail.
 //   W2. A position is durable when a majority of admitted keepers have synced it (P1).
-//   W3. No commit waits for any one keeper. Bulk work does, within bounds (BW1, BW2).
+//   W3. No small commit waits for any one keeper. Bulk work does, within bounds (BW1, BW2).
 //   W4. Without a majority the Tail refuses commits and confirms nothing, until the majority is back.
 //       Once a newer writer is known, the Tail fails for good (R6).
 // It is made and destroyed in a task. Any thread may call it.

@@ -9,6 +9,8 @@ constexpr size_t mutations_of_a_small_commit = 128;
 // The log stands still while this much of it, at most, is checked against a read set.
 constexpr uint64_t bytes_validated_under_latch = 4 * KiB;
 constexpr int max_validation_rounds = 4;
+constexpr size_t row_bytes_of_a_bulk_commit = 128 * KiB;
+constexpr io::Duration longest_wait_for_a_keeper = std::chrono::seconds(2);
 
 // A commit takes no heed of the statement's limits. Its waits are bounded by the layers below.
 const Interrupt never;
@@ -31,6 +33,7 @@ Result<Lsn> Committer::place(std::optional<Lsn> validate_since) {
 
 Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
   Status planned;
+  row_bytes_ = 0;
   for (Draft& draft : context_.writes().drafts()) {
     if (!draft.superseded && planned.ok()) planned = plan(draft);
   }
@@ -99,6 +102,7 @@ void Committer::add_rows(const Draft& draft, RootId root) {
   for (const auto& [key, row] : draft.rows) {
     if (row.newest == nullptr) continue;
     const Bytes value = row.newest->stored_value();
+    row_bytes_ += key.size() + value.size();
     mutations_.push_back(
         {root, key, tag_of(value) == Tag::erased ? std::nullopt : std::optional(value), row.leaf_hint});
   }
@@ -182,6 +186,15 @@ void Committer::abandon(const TreeChange& change) {
   if (change.owns_new_base) context_.engine().store().discard(change.new_base);
   tree.settle(no_lsn);
   if (!tree.exists()) context_.engine().catalog().remove(tree.id());
+}
+
+void Committer::await_slowest_keeper(Lsn position) {
+  if (row_bytes_ < row_bytes_of_a_bulk_commit) [[likely]] {
+    return;
+  }
+  const io::Deadline deadline =
+      std::min(io::after(longest_wait_for_a_keeper), context_.interrupt().deadline());
+  context_.engine().tail().bulk_pace().wait(row_bytes_, position, deadline);
 }
 
 void Committer::await_folds() {

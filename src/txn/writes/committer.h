@@ -24,6 +24,9 @@ class Committer {
   // After the locks have been released: waits while the commit's overlays are folded, unless storage
   // refuses that. A client thus cannot pile them up.
   void await_folds();
+  // Likewise. A load that commits a few megabytes at a time is bulk work too (BW1). A payment never waits
+  // here.
+  void await_slowest_keeper(Lsn position);
 
  private:
   // What the commit does to one tree's catalog entries.
@@ -46,6 +49,7 @@ class Committer {
 
   Context& context_;
   std::vector<btree::Mutation> mutations_;
+  size_t row_bytes_ = 0;  // Of the last attempt.
   std::vector<TreeChange> changes_;
   BumpAllocator catalog_bytes_;
   std::vector<TreeHandle> overlaid_trees_;
