@@ -79,7 +79,41 @@ three copies.
 
 ## Measured
 
-`bench/backups` measures the rates, and what payments feel meanwhile.
+One run of `bench/backups --seconds 16` on an idle machine of 32 cores: the standard rig with an archive, and 100,000
+payments a second from 512 clients. Everything shared one disk. Each store read at most 192 MiB a second for it then.
+
+| Step | Seconds | MiB | MiB a second | Payments' p99, ms | Longest wait, ms |
+|---|---|---|---|---|---|
+| Nothing | 15.0 | | | 13.8 | 29 |
+| Full backup | 10.7 | 5,730 | 536 | 483 | 504 |
+| Incremental backup | 10.5 | 5,848 | 559 | 18.5 | 34 |
+| `verify`, of all three copies | 36.9 | 16,496 | 447 | 329 | 389 |
+| `check-backup` | 3.2 | 5,499 | 1,728 | | |
+| Restore onto three stores, each of which gets all | 15.4 | 5,499 | 357 | | |
+| The same with 895 MiB of archive | 28.5 | | | | |
+
+Payments kept their rate throughout, but **the aim of a p99 within 10 ms was missed**, even with nothing beside them. We
+did not find what caused the waits of half a second. The two backups did the same work, since these payments had touched
+nearly every page in between, and only one of them had such a wait. Since the rate had room to spare, a store now reads
+160 MiB a second, or 480 for the rig at most. That has not been measured on an idle machine with payments. The
+figures for `verify` cover only its first 16 s, and the run was ended by a time limit before its last audit.
+
+**Replay.** Here the archive added 13.1 s, which is 68 MiB a second and **below the aim of 100 MB**. In a run at scale 1024
+with six stores, 364 MiB added 3.4 s, which is 107. With 325 MiB of pages, 512 MiB were replayed in a restore that took 3.0 to
+3.5 s in all. A short archive pays for opening every page that it touches, and a long one does not pay that again. But that
+explains only a few of the 13 seconds, and we have not separated the rest from the noise of the disk.
+
+That run at scale 1024 sent its backups to three servers on the same machine, at 672 and 633 MiB a second, and both its
+books balanced. The machine was short of CPU: p99 was 40 ms with nothing beside the payments, and during the two seconds of
+each backup they fell to 28,600 a second and waited up to 2 s. Backup servers belong on other machines.
+
+**At 1.5 TB**, by arithmetic alone, with 30 stores, links of 490 MB a second, and images that take about 1.4 TB:
+
+| | Bound by | With three servers | With six |
+|---|---|---|---|
+| Backup | The servers' links | 16 min | 8 min |
+| Restore | The servers' links, which carry each page three times | 48 min | 24 min |
+| Comparing the copies | 160 MiB a second on each store | 14 min | 14 min |
 
 **The number of extents.** For a trial, `storage_bench` was changed to have 52,000 extents of two pages each on three stores,
 and to take backups. On a machine that was overloaded, with 1 MiB of log a second, a full backup took 54 s, an

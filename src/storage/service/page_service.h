@@ -74,7 +74,7 @@ class PageService {
   // One for all who copy from this store, since its link and its disk also carry commits.
   Pacer unhurried_copies_{64 * MiB};
   // Likewise for backups and checks. Three stores together must give a backup 400 MiB a second.
-  Pacer backups_and_checks_{192 * MiB};
+  Pacer backups_and_checks_{160 * MiB};
 
   Counter pages_sent_;
   Counter backup_bytes_;
