@@ -114,12 +114,12 @@ class Ledger:
         self.acknowledged, self._posted = self.acknowledged + acknowledged, result["payments"]
         return [Violation("books", problem) for problem in [*sorted(wrong), *result["wrong"]]]
 
-    def wrong_in_books(self):
+    def wrong_in_books(self, dsns=None):
         """For a copy of the ledger, whose payments were posted elsewhere."""
-        result = self._yardstick("audit")
+        result = self._yardstick("audit", dsns=dsns)
         return [result["error"]] if "error" in result else result["wrong"]
 
-    def _yardstick(self, *words):
-        done = subprocess.run([sys.executable, _YARDSTICK / "payments", *words, "--dsn", any_of(self._dsns), "--scale", str(self._scale)],
+    def _yardstick(self, *words, dsns=None):
+        done = subprocess.run([sys.executable, _YARDSTICK / "payments", *words, "--dsn", any_of(dsns or self._dsns), "--scale", str(self._scale)],
                               capture_output=True, text=True)
         return json.loads(done.stdout.splitlines()[-1])

@@ -79,7 +79,10 @@ class Rig:
         self.spillway, self._directory, self._disk_type = spillway, directory, disk_type
         self._config = directory / "nodes" / "spillway.toml"
         self._config.parent.mkdir()
-        self._secret = self._write_secret("secret", os.urandom(32).hex())
+        self._keys = self._config.parent / "keys"
+        shell(spillway, "credentials", "--to", self._keys)
+        (self._keys / "secret").unlink()  # Every node and command must do with the rights of its own role.
+        self._secret = self._keys / "administrator.key"
         self.archive = self._config.parent / "archive"
         (directory / "logs").mkdir()
         self._certificate, self._key = self._make_certificate() if shape.uses_tls else (None, None)
@@ -139,7 +142,8 @@ class Rig:
         servers = [self._new_node("backup") for _ in range(2)]
         for node in servers:
             node.directory = self._config.parent / node.name
-            node.command = self.command_line("backup-server", "--listen", f"{node.address}:{NODE_PORT}", "--dir", node.directory, "--workers=2")
+            node.command = self.command_line("backup-server", "--listen", f"{node.address}:{NODE_PORT}", "--dir", node.directory, "--workers=2",
+                                             "--secret-file", self._keys / "backup.key")
             node.start()
         return servers, "spillway://" + ",".join(f"{node.address}:{NODE_PORT}" for node in servers)
 
@@ -153,6 +157,9 @@ class Rig:
         finally:
             shell(self.spillway, "down", "--dir", copy)
         shell("rm", "-rf", copy)
+
+    def verify_restored(self):
+        return subprocess.run(["timeout", "180", self.spillway, "verify", "--dir", self._directory / "restored"], capture_output=True, text=True)
 
     def majority(self):
         return len(self.storage) // 2 + 1
@@ -191,7 +198,7 @@ class Rig:
 
     def _add(self, role, *flags):
         node = self._new_node(role)
-        node.command = [self.spillway, role, "--config", self._config, "--name", node.name,
+        node.command = [self.spillway, role, "--config", self._config, "--name", node.name, "--secret-file", self._keys / f"{role}.key",
                         "--listen", f"{node.address}:{NODE_PORT}", *flags]
         if cores := self.shape.cores_for(role, int(node.name.removeprefix(f"{role}-"))):
             node.command += ["--cores", ",".join(map(str, cores))]

@@ -6,13 +6,13 @@ import random
 import re
 import time
 
-from . import accounts, cargo, clients, dialogues, lists, recorder, users
+from . import accounts, cargo, clients, dialogues, lists, recorder, savings, users
 from .checker import Violation, check, check_reads_alone
 from .connection import Connection, Lost, Refused
 from .history import ACKNOWLEDGED, Transaction, read_history
 from .ledger import Ledger
 
-WORKLOADS = {"accounts": accounts, "cargo": cargo, "users": users}  # They can run beside the lists and the payments.
+WORKLOADS = {"accounts": accounts, "cargo": cargo, "savings": savings, "users": users}  # They can run beside the lists and the payments.
 _CRASH = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called).*", re.IGNORECASE)
 
 
@@ -54,6 +54,10 @@ class Trial:
                 if audit.outcome != ACKNOWLEDGED:
                     self.fail("backup unreadable", audit.to_json())
                 self._backup_audits[name].append(Transaction(start, end, audit.outcome, audit.steps, style="backup"))
+
+    def audit_books_of_copy(self, restored_dsn):
+        for problem in self.ledger.wrong_in_books([restored_dsn]):
+            self.fail("books", f"in a restored backup: {problem}")
 
     def commits_within(self, seconds):
         deadline = time.monotonic() + seconds
