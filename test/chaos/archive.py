@@ -14,9 +14,10 @@ class Archive:
 
     def restore(self, episodes, random):
         """To moments amid faults, which must have nothing later and all from before those faults. Then to the very end."""
-        for start, end in random.sample(episodes, min(_RESTORES, len(episodes))):
+        for start, end, wall_clock_at_start in random.sample(episodes, min(_RESTORES, len(episodes))):
             moment = random.uniform(start, end)
-            until = datetime.datetime.now(datetime.UTC) - datetime.timedelta(seconds=time.monotonic() - moment)
+            # The wall clock may have been stepped since, as happens when a virtual machine has been paused.
+            until = datetime.datetime.fromtimestamp(wall_clock_at_start + moment - start, datetime.UTC)
             self._restore(start - _LAG_S, moment, "--until", until.isoformat(" "))
         self._restore(time.monotonic() - _LAG_S, time.monotonic())
 

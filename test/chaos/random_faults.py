@@ -25,7 +25,7 @@ class RandomFaults:
     def __init__(self, rig, trial, seed, names, longest_s):
         self._rig, self._trial, self._random = rig, trial, random.Random(seed)
         self._faults = CrossedFaults(rig, trial, self._random)
-        self.episodes = []  # When each began and ended.
+        self.episodes = []  # When each began and ended, and the wall clock when it began.
         self._names, self._deck, self._longest_s = names, [], longest_s
         self.injected, self.counters, self._last_counters = collections.Counter(), collections.Counter(), {}
 
@@ -35,9 +35,9 @@ class RandomFaults:
         while (time.monotonic() < deadline or len(self.injected) < len(self._names)) and not self._trial.violations:
             time.sleep(self._random.uniform(0.5, 3))
             self._count_reads()
-            start = time.monotonic()
+            start, wall_clock = time.monotonic(), time.time()
             self._episode(self._draw())
-            self.episodes.append((start, time.monotonic()))
+            self.episodes.append((start, time.monotonic(), wall_clock))
             self._recover()
 
     def verify(self):
