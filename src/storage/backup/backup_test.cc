@@ -131,6 +131,31 @@ TEST(Backup, ItOutlastsTheLossOfAStoreAndOfThePrimaryWithoutCopyingTwice) {
   });
 }
 
+TEST(Backup, ItEndsThoughMostOfTheKeepersThatItBeganWithHaveBeenReplaced) {
+  BackupStory::tell([](BackupStory& story) {
+    SimulatedFleet& fleet = story.fleet();
+    story.write(2000);
+    slow_down(story.tool(), 2s);
+    story.begin_backup({.location = "/backup"});
+    ASSERT_TRUE(story.write_until([&] { return !BackupStory::paths_on(story.tool(), "/redo-").empty(); }));
+    for (const size_t leaving : {0, 1}) {
+      const size_t joining = fleet.add_keeper();
+      ASSERT_TRUE(story.write_until([&] {
+        return fleet.writer()
+            .replace_node(fleet.address(leaving), fleet.address(joining), io::after(10ms))
+            .ok();
+      }));
+      fleet.crash(leaving);
+    }
+    ASSERT_FALSE(story.outcome());
+
+    slow_down(story.tool(), 1ms);
+    ASSERT_TRUE(story.write_until([&] { return story.outcome().has_value(); }));
+    EXPECT_OK(story.outcome().value());
+    EXPECT_OK(story.rebuild({"/backup"}));
+  });
+}
+
 TEST(Backup, ResumedAfterItsLogWasFreedItFetchesOnlyWhatChanged) {
   BackupStory::tell([](BackupStory& story) {
     story.write(2000);

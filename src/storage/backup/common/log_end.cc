@@ -17,13 +17,18 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
   log::LogTip latest;  // As a new writer would choose: not by the epoch that a keeper has adopted.
   log::Membership membership;
   Status refusal;
-  for (const io::Address& keeper : keepers) {
+  log::Members to_ask = keepers;
+  for (size_t asked = 0; asked < to_ask.size(); ++asked) {
+    const io::Address keeper = to_ask[asked];
     const Result<log::Ballot> ballot = log::survey(environment, cluster, keeper, io::after(longest_call));
     if (ballot.status().is(Code::not_permitted)) refusal = ballot.status();
     if (!ballot.ok() || ballot->report.standing != log::Standing::admitted) continue;
     reports[keeper] = ballot->report;
     latest = std::max(latest, ballot->history.tip_at(ballot->report.synced));
     if (ballot->membership.is_newer_than(membership)) membership = ballot->membership;
+    for (const io::Address& member : membership.voting_members()) {
+      if (!log::includes(to_ask, member)) to_ask.push_back(member);
+    }
   }
   if (reports.empty() ||
       !membership.majority([&](const io::Address& keeper) { return reports.contains(keeper); })) {

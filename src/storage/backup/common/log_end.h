@@ -13,7 +13,8 @@ struct LogEnd {
   Lsn synced{};
 };
 
-// For tools. It needs a majority of the keepers, and changes nothing.
+// For tools. It needs a majority of the keepers, and changes nothing. Some of `keepers` may have been
+// replaced while a backup ran, so it also asks those that the others name.
 Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
                                const std::vector<io::Address>& keepers);
 
