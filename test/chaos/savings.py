@@ -2,7 +2,7 @@
 
 Every row has two lists. `credits` is alike in all rows, and each large UPDATE appends to it. `deposits` is the row's own.
 A fold that puts an old row back loses a deposit, and a payment that misses the overlay loses a credit; checker.py finds both."""
-from .checker import check  # noqa: F401
+from .checker import check, check_reads_alone  # noqa: F401
 from .lists import common_list
 
 _KEYS, _SPACING, _CREDITS = 400, 16, -1

@@ -94,6 +94,9 @@ class Trial:
         except (Lost, Refused) as failure:
             self.fail("no final read", str(failure))
             self.violations += check_reads_alone(self.history)
+            for name in self._workloads:
+                if check_alone := getattr(WORKLOADS[name], "check_reads_alone", None):
+                    self.violations += check_alone(read_history(self.directory / f"{name}.jsonl"))
         for log in self.directory.glob("logs/*.log"):
             if match := _CRASH.search(log.read_text(errors="replace")):
                 self.fail("crash", f"{log.name}: {match[0]}")
