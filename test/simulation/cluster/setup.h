@@ -15,6 +15,8 @@ enum class Outage : uint8_t { none, all_flushers, all_memory_nodes, etcd, one_st
 
 struct Setup {
   static Setup draw(io::Random& random);
+  // Only then may a snapshot become too old while nothing is wrong with the primary's disk.
+  bool has_short_history() const { return limits.history_bytes < GiB; }
 
   size_t keepers = 0;
   size_t page_stores = 0;  // Without a log, at first.

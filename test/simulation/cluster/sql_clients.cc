@@ -83,7 +83,8 @@ Result<std::string> SqlClients::run(Session& session, const std::string& stateme
   session.was_answered = is_connected && (session.was_answered || bank_.must_keep_serving());
   if (is_connected && !has(replies, "E(")) return replies;
 
-  const bool is_due_to_rival = has(replies, "E(ERROR 40");
+  const bool is_due_to_rival =
+      has(replies, "E(ERROR 40") || (has(replies, "E(ERROR 72000") && setup_.has_short_history());
   const bool is_refused_write = has(replies, "E(ERROR 53") && !only_reads;
   const bool is_wrong = has(replies, " XX") || has(replies, "E(ERROR 42") || has(replies, "E(ERROR 2");
   if (is_wrong || (must_be_served && bank_.must_keep_serving() && !is_due_to_rival && !is_refused_write)) {

@@ -170,8 +170,8 @@ void Teller::check_error(const Status& outcome) {
     return model_.violate(fmt::format("P5: a client was told \"{}\"", outcome));
   }
   if (!must_be_served_ || !books_.must_keep_serving || has_time_limit_) return;
-  const bool is_due_to_rival =
-      outcome.is(Code::conflict) || outcome.is(Code::deadlock) || outcome.is(Code::snapshot_too_old);
+  const bool is_due_to_rival = outcome.is(Code::conflict) || outcome.is(Code::deadlock) ||
+                               (outcome.is(Code::snapshot_too_old) && books_.setup.has_short_history());
   if (!is_due_to_rival && (options_.read_only || !outcome.is(Code::overloaded))) {
     model_.violate(
         fmt::format("L2: a {} was told \"{}\"", options_.read_only ? "reader" : "writer", outcome));
