@@ -62,3 +62,5 @@ trusted, but the rates are lower bounds, and the payments' latencies were of no 
 | Load | Scale 512: 2,687 MiB of log in 25 s | Each keeper read the log 0.64 times for three stores |
 | Lost | Scale 512, beside 15,000 payments a second | The other five copied 208 MiB a second, or 750 GB in 57 minutes |
 | Wiped | The same | 81 MiB a second, or 750 GB in 147 minutes. The copy rests while its disk struggles, and this one was overloaded |
+| Wiped, one of three nodes | The same | 295 MiB a second once it had the log, or 750 GB in 40 minutes |
+| Load, three nodes | The same, with commits of 4 MB paced | A keeper lagged by 23 MiB at most |
