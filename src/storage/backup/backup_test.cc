@@ -102,6 +102,25 @@ TEST(Backup, AnIncrementalOneCostsWhatChangedAndFreedPagesStayFree) {
   });
 }
 
+// Running the command again ends such a base anew, under its old id, with the pages as they are by then.
+TEST(Backup, APageThatItsBaseNoLongerHasIsMissedAndNotTakenForAFreedOne) {
+  BackupStory::tell([](BackupStory& story) {
+    for (const uint64_t page : {1, 2}) story.change(PageId{page});
+    must(story.back_up_at_rest({.location = "/backups/monday"}));
+    story.change(PageId{2});
+    must(story.back_up_at_rest({.location = "/backups/tuesday", .is_incremental = true}));
+
+    story.free(PageId{1});
+    story.write_until_log_is_freed([&] { story.change(PageId{2}); });
+    ASSERT_OK(story.tool().disk().remove("/backups/monday/label"));
+    must(story.back_up_at_rest({.location = "/backups/monday"}));
+    const Status checked =
+        story.tool().run([&] { return check_backup(story.tool(), {"/backups/tuesday"}, quietly).status(); });
+    EXPECT_CODE(checked, Code::corrupt);
+    EXPECT_THAT(checked.to_string(), HasSubstr("it lacks page 1"));
+  });
+}
+
 TEST(Backup, AFullOneHasNothingOfAFreedPage) {
   BackupStory::tell([](BackupStory& story) {
     for (uint64_t page = 0; page < 64; ++page) story.change(PageId{page});

@@ -27,7 +27,7 @@ class PeerLink {
   // Passes on each page that is recent enough, verified and in order.
   Status copy_extent(const ExtentRequest& request, const Layout& layout, TakePage take);
   // The same at a backup's pace. Returns the versions that all pages had at
-  // some time before they were read, and after `position`.
+  // some time before they were read, and after `position`. A freed page has none.
   Result<std::vector<Lsn>> copy_changes(const ChangesRequest& request, const Layout& layout, TakePage take);
   Result<std::vector<PageDigest>> digest_extent(ExtentId extent, Lsn position, const Layout& layout);
 

@@ -15,7 +15,8 @@ namespace spillway::storage {
 
 class PageReader {
  public:
-  // A copy of the store must know that a page was freed, and when. To a primary there is no such page.
+  // A copy of the store must know that a page was freed, and when. To a primary or a backup there is no such
+  // page.
   enum class FreePages : bool { listed, absent };
 
   PageReader(ExtentTable& table, BlockFile& file) : table_(table), file_(file) {}

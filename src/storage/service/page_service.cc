@@ -182,9 +182,10 @@ Status PageService::copy_extent(const Request& request) {
 Status PageService::copy_changes(const Request& request) {
   ASSIGN_OR_RETURN(const auto wanted, parse<ChangesRequest>(request.body));
   const Layout& layout = table_.layout();
-  ASSIGN_OR_RETURN(const auto versions,
-                   reader_.read_versions(layout.first_page(wanted.extent), layout.extent_pages,
-                                         wanted.position, io::after(peer_patience)));
+  ASSIGN_OR_RETURN(
+      const auto versions,
+      reader_.read_versions(layout.first_page(wanted.extent), layout.extent_pages, wanted.position,
+                            io::after(peer_patience), PageReader::FreePages::absent));
   RETURN_IF_ERROR(send_data(request.channel, request.id, bytes_of_all(versions), io::after(longest_send)));
   if (std::ranges::max(versions) >= wanted.since) {
     RETURN_IF_ERROR(scan_beside_commits(wanted.extent, wanted.position, wanted.since, [&](Bytes image) {

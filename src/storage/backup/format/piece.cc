@@ -29,10 +29,9 @@ Status take_images(io::Disk& disk, const std::string& path, const PieceChain::Li
   for (Slot slot = 0; slot < images.size(); ++slot) {
     const auto& [version, image] = piece.pages[slot];
     if (!is_newest && awaited[slot] == no_lsn) continue;  // BP1.
-    // A store may list the version at which a page was freed. The base then has no such page.
-    if (!is_newest && version != no_lsn && version != awaited[slot]) {
-      return error(Code::corrupt, "it has page {} at version {}, where a later backup needs {}",
-                   link.plan.layout.first_page(link.name.extent) + slot, version, awaited[slot]);
+    if (!is_newest && version != awaited[slot]) {
+      return error(Code::corrupt, "it lacks page {} at version {}, which a later backup needs",
+                   link.plan.layout.first_page(link.name.extent) + slot, awaited[slot]);
     }
     images[slot] = image;
     awaited[slot] = image.empty() ? version : no_lsn;
