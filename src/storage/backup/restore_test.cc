@@ -123,7 +123,7 @@ TEST(Restore, AnyPieceThatIsDamagedOrMissingIsNamedAndLeavesNoStore) {
     };
 
     std::vector<std::string> needed = BackupStory::paths_on(story.tool(), "tuesday/redo-");
-    needed.push_back(BackupStory::paths_on(story.tool(), "tuesday/pages-").back());
+    std::ranges::copy(BackupStory::paths_on(story.tool(), "tuesday/pages-"), std::back_inserter(needed));
     needed.push_back(BackupStory::paths_on(story.tool(), "monday/pages-").back());
     for (const std::string& path : needed) {
       for (const bool is_missing : {false, true}) {
@@ -136,9 +136,13 @@ TEST(Restore, AnyPieceThatIsDamagedOrMissingIsNamedAndLeavesNoStore) {
         disk.restore(intact);
       }
     }
-    disk.flip_bits("/backups/monday/label", 100);
-    EXPECT_CODE(restore(), Code::corrupt);
-    disk.restore(intact);
+    for (const char* label : {"/backups/monday/label", "/backups/tuesday/label"}) {
+      disk.flip_bits(label, 20);
+      EXPECT_CODE(restore(), Code::corrupt);
+      ASSERT_OK(disk.remove(label));
+      EXPECT_CODE(restore(), Code::not_found);
+      disk.restore(intact);
+    }
     EXPECT_EQ(must(check()).bases, 1);
     EXPECT_OK(restore());
   });

@@ -48,9 +48,9 @@ TEST(PageStore, ReadsLagAndDiskStayBoundedHoweverLongTheLogIs) {
           most_runs = std::max(most_runs, stores.metric(0, "store_most_runs"));
           ASSERT_LT(stores.model().end() - stores.feed(0).progress().checkpoint,
                     options.log_limit_bytes * 6 / 10);
-          ASSERT_LT(stores.metric(0, "store_run_bytes"), 1.5 * pages * page::page_bytes);
+          ASSERT_LT(stores.metric(0, "store_run_bytes"), 1.34 * pages * page::page_bytes);
         }
-        EXPECT_GE(most_runs, 8);
+        EXPECT_EQ(most_runs, 8);  // These flushes are large.
         EXPECT_GT(stores.metric(0, "store_folds_total"), 0);
 
         const auto client = stores.connect({0});
@@ -59,7 +59,7 @@ TEST(PageStore, ReadsLagAndDiskStayBoundedHoweverLongTheLogIs) {
         for (PageId id{}; raw(id) < pages; id = id + 1) {
           const double reads_before = stores.metric(0, "store_disk_reads_total");
           ASSERT_OK(stores.check_page(*client, id));
-          ASSERT_LE(stores.metric(0, "store_disk_reads_total") - reads_before, max_runs_per_extent);
+          ASSERT_LE(stores.metric(0, "store_disk_reads_total") - reads_before, 8);
         }
       },
       options);
@@ -91,6 +91,7 @@ TEST(PageStore, WithLittleBufferForEachExtentItWritesLittleForEachByteOfRedo) {
         EXPECT_LT(stores.metric(0, "store_disk_written_bytes_total") - written_before,
                   4 * static_cast<double>(stores.model().end() - start));
         EXPECT_GT(most_runs, 8);
+        EXPECT_LE(most_runs, 16);
         stores.crash(0);
         ASSERT_OK(stores.start(0));
         EXPECT_OK(stores.check_all_pages(0));
