@@ -71,7 +71,8 @@ class Disk {
   // It must be empty.
   virtual Status remove_directory(const std::string& directory) = 0;
   virtual Status sync_directory(const std::string& directory) = 0;
-  // Names without the directory, sorted.
+  // Names without the directory, sorted. A symbolic link to another of them is left out, so that nothing is
+  // listed twice.
   virtual Result<std::vector<std::string>> list(const std::string& directory) = 0;
   virtual Result<uint64_t> free_bytes(const std::string& directory) = 0;
 

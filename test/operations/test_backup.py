@@ -124,6 +124,21 @@ def test_a_damaged_backup_and_a_directory_in_use_are_refused(start_cluster, tmp_
     assert list(target.iterdir()) == []
 
 
+def test_a_link_to_the_latest_backup_is_no_base_and_does_not_count_as_a_backup(start_cluster, tmp_path):
+    cluster = start_cluster()
+    latest = tmp_path / "latest"
+    for name, target, flags in [("1", "1", []), ("2", "./2/", ["--incremental"]), ("3", tmp_path / "3", [])]:
+        cluster.run("backup", "--to", tmp_path / name, *flags)
+        latest.unlink(missing_ok=True)
+        latest.symlink_to(target)
+        run_spillway("check-backup", "--from", latest)
+
+    run_spillway("expire-backups", "--in", tmp_path, "--keep", "2")
+    run_spillway("check-backup", "--from", tmp_path / "2")
+    refusal = cluster.run("backup", "--to", tmp_path / "4", "--incremental", "--base", "latest", check=False)
+    assert refusal.returncode != 0 and "is only a link" in refusal.stderr
+
+
 def test_verify_finds_a_damaged_copy_which_is_then_repaired(start_cluster):
     cluster = start_cluster()
     with Writers(cluster) as writers:

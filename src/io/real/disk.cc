@@ -33,6 +33,15 @@ int perform(Prepare prepare) {
   return Ring::of_this_task().perform(prepare);
 }
 
+bool is_link_to_neighbour(const fs::directory_entry& entry) {
+  std::error_code failure;
+  if (!entry.is_symlink(failure) || !entry.exists(failure)) return false;
+  const fs::path directory = entry.path().parent_path();
+  fs::path target = directory / fs::read_symlink(entry.path(), failure);
+  if (!target.has_filename()) target = target.parent_path();  // It ended with a slash.
+  return fs::equivalent(target.parent_path(), directory, failure);
+}
+
 class RealFile final : public File {
  public:
   RealFile(Descriptor file, std::string path, bool is_temporary = false)
@@ -201,7 +210,7 @@ class FileSystemDisk final : public Disk {
     std::vector<std::string> names;
     for (fs::directory_iterator entry(directory, failure), end; !failure && entry != end;
          entry.increment(failure)) {
-      names.push_back(entry->path().filename());
+      if (!is_link_to_neighbour(*entry)) names.push_back(entry->path().filename());
     }
     RETURN_IF_ERROR(check(-failure.value(), "listing", directory));
     std::ranges::sort(names);

@@ -70,6 +70,13 @@ Result<BackupPlan> make_plan(io::Environment& environment, const Destination& de
     return error(Code::invalid_argument,
                  "{} is a backup of another cluster; the first after a restore must be full", plan.base_name);
   }
+  for (const auto& repository : destination.repositories) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                     repository->list(parent_of_path(destination.path)));
+    if (std::ranges::count(names, plan.base_name) != 0) continue;
+    return error(Code::invalid_argument, "{} is only a link, which may be moved; name the base itself",
+                 plan.base_name);
+  }
   plan.base = label.plan.id;
   plan.began_at = std::max(plan.began_at, label.position);
   return plan;

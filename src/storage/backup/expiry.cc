@@ -15,17 +15,35 @@ constexpr io::Duration patience_of_expiry = std::chrono::seconds(10);
 // A day of a busy ledger is 90,000 files.
 constexpr size_t files_removed_at_once = 16;
 
-// The backup and all its bases, as far as they are there. The second result says whether they all are.
-std::pair<std::vector<size_t>, bool> chain_of(const std::vector<CatalogEntry>& backups, size_t first) {
-  std::vector<size_t> chain{first};
-  while (backups[chain.back()].plan.is_incremental()) {
-    const BackupPlan& plan = backups[chain.back()].plan;
-    const auto base = std::ranges::find(backups, plan.base_name, &CatalogEntry::name);
-    if (base == backups.end() || base->plan.id != plan.base || chain.size() == backups.size())
-      return {chain, false};
-    chain.push_back(base - backups.begin());
+// Whether the backup and all its bases are complete, and lie under the names that a restore will look for.
+bool can_be_restored(const std::vector<CatalogEntry>& backups, const CatalogEntry& first) {
+  const CatalogEntry* backup = &first;
+  for (size_t links = 0; links < backups.size() && backup->is_complete; ++links) {
+    if (!backup->plan.is_incremental()) return true;
+    const auto base = std::ranges::find(backups, backup->plan.base_name, &CatalogEntry::name);
+    if (base == backups.end() || base->plan.id != backup->plan.base) break;
+    backup = &*base;
   }
-  return {chain, std::ranges::all_of(chain, [&](size_t index) { return backups[index].is_complete; })};
+  return false;
+}
+
+// Bases are found by their ids, since one that has been renamed need only be given its name back.
+void keep_bases(const std::vector<CatalogEntry>& backups, std::vector<BackupFate>& fates) {
+  std::vector<size_t> staying;
+  for (size_t index = 0; index < backups.size(); ++index) {
+    if (fates[index] != BackupFate::expired) staying.push_back(index);
+  }
+  while (!staying.empty()) {
+    const BackupId base = backups[staying.back()].plan.base;
+    staying.pop_back();
+    for (size_t index = 0; index < backups.size(); ++index) {
+      if (fates[index] != BackupFate::expired || !backups[index].is_complete ||
+          backups[index].plan.id != base)
+        continue;
+      fates[index] = BackupFate::kept_as_base;
+      staying.push_back(index);
+    }
+  }
 }
 
 Status set_marks(const Destination& where, const std::string& name, bool is_marked) {
@@ -107,20 +125,14 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
         kept.count < std::max<size_t>(policy.keep_newest, 1) || kept.oldest > policy.keep_since;
     if (!backup.is_complete) {
       if (!backup.has_expiry_mark) fates[index] = BackupFate::unfinished;
-    } else if (is_wanted && chain_of(backups, index).second) {
+    } else if (is_wanted && can_be_restored(backups, backup)) {
       fates[index] = BackupFate::kept;
       kept = {kept.count + 1, backup.taken_at};
     } else if (is_wanted && !backup.has_expiry_mark) {
       fates[index] = BackupFate::broken;  // It does not count, or it could push out the last that works.
     }
   }
-  for (size_t index = 0; index < backups.size(); ++index) {
-    if (fates[index] == BackupFate::expired) continue;
-    for (const size_t base : chain_of(backups, index).first) {
-      if (fates[base] == BackupFate::expired && backups[base].is_complete)
-        fates[base] = BackupFate::kept_as_base;
-    }
-  }
+  keep_bases(backups, fates);
   return fates;
 }
 

@@ -47,6 +47,12 @@ TEST(ExpiryPolicy, OnlyBackupsThatCanBeRestoredCountAndEachClusterHasItsOwn) {
               ElementsAre(kept, kept));
 }
 
+TEST(ExpiryPolicy, ABaseThatWasRenamedIsKeptSinceRenamingItBackMendsTheChain) {
+  std::vector backups{backup_of_day(1), backup_of_day(2, 1), backup_of_day(3), backup_of_day(4, 2)};
+  backups[1].name = "renamed";
+  EXPECT_THAT(decide_fates(backups, {1}), ElementsAre(kept_as_base, kept_as_base, kept, broken));
+}
+
 Result<ExpiryReport> expire(BackupStory& story, const ExpiryOptions& options) {
   if (!story.tool().is_up()) story.tool().restart();
   return story.tool().run([&] { return expire_backups(story.tool(), options, quietly); });
