@@ -110,23 +110,38 @@ The old store cannot work at that size: its buffer is full before it holds any r
 Of the new figures 0.13 is the manifest, whose header and smallest edit do not shrink with the store. With 56,000 extents
 that was 0.01. The first hours cost the most, because of the early merges.
 
+On a real disk, sped up about 90 times (`--extents 64 --speed-up 300`, of which it managed a third), the kernel counted 4.15
+bytes until the second fold and 4.01 after the first. The disk was again 1.38, and the dearest page took 16 reads. That run
+is older than the last two changes to how runs are written.
+
 **Rate and memory.** `--rows 1` has all 56,000 extents and 115 million pages, the default settings and a real disk, but the
 pages are tiny.
 
-On a machine with twice as many busy threads as cores, two runs of 160 s applied 38.7 and 38.4 of the 40 MB/s offered, on 1.0
-to 1.2 cores with the making of the redo. The first took 614 MiB besides 1.8 GiB of indexes.
+On an idle 32-core EPYC the store applied the 40.0 MB/s that were offered in each 20 s of an 80 s run, with 2,700 flushes a
+second, on 1.3 cores with the making of the redo. It took 482 MiB besides 1.8 GiB of indexes. On a machine with twice as many
+busy threads as cores, two runs of 160 s applied 38.7 and 38.4 MB/s, and the first took 614 MiB. The process has no keeper,
+whose cache of the log comes on top.
 
 Such a run ends long before the deep merges and the folds, so it writes a third of what a store does in the long run. With
 1,000 extents at the same 40 MB/s (`--extents 1000 --rows 1 --speed-up 56`), extents reach 16 runs within a minute. That held
 the rate too, on 0.9 cores, writing 2.1 bytes for each. **No run has had both the full rate and the full 4 bytes.**
 
 **Restart.** `store_restart_bench` has the manifest of 56,000 full extents with 13 runs each, 77 MiB, not in the kernel's
-cache. On a busy machine the keeper answered after 0.01 s, with an empty log, and the store was open after 1.0 s. With tiny
+cache. The keeper answered after 0.004 s, with an empty log, and the store was open after 0.75 s. With tiny
 pages and two or three runs each, all indexes had been read after 9 to 14 s. After a crash the store then still has to
 replay its lag, about 1 GiB of log, before it can answer for pages that changed lately.
 
 **Freeing.** On the standard rig, dropping `wallet` and `payment` took each store's files from 5,376 MiB to 1,618 in 12 s,
 and to 38 in 18 s.
+
+**The main job.** Flat out on the standard rig for 15 s, on the idle machine, with and without this work and nothing else
+changed. The difference is within the noise of two runs each.
+
+| | Before | Now |
+|---|---|---|
+| Transactions a second | 211,900 and 221,700 | 233,800 and 209,500 |
+| p99, ms | 5.3 and 5.1 | 5.0 and 5.4 |
+| CPU of one storage node, with the load, s | 38.5 and 34.7 | 35.4 and 34.7 |
 
 ## What went wrong
 
