@@ -60,3 +60,26 @@ was there. A test now runs such a statement with every amount of room, in steps 
 
 A wrong guess showed in the unit tests. A sort that spilled for want of memory was refused all the same, because the
 simulated disk keeps its files on the heap. A file's memory is now nobody's.
+
+## Holes
+
+A reader could fill its share with prepared statements, close seven of every eight, and go on with longer ones. The
+count stayed within the share, while the primary grew by 517 MiB with one connection and by 585 MiB with 400.
+
+| Option | Against it |
+|---|---|
+| Hold the budget against the resident size | It does not say who is to blame. And at full size, an error of 1% about the cache and the directory would refuse every payment |
+| A heap for each user | mimalloc's heaps belong to one thread, and only that thread may ask how full they are |
+| **Count each user's blocks in each page, by their addresses, and charge the rest of those pages** | Chosen |
+
+Only the last was built. The same attacks now grow the primary by 120 and 139 MiB. Small connections of writers are left
+out, so a payment pays one test of a flag for each block.
+
+## Shares that were too tight
+
+The first shares refused work that had run before them. A reader could not sort two rows of 16 MiB, because the sort
+held each row several times over and merged every run at once; now long records go straight to the file, and the width
+of a merge follows their length. An `INSERT` of 100,000 rows needed more than a writer's 144 MiB, which became 168.
+Giving back the parser's reservation early had not been enough. A reader could open only 3,076 connections, so its small
+and large memory now have one bound together. Even then 2,789 of 4,000 simultaneous scans were refused, so the scans of
+a reader who is short of memory take turns.

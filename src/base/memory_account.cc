@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/ids.h"
+#include "base/pinned_pages.h"
 
 namespace spillway {
 namespace {
@@ -18,6 +19,11 @@ constexpr size_t spare_draw_bytes = 16 * KiB;
 // The top of the vital ceiling. Half of it is for statements that are not small, such as psql's \d.
 constexpr size_t administrator_bytes = 8 * MiB;
 constexpr size_t login_margin_bytes = 4 * MiB;
+
+// Blocks are watched for holes beyond these. A reader's small connections count together, but not a writer's,
+// which may be posting payments.
+constexpr size_t unwatched_connection_bytes = 1 * MiB;
+constexpr size_t unwatched_reader_bytes = 8 * MiB;
 
 alignas(cache_line_bytes) constinit std::atomic<size_t> process_bytes = 0;
 
@@ -34,14 +40,20 @@ size_t left_by_others(size_t ceiling_bytes, size_t own_bytes) {
   return minus(ceiling_bytes, minus(process_bytes, own_bytes));
 }
 
+// What a reader may have of one kind of memory, small or large, beside what it has of the other.
+size_t rest_of_readers_share(size_t own_bytes, size_t other_kind_bytes) {
+  return minus(left_by_others(raw(MemoryNeed::refusable), own_bytes + other_kind_bytes) / 8 * 5,
+               other_kind_bytes);
+}
+
 // The ledger is a writer with thousands of connections.
-size_t small_share(MemoryRank rank, size_t own_bytes) {
+size_t small_share(MemoryRank rank, size_t own_bytes, size_t large_bytes) {
   const size_t left = left_by_others(raw(MemoryNeed::vital) - administrator_bytes, own_bytes);
   switch (rank) {
     case MemoryRank::stranger:
       return left / 2;
     case MemoryRank::reader:
-      return left / 4;
+      return rest_of_readers_share(own_bytes, large_bytes);
     case MemoryRank::writer:
       return left / 16 * 15;
     case MemoryRank::administrator:
@@ -50,16 +62,38 @@ size_t small_share(MemoryRank rank, size_t own_bytes) {
   UNREACHABLE();
 }
 
-size_t large_share(MemoryRank rank, size_t own_bytes, MemoryNeed need) {
+size_t large_share(MemoryRank rank, size_t own_bytes, size_t small_bytes, MemoryNeed need) {
   const size_t left = left_by_others(raw(need), own_bytes);
-  // Writing the longest row takes some nine times its size, when it arrives as text.
-  if (rank == MemoryRank::writer) return left / 4 * 3;
-  if (rank != MemoryRank::administrator) return left / 2;
+  // Writing the longest row takes some nine times its size, when it arrives as text, and an INSERT of
+  // 100,000 rows takes more still.
+  if (rank == MemoryRank::writer) return left / 8 * 7;
+  if (rank == MemoryRank::reader) return std::min(left / 2, rest_of_readers_share(own_bytes, small_bytes));
+  if (rank == MemoryRank::stranger) return left / 2;
   if (need == MemoryNeed::spillable) return left;
   return std::max(left, std::min(administrator_bytes / 2, left_by_others(raw(MemoryNeed::vital), own_bytes)));
 }
 
 }  // namespace
+
+UserMemory::~UserMemory() { delete pinned_pages_; }
+
+PinnedPages& UserMemory::pinned_pages() {
+  if (PinnedPages* pages = pinned_pages_) return *pages;
+  const ChargedTo nobody(nullptr);
+  const std::lock_guard held(latch_);
+  if (pinned_pages_ == nullptr) pinned_pages_ = new PinnedPages;
+  return *pinned_pages_;
+}
+
+void UserMemory::settle_holes(size_t watched_change_bytes) {
+  const PinnedPages& pages = pinned_pages();
+  const std::lock_guard held(latch_);
+  watched_bytes_ += watched_change_bytes;
+  const size_t holes = minus(pages.bytes(), watched_bytes_);
+  const size_t change = holes - hole_bytes_.exchange(holes);  // May wrap, to subtract.
+  large_bytes_ += change;
+  process_bytes += change;
+}
 
 MemoryAccount::Handle MemoryAccount::open(std::shared_ptr<UserMemory> user) {
   MemoryAccount* account = nullptr;
@@ -76,11 +110,22 @@ MemoryAccount::Handle MemoryAccount::open(std::shared_ptr<UserMemory> user) {
   account->user_ = std::move(user);
   account->is_open_ = true;
   account->granted_bytes_ = 0;
+  account->is_watched_ = false;
   account->settle_below_bytes_ = 0;
   return Handle(account);
 }
 
 size_t MemoryAccount::bytes_of_process() { return process_bytes; }
+
+void MemoryAccount::watch_block(uintptr_t address, size_t bytes) {
+  user_->pinned_pages().add(address, bytes);
+  watched_change_bytes_ += with_rounding(bytes);
+}
+
+void MemoryAccount::unwatch_block(uintptr_t address, size_t bytes) {
+  user_->pinned_pages().remove(address, bytes);
+  watched_change_bytes_ -= with_rounding(bytes);
+}
 
 bool MemoryAccount::has_room(size_t bytes, MemoryNeed need) const {
   if (used_bytes() + bytes > small_bytes) return has_large_room(bytes, need);
@@ -93,13 +138,14 @@ bool MemoryAccount::has_room_to_begin() const {
 
 bool MemoryAccount::has_small_room(size_t bytes) const {
   const size_t own_bytes = user_->small_bytes_;
-  return own_bytes + bytes <= small_share(user_->rank_, own_bytes);
+  return own_bytes + bytes <= small_share(user_->rank_, own_bytes, user_->large_bytes_);
 }
 
 bool MemoryAccount::has_large_room(size_t bytes, MemoryNeed need) const {
   const size_t of_user = user_->large_bytes_;
   const size_t of_other_connections = minus(of_user, large_part(drawn_bytes_));
-  const size_t left = minus(large_share(user_->rank_, of_user, need), of_other_connections);
+  const size_t left =
+      minus(large_share(user_->rank_, of_user, user_->small_bytes_, need), of_other_connections);
   return large_part(used_bytes() + bytes) <= left / 4 * 3;
 }
 
@@ -115,6 +161,11 @@ void MemoryAccount::settle() {
   user_->large_bytes_ += large_change;
   user_->small_bytes_ += drawn - before - large_change;
   process_bytes += drawn - before;
+  // No change in bytes can still be one in pages, and the last of those must not be missed.
+  const size_t watched_change = watched_change_bytes_.exchange(0);
+  if (watched_change != 0 || (drawn == 0 && user_->hole_bytes_ > 0)) user_->settle_holes(watched_change);
+  is_watched_ = drawn > unwatched_connection_bytes ||
+                (user_->rank_ == MemoryRank::reader && user_->used_bytes() > unwatched_reader_bytes);
   if (is_open_ || drawn > 0) return;
 
   last_user = std::move(user_);

@@ -8,6 +8,8 @@
 //   MA3. The first small_bytes of each connection are shared out apart, under a higher ceiling. So large
 //        statements cannot starve small ones or keep clients out, and the last room is the administrator's.
 //   MA4. An account that neither grows nor shrinks by more than a few kilobytes touches nothing shared.
+//   MA5. A user who holds much also pays for the holes around its blocks, which the allocator cannot give
+//        back. So whoever fragments the heap is the one who runs out.
 #pragma once
 
 #include <atomic>
@@ -31,19 +33,30 @@ enum class MemoryNeed : size_t {
 // Decides the size of a user's shares. A stranger has not logged in yet.
 enum class MemoryRank : uint8_t { stranger, reader, writer, administrator };
 
+class PinnedPages;
+
 // What all connections of one user hold together.
 class UserMemory {
  public:
   explicit UserMemory(MemoryRank rank) : rank_(rank) {}
+  ~UserMemory();
 
   size_t used_bytes() const { return small_bytes_ + large_bytes_; }
 
  private:
   friend class MemoryAccount;
 
+  PinnedPages& pinned_pages();
+  void settle_holes(size_t watched_change_bytes);
+
   const MemoryRank rank_;
   std::atomic<size_t> small_bytes_ = 0;
-  std::atomic<size_t> large_bytes_ = 0;
+  std::atomic<size_t> large_bytes_ = 0;  // With the holes.
+
+  Latch latch_;
+  std::atomic<PinnedPages*> pinned_pages_ = nullptr;  // By watched blocks. Most users never have any.
+  size_t watched_bytes_ = 0;
+  std::atomic<size_t> hole_bytes_ = 0;
 };
 
 class alignas(cache_line_bytes) MemoryAccount {
@@ -70,6 +83,11 @@ class alignas(cache_line_bytes) MemoryAccount {
       settle();
     }
   }
+
+  // For an allocator, about a block that is charged here (MA5). A payment's blocks are never watched.
+  bool should_watch_blocks() const { return is_watched_.load(std::memory_order_relaxed); }
+  void watch_block(uintptr_t address, size_t bytes);
+  void unwatch_block(uintptr_t address, size_t bytes);  // Before the credit.
 
   size_t used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   bool has_room(size_t bytes, MemoryNeed need) const;
@@ -100,6 +118,8 @@ class alignas(cache_line_bytes) MemoryAccount {
   std::atomic<size_t> drawn_bytes_ = 0;  // What the user and the process know of.
   std::atomic<size_t> settle_below_bytes_ = 0;
   size_t granted_bytes_ = 0;
+  std::atomic<bool> is_watched_ = false;
+  std::atomic<size_t> watched_change_bytes_ = 0;  // Since it last settled. It wraps, to subtract.
 
   Latch latch_;
   bool is_open_ = false;
@@ -152,6 +172,9 @@ class MemoryRefusal {
 
 // For the running task. Without an account, only the ceiling of the process counts.
 bool has_memory_for(size_t bytes, MemoryNeed need);
+
+// What to charge for a block. The allocator rounds it up to its class of size, by about this much.
+constexpr size_t with_rounding(size_t bytes) { return bytes < 128 * KiB ? bytes + bytes / 8 : bytes; }
 
 // For an allocator: charges a block to the running task's account and returns that, or null if it has
 // none. It throws std::bad_alloc as MemoryRefusal says.

@@ -82,6 +82,29 @@ TEST(MemoryAccount, OnlyAConnectionThatGrowsIsOverdrawnWhenOthersTakeTheRoom) {
   client->credit(8 * KiB);
 }
 
+TEST(MemoryAccount, HolesCountAgainstTheUserWhoseBlocksKeepThem) {
+  constexpr size_t block_bytes = 1 * KiB;
+  const auto analyst = new_user(MemoryRank::reader);
+  const Client client(analyst);
+  const auto free_blocks = [&](bool is_eighth) {
+    for (uintptr_t address = 0; address < 64 * MiB; address += block_bytes) {
+      if ((address % (8 * block_bytes) == 0) != is_eighth) continue;
+      client->unwatch_block(address, block_bytes);
+      client->credit(with_rounding(block_bytes));
+    }
+  };
+  for (uintptr_t address = 0; address < 64 * MiB; address += block_bytes) {
+    client->charge(with_rounding(block_bytes));
+    client->watch_block(address, block_bytes);
+  }
+  free_blocks(false);
+  EXPECT_NEAR(analyst->used_bytes(), 64 * MiB, 1 * MiB);
+  EXPECT_NEAR(MemoryAccount::bytes_of_process(), 64 * MiB, 1 * MiB);
+  EXPECT_FALSE(client->has_room(64 * MiB, MemoryNeed::refusable));
+  free_blocks(true);
+  EXPECT_LT(analyst->used_bytes(), 1 * MiB);
+}
+
 TEST(MemoryAccount, BlocksThatOutliveTheirConnectionCountUntilOtherThreadsFreeThem) {
   const auto user = new_user(MemoryRank::writer);
   for (int round = 0; round < 300; ++round) {

@@ -58,7 +58,8 @@ ATTACKS = {
     "wide sort keys": (30, lambda: query(f"SELECT 1 FROM {listed('document d{}', 24)} ORDER BY {listed('d{}.body', 24)}")),
     "arrays": (30, lambda: parse("", "SELECT 1 = ANY ($1::int[])") + bind("", "", b"{" + b"1," * 3_000_000 + b"1}") + SYNC),
     "large messages": (16, lambda: parse("", "SELECT length($1::text)") + bind("", "", b"x" * (60 * MIB)) + SYNC),
-    "connections with deep stacks": (2500, lambda: query(NESTED)),
+    "connections with deep stacks": (4000, lambda: parse("", NESTED) + bind("", "") + frame(b"E", b"\0\0\0\0\0")
+                                     + parse("x" * 20_000, "SELECT 1") + SYNC),
 }
 
 
@@ -173,6 +174,72 @@ def test_the_longest_value_can_be_written_beside_a_reader_that_has_all_that_it_c
         with psycopg.connect(dsn_of(bank, "ledger")) as ledger:
             ledger.execute("UPDATE document SET body = %s", ["x" * LONGEST])
             ledger.rollback()
+    finally:
+        for client in clients:
+            client.leave()
+
+
+@pytest.mark.parametrize("connections", [1, 400])
+def test_a_reader_that_fragments_the_heap_pays_for_the_holes(bank, connections):
+    """It fills its share with statements, closes seven of every eight, and goes on with longer ones."""
+    primary = bank.primary()
+    clients = [Client(dsn_of(bank, "analyst")) for _ in range(connections)]
+    Path(f"/proc/{primary['pid']}/clear_refs").write_text("5")
+    before = peak_resident_bytes(primary["pid"])
+    try:
+        for length in (int(1500 * 1.3 ** step) for step in range(16 if connections == 1 else 7)):
+            names = [f"{length}_{n}" for n in range(min(9000 // 2, 100 * MIB // connections // length))]
+            for client in clients:
+                client.attack(b"".join(parse(name + "x" * length, "SELECT 1") for name in names) + SYNC)
+            for client in clients:
+                client.attack(b"".join(frame(b"C", f"S{name}{'x' * length}\0".encode()) for n, name in enumerate(names) if n % 8) + SYNC)
+        grown = peak_resident_bytes(primary["pid"]) - before
+        print(f"grown by {grown // MIB} MiB")
+        assert grown < (128 + 70) * MIB  # Its large share and its small one.
+        others_go_on(bank)
+        with psycopg.connect(dsn_of(bank, "ledger")) as ledger:
+            ledger.execute("UPDATE document SET body = %s", ["x" * (4 * MIB if connections > 1 else 15_000_000)])
+            ledger.rollback()
+    finally:
+        for client in clients:
+            client.leave()
+    eventually(lambda: bank.metrics(primary["name"])["spillway_memory_budget_used_bytes"] < 24 * MIB)
+
+
+def test_a_writer_can_insert_100000_rows_in_one_statement(bank):
+    with psycopg.connect(dsn_of(bank, "ledger")) as ledger:
+        ledger.execute("CREATE TABLE entry (id int, amount bigint, memo text)")
+        assert ledger.execute("INSERT INTO entry VALUES " + listed("({0}, {0}7, 'memo {0}')", 100_000)).rowcount == 100_000
+        ledger.rollback()
+
+
+def test_the_longest_rows_can_be_written_four_at_a_time_and_sorted_by_a_reader(bank):
+    bank.sql("CREATE TABLE letter (id int PRIMARY KEY, body text)")
+    together = threading.Barrier(4)
+
+    def write(id):
+        with psycopg.connect(dsn_of(bank, "ledger"), autocommit=True) as ledger:
+            together.wait()
+            ledger.execute("INSERT INTO letter VALUES (%s, %s)", [id, "x" * (LONGEST - 1) + str(9 - id)])
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(write, range(8)))
+    with psycopg.connect(dsn_of(bank, "auditor")) as auditor:
+        for order in "body", "-id":
+            rows = auditor.execute(f"SELECT * FROM letter ORDER BY {order}")
+            assert [(id, len(body), body[-1]) for id, body in rows] == [(id, LONGEST, str(9 - id)) for id in reversed(range(8))]
+    bank.sql("DROP TABLE letter")
+
+
+def test_4000_connections_of_a_reader_can_scan_at_once(bank):
+    bank.sql("CREATE TABLE note (body text); INSERT INTO note SELECT repeat('x', 100) FROM generate_series(1, 3000)")
+    with ThreadPoolExecutor(8) as pool:
+        clients = list(pool.map(Client, [dsn_of(bank, "auditor")] * 4000))
+    try:
+        assert all(client.is_in for client in clients)
+        for client in clients:
+            client.send(query("SELECT sum(length(body)) FROM note"))
+        assert {state for client in clients for state in client.outcome()} == set()
     finally:
         for client in clients:
             client.leave()

@@ -7,16 +7,34 @@
 #include "sql/catalog/engine_errors.h"
 
 namespace spillway::sql {
+namespace {
+
+uint64_t left(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
+bool is_reader(const User& user) { return user.access == Access::read_only; }
+
+}  // namespace
+
+uint64_t TemporarySpace::share_of_file(const User& user, uint64_t of_user, uint64_t file_bytes,
+                                       uint64_t free_bytes) const {
+  const uint64_t half_of_disk = used_bytes_ / 2 + free_bytes / 2;
+  const uint64_t of_others = used_bytes_ - of_user;
+  const uint64_t of_other_files = of_user - file_bytes;
+  if (is_reader(user)) {
+    const uint64_t for_user = std::min(left(std::min(limit_bytes_, half_of_disk), of_others) / 2,
+                                       left(half_of_disk / 3 * 2, left(bytes_of_readers_, of_user)) / 4 * 3);
+    return left(for_user, of_other_files) / 4 * 3;
+  }
+  const uint64_t for_all =
+      std::min(left(limit_bytes_, of_others), left(half_of_disk, left(of_others, bytes_of_readers_)));
+  const uint64_t for_user = user.access == Access::administrator ? for_all : for_all / 8 * 7;
+  return left(for_user, of_other_files) / 8 * 7;
+}
 
 void TemporarySpace::take(const User& user, uint64_t file_bytes, uint64_t more_bytes) {
   const uint64_t free_bytes = or_fail(disk_.free_bytes(directory_));
   const std::lock_guard held(mutex_);
-  const auto left = [](uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); };
   uint64_t& of_user = bytes_of_user_[user.name];
-  const uint64_t for_all = std::min(limit_bytes_, used_bytes_ / 2 + free_bytes / 2);
-  const uint64_t for_user =
-      left(for_all, used_bytes_ - of_user) / (user.access == Access::administrator ? 1 : 2);
-  const uint64_t for_file = left(for_user, of_user - file_bytes) / 4 * 3;
+  const uint64_t for_file = share_of_file(user, of_user, file_bytes, free_bytes);
   if (file_bytes + more_bytes > for_file) {
     if (of_user == 0) bytes_of_user_.erase(user.name);
     SqlError error(sqlstate::configuration_limit_exceeded,
@@ -27,11 +45,13 @@ void TemporarySpace::take(const User& user, uint64_t file_bytes, uint64_t more_b
   }
   of_user += more_bytes;
   used_bytes_ += more_bytes;
+  if (is_reader(user)) bytes_of_readers_ += more_bytes;
 }
 
 void TemporarySpace::give_back(const User& user, uint64_t bytes) {
   const std::lock_guard held(mutex_);
   used_bytes_ -= bytes;
+  if (is_reader(user)) bytes_of_readers_ -= bytes;
   if ((bytes_of_user_.at(user.name) -= bytes) == 0) bytes_of_user_.erase(user.name);
 }
 

@@ -1,8 +1,9 @@
 // TemporarySpace shares out the disk among the files to which statements spill. Any thread may call it.
-//   TS1. Together they take no more than the limit, and no more than half of what would be free without
-//        them. The rest is for the history of old snapshots, and for whoever else uses that disk.
-//   TS2. As with memory, a user may have half of what the others leave, and the administrator all of it.
-//        One file may have three quarters of what its user's other files leave.
+//   TS1. Together they take no more than the limit. Of the disk that would be free without them, readers take
+//        a third at most and the others half. The rest is for the history of old snapshots, and for whoever
+//        else uses that disk.
+//   TS2. As with memory, a share is a fraction of what others leave: a user's of the whole, and a file's of
+//        its user's. But what readers take of the disk shrinks no share of those who may write.
 #pragma once
 
 #include <cstdint>
@@ -24,6 +25,7 @@ class TemporarySpace {
  private:
   friend class TemporaryFile;
 
+  uint64_t share_of_file(const User& user, uint64_t of_user, uint64_t file_bytes, uint64_t free_bytes) const;
   // Fails with 53400.
   void take(const User& user, uint64_t file_bytes, uint64_t more_bytes);
   void give_back(const User& user, uint64_t bytes);
@@ -34,6 +36,7 @@ class TemporarySpace {
 
   std::mutex mutex_;
   uint64_t used_bytes_ = 0;
+  uint64_t bytes_of_readers_ = 0;
   std::map<std::string, uint64_t> bytes_of_user_;
 };
 

@@ -9,6 +9,7 @@
 
 #include "base/memory_budget.h"
 #include "io/disk.h"
+#include "sql/executor/scan_queue.h"
 #include "sql/executor/temporary_space.h"
 
 namespace spillway::sql {
@@ -22,11 +23,13 @@ class Workspace {
         memory_(total_bytes) {}
 
   TemporarySpace& temporary_space() { return temporary_space_; }
+  ScanQueue& scan_queue() { return scan_queue_; }
 
  private:
   friend class MemoryGrant;
 
   TemporarySpace temporary_space_;
+  ScanQueue scan_queue_;
   const size_t operator_bytes_;
   MemoryBudget memory_;
 };

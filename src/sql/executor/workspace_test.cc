@@ -1,4 +1,7 @@
+#include <list>
+
 #include "base/units.h"
+#include "io/sim/disk.h"
 #include "sql/executor/temporary_space.h"
 #include "sql/testing/test_engine.h"
 
@@ -123,6 +126,36 @@ TEST(TemporarySpace, AUserGetsHalfOfWhatOthersLeaveAndAllTogetherHalfOfTheDisk) 
     TemporarySpace unlimited(disk, "/tmp", UINT64_MAX);
     TemporaryFile file(unlimited, {"spillway", Access::administrator});
     EXPECT_THROW(file.write(*disk.free_bytes("/tmp") / 2, "x"), SqlError);
+  });
+}
+
+TEST(TemporarySpace, ReadersTakeNothingFromAWriterOnASmallDisk) {
+  with_engine([](TestEngine& engine) {
+    auto& disk = dynamic_cast<io::SimulatedDisk&>(engine.environment().disk());
+    uint64_t capacity = disk.used_bytes() + 100 * MiB;
+    disk.set_capacity(capacity);
+    TemporarySpace space(disk, "/tmp", UINT64_MAX);
+    const auto megabytes_until_refused = [&](TemporaryFile& file) {
+      uint64_t count = 0;
+      try {
+        for (;; ++count) {
+          file.write(count * MiB, "x");
+          disk.set_capacity(capacity -= MiB);  // It does not count files without a name.
+        }
+      } catch (const SqlError& error) {
+        EXPECT_EQ(error.state, sqlstate::configuration_limit_exceeded);
+      }
+      return count;
+    };
+    std::list<TemporaryFile> of_readers;
+    uint64_t taken = 0;
+    for (int count = 0; count < 12; ++count) {
+      const User reader{fmt::format("analyst{}", count / 3), Access::read_only};
+      taken += megabytes_until_refused(of_readers.emplace_back(space, reader));
+    }
+    EXPECT_LE(taken, 33);
+    TemporaryFile index(space, {"ledger", Access::read_write});
+    EXPECT_GE(megabytes_until_refused(index), 37);
   });
 }
 

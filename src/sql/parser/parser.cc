@@ -125,7 +125,7 @@ void check_depth(const Node& node, int levels_left) {
   });
 }
 
-const PgQuery__ParseResult& parse(const char* text, Arena& arena) {
+const PgQuery__ParseResult& parse(const char* text, Arena& arena, MemoryReservation& library_memory) {
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text);
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) {
@@ -133,6 +133,8 @@ const PgQuery__ParseResult& parse(const char* text, Arena& arena) {
     error.position = result.error->cursorpos;
     throw error;
   }
+  // The library has freed its trees by now, and holds only what it has packed.
+  library_memory.resize(std::min(library_memory.bytes(), result.parse_tree.len));
   const auto* tree = reinterpret_cast<const PgQuery__ParseResult*>(
       unpack(pg_query__parse_result__descriptor, {result.parse_tree.data, result.parse_tree.len}, arena));
   for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
@@ -154,7 +156,7 @@ std::future<const PgQuery__ParseResult*> parse_on_thread(std::shared_ptr<ParseJo
   std::packaged_task parsing([&job = *job, account = MemoryContext::current().account] {
     const ChargedTo connection(account);
     const auto refusal = MemoryRefusal::allowed();
-    return &parse(job.text, job.arena);
+    return &parse(job.text, job.arena, job.library_memory);
   });
   auto tree = parsing.get_future();
   std::thread([job = std::move(job), parsing = std::move(parsing)]() mutable { parsing(); }).detach();
@@ -186,7 +188,7 @@ ParseTree::ParseTree(std::string_view text) {
   *std::ranges::copy(text, terminated).out = '\0';
   const PgQuery__ParseResult* tree = nullptr;
   if (nesting <= nesting_for_task && !is_long) {
-    tree = &parse(terminated, arena_);
+    tree = &parse(terminated, arena_, library_memory);
   } else {
     const auto job =
         std::make_shared<ParseJob>(ParseJob{std::move(arena_), std::move(library_memory), terminated});

@@ -5,24 +5,30 @@
 #include <new>
 
 #include "base/memory_account.h"
+#include "base/pinned_pages.h"
+
+// PinnedPages describes only this allocator. Unit tests and sanitizers have others.
+extern "C" [[gnu::weak]] int mi_version();
 
 namespace {
 
 struct alignas(__STDCPP_DEFAULT_NEW_ALIGNMENT__) BlockHeader {
   spillway::MemoryAccount* account;
-  size_t charged_bytes;
+  size_t bytes : 63;  // With the header.
+  size_t is_watched : 1;
 };
 
-// The allocator rounds a block up to its class of size, by about this much on average.
-size_t with_rounding(size_t bytes) { return bytes < 128 * spillway::KiB ? bytes + bytes / 8 : bytes; }
-
 void* allocate_counted(size_t bytes) {
-  if (bytes > PTRDIFF_MAX) throw std::bad_alloc();
-  const size_t charged_bytes = with_rounding(bytes + sizeof(BlockHeader));
+  if (bytes > PTRDIFF_MAX - sizeof(BlockHeader)) throw std::bad_alloc();
+  bytes += sizeof(BlockHeader);
+  const size_t charged_bytes = spillway::with_rounding(bytes);
   spillway::MemoryAccount* account = spillway::charge_block(charged_bytes);
-  void* start = std::malloc(bytes + sizeof(BlockHeader));
+  void* start = std::malloc(bytes);
   if (start != nullptr) [[likely]] {
-    return new (start) BlockHeader{account, charged_bytes} + 1;
+    const bool is_watched = account != nullptr && account->should_watch_blocks() &&
+                            bytes <= spillway::PinnedPages::largest_block_bytes && &mi_version != nullptr;
+    if (is_watched) account->watch_block(reinterpret_cast<uintptr_t>(start), bytes);
+    return new (start) BlockHeader{account, bytes & PTRDIFF_MAX, is_watched} + 1;
   }
   if (account != nullptr) account->credit(charged_bytes);
   throw std::bad_alloc();
@@ -40,8 +46,9 @@ void free_counted(void* block) noexcept {
   if (block == nullptr) return;
   BlockHeader* start = static_cast<BlockHeader*>(block) - 1;
   const BlockHeader header = *start;
+  if (header.is_watched) header.account->unwatch_block(reinterpret_cast<uintptr_t>(start), header.bytes);
   std::free(start);
-  if (header.account != nullptr) header.account->credit(header.charged_bytes);
+  if (header.account != nullptr) header.account->credit(spillway::with_rounding(header.bytes));
 }
 
 }  // namespace

@@ -6,7 +6,9 @@
 #include "sql/executor/explanation.h"
 #include "sql/executor/operators/lookahead.h"
 #include "sql/executor/session_state.h"
+#include "sql/executor/workspace.h"
 #include "sql/rows/index_format.h"
+#include "sql/settings/settings.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
@@ -66,6 +68,7 @@ class Entries {
     }
     cursor_.reset();
     if (const auto range = ranges_.range(position)) {
+      if (!turn_) turn_ = execution_.workspace().scan_queue().wait_for_turn(execution_.settings().user());
       cursor_.emplace(or_fail(execution_.view().scan(tree_, *range, scan_.direction)));
     }
     return false;
@@ -78,6 +81,7 @@ class Entries {
   KeyRanges ranges_;
   size_t opened_ = 0;
   size_t prefetched_ = 0;
+  std::optional<ScanQueue::Turn> turn_;  // Asked for once, however often the scan starts again.
   std::optional<Cursor> cursor_;
   std::string found_;
   Bytes key_;

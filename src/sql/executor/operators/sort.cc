@@ -16,7 +16,10 @@ class SortRows final : public Rows {
   void start() override { sorter_.reset(); }
 
   bool next() override {
-    if (!sorter_) read_input();
+    if (!sorter_) {
+      read_input();
+      sorter_->finish();  // Only now, so that the merge has the memory of the input's buffers.
+    }
     if (!sorter_->next()) return false;
     unpack_slots(sorter_->record().payload, sort_.slots, execution_.frame());
     return true;
@@ -36,7 +39,6 @@ class SortRows final : public Rows {
       pack_slots(execution_.frame(), sort_.slots, packed);
       sorter_->add(key, packed);
     }
-    sorter_->finish();
   }
 
   const Sort& sort_;

@@ -10,12 +10,16 @@ namespace spillway::sql {
 namespace {
 
 // While memory is short, a merge reads fewer runs at once and so takes more passes.
-size_t affordable_merge_width() {
+// Each run's reader holds a whole record.
+size_t affordable_merge_width(size_t longest_record_bytes) {
+  const size_t reader_bytes = std::max(longest_record_bytes, SpillFile::buffer_bytes);
   size_t width = 64;
-  while (width > 2 && !has_memory_for(2 * width * SpillFile::buffer_bytes, MemoryNeed::refusable)) width /= 2;
+  while (width > 2 && !has_memory_for(2 * width * reader_bytes, MemoryNeed::refusable)) width /= 2;
   return width;
 }
+
 constexpr size_t min_dropped = 256;
+constexpr size_t long_record_bytes = 1 * MiB;
 
 uint64_t start_of(Bytes key) {
   char start[sizeof(uint64_t)] = {};
@@ -33,20 +37,35 @@ Sorter::Sorter(Execution& execution, uint64_t wanted)
     : execution_(execution), wanted_(std::max<uint64_t>(wanted, 1)), memory_(execution.workspace()) {}
 
 void Sorter::add(Bytes key, Bytes payload) {
-  if (!keep({key, payload})) {
+  const Record record{key, payload};
+  const size_t size = key.size() + payload.size();
+  longest_record_bytes_ = std::max(longest_record_bytes_, size);
+  const bool has_room = try_use_memory_for(record);
+  if (!has_room && size >= long_record_bytes) {
+    // It becomes a run of its own, and so is never copied.
+    spill();
+    file_->append(record);
+    runs_.push_back(file_->finish_run());
+    return;
+  }
+  keep(record);
+  if (!has_room) {
     spill();
   } else if (entries_.size() / 2 > wanted_ && entries_.size() > min_dropped) {
     drop_unwanted();
   }
 }
 
-bool Sorter::keep(const Record& record) {
+bool Sorter::try_use_memory_for(const Record& record) {
+  return memory_.try_use(record.key.size() + record.payload.size() + 2 * sizeof(Entry));
+}
+
+void Sorter::keep(const Record& record) {
   const size_t size = record.key.size() + record.payload.size();
   char* bytes = arena_.allocate(size);
   copy_bytes(copy_bytes(bytes, record.key), record.payload);
   entries_.push_back({start_of(record.key), bytes, static_cast<uint32_t>(record.key.size()),
                       static_cast<uint32_t>(record.payload.size())});
-  return memory_.try_use(size + 2 * sizeof(Entry));
 }
 
 void Sorter::sort_entries() {
@@ -63,14 +82,17 @@ void Sorter::drop_unwanted() {
   cutoff_ = entries_.back().record().key;
   const Arena old_arena = std::exchange(arena_, Arena());
   memory_.release();
-  for (const Entry& entry : std::exchange(entries_, {})) keep(entry.record());
+  for (const Entry& entry : std::exchange(entries_, {})) {
+    try_use_memory_for(entry.record());
+    keep(entry.record());
+  }
 }
 
 void Sorter::spill() {
   sort_entries();
   if (!file_) file_.emplace(execution_.workspace().temporary_space(), execution_.settings().user());
   for (const Entry& entry : entries_) file_->append(entry.record());
-  runs_.push_back(file_->finish_run());
+  if (!entries_.empty()) runs_.push_back(file_->finish_run());
   entries_ = std::vector<Entry>();
   arena_.reset();
   memory_.release();
@@ -79,7 +101,7 @@ void Sorter::spill() {
 void Sorter::finish() {
   if (!file_) return sort_entries();
   spill();
-  const size_t merge_width = affordable_merge_width();
+  const size_t merge_width = affordable_merge_width(longest_record_bytes_);
   while (runs_.size() > merge_width) {
     begin_merge(std::min(merge_width, runs_.size() - merge_width + 1));
     while (next_merged()) file_->append(record_);

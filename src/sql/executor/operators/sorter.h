@@ -36,7 +36,8 @@ class Sorter {
     uint32_t payload_bytes;
   };
 
-  bool keep(const Record& record);
+  bool try_use_memory_for(const Record& record);
+  void keep(const Record& record);
   void sort_entries();
   void drop_unwanted();
   void spill();
@@ -51,6 +52,7 @@ class Sorter {
   Arena arena_;
   std::vector<Entry> entries_;
   size_t position_ = 0;
+  size_t longest_record_bytes_ = 0;
 
   std::optional<SpillFile> file_;
   std::list<SpillFile::Extent> runs_;

@@ -17,8 +17,19 @@ struct Header {
 
 void SpillFile::append(const Record& record) {
   const Header header{static_cast<uint32_t>(record.key.size()), static_cast<uint32_t>(record.payload.size())};
-  Encoder(buffer_).put(header).put_raw(record.key).put_raw(record.payload);
+  Encoder(buffer_).put(header);
+  put(record.key);
+  put(record.payload);
   if (buffer_.size() >= buffer_bytes) flush();
+}
+
+// In pieces, so that a long record is not held twice.
+void SpillFile::put(Bytes bytes) {
+  for (; bytes.size() > buffer_bytes; bytes.remove_prefix(buffer_bytes)) {
+    buffer_.append(bytes.substr(0, buffer_bytes));
+    flush();
+  }
+  buffer_.append(bytes);
 }
 
 SpillFile::Extent SpillFile::finish_run() {
@@ -51,6 +62,13 @@ void SpillFile::Reader::require(size_t bytes) {
   const size_t kept = buffer_.size();
   const size_t wanted = std::min<uint64_t>(std::max(bytes, buffer_bytes) - kept, unread_.end - unread_.begin);
   if (kept + wanted < bytes) fail(sqlstate::data_corrupted, "a temporary file is damaged");
+  if (kept + wanted > buffer_.capacity()) {
+    // Growing in place would double the buffer, and hold the old one meanwhile.
+    const std::string start = buffer_;
+    std::string().swap(buffer_);
+    buffer_.reserve(kept + wanted);
+    buffer_.append(start);
+  }
   buffer_.resize(kept + wanted);
   file_->read(unread_.begin, {buffer_.data() + kept, wanted});
   unread_.begin += wanted;

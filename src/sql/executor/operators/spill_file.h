@@ -49,6 +49,7 @@ class SpillFile {
   Extent finish_run();
 
  private:
+  void put(Bytes bytes);
   void flush();
 
   TemporaryFile file_;

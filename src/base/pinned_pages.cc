@@ -1,0 +1,27 @@
+#include "base/pinned_pages.h"
+
+namespace spillway {
+namespace {
+
+constexpr size_t small_page_bytes = 64 * KiB;
+constexpr size_t medium_page_bytes = 512 * KiB;
+
+bool is_small(size_t block_bytes) { return block_bytes <= small_page_bytes / 4; }
+size_t page_bytes(size_t block_bytes) { return is_small(block_bytes) ? small_page_bytes : medium_page_bytes; }
+
+}  // namespace
+
+void PinnedPages::add(uintptr_t address, size_t block_bytes) {
+  if (blocks_in_page_of(address, block_bytes)++ == 0) bytes_ += page_bytes(block_bytes);
+}
+
+void PinnedPages::remove(uintptr_t address, size_t block_bytes) {
+  if (--blocks_in_page_of(address, block_bytes) == 0) bytes_ -= page_bytes(block_bytes);
+}
+
+std::atomic<uint16_t>& PinnedPages::blocks_in_page_of(uintptr_t address, size_t block_bytes) {
+  return is_small(block_bytes) ? small_pages_[address / small_page_bytes % small_pages_.size()]
+                               : medium_pages_[address / medium_page_bytes % medium_pages_.size()];
+}
+
+}  // namespace spillway

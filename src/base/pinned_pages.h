@@ -1,0 +1,33 @@
+// The allocator keeps small blocks in pages, and gives a page back only when all of its blocks are free. So
+// one block of 100 bytes can keep 64 KiB resident. PinnedPages adds up the pages that a set of blocks keeps.
+// It knows mimalloc's sizes of page, and takes pages to be aligned to them. Any thread may call it.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace spillway {
+
+class PinnedPages {
+ public:
+  // A larger block has pages of its own.
+  static constexpr size_t largest_block_bytes = 128 * KiB;
+
+  void add(uintptr_t address, size_t block_bytes);
+  void remove(uintptr_t address, size_t block_bytes);
+  size_t bytes() const { return bytes_; }
+
+ private:
+  std::atomic<uint16_t>& blocks_in_page_of(uintptr_t address, size_t block_bytes);
+
+  // Pages that lie a multiple of 2 GiB apart share a counter, and so count as one.
+  std::array<std::atomic<uint16_t>, 32768> small_pages_{};
+  std::array<std::atomic<uint16_t>, 4096> medium_pages_{};
+  std::atomic<size_t> bytes_ = 0;
+};
+
+}  // namespace spillway
