@@ -107,7 +107,8 @@ NodeStatus Primary::status() const {
 std::string Primary::trouble(Readings& readings) const {
   if (io::now() < refusing_until_ || readings.level("log_full") != 0)
     return "refuses commits: the log is full";
-  return io::now() < throttling_until_ ? "slows commits: the log is nearly full" : "";
+  // Stores that have much log to apply slow commits too, however much room the log has.
+  return io::now() < throttling_until_ ? "slows commits: storage is not keeping up with the log" : "";
 }
 
 void Primary::sample_commits() {
