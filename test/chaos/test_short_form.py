@@ -45,3 +45,8 @@ def test_they_hold_whoever_fails_in_the_middle_of_a_refill(tmp_path):
 
 def test_they_hold_with_tls_too_whoever_breaks_off_a_call(tmp_path):
     run_faults(tmp_path, ["break_off_calls", "freeze_primary", "stop", "lose_most_disks"], "--tls")
+
+
+def test_payments_that_race_a_fold_outlast_its_primary_and_are_in_an_incremental_backup(tmp_path):
+    summary = run_faults(tmp_path, ["strike_in_mid_fold", "extend_the_chain_of_backups"], "--workloads", "savings")
+    assert summary["savings"]["acknowledged"] > 0
