@@ -108,6 +108,10 @@ may cause. A name in brackets is the test that now guards the fix.
 17. **The log's files exceeded its limit by one segment** (the log's simulation, seed 1618). A crash had left a segment short,
     and the disk was too full to extend it. It rightly counted as missing, but was then forgotten, and so never retired.
     (`ASegmentThatCouldNotBeOpenedOnAFullDiskIsRetiredLikeAnyOther`)
+18. **A backup never ended once two of its keepers had been replaced** (seed 7104). It had all its pages and went on recording
+    the log, but to choose its end it asked only the keepers that the command had begun with, and found no majority. One
+    replacement and one keeper that is down would have done the same. It now also asks those that the others name. If all
+    of them have left, the command has to be run again. (`ItEndsThoughMostOfTheKeepersThatItBeganWithHaveBeenReplaced`)
 
 ## Mistakes of the suite's own
 
@@ -150,6 +154,10 @@ may cause. A name in brackets is the test that now guards the fix.
 - Two pauses on separate machines stood as unexplained, because it counted only the lists' commits. With the primary's
   metrics beside them, such pauses turned out to be its own clients queueing for a row
   ([the results](../docs/fault-results.md#separate-machines)).
+- It worked out the time to restore to from the wall clock at the end of the run. In seed 7101 the machine's clock had been
+  stepped by 13 to 14 s since the chosen moment, so the restore rightly held commits from 13.7 s after it. The suite now
+  notes the wall clock when each episode begins, and allows no more than before.
+- It gave every node the master secret, so a right that a role lacks only during some repair would not have shown.
 
 ## What cannot be made much shorter
 
