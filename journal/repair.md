@@ -64,3 +64,10 @@ trusted, but the rates are lower bounds, and the payments' latencies were of no 
 | Wiped | The same | 81 MiB a second, or 750 GB in 147 minutes. The copy rests while its disk struggles, and this one was overloaded |
 | Wiped, one of three nodes | The same | 295 MiB a second once it had the log, or 750 GB in 40 minutes |
 | Load, three nodes | The same, with commits of 4 MB paced | A keeper lagged by 23 MiB at most |
+| Load, twelve nodes | The same, three runs | Each keeper read the log 0.6 to 1.0 times, and sent excerpts of it 3 times |
+| Lost, twelve nodes | The same | 150, 252 and 300 MiB a second |
+| Wiped, twelve nodes | The same | 58, 114 and 115 MiB a second |
+
+**Still open.** The hour for a wiped node and the payments' p99 have not been measured on a quiet machine. And one more run
+with twelve nodes, during which the whole machine seems to have stood still for two minutes, failed its final audit. Its output
+was not kept, so we do not know whether the audit could not run or the books were wrong. Seven further runs balanced.
