@@ -31,6 +31,11 @@ elseif(SPILLWAY_SANITIZER STREQUAL "thread")
   add_link_options(-fsanitize=thread --driver-mode=gcc -lstdc++ -lm)
 elseif(SPILLWAY_SANITIZER STREQUAL "")
   add_compile_options(-O2 -DNDEBUG)
+  # A payment crosses every layer, so the program is optimised as a whole when it is linked. The objects
+  # hold machine code too, which spares the dozens of test programs that slow step.
+  set(SPILLWAY_WHOLE_PROGRAM_COMPILE_OPTIONS -flto=thin -ffat-lto-objects)
+  set(SPILLWAY_WHOLE_PROGRAM_LINK_OPTIONS -flto=thin LINKER:--fat-lto-objects LINKER:--thinlto-jobs=all
+                                          LINKER:--thinlto-cache-dir=${PROJECT_BINARY_DIR}/lto-cache)
 else()
   message(FATAL_ERROR "SPILLWAY_SANITIZER must be empty, address, thread or fuzzer")
 endif()

@@ -20,6 +20,7 @@ function(spillway_library name)
 
   spillway_add_sources(spillway_${name} "${sources}" "${ARG_LINKS}")
   spillway_compile_by_folder(spillway_${name} "${sources}")
+  target_compile_options(spillway_${name} PRIVATE ${SPILLWAY_WHOLE_PROGRAM_COMPILE_OPTIONS})
   spillway_add_sources(spillway_${name}_testing "${fixtures}"
                        "spillway_${name};${ARG_TEST_LINKS};GTest::gmock")
   if(tests)

@@ -15,3 +15,4 @@ else()
   # No test runs it there. For a cluster under a sanitizer: ninja -C build-address spillway
   set_target_properties(spillway PROPERTIES EXCLUDE_FROM_ALL TRUE)
 endif()
+target_link_options(spillway PRIVATE ${SPILLWAY_WHOLE_PROGRAM_LINK_OPTIONS})
