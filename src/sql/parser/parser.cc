@@ -149,25 +149,32 @@ struct ParseJob {
   Arena arena;
   MemoryReservation library_memory;
   const char* text = nullptr;
+  const PgQuery__ParseResult* tree = nullptr;
+  // Not in the future, which would share it between two threads by a count that ThreadSanitizer cannot see.
+  std::exception_ptr failure;
 };
 
-std::future<const PgQuery__ParseResult*> parse_on_thread(std::shared_ptr<ParseJob> job) {
+std::future<void> parse_on_thread(std::shared_ptr<ParseJob> job) {
   // The job's own memory keeps the account in use, should its connection end first (MA1).
   std::packaged_task parsing([&job = *job, account = MemoryContext::current().account] {
     const ChargedTo connection(account);
-    const auto refusal = MemoryRefusal::allowed();
-    return &parse(job.text, job.arena, job.library_memory);
+    try {
+      const auto refusal = MemoryRefusal::allowed();
+      job.tree = &parse(job.text, job.arena, job.library_memory);
+    } catch (...) {
+      job.failure = std::current_exception();
+    }
   });
-  auto tree = parsing.get_future();
+  auto parsed = parsing.get_future();
   std::thread([job = std::move(job), parsing = std::move(parsing)]() mutable { parsing(); }).detach();
-  return tree;
+  return parsed;
 }
 
-void let_others_run_until_ready(const std::future<const PgQuery__ParseResult*>& tree) {
+void let_others_run_until_ready(const std::future<void>& parsed) {
   do {
     if (!io::sleep_for(std::chrono::milliseconds(1)).ok()) io::yield();
     check_for_interrupts();
-  } while (tree.wait_for(std::chrono::seconds(0)) != std::future_status::ready);
+  } while (parsed.wait_for(std::chrono::seconds(0)) != std::future_status::ready);
 }
 
 }  // namespace
@@ -198,7 +205,8 @@ ParseTree::ParseTree(std::string_view text) {
     // The thread may hold the job a moment longer, and the next statement may need the memory.
     arena_ = std::move(job->arena);
     library_memory = std::move(job->library_memory);
-    tree = parsed.get();
+    if (job->failure) std::rethrow_exception(std::exchange(job->failure, nullptr));
+    tree = job->tree;
   }
 
   for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
