@@ -16,7 +16,7 @@ io::Cores cores_for(const Manifest& manifest, const cluster::NodeRecord& node) {
 
   const size_t database_threads = database_workers(manifest.settings()) + 1;  // With the log's writer.
   const auto memory_cores = cores.begin() + static_cast<ptrdiff_t>(database_threads);
-  const auto other_cores = memory_cores + std::ssize(cores) / 4;
+  const auto other_cores = memory_cores + std::ssize(cores) * 3 / 16;
   if (node.kind == cluster::NodeKind::database) return {cores.begin(), memory_cores};
   if (node.kind != cluster::NodeKind::memory) return {other_cores, cores.end()};
   const std::vector<cluster::NodeRecord> peers = manifest.nodes(node.kind);
