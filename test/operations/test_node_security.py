@@ -116,11 +116,12 @@ def test_a_failover_does_not_tell_which_users_exist(start_cluster):
     assert (salt_of(b"ada"), salt_of(b"nobody")) == before
 
 
-def test_the_administrator_gets_in_when_others_have_taken_all_that_they_can(start_cluster):
+@pytest.mark.parametrize("role, most", [("IN ROLE pg_write_all_data", 7), ("", 5)], ids=["writer", "reader"])
+def test_the_administrator_gets_in_when_others_have_taken_all_that_they_can(start_cluster, role, most):
     cluster = start_cluster(standbys=0, memory_nodes=0)
     with started_with(cluster, "database-0", "--max-connections=10"):
-        cluster.sql("CREATE USER hog PASSWORD 'x'")
-        hogs = [cluster.connect(user="hog", password="x") for _ in range(7)]
+        cluster.sql(f"CREATE USER hog PASSWORD 'x' {role}")
+        hogs = [cluster.connect(user="hog", password="x") for _ in range(most)]
         with pytest.raises(psycopg.OperationalError, match="too many clients"):
             cluster.try_to_connect(user="hog", password="x")
         cluster.sql("DROP USER hog")
