@@ -68,6 +68,36 @@ trusted, but the rates are lower bounds, and the payments' latencies were of no 
 | Lost, twelve nodes | The same | 150, 252 and 300 MiB a second |
 | Wiped, twelve nodes | The same | 58, 114 and 115 MiB a second |
 
-**Still open.** The hour for a wiped node and the payments' p99 have not been measured on a quiet machine. And one more run
-with twelve nodes, during which the whole machine seems to have stood still for two minutes, failed its final audit. Its output
-was not kept, so we do not know whether the audit could not run or the books were wrong. Seven further runs balanced.
+**Still open.** The hour for a wiped node and the payments' p99 have not been measured on a quiet machine.
+
+## One audit that failed
+
+One more run with twelve nodes failed its final audit. The benchmark did not say why and removed its logs, so **the cause is
+not known, and wrong books in that run cannot be ruled out.** Seven further runs balanced. Most likely the audit could not run.
+The wall clock gained two minutes on the uptime during that run, and the kernel's log shows that the virtual machine was resumed
+from a snapshot in about its last minute. We do not know how long the processes then stalled by their own clocks.
+
+| How the audit can fail | Are the books wrong? | What we tried |
+|---|---|---|
+| A query is refused, because the primary has not heard from a majority in time | No | Reproduced by freezing all nodes and clients for 20 s during the audit. A freeze of 1.5 s did no harm |
+| A login takes more than its 2 s | No | Reproduced by freezing the nodes for 6 s |
+| The primary dies under a query | No | Reproduced |
+| The six queries have six snapshots, and a commit that was in doubt lands between them | No | Not seen. The payments end before the lost node is started again |
+| pgbench's log lacks lines, because it was killed or the disk was full | No | Not tried. The kernel had killed nothing for want of memory |
+| A payment fails with 40001 or 40P01, and its client goes on to ask for the receipt | No | Not seen |
+| A client gets a wrong answer, or the sums or the count of payments differ | Yes | Not seen |
+
+After each failure that we reproduced, a second audit balanced. So did these, all with twelve storage nodes:
+
+- Freezes of all nodes and clients: for 20 s and for 120 s during payments, and for 15 s while a wiped node was copying.
+- The steps of the failed run, followed at once by the death of the primary and of all memory nodes. So the new primary had every
+  version (R8) and every page from the stores.
+- Four deaths of the primary, 0.3 to 3.5 s after the start of a store that had lost its pages, with payments before and after.
+
+`spillway verify` found all copies equal after the long freeze and after the last two. Reading the copier, the extents and the
+feed showed no way to serve an old page or version: a store lists versions only for extents that are present, and only once it has
+applied the log up to the position that is asked for.
+
+The benchmark now prints each violation, keeps the logs, and audits a second time if the first could not run. It fails all the
+same. That needed a mend in the ledger's audit, which forgot its runs of pgbench, and the wrong answers that those had seen,
+whenever it could not read the books.

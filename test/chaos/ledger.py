@@ -102,17 +102,19 @@ class Ledger:
             time.sleep(0.5)
 
     def audit(self):
-        """Covers the runs since the last audit."""
-        runs, self._runs = [run.wait() for run in self._runs], []
+        """Covers the runs since the last audit that could read the books."""
+        runs = [run.wait() for run in self._runs]
         wrong = {match for run in runs for match in re.findall(r"WRONG_\w+|expected one row|malformed variable", run.output())}
+        seen_by_clients = [Violation("books", problem) for problem in sorted(wrong)]
         result = self._yardstick("audit")
         if "error" in result:
-            return [Violation("audit failed", result["error"])]
+            return [*seen_by_clients, Violation("audit failed", result["error"])]
         acknowledged, posted = sum(run.acknowledged_payments() for run in runs), result["payments"] - self._posted
-        if not 0 <= posted - acknowledged <= sum(run.lost_clients() for run in runs):
-            wrong.add(f"{acknowledged} payments acknowledged, {posted} posted")
-        self.acknowledged, self._posted = self.acknowledged + acknowledged, result["payments"]
-        return [Violation("books", problem) for problem in [*sorted(wrong), *result["wrong"]]]
+        in_doubt = sum(run.lost_clients() for run in runs)
+        if not 0 <= posted - acknowledged <= in_doubt:
+            result["wrong"].append(f"{acknowledged} payments acknowledged, {posted} posted, at most {in_doubt} in doubt")
+        self.acknowledged, self._posted, self._runs = self.acknowledged + acknowledged, result["payments"], []
+        return seen_by_clients + [Violation("books", problem) for problem in result["wrong"]]
 
     def wrong_in_books(self, dsns=None):
         """For a copy of the ledger, whose payments were posted elsewhere."""
