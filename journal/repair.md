@@ -46,7 +46,7 @@ still pull, from a cache of stretches that are sorted by shard.
   and two keepers fell 470 and 810 MiB behind. Now any commit of more than 128 KiB waits, after it has released its locks.
 - We expected the stores to stay within the keeper's cache. With 30 of them, a load in key order sent its redo to a few at a
   time, which fell 250 to 570 MiB behind, and each keeper read the log 4.7 times. So the cache now remembers which shards were in
-  the stretches that it has dropped. That has been tested, but not measured at that size.
+  the stretches that it has dropped. Each then read it [0.7 times](a-sixteenth-of-full-size.md).
 - A store that crashed just after a move reported shards as kept that it then dropped, and was given 19 of them back to copy.
 - The copy was at first to be as recent as the end of the old runs. That can lie beyond what any keeper remembers as durable
   after a power cut, which is the deadlock of [bug 16](bugs-found-by-faults.md). It is now as recent as the applied log.
