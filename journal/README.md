@@ -103,6 +103,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 - [Where a payment's time goes, and what stands in the way](where-the-time-goes.md)
 - [Refill, repair, backup and restore with 102 GiB on 61 machines](a-sixteenth-of-full-size.md)
 - [The main job's results, run by run](results-over-time.md)
+- [Winning back what the log's own thread cost](winning-back-the-log-thread.md)
 - [Workloads other than the yardstick](other-workloads.md)
 - [The engine without SQL](engine-benchmark.md)
 - [What monitoring and TLS cost](cost-of-monitoring-and-tls.md)

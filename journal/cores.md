@@ -4,6 +4,8 @@
 each worker of the primary a core of its own, and such a worker spins briefly before it sleeps. That is worth about 5%
 on an idle machine and a quarter on a busy one.
 
+The shares have [since changed](winning-back-the-log-thread.md): the log's writer has a core too, and the memory nodes fewer.
+
 ## Problem
 
 The rig did 200,000 transactions a second with ten cores idle, more workers made it slower, and once it sat at 70,000 to

@@ -83,3 +83,11 @@ of a merge follows their length. An `INSERT` of 100,000 rows needed more than a 
 Giving back the parser's reservation early had not been enough. A reader could open only 3,076 connections, so its small
 and large memory now have one bound together. Even then 2,789 of 4,000 simultaneous scans were refused, so the scans of
 a reader who is short of memory take turns.
+
+## What stays when a client has gone
+
+The tests of greedy clients passed in some orders and failed in others. A reader that had left still held 26 MiB: its
+plans in the shared cache and the engine's spare lock holders, each with the heap pages that it kept. And the `INSERT` of
+100,000 rows had only 2% to spare, so any such remainder made it fail. Now the lock holders are charged to nobody, and the
+cache takes only 16 plans from clients whose blocks are watched for holes; the same attacks leave 5 to 6 MiB. One
+connection of a writer may have 7/8 of its user's share instead of 3/4, with which 110,000 rows pass and 120,000 do not.

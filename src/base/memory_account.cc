@@ -146,7 +146,9 @@ bool MemoryAccount::has_large_room(size_t bytes, MemoryNeed need) const {
   const size_t of_other_connections = minus(of_user, large_part(drawn_bytes_));
   const size_t left =
       minus(large_share(user_->rank_, of_user, user_->small_bytes_, need), of_other_connections);
-  return large_part(used_bytes() + bytes) <= left / 4 * 3;
+  // A writer's INSERT of 100,000 rows needs some 165 MiB, and should not fail for what the plan cache holds.
+  const size_t eighths = user_->rank_ < MemoryRank::writer ? 6 : 7;
+  return large_part(used_bytes() + bytes) <= left / 8 * eighths;
 }
 
 void MemoryAccount::settle() {

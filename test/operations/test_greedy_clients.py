@@ -147,6 +147,17 @@ def test_only_the_greedy_user_is_refused(bank, name):
     eventually(lambda: bank.metrics(primary["name"])["spillway_memory_budget_used_bytes"] < 24 * MIB)
 
 
+def test_a_greedy_reader_that_has_gone_leaves_little_in_the_cache_of_plans(bank):
+    def used_bytes():
+        return bank.metrics(bank.primary()["name"])["spillway_memory_budget_used_bytes"]
+
+    bank.sql("CREATE TABLE new_schema (id int); DROP TABLE new_schema")
+    others_go_on(bank)  # Their plans are for the new schema, and so empty the cache.
+    before = used_bytes()
+    test_only_the_greedy_user_is_refused(bank, "many prepared statements")
+    eventually(lambda: used_bytes() < before + 8 * MIB)
+
+
 LONGEST = 16 * MIB - 200
 
 

@@ -54,6 +54,7 @@ size_t settled_window_bytes(io::Duration round_trip) {
 
 TEST(CatchUpPace, LittleIsAskedForAtOnceUnlessTheLinkIsTooLongForThat) {
   EXPECT_EQ(settled_window_bytes(200us), 128 * KiB);
+  EXPECT_GT(settled_window_bytes(50ms), 1 * MiB);
   EXPECT_EQ(settled_window_bytes(500ms), 8 * MiB);
 }
 

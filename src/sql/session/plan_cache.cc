@@ -1,11 +1,20 @@
 #include "sql/session/plan_cache.h"
 
+#include "base/memory_account.h"
 #include "base/units.h"
 
 namespace spillway::sql {
 namespace {
 
 constexpr size_t max_bytes = 16 * MiB;
+constexpr size_t max_scattered_plans = 16;
+
+// The plans of a client that holds much memory lie between its other blocks. When it has gone, each keeps
+// whole pages of the heap, which count against everybody's share for as long as the plan is cached.
+bool is_scattered() {
+  const MemoryAccount* account = MemoryContext::current().account;
+  return account != nullptr && account->should_watch_blocks();
+}
 
 }  // namespace
 
@@ -23,8 +32,10 @@ void PlanCache::add(std::string_view key, std::shared_ptr<const Plan> plan) {
   if (version > version_ || bytes_ > max_bytes) {
     dropped.swap(plans_);
     bytes_ = 0;
+    scattered_plans_ = 0;
     version_ = version;
   }
+  if (is_scattered() && ++scattered_plans_ > max_scattered_plans) return;
   bytes_ += plan->bytes;
   plans_[std::string(key)] = std::move(plan);
 }

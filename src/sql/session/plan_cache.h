@@ -30,6 +30,7 @@ class PlanCache {
   SchemaVersion version_{};
   Plans plans_;
   size_t bytes_ = 0;
+  size_t scattered_plans_ = 0;
 };
 
 }  // namespace spillway::sql

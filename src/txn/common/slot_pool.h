@@ -2,6 +2,7 @@
 // that the common case writes no shared cache line. Any thread may call it.
 //   S1. A slot lives as long as the pool, so a late wake-up through a stale pointer is harmless.
 //   S2. A slot must be given back in its idle state: any_of() visits the idle ones too.
+//   S3. Slots are charged to no client. They outlive it, and would shrink the others' shares for good.
 #pragma once
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "base/latch.h"
+#include "base/memory_account.h"
 
 namespace spillway::txn {
 
@@ -21,6 +23,7 @@ class SlotPool {
   struct GiveBack {
     SlotPool* pool = nullptr;
     void operator()(Slot* slot) const {
+      const ChargedTo nobody(nullptr);
       const std::lock_guard guard(pool->latch_);
       pool->idle_.push_back(slot);
     }
@@ -28,6 +31,7 @@ class SlotPool {
   using Loan = std::unique_ptr<Slot, GiveBack>;
 
   Loan borrow() {
+    const ChargedTo nobody(nullptr);
     const std::lock_guard guard(latch_);
     if (idle_.empty()) return Loan(&slots_.emplace_back(), GiveBack{this});
     Loan loan(idle_.back(), GiveBack{this});
