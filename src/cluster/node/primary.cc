@@ -17,6 +17,12 @@ Result<std::string> to_answer(const Result<Order>& order) {
   return to_text(*order);
 }
 
+// The log paces a bulk change now and then even while storage keeps up. That is trouble only if it touches
+// many of the commits, or shows in their latency.
+bool is_felt(double throttled, const Histogram::Totals& commits) {
+  return 10 * throttled >= static_cast<double>(commits.count()) || commits.percentile(0.99) > 10ms;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
@@ -122,7 +128,9 @@ void Primary::sample_commits() {
       return latest.level(counter) > earlier.level(counter);
     };
     if (has_risen("commits_refused_total")) refusing_until_ = io::after(memory_of_trouble);
-    if (has_risen("commits_throttled_total")) throttling_until_ = io::after(memory_of_trouble);
+    const double throttled =
+        latest.level("commits_throttled_total") - earlier.level("commits_throttled_total");
+    if (throttled > 0 && is_felt(throttled, recent)) throttling_until_ = io::after(memory_of_trouble);
     std::shift_left(recent_log_ends_.begin(), recent_log_ends_.end(), 1);
     recent_log_ends_.back() = latest.level("log_end_bytes");
     earlier = std::move(latest);
