@@ -13,6 +13,7 @@ demo: all
 
 bench: all-packages all
 	bench/main_job/run --report build/bench-report $(BENCH_FLAGS)
+	bench/working_day/run --report build/bench-report $(WORKING_DAY_FLAGS)
 
 # An hour of random faults, the planted bugs, and the table of limits: see docs/promises.md.
 # Each part takes further arguments from a variable, to run less of it.

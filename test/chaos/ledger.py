@@ -4,6 +4,7 @@ import itertools
 import json
 import math
 import re
+import signal
 import subprocess
 import sys
 import threading
@@ -40,6 +41,11 @@ class Pgbench:
     def wait(self):
         self._process.wait(timeout=600)
         return self
+
+    def stop(self):
+        """The alarm is how pgbench learns that its time is up, so each client finishes its transaction."""
+        self._process.send_signal(signal.SIGALRM)
+        return self.wait()
 
     def logs(self):
         return list(self._prefix.parent.glob(self._prefix.name + ".*"))
