@@ -72,6 +72,9 @@ def test_the_cluster_is_healthy_only_once_the_stores_have_refilled_the_memory_no
 def test_status_counts_the_pages_that_a_stalled_refill_has_left(start_cluster):
     cluster = start_cluster(memory_nodes=2, local_cache="4MiB")
     load_cold_table(cluster, ROWS)
+    # A COPY stages its rows in pages of their own, which are freed a moment after it has committed. Until then the
+    # nodes hold up to twice the table, and nobody would refill that half.
+    eventually(lambda: total(cluster, "memory", "memory_held_bytes") < ROWS * 1024 + 30 * PAGE_BYTES)
     wait_until_healthy(cluster)
     lost = cluster.node("memory-0")["held_bytes"] // PAGE_BYTES
     stores = [node["name"] for node in cluster.nodes("storage")]
