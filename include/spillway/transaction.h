@@ -1,5 +1,5 @@
 // A Transaction object runs transactions one after another, and keeps its buffers between them:
-// make one for each client. One task uses it; only cancel() may be called from elsewhere.
+// make one for each client. One task uses it; only cancel() and the reports may be called from elsewhere.
 //   X1. Writes are private until commit, which applies all of them or none.
 //   X2. A write locks its key until the transaction ends. Plain reads lock no key.
 //   X3. A call that fails has no effect, and the transaction stays open (except for commit()).
@@ -13,9 +13,11 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "spillway/cursor.h"
 #include "spillway/keys.h"
+#include "spillway/locks.h"
 #include "spillway/status.h"
 
 namespace spillway {
@@ -163,6 +165,13 @@ class Transaction {
   Status lock_tree(TreeId tree, LockMode mode, LockWait wait = LockWait::wait);
   // Locks a key whether or not it exists, so it also serves as a lock on a name.
   Status lock_key(TreeId tree, Bytes key, LockWait wait = LockWait::wait);
+
+  // ---- Reports, for finding out who waits for whom. From any thread.
+
+  void set_tag(TransactionTag tag);
+  LockReport locks() const;
+  // Those that hold the awaited lock, or are ahead in its queue. It costs as much as that queue is long.
+  std::vector<TransactionTag> blockers() const;
 
  private:
   std::unique_ptr<txn::Session> session_;

@@ -159,4 +159,16 @@ Status Transaction::lock_key(TreeId tree, Bytes key, LockWait wait) {
   return answer(*session_, session_->writer().lock_key(tree, key, wait));
 }
 
+void Transaction::set_tag(TransactionTag tag) { session_->context().locker().tag = tag; }
+
+LockReport Transaction::locks() const {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->context().engine().locks().report_on(session_->context().locker());
+}
+
+std::vector<TransactionTag> Transaction::blockers() const {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->context().engine().locks().blockers_of(session_->context().locker());
+}
+
 }  // namespace spillway

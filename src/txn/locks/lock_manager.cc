@@ -1,6 +1,7 @@
 #include "txn/locks/lock_manager.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/check.h"
 
@@ -23,6 +24,7 @@ LockerLoan LockManager::new_locker() {
   LockerLoan locker = lockers_.borrow();
   CHECK(locker->rows.empty() && locker->trees.empty());  // Its last user has released all.
   locker->memory = MemoryShare(memory_);
+  locker->tag = TransactionTag{};
   return locker;
 }
 
@@ -36,6 +38,7 @@ Status LockManager::lock_row(Locker& locker, TreeLock& lock, RowName row, LockWa
     if (escalated) return {};
   }
   locker.worker.store(io::worker_index(), std::memory_order_relaxed);
+  locker.wanted = {lock.tree(), LockKind::row};
   RETURN_IF_ERROR(rows_.acquire(locker, row, wait, interrupt, get_ready));
   locker.memory.resize(locker.rows.size() * sizeof(RowHold));
   return {};
@@ -59,6 +62,16 @@ void LockManager::release_since(Locker& locker, LockMark mark) {
   rows_.release(locker, mark.rows);
   locker.memory.resize(locker.rows.size() * sizeof(RowHold));
   trees_.release(locker, mark.trees);
+}
+
+LockReport LockManager::report_on(Locker& locker) {
+  LockReport report;
+  {
+    const std::lock_guard guard(locker.latch);
+    for (const TreeHold& hold : locker.trees) report.held.push_back({hold.lock->tree(), kind_of(hold.mode)});
+  }
+  waits_.describe_wait(locker, report);
+  return report;
 }
 
 void LockManager::report(MetricsVisitor& visitor) const {

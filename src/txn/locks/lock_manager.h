@@ -53,6 +53,10 @@ class LockManager {
   static LockMark mark(const Locker& locker) { return {locker.rows.size(), locker.trees.size()}; }
   void release_since(Locker& locker, LockMark mark);
 
+  // About a locker that another task may be using.
+  LockReport report_on(Locker& locker);
+  std::vector<TransactionTag> blockers_of(const Locker& locker) { return waits_.blockers_of(locker); }
+
   void report(MetricsVisitor& visitor) const;
 
  private:

@@ -90,6 +90,31 @@ TEST_F(Locks, InALongQueueEachSleeperGetsReadyOnceShortlyBeforeItsTurn) {
   EXPECT_EQ(served, sleepers);
 }
 
+TEST_F(Locks, AReportSaysWhatALockerHoldsAndForWhomItWaits) {
+  alice_.locker->tag = TransactionTag{1};
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_row(1));
+    others.spawn([&] { EXPECT_OK(bob_.lock_row(1)); });
+    let_others_run();
+    const LockReport report = table_.locks.report_on(*bob_.locker);
+    EXPECT_THAT(report.held, ElementsAre(testing::Field(&LockTarget::kind, LockKind::tree_write)));
+    EXPECT_EQ(report.awaited.value().kind, LockKind::row);
+    EXPECT_GE(report.waited, 40ms);
+    EXPECT_THAT(table_.locks.blockers_of(*bob_.locker), ElementsAre(TransactionTag{1}));
+    EXPECT_FALSE(table_.locks.report_on(*alice_.locker).awaited);
+
+    alice_.release();
+    let_others_run();
+    EXPECT_FALSE(table_.locks.report_on(*bob_.locker).awaited);
+    others.spawn([&] { EXPECT_OK(carol_.lock_tree(TreeMode::exclusive)); });
+    bob_.locker->tag = TransactionTag{2};
+    let_others_run();
+    EXPECT_EQ(table_.locks.report_on(*carol_.locker).awaited.value().kind, LockKind::tree_exclusive);
+    EXPECT_THAT(table_.locks.blockers_of(*carol_.locker), ElementsAre(TransactionTag{2}));
+    bob_.release();
+  });
+}
+
 TEST_F(Locks, SleepersAreServedInOrderOfArrival) {
   std::vector<int> served;
   run([&](io::TaskGroup& others) {

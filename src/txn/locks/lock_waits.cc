@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <mutex>
 
 #include "base/check.h"
@@ -47,6 +48,7 @@ Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::Functio
     const io::Instant now = io::now();
     if (now >= lock_deadline) return error(Code::lock_unavailable, "timed out waiting for a lock");
     if (now >= join_time) {
+      locker.waiting_since = start;
       RETURN_IF_ERROR(join_graph(locker, list_blockers));
       join_time = io::no_deadline;
     }
@@ -70,6 +72,27 @@ void LockWaits::leave_graph(Locker& locker) {
   const std::lock_guard guard(graph_latch_);
   CHECK(locker.long_wait != nullptr);
   locker.long_wait = nullptr;
+}
+
+void LockWaits::describe_wait(const Locker& locker, LockReport& report) {
+  const std::lock_guard guard(graph_latch_);
+  if (locker.long_wait == nullptr) return;
+  report.awaited = locker.wanted;
+  report.waited = io::now() - locker.waiting_since;
+}
+
+std::vector<TransactionTag> LockWaits::blockers_of(const Locker& locker) {
+  std::vector<Locker*> blockers;
+  {
+    const std::lock_guard guard(graph_latch_);
+    if (locker.long_wait != nullptr) (*locker.long_wait)(blockers);
+  }
+  std::vector<TransactionTag> tags;
+  tags.reserve(blockers.size());
+  for (const Locker* blocker : blockers) tags.push_back(blocker->tag);  // Lockers outlive their users (S1).
+  std::ranges::sort(tags);
+  tags.erase(std::unique(tags.begin(), tags.end()), tags.end());
+  return tags;
 }
 
 void LockWaits::report(MetricsVisitor& visitor) const {

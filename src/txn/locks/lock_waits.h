@@ -21,6 +21,10 @@ class LockWaits {
   Status wait(Locker& locker, const Interrupt& interrupt, absl::FunctionRef<bool()> try_take,
               ListBlockers list_blockers);
 
+  // Both see only long waits.
+  void describe_wait(const Locker& locker, LockReport& report);
+  std::vector<TransactionTag> blockers_of(const Locker& locker);
+
   void report(MetricsVisitor& visitor) const;
 
  private:

@@ -8,10 +8,12 @@
 #include <deque>
 #include <vector>
 
+#include "base/check.h"
 #include "base/latch.h"
 #include "base/memory_budget.h"
 #include "io/tasks/task.h"
 #include "io/tasks/wakeup.h"
+#include "spillway/locks.h"
 
 namespace spillway::txn {
 
@@ -35,6 +37,21 @@ enum class TreeMode : uint8_t {
   all_rows,   // As if it had locked every row. Readers go on.
   exclusive,  // Nobody else uses the tree.
 };
+
+inline LockKind kind_of(TreeMode mode) {
+  switch (mode) {
+    case TreeMode::none:
+    case TreeMode::read:
+      return LockKind::tree_read;
+    case TreeMode::write:
+      return LockKind::tree_write;
+    case TreeMode::all_rows:
+      return LockKind::tree_all_rows;
+    case TreeMode::exclusive:
+      return LockKind::tree_exclusive;
+  }
+  UNREACHABLE();
+}
 
 struct TreeHold {
   TreeLock* lock;
@@ -64,7 +81,14 @@ struct alignas(cache_line_bytes) Locker {
   std::atomic<size_t> worker = 0;  // Or `asleep`, while it waits for a lock. Only a hint for spinners.
   io::Wakeup wakeup;               // Only says "look again".
 
-  const ListBlockers* long_wait = nullptr;  // Belongs to LockWaits.
+  // For reports. Whoever may call LockWaits::wait() sets `wanted` first. Others read it only during a long
+  // wait.
+  std::atomic<TransactionTag> tag{};
+  LockTarget wanted;
+
+  // These belong to LockWaits.
+  const ListBlockers* long_wait = nullptr;
+  io::Instant waiting_since;
 };
 
 }  // namespace spillway::txn

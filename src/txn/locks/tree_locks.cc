@@ -34,6 +34,7 @@ Status TreeLocks::acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWai
 
 Status TreeLocks::queue(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait,
                         const Interrupt& interrupt) {
+  locker.wanted = {lock.tree(), kind_of(mode)};
   {
     const std::lock_guard guard(latch_);
     lock.claims_.push_back({.locker = &locker, .mode = mode, .held = held(locker, lock), .granted = false});

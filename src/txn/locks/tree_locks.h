@@ -22,6 +22,12 @@ namespace spillway::txn {
 
 // One for each tree. It must outlive the holds on it.
 class TreeLock {
+ public:
+  TreeLock() = default;
+  explicit TreeLock(TreeId tree) : tree_(tree) {}
+
+  TreeId tree() const { return tree_; }
+
  private:
   friend class TreeLocks;
 
@@ -32,6 +38,7 @@ class TreeLock {
     bool granted;
   };
 
+  const TreeId tree_{};
   std::atomic<TreeMode> strongest_claim_ = TreeMode::none;
   std::vector<Claim> claims_;  // The strong holders and everyone who waits, in order of arrival.
 };

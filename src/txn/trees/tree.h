@@ -22,7 +22,7 @@ namespace spillway::txn {
 
 class Tree {
  public:
-  Tree(TreeId id, RootId base) : id_(id), base_(base) {}
+  Tree(TreeId id, RootId base) : id_(id), base_(base), lock_(id) {}
 
   TreeId id() const { return id_; }
   TreeLock& lock() { return lock_; }

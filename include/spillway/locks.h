@@ -1,0 +1,36 @@
+// What a transaction holds and waits for, as others may see it (Transaction::locks()).
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "spillway/keys.h"
+
+namespace spillway {
+
+// The application's number for a Transaction object, by which reports name it. Zero is none.
+enum class TransactionTag : uint32_t {};
+
+enum class LockKind : uint8_t {
+  row,             // One key of the tree.
+  tree_read,       // Keeps the tree from being dropped or truncated.
+  tree_write,      // May lock rows.
+  tree_all_rows,   // Keeps other writers out.
+  tree_exclusive,  // Keeps everybody out.
+};
+
+struct LockTarget {
+  TreeId tree{};
+  LockKind kind = LockKind::row;
+};
+
+struct LockReport {
+  std::vector<LockTarget> held;  // Locks on trees. Those on rows may be millions, and are left out.
+  // A wait shows once it has lasted a few milliseconds.
+  std::optional<LockTarget> awaited;
+  std::chrono::nanoseconds waited{0};
+};
+
+}  // namespace spillway
