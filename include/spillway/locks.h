@@ -17,6 +17,7 @@ enum class LockKind : uint8_t {
   row,             // One key of the tree.
   tree_read,       // Keeps the tree from being dropped or truncated.
   tree_write,      // May lock rows.
+  tree_alter,      // Keeps other changes of the tree as a whole out.
   tree_all_rows,   // Keeps other writers out.
   tree_exclusive,  // Keeps everybody out.
 };

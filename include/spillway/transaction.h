@@ -52,7 +52,15 @@ struct StatementLimits {
 };
 
 enum class LockWait : uint8_t { wait, no_wait };  // no_wait fails with lock_unavailable.
-enum class LockMode : uint8_t { shared, exclusive };
+
+// Each allows all that the ones before it do.
+enum class LockMode : uint8_t {
+  shared,  // What every read takes.
+  write,   // What every write takes.
+  alter,   // Excludes only itself and the modes below, so that one transaction at a time rebuilds a tree.
+  sole_writer,  // Excludes all but readers.
+  exclusive,
+};
 
 enum class InsertOutcome : uint8_t {
   inserted,
@@ -160,8 +168,8 @@ class Transaction {
 
   // ---- Explicit locks, held until the transaction ends. Neither takes a snapshot.
 
-  // Every use of a tree takes its shared lock, which touches no shared cache line. exclusive
-  // waits for all other users of the tree, readers included. not_found if the tree is gone.
+  // The modes shared and write touch no shared cache line. A request for a stronger one holds newcomers up
+  // only for moments while it waits. not_found if the tree is gone.
   Status lock_tree(TreeId tree, LockMode mode, LockWait wait = LockWait::wait);
   // Locks a key whether or not it exists, so it also serves as a lock on a name.
   Status lock_key(TreeId tree, Bytes key, LockWait wait = LockWait::wait);

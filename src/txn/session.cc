@@ -3,6 +3,25 @@
 #include <algorithm>
 
 namespace spillway::txn {
+namespace {
+
+TreeMode tree_mode_for(LockMode mode) {
+  switch (mode) {
+    case LockMode::shared:
+      return TreeMode::read;
+    case LockMode::write:
+      return TreeMode::write;
+    case LockMode::alter:
+      return TreeMode::alter;
+    case LockMode::sole_writer:
+      return TreeMode::all_rows;
+    case LockMode::exclusive:
+      return TreeMode::exclusive;
+  }
+  UNREACHABLE();
+}
+
+}  // namespace
 
 Session::Session(Engine& engine, Confirmation confirmation)
     : context_(engine, confirmation), reader_(context_), writer_(context_, reader_), committer_(context_) {}
@@ -96,9 +115,8 @@ Status Session::release(Savepoint savepoint) {
 
 Status Session::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
   RETURN_IF_ERROR(context_.enter());
-  if (mode == LockMode::shared) return context_.use_tree(tree, TreeMode::read, wait).status();
-  context_.note_lock();
-  return context_.use_tree(tree, TreeMode::exclusive, wait).status();
+  if (mode >= LockMode::sole_writer) context_.note_lock();
+  return context_.use_tree(tree, tree_mode_for(mode), wait).status();
 }
 
 Status Session::make_room(size_t value_bytes) {

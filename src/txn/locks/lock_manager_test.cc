@@ -177,15 +177,105 @@ TEST_F(Locks, ACycleOverRowsAndATreeLosesExactlyOneMember) {
   EXPECT_EQ(deadlocks, 1);
 }
 
-TEST_F(Locks, NewcomersQueueBehindAnExclusiveRequestButItsBlockersDoNot) {
+TEST_F(Locks, NewcomersPassAnExclusiveRequestThatWaitsForAnIdleHolder) {
+  bool is_granted = false;
   run([&](io::TaskGroup& others) {
     ASSERT_OK(alice_.lock_tree(TreeMode::read));
-    others.spawn([&] { EXPECT_OK(bob_.lock_tree(TreeMode::exclusive)); });
-    let_others_run();
-    EXPECT_CODE(carol_.lock_tree(TreeMode::read, LockWait::no_wait), Code::lock_unavailable);
-    EXPECT_OK(alice_.lock_row(1, LockWait::no_wait));
+    others.spawn([&] { is_granted = bob_.lock_tree(TreeMode::exclusive).ok(); });
+    for (int payment = 0; payment < 1000; ++payment) {
+      ASSERT_OK(io::sleep_for(7ms));
+      ASSERT_OK(carol_.lock_row(1, LockWait::no_wait));
+      carol_.release();
+    }
+    EXPECT_FALSE(is_granted);
     alice_.release();
   });
+  EXPECT_TRUE(is_granted);
+}
+
+// Clients that hold the tree for `hold` each, again and again, so that it is never free.
+class Traffic {
+ public:
+  Traffic(Table& table, io::TaskGroup& tasks, int clients, TreeMode mode, io::Duration hold) {
+    for (int index = 0; index < clients; ++index) {
+      tasks.spawn([=, this, &table] {
+        Client client(table);
+        CHECK_OK(io::sleep_for(hold * index / clients));
+        while (!is_over) {
+          const io::Instant start = io::now();
+          CHECK_OK(client.lock_tree(mode));
+          longest_wait = std::max(longest_wait, io::now() - start);
+          CHECK_OK(io::sleep_for(hold));
+          client.release();
+        }
+      });
+    }
+  }
+
+  bool is_over = false;
+  io::Duration longest_wait{};
+};
+
+TEST_F(Locks, AnExclusiveRequestGetsPastOverlappingReportsAndHardlyDelaysPayments) {
+  run([&](io::TaskGroup& others) {
+    Traffic reports(table_, others, 30, TreeMode::read, 5s);
+    Traffic batches(table_, others, 2, TreeMode::write, 700ms);
+    Traffic payments(table_, others, 4, TreeMode::write, 3ms);
+    ASSERT_OK(io::sleep_for(5s));
+    alice_.interrupt.begin_statement({.lock_timeout = 60s});
+    EXPECT_OK(alice_.lock_tree(TreeMode::exclusive));
+    alice_.release();
+    reports.is_over = batches.is_over = payments.is_over = true;
+    others.join();
+    EXPECT_LT(payments.longest_wait, 100ms);
+  });
+}
+
+TEST_F(Locks, AnExclusiveRequestDoesNotStarveAmongLongTransactionsOfEverNewClients) {
+  run([&](io::TaskGroup& others) {
+    std::deque<Client> clients;
+    bool is_over = false;
+    others.spawn([&] {
+      while (!is_over && io::sleep_for(50ms).ok()) {
+        others.spawn([&client = clients.emplace_back(table_)] {
+          CHECK_OK(client.lock_tree(TreeMode::write));
+          CHECK_OK(io::sleep_for(400ms));
+          client.release();
+        });
+      }
+    });
+    ASSERT_OK(io::sleep_for(1s));
+    alice_.interrupt.begin_statement({.lock_timeout = 60s});
+    EXPECT_OK(alice_.lock_tree(TreeMode::exclusive));
+    alice_.release();
+    is_over = true;
+    others.join();
+  });
+}
+
+TEST_F(Locks, OneTransactionAtATimeAltersATreeWhileOthersWrite) {
+  run([&](io::TaskGroup&) {
+    ASSERT_OK(carol_.lock_row(1));
+    ASSERT_OK(alice_.lock_tree(TreeMode::alter, LockWait::no_wait));
+    EXPECT_CODE(bob_.lock_tree(TreeMode::alter, LockWait::no_wait), Code::lock_unavailable);
+    EXPECT_OK(bob_.lock_row(2, LockWait::no_wait));
+  });
+}
+
+TEST_F(Locks, ThousandsWhoQueueBehindAnExclusiveHolderAreAllLetInAtOnce) {
+  constexpr int clients = 9000;
+  int served = 0;
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_tree(TreeMode::exclusive));
+    for (int index = 0; index < clients; ++index) {
+      others.spawn([&] { served += Client(table_).lock_tree(TreeMode::write).ok() ? 1 : 0; });
+    }
+    let_others_run();
+    EXPECT_EQ(served, 0);
+    alice_.release();
+    EXPECT_CODE(bob_.lock_tree(TreeMode::exclusive, LockWait::no_wait), Code::lock_unavailable);
+  });
+  EXPECT_EQ(served, clients);
 }
 
 TEST_F(Locks, VeryManyRowsBecomeALockOnAllRowsThatLetsReadersPass) {

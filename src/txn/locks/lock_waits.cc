@@ -30,7 +30,7 @@ bool waits_for_itself(const Locker& start, const ListBlockers& list_blockers) {
 }  // namespace
 
 Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::FunctionRef<bool()> try_take,
-                       ListBlockers list_blockers) {
+                       ListBlockers list_blockers, const io::Deadline& next_try) {
   const io::Instant start = io::now();
   const io::Deadline lock_deadline = interrupt.lock_deadline();
   io::Deadline join_time = start + long_wait_threshold;
@@ -53,7 +53,7 @@ Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::Functio
       join_time = io::no_deadline;
     }
     // Whatever ends the sleep, the checks above give the better message.
-    locker.wakeup.wait(std::min({join_time, lock_deadline, interrupt.deadline()})).ignore();
+    locker.wakeup.wait(std::min({next_try, join_time, lock_deadline, interrupt.deadline()})).ignore();
   }
 }
 

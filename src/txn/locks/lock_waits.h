@@ -17,9 +17,10 @@ namespace spillway::txn {
 
 class LockWaits {
  public:
-  // Returns once `try_take` succeeds, which is asked at first and after each wake of the locker.
+  // Returns once `try_take` succeeds, which is asked at first and after each wake of the locker. It is
+  // also asked at `next_try`, which it may move.
   Status wait(Locker& locker, const Interrupt& interrupt, absl::FunctionRef<bool()> try_take,
-              ListBlockers list_blockers);
+              ListBlockers list_blockers, const io::Deadline& next_try = io::no_deadline);
 
   // Both see only long waits.
   void describe_wait(const Locker& locker, LockReport& report);

@@ -34,6 +34,7 @@ enum class TreeMode : uint8_t {
   none,
   read,       // Keeps the tree from being dropped or truncated.
   write,      // May lock rows.
+  alter,      // Keeps others from the stronger modes, and from this one. Readers and writers go on.
   all_rows,   // As if it had locked every row. Readers go on.
   exclusive,  // Nobody else uses the tree.
 };
@@ -45,6 +46,8 @@ inline LockKind kind_of(TreeMode mode) {
       return LockKind::tree_read;
     case TreeMode::write:
       return LockKind::tree_write;
+    case TreeMode::alter:
+      return LockKind::tree_alter;
     case TreeMode::all_rows:
       return LockKind::tree_all_rows;
     case TreeMode::exclusive:
@@ -56,6 +59,7 @@ inline LockKind kind_of(TreeMode mode) {
 struct TreeHold {
   TreeLock* lock;
   TreeMode mode;
+  uint32_t serial;  // Tells it from the locker's earlier and later holds.
 };
 
 // Called once on a locker that has to sleep for a row, when its turn draws near. It must not suspend.
@@ -75,7 +79,9 @@ struct alignas(cache_line_bytes) Locker {
   // Both in the order in which they were taken, so that a savepoint is a pair of sizes.
   std::deque<RowHold> rows;
   std::vector<TreeHold> trees;  // Changed, or read by others, only under `latch`.
+  uint32_t tree_holds_taken = 0;
   Latch latch;
+  std::atomic<const TreeLock*> banned_from = nullptr;  // Belongs to TreeLocks (TL4).
 
   MemoryShare memory;
   std::atomic<size_t> worker = 0;  // Or `asleep`, while it waits for a lock. Only a hint for spinners.

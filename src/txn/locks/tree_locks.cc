@@ -8,59 +8,240 @@
 namespace spillway::txn {
 namespace {
 
-bool is_strong(TreeMode mode) { return mode >= TreeMode::all_rows; }
+using namespace std::chrono_literals;
+
+// How long the tree stays closed in one attempt. It doubles after every few that fail.
+constexpr io::Duration first_closure = 40ms;
+constexpr int attempts_for_each_closure = 4;
+// Whoever still holds the tree this long after an attempt has failed is no payment.
+constexpr io::Duration slow_hold = 60ms;
+// For how long the slow are kept out. It doubles with every attempt that fails.
+constexpr io::Duration first_ban = 1s;
+constexpr int most_doublings = 16;
+// A weak hold ends without telling anybody (TL1), so a strong request has to look.
+constexpr io::Duration look_interval_when_closed = 200us;
+constexpr io::Duration look_interval_when_open = 2ms;
+
+bool is_strong(TreeMode mode) { return mode >= TreeMode::alter; }
 
 bool conflict(TreeMode one, TreeMode other) {
   const TreeMode weaker = std::min(one, other);
-  const TreeMode stronger = std::max(one, other);
-  if (stronger == TreeMode::exclusive) return weaker != TreeMode::none;
-  return stronger == TreeMode::all_rows && weaker >= TreeMode::write;
+  switch (std::max(one, other)) {
+    case TreeMode::exclusive:
+      return weaker >= TreeMode::read;
+    case TreeMode::all_rows:
+      return weaker >= TreeMode::write;
+    case TreeMode::alter:
+      return weaker >= TreeMode::alter;
+    case TreeMode::none:
+    case TreeMode::read:
+    case TreeMode::write:
+      return false;
+  }
+  UNREACHABLE();
 }
 
+io::Duration doubled(io::Duration first, int times) { return first * (1 << std::min(times, most_doublings)); }
+
+// The caller holds the locker's latch.
+void note_hold(Locker& locker, TreeLock& lock, TreeMode mode) {
+  locker.trees.push_back({&lock, mode, ++locker.tree_holds_taken});
+}
+
+Status unavailable() { return error(Code::lock_unavailable, "another transaction has locked the tree"); }
+
 }  // namespace
+
+// One request for a strong mode, from its arrival until it is granted or gives up.
+class TreeLocks::StrongRequest {
+ public:
+  StrongRequest(TreeLocks& locks, Locker& locker, TreeLock& lock, TreeMode mode)
+      : locks_(locks), locker_(locker), lock_(lock), mode_(mode) {
+    const std::lock_guard guard(locks_.latch_);
+    lock_.claims_.push_back({.locker = &locker, .mode = mode, .held = held(locker, lock)});
+  }
+  StrongRequest(const StrongRequest&) = delete;
+  StrongRequest& operator=(const StrongRequest&) = delete;
+
+  ~StrongRequest() {
+    const std::lock_guard guard(locks_.latch_);
+    lift_bans();
+    if (claim().stage != Stage::granted) withdraw(lock_, locker_, mode_);
+  }
+
+  bool try_take() {
+    const std::lock_guard guard(locks_.latch_);
+    next_look_ = io::no_deadline;
+    if (!claims_ahead().empty()) {  // Their end wakes us.
+      if (claim().stage == Stage::closed) open();
+      lift_bans();
+      return false;
+    }
+    std::erase_if(holders_, [&](const Holder& holder) { return has_left(holder); });
+    if (holders_.empty() && claim().stage == Stage::open) close();
+    if (holders_.empty()) {
+      claim().stage = Stage::granted;
+      const std::lock_guard own(locker_.latch);
+      note_hold(locker_, lock_, mode_);
+      return true;
+    }
+    bear_with_holders();
+    next_look_ =
+        io::after(claim().stage == Stage::closed ? look_interval_when_closed : look_interval_when_open);
+    return false;
+  }
+
+  const io::Deadline& next_look() const { return next_look_; }
+
+  void list_blockers(std::vector<Locker*>& blockers) {
+    const std::lock_guard guard(locks_.latch_);
+    if (claim().stage == Stage::granted) return;
+    std::ranges::copy(claims_ahead(), std::back_inserter(blockers));
+    for (const Holder& holder : find_holders()) blockers.push_back(holder.locker);
+  }
+
+ private:
+  struct Holder {
+    Locker* locker;
+    uint32_t serial;  // Of its first hold that conflicts.
+  };
+
+  Claim& claim() { return claim_of(lock_, locker_, mode_); }
+
+  std::vector<Locker*> claims_ahead() {
+    const Claim& own = claim();
+    std::vector<Locker*> ahead;
+    for (const Claim& other : lock_.claims_) {
+      if (other.locker == &locker_) continue;
+      const bool came_first = &other < &own && !conflict(other.mode, own.held);  // TL2.
+      if (other.stage == Stage::granted || came_first) ahead.push_back(other.locker);
+    }
+    return ahead;
+  }
+
+  std::optional<uint32_t> conflicting_hold(Locker& other) const {
+    const std::lock_guard guard(other.latch);
+    for (const TreeHold& hold : other.trees) {
+      if (hold.lock == &lock_ && conflict(hold.mode, mode_)) return hold.serial;
+    }
+    return std::nullopt;
+  }
+
+  bool has_left(const Holder& holder) const { return conflicting_hold(*holder.locker) != holder.serial; }
+
+  std::vector<Holder> find_holders() const {
+    std::vector<Holder> holders;
+    if (!conflict(mode_, TreeMode::write)) return holders;
+    locks_.lockers_.for_each([&](Locker& other) {
+      if (&other == &locker_) return;
+      if (const std::optional<uint32_t> serial = conflicting_hold(other))
+        holders.push_back({&other, *serial});
+    });
+    return holders;
+  }
+
+  void close() {
+    claim().stage = Stage::closed;
+    lock_.closed_for_ = std::max(lock_.closed_for_.load(), mode_);
+    holders_ = find_holders();
+    // The first look only finds out who is there (TL3).
+    stage_end_ = attempts_ == 0
+                     ? io::now()
+                     : io::after(doubled(first_closure, (attempts_ - 1) / attempts_for_each_closure));
+    ++attempts_;
+  }
+
+  void open() {
+    claim().stage = Stage::open;
+    admit_waiters(lock_);
+  }
+
+  void bear_with_holders() {
+    const io::Instant now = io::now();
+    if (now >= bans_end_) lift_bans();
+    if (now < stage_end_) return;
+    if (claim().stage == Stage::closed) {
+      open();
+      stage_end_ = attempts_ > 1 ? now + slow_hold : io::no_deadline;
+      return;
+    }
+    for (const Holder& holder : holders_) {  // TL4.
+      holder.locker->banned_from = &lock_;
+      banned_.push_back(holder.locker);
+    }
+    bans_end_ = now + doubled(first_ban, attempts_ - 1);
+    stage_end_ = io::no_deadline;
+  }
+
+  void lift_bans() {
+    if (banned_.empty()) return;
+    for (Locker* locker : std::exchange(banned_, {})) {
+      if (locker->banned_from == &lock_) locker->banned_from = nullptr;
+    }
+    admit_waiters(lock_);
+  }
+
+  TreeLocks& locks_;
+  Locker& locker_;
+  TreeLock& lock_;
+  const TreeMode mode_;
+
+  std::vector<Holder> holders_;  // Those of the last closure who are still there.
+  std::vector<Locker*> banned_;
+  int attempts_ = 0;
+  io::Deadline stage_end_ = io::no_deadline;
+  io::Deadline bans_end_ = io::no_deadline;
+  io::Deadline next_look_ = io::no_deadline;
+};
 
 Status TreeLocks::acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait,
                           const Interrupt& interrupt) {
   if (held(locker, lock) >= mode) return {};
   if (!is_strong(mode)) {
     const std::lock_guard guard(locker.latch);
-    if (!conflict(mode, lock.strongest_claim_.load(std::memory_order_acquire))) [[likely]] {
-      locker.trees.push_back({&lock, mode});
+    if (!conflict(mode, lock.closed_for_.load(std::memory_order_acquire)) &&
+        locker.banned_from.load(std::memory_order_relaxed) != &lock) [[likely]] {
+      note_hold(locker, lock, mode);
       return {};
     }
   }
-  return queue(locker, lock, mode, wait, interrupt);
+  locker.wanted = {lock.tree(), kind_of(mode)};
+  if (!is_strong(mode)) return wait_to_enter(locker, lock, mode, wait, interrupt);
+
+  StrongRequest request(*this, locker, lock, mode);
+  if (request.try_take()) return {};
+  if (wait == LockWait::no_wait) return unavailable();
+  return waits_.wait(
+      locker, interrupt, [&] { return request.try_take(); },
+      [&](std::vector<Locker*>& blockers) { request.list_blockers(blockers); }, request.next_look());
 }
 
-Status TreeLocks::queue(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait,
-                        const Interrupt& interrupt) {
-  locker.wanted = {lock.tree(), kind_of(mode)};
+Status TreeLocks::wait_to_enter(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait,
+                                const Interrupt& interrupt) {
+  Waiter waiter{.locker = &locker, .mode = mode, .held = held(locker, lock)};
   {
     const std::lock_guard guard(latch_);
-    lock.claims_.push_back({.locker = &locker, .mode = mode, .held = held(locker, lock), .granted = false});
-    lock.strongest_claim_ = std::max(lock.strongest_claim_.load(), mode);
-    if (try_grant(locker, lock, mode)) return {};
+    if (may_enter(lock, waiter)) {
+      const std::lock_guard own(locker.latch);
+      note_hold(locker, lock, mode);
+      return {};
+    }
+    if (wait == LockWait::no_wait) return unavailable();
+    lock.waiters_.push_back(waiter);
   }
-  const auto try_take = [&] {
-    const std::lock_guard guard(latch_);
-    return try_grant(locker, lock, mode);
-  };
+  // A request that is not granted yet will let us in by itself, so waiting for it closes no cycle.
   const auto list_blockers = [&](std::vector<Locker*>& blockers) {
     const std::lock_guard guard(latch_);
-    const auto claim = find_claim(lock, locker, mode);
-    if (claim == lock.claims_.end() || claim->granted) return;
-    any_blocker(lock, *claim, [&](Locker* blocker) {
-      blockers.push_back(blocker);
-      return false;
-    });
+    if (waiter.is_granted) return;
+    for (const Claim& claim : lock.claims_) {
+      if (claim.stage == Stage::granted && conflict(claim.mode, mode)) blockers.push_back(claim.locker);
+    }
   };
-  Status status = wait == LockWait::no_wait
-                      ? error(Code::lock_unavailable, "another transaction has locked the tree")
-                      : waits_.wait(locker, interrupt, try_take, list_blockers);
-  if (!status.ok()) {
-    const std::lock_guard guard(latch_);
-    withdraw(lock, locker, mode);
-  }
+  Status status = waits_.wait(locker, interrupt, [&] { return waiter.is_granted.load(); }, list_blockers);
+  if (status.ok()) return {};
+  const std::lock_guard guard(latch_);
+  if (waiter.is_granted) return {};
+  lock.waiters_.erase(waiter);
   return status;
 }
 
@@ -72,69 +253,57 @@ void TreeLocks::release(Locker& locker, size_t kept) {
       const std::lock_guard guard(locker.latch);
       locker.trees.pop_back();
     }
-    if (!conflict(hold.mode, hold.lock->strongest_claim_.load(std::memory_order_acquire))) [[likely]] {
-      continue;
-    }
-    const std::lock_guard guard(latch_);
-    if (is_strong(hold.mode)) {
+    if (is_strong(hold.mode)) [[unlikely]] {
+      const std::lock_guard guard(latch_);
       withdraw(*hold.lock, locker, hold.mode);
-    } else {
-      rouse_those_blocked_by(*hold.lock, hold.mode);
     }
   }
 }
 
-TreeLocks::Claims::iterator TreeLocks::find_claim(TreeLock& lock, const Locker& locker, TreeMode mode) {
-  return std::ranges::find_if(lock.claims_, [&](const TreeLock::Claim& claim) {
-    return claim.locker == &locker && claim.mode == mode;
+TreeLocks::Claim& TreeLocks::claim_of(TreeLock& lock, const Locker& locker, TreeMode mode) {
+  const auto found = std::ranges::find_if(
+      lock.claims_, [&](const Claim& claim) { return claim.locker == &locker && claim.mode == mode; });
+  CHECK(found != lock.claims_.end());
+  return *found;
+}
+
+bool TreeLocks::may_enter(const TreeLock& lock, const Waiter& waiter) {
+  const bool is_banned = waiter.locker->banned_from == &lock;
+  return std::ranges::none_of(lock.claims_, [&](const Claim& claim) {
+    if (!conflict(claim.mode, waiter.mode)) return false;
+    if (claim.stage == Stage::granted) return true;
+    return (claim.stage == Stage::closed || is_banned) && !conflict(claim.mode, waiter.held);  // TL2.
   });
 }
 
-bool TreeLocks::any_blocker(const TreeLock& lock, const TreeLock::Claim& claim,
-                            absl::FunctionRef<bool(Locker*)> accept) {
-  for (const TreeLock::Claim& other : lock.claims_) {
-    if (other.locker == claim.locker || !conflict(other.mode, claim.mode)) continue;
-    const bool ahead_in_queue = &other < &claim && !conflict(other.mode, claim.held);
-    if ((other.granted || ahead_in_queue) && accept(other.locker)) return true;
+// The waiters are given their holds here. Were they only woken, the next closure might find them still
+// outside.
+void TreeLocks::admit_waiters(TreeLock& lock) {
+  TreeMode closed_for = TreeMode::none;
+  for (const Claim& claim : lock.claims_) {
+    if (claim.stage != Stage::open) closed_for = std::max(closed_for, claim.mode);
   }
-  if (!is_strong(claim.mode)) return false;
-  return lockers_.any_of([&](Locker& other) {
-    if (&other == claim.locker) return false;
-    const std::lock_guard guard(other.latch);
-    return conflict(held(other, lock), claim.mode) && accept(&other);
-  });
-}
-
-bool TreeLocks::try_grant(Locker& locker, TreeLock& lock, TreeMode mode) {
-  const auto claim = find_claim(lock, locker, mode);
-  CHECK(claim != lock.claims_.end() && !claim->granted);
-  CHECK(lock.strongest_claim_.load() >= mode);  // T1.
-  if (any_blocker(lock, *claim, [](Locker*) { return true; })) return false;
-  {
-    const std::lock_guard guard(locker.latch);
-    locker.trees.push_back({&lock, mode});
+  lock.closed_for_ = closed_for;
+  for (Waiter* next = lock.waiters_.first(); next != nullptr;) {
+    Waiter& waiter = *std::exchange(next, next->next);
+    if (!may_enter(lock, waiter)) continue;
+    lock.waiters_.erase(waiter);
+    Locker& locker = *waiter.locker;
+    {
+      const std::lock_guard guard(locker.latch);
+      note_hold(locker, lock, waiter.mode);
+    }
+    waiter.is_granted = true;  // It may be gone from here on.
+    locker.wakeup.wake();
   }
-  if (is_strong(mode)) {
-    claim->granted = true;
-  } else {
-    withdraw(lock, locker, mode);
-  }
-  return true;
 }
 
 void TreeLocks::withdraw(TreeLock& lock, const Locker& locker, TreeMode mode) {
-  const auto own = find_claim(lock, locker, mode);
-  CHECK(own != lock.claims_.end());
-  lock.claims_.erase(own);
-  TreeMode strongest = TreeMode::none;
-  for (const TreeLock::Claim& claim : lock.claims_) strongest = std::max(strongest, claim.mode);
-  lock.strongest_claim_ = strongest;
-  rouse_those_blocked_by(lock, mode);
-}
-
-void TreeLocks::rouse_those_blocked_by(const TreeLock& lock, TreeMode mode) {
-  for (const TreeLock::Claim& claim : lock.claims_) {
-    if (!claim.granted && conflict(mode, claim.mode)) claim.locker->wakeup.wake();
+  lock.claims_.erase(lock.claims_.begin() + (&claim_of(lock, locker, mode) - lock.claims_.data()));
+  admit_waiters(lock);
+  for (const Claim& claim : lock.claims_) {
+    const bool may_be_next = &claim == lock.claims_.data() || claim.held != TreeMode::none;  // TL2.
+    if (claim.stage != Stage::granted && may_be_next) claim.locker->wakeup.wake();
   }
 }
 

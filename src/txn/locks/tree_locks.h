@@ -1,17 +1,23 @@
 // TreeLocks holds the locks on whole trees. Any thread may call it.
-//   T1. The weak modes (read, write) are noted only in the locker. The rare strong request
-//       (all_rows, exclusive) first raises a flag that sends newcomers to the queue, then looks
-//       through all lockers. A locker's latch orders its note against that flag.
-//   T2. Requests are served in order, except that nobody queues behind a request that is itself
-//       waiting for them.
+//   TL1. The weak modes (read, write) are noted only in the locker. The rare strong request first closes the
+//        tree to newcomers, and then looks through all lockers. A locker's latch orders its note against
+//        that.
+//   TL2. Strong requests are served in order, except that nobody queues behind a request that is itself
+//        waiting for them.
+//   TL3. A strong request keeps the tree closed only for a short while at a time. First it waits, with the
+//        tree open, for those who held it when it came. So payments pass an ALTER TABLE that waits for an
+//        idle transaction.
+//   TL4. It does not starve. If long transactions overlap, as reports do, then those who were too slow for
+//   one
+//        attempt are kept out until the next. If that does not help either, the attempts grow longer.
+//   TL5. A weak request that has to wait costs the same however many others wait.
 #pragma once
-
-#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <vector>
 
 #include "base/latch.h"
+#include "io/tasks/intrusive_list.h"
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
 #include "txn/common/slot_pool.h"
@@ -31,16 +37,28 @@ class TreeLock {
  private:
   friend class TreeLocks;
 
+  enum class Stage : uint8_t { open, closed, granted };
+
+  // A strong request or hold.
   struct Claim {
     Locker* locker;
     TreeMode mode;
     TreeMode held;  // What the locker had when it asked.
-    bool granted;
+    Stage stage = Stage::open;
+  };
+
+  // A weak request.
+  struct Waiter : io::ListLinks<Waiter> {
+    Locker* locker = nullptr;
+    TreeMode mode = TreeMode::none;
+    TreeMode held = TreeMode::none;
+    std::atomic<bool> is_granted = false;
   };
 
   const TreeId tree_{};
-  std::atomic<TreeMode> strongest_claim_ = TreeMode::none;
-  std::vector<Claim> claims_;  // The strong holders and everyone who waits, in order of arrival.
+  std::atomic<TreeMode> closed_for_ = TreeMode::none;  // The strongest claim that is not open.
+  std::vector<Claim> claims_;                          // In order of arrival.
+  io::IntrusiveList<Waiter> waiters_;
 };
 
 class TreeLocks {
@@ -59,21 +77,23 @@ class TreeLocks {
   void release(Locker& locker, size_t kept);
 
  private:
-  using Claims = std::vector<TreeLock::Claim>;
+  using Claim = TreeLock::Claim;
+  using Stage = TreeLock::Stage;
+  using Waiter = TreeLock::Waiter;
+  class StrongRequest;
 
-  Status queue(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait, const Interrupt& interrupt);
+  Status wait_to_enter(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait,
+                       const Interrupt& interrupt);
 
   // These need the latch.
-  static Claims::iterator find_claim(TreeLock& lock, const Locker& locker, TreeMode mode);
-  bool any_blocker(const TreeLock& lock, const TreeLock::Claim& claim,
-                   absl::FunctionRef<bool(Locker*)> accept);
-  bool try_grant(Locker& locker, TreeLock& lock, TreeMode mode);
+  static Claim& claim_of(TreeLock& lock, const Locker& locker, TreeMode mode);
+  static bool may_enter(const TreeLock& lock, const Waiter& waiter);
+  static void admit_waiters(TreeLock& lock);
   static void withdraw(TreeLock& lock, const Locker& locker, TreeMode mode);
-  static void rouse_those_blocked_by(const TreeLock& lock, TreeMode mode);
 
   LockWaits& waits_;
   SlotPool<Locker>& lockers_;
-  Latch latch_;  // Guards the claims of all trees.
+  Latch latch_;  // Guards the claims and the waiters of all trees.
 };
 
 }  // namespace spillway::txn
