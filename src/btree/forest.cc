@@ -14,10 +14,11 @@ Destination destination_of(RootId root, Bytes key, PageId hint = no_hint) {
 }
 
 Result<size_t> for_each_edit_of_key(History& history, Lsn position, Lsn version, Bytes key,
-                                    absl::FunctionRef<void(const page::Edit&)> visit) {
+                                    absl::FunctionRef<void(const page::Edit&)> visit,
+                                    EditGaps* gaps = nullptr) {
   if (version < position) return size_t{0};
   const std::string next_key = std::string(key) + '\0';
-  return for_each_edit_since(history, position, version, {key, next_key}, visit);
+  return for_each_edit_since(history, position, version, {key, next_key}, visit, Order::ascending, gaps);
 }
 
 }  // namespace
@@ -44,7 +45,7 @@ Result<std::unique_ptr<Forest>> Forest::open(io::Environment& environment, pool:
 }
 
 Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
-                           PageId leaf_hint) {
+                           PageId leaf_hint, EditGaps* gaps) {
   ASSIGN_OR_RETURN(pool::SharedPage leaf,
                    parts_->workshop.navigator.find(destination_of(root, key, leaf_hint), deadline));
   const std::optional<Bytes> latest = leaf->find(key);
@@ -54,9 +55,10 @@ Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& va
                 .leaf_free_bytes = leaf->free_bytes()};
   if (latest) value = *latest;
   leaf.release();
-  ASSIGN_OR_RETURN(lookup.records_undone,
-                   for_each_edit_of_key(parts_->history, position, lookup.leaf_version, key,
-                                        [&](const page::Edit& edit) { undo(edit, lookup.found, value); }));
+  ASSIGN_OR_RETURN(lookup.edits_passed,
+                   for_each_edit_of_key(
+                       parts_->history, position, lookup.leaf_version, key,
+                       [&](const page::Edit& edit) { undo(edit, lookup.found, value); }, gaps));
   return lookup;
 }
 

@@ -34,7 +34,7 @@ struct Lookup {
   PageId leaf = no_hint;
   Lsn leaf_version = no_lsn;  // The answer depends on no later record.
   size_t leaf_free_bytes = 0;
-  size_t records_undone = 0;  // What it took to go back to the position.
+  size_t edits_passed = 0;  // What it took to go back to the position.
 };
 
 // Has the last word on a batch. It is given the end of the log, which stands still meanwhile, and
@@ -56,7 +56,7 @@ class Forest {
   ~Forest();
 
   Result<Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
-                     PageId leaf_hint = no_hint);
+                     PageId leaf_hint = no_hint, EditGaps* gaps = nullptr);
   Result<bool> has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
                                  PageId leaf_hint = no_hint);
   // True if the versions of a few leaves show that none of `keys` has changed between `position` and

@@ -41,10 +41,14 @@ class ForestModel : public testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(must(forest.read(first_root, position, {lower, upper}, order, 1 + random_.below(30))) ==
                 inside);
 
-    std::string value;
-    const Lookup lookup = must(forest->get(first_root, lower, position, value, io::no_deadline));
-    ASSERT_EQ(lookup.found, expected.contains(lower));
-    ASSERT_TRUE(!lookup.found || value == expected.at(lower));
+    // What one lookup has learned of the history must mislead no later one.
+    for (std::string key = lower; key == lower || random_.chance(0.9); key = random_key()) {
+      std::string value;
+      const Lookup lookup =
+          must(forest->get(first_root, key, position, value, io::no_deadline, no_hint, &gaps_[position]));
+      ASSERT_EQ(lookup.found, expected.contains(key));
+      ASSERT_TRUE(!lookup.found || value == expected.at(key));
+    }
   }
 
   // The verifier's counts are exact only while no leaves are being merged.
@@ -73,6 +77,7 @@ class ForestModel : public testing::TestWithParam<uint64_t> {
     ASSERT_OK(forest.apply(first_root, {{"lost", "in the crash"}}));
     forest.crash_and_recover();
     ASSERT_TRUE(must(forest.read(first_root)) == latest_);
+    gaps_.clear();
     snapshots_ = {{forest.tail().end(), latest_}};
   }
 
@@ -81,6 +86,7 @@ class ForestModel : public testing::TestWithParam<uint64_t> {
   Contents latest_;
   Lsn last_position_ = no_lsn;
   std::map<Lsn, Contents> snapshots_;
+  std::map<Lsn, EditGaps> gaps_;
 };
 
 TEST_P(ForestModel, EveryPositionReadsAsItWas) {

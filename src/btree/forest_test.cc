@@ -200,10 +200,10 @@ TEST(Forest, AnOldSnapshotReadsTheHistoryOfAQueueOnce) {
     const Lookup root = must(forest->get(first_root, key_of(0), max_lsn, value, io::no_deadline));
     TailHistory history(forest.tail());
     size_t edits = 0;
-    const size_t records = must(
+    const size_t passed = must(
         for_each_edit_since(history, snapshot, root.leaf_version, {}, [&](const page::Edit&) { ++edits; }));
     EXPECT_EQ(edits, 2 * turns + 300);
-    EXPECT_LT(records, 3 * turns);
+    EXPECT_LT(passed, 3 * turns);
   });
 }
 

@@ -19,8 +19,10 @@ using Visitor = absl::FunctionRef<void(const page::Edit&)>;
 using Buffer = absl::InlinedVector<char, 512>;
 
 constexpr size_t usual_record_bytes = 160;
-constexpr int32_t steps_for_a_record = 4;
 constexpr size_t scanned_bytes_per_read = 64 * KiB;
+
+// A record may hold one edit or hundreds.
+int32_t steps_for(const page::Record& record) { return 4 + static_cast<int32_t>(record.payload.size() / 64); }
 
 Status damaged_history(Lsn lsn) { return error(Code::corrupt, "the history is damaged at {}", lsn); }
 
@@ -44,21 +46,32 @@ Result<page::Record> read_record(History& history, Lsn lsn, Lsn known_end, Buffe
 // split and merged, so a walk that followed each fork to the end would take quadratic time.
 class Walk {
  public:
-  Walk(History& history, Lsn position, const page::KeySpan& keys, Visitor visit, Order order)
+  Walk(History& history, Lsn position, const page::KeySpan& keys, Visitor visit, Order order, EditGaps* gaps)
       : history_(history),
         position_(position),
         first_keys_(keys),
         keys_(keys),
         visit_(visit),
-        order_(order) {}
+        order_(order),
+        gaps_(gaps) {}
 
   Result<size_t> from(Lsn version) {
-    RETURN_IF_ERROR(follow(version, first_keys_));
-    while (const std::optional<Branch> branch = next_branch()) {
-      const page::KeySpan span{branch->lower, branch->upper};
-      if (!span.intersection(keys_).is_empty()) RETURN_IF_ERROR(follow(branch->head, span));
+    RETURN_IF_ERROR(follow(version, first_keys_, /*gaps=*/nullptr));
+    std::optional<Branch> branch = next_branch();
+    if (!branch) [[likely]] {
+      return edits_;
     }
-    return records_;
+    if (gaps_ != nullptr) {
+      gaps_->begin_walk(position_, order_ == Order::ascending ? first_keys_.upper : first_keys_.lower);
+    }
+    for (; branch; branch = next_branch()) {
+      const page::KeySpan span{branch->lower, branch->upper};
+      const page::KeySpan wanted = span.intersection(keys_);
+      if (wanted.is_empty() || (gaps_ != nullptr && gaps_->covers(branch->head, wanted))) continue;
+      RETURN_IF_ERROR(follow(branch->head, span, gaps_));
+    }
+    if (gaps_ != nullptr) gaps_->end_walk();
+    return edits_;
   }
 
  private:
@@ -70,19 +83,20 @@ class Walk {
   };
 
   // Until the chain is older than the position, or comes to a split or a merge.
-  Status follow(Lsn lsn, page::KeySpan span) {
+  Status follow(Lsn lsn, page::KeySpan span, EditGaps* gaps) {
     const Lsn head = lsn;
-    while (lsn > position_) {
-      // Behind a hot leaf, an old snapshot finds millions of records.
-      RETURN_IF_ERROR(io::preemption_point(steps_for_a_record));
-      ++records_;
+    if (gaps != nullptr) gaps->begin_chain(head);
+    page::Ancestry before;
+    for (bool moves_keys = false; lsn > position_ && !moves_keys; lsn = before.above) {
       ASSIGN_OR_RETURN(const page::Record record, read_record(history_, lsn, head, buffer_));
+      // Behind a hot leaf, an old snapshot finds millions of records.
+      RETURN_IF_ERROR(io::preemption_point(steps_for(record)));
       Decoder payload(record.payload);
-      page::Ancestry before = page::Ancestry::of(record.previous);
-      bool moves_keys = true;
+      before = page::Ancestry::of(record.previous);
+      moves_keys = true;
       switch (record.kind) {
         case page::RecordKind::change:
-          visit_edits(payload, span);
+          visit_edits(payload, span, gaps);
           moves_keys = false;
           break;
         case page::RecordKind::format:
@@ -95,17 +109,16 @@ class Walk {
       if (!payload.ok() || before.above >= lsn || (!before.boundary.empty() && before.below >= lsn)) {
         return damaged_history(lsn);
       }
-      if (moves_keys) {
-        add_branches(before, span);
-        break;
-      }
-      lsn = record.previous;
     }
+    add_branches(before, span);
+    if (gaps != nullptr) gaps->end_chain(before);
     return {};
   }
 
-  void visit_edits(Decoder& payload, page::KeySpan span) {
+  void visit_edits(Decoder& payload, page::KeySpan span, EditGaps* gaps) {
     while (const std::optional<page::Edit> edit = page::read_edit(payload)) {
+      ++edits_;
+      if (gaps != nullptr) gaps->note_edit(edit->key);
       if (span.contains(edit->key)) visit_(*edit);
     }
   }
@@ -157,8 +170,9 @@ class Walk {
   const page::KeySpan& keys_;
   const Visitor visit_;
   const Order order_;
+  EditGaps* const gaps_;
   Buffer buffer_ = Buffer(usual_record_bytes);
-  size_t records_ = 0;
+  size_t edits_ = 0;
   std::map<Lsn, Branch> by_age_;
   std::vector<Branch> by_nearness_;
 };
@@ -171,8 +185,8 @@ Status TailHistory::read(Lsn from, std::span<char> out) {
 }
 
 Result<size_t> for_each_edit_since(History& history, Lsn position, Lsn version, const page::KeySpan& keys,
-                                   Visitor visit, Order order) {
-  return Walk(history, position, keys, visit, order).from(version);
+                                   Visitor visit, Order order, EditGaps* gaps) {
+  return Walk(history, position, keys, visit, order, gaps).from(version);
 }
 
 void undo(const page::Edit& edit, bool& exists, std::string& value) {

@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "base/status.h"
+#include "btree/access/edit_gaps.h"
 #include "log/tail.h"
 #include "page/key_span.h"
 #include "page/redo.h"
@@ -38,10 +39,11 @@ enum class Order : uint8_t { ascending, descending };
 // Visits the edits made after `position` to `keys`, which lie in a leaf whose version is `version`.
 // The edits of any one key come newest first. `visit` may narrow `keys`, and from then on leaves that
 // have been merged are visited in `order`, or skipped. The first bounds must stay valid throughout.
-// Returns how many records it has read.
+// Whoever will ask about other keys at the same position passes the same `gaps` each time. Returns how many
+// edits it has passed, those of other keys included.
 Result<size_t> for_each_edit_since(History& history, Lsn position, Lsn version, const page::KeySpan& keys,
                                    absl::FunctionRef<void(const page::Edit&)> visit,
-                                   Order order = Order::ascending);
+                                   Order order = Order::ascending, EditGaps* gaps = nullptr);
 
 // Turns a key's state after an edit into its state before.
 void undo(const page::Edit& edit, bool& exists, std::string& value);

@@ -26,7 +26,7 @@ size_t memory_bytes(const std::pair<const std::string, std::optional<std::string
 void RangeReader::start(RootId root, page::KeySpan keys, Order order, Lsn position) {
   root_ = root;
   order_ = order;
-  position_ = position;
+  if (std::exchange(position_, position) != position) gaps_.clear();
   lower_ = keys.lower;
   upper_ = keys.upper;
   finished_ = keys.is_empty();
@@ -120,7 +120,8 @@ Status RangeReader::rewind(page::KeySpan covered) {
     }
   };
   RETURN_IF_ERROR(
-      for_each_edit_since(history_, position_, leaf_version_, covered, undo_within_bound, order_).status());
+      for_each_edit_since(history_, position_, leaf_version_, covered, undo_within_bound, order_, &gaps_)
+          .status());
   if (nearer_stop) {
     std::erase_if(entries_, [&](const page::Entry& entry) { return !covered.contains(entry.key); });
     stop_key_ = *nearer_stop;

@@ -62,6 +62,7 @@ class RangeReader {
   std::string copied_;
   std::map<std::string, std::optional<std::string>, std::less<>> rewound_;
   size_t rewound_bytes_ = 0;
+  EditGaps gaps_;
   std::vector<page::Entry> entries_;
 };
 

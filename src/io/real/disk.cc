@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr mode_t owner_only = 0600;
+constexpr size_t max_bytes_read_in_place = 8 * block_size;
 
 // `result` is a count, or an errno negated.
 Status check(int result, std::string_view action, const std::string& path) {
@@ -57,7 +58,8 @@ class RealFile final : public File {
   }
 
   Status read(uint64_t offset, std::span<char> buffer) override {
-    if (is_temporary_ && buffer.size() < block_size && read_from_kernel_cache(offset, buffer)) return {};
+    if (is_temporary_ && buffer.size() <= max_bytes_read_in_place && read_from_kernel_cache(offset, buffer))
+      return {};
     while (!buffer.empty()) {
       const int result = perform([&](io_uring_sqe* entry) {
         io_uring_prep_read(entry, file_.number(), buffer.data(), buffer.size(), offset);

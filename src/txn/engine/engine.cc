@@ -10,7 +10,8 @@ Engine::Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& 
       memory_(limits_.all_write_sets_bytes),
       locks_(limits_.row_locks, environment.random()),
       snapshots_(tail),
-      history_(environment, tail, snapshots_, options.temporary_directory, limits_.history_bytes) {}
+      history_(environment, tail, snapshots_, options.temporary_directory, limits_.history_bytes),
+      cache_space_(environment.disk(), options.temporary_directory) {}
 
 Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, log::Tail& tail,
                                              pool::BufferPool& pool, const EngineOptions& options,

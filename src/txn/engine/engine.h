@@ -10,6 +10,7 @@
 #include "log/tail.h"
 #include "pool/buffer_pool.h"
 #include "txn/common/limits.h"
+#include "txn/history/cache_file.h"
 #include "txn/history/snapshots.h"
 #include "txn/history/spilled_history.h"
 #include "txn/locks/lock_manager.h"
@@ -47,6 +48,7 @@ class Engine {
   LockManager& locks() { return locks_; }
   Snapshots& snapshots() { return snapshots_; }
   btree::History& history() { return history_; }
+  CacheSpace& cache_space() { return cache_space_; }
   btree::Forest& forest() { return *forest_; }
   Catalog& catalog() { return *catalog_; }
   TreeStore& store() { return *store_; }
@@ -72,6 +74,7 @@ class Engine {
   LockManager locks_;
   Snapshots snapshots_;
   SpilledHistory history_;
+  CacheSpace cache_space_;
   std::unique_ptr<btree::Forest> forest_;
   std::unique_ptr<Catalog> catalog_;
   std::unique_ptr<TreeStore> store_;

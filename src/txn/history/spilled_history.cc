@@ -47,16 +47,27 @@ void SpilledHistory::save_what_is_needed() {
 }
 
 void SpilledHistory::restart_at(Lsn position) {
-  const bool was_empty = origin_.load() == end_.load();
   begin_ = position;
   origin_ = position;
   end_ = position;
-  if (!was_empty) file_->truncate(0).ignore();  // It only gives the space back.
+  // Truncating gigabytes would stop this worker for seconds. A closed file is freed in the background.
+  if (file_ != nullptr) replace_file(nullptr);
+}
+
+std::shared_ptr<io::File> SpilledHistory::current_file() const {
+  const std::lock_guard guard(file_latch_);
+  return file_;
+}
+
+void SpilledHistory::replace_file(std::shared_ptr<io::File> file) {
+  const std::lock_guard guard(file_latch_);
+  file_.swap(file);
 }
 
 Status SpilledHistory::save_until(Lsn position) {
   if (file_ == nullptr) {
-    ASSIGN_OR_RETURN(file_, environment_.disk().open_temporary(directory_));
+    ASSIGN_OR_RETURN(std::unique_ptr<io::File> file, environment_.disk().open_temporary(directory_));
+    replace_file(std::move(file));
   }
   std::string buffer;
   for (Lsn from = end_; from < position; from = end_) {
@@ -84,9 +95,10 @@ Status SpilledHistory::read(Lsn from, std::span<char> out) {
     const Lsn saved_end = end_;
     Status status;
     size_t size = 0;
-    if (from >= begin_.load() && from < saved_end) {
+    const std::shared_ptr<io::File> file = current_file();
+    if (file != nullptr && from >= begin_.load() && from < saved_end) {
       size = std::min({uint64_t{out.size()}, saved_end - from, limit_bytes_ - offset_of(from)});
-      status = file_->read(offset_of(from), out.first(size));
+      status = file->read(offset_of(from), out.first(size));
     }
     if (size == 0 || from < begin_.load()) {
       too_old_.add();

@@ -11,6 +11,7 @@
 #include <memory>
 #include <string>
 
+#include "base/latch.h"
 #include "base/metrics.h"
 #include "btree/access/history.h"
 #include "io/environment.h"
@@ -40,6 +41,8 @@ class SpilledHistory final : public btree::History {
  private:
   void save_what_is_needed();
   void restart_at(Lsn position);
+  std::shared_ptr<io::File> current_file() const;
+  void replace_file(std::shared_ptr<io::File> file);
   Status save_until(Lsn position);
   Status check_room_until(Lsn position) const;
   uint64_t offset_of(Lsn lsn) const { return (lsn - origin_.load()) % limit_bytes_; }
@@ -51,8 +54,9 @@ class SpilledHistory final : public btree::History {
   const uint64_t limit_bytes_;
 
   io::Mutex saving_;
-  std::unique_ptr<io::File> file_;
   bool failing_ = false;
+  mutable Latch file_latch_;
+  std::shared_ptr<io::File> file_;  // Whoever changes it holds both.
   // The file holds [begin_, end_). begin_ rises before bytes are lost, and readers check it last.
   std::atomic<Lsn> origin_;
   std::atomic<Lsn> begin_;

@@ -18,7 +18,7 @@ constexpr size_t idle_scans_kept = 2;
 Reader::Reader(Context& context)
     : context_(context),
       slot_(context.engine().snapshots().new_slot()),
-      past_(context.engine().forest(), context.engine().memory()) {}
+      past_(context.engine().forest(), context.engine().memory(), context.engine().cache_space()) {}
 
 Reader::~Reader() = default;
 

@@ -70,5 +70,37 @@ TEST_F(OldSnapshot, LooksUpWhatATreeWasMadeOfOnlyOnce) {
   });
 }
 
+// Every read of the history or of a cache's file takes a millisecond, so the time counts the reads. The table
+// is larger than what PastRows keeps in memory, and a bulk change leaves few records on each leaf.
+TEST_F(OldSnapshot, RewindsEachLeafOnceInWhateverOrderItsRowsAreLookedUp) {
+  using namespace std::chrono_literals;
+  constexpr uint64_t row_count = 12'000;
+  constexpr size_t updates = 20;
+  tell({.tail_bytes = 4 * MiB}, [&] {
+    const auto write_all = [&](char mark) {
+      for (uint64_t first = 0; first < row_count; first += 200) {
+        Rows rows = numbered_rows(first, 200, 1000);
+        for (auto& [key, value] : rows) value.back() = mark;
+        commit_rows(rows);
+      }
+    };
+    write_all('-');
+    const Rows before = committed_rows();
+    Client auditor = client();
+    EXPECT_EQ(auditor.start(Isolation::snapshot).value("takes the snapshot"), std::nullopt);
+    for (size_t update = 0; update < updates; ++update) write_all(static_cast<char>('a' + update));
+
+    machine().disk().set_delay({1ms, 1ms});
+    for (const uint64_t stride : {row_count - 1, uint64_t{7919}}) {
+      const io::Instant start = io::now();
+      for (uint64_t i = 0; i < row_count; ++i) {
+        const std::string key = key_of(i * stride % row_count);
+        ASSERT_EQ(auditor.value(key), before.at(key));
+      }
+      EXPECT_LT(io::now() - start, row_count * updates / 2 * 1ms);
+    }
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn

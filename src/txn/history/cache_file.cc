@@ -1,0 +1,28 @@
+#include "txn/history/cache_file.h"
+
+#include "base/memory_account.h"
+
+namespace spillway::txn {
+
+Result<uint64_t> CacheFile::append(Bytes bytes) {
+  const ChargedTo nobody(nullptr);  // A simulated disk keeps the file on the heap.
+  ASSIGN_OR_RETURN(const uint64_t free_bytes, space_.disk_.free_bytes(space_.directory_));
+  if (space_.used_bytes_ + bytes.size() > free_bytes / 7) {
+    return error(Code::disk_full, "the caches of old rows have their share of the disk");
+  }
+  if (file_ == nullptr) {
+    ASSIGN_OR_RETURN(file_, space_.disk_.open_temporary(space_.directory_));
+  }
+  const uint64_t offset = std::exchange(size_, size_ + bytes.size());
+  space_.used_bytes_ += bytes.size();
+  RETURN_IF_ERROR(file_->write(offset, bytes));
+  return offset;
+}
+
+void CacheFile::clear() {
+  if (file_ == nullptr) return;
+  file_.reset();
+  space_.used_bytes_ -= std::exchange(size_, 0);
+}
+
+}  // namespace spillway::txn
