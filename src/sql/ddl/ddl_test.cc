@@ -121,7 +121,7 @@ TEST(Ddl, KeysAreBuiltOnATableLargerThanTheWriteSetThePoolAndTheSortMemory) {
         EXPECT_EQ(sql("INSERT INTO t VALUES (NULL)"), "23502");
         EXPECT_OK(engine.database()->verify());
       },
-      {.operator_memory_bytes = 1}, {.frames = 128, .limits = txn::tiny_limits});
+      {.total_memory_bytes = 256 * KiB}, {.frames = 128, .limits = txn::tiny_limits});
 }
 
 TEST(Ddl, ANewColumnGivesOldRowsItsDefaultAndMustSuitThem) {

@@ -2,6 +2,7 @@
 // that no number of queries takes the primary over its limit (R7). Any thread may call it.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <string>
@@ -16,11 +17,8 @@ namespace spillway::sql {
 
 class Workspace {
  public:
-  Workspace(io::Disk& disk, std::string directory, uint64_t file_bytes, size_t operator_bytes,
-            size_t total_bytes)
-      : temporary_space_(disk, std::move(directory), file_bytes),
-        operator_bytes_(operator_bytes),
-        memory_(total_bytes) {}
+  Workspace(io::Disk& disk, std::string directory, uint64_t file_bytes, size_t total_bytes)
+      : temporary_space_(disk, std::move(directory), file_bytes), memory_(total_bytes) {}
 
   TemporarySpace& temporary_space() { return temporary_space_; }
   ScanQueue& scan_queue() { return scan_queue_; }
@@ -30,7 +28,6 @@ class Workspace {
 
   TemporarySpace temporary_space_;
   ScanQueue scan_queue_;
-  const size_t operator_bytes_;
   MemoryBudget memory_;
 };
 
@@ -39,8 +36,11 @@ class MemoryGrant {
  public:
   explicit MemoryGrant(Workspace& workspace) : workspace_(workspace), share_(workspace.memory_, step_bytes) {}
 
-  // For an operator that can spill: false once it should.
-  bool try_use(size_t bytes) { return use_within(bytes, workspace_.operator_bytes_, MemoryNeed::spillable); }
+  // For an operator that can spill: false once it should. That is at its limit, or when it has half of what
+  // the others leave it, so that one which comes late soon gets its share.
+  bool try_use(size_t bytes, size_t limit_bytes) {
+    return is_within_step(bytes) || grow_within(std::min(limit_bytes, fair_share()), MemoryNeed::spillable);
+  }
   // For one that cannot: it may have half of everything, and then fails with 53200.
   void use(size_t bytes, std::string_view purpose);
   void release();
@@ -48,11 +48,11 @@ class MemoryGrant {
  private:
   static constexpr size_t step_bytes = 64 * KiB;
 
-  bool use_within(size_t bytes, size_t limit_bytes, MemoryNeed need) {
-    used_bytes_ += bytes;
-    if (used_bytes_ < share_.bytes() + step_bytes) return true;
+  bool is_within_step(size_t bytes) { return (used_bytes_ += bytes) < share_.bytes() + step_bytes; }
+  bool grow_within(size_t limit_bytes, MemoryNeed need) {
     return used_bytes_ <= limit_bytes && share_.try_resize(used_bytes_, need);
   }
+  size_t fair_share() const;
 
   Workspace& workspace_;
   MemoryShare share_;

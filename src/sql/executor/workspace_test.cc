@@ -8,17 +8,22 @@
 namespace spillway::sql {
 namespace {
 
-const EngineOptions little_memory{.operator_memory_bytes = 1, .total_memory_bytes = 512 * KiB};
+const EngineOptions little_memory{.total_memory_bytes = 512 * KiB};
 
 // 7919 is prime, so this is each number below the count once, in a scrambled order.
 std::string scrambled(int count) {
   return fmt::format("(SELECT n * 7919::bigint % {0} AS n FROM generate_series(1, {0}) n) numbers", count);
 }
 
+std::string join_with(int count) {
+  return fmt::format("SELECT count(*) FROM generate_series(1, 2) n JOIN {} USING (n)", scrambled(count));
+}
+
 TEST(Workspace, ASortOfManyMoreRunsThanOneMergeTakesIsComplete) {
   with_engine(
       [](TestEngine& engine) {
         TestSession sql(engine);
+        sql.must("SET work_mem = '64kB'");
         std::vector<int> expected;
         for (int n = 99'999; n >= 0; --n) expected.push_back(n);
         EXPECT_TRUE(sql(fmt::format("SELECT n FROM {} ORDER BY n DESC", scrambled(100'000))) ==
@@ -51,17 +56,58 @@ TEST(Workspace, GroupsThatDoNotFitAreStillCountedOnce) {
       little_memory);
 }
 
+TEST(Workspace, EveryAggregateGivesTheSameWhetherOrNotItsGroupsSpill) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    const std::string aggregates =
+        "count(*), count(nullif(n % 3, 0)), sum(n), sum(n::int), avg(n), sum(n / 7.0), sum(n::float8), "
+        "avg(n * interval '1 second'), min(n::text), max(n * 1e20), bool_and(n > 50), bool_or(n = 77), "
+        "sum(n) FILTER (WHERE n < 100), count(DISTINCT n % 7), sum(DISTINCT n / 5000), max(DISTINCT n::text)";
+    for (const std::string_view grouping :
+         {"", "GROUP BY n % 3 ORDER BY 9", "GROUP BY (n % 900)::text ORDER BY 9"}) {
+      const std::string query = fmt::format("SELECT {} FROM {} {}", aggregates, scrambled(20'000), grouping);
+      sql.must("RESET work_mem");
+      const std::string in_memory = sql(query);
+      ASSERT_GT(in_memory.size(), 50) << in_memory;
+      sql.must("SET work_mem = 64");
+      EXPECT_TRUE(sql(query) == in_memory) << grouping;
+    }
+    EXPECT_EQ(sql("SELECT count(DISTINCT n), sum(n) FROM generate_series(1, 0) n"), "0|NULL");
+  });
+}
+
+// The rows come to 85 MB, and the groups to less than one.
+TEST(Workspace, TheFilesOfAGroupingGrowWithItsGroupsAndNotWithItsRows) {
+  with_engine(
+      [](TestEngine& engine) {
+        TestSession sql(engine);
+        sql.must("SET work_mem = '256kB'");
+        EXPECT_EQ(sql(fmt::format("SELECT count(*), min(c), max(c) FROM (SELECT count(*) c FROM {} "
+                                  "GROUP BY repeat('x', 400) || n % 1000) groups",
+                                  scrambled(100'000))),
+                  "1000|100|100");
+      },
+      {.temporary_file_bytes = 48 * MiB});
+}
+
+TEST(Workspace, WorkMemIsASizeOfAtLeast64kB) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    sql.must("SET work_mem = 2048");
+    EXPECT_EQ(sql("SHOW work_mem"), "2MB");
+    EXPECT_EQ(sql("SET work_mem = '63kB'"), "22023");
+    EXPECT_EQ(sql("SET work_mem = '1 min'"), "22023");
+  });
+}
+
 TEST(Workspace, WhatCannotSpillFailsCleanlyAndGivesItsMemoryBack) {
   with_engine(
       [](TestEngine& engine) {
         TestSession sql(engine);
         for (int attempt = 0; attempt < 3; ++attempt) {
-          EXPECT_EQ(sql(fmt::format("SELECT count(DISTINCT n) FROM {}", scrambled(20'000))), "53200");
-          EXPECT_EQ(sql(fmt::format("SELECT count(*) FROM generate_series(1, 2) n JOIN {} USING (n)",
-                                    scrambled(20'000))),
-                    "53200");
+          EXPECT_EQ(sql(join_with(20'000)), "53200");
         }
-        EXPECT_EQ(sql(fmt::format("SELECT count(DISTINCT n) FROM {}", scrambled(3000))), "3000");
+        EXPECT_EQ(sql(join_with(1000)), "2");
       },
       little_memory);
 }
@@ -69,16 +115,15 @@ TEST(Workspace, WhatCannotSpillFailsCleanlyAndGivesItsMemoryBack) {
 TEST(Workspace, WhileOthersHaveTheMemoryASortSpillsAndAHashTableIsRefusedLater) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
-    const std::string distinct = fmt::format("SELECT count(DISTINCT n) FROM {}", scrambled(20'000));
     MemoryReservation others;
     {
       const ChargedTo nobody(nullptr);
       others.resize(raw(MemoryNeed::refusable) - 8 * MiB);
     }
     EXPECT_EQ(sql(fmt::format("SELECT n FROM {} ORDER BY n OFFSET 299999", scrambled(300'000))), "299999");
-    EXPECT_EQ(sql(distinct), "20000");
+    EXPECT_EQ(sql(join_with(20'000)), "2");
     others.resize(raw(MemoryNeed::vital) - 1 * MiB);
-    EXPECT_EQ(sql(distinct), "53200");
+    EXPECT_EQ(sql(join_with(20'000)), "53200");
     EXPECT_EQ(sql("SELECT 1"), "1");
   });
 }
@@ -159,15 +204,22 @@ TEST(TemporarySpace, ReadersTakeNothingFromAWriterOnASmallDisk) {
   });
 }
 
+// Only a spill can run into the limit on files.
 TEST(Workspace, AMaximumThatGrowsCountsTowardTheBound) {
+  EngineOptions options = little_memory;
+  options.temporary_file_bytes = 1;
   with_engine(
       [](TestEngine& engine) {
-        EXPECT_EQ(TestSession(engine)("SELECT count(*) FROM (SELECT max(repeat('x', size)) FROM "
-                                      "generate_series(1, 10001, 10000) size, generate_series(1, 200) n "
-                                      "GROUP BY n) groups"),
-                  "53200");
+        const auto maxima = [&](int size) {
+          return TestSession(engine)(fmt::format(
+              "SELECT count(*) FROM (SELECT max(repeat('x', size)) FROM generate_series(1, {0} + 1, {0}) "
+              "size, generate_series(1, 200) n GROUP BY n) groups",
+              size));
+        };
+        EXPECT_EQ(maxima(10), "200");
+        EXPECT_EQ(maxima(10'000), "53400");
       },
-      little_memory);
+      options);
 }
 
 TEST(Workspace, NeitherALongStatementNorManyLongValuesExhaustTheProcess) {

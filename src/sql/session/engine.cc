@@ -22,8 +22,7 @@ Engine::Engine(io::Environment& environment, Database& database, const EngineOpt
       catalog_(std::make_unique<Catalog>(database)),
       plans_(std::make_unique<PlanCache>()),
       workspace_(std::make_unique<Workspace>(environment.disk(), options.temporary_directory,
-                                             options.temporary_file_bytes, options.operator_memory_bytes,
-                                             options.total_memory_bytes)) {}
+                                             options.temporary_file_bytes, options.total_memory_bytes)) {}
 
 Engine::~Engine() = default;
 

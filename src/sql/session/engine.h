@@ -25,8 +25,7 @@ class Workspace;
 struct EngineOptions {
   std::string temporary_directory = "/tmp";    // For sorts that spill.
   uint64_t temporary_file_bytes = UINT64_MAX;  // For all their files. They leave half the disk in any case.
-  size_t operator_memory_bytes = 16 * MiB;     // For each sort, grouping or hash table.
-  size_t total_memory_bytes = 192 * MiB;       // For all of them together.
+  size_t total_memory_bytes = 192 * MiB;       // For all sorts, groupings and hash tables together.
 };
 
 class Engine {

@@ -59,32 +59,43 @@ std::string fixed_word(const Parameter& parameter, std::string_view value) {
   return std::string(parameter.default_value);
 }
 
+// The units of a quantity, largest first. Their sizes are in the one that has no suffix.
 struct Unit {
   std::string_view suffix;
-  double milliseconds;
+  double size;
 };
-constexpr std::array<Unit, 7> units{
+constexpr std::array<Unit, 7> time_units{
     {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"", 1}, {"us", 0.001}}};
+constexpr std::array<Unit, 6> memory_units{
+    {{"TB", 1 << 30}, {"GB", 1 << 20}, {"MB", 1 << 10}, {"kB", 1}, {"", 1}, {"B", 1.0 / 1024}}};
 
-std::optional<int64_t> parse_milliseconds(std::string_view text) {
+std::optional<int64_t> parse_quantity(std::string_view text, std::span<const Unit> units) {
   text = trimmed(text);
   double count = 0;
   const auto [end, failure] = std::from_chars(text.begin(), text.end(), count);
   const auto unit = std::ranges::find(units, trimmed({end, text.end()}), &Unit::suffix);
   if (failure != std::errc() || unit == units.end()) return std::nullopt;
-  const double milliseconds = std::rint(count * unit->milliseconds);
-  if (milliseconds >= 0 && milliseconds <= std::numeric_limits<int32_t>::max()) return milliseconds;
+  const double quantity = std::rint(count * unit->size);
+  if (quantity >= 0 && quantity <= std::numeric_limits<int32_t>::max()) return quantity;
   return std::nullopt;
 }
 
+std::string quantity(const Parameter& parameter, std::string_view value, std::span<const Unit> units,
+                     int64_t least) {
+  const auto parsed = parse_quantity(value, units);
+  if (!parsed || *parsed < least) invalid(parameter, value);
+  if (*parsed == 0) return "0";
+  const auto size = [](const Unit& unit) { return static_cast<int64_t>(unit.size); };
+  const auto unit = std::ranges::find_if(units, [&](const Unit& unit) { return *parsed % size(unit) == 0; });
+  return fmt::format("{}{}", *parsed / size(*unit), unit->suffix);
+}
+
 std::string duration(const Parameter& parameter, std::string_view value) {
-  const auto milliseconds = parse_milliseconds(value);
-  if (!milliseconds) invalid(parameter, value);
-  if (*milliseconds == 0) return "0";
-  const auto length = [](const Unit& unit) { return static_cast<int64_t>(unit.milliseconds); };
-  const auto unit =
-      std::ranges::find_if(units, [&](const Unit& unit) { return *milliseconds % length(unit) == 0; });
-  return fmt::format("{}{}", *milliseconds / length(*unit), unit->suffix);
+  return quantity(parameter, value, time_units, 0);
+}
+
+std::string memory(const Parameter& parameter, std::string_view value) {
+  return quantity(parameter, value, memory_units, 64);
 }
 
 std::string isolation(const Parameter& parameter, std::string_view value) {
@@ -193,6 +204,7 @@ constexpr Parameter parameters[] = {
     {.name = "transaction_deferrable", .default_value = "off", .canonical = fixed_boolean},
     {.name = "transaction_isolation", .default_value = "read committed", .canonical = isolation},
     {.name = "transaction_read_only", .default_value = "off", .canonical = boolean},
+    {.name = "work_mem", .default_value = "64MB", .canonical = memory},
     {.name = "xmloption", .default_value = "content", .canonical = fixed_word},
 };
 
@@ -209,8 +221,10 @@ const Parameter* find_parameter(std::string_view name) {
 }
 
 std::chrono::milliseconds duration_setting(std::string_view value) {
-  return std::chrono::milliseconds(parse_milliseconds(value).value());
+  return std::chrono::milliseconds(parse_quantity(value, time_units).value());
 }
+
+size_t memory_setting(std::string_view value) { return parse_quantity(value, memory_units).value() * 1024; }
 
 std::vector<std::string> list_setting(std::string_view value) {
   std::vector<std::string> items;

@@ -23,6 +23,7 @@ const Parameter* find_parameter(std::string_view name);
 
 // Read a canonical value.
 std::chrono::milliseconds duration_setting(std::string_view value);
+size_t memory_setting(std::string_view value);  // In bytes.
 std::vector<std::string> list_setting(std::string_view value);
 
 }  // namespace spillway::sql

@@ -119,6 +119,7 @@ void Settings::refresh() {
   limits_.lock_timeout = duration_setting(value("lock_timeout"));
   idle_in_transaction_timeout_ = duration_setting(value("idle_in_transaction_session_timeout"));
   idle_session_timeout_ = duration_setting(value("idle_session_timeout"));
+  work_memory_bytes_ = memory_setting(value("work_mem"));
   time_zone_ = TimeZone::find(value("TimeZone")).value();
   transaction_options_ = {.isolation = isolation_named(value("transaction_isolation")),
                           .read_only = value("transaction_read_only") == "on"};

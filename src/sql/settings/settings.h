@@ -30,6 +30,7 @@ class Settings {
   const StatementLimits& limits() const { return limits_; }
   std::chrono::milliseconds idle_in_transaction_timeout() const { return idle_in_transaction_timeout_; }
   std::chrono::milliseconds idle_session_timeout() const { return idle_session_timeout_; }
+  size_t work_memory_bytes() const { return work_memory_bytes_; }
   const TimeZone& time_zone() const { return time_zone_; }
   // The defaults, or what this transaction chose. Always read-only for a read-only user.
   const TransactionOptions& transaction_options() const { return transaction_options_; }
@@ -79,6 +80,7 @@ class Settings {
   StatementLimits limits_;
   std::chrono::milliseconds idle_in_transaction_timeout_{0};
   std::chrono::milliseconds idle_session_timeout_{0};
+  size_t work_memory_bytes_ = 0;
   TimeZone time_zone_;
   TransactionOptions transaction_options_;
   SearchPath search_path_;

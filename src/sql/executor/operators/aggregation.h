@@ -1,5 +1,5 @@
-// Aggregation serves aggregates, GROUP BY and DISTINCT. Groups live in a hash table. Once that has
-// reached its memory bound, the rows of new groups go to a Sorter, and are grouped afterwards.
+// Aggregation serves aggregates, GROUP BY and DISTINCT. Groups live in a hash table. Whenever that
+// reaches its memory bound, they are spilled as they are, partly aggregated, and combined at the end.
 #pragma once
 
 #include <vector>

@@ -27,14 +27,13 @@ uint64_t start_of(Bytes key) {
   return big_endian(load<uint64_t>(start));
 }
 
-bool comes_later(const SpillFile::Reader* left, const SpillFile::Reader* right) {
-  return left->record().key > right->record().key;
-}
-
 }  // namespace
 
 Sorter::Sorter(Execution& execution, uint64_t wanted)
-    : execution_(execution), wanted_(std::max<uint64_t>(wanted, 1)), memory_(execution.workspace()) {}
+    : execution_(execution),
+      wanted_(std::max<uint64_t>(wanted, 1)),
+      memory_limit_bytes_(execution.settings().work_memory_bytes()),
+      memory_(execution.workspace()) {}
 
 void Sorter::add(Bytes key, Bytes payload) {
   const Record record{key, payload};
@@ -57,7 +56,7 @@ void Sorter::add(Bytes key, Bytes payload) {
 }
 
 bool Sorter::try_use_memory_for(const Record& record) {
-  return memory_.try_use(record.key.size() + record.payload.size() + 2 * sizeof(Entry));
+  return memory_.try_use(record.key.size() + record.payload.size() + 2 * sizeof(Entry), memory_limit_bytes_);
 }
 
 void Sorter::keep(const Record& record) {
@@ -104,14 +103,18 @@ void Sorter::finish() {
   const size_t merge_width = affordable_merge_width(longest_record_bytes_);
   while (runs_.size() > merge_width) {
     begin_merge(std::min(merge_width, runs_.size() - merge_width + 1));
-    while (next_merged()) file_->append(record_);
+    while (merger_.next()) file_->append(merger_.record());
     runs_.push_back(file_->finish_run());
   }
   begin_merge(runs_.size());
 }
 
 bool Sorter::next() {
-  if (file_) return next_merged();
+  if (file_) {
+    const bool has_record = merger_.next();
+    if (has_record) record_ = merger_.record();
+    return has_record;
+  }
   if (position_ == entries_.size()) return false;
   check_for_interrupts();
   record_ = entries_[position_++].record();
@@ -119,26 +122,8 @@ bool Sorter::next() {
 }
 
 void Sorter::begin_merge(size_t runs) {
-  readers_.clear();
-  for (; runs > 0; --runs, runs_.pop_front()) {
-    SpillFile::Reader& reader = readers_.emplace_back(*file_, runs_.front());
-    if (reader.next()) heap_.push_back(&reader);
-  }
-  std::ranges::make_heap(heap_, comes_later);
-}
-
-bool Sorter::next_merged() {
-  check_for_interrupts();
-  if (SpillFile::Reader* last = std::exchange(current_, nullptr); last != nullptr && last->next()) {
-    heap_.push_back(last);
-    std::ranges::push_heap(heap_, comes_later);
-  }
-  if (heap_.empty()) return false;
-  std::ranges::pop_heap(heap_, comes_later);
-  current_ = heap_.back();
-  heap_.pop_back();
-  record_ = current_->record();
-  return true;
+  merger_ = RunMerger();
+  for (; runs > 0; --runs, runs_.pop_front()) merger_.add(*file_, runs_.front());
 }
 
 }  // namespace spillway::sql

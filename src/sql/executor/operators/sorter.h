@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "sql/executor/execution.h"
-#include "sql/executor/operators/spill_file.h"
+#include "sql/executor/operators/run_merger.h"
 #include "sql/executor/workspace.h"
 
 namespace spillway::sql {
@@ -42,12 +42,12 @@ class Sorter {
   void drop_unwanted();
   void spill();
   void begin_merge(size_t runs);
-  bool next_merged();
 
   Execution& execution_;
   const uint64_t wanted_;
   std::optional<std::string> cutoff_;
 
+  const size_t memory_limit_bytes_;
   MemoryGrant memory_;
   Arena arena_;
   std::vector<Entry> entries_;
@@ -56,9 +56,7 @@ class Sorter {
 
   std::optional<SpillFile> file_;
   std::list<SpillFile::Extent> runs_;
-  std::list<SpillFile::Reader> readers_;
-  std::vector<SpillFile::Reader*> heap_;
-  SpillFile::Reader* current_ = nullptr;
+  RunMerger merger_;
 
   Record record_;
 };

@@ -15,6 +15,15 @@ namespace {
 
 using enum TypeId;
 
+struct FlatAccumulator {
+  Int128 sum;
+  Value value;
+  int64_t count;
+  int32_t scale;
+  uint32_t value_bytes;
+};
+using AccumulatorWords = std::array<uint64_t, sizeof(FlatAccumulator) / sizeof(uint64_t)>;
+
 Value kept(const Accumulator& accumulator) {
   return accumulator.value.has_bytes() ? accumulator.value.relocated(accumulator.value_bytes.data())
                                        : accumulator.value;
@@ -58,6 +67,17 @@ void add_extreme(const AggregateCall& call, Accumulator& accumulator, Value inpu
   if (accumulator.count == 0 || compare(call.type, input, kept(accumulator)) * direction > 0) {
     keep(accumulator, input);
   }
+}
+
+void combine_sums(const AggregateCall&, Accumulator& accumulator, const Accumulator& later) {
+  const Numeric sum = add({accumulator.sum, accumulator.scale}, Numeric{later.sum, later.scale});
+  accumulator.sum = sum.coefficient;
+  accumulator.scale = sum.scale;
+}
+
+// For an aggregate whose state is a value like its inputs.
+void combine_kept(const AggregateCall& call, Accumulator& accumulator, const Accumulator& later) {
+  call.step(call, accumulator, kept(later));
 }
 
 Value finish_count(const AggregateCall&, const Accumulator& accumulator, Arena&) {
@@ -112,6 +132,39 @@ Routines overloads_of(std::string_view name) {
 
 }  // namespace
 
+void AggregateCall::merge(Accumulator& accumulator, Accumulator later) const {
+  if (accumulator.count == 0) {
+    accumulator = std::move(later);
+  } else if (later.count > 0) {
+    combine(*this, accumulator, later);
+    accumulator.count += later.count;
+  }
+}
+
+// Most aggregates use one or two of the words, so a first byte says which of them are not zero.
+void write_accumulator(const Accumulator& accumulator, std::string& out) {
+  const auto words = std::bit_cast<AccumulatorWords>(
+      FlatAccumulator{accumulator.sum, accumulator.value, accumulator.count, accumulator.scale,
+                      static_cast<uint32_t>(accumulator.value_bytes.size())});
+  uint8_t present = 0;
+  for (size_t index = 0; index < words.size(); ++index) present |= words[index] != 0 ? 1 << index : 0;
+  Encoder(out).put(present);
+  for (const uint64_t word : words) {
+    if (word != 0) Encoder(out).put(word);
+  }
+  out.append(accumulator.value_bytes);
+}
+
+Accumulator read_accumulator(Decoder& in) {
+  AccumulatorWords words{};
+  const auto present = in.get<uint8_t>();
+  for (size_t index = 0; index < words.size(); ++index) {
+    if ((present >> index & 1) != 0) words[index] = in.get<uint64_t>();
+  }
+  const auto flat = std::bit_cast<FlatAccumulator>(words);
+  return {flat.sum, flat.count, flat.scale, flat.value, std::string(in.get_raw(flat.value_bytes))};
+}
+
 bool is_aggregate_name(std::string_view name) {
   constexpr std::array<std::string_view, 8> names = {"count", "sum",      "avg",     "min",
                                                      "max",   "bool_and", "bool_or", "every"};
@@ -119,8 +172,11 @@ bool is_aggregate_name(std::string_view name) {
 }
 
 AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Binder& binder) {
-  AggregateCall call{
-      .name = binder.arena().copy(name), .type = int8, .step = add_nothing, .finish = finish_count};
+  AggregateCall call{.name = binder.arena().copy(name),
+                     .type = int8,
+                     .step = add_nothing,
+                     .combine = combine_sums,
+                     .finish = finish_count};
   if (name == "count" && arguments.size() <= 1) {
     call.argument =
         arguments.empty() ? make_constant(int4, Value::of_integer(1), binder.arena()) : arguments[0];
@@ -133,10 +189,12 @@ AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Bi
   call.argument = pass_as(arguments[0], chosen->parameters[0], binder);
   if (name == "sum" || name == "avg") {
     call.step = summing_step(chosen->parameters[0]);
+    if (call.step == add_floating || call.step == add_interval) call.combine = combine_kept;
     call.finish = name == "sum" ? finish_sum : finish_average;
   } else {
     // False sorts before true, so bool_or is a maximum and bool_and a minimum.
     call.step = name == "max" || name == "bool_or" ? add_extreme<1> : add_extreme<-1>;
+    call.combine = combine_kept;
     call.finish = finish_kept;
   }
   return call;

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/codec.h"
 #include "sql/expression/expression.h"
 
 namespace spillway::sql {
@@ -20,6 +21,10 @@ struct Accumulator {
   std::string value_bytes;  // Keeps what `value` points at; the accumulator may be moved.
 };
 
+// For a spill. The bytes never leave the process.
+void write_accumulator(const Accumulator& accumulator, std::string& out);
+Accumulator read_accumulator(Decoder& in);
+
 struct AggregateCall {
   // Takes the value of `argument` for one row. NULL is ignored, and nothing is borrowed.
   void add(Accumulator& accumulator, Value input) const {
@@ -27,6 +32,9 @@ struct AggregateCall {
     step(*this, accumulator, input);
     ++accumulator.count;
   }
+
+  // Takes all the rows that another accumulator has seen, which came after those of this one.
+  void merge(Accumulator& accumulator, Accumulator later) const;
 
   // The result points into the arena, if anywhere.
   Value result(const Accumulator& accumulator, Arena& arena) const {
@@ -39,6 +47,7 @@ struct AggregateCall {
   const Expression* filter = nullptr;    // The executor applies FILTER, if any, and DISTINCT.
   bool distinct = false;
   void (*step)(const AggregateCall&, Accumulator&, Value) = nullptr;
+  void (*combine)(const AggregateCall&, Accumulator&, const Accumulator&) = nullptr;  // Neither is empty.
   Value (*finish)(const AggregateCall&, const Accumulator&, Arena&) = nullptr;
 };
 

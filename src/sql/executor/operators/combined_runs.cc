@@ -1,0 +1,58 @@
+#include "sql/executor/operators/combined_runs.h"
+
+#include <algorithm>
+
+#include "sql/executor/workspace.h"
+#include "sql/settings/settings.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr ptrdiff_t least_runs_of_a_merge = 12;
+
+}  // namespace
+
+void CombinedRuns::begin_run() {
+  runs_.emplace_back(execution_.workspace().temporary_space(), execution_.settings().user());
+}
+
+void CombinedRuns::end_run() {
+  runs_.back().extent = runs_.back().file.finish_run();
+  merge_runs_of_like_size();
+}
+
+// A run takes part in a merge only when the newer ones together are as large. So if all keys differ, a record
+// is written again a logarithmic number of times, and if they repeat, few copies of each are ever kept.
+void CombinedRuns::merge_runs_of_like_size() {
+  uint64_t newer_bytes = 0;
+  for (const SpilledRun& run : runs_) newer_bytes += run.bytes();
+  const auto first = std::ranges::find_if(runs_, [&](const SpilledRun& run) {
+    newer_bytes -= run.bytes();
+    return run.bytes() <= newer_bytes;
+  });
+  if (std::distance(first, runs_.end()) < least_runs_of_a_merge) return;
+
+  begin_merge(first);
+  begin_run();
+  while (next()) append(record());
+  runs_.back().extent = runs_.back().file.finish_run();
+  merger_ = RunMerger();
+  runs_.erase(first, std::prev(runs_.end()));
+}
+
+void CombinedRuns::begin_merge(Runs::iterator first) {
+  for (; first != runs_.end(); ++first) merger_.add(first->file, first->extent);
+  has_record_ = merger_.next();
+}
+
+bool CombinedRuns::next() {
+  if (!has_record_) return false;
+  key_ = merger_.record().key;
+  payload_ = merger_.record().payload;
+  while ((has_record_ = merger_.next()) && merger_.record().key == key_) {
+    combine_(payload_, merger_.record().payload);
+  }
+  return true;
+}
+
+}  // namespace spillway::sql

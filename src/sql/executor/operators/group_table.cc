@@ -1,0 +1,182 @@
+#include "sql/executor/operators/group_table.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "sql/rows/key_format.h"
+#include "sql/settings/settings.h"
+#include "sql/types/interrupts.h"
+
+namespace spillway::sql {
+namespace {
+
+// A record's payload begins with the number of its aggregate, and then has the packed input. Or it begins
+// with this, and then has the packed key and all the accumulators.
+constexpr uint32_t whole_group = UINT32_MAX;
+
+// Its slot in a hash table that is half empty, and its place in the list that is sorted for a spill.
+constexpr size_t bytes_around_an_entry = 96;
+
+auto& shard_of(auto& shards, Bytes key) { return shards[crc32c(key) % shards.size()]; }
+
+}  // namespace
+
+GroupTable::GroupTable(const Aggregation& plan, Execution& execution)
+    : plan_(plan),
+      frame_(execution.frame()),
+      memory_limit_bytes_(execution.settings().work_memory_bytes()),
+      memory_(execution.workspace()) {
+  for (const Assignment& key : plan.keys) key_slots_.push_back(key.slot);
+}
+
+void GroupTable::add_row() {
+  key_.clear();
+  for (const auto& [slot, value] : plan_.keys) append_key({value->type}, frame_[slot], key_);
+  auto& groups = shard_of(groups_, key_);
+  auto found = groups.find(key_);
+  if (found == groups.end()) {
+    pack_slots(frame_, key_slots_, packed_);
+    found = groups.emplace(arena_.copy(key_), add_group(packed_)).first;
+    use_memory(key_.size() + bytes_around_an_entry);
+  }
+
+  const size_t first = found->second * plan_.aggregates.size();
+  for (size_t index = 0; index < plan_.aggregates.size(); ++index) {
+    const auto& [call, slot] = plan_.aggregates[index];
+    if (call.distinct && !is_new_input(index)) continue;
+    Accumulator& accumulator = accumulators_[first + index];
+    const size_t before = accumulator.value_bytes.capacity();
+    call.add(accumulator, frame_[slot]);
+    if (const size_t after = accumulator.value_bytes.capacity(); after > before) use_memory(after - before);
+  }
+}
+
+void GroupTable::add_empty_group() { add_group({}); }
+
+size_t GroupTable::add_group(Bytes packed_key) {
+  packed_keys_.push_back(arena_.copy(packed_key));
+  accumulators_.resize(accumulators_.size() + plan_.aggregates.size());
+  use_memory(sizeof(Bytes) + packed_key.size() + plan_.aggregates.size() * sizeof(Accumulator));
+  return size() - 1;
+}
+
+bool GroupTable::is_new_input(size_t aggregate) {
+  const auto& [call, slot] = plan_.aggregates[aggregate];
+  const size_t group_key_bytes = key_.size();
+  Encoder(key_).put(static_cast<uint32_t>(aggregate));
+  append_key({call.argument->type}, frame_[slot], key_);
+  auto& inputs = shard_of(distinct_inputs_, key_);
+  const bool is_new = !inputs.contains(key_);
+  if (is_new) {
+    pack_slots(frame_, {&slot, 1}, packed_);
+    packed_.insert(0, bytes_of(static_cast<uint32_t>(aggregate)));
+    inputs.emplace(arena_.copy(key_), arena_.copy(packed_));
+    use_memory(key_.size() + packed_.size() + bytes_around_an_entry);
+  }
+  key_.resize(group_key_bytes);
+  return is_new;
+}
+
+void GroupTable::use_memory(size_t bytes) { is_full_ |= !memory_.try_use(bytes, memory_limit_bytes_); }
+
+void GroupTable::emit(size_t group, Arena& arena) const {
+  unpack_slots(packed_keys_[group], key_slots_, frame_);
+  size_t position = group * plan_.aggregates.size();
+  for (const auto& [call, slot] : plan_.aggregates)
+    frame_[slot] = call.result(accumulators_[position++], arena);
+}
+
+void GroupTable::spill_to(CombinedRuns& runs) {
+  struct Entry {
+    Record record;
+    size_t group;  // If the payload is empty.
+  };
+  std::vector<Entry> entries;
+  for (size_t shard = 0; shard < groups_.size(); ++shard) {
+    check_for_interrupts();
+    for (const auto& [key, group] : groups_[shard]) entries.push_back({{key, {}}, group});
+    for (const auto& [key, payload] : distinct_inputs_[shard]) entries.push_back({{key, payload}, 0});
+  }
+  std::ranges::sort(entries, [](const Entry& left, const Entry& right) {
+    check_for_interrupts();
+    return left.record.key < right.record.key;
+  });
+
+  runs.begin_run();
+  for (auto [record, group] : entries) {
+    check_for_interrupts();
+    if (record.payload.empty()) {
+      pack_group(group, packed_);
+      record.payload = packed_;
+    }
+    runs.append(record);
+  }
+  entries = std::vector<Entry>();
+  clear();
+  runs.end_run();
+}
+
+// Two runs may have seen the same input of a DISTINCT aggregate, so that is worked out anew at the end.
+void GroupTable::pack_group(size_t group, std::string& payload) const {
+  payload.clear();
+  const Bytes packed_key = packed_keys_[group];
+  Encoder(payload).put(whole_group).put(static_cast<uint32_t>(packed_key.size())).put_raw(packed_key);
+  size_t position = group * plan_.aggregates.size();
+  for (const Aggregate& aggregate : plan_.aggregates) {
+    const Accumulator& accumulator = accumulators_[position++];
+    if (!aggregate.call.distinct) write_accumulator(accumulator, payload);
+  }
+}
+
+CombinedRuns::Combiner GroupTable::combiner() const {
+  return
+      [&aggregates = plan_.aggregates, combined = std::string()](std::string& payload, Bytes later) mutable {
+        Decoder first(payload);
+        Decoder second(later);
+        if (second.get<uint32_t>() != whole_group) return;
+        second.get_raw(second.get<uint32_t>());
+        first.get<uint32_t>();
+        first.get_raw(first.get<uint32_t>());
+        combined.assign(payload, 0, payload.size() - first.rest().size());
+        for (const Aggregate& aggregate : aggregates) {
+          if (aggregate.call.distinct) continue;
+          Accumulator accumulator = read_accumulator(first);
+          aggregate.call.merge(accumulator, read_accumulator(second));
+          write_accumulator(accumulator, combined);
+        }
+        payload.swap(combined);
+      };
+}
+
+void GroupTable::load_one_group(CombinedRuns& runs, bool& has_record) {
+  clear();
+  Decoder group(runs.record().payload);
+  CHECK(group.get<uint32_t>() == whole_group);
+  add_group(group.get_raw(group.get<uint32_t>()));
+  for (size_t index = 0; index < plan_.aggregates.size(); ++index) {
+    if (!plan_.aggregates[index].call.distinct) accumulators_[index] = read_accumulator(group);
+  }
+  while ((has_record = runs.next())) {
+    Decoder input(runs.record().payload);
+    const auto index = input.get<uint32_t>();
+    if (index == whole_group) break;
+    const auto& [call, slot] = plan_.aggregates[index];
+    unpack_slots(input.rest(), {&slot, 1}, frame_);
+    call.add(accumulators_[index], frame_[slot]);
+  }
+}
+
+void GroupTable::clear() {
+  for (size_t shard = 0; shard < groups_.size(); ++shard) {
+    if (!groups_[shard].empty()) groups_[shard] = {};
+    if (!distinct_inputs_[shard].empty()) distinct_inputs_[shard] = {};
+  }
+  packed_keys_.clear();
+  accumulators_.clear();
+  arena_.reset();
+  memory_.release();
+  is_full_ = false;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,63 @@
+// GroupTable holds groups in memory, each with the state of its aggregates. When it has grown too large, it
+// writes them out as one sorted run of partial groups and begins again.
+//
+// The inputs that a DISTINCT aggregate has seen are part of that state, and may be more than memory holds
+// for a single group. Each is therefore a record of its own, whose key extends that of its group.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "sql/executor/operators/aggregation.h"
+#include "sql/executor/operators/combined_runs.h"
+#include "sql/executor/workspace.h"
+#include "sql/types/hash_table.h"
+
+namespace spillway::sql {
+
+class GroupTable {
+ public:
+  GroupTable(const Aggregation& plan, Execution& execution);
+
+  // These take the key and each aggregate's input from their slots.
+  void add_row();
+  void add_empty_group();
+
+  size_t size() const { return packed_keys_.size(); }
+  bool is_full() const { return is_full_; }
+  // Leaves the key and each aggregate's result in their slots.
+  void emit(size_t group, Arena& arena) const;
+
+  void spill_to(CombinedRuns& runs);
+  CombinedRuns::Combiner combiner() const;
+  // Makes the next group of the runs the only one. `has_record` says whether they stand on a record.
+  void load_one_group(CombinedRuns& runs, bool& has_record);
+
+ private:
+  // One large table would keep the worker for many milliseconds whenever it grew.
+  template <typename Mapped>
+  using ShardedMap = std::array<HashMap<Bytes, Mapped>, 16>;
+
+  size_t add_group(Bytes packed_key);
+  bool is_new_input(size_t aggregate);
+  void use_memory(size_t bytes);
+  void pack_group(size_t group, std::string& payload) const;
+  void clear();
+
+  const Aggregation& plan_;
+  Value* const frame_;
+  std::vector<Slot> key_slots_;
+  std::string key_;
+  std::string packed_;
+
+  const size_t memory_limit_bytes_;
+  MemoryGrant memory_;
+  bool is_full_ = false;
+  Arena arena_;
+  ShardedMap<size_t> groups_;
+  ShardedMap<Bytes> distinct_inputs_;  // The payloads of their records.
+  std::deque<Bytes> packed_keys_;
+  std::deque<Accumulator> accumulators_;
+};
+
+}  // namespace spillway::sql
