@@ -33,6 +33,8 @@ through nested comments, dollar quotes, continued escape strings and keywords us
 
 ## libpg_query's deparser loses brackets
 
+*Overturned: we now have a deparser of our own ([syntax-tree.md](syntax-tree.md)).*
+
 DEFAULT and CHECK are stored as text, which the library's deparser makes from the parse tree. A round-trip test showed
 that 7 of its 31 expressions changed meaning: `(a OR b) IS NULL` came back as `a OR b IS NULL`. Now the text is parsed
 back and compared with the tree. If they differ, brackets are forced around every operation, and if they still differ

@@ -2,6 +2,7 @@
 // same value after normalising and after deparsing.
 #include "fuzz.h"
 #include "sql/expression/testing/evaluate.h"
+#include "sql/parser/deparse.h"
 #include "sql/parser/normalizer.h"
 #include "sql/types/error.h"
 

@@ -164,11 +164,10 @@ class CopyTo final : public Command {
   CopyFormat format_;
 };
 
-std::vector<size_t> listed_columns(const PgQuery__CopyStmt& statement, const Table& table) {
-  std::vector<size_t> columns(statement.n_attlist == 0 ? table.columns.size() : 0);
+std::vector<size_t> listed_columns(const ast::CopyStmt& statement, const Table& table) {
+  std::vector<size_t> columns(statement.columns.empty() ? table.columns.size() : 0);
   std::iota(columns.begin(), columns.end(), 0);
-  for (const Node* item : nodes(statement.attlist, statement.n_attlist)) {
-    const std::string_view name = string_of(*item);
+  for (const std::string_view name : statement.columns) {
     const std::optional<size_t> column = table.find_column(name);
     if (!column) {
       fail(sqlstate::undefined_column, R"(column "{}" of relation "{}" does not exist)", name, table.name);
@@ -181,9 +180,8 @@ std::vector<size_t> listed_columns(const PgQuery__CopyStmt& statement, const Tab
   return columns;
 }
 
-std::unique_ptr<Command> plan_copy_from(const PgQuery__CopyStmt& statement, Planner& planner) {
-  if (statement.where_clause != nullptr) unsupported("COPY with WHERE");
-  const Table& table = planner.use_table(*statement.relation);
+std::unique_ptr<Command> plan_copy_from(const ast::CopyStmt& statement, Planner& planner) {
+  const Table& table = planner.use_table(statement.table);
   const std::vector<size_t> columns = listed_columns(statement, table);
   std::vector<std::string> names;
   for (const size_t column : columns) names.push_back(table.columns[column].name);
@@ -191,23 +189,15 @@ std::unique_ptr<Command> plan_copy_from(const PgQuery__CopyStmt& statement, Plan
   return std::make_unique<CopyFrom>(planner, table, columns, copy_format_of(statement, names));
 }
 
-std::unique_ptr<Command> plan_source(const PgQuery__CopyStmt& statement, Planner& planner) {
-  if (statement.relation != nullptr) {
-    const Table& table = planner.use_table(*statement.relation);
-    return plan_table_scan(planner, table, listed_columns(statement, table));
-  }
-  if (statement.query->node_case != PG_QUERY__NODE__NODE_SELECT_STMT) {
-    unsupported("COPY of anything but a SELECT");
-  }
-  return plan_select(*statement.query->select_stmt, planner);
+std::unique_ptr<Command> plan_source(const ast::CopyStmt& statement, Planner& planner) {
+  if (statement.query != nullptr) return plan_select(*statement.query, planner);
+  const Table& table = planner.use_table(statement.table);
+  return plan_table_scan(planner, table, listed_columns(statement, table));
 }
 
 }  // namespace
 
-std::unique_ptr<Command> plan_copy(const PgQuery__CopyStmt& statement, Planner& planner) {
-  if (*statement.filename != '\0' || statement.is_program) {
-    unsupported(R"(COPY with a file or program on the server (use psql's \copy))");
-  }
+std::unique_ptr<Command> plan_copy(const ast::CopyStmt& statement, Planner& planner) {
   planner.plan().is_query = true;
   if (statement.is_from) return plan_copy_from(statement, planner);
 

@@ -8,6 +8,6 @@
 
 namespace spillway::sql {
 
-std::unique_ptr<Command> plan_copy(const PgQuery__CopyStmt& statement, Planner& planner);
+std::unique_ptr<Command> plan_copy(const ast::CopyStmt& statement, Planner& planner);
 
 }  // namespace spillway::sql

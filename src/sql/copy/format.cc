@@ -15,31 +15,32 @@ using Kind = CopyFormat::Kind;
 // Hands out each option once, so that what is left over was not understood.
 class Options {
  public:
-  explicit Options(NodeList list) {
-    for (const Node* node : list) {
-      if (!arguments_.emplace(node->def_elem->defname, node->def_elem->arg).second) {
+  explicit Options(ast::List<ast::Option> list) {
+    for (const ast::Option& option : list) {
+      if (!arguments_.emplace(option.name, &option).second) {
         fail(sqlstate::syntax_error, "conflicting or redundant options");
       }
     }
   }
 
-  // A null node stands for an option that was named without an argument.
-  std::optional<const Node*> take(std::string_view name) {
+  // Null if it was not given.
+  const ast::Option* take(std::string_view name) {
     const auto entry = arguments_.extract(name);
-    return entry ? std::optional(entry.mapped()) : std::nullopt;
+    return entry ? entry.mapped() : nullptr;
   }
 
   std::optional<std::string> take_text(std::string_view name) {
-    const auto argument = take(name);
-    if (!argument) return std::nullopt;
-    if (*argument == nullptr) fail(sqlstate::syntax_error, "{} requires a parameter", name);
-    return text_of(**argument);
+    const ast::Option* option = take(name);
+    if (option == nullptr) return std::nullopt;
+    if (!option->value) fail(sqlstate::syntax_error, "{} requires a parameter", name);
+    return std::string(*option->value);
   }
 
   // "true", "false", or another word in lower case.
   std::string take_switch(std::string_view name) {
-    const auto argument = take(name);
-    std::string word = !argument ? "false" : *argument ? absl::AsciiStrToLower(text_of(**argument)) : "true";
+    const ast::Option* option = take(name);
+    std::string word(option == nullptr ? "false" : option->value.value_or("true"));
+    absl::AsciiStrToLower(&word);
     if (word == "on" || word == "1") return "true";
     return word == "off" || word == "0" ? "false" : word;
   }
@@ -65,13 +66,7 @@ class Options {
   }
 
  private:
-  static std::string text_of(const Node& node) {
-    if (node.node_case == PG_QUERY__NODE__NODE_BOOLEAN) return node.boolean->boolval ? "true" : "false";
-    if (node.node_case == PG_QUERY__NODE__NODE_INTEGER) return std::to_string(node.integer->ival);
-    return std::string(string_of(node));
-  }
-
-  std::map<std::string_view, const Node*> arguments_;
+  std::map<std::string_view, const ast::Option*> arguments_;
 };
 
 Kind take_kind(Options& options) {
@@ -93,22 +88,20 @@ CopyFormat::Header take_header(Options& options, bool is_from) {
 
 void take_columns(Options& options, std::string_view name, bool CopyFormat::Column::* flag,
                   CopyFormat& format) {
-  const auto argument = options.take(name);
-  if (!argument) return;
-  const auto kind = *argument ? (*argument)->node_case : PG_QUERY__NODE__NODE__NOT_SET;
-  if (kind == PG_QUERY__NODE__NODE_A_STAR && name == "force_quote") {
+  const ast::Option* option = options.take(name);
+  if (option == nullptr) return;
+  if (option->is_star && name == "force_quote") {
     for (CopyFormat::Column& column : format.columns) column.*flag = true;
     return;
   }
-  if (kind != PG_QUERY__NODE__NODE_LIST) {
+  if (option->names.empty()) {
     fail(sqlstate::invalid_parameter_value, R"(argument to option "{}" must be a list of column names)",
          name);
   }
-  for (const Node* item : items_of(**argument)) {
-    const auto column = std::ranges::find(format.columns, string_of(*item), &CopyFormat::Column::name);
+  for (const std::string_view item : option->names) {
+    const auto column = std::ranges::find(format.columns, item, &CopyFormat::Column::name);
     if (column == format.columns.end()) {
-      fail(sqlstate::invalid_column_reference, R"({} column "{}" not referenced by COPY)", name,
-           string_of(*item));
+      fail(sqlstate::invalid_column_reference, R"({} column "{}" not referenced by COPY)", name, item);
     }
     (*column).*flag = true;
   }
@@ -138,8 +131,8 @@ void check_unambiguous(const CopyFormat& format) {
 
 }  // namespace
 
-CopyFormat copy_format_of(const PgQuery__CopyStmt& statement, std::span<const std::string> column_names) {
-  Options options(nodes(statement.options, statement.n_options));
+CopyFormat copy_format_of(const ast::CopyStmt& statement, std::span<const std::string> column_names) {
+  Options options(statement.options);
   CopyFormat format{.kind = take_kind(options), .header = take_header(options, statement.is_from)};
   for (const std::string& name : column_names) format.columns.push_back({.name = name});
 

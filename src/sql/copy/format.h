@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "sql/parser/nodes.h"
+#include "sql/parser/ast/statements.h"
 
 namespace spillway::sql {
 
@@ -37,6 +37,6 @@ struct CopyFormat {
   std::vector<Column> columns;
 };
 
-CopyFormat copy_format_of(const PgQuery__CopyStmt& statement, std::span<const std::string> column_names);
+CopyFormat copy_format_of(const ast::CopyStmt& statement, std::span<const std::string> column_names);
 
 }  // namespace spillway::sql

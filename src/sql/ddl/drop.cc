@@ -12,19 +12,15 @@ namespace {
 
 using Dropper = absl::FunctionRef<void(const Table& owner, std::string_view name)>;
 
-void drop_each(const PgQuery__DropStmt& statement, SessionState& session, std::string_view kind,
+void drop_each(const ast::DropStmt& statement, SessionState& session, std::string_view kind,
                SqlState if_missing, Dropper drop) {
-  reject(statement.concurrent, "CONCURRENTLY");
+  reject(statement.concurrently, "CONCURRENTLY");
   std::set<std::string_view> dropped;
-  for (const Node* object : nodes(statement.objects, statement.n_objects)) {
-    const NodeList parts = items_of(*object);
-    reject(parts.size() > 2, "a name qualified by a database");
-    const std::string_view schema = parts.size() == 2 ? string_of(*parts.front()) : "";
-    const std::string_view name = last_name(parts);
+  for (const auto& [schema, name, position] : statement.objects) {
     if (const std::shared_ptr<const Table> owner = lock_owner(session, schema, name)) {
       drop(*owner, name);
       dropped.insert(name);
-    } else if (statement.missing_ok) {
+    } else if (statement.if_exists) {
       session.notice(NoticeLevel::notice, sqlstate::successful_completion,
                      fmt::format(R"({} "{}" does not exist, skipping)", kind, name));
     } else if (!schema.empty() && !namespace_named(schema)) {
@@ -47,7 +43,7 @@ void restart_sequences(SessionState& session, Table table) {
 
 }  // namespace
 
-void drop_tables(const PgQuery__DropStmt& statement, Execution& execution) {
+void drop_tables(const ast::DropStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
   drop_each(statement, session, "table", sqlstate::undefined_table,
             [&](const Table& table, std::string_view name) {
@@ -57,7 +53,7 @@ void drop_tables(const PgQuery__DropStmt& statement, Execution& execution) {
             });
 }
 
-void drop_indexes(const PgQuery__DropStmt& statement, Execution& execution) {
+void drop_indexes(const ast::DropStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
   drop_each(statement, session, "index", sqlstate::undefined_object,
             [&](const Table& table, std::string_view name) {
@@ -75,15 +71,15 @@ void drop_indexes(const PgQuery__DropStmt& statement, Execution& execution) {
             });
 }
 
-void truncate_tables(const PgQuery__TruncateStmt& statement, Execution& execution) {
+void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
-  for (const Node* name : nodes(statement.relations, statement.n_relations)) {
-    const std::shared_ptr<const Table> table = lock_table(session, *name->range_var);
+  for (const ast::ObjectName& name : statement.tables) {
+    const std::shared_ptr<const Table> table = lock_table(session, name);
     or_fail(session.transaction.truncate_tree(table->tree));
     for (const Index& index : table->indexes) {
       if (!index.is_primary()) or_fail(session.transaction.truncate_tree(index.tree));
     }
-    if (statement.restart_seqs) restart_sequences(session, *table);
+    if (statement.restart_identity) restart_sequences(session, *table);
   }
 }
 

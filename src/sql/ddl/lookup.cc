@@ -15,11 +15,10 @@ std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view 
   return table;
 }
 
-std::shared_ptr<const Table> lock_table(SessionState& session, const PgQuery__RangeVar& name,
+std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name,
                                         bool may_be_missing) {
-  reject(is_given(name.catalogname), "a name qualified by a database");
-  std::shared_ptr<const Table> table = lock_owner(session, name.schemaname, name.relname);
-  if (table && table->name != name.relname) fail_not_a_table(name.relname);
+  std::shared_ptr<const Table> table = lock_owner(session, name.schema, name.name);
+  if (table && table->name != name.name) fail_not_a_table(name.name);
   if (!table && !may_be_missing) fail_undefined_table(name);
   return table;
 }

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "sql/executor/session_state.h"
-#include "sql/parser/parser.h"
+#include "sql/parser/ast/statements.h"
 
 namespace spillway::sql {
 
@@ -14,7 +14,7 @@ std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view 
                                         std::string_view name);
 
 // Fails unless the name is that of a table. Null if it is missing and `may_be_missing`.
-std::shared_ptr<const Table> lock_table(SessionState& session, const PgQuery__RangeVar& name,
+std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name,
                                         bool may_be_missing = false);
 
 // For IF NOT EXISTS: claims the name, or tells the client that it is taken.

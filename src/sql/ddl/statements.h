@@ -3,15 +3,15 @@
 #pragma once
 
 #include "sql/executor/execution.h"
-#include "sql/parser/parser.h"
+#include "sql/parser/ast/statements.h"
 
 namespace spillway::sql {
 
-void create_table(const PgQuery__CreateStmt& statement, Execution& execution);
-void create_index(const PgQuery__IndexStmt& statement, Execution& execution);
-void alter_table(const PgQuery__AlterTableStmt& statement, Execution& execution);
-void drop_tables(const PgQuery__DropStmt& statement, Execution& execution);
-void drop_indexes(const PgQuery__DropStmt& statement, Execution& execution);
-void truncate_tables(const PgQuery__TruncateStmt& statement, Execution& execution);
+void create_table(const ast::CreateTableStmt& statement, Execution& execution);
+void create_index(const ast::CreateIndexStmt& statement, Execution& execution);
+void alter_table(const ast::AlterTableStmt& statement, Execution& execution);
+void drop_tables(const ast::DropStmt& statement, Execution& execution);
+void drop_indexes(const ast::DropStmt& statement, Execution& execution);
+void truncate_tables(const ast::TruncateStmt& statement, Execution& execution);
 
 }  // namespace spillway::sql

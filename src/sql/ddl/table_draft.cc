@@ -33,24 +33,6 @@ std::string compose_name(std::string_view table, std::string_view middle, std::s
                      without_partial_character(middle, middle_bytes), middle.empty() ? "" : "_", label);
 }
 
-bool is_a(const PgQuery__Constraint& constraint, PgQuery__ConstrType type) {
-  return constraint.contype == type;
-}
-
-void reject_unsupported(const PgQuery__Constraint& constraint) {
-  reject(is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN), "FOREIGN KEY");
-  reject(is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION), "EXCLUDE");
-  reject(is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED), "a generated column");
-  reject(is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE) ||
-             is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED) || constraint.deferrable,
-         "DEFERRABLE");
-  reject(constraint.nulls_not_distinct, "NULLS NOT DISTINCT");
-  reject(constraint.n_including > 0, "INCLUDE");
-  reject(constraint.skip_validation, "NOT VALID");
-  reject(constraint.is_no_inherit, "NO INHERIT");
-  reject(is_given(constraint.indexname) || is_given(constraint.indexspace), "USING INDEX");
-}
-
 }  // namespace
 
 TableDraft::TableDraft(Execution& execution, std::string_view new_name) : execution_(execution) {
@@ -62,18 +44,17 @@ TableDraft::TableDraft(Execution& execution, std::string_view new_name) : execut
 TableDraft::TableDraft(Execution& execution, std::shared_ptr<const Table> old)
     : execution_(execution), old_(std::move(old)), table_(*old_) {}
 
-void TableDraft::add_column(const PgQuery__ColumnDef& definition) {
-  if (table_.find_column(definition.colname)) {
-    fail(sqlstate::duplicate_column, R"(column "{}" of relation "{}" already exists)", definition.colname,
+void TableDraft::add_column(const ast::ColumnDef& definition) {
+  if (table_.find_column(definition.name)) {
+    fail(sqlstate::duplicate_column, R"(column "{}" of relation "{}" already exists)", definition.name,
          table_.name);
   }
   if (table_.columns.size() == max_columns) {
     fail(sqlstate::too_many_columns, "tables can have at most {} columns", max_columns);
   }
 
-  ColumnDefinition read = read_column(definition);
-  Column& column = read.column;
-  if (const Node* written = read.default_expression) {
+  Column column = read_column(definition);
+  if (const ast::Expr* written = definition.default_value) {
     column.default_text = stored_text(*written, *bind_default(*written, column, planner_), execution_.time());
   }
   if (column.sequence) {
@@ -83,9 +64,7 @@ void TableDraft::add_column(const PgQuery__ColumnDef& definition) {
       column.default_text = fmt::format("nextval('{}'::regclass)", quote_identifier(column.sequence->name));
     }
   }
-  for (const PgQuery__Constraint* constraint : read.table_constraints) {
-    constraints_.push_back({constraint, definition.colname});
-  }
+  for (const ast::ConstraintDef& constraint : definition.constraints) add_constraint(constraint);
   table_.columns.push_back(std::move(column));
 }
 
@@ -121,15 +100,15 @@ void TableDraft::add_index(std::string_view name, IndexKind kind, std::vector<In
 }
 
 void TableDraft::finish() {
-  for (const PendingConstraint& pending : constraints_) reject_unsupported(*pending.constraint);
-  for (const auto type : {PG_QUERY__CONSTR_TYPE__CONSTR_CHECK, PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY,
-                          PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE}) {
-    for (const PendingConstraint& pending : constraints_) {
-      if (!is_a(*pending.constraint, type)) continue;
-      if (type == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
-        add_check(*pending.constraint);
+  using Kind = ast::ConstraintDef::Kind;
+  for (const ast::ConstraintDef* constraint : constraints_) reject(constraint->not_valid, "NOT VALID");
+  for (const Kind kind : {Kind::check, Kind::primary_key, Kind::unique}) {
+    for (const ast::ConstraintDef* constraint : constraints_) {
+      if (constraint->kind != kind) continue;
+      if (kind == Kind::check) {
+        add_check(*constraint);
       } else {
-        add_key(pending);
+        add_key(*constraint);
       }
     }
   }
@@ -138,45 +117,40 @@ void TableDraft::finish() {
   execution_.session().catalog.store(std::move(table_));
 }
 
-void TableDraft::add_check(const PgQuery__Constraint& constraint) {
+void TableDraft::add_check(const ast::ConstraintDef& constraint) {
   std::set<std::string_view> columns;
-  const Expression& bound = *bind_check(*constraint.raw_expr, table_, planner_);
+  const Expression& bound = *bind_check(*constraint.condition, table_, planner_);
   sql::visit(bound, [&](const Expression& node) {
     if (node.kind == ExpressionKind::column) columns.insert(node.name);
     return true;
   });
-  std::string name = constraint.conname;
+  std::string name(constraint.name);
   if (name.empty()) name = choose_name(columns.size() == 1 ? *columns.begin() : "", "check", false);
   if (has_constraint(name)) fail_duplicate_constraint(name);
   table_.checks.push_back({execution_.session().catalog.catalog().new_id(), name,
-                           stored_text(*constraint.raw_expr, bound, execution_.time())});
+                           stored_text(*constraint.condition, bound, execution_.time())});
 }
 
-void TableDraft::add_key(const PendingConstraint& pending) {
+void TableDraft::add_key(const ast::ConstraintDef& constraint) {
   check_for_interrupts();
-  const PgQuery__Constraint& constraint = *pending.constraint;
-  check_storage_options(nodes(constraint.options, constraint.n_options));
-  const bool is_primary = is_a(constraint, PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY);
+  check_storage_options(constraint.storage_options);
+  const bool is_primary = constraint.kind == ast::ConstraintDef::Kind::primary_key;
   if (is_primary && table_.primary_key() != nullptr) {
     fail(sqlstate::invalid_table_definition, R"(multiple primary keys for table "{}" are not allowed)",
          table_.name);
   }
-  std::vector<IndexColumn> columns = key_columns(pending);
+  std::vector<IndexColumn> columns = key_columns(constraint);
   // CREATE TABLE makes one index of constraints that say the same.
   const bool is_repeated = std::ranges::any_of(table_.indexes, [&](const Index& index) {
     return std::ranges::equal(index.columns, columns, {}, &IndexColumn::column, &IndexColumn::column);
   });
-  if (is_repeated && !old_ && !is_given(constraint.conname)) return;
-  add_index(constraint.conname, is_primary ? IndexKind::primary_key : IndexKind::unique_constraint,
+  if (is_repeated && !old_ && constraint.name.empty()) return;
+  add_index(constraint.name, is_primary ? IndexKind::primary_key : IndexKind::unique_constraint,
             std::move(columns));
 }
 
-std::vector<IndexColumn> TableDraft::key_columns(const PendingConstraint& pending) const {
-  std::vector<std::string_view> names;
-  for (const Node* key : nodes(pending.constraint->keys, pending.constraint->n_keys)) {
-    names.push_back(string_of(*key));
-  }
-  if (names.empty()) names.push_back(pending.column);
+std::vector<IndexColumn> TableDraft::key_columns(const ast::ConstraintDef& constraint) const {
+  const ast::Identifiers names = constraint.columns;
   std::vector<IndexColumn> columns;
   for (const std::string_view name : names) {
     check_for_interrupts();
@@ -217,10 +191,9 @@ std::string TableDraft::choose_name(std::string_view middle, std::string_view la
 }
 
 // pgbench sets fillfactor, which in PostgreSQL too changes nothing but the packing of pages.
-void check_storage_options(NodeList options) {
-  for (const Node* option : options) {
-    const std::string_view name = option->def_elem->defname;
-    if (name != "fillfactor") unsupported(fmt::format("the storage parameter {}", name));
+void check_storage_options(ast::List<ast::Option> options) {
+  for (const ast::Option& option : options) {
+    if (option.name != "fillfactor") unsupported(fmt::format("the storage parameter {}", option.name));
   }
 }
 

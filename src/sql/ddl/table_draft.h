@@ -20,23 +20,18 @@ class TableDraft {
 
   const Table& table() const { return table_; }
 
-  void add_column(const PgQuery__ColumnDef& definition);
+  void add_column(const ast::ColumnDef& definition);
   // It takes effect in finish(), since it may name columns that come later.
-  void add_constraint(const PgQuery__Constraint& constraint) { constraints_.push_back({&constraint, {}}); }
+  void add_constraint(const ast::ConstraintDef& constraint) { constraints_.push_back(&constraint); }
   void add_index(std::string_view name, IndexKind kind, std::vector<IndexColumn> columns);
 
   // Brings the table's rows and indexes into line, and stores the definition.
   void finish();
 
  private:
-  struct PendingConstraint {
-    const PgQuery__Constraint* constraint;
-    std::string_view column;  // If it was written beside one.
-  };
-
-  void add_check(const PgQuery__Constraint& constraint);
-  void add_key(const PendingConstraint& pending);
-  std::vector<IndexColumn> key_columns(const PendingConstraint& pending) const;
+  void add_check(const ast::ConstraintDef& constraint);
+  void add_key(const ast::ConstraintDef& constraint);
+  std::vector<IndexColumn> key_columns(const ast::ConstraintDef& constraint) const;
 
   bool has_constraint(std::string_view name) const;
   [[noreturn]] void fail_duplicate_constraint(std::string_view name) const;
@@ -47,7 +42,7 @@ class TableDraft {
   Execution& execution_;
   std::shared_ptr<const Table> old_;
   Table table_;
-  std::vector<PendingConstraint> constraints_;
+  std::vector<const ast::ConstraintDef*> constraints_;
 
   // Defaults and checks are bound once here, to find their mistakes.
   Plan scratch_;
@@ -56,6 +51,6 @@ class TableDraft {
 };
 
 // WITH (...) after a table or an index.
-void check_storage_options(NodeList options);
+void check_storage_options(ast::List<ast::Option> options);
 
 }  // namespace spillway::sql

@@ -1,132 +1,213 @@
-// libpg_query's deparser leaves out brackets that matter: (a OR b) IS NULL comes back as
-// a OR b IS NULL. So its text is used only once it has been parsed back to the same tree.
-#include <absl/cleanup/cleanup.h>
-#include <pg_query.h>
+// Every operation is put in brackets, so the text cannot depend on the precedence of operators.
+#include "sql/parser/deparse.h"
 
-#include <future>
+#include <fmt/format.h>
 
-#include "sql/parser/messages.h"
-#include "sql/parser/nodes.h"
+#include "sql/parser/identifiers.h"
 #include "sql/parser/parser.h"
+#include "sql/types/arena.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
 
-constexpr std::string_view select_keyword = "SELECT ";
+// Every statement that writes to the table parses the text again when it is planned.
+constexpr size_t max_parts = 20'000;
+constexpr size_t max_bytes = 1 * MiB;
 
-Node*& only_output(const Node& select) { return select.select_stmt->target_list[0]->res_target->val; }
+// The calls that the grammar makes out of a syntax of their own. A digit stands for that argument.
+struct SqlSyntax {
+  std::string_view function;
+  size_t arguments;
+  std::string_view pattern;
+};
 
-Node& copy_of(const Node& node, Arena& arena) {
-  return *reinterpret_cast<Node*>(unpack(pg_query__node__descriptor, pack(node.base), arena));
-}
+constexpr SqlSyntax sql_syntaxes[] = {
+    {"btrim", 1, "TRIM(BOTH FROM 0)"},
+    {"btrim", 2, "TRIM(BOTH 1 FROM 0)"},
+    {"extract", 2, "EXTRACT(0 FROM 1)"},
+    {"ltrim", 1, "TRIM(LEADING FROM 0)"},
+    {"ltrim", 2, "TRIM(LEADING 1 FROM 0)"},
+    {"overlay", 3, "OVERLAY(0 PLACING 1 FROM 2)"},
+    {"overlay", 4, "OVERLAY(0 PLACING 1 FROM 2 FOR 3)"},
+    {"position", 2, "POSITION(1 IN 0)"},
+    {"rtrim", 1, "TRIM(TRAILING FROM 0)"},
+    {"rtrim", 2, "TRIM(TRAILING 1 FROM 0)"},
+    {"substring", 2, "SUBSTRING(0 FROM 1)"},
+    {"substring", 3, "SUBSTRING(0 FROM 1 FOR 2)"},
+    {"timezone", 2, "(1 AT TIME ZONE 0)"},
+};
 
-// Equal for two trees if they differ at most in where their tokens stood.
-std::string shape_of(const Node& node) {
-  Arena arena;
-  Node& copy = copy_of(node, arena);
-  clear_locations(copy.base);
-  return pack(copy.base);
-}
+[[noreturn]] void cannot_store() { unsupported("storing an expression of this form"); }
 
-Node* connective_of_one(PgQuery__BoolExprType kind, const Node& operand, Arena& arena) {
-  PgQuery__BoolExpr connective = PG_QUERY__BOOL_EXPR__INIT;
-  connective.boolop = kind;
-  connective.n_args = 1;
-  connective.args = arena.make(arena.make(operand));
-  Node node = PG_QUERY__NODE__INIT;
-  node.node_case = PG_QUERY__NODE__NODE_BOOL_EXPR;
-  node.bool_expr = arena.make(connective);
-  return arena.make(node);
-}
+class Deparser {
+ public:
+  explicit Deparser(const Respellings& respellings) : respellings_(respellings) {}
 
-// The deparser always brackets an OR inside an AND, and prints no keyword if each has one operand.
-const Node& with_all_brackets(const Node& expression, Arena& arena) {
-  Node& copy = copy_of(expression, arena);
-  std::vector<Node*> operations;
-  walk(copy, [&](const Node& node) {
-    for (const std::string_view kind :
-         {"AExpr", "BoolExpr", "NullTest", "BooleanTest", "FuncCall", "CollateClause"}) {
-      if (kind_name(node) == kind) operations.push_back(const_cast<Node*>(&node));
-    }
-    return true;
-  });
-  for (Node* operation : operations) {
-    const Node* inner = connective_of_one(PG_QUERY__BOOL_EXPR_TYPE__OR_EXPR, *operation, arena);
-    *operation = *connective_of_one(PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR, *inner, arena);
+  std::string text_of(const ast::Expr& expression) && {
+    put(&expression);
+    return std::move(text_);
   }
-  return copy;
-}
 
-// The library takes only whole statements. Empty if it fails.
-std::string deparse_as_select(const Node& expression) {
-  const ParseTree host("SELECT 1");
-  PgQuery__RawStmt statement = PG_QUERY__RAW_STMT__INIT;
-  statement.stmt = const_cast<Node*>(host.statements()[0].node);
-  only_output(*statement.stmt) = const_cast<Node*>(&expression);
-  PgQuery__RawStmt* statements = &statement;
-  PgQuery__ParseResult tree = PG_QUERY__PARSE_RESULT__INIT;
-  tree.version = PG_VERSION_NUM;
-  tree.n_stmts = 1;
-  tree.stmts = &statements;
-
-  std::string packed = pack(tree.base);
-  const PgQueryDeparseResult result = pg_query_deparse_protobuf({packed.size(), packed.data()});
-  const absl::Cleanup free_result = [&] { pg_query_free_deparse_result(result); };
-  return result.error == nullptr ? result.query : "";
-}
-
-bool parses_to(std::string_view select, const Node& expression) try {
-  const ParseTree tree(select);
-  return !tree.statements().empty() &&
-         shape_of(*only_output(*tree.statements()[0].node)) == shape_of(expression);
-} catch (const SqlError&) {
-  return false;
-}
-
-const Node& respelled(const Node& expression, const Respellings& respellings, Arena& arena) {
-  const Node& copy = copy_of(expression, arena);
-  walk(copy, [&](const Node& node) {
-    if (node.node_case != PG_QUERY__NODE__NODE_A_CONST ||
-        node.a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL) {
-      return true;
+  void operator()(const ast::Literal& literal) {
+    switch (literal.kind) {
+      case ast::Literal::Kind::null:
+        return put("NULL");
+      case ast::Literal::Kind::boolean:
+        return put(literal.integer != 0 ? "true" : "false");
+      case ast::Literal::Kind::integer:
+        return put_number(std::to_string(literal.integer));
+      case ast::Literal::Kind::number:
+        return put_number(literal.text);
+      case ast::Literal::Kind::string:
+        const auto respelled = respellings_.find(literal.offset);
+        return put(quote_literal(respelled == respellings_.end() ? literal.text : respelled->second));
     }
-    const auto found = respellings.find(node.a_const->location);
-    if (found != respellings.end()) node.a_const->sval->sval = const_cast<char*>(found->second.c_str());
-    return false;
-  });
-  return copy;
-}
-
-std::string deparse_faithfully(const Node& written, const Respellings& respellings) {
-  Arena arena;
-  const Node& expression = respelled(written, respellings, arena);
-  for (const Node* spelling : {&expression, &with_all_brackets(expression, arena)}) {
-    const std::string select = deparse_as_select(*spelling);
-    if (parses_to(select, expression)) return select.substr(select_keyword.size());
   }
-  unsupported("storing an expression of this form");
-}
 
-// The libraries cannot be interrupted, and take about a tenth of a second for this much.
-void check_size_for_storing(const Node& expression) {
-  constexpr size_t max_nodes = 20'000;
-  constexpr size_t max_bytes = 1 * MiB;
-  size_t nodes = 0;
-  walk(expression, [&](const Node&) { return ++nodes <= max_nodes; });
-  if (nodes > max_nodes || protobuf_c_message_get_packed_size(&expression.base) > max_bytes) {
+  void operator()(const ast::ColumnRef& node) { put_name({node.schema, node.table, node.column}); }
+
+  void operator()(const ast::TypeCast& node) {
+    write("CAST(", node.operand, " AS ", node.type.name);
+    if (!node.type.modifiers.empty()) put(fmt::format("({})", fmt::join(node.type.modifiers, ", ")));
+    put(node.type.is_array ? "[])" : ")");
+  }
+
+  void operator()(const ast::Collate& node) { write("(", node.operand, " COLLATE ", node.collation, ")"); }
+  void operator()(const ast::ArrayExpr& node) { write("ARRAY[", node.elements, "]"); }
+  void operator()(const ast::RowExpr& node) { write("ROW(", node.fields, ")"); }
+
+  void operator()(const ast::Subscript& node) {
+    write("(", node.array, ")[", node.index, node.is_slice ? ":" : "", node.upper, "]");
+  }
+
+  void operator()(const ast::FieldSelect& node) { write("(", node.row, ").", quote_identifier(node.field)); }
+
+  void operator()(const ast::Connective& node) {
+    put(node.kind == ast::Connective::Kind::negation ? "(NOT " : "(");
+    put(node.operands, fmt::format(" {} ", node.keyword()));
+    put(")");
+  }
+
+  void operator()(const ast::IsTest& node) { write("(", node.operand, " ", node.keywords(), ")"); }
+
+  void operator()(const ast::OperatorCall& node) {
+    // The grammar would fold a plain minus into the number that follows it.
+    if (node.left == nullptr) return write("(OPERATOR(", node.symbol, ") ", node.right, ")");
+    write("(", node.left, " ", node.symbol, " ", node.right, ")");
+  }
+
+  void operator()(const ast::AnyOrAll& node) {
+    write("(", node.left, " ", node.symbol, node.is_any ? " ANY (" : " ALL (", node.array, "))");
+  }
+
+  void operator()(const ast::InList& node) {
+    write("(", node.subject, node.negated ? " NOT IN (" : " IN (", node.items, "))");
+  }
+
+  void operator()(const ast::Between& node) {
+    write("(", node.subject, node.negated ? " NOT" : "", " BETWEEN ", node.symmetric ? "SYMMETRIC " : "",
+          node.low, " AND ", node.high, ")");
+  }
+
+  void operator()(const ast::IsDistinct& node) {
+    write("(", node.left, node.negated ? " IS NOT" : " IS", " DISTINCT FROM ", node.right, ")");
+  }
+
+  void operator()(const ast::NullIf& node) { write("NULLIF(", node.left, ", ", node.right, ")"); }
+  void operator()(const ast::FirstOf& node) { write(node.keyword(), "(", node.arguments, ")"); }
+
+  void operator()(const ast::CaseExpr& node) {
+    write(node.subject == nullptr ? "CASE" : "CASE ", node.subject);
+    for (const auto& branch : node.branches) write(" WHEN ", branch.test, " THEN ", branch.result);
+    write(node.otherwise == nullptr ? "" : " ELSE ", node.otherwise, " END");
+  }
+
+  void operator()(const ast::FunctionCall& node) {
+    if (node.star || node.distinct || !node.order_by.empty() || node.filter != nullptr ||
+        node.over != nullptr) {
+      cannot_store();
+    }
+    if (!node.has_sql_syntax) return write(node.name, "(", node.arguments, ")");
+    for (const SqlSyntax& syntax : sql_syntaxes) {
+      if (syntax.function == node.name.name && syntax.arguments == node.arguments.size()) {
+        return fill(syntax.pattern, node.arguments);
+      }
+    }
+    cannot_store();
+  }
+
+  void operator()(const ast::KeywordFunction& node) {
+    put(node.keyword());
+    if (node.precision >= 0) put(fmt::format("({})", node.precision));
+  }
+
+  void operator()(const ast::ParameterRef&) { cannot_store(); }
+  void operator()(const ast::Star&) { cannot_store(); }
+  void operator()(const ast::DefaultValue&) { cannot_store(); }
+  void operator()(const ast::SubqueryExpr&) { cannot_store(); }
+
+ private:
+  template <typename... Pieces>
+  void write(const Pieces&... pieces) {
+    (put(pieces), ...);
+  }
+
+  void put(std::string_view piece) {
+    if (text_.size() + piece.size() > max_bytes) too_large();
+    text_ += piece;
+  }
+
+  // Null puts nothing.
+  void put(const ast::Expr* expression) {
+    if (expression == nullptr) return;
+    check_for_interrupts();
+    if (++parts_ > max_parts) too_large();
+    expression->visit(*this);
+  }
+
+  void put(ast::Exprs list, std::string_view separator = ", ") {
+    for (const ast::Expr& item : list) write(&item == list.data() ? "" : separator, &item);
+  }
+
+  void put(const ast::ObjectName& name) { put_name({name.schema, name.name}); }
+
+  void put_name(std::initializer_list<std::string_view> parts) {
+    std::string_view separator;
+    for (const std::string_view part : parts) {
+      if (!part.empty()) write(std::exchange(separator, "."), quote_identifier(part));
+    }
+  }
+
+  void put_number(std::string_view digits) {
+    digits.starts_with('-') ? write("(", digits, ")") : put(digits);
+  }
+
+  void fill(std::string_view pattern, ast::Exprs arguments) {
+    for (const char& character : pattern) {
+      const bool is_argument = character >= '0' && character <= '9';
+      is_argument ? put(&arguments[character - '0']) : put(std::string_view(&character, 1));
+    }
+  }
+
+  [[noreturn]] static void too_large() {
     fail(sqlstate::program_limit_exceeded, "a stored expression can have at most {} parts and {} bytes",
-         max_nodes, max_bytes);
+         max_parts, max_bytes);
   }
-}
+
+  const Respellings& respellings_;
+  std::string text_;
+  size_t parts_ = 0;
+};
 
 }  // namespace
 
-// On a thread, because the library may need more stack than a task has.
-std::string deparse_expression(const Node& expression, const Respellings& respellings) {
-  check_size_for_storing(expression);
-  return std::async(std::launch::async, deparse_faithfully, std::cref(expression), std::cref(respellings))
-      .get();
+std::string deparse_expression(const ast::Expr& expression, const Respellings& respellings) {
+  std::string text = Deparser(respellings).text_of(expression);
+  // The brackets may make it too deep for the parser, and then nothing could ever be written to the table.
+  const ParseTree readable("SELECT " + text);
+  return text;
 }
 
 }  // namespace spillway::sql

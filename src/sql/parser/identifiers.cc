@@ -2,11 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <pg_query.h>
-#include <pg_query/pg_query.pb-c.h>
 
 #include <algorithm>
 
-#include "sql/parser/messages.h"
+#include "sql/parser/transformer/raw_tree.h"
 #include "sql/types/text_scanner.h"
 
 namespace spillway::sql {

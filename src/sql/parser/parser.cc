@@ -9,9 +9,8 @@
 #include "base/units.h"
 #include "io/tasks/task.h"
 #include "sql/parser/lexer.h"
-#include "sql/parser/messages.h"
 #include "sql/parser/nesting.h"
-#include "sql/parser/nodes.h"
+#include "sql/parser/transformer/transformer.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
@@ -117,9 +116,9 @@ SqlState state_of(std::string_view message) {
   return mentions("memory exhausted") ? sqlstate::statement_too_complex : sqlstate::syntax_error;
 }
 
-void check_depth(const Node& node, int levels_left) {
+void check_depth(const RawNode& node, int levels_left) {
   if (levels_left == 0) too_deep();
-  walk(node, [&](const Node& visited) {
+  walk(node, [&](const RawNode& visited) {
     if (&visited != &node) check_depth(visited, levels_left - 1);
     return &visited == &node;
   });
@@ -212,7 +211,7 @@ ParseTree::ParseTree(std::string_view text) {
   for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
     const size_t bytes = statement->stmt_len > 0 ? statement->stmt_len : std::string_view::npos;
     statements_.push_back(
-        {statement->stmt,
+        {arena_.make(Transformer(arena_).statement_or_refusal(*statement->stmt)),
          trimmed(std::string_view(terminated, text.size()).substr(statement->stmt_location, bytes))});
   }
 }

@@ -5,6 +5,7 @@
 
 #include "io/real/environment.h"
 #include "sql/expression/testing/evaluate.h"
+#include "sql/parser/deparse.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
@@ -77,6 +78,35 @@ TEST(Parser, SplitsStatementsAndLocatesErrors) {
               testing::Throws<SqlError>(testing::Field(&SqlError::position, 14)));
 }
 
+std::string refusal_of(std::string_view text) {
+  const ParseTree tree(text);
+  const auto* refused = tree.statements().back().node->as<ast::RefusedStmt>();
+  return refused == nullptr ? "accepted" : fmt::format("{} {}", refused->state.code, refused->message);
+}
+
+TEST(Parser, WhatTheTreeLacksIsRefusedByItsNameInSql) {
+  const std::pair<std::string_view, std::string_view> features[] = {
+      {"SELECT 1; CREATE TRIGGER g AFTER INSERT ON t EXECUTE FUNCTION f()", "CREATE TRIGGER"},
+      {"CREATE FUNCTION f() RETURNS int AS '' LANGUAGE sql", "CREATE FUNCTION"},
+      {"DROP MATERIALIZED VIEW v", "DROP MATERIALIZED VIEW"},
+      {"DROP RULE r ON t", "DROP RULE"},
+      {"ALTER TABLE t ALTER c SET STORAGE plain", "ALTER TABLE ... SET STORAGE"},
+      {"EXPLAIN EXECUTE p", "EXPLAIN of EXECUTE"},
+      {"SELECT (SELECT 1 FROM t TABLESAMPLE system (1))", "TABLESAMPLE"},
+      {"SELECT a FROM t GROUP BY ROLLUP (a)", "GROUPING SETS, ROLLUP or CUBE"},
+      {"DELETE FROM t WHERE CURRENT OF c", "WHERE CURRENT OF"},
+  };
+  for (const auto& [text, feature] : features) {
+    EXPECT_EQ(refusal_of(text), fmt::format("0A000 {} is not supported", feature));
+  }
+}
+
+TEST(Parser, ExpressionThatCouldNotBeReadBackIsNotStored) {
+  const ParseTree tree("SELECT 1" + repeated("::dec(5)[]", 140));
+  EXPECT_THAT([&] { deparse_expression(*first_output(tree)); },
+              testing::Throws<SqlError>(testing::Field(&SqlError::state, sqlstate::statement_too_complex)));
+}
+
 // DEFAULT and CHECK are stored this way, so a bracket that goes missing would change their meaning.
 TEST(Parser, DeparsedExpressionMeansTheSame) {
   for (const std::string_view text : {"-5",
@@ -108,6 +138,14 @@ TEST(Parser, DeparsedExpressionMeansTheSame) {
                                       "trim(BOTH 'x' FROM 'xax')",
                                       "position('a' || 'b' IN 'cab')",
                                       "substring('abc' FOR 2)",
+                                      "'t'::boolean",
+                                      "- (-2147483648)::int8",
+                                      "CASE 1 WHEN 2 THEN 3 ELSE -4 END",
+                                      "2 NOT BETWEEN SYMMETRIC 3 AND 1",
+                                      "(1, 2) < (1, 3)",
+                                      "ARRAY[1, NULL]::text[]",
+                                      "nullif(greatest(1, 2), coalesce(NULL, 3))",
+                                      "'a' COLLATE \"C\"",
                                       "current_timestamp(2)"}) {
     const ParseTree tree(fmt::format("SELECT {}", text));
     const std::string deparsed = deparse_expression(*first_output(tree));

@@ -10,44 +10,32 @@
 #include "sql/planner/session_functions.h"
 
 namespace spillway::sql {
-namespace {
 
-NodeList name_if_star(const Node& node) {
-  if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return {};
-  const NodeList name = nodes(node.column_ref->fields, node.column_ref->n_fields);
-  return name.back()->node_case == PG_QUERY__NODE__NODE_A_STAR ? name : NodeList();
-}
-
-}  // namespace
-
-const Expression* Clause::bind_condition(const Node* node) {
+const Expression* Clause::bind_condition(const ast::Expr* node) {
   return node == nullptr ? nullptr : planner_.binder().require(bind(*node), TypeId::boolean, title_);
 }
 
-NamedValues Clause::bind_targets(NodeList targets) {
+NamedValues Clause::bind_targets(ast::List<ast::SelectItem> targets) {
   NamedValues bound;
-  for (const Node* node : targets) {
-    const PgQuery__ResTarget& target = *node->res_target;
-    if (const NodeList star = name_if_star(*target.val); !star.empty()) {
-      expand_star(star, bound);
+  for (const ast::SelectItem& target : targets) {
+    if (const auto* star = target.value->as<ast::Star>()) {
+      expand_star(star->table, bound);
     } else {
-      const Expression* value = bind(*target.val);
+      const Expression* value = bind(*target.value);
       const auto source = std::ranges::find(names_.columns(), value, &NamedValue::value);
       bound.push_back(source == names_.columns().end() ? NamedValue{.value = value} : *source);
-      bound.back().name = is_given(target.name) ? target.name : default_column_name(*target.val);
+      bound.back().name = column_name(target);
     }
     limit_list(bound.size(), "target lists");
   }
   return bound;
 }
 
-void Clause::expand_star(NodeList name, NamedValues& targets) {
-  reject(name.size() > 2, "a star qualified by a schema");
-  if (name.size() == 1 && names_.empty()) {
+void Clause::expand_star(std::string_view table, NamedValues& targets) {
+  if (table.empty() && names_.empty()) {
     fail(sqlstate::syntax_error, "SELECT * with no tables specified is not valid");
   }
-  const std::string_view table = string_of(*name.front());
-  reject(name.size() == 2 && !names_.has_table(table) && is_outer_table(table), "a star of an outer query");
+  reject(!table.empty() && !names_.has_table(table) && is_outer_table(table), "a star of an outer query");
   for (const NamedValue& column : names_.columns(table)) {
     planner_.mark_used(*column.value);
     targets.push_back(column);
@@ -130,7 +118,7 @@ const Expression* Clause::aggregate(const AggregateCall& call) {
   return make_column(known->slot, call.type, fmt::format("{}({})", call.name, shown), planner_.arena());
 }
 
-PlannedSubquery Clause::subquery(const PgQuery__SelectStmt& select) {
+PlannedSubquery Clause::subquery(const ast::SelectStmt& select) {
   limit_list(planner_.plan().subqueries.size(), "the subqueries of a statement");
   planner_.enclosing_queries().push_back({&names_});
   const absl::Cleanup leave = [&] { planner_.enclosing_queries().pop_back(); };

@@ -18,20 +18,20 @@ class Clause : public Scope {
       : planner_(planner), names_(names), title_(title), aggregates_(aggregates) {}
 
   // Its type may be unknown.
-  const Expression* bind(const Node& node) { return planner_.binder().bind(node, *this); }
-  const Expression* bind_value(const Node& node) { return planner_.binder().resolve(bind(node)); }
+  const Expression* bind(const ast::Expr& node) { return planner_.binder().bind(node, *this); }
+  const Expression* bind_value(const ast::Expr& node) { return planner_.binder().resolve(bind(node)); }
   // Null if the node is.
-  const Expression* bind_condition(const Node* node);
+  const Expression* bind_condition(const ast::Expr* node);
   // A select list or RETURNING, with its stars expanded. The types may be unknown.
-  NamedValues bind_targets(NodeList targets);
+  NamedValues bind_targets(ast::List<ast::SelectItem> targets);
 
   const Expression* column(std::string_view table, std::string_view name) override;
   const Expression* aggregate(const AggregateCall& call) override;
-  PlannedSubquery subquery(const PgQuery__SelectStmt& select) override;
+  PlannedSubquery subquery(const ast::SelectStmt& select) override;
   const Expression* function(std::string_view name, Expressions arguments) override;
 
  private:
-  void expand_star(NodeList name, NamedValues& targets);
+  void expand_star(std::string_view table, NamedValues& targets);
   const Expression* pass_inward(const NamedValue& column, size_t level);
   bool is_outer_table(std::string_view table) const;
   bool has_only_outer_columns(const AggregateCall& call) const;

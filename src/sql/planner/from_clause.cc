@@ -32,11 +32,9 @@ Relation relation_over(PlannedQuery& query, std::string alias) {
           .rows = std::move(query.root)};
 }
 
-std::vector<std::string_view> shared_names(const PgQuery__JoinExpr& join, const Names& left,
-                                           const Names& right) {
-  std::vector<std::string_view> names;
-  for (const Node* name : nodes(join.using_clause, join.n_using_clause)) names.push_back(string_of(*name));
-  if (!join.is_natural) return names;
+std::vector<std::string_view> shared_names(const ast::JoinRef& join, const Names& left, const Names& right) {
+  std::vector<std::string_view> names(join.using_columns.begin(), join.using_columns.end());
+  if (!join.natural) return names;
   for (const NamedValue& column : left.columns()) {
     if (right.find({}, column.name) != nullptr) names.emplace_back(column.name);
   }
@@ -68,13 +66,13 @@ void FromClause::add(Part part) {
 }
 
 void FromClause::add_unnamed(PlannedQuery query) {
-  add(add_relation(relation_over(query, "*"), output_of(query, planner_.arena()), nullptr));
+  add(add_relation(relation_over(query, "*"), output_of(query, planner_.arena())));
 }
 
 void FromClause::add_target(const TableSlots& slots, std::string alias) {
   const Table& table = *slots.table;
   add(add_relation({std::move(alias), slots.first, TableSlots::count(table), &table},
-                   columns_of(table, slots.first, planner_.arena()), nullptr));
+                   columns_of(table, slots.first, planner_.arena())));
 }
 
 const Relation* FromClause::relation_holding(Slot slot) const {
@@ -105,64 +103,52 @@ std::vector<Slot> FromClause::used_slots(RelationSet members) const {
   return slots;
 }
 
-FromClause::Part FromClause::read(const Node& item) {
-  switch (item.node_case) {
-    case PG_QUERY__NODE__NODE_RANGE_VAR:
-      return read_table(*item.range_var);
-    case PG_QUERY__NODE__NODE_RANGE_SUBSELECT:
-      return read_subquery(*item.range_subselect);
-    case PG_QUERY__NODE__NODE_RANGE_FUNCTION:
-      return read_function(*item.range_function);
-    case PG_QUERY__NODE__NODE_JOIN_EXPR:
-      return read_join(*item.join_expr);
-    default:
-      unsupported(fmt::format("{} in FROM", kind_name(item)));
-  }
+FromClause::Part FromClause::read(const ast::FromItem& item) {
+  return item.visit([this](const auto& content) { return read(content); });
 }
 
-FromClause::Part FromClause::read_table(const PgQuery__RangeVar& name) {
-  if (const CommonTable* common =
-          is_given(name.schemaname) ? nullptr : planner_.find_common_table(name.relname)) {
+FromClause::Part FromClause::read(const ast::TableRef& reference) {
+  const auto& [name, alias] = reference;
+  if (const CommonTable* common = name.schema.empty() ? planner_.find_common_table(name.name) : nullptr) {
     PlannedQuery rows = read_common_table(*common, planner_);
-    return add_relation(relation_over(rows, name.relname), output_of(rows, planner_.arena()), name.alias);
+    return add_relation(relation_over(rows, std::string(name.name)), output_of(rows, planner_.arena()),
+                        alias);
   }
   const Table& table = planner_.use_table(name);
   planner_.plan().needs_view = true;
   const size_t width = TableSlots::count(table);
   const Slot first = planner_.add_slots(width);
-  return add_relation({table.name, first, width, &table}, columns_of(table, first, planner_.arena()),
-                      name.alias);
+  return add_relation({table.name, first, width, &table}, columns_of(table, first, planner_.arena()), alias);
 }
 
-FromClause::Part FromClause::read_subquery(const PgQuery__RangeSubselect& subselect) {
+FromClause::Part FromClause::read(const ast::SubqueryRef& subselect) {
   reject(subselect.lateral, "LATERAL");
-  PlannedQuery query = plan_query(*subselect.subquery->select_stmt, planner_);
+  PlannedQuery query = plan_query(*subselect.select, planner_);
   return add_relation(relation_over(query, {}), output_of(query, planner_.arena()), subselect.alias);
 }
 
-FromClause::Part FromClause::read_function(const PgQuery__RangeFunction& function) {
+FromClause::Part FromClause::read(const ast::FunctionRef& function) {
   planner_.enclosing_queries().push_back({&names_, false});
   const absl::Cleanup leave = [&] { planner_.enclosing_queries().pop_back(); };
   PlannedQuery rows = plan_table_function(function, planner_);
   std::string& name = rows.columns.front().name;
-  if (function.alias != nullptr && rows.columns.size() == 1) name = function.alias->aliasname;
+  if (!function.alias.name.empty() && rows.columns.size() == 1) name = function.alias.name;
   return add_relation(relation_over(rows, name), output_of(rows, planner_.arena()), function.alias);
 }
 
-FromClause::Part FromClause::read_join(const PgQuery__JoinExpr& join) {
-  reject(join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL, "FULL JOIN");
-  reject(join.alias != nullptr || join.join_using_alias != nullptr, "an alias for a join");
-  Part left = read(*join.larg);
-  Part right = read(*join.rarg);
+FromClause::Part FromClause::read(const ast::JoinRef& join) {
+  reject(join.kind == ast::JoinRef::Kind::full, "FULL JOIN");
+  Part left = read(join.left);
+  Part right = read(join.right);
 
   Part joined{.names = left.names};
   joined.names.add(right.names);
-  Conditions on{Clause(planner_, joined.names, "JOIN/ON").bind_condition(join.quals)};
+  Conditions on{Clause(planner_, joined.names, "JOIN/ON").bind_condition(join.on)};
   joined.names.replace_unqualified(merge_columns(join, left.names, right.names, on));
 
-  if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT) std::swap(left, right);
+  if (join.kind == ast::JoinRef::Kind::right) std::swap(left, right);
   for (const Expression* condition : on) add_condition(condition, right.group);
-  if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER) {
+  if (join.kind == ast::JoinRef::Kind::inner) {
     joined.group = std::move(left.group);
     joined.group.merge(std::move(right.group));
     return joined;
@@ -174,7 +160,7 @@ FromClause::Part FromClause::read_join(const PgQuery__JoinExpr& join) {
 }
 
 // The columns of a join: one for each name in USING, and then all the others.
-NamedValues FromClause::merge_columns(const PgQuery__JoinExpr& join, const Names& left, const Names& right,
+NamedValues FromClause::merge_columns(const ast::JoinRef& join, const Names& left, const Names& right,
                                       Conditions& equalities) {
   const std::vector<std::string_view> shared = shared_names(join, left, right);
   NamedValues columns;
@@ -189,9 +175,9 @@ NamedValues FromClause::merge_columns(const PgQuery__JoinExpr& join, const Names
     equalities.push_back(planner_.binder().apply_operator("=", left_value, right_value));
     planner_.mark_used(*equalities.back());
     // An inner join shows the side that needs no conversion: of 1 and 1.00, the numeric.
-    const bool shows_right = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER
+    const bool shows_right = join.kind == ast::JoinRef::Kind::inner
                                  ? left_value->type != type && right_value->type == type
-                                 : join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
+                                 : join.kind == ast::JoinRef::Kind::right;
     columns.push_back({std::string(name), unified[shows_right ? 1 : 0]});
   }
   for (const Names* side : {&left, &right}) {
@@ -202,19 +188,18 @@ NamedValues FromClause::merge_columns(const PgQuery__JoinExpr& join, const Names
   return columns;
 }
 
-FromClause::Part FromClause::add_relation(Relation relation, NamedValues columns,
-                                          const PgQuery__Alias* alias) {
+FromClause::Part FromClause::add_relation(Relation relation, NamedValues columns, const ast::Alias& alias) {
   if (relations_.size() == max_relations) {
     fail(sqlstate::statement_too_complex, "a query may join at most {} tables", max_relations);
   }
-  if (alias != nullptr) {
-    relation.alias = alias->aliasname;
-    if (alias->n_colnames > columns.size()) {
+  if (!alias.name.empty()) {
+    relation.alias = alias.name;
+    if (alias.columns.size() > columns.size()) {
       fail(sqlstate::invalid_column_reference,
            R"(table "{}" has {} columns available but {} columns specified)", relation.alias, columns.size(),
-           alias->n_colnames);
+           alias.columns.size());
     }
-    for (size_t i = 0; i < alias->n_colnames; ++i) columns[i].name = string_of(*alias->colnames[i]);
+    for (size_t i = 0; i < alias.columns.size(); ++i) columns[i].name = alias.columns[i];
   }
   Part part{.names = {relation.alias, std::move(columns)}};
   const RelationSet member = RelationSet{1} << relations_.size();

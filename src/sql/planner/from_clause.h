@@ -49,7 +49,7 @@ class FromClause {
  public:
   explicit FromClause(Planner& planner) : planner_(planner) {}
 
-  void add(const Node& item) { add(read(item)); }
+  void add(const ast::FromItem& item) { add(read(item)); }
   // For VALUES and UNION, which are ordered and limited like a SELECT * from their rows.
   void add_unnamed(PlannedQuery query);
   // For the table that an UPDATE or a DELETE changes.
@@ -73,13 +73,13 @@ class FromClause {
   };
 
   void add(Part part);
-  Part read(const Node& item);
-  Part read_table(const PgQuery__RangeVar& name);
-  Part read_subquery(const PgQuery__RangeSubselect& subselect);
-  Part read_function(const PgQuery__RangeFunction& function);
-  Part read_join(const PgQuery__JoinExpr& join);
-  Part add_relation(Relation relation, NamedValues columns, const PgQuery__Alias* alias);
-  NamedValues merge_columns(const PgQuery__JoinExpr& join, const Names& left, const Names& right,
+  Part read(const ast::FromItem& item);
+  Part read(const ast::TableRef& reference);
+  Part read(const ast::SubqueryRef& subselect);
+  Part read(const ast::FunctionRef& function);
+  Part read(const ast::JoinRef& join);
+  Part add_relation(Relation relation, NamedValues columns, const ast::Alias& alias = {});
+  NamedValues merge_columns(const ast::JoinRef& join, const Names& left, const Names& right,
                             Conditions& equalities);
   void add_condition(const Expression* condition, JoinGroup& group);
 

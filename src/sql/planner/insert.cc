@@ -16,9 +16,9 @@ namespace {
 constexpr size_t max_values = 1 << 20;
 
 // Such a list gives each value straight to its column, and may say DEFAULT.
-bool is_plain_values(const PgQuery__SelectStmt& select) {
-  return select.n_values_lists > 0 && select.n_sort_clause == 0 && select.limit_count == nullptr &&
-         select.limit_offset == nullptr && select.n_locking_clause == 0 && select.with_clause == nullptr;
+bool is_plain_values(const ast::SelectStmt& select) {
+  return !select.values.empty() && select.order_by.empty() && select.limit == nullptr &&
+         select.offset == nullptr && select.locking.empty() && select.with == nullptr;
 }
 
 std::vector<const Index*> arbiters_named(const Table& table, std::string_view name) {
@@ -29,32 +29,17 @@ std::vector<const Index*> arbiters_named(const Table& table, std::string_view na
   fail(sqlstate::undefined_object, R"(constraint "{}" for table "{}" does not exist)", name, table.name);
 }
 
-std::set<size_t> conflict_columns(const Table& table, const PgQuery__InferClause& target) {
-  reject(target.where_clause != nullptr, "a WHERE clause in the target of ON CONFLICT");
-  std::set<size_t> columns;
-  for (const Node* node : nodes(target.index_elems, target.n_index_elems)) {
-    const PgQuery__IndexElem& element = *node->index_elem;
-    reject(element.expr != nullptr || element.n_collation > 0 || element.n_opclass > 0,
-           "this target of ON CONFLICT");
-    if (element.ordering != PG_QUERY__SORT_BY_DIR__SORTBY_DEFAULT ||
-        element.nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) {
-      fail(sqlstate::invalid_column_reference, "an order is not allowed in ON CONFLICT clause");
-    }
-    columns.insert(target_column(table, element.name));
-  }
-  return columns;
-}
-
-std::vector<const Index*> find_arbiters(const Table& table, const PgQuery__InferClause* target) {
-  if (target != nullptr && is_given(target->conname)) return arbiters_named(table, target->conname);
-  const std::set<size_t> wanted = target == nullptr ? std::set<size_t>() : conflict_columns(table, *target);
+std::vector<const Index*> find_arbiters(const Table& table, const ast::OnConflictClause& clause) {
+  if (!clause.constraint.empty()) return arbiters_named(table, clause.constraint);
+  std::set<size_t> wanted;
+  for (const std::string_view name : clause.columns) wanted.insert(target_column(table, name));
   std::vector<const Index*> arbiters;
   for (const Index& index : table.indexes) {
     std::set<size_t> columns;
     for (const IndexColumn& column : index.columns) columns.insert(column.column);
-    if (index.is_unique() && (target == nullptr || columns == wanted)) arbiters.push_back(&index);
+    if (index.is_unique() && (wanted.empty() || columns == wanted)) arbiters.push_back(&index);
   }
-  if (target != nullptr && arbiters.empty()) {
+  if (!wanted.empty() && arbiters.empty()) {
     fail(sqlstate::invalid_column_reference,
          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
   }
@@ -63,29 +48,25 @@ std::vector<const Index*> find_arbiters(const Table& table, const PgQuery__Infer
 
 class InsertPlanner {
  public:
-  InsertPlanner(const PgQuery__InsertStmt& insert, Planner& planner)
+  InsertPlanner(const ast::InsertStmt& insert, Planner& planner)
       : insert_(insert),
         planner_(planner),
-        target_(*insert.relation, planner),
+        target_(insert.target, planner),
         table_(target_.table),
         defaults_(table_.columns.size()),
         parts_{.writer = plan_writer(table_, planner), .row = planner.add_slots(table_.columns.size())} {}
 
   std::unique_ptr<Command> plan() {
     find_columns();
-    if (insert_.select_stmt == nullptr) {
+    if (insert_.source == nullptr) {
       add_row({});
-    } else if (const PgQuery__SelectStmt& select = *insert_.select_stmt->select_stmt;
-               is_plain_values(select)) {
-      add_values(nodes(select.values_lists, select.n_values_lists));
+    } else if (is_plain_values(*insert_.source)) {
+      add_values(insert_.source->values);
     } else {
-      add_query(select);
+      add_query(*insert_.source);
     }
-    if (insert_.on_conflict_clause != nullptr) {
-      parts_.on_conflict = plan_on_conflict(*insert_.on_conflict_clause);
-    }
-    parts_.returning = plan_returning(nodes(insert_.returning_list, insert_.n_returning_list),
-                                      target_.names_at(parts_.row, planner_), planner_);
+    if (insert_.on_conflict != nullptr) parts_.on_conflict = plan_on_conflict(*insert_.on_conflict);
+    parts_.returning = plan_returning(insert_.returning, target_.names_at(parts_.row, planner_), planner_);
     for (std::vector<Assignment>& row : parts_.rows) {
       for (Assignment& assignment : row) assignment.value = planner_.fold(assignment.value);
       if (planner_.plan().hints.size() == lookahead) continue;
@@ -98,39 +79,34 @@ class InsertPlanner {
 
  private:
   void find_columns() {
-    for (const Node* node : nodes(insert_.cols, insert_.n_cols)) {
-      reject(node->res_target->n_indirection > 0, "assigning to part of a column");
-      const size_t column = target_column(table_, node->res_target->name);
+    for (const std::string_view name : insert_.columns) {
+      const size_t column = target_column(table_, name);
       if (std::ranges::count(columns_, column) > 0) {
-        fail(sqlstate::duplicate_column, R"(column "{}" specified more than once)", node->res_target->name);
+        fail(sqlstate::duplicate_column, R"(column "{}" specified more than once)", name);
       }
       columns_.push_back(column);
     }
-    for (size_t column = 0; insert_.n_cols == 0 && column < table_.columns.size(); ++column) {
+    for (size_t column = 0; insert_.columns.empty() && column < table_.columns.size(); ++column) {
       columns_.push_back(column);
     }
   }
 
-  void add_values(NodeList rows) {
+  void add_values(ast::List<ast::Exprs> rows) {
     if (rows.size() * table_.columns.size() > max_values) {
       fail(sqlstate::program_limit_exceeded,
            "an INSERT can make at most {} values, defaults included; use COPY", max_values);
     }
     const Names none;
     Clause clause(planner_, none, "VALUES");
-    for (const Node* row : rows) {
+    for (const ast::Exprs row : rows) {
       std::vector<const Expression*> values;
-      for (const Node* item : items_of(*row)) {
-        values.push_back(is_default(*item) ? nullptr : clause.bind(*item));
-      }
-      if (values.size() != items_of(*rows.front()).size()) {
-        fail(sqlstate::syntax_error, "VALUES lists must all be the same length");
-      }
+      for (const ast::Expr& item : row)
+        values.push_back(item.is<ast::DefaultValue>() ? nullptr : clause.bind(item));
       add_row(values);
     }
   }
 
-  void add_query(const PgQuery__SelectStmt& select) {
+  void add_query(const ast::SelectStmt& select) {
     std::vector<Type> destinations;
     for (const size_t column : columns_) destinations.push_back(table_.columns[column].type);
     PlannedQuery query = plan_query(select, planner_, destinations);
@@ -149,7 +125,7 @@ class InsertPlanner {
     if (values.size() > columns_.size()) {
       fail(sqlstate::syntax_error, "INSERT has more expressions than target columns");
     }
-    if (values.size() < insert_.n_cols) {
+    if (values.size() < insert_.columns.size()) {
       fail(sqlstate::syntax_error, "INSERT has more target columns than expressions");
     }
     std::vector<Assignment>& row = parts_.rows.emplace_back(table_.columns.size());
@@ -169,9 +145,9 @@ class InsertPlanner {
 
   bool takes_given_value(const Column& column) const {
     if (column.identity == Identity::none) return true;
-    if (insert_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) return false;
+    if (insert_.overriding == ast::InsertStmt::Overriding::user_value) return false;
     if (column.identity == Identity::by_default ||
-        insert_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE) {
+        insert_.overriding == ast::InsertStmt::Overriding::system_value) {
       return true;
     }
     fail(sqlstate::generated_always, R"(cannot insert a non-DEFAULT value into column "{}")", column.name);
@@ -184,21 +160,18 @@ class InsertPlanner {
     return defaults_[position];
   }
 
-  OnConflict plan_on_conflict(const PgQuery__OnConflictClause& clause) {
-    if (clause.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_NOTHING) {
-      return {find_arbiters(table_, clause.infer)};
-    }
-    if (clause.infer == nullptr) {
+  OnConflict plan_on_conflict(const ast::OnConflictClause& clause) {
+    if (clause.update.empty()) return {find_arbiters(table_, clause)};
+    if (!clause.has_target()) {
       fail(sqlstate::syntax_error,
            "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
     Names names = target_.names_at(target_.slots.first, planner_);
     names.add({"excluded", columns_of(table_, parts_.row, planner_.arena())});
-    RowChange change =
-        plan_set_clause(nodes(clause.target_list, clause.n_target_list), target_, names, planner_);
+    RowChange change = plan_set_clause(clause.update, target_, names, planner_);
     const Expression* condition =
-        planner_.fold(Clause(planner_, names, "WHERE").bind_condition(clause.where_clause));
-    return {find_arbiters(table_, clause.infer),
+        planner_.fold(Clause(planner_, names, "WHERE").bind_condition(clause.where));
+    return {find_arbiters(table_, clause),
             ConflictUpdate{RowLock(target_.slots), condition, std::move(change)}};
   }
 
@@ -232,7 +205,7 @@ class InsertPlanner {
     }
   }
 
-  const PgQuery__InsertStmt& insert_;
+  const ast::InsertStmt& insert_;
   Planner& planner_;
   const TargetTable target_;
   const Table& table_;
@@ -245,7 +218,7 @@ class InsertPlanner {
 
 }  // namespace
 
-std::unique_ptr<Command> plan_insert(const PgQuery__InsertStmt& insert, Planner& planner) {
+std::unique_ptr<Command> plan_insert(const ast::InsertStmt& insert, Planner& planner) {
   return InsertPlanner(insert, planner).plan();
 }
 

@@ -6,6 +6,6 @@
 
 namespace spillway::sql {
 
-std::unique_ptr<Command> plan_insert(const PgQuery__InsertStmt& insert, Planner& planner);
+std::unique_ptr<Command> plan_insert(const ast::InsertStmt& insert, Planner& planner);
 
 }  // namespace spillway::sql

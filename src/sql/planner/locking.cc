@@ -5,44 +5,43 @@
 namespace spillway::sql {
 namespace {
 
-WhenLocked policy_of(PgQuery__LockWaitPolicy policy) {
-  if (policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError) return WhenLocked::fail;
-  return policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitSkip ? WhenLocked::skip : WhenLocked::wait;
+using Wait = ast::LockingClause::Wait;
+
+WhenLocked policy_of(Wait policy) {
+  if (policy == Wait::nowait) return WhenLocked::fail;
+  return policy == Wait::skip_locked ? WhenLocked::skip : WhenLocked::wait;
 }
 
-void check_clause(const PgQuery__LockingClause& clause, const FromClause& from) {
-  reject(clause.strength < PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE, "FOR SHARE");
+void check_clause(const ast::LockingClause& clause, const FromClause& from) {
+  reject(clause.strength < ast::LockingClause::Strength::no_key_update, "FOR SHARE");
   reject(from.has_outer_join(), "FOR UPDATE with an outer join");
-  for (const Node* node : nodes(clause.locked_rels, clause.n_locked_rels)) {
-    const PgQuery__RangeVar& name = *node->range_var;
-    if (is_given(name.schemaname)) {
+  for (const ast::ObjectName& name : clause.tables) {
+    if (!name.schema.empty()) {
       fail(sqlstate::syntax_error, "FOR UPDATE must specify unqualified relation names");
     }
-    if (from.names().has_table(name.relname)) continue;
+    if (from.names().has_table(name.name)) continue;
     fail(sqlstate::undefined_table, R"(relation "{}" in FOR UPDATE clause not found in FROM clause)",
-         name.relname);
+         name.name);
   }
 }
 
-bool covers(const PgQuery__LockingClause& clause, const Relation& relation) {
-  const NodeList names = nodes(clause.locked_rels, clause.n_locked_rels);
-  return names.empty() || std::ranges::any_of(names, [&](const Node* name) {
-           return name->range_var->relname == relation.alias;
-         });
+bool covers(const ast::LockingClause& clause, const Relation& relation) {
+  return clause.tables.empty() ||
+         std::ranges::count(clause.tables, relation.alias, &ast::ObjectName::name) > 0;
 }
 
 }  // namespace
 
-std::vector<RowLock> plan_row_locks(NodeList clauses, const FromClause& from, Planner& planner) {
-  for (const Node* clause : clauses) check_clause(*clause->locking_clause, from);
+std::vector<RowLock> plan_row_locks(ast::List<ast::LockingClause> clauses, const FromClause& from,
+                                    Planner& planner) {
+  for (const ast::LockingClause& clause : clauses) check_clause(clause, from);
   std::vector<RowLock> locks;
   for (const Relation& relation : from.relations()) {
-    std::optional<PgQuery__LockWaitPolicy> policy;
-    for (const Node* node : clauses) {
-      const PgQuery__LockingClause& clause = *node->locking_clause;
+    std::optional<Wait> policy;
+    for (const ast::LockingClause& clause : clauses) {
       // The strictest policy wins, and has the highest number.
       if (covers(clause, relation)) {
-        policy = std::max(policy.value_or(clause.wait_policy), clause.wait_policy);
+        policy = std::max(policy.value_or(clause.wait), clause.wait);
       }
     }
     if (!policy) continue;

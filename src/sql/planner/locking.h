@@ -9,6 +9,7 @@
 namespace spillway::sql {
 
 // One for each table that the clauses name.
-std::vector<RowLock> plan_row_locks(NodeList clauses, const FromClause& from, Planner& planner);
+std::vector<RowLock> plan_row_locks(ast::List<ast::LockingClause> clauses, const FromClause& from,
+                                    Planner& planner);
 
 }  // namespace spillway::sql

@@ -10,17 +10,6 @@
 namespace spillway::sql {
 namespace {
 
-// In SET (a, b) = (1, 2), each target refers to its part of the row.
-const Node& assigned_value(const PgQuery__ResTarget& target) {
-  if (target.val->node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) return *target.val;
-  const PgQuery__MultiAssignRef& part = *target.val->multi_assign_ref;
-  reject(part.source->node_case != PG_QUERY__NODE__NODE_ROW_EXPR, "setting several columns from a subquery");
-  if (part.source->row_expr->n_args != static_cast<size_t>(part.ncolumns)) {
-    fail(sqlstate::syntax_error, "number of columns does not match number of values");
-  }
-  return *part.source->row_expr->args[part.colno - 1];
-}
-
 bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
   const auto changes_key = [&](const Index& index) {
     return std::ranges::any_of(index.columns, [&](const IndexColumn& key) {
@@ -37,17 +26,18 @@ bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
 class ModificationPlanner {
  public:
   // `others` is FROM or USING.
-  ModificationPlanner(const PgQuery__RangeVar& table, NodeList others, const Node* where, Planner& planner)
+  ModificationPlanner(const ast::TableRef& table, ast::List<ast::FromItem> others, const ast::Expr* where,
+                      Planner& planner)
       : planner_(planner), target_(table, planner), others_(planner) {
-    for (const Node* item : others) others_.add(*item);
+    for (const ast::FromItem& item : others) others_.add(item);
     where_ = Clause(planner, names_at(target_.slots.first), "WHERE").bind_condition(where);
   }
 
-  void bind_set_clause(NodeList targets) {
+  void bind_set_clause(ast::List<ast::SetItem> targets) {
     change_ = plan_set_clause(targets, target_, names_at(target_.slots.first), planner_);
   }
 
-  std::unique_ptr<Command> plan(NodeList returning) {
+  std::unique_ptr<Command> plan(ast::List<ast::SelectItem> returning) {
     Returning results =
         plan_returning(returning, names_at(change_ ? change_->new_row : target_.slots.first), planner_);
     where_ = planner_.fold(where_);
@@ -102,12 +92,12 @@ class ModificationPlanner {
 
 }  // namespace
 
-TargetTable::TargetTable(const PgQuery__RangeVar& name, Planner& planner)
-    : table(planner.use_table(name)),
-      alias(name.alias == nullptr ? name.relname : name.alias->aliasname),
+TargetTable::TargetTable(const ast::TableRef& reference, Planner& planner)
+    : table(planner.use_table(reference.table)),
+      alias(reference.visible_name()),
       slots{&table, planner.add_slots(TableSlots::count(table))} {}
 
-Returning plan_returning(NodeList targets, const Names& names, Planner& planner) {
+Returning plan_returning(ast::List<ast::SelectItem> targets, const Names& names, Planner& planner) {
   if (targets.empty()) return {};
   NamedValues values = Clause(planner, names, "RETURNING").bind_targets(targets);
   if (values.empty()) fail(sqlstate::syntax_error, "RETURNING must have at least one column");
@@ -121,18 +111,18 @@ Returning plan_returning(NodeList targets, const Names& names, Planner& planner)
   return returning;
 }
 
-RowChange plan_set_clause(NodeList targets, const TargetTable& target, const Names& names, Planner& planner) {
+RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& target, const Names& names,
+                          Planner& planner) {
   Clause clause(planner, names, "UPDATE");
   std::vector<const Expression*> values;
-  for (const Node* node : targets) {
-    const Node& value = assigned_value(*node->res_target);
-    values.push_back(is_default(value) ? nullptr : clause.bind(value));
+  for (const ast::SetItem& item : targets) {
+    values.push_back(item.value->is<ast::DefaultValue>() ? nullptr : clause.bind(*item.value));
   }
 
   RowChange change{.old_row = target.slots.first, .new_row = planner.add_slots(target.table.columns.size())};
   for (size_t i = 0; i < targets.size(); ++i) {
-    const size_t position = target_column(target.table, targets[i]->res_target->name);
-    reject(targets[i]->res_target->n_indirection > 0, "assigning to part of a column");
+    const size_t position = target_column(target.table, targets[i].column);
+    reject(targets[i].sets_part, "assigning to part of a column");
     const Column& column = target.table.columns[position];
     const Slot slot = change.new_row + static_cast<Slot>(position);
     const Expression* value = values[i] == nullptr
@@ -151,17 +141,15 @@ RowChange plan_set_clause(NodeList targets, const TargetTable& target, const Nam
   return change;
 }
 
-std::unique_ptr<Command> plan_update(const PgQuery__UpdateStmt& update, Planner& planner) {
-  ModificationPlanner steps(*update.relation, nodes(update.from_clause, update.n_from_clause),
-                            update.where_clause, planner);
-  steps.bind_set_clause(nodes(update.target_list, update.n_target_list));
-  return steps.plan(nodes(update.returning_list, update.n_returning_list));
+std::unique_ptr<Command> plan_update(const ast::UpdateStmt& update, Planner& planner) {
+  ModificationPlanner steps(update.target, update.from, update.where, planner);
+  steps.bind_set_clause(update.set);
+  return steps.plan(update.returning);
 }
 
-std::unique_ptr<Command> plan_delete(const PgQuery__DeleteStmt& deletion, Planner& planner) {
-  ModificationPlanner steps(*deletion.relation, nodes(deletion.using_clause, deletion.n_using_clause),
-                            deletion.where_clause, planner);
-  return steps.plan(nodes(deletion.returning_list, deletion.n_returning_list));
+std::unique_ptr<Command> plan_delete(const ast::DeleteStmt& deletion, Planner& planner) {
+  ModificationPlanner steps(deletion.target, deletion.using_items, deletion.where, planner);
+  return steps.plan(deletion.returning);
 }
 
 }  // namespace spillway::sql

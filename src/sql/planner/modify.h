@@ -8,12 +8,12 @@
 
 namespace spillway::sql {
 
-std::unique_ptr<Command> plan_update(const PgQuery__UpdateStmt& update, Planner& planner);
-std::unique_ptr<Command> plan_delete(const PgQuery__DeleteStmt& deletion, Planner& planner);
+std::unique_ptr<Command> plan_update(const ast::UpdateStmt& update, Planner& planner);
+std::unique_ptr<Command> plan_delete(const ast::DeleteStmt& deletion, Planner& planner);
 
 // The table that a statement writes, with a row of it in the frame.
 struct TargetTable {
-  TargetTable(const PgQuery__RangeVar& name, Planner& planner);
+  TargetTable(const ast::TableRef& reference, Planner& planner);
 
   // Its names, for a row that begins at `first`.
   Names names_at(Slot first, Planner& planner) const {
@@ -25,9 +25,8 @@ struct TargetTable {
   TableSlots slots;
 };
 
-Returning plan_returning(NodeList targets, const Names& names, Planner& planner);
-RowChange plan_set_clause(NodeList targets, const TargetTable& target, const Names& names, Planner& planner);
-
-inline bool is_default(const Node& node) { return node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT; }
+Returning plan_returning(ast::List<ast::SelectItem> targets, const Names& names, Planner& planner);
+RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& target, const Names& names,
+                          Planner& planner);
 
 }  // namespace spillway::sql

@@ -13,14 +13,12 @@ constexpr size_t max_slots = 1 << 16;
 
 }  // namespace
 
-const Table& Planner::use_table(const PgQuery__RangeVar& name) {
-  reject(is_given(name.catalogname), "a name qualified by a database");
-  const Table* table =
-      plan_.search_path.reaches_public(name.schemaname) ? schema().owner_of(name.relname) : nullptr;
+const Table& Planner::use_table(const ast::ObjectName& name) {
+  const Table* table = plan_.search_path.reaches_public(name.schema) ? schema().owner_of(name.name) : nullptr;
   if (table == nullptr) fail_undefined_table(name);
-  if (table->name != name.relname) {
-    reject(table->find_sequence(name.relname) != nullptr, "using a sequence as a table");
-    fail(sqlstate::wrong_object_type, R"("{}" is an index)", name.relname);
+  if (table->name != name.name) {
+    reject(table->find_sequence(name.name) != nullptr, "using a sequence as a table");
+    fail(sqlstate::wrong_object_type, R"("{}" is an index)", name.name);
   }
   use_table(*table);
   return *table;
@@ -87,7 +85,7 @@ void Planner::hint(const KeyHint& place) {
   plan_.hints.push_back(std::move(known));
 }
 
-void Planner::check_with(const PgQuery__WithClause* clause) const {
+void Planner::check_with(const ast::WithClause* clause) const {
   reject(clause != nullptr && clause != accepted_with_, "WITH anywhere but at the head of a statement");
 }
 
@@ -96,11 +94,10 @@ const CommonTable* Planner::find_common_table(std::string_view name) const {
   return found == common_tables_.end() ? nullptr : *found;
 }
 
-void fail_undefined_table(const PgQuery__RangeVar& name) {
-  SqlError error(sqlstate::undefined_table,
-                 fmt::format(R"(relation "{}{}{}" does not exist)", name.schemaname,
-                             is_given(name.schemaname) ? "." : "", name.relname));
-  error.position = name.location + 1;
+void fail_undefined_table(const ast::ObjectName& name) {
+  SqlError error(sqlstate::undefined_table, fmt::format(R"(relation "{}{}{}" does not exist)", name.schema,
+                                                        name.schema.empty() ? "" : ".", name.name));
+  error.position = name.position;
   throw error;
 }
 

@@ -39,7 +39,7 @@ class Planner {
   ParameterTypes& parameters() { return parameters_; }
 
   // Finds the table, or fails with 42P01, and has it locked whenever the plan runs.
-  const Table& use_table(const PgQuery__RangeVar& name);
+  const Table& use_table(const ast::ObjectName& name);
   void use_table(const Table& table);
 
   // The first of `count` consecutive slots.
@@ -61,8 +61,8 @@ class Planner {
   std::vector<EnclosingQuery>& enclosing_queries() { return enclosing_queries_; }
 
   // WITH is accepted only at the head of a statement.
-  void accept_with(const PgQuery__WithClause* clause) { accepted_with_ = clause; }
-  void check_with(const PgQuery__WithClause* clause) const;
+  void accept_with(const ast::WithClause* clause) { accepted_with_ = clause; }
+  void check_with(const ast::WithClause* clause) const;
   void add_common_table(const CommonTable& table) { common_tables_.push_back(&table); }
   // Null if no entry so far has this name.
   const CommonTable* find_common_table(std::string_view name) const;
@@ -74,7 +74,7 @@ class Planner {
   Binder binder_;
   std::vector<bool> used_;
   std::vector<EnclosingQuery> enclosing_queries_;
-  const PgQuery__WithClause* accepted_with_ = nullptr;
+  const ast::WithClause* accepted_with_ = nullptr;
   std::vector<const CommonTable*> common_tables_;
   std::vector<const CommonTable*> common_tables_read_;
 };
@@ -84,20 +84,12 @@ inline bool is_safe_to_look_ahead(const Expression& value) {
   return !value.depends_on.is_volatile && !value.depends_on.statement;
 }
 
-[[noreturn]] void fail_undefined_table(const PgQuery__RangeVar& name);
-
-// For the clauses of a statement that are valid PostgreSQL, and are not implemented.
-inline void reject(bool is_present, std::string_view feature) {
-  if (is_present) unsupported(feature);
-}
+[[noreturn]] void fail_undefined_table(const ast::ObjectName& name);
 
 // Planning compares the entries of a list with one another, which takes quadratic time.
 inline void limit_list(size_t entries, std::string_view list) {
   constexpr size_t most = 1664;
   if (entries > most) fail(sqlstate::too_many_columns, "{} can have at most {} entries", list, most);
 }
-
-// protobuf-c gives absent text as an empty string.
-inline bool is_given(const char* text) { return text != nullptr && *text != '\0'; }
 
 }  // namespace spillway::sql

@@ -39,16 +39,12 @@ PlannedQuery plan_unnest(Expressions arrays, Planner& planner) {
 
 }  // namespace
 
-PlannedQuery plan_values(NodeList rows, Planner& planner) {
+PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner) {
   const Names none;
   Clause clause(planner, none, "VALUES");
-  std::vector<std::vector<const Expression*>> columns(items_of(*rows.front()).size());
-  for (const Node* row : rows) {
-    const NodeList items = items_of(*row);
-    if (items.size() != columns.size()) {
-      fail(sqlstate::syntax_error, "VALUES lists must all be the same length");
-    }
-    for (size_t i = 0; i < items.size(); ++i) columns[i].push_back(clause.bind(*items[i]));
+  std::vector<std::vector<const Expression*>> columns(rows.front().size());
+  for (const ast::Exprs row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) columns[i].push_back(clause.bind(row[i]));
   }
 
   PlannedQuery query{.first = planner.add_slots(columns.size())};
@@ -64,8 +60,8 @@ PlannedQuery plan_values(NodeList rows, Planner& planner) {
   return query;
 }
 
-PlannedQuery plan_union(const PgQuery__SelectStmt& select, Planner& planner) {
-  std::array sides{plan_operand(*select.larg, planner), plan_operand(*select.rarg, planner)};
+PlannedQuery plan_union(const ast::SetOperation& operation, Planner& planner) {
+  std::array sides{plan_operand(*operation.left, planner), plan_operand(*operation.right, planner)};
   const size_t width = sides[0].columns.size();
   if (sides[1].columns.size() != width) {
     fail(sqlstate::syntax_error, "each UNION query must have the same number of columns");
@@ -90,20 +86,18 @@ PlannedQuery plan_union(const PgQuery__SelectStmt& select, Planner& planner) {
   return query;
 }
 
-PlannedQuery plan_table_function(const PgQuery__RangeFunction& function, Planner& planner) {
-  reject(function.ordinality, "WITH ORDINALITY");
-  reject(function.is_rowsfrom || function.n_coldeflist > 0, "ROWS FROM or a column definition list");
-  const Node& node = *items_of(*function.functions[0]).front();
-  reject(node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL, "this expression in FROM");
-  const PgQuery__FuncCall& call = *node.func_call;
-  reject(call.agg_distinct || call.func_variadic || call.n_agg_order > 0, "this form of call in FROM");
+PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& planner) {
+  reject(function.with_ordinality, "WITH ORDINALITY");
+  reject(!function.call->is<ast::FunctionCall>(), "this expression in FROM");
+  const ast::FunctionCall& call = *function.call->as<ast::FunctionCall>();
+  reject(call.distinct || !call.order_by.empty(), "this form of call in FROM");
 
   const Names none;
   Clause clause(planner, none, "functions in FROM");
   std::vector<const Expression*> arguments;
-  for (const Node* argument : nodes(call.args, call.n_args)) arguments.push_back(clause.bind(*argument));
+  for (const ast::Expr& argument : call.arguments) arguments.push_back(clause.bind(argument));
 
-  const std::string_view name = last_name(nodes(call.funcname, call.n_funcname));
+  const std::string_view name = call.name.name;
   if (name == "generate_series" && (arguments.size() == 2 || arguments.size() == 3)) {
     return plan_series(arguments, planner);
   }

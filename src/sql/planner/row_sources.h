@@ -5,10 +5,10 @@
 
 namespace spillway::sql {
 
-PlannedQuery plan_values(NodeList rows, Planner& planner);
+PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner);
 // The rows of both sides, duplicates included.
-PlannedQuery plan_union(const PgQuery__SelectStmt& select, Planner& planner);
+PlannedQuery plan_union(const ast::SetOperation& operation, Planner& planner);
 // generate_series or unnest. Its columns have the function's name.
-PlannedQuery plan_table_function(const PgQuery__RangeFunction& function, Planner& planner);
+PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& planner);
 
 }  // namespace spillway::sql

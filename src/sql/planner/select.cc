@@ -15,12 +15,14 @@ namespace spillway::sql {
 namespace {
 
 // Empty unless the node is a column name without a table.
-std::string_view bare_name(const Node& node) {
-  const bool is_bare = node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF && node.column_ref->n_fields == 1;
-  return is_bare ? string_of(*node.column_ref->fields[0]) : std::string_view();
+std::string_view bare_name(const ast::Expr& node) {
+  const auto* reference = node.as<ast::ColumnRef>();
+  return reference != nullptr && reference->table.empty() ? reference->column : std::string_view();
 }
 
-bool is_union(const PgQuery__SelectStmt& select) { return select.op == PG_QUERY__SET_OPERATION__SETOP_UNION; }
+bool is_union(const ast::SelectStmt& select) {
+  return select.set_operation != nullptr && select.set_operation->kind == ast::SetOperation::Kind::set_union;
+}
 
 // Not counting those inside a subquery, which PostgreSQL does not postpone.
 bool has_volatile_call(const Expression& node) {
@@ -28,41 +30,35 @@ bool has_volatile_call(const Expression& node) {
   return std::ranges::any_of(node.arguments, [](const Expression* one) { return has_volatile_call(*one); });
 }
 
-void reject_unsupported(const PgQuery__SelectStmt& select) {
-  reject(select.op != PG_QUERY__SET_OPERATION__SETOP_NONE && !is_union(select), "INTERSECT or EXCEPT");
-  limit_list(select.n_sort_clause, "ORDER BY");
-  limit_list(select.n_group_clause, "GROUP BY");
-  reject(select.into_clause != nullptr, "SELECT INTO");
-  reject(select.n_window_clause > 0, "WINDOW");
-  reject(select.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES, "WITH TIES");
-  reject(
-      select.n_distinct_clause > 0 && select.distinct_clause[0]->node_case != PG_QUERY__NODE__NODE__NOT_SET,
-      "DISTINCT ON");
+void reject_unsupported(const ast::SelectStmt& select) {
+  reject(select.set_operation != nullptr && !is_union(select), "INTERSECT or EXCEPT");
+  limit_list(select.order_by.size(), "ORDER BY");
+  limit_list(select.group_by.size(), "GROUP BY");
+  reject(!select.distinct_on.empty(), "DISTINCT ON");
 }
 
 class SelectPlanner {
  public:
-  SelectPlanner(const PgQuery__SelectStmt& select, Planner& planner)
+  SelectPlanner(const ast::SelectStmt& select, Planner& planner)
       : select_(select),
         planner_(planner),
         from_(planner),
         grouping_(from_, planner),
-        is_distinct_(select.n_distinct_clause > 0 || (is_union(select) && !select.all)) {
+        is_distinct_(select.distinct || (is_union(select) && !select.set_operation->all)) {
     reject_unsupported(select);
-    planner.check_with(select.with_clause);
+    planner.check_with(select.with);
     planner.plan().is_query = true;
   }
 
   // The clauses are bound in PostgreSQL's order, so that the same mistake is reported first.
   void bind_targets() {
-    if (select_.n_values_lists > 0 || is_union(select_)) {
-      from_.add_unnamed(is_union(select_)
-                            ? plan_union(select_, planner_)
-                            : plan_values(nodes(select_.values_lists, select_.n_values_lists), planner_));
+    if (!select_.values.empty() || is_union(select_)) {
+      from_.add_unnamed(is_union(select_) ? plan_union(*select_.set_operation, planner_)
+                                          : plan_values(select_.values, planner_));
       targets_.assign(from_.names().columns().begin(), from_.names().columns().end());
     } else {
-      for (const Node* item : nodes(select_.from_clause, select_.n_from_clause)) from_.add(*item);
-      targets_ = with_aggregates("SELECT").bind_targets(nodes(select_.target_list, select_.n_target_list));
+      for (const ast::FromItem& item : select_.from) from_.add(item);
+      targets_ = with_aggregates("SELECT").bind_targets(select_.targets);
     }
     visible_ = targets_.size();
   }
@@ -79,17 +75,17 @@ class SelectPlanner {
   }
 
   void bind_other_clauses(std::span<const Type> destinations) {
-    const Expression* where = Clause(planner_, from_.names(), "WHERE").bind_condition(select_.where_clause);
-    having_ = with_aggregates("HAVING").bind_condition(select_.having_clause);
+    const Expression* where = Clause(planner_, from_.names(), "WHERE").bind_condition(select_.where);
+    having_ = with_aggregates("HAVING").bind_condition(select_.having);
     resolve_target_types(destinations);
-    for (const Node* item : nodes(select_.sort_clause, select_.n_sort_clause)) bind_order_key(*item->sort_by);
-    for (const Node* item : nodes(select_.group_clause, select_.n_group_clause)) bind_group_key(*item);
-    window_.offset = bind_row_count(select_.limit_offset, "OFFSET");
-    window_.count = bind_row_count(select_.limit_count, "LIMIT");
+    for (const ast::SortItem& item : select_.order_by) bind_order_key(item);
+    for (const ast::Expr& item : select_.group_by) bind_group_key(item);
+    window_.offset = bind_row_count(select_.offset, "OFFSET");
+    window_.count = bind_row_count(select_.limit, "LIMIT");
 
-    const bool locks_rows = select_.n_locking_clause > 0;
+    const bool locks_rows = !select_.locking.empty();
     reject(locks_rows && (is_grouped() || is_distinct_), "FOR UPDATE with DISTINCT, GROUP BY or aggregates");
-    locks_ = plan_row_locks(nodes(select_.locking_clause, select_.n_locking_clause), from_, planner_);
+    locks_ = plan_row_locks(select_.locking, from_, planner_);
     if (is_grouped()) {
       for (NamedValue& target : targets_) target.value = grouping_.over_groups(*target.value);
       if (having_ != nullptr) having_ = grouping_.over_groups(*having_);
@@ -127,7 +123,7 @@ class SelectPlanner {
   bool is_grouped() const { return grouping_.is_needed() || having_ != nullptr; }
 
   void resolve_target_types(std::span<const Type> destinations) {
-    const bool needs_ordering = is_distinct_ || select_.n_group_clause > 0;
+    const bool needs_ordering = is_distinct_ || !select_.group_by.empty();
     for (size_t i = 0; i < targets_.size(); ++i) {
       const Expression*& value = targets_[i].value;
       if (value->type.is(TypeId::unknown) && i < destinations.size() && !needs_ordering) {
@@ -138,12 +134,12 @@ class SelectPlanner {
   }
 
   // ORDER BY and GROUP BY may refer to an output by its name or its number.
-  std::optional<size_t> find_output(const Node& node, std::string_view clause) const {
-    if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) {
-      if (node.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
+  std::optional<size_t> find_output(const ast::Expr& node, std::string_view clause) const {
+    if (const auto* literal = node.as<ast::Literal>()) {
+      if (literal->kind != ast::Literal::Kind::integer) {
         fail(sqlstate::syntax_error, "non-integer constant in {}", clause);
       }
-      const int32_t number = node.a_const->ival->ival;
+      const int32_t number = literal->integer;
       if (number >= 1 && static_cast<size_t>(number) <= visible_) return number - 1;
       fail(sqlstate::invalid_column_reference, "{} position {} is not in select list", clause, number);
     }
@@ -171,16 +167,15 @@ class SelectPlanner {
     return targets_.size() - 1;
   }
 
-  void bind_order_key(const PgQuery__SortBy& key) {
-    reject(key.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_USING, "ORDER BY ... USING");
-    std::optional<size_t> target = find_output(*key.node, "ORDER BY");
-    reject(!target && is_union(select_) && bare_name(*key.node).empty(), "ordering a UNION by an expression");
-    if (!target) target = find_or_add_target(with_aggregates("ORDER BY").bind_value(*key.node));
-    order_.push_back(
-        {*target, is_descending(key.sortby_dir), has_nulls_first(key.sortby_dir, key.sortby_nulls)});
+  void bind_order_key(const ast::SortItem& key) {
+    std::optional<size_t> target = find_output(*key.value, "ORDER BY");
+    reject(!target && is_union(select_) && bare_name(*key.value).empty(),
+           "ordering a UNION by an expression");
+    if (!target) target = find_or_add_target(with_aggregates("ORDER BY").bind_value(*key.value));
+    order_.push_back({*target, key.descending, key.nulls_first});
   }
 
-  void bind_group_key(const Node& node) {
+  void bind_group_key(const ast::Expr& node) {
     const bool is_input_column = from_.names().find({}, bare_name(node)) != nullptr;
     const std::optional<size_t> target = is_input_column ? std::nullopt : find_output(node, "GROUP BY");
     const Expression* key =
@@ -191,7 +186,7 @@ class SelectPlanner {
     grouping_.add_key(key);
   }
 
-  const Expression* bind_row_count(const Node* node, std::string_view clause) {
+  const Expression* bind_row_count(const ast::Expr* node, std::string_view clause) {
     if (node == nullptr) return nullptr;
     const Expression* count =
         planner_.binder().require(Clause(planner_, from_.names(), clause).bind(*node), TypeId::int8, clause);
@@ -276,7 +271,7 @@ class SelectPlanner {
     return lock_rows;
   }
 
-  const PgQuery__SelectStmt& select_;
+  const ast::SelectStmt& select_;
   Planner& planner_;
   FromClause from_;
   Grouping grouping_;
@@ -292,16 +287,15 @@ class SelectPlanner {
 
 }  // namespace
 
-PlannedQuery plan_query(const PgQuery__SelectStmt& select, Planner& planner,
-                        std::span<const Type> destinations) {
+PlannedQuery plan_query(const ast::SelectStmt& select, Planner& planner, std::span<const Type> destinations) {
   SelectPlanner steps(select, planner);
   steps.bind_targets();
   steps.bind_other_clauses(destinations);
   return steps.plan();
 }
 
-PlannedQuery plan_operand(const PgQuery__SelectStmt& select, Planner& planner) {
-  reject(select.n_locking_clause > 0, "FOR UPDATE in a UNION");
+PlannedQuery plan_operand(const ast::SelectStmt& select, Planner& planner) {
+  reject(!select.locking.empty(), "FOR UPDATE in a UNION");
   SelectPlanner steps(select, planner);
   steps.bind_targets();
   std::vector<const Expression*> untyped = steps.take_untyped_targets();
@@ -311,7 +305,7 @@ PlannedQuery plan_operand(const PgQuery__SelectStmt& select, Planner& planner) {
   return query;
 }
 
-std::unique_ptr<Command> plan_select(const PgQuery__SelectStmt& select, Planner& planner) {
+std::unique_ptr<Command> plan_select(const ast::SelectStmt& select, Planner& planner) {
   PlannedQuery query = plan_query(select, planner);
   return std::make_unique<Query>(std::move(query.root), query.first, std::move(query.columns));
 }
@@ -332,13 +326,6 @@ std::unique_ptr<Command> plan_table_scan(Planner& planner, const Table& table,
   }
   OperatorPointer root = with_projection(make_scan(slots, table.name, {}, planner), std::move(outputs));
   return std::make_unique<Query>(std::move(root), first, std::move(described));
-}
-
-bool is_descending(PgQuery__SortByDir direction) { return direction == PG_QUERY__SORT_BY_DIR__SORTBY_DESC; }
-
-bool has_nulls_first(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls) {
-  if (nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) return is_descending(direction);
-  return nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
 }
 
 }  // namespace spillway::sql

@@ -21,19 +21,15 @@ struct PlannedQuery {
 };
 
 // An output of unknown type, such as a bare string, gets its type from `destinations`, or is text.
-PlannedQuery plan_query(const PgQuery__SelectStmt& select, Planner& planner,
+PlannedQuery plan_query(const ast::SelectStmt& select, Planner& planner,
                         std::span<const Type> destinations = {});
 
 // For a side of a UNION, where the other side has a say in the types.
-PlannedQuery plan_operand(const PgQuery__SelectStmt& select, Planner& planner);
+PlannedQuery plan_operand(const ast::SelectStmt& select, Planner& planner);
 
-std::unique_ptr<Command> plan_select(const PgQuery__SelectStmt& select, Planner& planner);
+std::unique_ptr<Command> plan_select(const ast::SelectStmt& select, Planner& planner);
 // These columns of every row, for COPY.
 std::unique_ptr<Command> plan_table_scan(Planner& planner, const Table& table,
                                          std::span<const size_t> columns);
-
-// How ORDER BY and CREATE INDEX spell an order.
-bool is_descending(PgQuery__SortByDir direction);
-bool has_nulls_first(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls);
 
 }  // namespace spillway::sql

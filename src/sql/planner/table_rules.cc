@@ -2,6 +2,7 @@
 
 #include "sql/executor/sequences.h"
 #include "sql/expression/tree.h"
+#include "sql/parser/deparse.h"
 #include "sql/planner/clause.h"
 #include "sql/types/codecs/codec.h"
 
@@ -12,7 +13,7 @@ class CheckClause : public Clause {
  public:
   using Clause::Clause;
 
-  PlannedSubquery subquery(const PgQuery__SelectStmt& /*select*/) override {
+  PlannedSubquery subquery(const ast::SelectStmt& /*select*/) override {
     fail(sqlstate::feature_not_supported, "cannot use subquery in a check constraint or DEFAULT expression");
   }
 };
@@ -28,18 +29,18 @@ class DefaultClause final : public CheckClause {
 
 }  // namespace
 
-const Expression* bind_default(const Node& expression, const Column& column, Planner& planner) {
+const Expression* bind_default(const ast::Expr& expression, const Column& column, Planner& planner) {
   const Names none;
   const Expression* value = DefaultClause(planner, none, "DEFAULT expressions").bind(expression);
   return planner.binder().assign(value, column.type, column.name);
 }
 
-const Expression* bind_check(const Node& expression, const Table& table, Planner& planner) {
+const Expression* bind_check(const ast::Expr& expression, const Table& table, Planner& planner) {
   const Names names(table.name, columns_of(table, 0, planner.arena()));
   return CheckClause(planner, names, "CHECK").bind_condition(&expression);
 }
 
-std::string stored_text(const Node& written, const Expression& bound, const TimeContext& time) {
+std::string stored_text(const ast::Expr& written, const Expression& bound, const TimeContext& time) {
   Respellings respellings;
   sql::visit(bound, [&](const Expression& node) {
     if (node.kind != ExpressionKind::cast || !node.argument(0).type.is(TypeId::unknown)) return true;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sql/executor/writes/table_writer.h"
+#include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 
 namespace spillway::sql {
@@ -11,8 +12,8 @@ class StoredExpression {
  public:
   explicit StoredExpression(const std::string& text) : tree_("SELECT " + text) {}
 
-  const Node& node() const {
-    return *tree_.statements().front().node->select_stmt->target_list[0]->res_target->val;
+  const ast::Expr& node() const {
+    return *tree_.statements().front().node->as<ast::SelectStmt>()->targets.front().value;
   }
 
  private:
@@ -20,13 +21,13 @@ class StoredExpression {
 };
 
 // These bind without folding, and fail on what may not appear in a definition.
-const Expression* bind_default(const Node& expression, const Column& column, Planner& planner);
+const Expression* bind_default(const ast::Expr& expression, const Column& column, Planner& planner);
 // Over a frame that is just the table's row.
-const Expression* bind_check(const Node& expression, const Table& table, Planner& planner);
+const Expression* bind_check(const ast::Expr& expression, const Table& table, Planner& planner);
 
 // The text to keep in the catalog. A literal such as '2024-01-01' or 'now' is read once, here, so that
 // it means the same to sessions in other time zones and at later times.
-std::string stored_text(const Node& written, const Expression& bound, const TimeContext& time);
+std::string stored_text(const ast::Expr& written, const Expression& bound, const TimeContext& time);
 
 // What the column gets when a statement gives it no value.
 const Expression* plan_default(const Column& column, Planner& planner);

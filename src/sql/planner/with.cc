@@ -9,77 +9,61 @@ namespace {
 
 constexpr size_t max_common_tables = 32;
 
-const PgQuery__WithClause* with_clause_of(const Node& statement) {
-  switch (statement.node_case) {
-    case PG_QUERY__NODE__NODE_SELECT_STMT:
-      return statement.select_stmt->with_clause;
-    case PG_QUERY__NODE__NODE_INSERT_STMT:
-      return statement.insert_stmt->with_clause;
-    case PG_QUERY__NODE__NODE_UPDATE_STMT:
-      return statement.update_stmt->with_clause;
-    case PG_QUERY__NODE__NODE_DELETE_STMT:
-      return statement.delete_stmt->with_clause;
-    default:
-      return nullptr;
-  }
+const ast::WithClause* with_clause_of(const ast::Stmt& statement) {
+  if (const auto* select = statement.as<ast::SelectStmt>()) return select->with;
+  if (const auto* insert = statement.as<ast::InsertStmt>()) return insert->with;
+  if (const auto* update = statement.as<ast::UpdateStmt>()) return update->with;
+  if (const auto* deletion = statement.as<ast::DeleteStmt>()) return deletion->with;
+  return nullptr;
 }
 
-std::unique_ptr<Command> plan_body(const Node& statement, Planner& planner) {
+std::unique_ptr<Command> plan_body(const ast::Stmt& statement, Planner& planner) {
   planner.check_with(with_clause_of(statement));
-  switch (statement.node_case) {
-    case PG_QUERY__NODE__NODE_SELECT_STMT:
-      return plan_select(*statement.select_stmt, planner);
-    case PG_QUERY__NODE__NODE_INSERT_STMT:
-      return plan_insert(*statement.insert_stmt, planner);
-    case PG_QUERY__NODE__NODE_UPDATE_STMT:
-      return plan_update(*statement.update_stmt, planner);
-    case PG_QUERY__NODE__NODE_DELETE_STMT:
-      return plan_delete(*statement.delete_stmt, planner);
-    default:
-      return nullptr;
-  }
+  if (const auto* select = statement.as<ast::SelectStmt>()) return plan_select(*select, planner);
+  if (const auto* insert = statement.as<ast::InsertStmt>()) return plan_insert(*insert, planner);
+  if (const auto* update = statement.as<ast::UpdateStmt>()) return plan_update(*update, planner);
+  if (const auto* deletion = statement.as<ast::DeleteStmt>()) return plan_delete(*deletion, planner);
+  return nullptr;
 }
 
-std::unique_ptr<CommonTable> plan_common_table(const PgQuery__CommonTableExpr& entry, Planner& planner) {
-  if (planner.find_common_table(entry.ctename) != nullptr) {
-    fail(sqlstate::duplicate_alias, R"(WITH query name "{}" specified more than once)", entry.ctename);
+std::unique_ptr<CommonTable> plan_common_table(const ast::CommonTableExpr& entry, Planner& planner) {
+  if (planner.find_common_table(entry.name) != nullptr) {
+    fail(sqlstate::duplicate_alias, R"(WITH query name "{}" specified more than once)", entry.name);
   }
-  reject(entry.search_clause != nullptr || entry.cycle_clause != nullptr, "SEARCH or CYCLE");
   auto table = std::make_unique<CommonTable>();
-  table->name = entry.ctename;
-  table->writes = entry.ctequery->node_case != PG_QUERY__NODE__NODE_SELECT_STMT;
-  table->command = plan_body(*entry.ctequery, planner);
-  reject(table->command == nullptr, "this statement in WITH");
+  table->name = entry.name;
+  table->writes = !entry.statement->is<ast::SelectStmt>();
+  table->command = plan_body(*entry.statement, planner);
   table->columns = table->command->columns();
   table->inputs = std::exchange(planner.common_tables_read(), {});
 
   const size_t width = table->columns ? table->columns->size() : 0;
-  if (entry.n_aliascolnames > width) {
+  if (entry.columns.size() > width) {
     fail(sqlstate::invalid_column_reference,
          R"(WITH query "{}" has {} columns available but {} columns specified)", table->name, width,
-         entry.n_aliascolnames);
+         entry.columns.size());
   }
-  for (size_t i = 0; i < entry.n_aliascolnames; ++i) {
-    (*table->columns)[i].name = string_of(*entry.aliascolnames[i]);
+  for (size_t i = 0; i < entry.columns.size(); ++i) {
+    (*table->columns)[i].name = entry.columns[i];
   }
   return table;
 }
 
 }  // namespace
 
-std::unique_ptr<Command> plan_data_statement(const Node& statement, Planner& planner) {
-  const PgQuery__WithClause* with = with_clause_of(statement);
+std::unique_ptr<Command> plan_data_statement(const ast::Stmt& statement, Planner& planner) {
+  const ast::WithClause* with = with_clause_of(statement);
   if (with == nullptr) return plan_body(statement, planner);
   reject(with->recursive, "WITH RECURSIVE");
-  if (with->n_ctes > max_common_tables) {
+  if (with->entries.size() > max_common_tables) {
     fail(sqlstate::statement_too_complex, "WITH can have at most {} entries", max_common_tables);
   }
   planner.accept_with(with);
   planner.plan().needs_view = true;
 
   std::vector<std::unique_ptr<CommonTable>> tables;
-  for (const Node* entry : nodes(with->ctes, with->n_ctes)) {
-    planner.add_common_table(*tables.emplace_back(plan_common_table(*entry->common_table_expr, planner)));
+  for (const ast::CommonTableExpr& entry : with->entries) {
+    planner.add_common_table(*tables.emplace_back(plan_common_table(entry, planner)));
     planner.plan().may_meet_rows_twice |= tables.back()->writes;
   }
   return with_common_tables(std::move(tables), plan_body(statement, planner));

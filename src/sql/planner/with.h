@@ -8,7 +8,7 @@
 namespace spillway::sql {
 
 // Null unless it is a SELECT, an INSERT, an UPDATE or a DELETE.
-std::unique_ptr<Command> plan_data_statement(const Node& statement, Planner& planner);
+std::unique_ptr<Command> plan_data_statement(const ast::Stmt& statement, Planner& planner);
 
 PlannedQuery read_common_table(const CommonTable& table, Planner& planner);
 

@@ -8,9 +8,9 @@
 
 namespace spillway::sql {
 
-std::unique_ptr<Command> plan_declare(const PgQuery__DeclareCursorStmt& statement, Planner& planner);
-std::unique_ptr<Command> plan_fetch(const PgQuery__FetchStmt& statement, Planner& planner,
+std::unique_ptr<Command> plan_declare(const ast::DeclareStmt& statement, Planner& planner);
+std::unique_ptr<Command> plan_fetch(const ast::FetchStmt& statement, Planner& planner,
                                     const Cursors& cursors);
-std::unique_ptr<Command> plan_close(const PgQuery__ClosePortalStmt& statement);
+std::unique_ptr<Command> plan_close(const ast::CloseStmt& statement);
 
 }  // namespace spillway::sql

@@ -22,22 +22,17 @@ class Explain final : public Command {
   Explanation explanation_;
 };
 
-bool is_off(const Node* value) {
-  if (value == nullptr) return false;
-  if (value->node_case == PG_QUERY__NODE__NODE_INTEGER) return value->integer->ival == 0;
-  return string_of(*value) == "off" || string_of(*value) == "false";
+bool is_off(const ast::Option& option) {
+  return option.value == "off" || option.value == "false" || option.value == "0";
 }
 
 }  // namespace
 
-std::unique_ptr<Command> plan_explain(const PgQuery__ExplainStmt& statement, Planner& planner) {
-  for (const Node* option : nodes(statement.options, statement.n_options)) {
-    if (!is_off(option->def_elem->arg)) {
-      unsupported(fmt::format("the EXPLAIN option {}", option->def_elem->defname));
-    }
+std::unique_ptr<Command> plan_explain(const ast::ExplainStmt& statement, Planner& planner) {
+  for (const ast::Option& option : statement.options) {
+    if (!is_off(option)) unsupported(fmt::format("the EXPLAIN option {}", option.name));
   }
-  const std::unique_ptr<Command> command = plan_data_statement(*statement.query, planner);
-  reject(!command, "EXPLAIN of this statement");
+  const std::unique_ptr<Command> command = plan_data_statement(*statement.statement, planner);
 
   Plan& plan = planner.plan();
   Explanation explanation;

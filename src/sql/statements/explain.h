@@ -6,6 +6,6 @@
 
 namespace spillway::sql {
 
-std::unique_ptr<Command> plan_explain(const PgQuery__ExplainStmt& statement, Planner& planner);
+std::unique_ptr<Command> plan_explain(const ast::ExplainStmt& statement, Planner& planner);
 
 }  // namespace spillway::sql

@@ -1,5 +1,6 @@
 #include "sql/statements/housekeeping.h"
 
+#include "base/check.h"
 #include "sql/executor/action.h"
 #include "sql/executor/session_state.h"
 #include "sql/planner/table_rules.h"
@@ -23,20 +24,17 @@ void do_nothing(Execution& /*execution*/) {}
 
 }  // namespace
 
-std::unique_ptr<Command> plan_vacuum(const PgQuery__VacuumStmt& statement, Planner& planner) {
-  for (const Node* node : nodes(statement.rels, statement.n_rels)) {
-    const PgQuery__VacuumRelation& relation = *node->vacuum_relation;
-    const Table& table = planner.use_table(*relation.relation);
-    for (const Node* column : nodes(relation.va_cols, relation.n_va_cols)) {
-      target_column(table, string_of(*column));
-    }
+std::unique_ptr<Command> plan_vacuum(const ast::VacuumStmt& statement, Planner& planner) {
+  for (const ast::VacuumStmt::Target& target : statement.targets) {
+    const Table& table = planner.use_table(target.table);
+    for (const std::string_view column : target.columns) target_column(table, column);
   }
-  if (!statement.is_vacuumcmd) return make_action("ANALYZE", do_nothing);
+  if (statement.only_analyzes) return make_action("ANALYZE", do_nothing);
   return make_action("VACUUM",
                      [](Execution& execution) { execution.session().block.forbid_block("VACUUM"); });
 }
 
-std::unique_ptr<Command> plan_deallocate(const PgQuery__DeallocateStmt& statement) {
+std::unique_ptr<Command> plan_deallocate(const ast::DeallocateStmt& statement) {
   const std::string_view name = statement.name;
   return make_action(name.empty() ? "DEALLOCATE ALL" : "DEALLOCATE", [name](Execution& execution) {
     if (execution.client().deallocate(name) || name.empty()) return;
@@ -44,17 +42,18 @@ std::unique_ptr<Command> plan_deallocate(const PgQuery__DeallocateStmt& statemen
   });
 }
 
-std::unique_ptr<Command> plan_discard(const PgQuery__DiscardStmt& statement) {
-  switch (statement.target) {
-    case PG_QUERY__DISCARD_MODE__DISCARD_ALL:
+std::unique_ptr<Command> plan_discard(const ast::DiscardStmt& statement) {
+  switch (statement.kind) {
+    case ast::DiscardStmt::Kind::all:
       return make_action("DISCARD ALL", discard_all);
-    case PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES:
+    case ast::DiscardStmt::Kind::sequences:
       return make_action("DISCARD SEQUENCES", forget_sequence_values);
-    case PG_QUERY__DISCARD_MODE__DISCARD_PLANS:
+    case ast::DiscardStmt::Kind::plans:
       return make_action("DISCARD PLANS", do_nothing);
-    default:
+    case ast::DiscardStmt::Kind::temporary:
       return make_action("DISCARD TEMP", do_nothing);
   }
+  UNREACHABLE();
 }
 
 }  // namespace spillway::sql

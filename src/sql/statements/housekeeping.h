@@ -8,8 +8,8 @@
 namespace spillway::sql {
 
 // VACUUM and ANALYZE have nothing to do: tables hold no dead rows, and the planner no statistics.
-std::unique_ptr<Command> plan_vacuum(const PgQuery__VacuumStmt& statement, Planner& planner);
-std::unique_ptr<Command> plan_deallocate(const PgQuery__DeallocateStmt& statement);
-std::unique_ptr<Command> plan_discard(const PgQuery__DiscardStmt& statement);
+std::unique_ptr<Command> plan_vacuum(const ast::VacuumStmt& statement, Planner& planner);
+std::unique_ptr<Command> plan_deallocate(const ast::DeallocateStmt& statement);
+std::unique_ptr<Command> plan_discard(const ast::DiscardStmt& statement);
 
 }  // namespace spillway::sql

@@ -9,21 +9,14 @@
 namespace spillway::sql {
 namespace {
 
-std::string text_of(const Node& argument) {
-  reject(argument.node_case != PG_QUERY__NODE__NODE_A_CONST, "setting a parameter to an interval");
-  const PgQuery__AConst& constant = *argument.a_const;
-  if (constant.val_case == PG_QUERY__A__CONST__VAL_IVAL) return std::to_string(constant.ival->ival);
-  return constant.val_case == PG_QUERY__A__CONST__VAL_FVAL ? constant.fval->fval : constant.sval->sval;
-}
-
-std::string value_of(const PgQuery__VariableSetStmt& statement) {
+std::string value_of(const ast::SetStmt& statement) {
   const std::string_view name = statement.name;
-  if (statement.n_args > 1 && name != "search_path" && name != "datestyle") {
+  if (statement.values.size() > 1 && name != "search_path" && name != "datestyle") {
     fail(sqlstate::invalid_parameter_value, "SET {} takes only one argument", name);
   }
   std::vector<std::string> parts;
-  for (const Node* argument : nodes(statement.args, statement.n_args)) {
-    parts.push_back(name == "search_path" ? quote_identifier(text_of(*argument)) : text_of(*argument));
+  for (const std::string_view value : statement.values) {
+    parts.push_back(name == "search_path" ? quote_identifier(value) : std::string(value));
   }
   return fmt::format("{}", fmt::join(parts, ", "));
 }
@@ -34,28 +27,25 @@ void warn_outside_block(SessionState& session, std::string_view statement) {
                  fmt::format("{} can only be used in transaction blocks", statement));
 }
 
-void set_several(const PgQuery__VariableSetStmt& statement, SessionState& session) {
-  const std::string_view name = statement.name;
-  reject(name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT");
-  if (name == "TRANSACTION") warn_outside_block(session, "SET TRANSACTION");
-  set_transaction_modes(session, nodes(statement.args, statement.n_args),
-                        name == "TRANSACTION" ? "" : "default_", statement.is_local);
-}
-
-void set(const PgQuery__VariableSetStmt& statement, SessionState& session) {
+void set(const ast::SetStmt& statement, SessionState& session) {
   Settings& settings = session.settings;
-  if (statement.is_local) warn_outside_block(session, "SET LOCAL");
+  if (statement.local) warn_outside_block(session, "SET LOCAL");
+  using enum ast::SetStmt::Kind;
   switch (statement.kind) {
-    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
-      return settings.set(statement.name, value_of(statement), statement.is_local);
-    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT:
-      return settings.set(statement.name, settings.show(statement.name), statement.is_local);
-    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI:
-      return set_several(statement, session);
-    case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL:
+    case to_value:
+      return settings.set(statement.name, value_of(statement), statement.local);
+    case from_current:
+      return settings.set(statement.name, settings.show(statement.name), statement.local);
+    case to_default:
+    case reset:
+      return settings.set(statement.name, std::nullopt, statement.local);
+    case reset_all:
       return settings.reset_all();
-    default:
-      return settings.set(statement.name, std::nullopt, statement.is_local);
+    case transaction:
+      warn_outside_block(session, "SET TRANSACTION");
+      return set_transaction_modes(session, statement.modes, "", statement.local);
+    case session_characteristics:
+      return set_transaction_modes(session, statement.modes, "default_", statement.local);
   }
 }
 
@@ -73,25 +63,24 @@ class Show final : public Command {
 
 }  // namespace
 
-std::unique_ptr<Command> plan_set(const PgQuery__VariableSetStmt& statement) {
-  const bool resets = statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ||
-                      statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL;
+std::unique_ptr<Command> plan_set(const ast::SetStmt& statement) {
+  const bool resets =
+      statement.kind == ast::SetStmt::Kind::reset || statement.kind == ast::SetStmt::Kind::reset_all;
   return make_action(resets ? "RESET" : "SET", [&statement](Execution& execution) {
     set(statement, execution.session());
     execution.session().block.adopt_settings();
   });
 }
 
-std::unique_ptr<Command> plan_show(const PgQuery__VariableShowStmt& statement) {
-  reject(std::string_view(statement.name) == "all", "SHOW ALL");
+std::unique_ptr<Command> plan_show(const ast::ShowStmt& statement) {
   const Parameter* parameter = find_parameter(statement.name);
   return std::make_unique<Show>(parameter == nullptr ? statement.name : parameter->name);
 }
 
-void set_transaction_modes(SessionState& session, NodeList modes, std::string_view prefix, bool local) {
-  for (const Node* mode : modes) {
-    session.settings.set(fmt::format("{}{}", prefix, mode->def_elem->defname), text_of(*mode->def_elem->arg),
-                         local);
+void set_transaction_modes(SessionState& session, ast::List<ast::Option> modes, std::string_view prefix,
+                           bool local) {
+  for (const ast::Option& mode : modes) {
+    session.settings.set(fmt::format("{}{}", prefix, mode.name), mode.value, local);
   }
   session.block.adopt_settings();
 }

@@ -15,80 +15,88 @@
 namespace spillway::sql {
 namespace {
 
-template <typename Parsed>
-std::unique_ptr<Command> plan_ddl(std::string_view tag, void (*run)(const Parsed&, Execution&),
-                                  const Parsed* statement, Planner& planner) {
-  planner.plan().writes_as = tag;
-  planner.plan().is_query = true;
-  return make_action(tag, [=](Execution& execution) { run(*statement, execution); });
-}
+using CommandPointer = std::unique_ptr<Command>;
 
-std::unique_ptr<Command> plan_drop(const PgQuery__DropStmt* drop, Planner& planner) {
-  if (drop->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) {
-    return plan_ddl("DROP INDEX", drop_indexes, drop, planner);
+// One method for each kind of statement.
+class StatementPlanner {
+ public:
+  StatementPlanner(const ast::Stmt& statement, Planner& planner, SessionState& session)
+      : statement_(statement), planner_(planner), session_(session) {}
+
+  CommandPointer operator()(const ast::SelectStmt&) { return plan_data_statement(statement_, planner_); }
+  CommandPointer operator()(const ast::InsertStmt&) { return plan_data_statement(statement_, planner_); }
+  CommandPointer operator()(const ast::UpdateStmt&) { return plan_data_statement(statement_, planner_); }
+  CommandPointer operator()(const ast::DeleteStmt&) { return plan_data_statement(statement_, planner_); }
+
+  CommandPointer operator()(const ast::CreateTableStmt& node) {
+    return ddl("CREATE TABLE", create_table, node);
   }
-  reject(drop->remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
-         "DROP of anything but a table or an index");
-  return plan_ddl("DROP TABLE", drop_tables, drop, planner);
-}
-
-std::unique_ptr<Command> plan_other_statement(const Node& statement, Planner& planner,
-                                              SessionState& session) {
-  switch (statement.node_case) {
-    case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
-      return plan_transaction_control(*statement.transaction_stmt);
-    case PG_QUERY__NODE__NODE_CREATE_STMT:
-      return plan_ddl("CREATE TABLE", create_table, statement.create_stmt, planner);
-    case PG_QUERY__NODE__NODE_INDEX_STMT:
-      return plan_ddl("CREATE INDEX", create_index, statement.index_stmt, planner);
-    case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
-      return plan_ddl("ALTER TABLE", alter_table, statement.alter_table_stmt, planner);
-    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
-      return plan_ddl("TRUNCATE TABLE", truncate_tables, statement.truncate_stmt, planner);
-    case PG_QUERY__NODE__NODE_DROP_STMT:
-      return plan_drop(statement.drop_stmt, planner);
-    case PG_QUERY__NODE__NODE_COPY_STMT:
-      return plan_copy(*statement.copy_stmt, planner);
-    case PG_QUERY__NODE__NODE_EXPLAIN_STMT:
-      return plan_explain(*statement.explain_stmt, planner);
-    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
-      return plan_declare(*statement.declare_cursor_stmt, planner);
-    case PG_QUERY__NODE__NODE_FETCH_STMT:
-      return plan_fetch(*statement.fetch_stmt, planner, session.cursors);
-    case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
-      return plan_close(*statement.close_portal_stmt);
-    case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
-      return plan_set(*statement.variable_set_stmt);
-    case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
-      return plan_show(*statement.variable_show_stmt);
-    case PG_QUERY__NODE__NODE_VACUUM_STMT:
-      return plan_vacuum(*statement.vacuum_stmt, planner);
-    case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
-      return plan_deallocate(*statement.deallocate_stmt);
-    case PG_QUERY__NODE__NODE_DISCARD_STMT:
-      return plan_discard(*statement.discard_stmt);
-    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:  // Nothing can be listened to. Connection pools send it.
-      return make_action("UNLISTEN", [](Execution&) {});
-    case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:
-    case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
-    case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
-    case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
-      return plan_user_statement(statement, planner);
-    default:
-      unsupported(fmt::format("the statement {}", kind_name(statement)));
+  CommandPointer operator()(const ast::CreateIndexStmt& node) {
+    return ddl("CREATE INDEX", create_index, node);
   }
+  CommandPointer operator()(const ast::AlterTableStmt& node) { return ddl("ALTER TABLE", alter_table, node); }
+  CommandPointer operator()(const ast::TruncateStmt& node) {
+    return ddl("TRUNCATE TABLE", truncate_tables, node);
+  }
+  CommandPointer operator()(const ast::DropStmt& node) {
+    return node.kind == ast::DropStmt::Kind::index ? ddl("DROP INDEX", drop_indexes, node)
+                                                   : ddl("DROP TABLE", drop_tables, node);
+  }
+
+  CommandPointer operator()(const ast::TransactionStmt& node) { return plan_transaction_control(node); }
+  CommandPointer operator()(const ast::CopyStmt& node) { return plan_copy(node, planner_); }
+  CommandPointer operator()(const ast::ExplainStmt& node) { return plan_explain(node, planner_); }
+  CommandPointer operator()(const ast::DeclareStmt& node) { return plan_declare(node, planner_); }
+  CommandPointer operator()(const ast::FetchStmt& node) {
+    return plan_fetch(node, planner_, session_.cursors);
+  }
+  CommandPointer operator()(const ast::CloseStmt& node) { return plan_close(node); }
+  CommandPointer operator()(const ast::SetStmt& node) { return plan_set(node); }
+  CommandPointer operator()(const ast::ShowStmt& node) { return plan_show(node); }
+  CommandPointer operator()(const ast::VacuumStmt& node) { return plan_vacuum(node, planner_); }
+  CommandPointer operator()(const ast::DeallocateStmt& node) { return plan_deallocate(node); }
+  CommandPointer operator()(const ast::DiscardStmt& node) { return plan_discard(node); }
+  // Nothing can be listened to. Connection pools send it.
+  CommandPointer operator()(const ast::UnlistenStmt&) {
+    return make_action("UNLISTEN", [](Execution&) {});
+  }
+
+  CommandPointer operator()(const ast::CreateRoleStmt& node) { return plan_user_statement(node, planner_); }
+  CommandPointer operator()(const ast::AlterRoleStmt& node) { return plan_user_statement(node, planner_); }
+  CommandPointer operator()(const ast::AlterRoleSetStmt&) { unsupported("ALTER ROLE ... SET"); }
+  CommandPointer operator()(const ast::GrantRoleStmt& node) { return plan_user_statement(node, planner_); }
+  CommandPointer operator()(const ast::DropRoleStmt& node) { return plan_user_statement(node, planner_); }
+
+  CommandPointer operator()(const ast::RefusedStmt& node) { node.raise(); }
+
+ private:
+  template <typename Parsed>
+  CommandPointer ddl(std::string_view tag, void (*run)(const Parsed&, Execution&), const Parsed& node) {
+    planner_.plan().writes_as = tag;
+    planner_.plan().is_query = true;
+    return make_action(tag, [run, &node](Execution& execution) { run(node, execution); });
+  }
+
+  const ast::Stmt& statement_;
+  Planner& planner_;
+  SessionState& session_;
+};
+
+// The plans of the others read their tree when they run.
+bool is_fully_bound(const ast::Stmt& statement) {
+  return statement.is<ast::SelectStmt>() || statement.is<ast::InsertStmt>() ||
+         statement.is<ast::UpdateStmt>() || statement.is<ast::DeleteStmt>();
 }
 
-bool closes_something(const Node& statement) {
-  return statement.node_case == PG_QUERY__NODE__NODE_DEALLOCATE_STMT ||
-         statement.node_case == PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT ||
-         statement.node_case == PG_QUERY__NODE__NODE_DISCARD_STMT;
+bool closes_something(const ast::Stmt& statement) {
+  return statement.is<ast::DeallocateStmt>() || statement.is<ast::CloseStmt>() ||
+         statement.is<ast::DiscardStmt>();
 }
 
 }  // namespace
 
 std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
-                                const Node* statement, ParameterTypes parameters) {
+                                const ast::Stmt* statement, ParameterTypes parameters) {
   auto plan = std::make_shared<Plan>();
   plan->schema = session.catalog.schema();
   plan->search_path = session.settings.search_path();
@@ -102,9 +110,9 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
   } else if (system::is_catalog_query(*statement, *plan)) {
     plan->parse_tree = std::move(tree);
     plan->command = system::plan_catalog_query(*statement, planner);
-  } else if (plan->command = plan_data_statement(*statement, planner); !plan->command) {
-    plan->parse_tree = std::move(tree);
-    plan->command = plan_other_statement(*statement, planner, session);
+  } else {
+    if (!is_fully_bound(*statement)) plan->parse_tree = std::move(tree);
+    plan->command = statement->visit(StatementPlanner(*statement, planner, session));
   }
   parameters.check_all_known();
   plan->parameter_types = std::move(parameters.types);

@@ -1,5 +1,6 @@
 #include "sql/statements/transactions.h"
 
+#include "base/check.h"
 #include "sql/executor/action.h"
 #include "sql/executor/session_state.h"
 #include "sql/statements/set_and_show.h"
@@ -7,9 +8,8 @@
 namespace spillway::sql {
 namespace {
 
-std::unique_ptr<Command> plan_begin(std::string_view tag, const PgQuery__TransactionStmt& statement) {
-  const NodeList modes = nodes(statement.options, statement.n_options);
-  return make_action(tag, [modes](Execution& execution) {
+std::unique_ptr<Command> plan_begin(std::string_view tag, const ast::TransactionStmt& statement) {
+  return make_action(tag, [modes = statement.modes](Execution& execution) {
     SessionState& session = execution.session();
     if (session.block.is_explicit()) {
       session.notice(NoticeLevel::warning, sqlstate::active_sql_transaction,
@@ -71,33 +71,32 @@ std::unique_ptr<Command> plan_savepoint(std::string_view tag,
 
 }  // namespace
 
-std::unique_ptr<Command> plan_transaction_control(const PgQuery__TransactionStmt& statement) {
+std::unique_ptr<Command> plan_transaction_control(const ast::TransactionStmt& statement) {
+  using enum ast::TransactionStmt::Kind;
   switch (statement.kind) {
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN:
+    case begin:
       return plan_begin("BEGIN", statement);
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START:
+    case start:
       return plan_begin("START TRANSACTION", statement);
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT:
+    case commit:
       return std::make_unique<EndTransaction>(true, statement.chain);
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
+    case rollback:
       return std::make_unique<EndTransaction>(false, statement.chain);
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
-      return plan_savepoint("SAVEPOINT", &TransactionBlock::savepoint, statement.savepoint_name);
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
-      return plan_savepoint("RELEASE", &TransactionBlock::release, statement.savepoint_name);
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
-      return plan_savepoint("ROLLBACK", &TransactionBlock::rollback_to, statement.savepoint_name);
-    default:
-      unsupported("two-phase commit");
+    case savepoint:
+      return plan_savepoint("SAVEPOINT", &TransactionBlock::savepoint, statement.savepoint);
+    case release:
+      return plan_savepoint("RELEASE", &TransactionBlock::release, statement.savepoint);
+    case rollback_to:
+      return plan_savepoint("ROLLBACK", &TransactionBlock::rollback_to, statement.savepoint);
   }
+  UNREACHABLE();
 }
 
-bool ends_failed_block(const Node& statement) {
-  if (statement.node_case != PG_QUERY__NODE__NODE_TRANSACTION_STMT) return false;
-  const PgQuery__TransactionStmtKind kind = statement.transaction_stmt->kind;
-  return kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT ||
-         kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK ||
-         kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO;
+bool ends_failed_block(const ast::Stmt& statement) {
+  if (!statement.is<ast::TransactionStmt>()) return false;
+  using enum ast::TransactionStmt::Kind;
+  const auto kind = statement.as<ast::TransactionStmt>()->kind;
+  return kind == commit || kind == rollback || kind == rollback_to;
 }
 
 }  // namespace spillway::sql

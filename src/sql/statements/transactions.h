@@ -4,12 +4,12 @@
 #include <memory>
 
 #include "sql/executor/command.h"
-#include "sql/parser/parser.h"
+#include "sql/parser/ast/statements.h"
 
 namespace spillway::sql {
 
-std::unique_ptr<Command> plan_transaction_control(const PgQuery__TransactionStmt& statement);
+std::unique_ptr<Command> plan_transaction_control(const ast::TransactionStmt& statement);
 
-bool ends_failed_block(const Node& statement);
+bool ends_failed_block(const ast::Stmt& statement);
 
 }  // namespace spillway::sql

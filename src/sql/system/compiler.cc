@@ -151,9 +151,10 @@ Query Compiler::relation(const PgQuery__RangeVar& name) {
     }
     const std::string_view view = find_view(home, name.relname);
     if (view.empty()) unsupported(fmt::format("the catalog relation {}", name.relname));
-    return query(*ParseTree(view).statements().front().node->select_stmt, nullptr);
+    return query(*raw_of(ParseTree(view).statements().front().node->raw).select_stmt, nullptr);
   }
-  planner_.use_table(name);  // Fails if there is no such table either.
+  planner_.use_table(
+      Transformer(planner_.arena()).table_name(name));  // Fails if there is no such table either.
   unsupported("a query on both the catalog and a table");
 }
 

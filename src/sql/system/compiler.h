@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/planner/planner.h"
+#include "sql/system/raw_tree.h"
 #include "sql/system/select.h"
 
 namespace spillway::sql::system {

@@ -24,7 +24,8 @@ std::string_view relation_of(Type reference) { return reference == regclass ? "p
 template <typename Use>
 auto with_parsed_name(std::string_view name, Use use) {
   const ParseTree tree(fmt::format("SELECT CAST(NULL AS {})", name));
-  const Node& statement = *tree.statements().front().node;
+  if (const auto* refused = tree.statements().front().node->as<ast::RefusedStmt>()) refused->raise();
+  const Node& statement = raw_of(tree.statements().front().node->raw);
   const bool plain =
       tree.statements().size() == 1 && statement.select_stmt->n_target_list == 1 &&
       statement.select_stmt->target_list[0]->res_target->val->node_case == PG_QUERY__NODE__NODE_TYPE_CAST;

@@ -6,8 +6,8 @@
 #include <string_view>
 
 #include "sql/executor/plan.h"
-#include "sql/parser/parser.h"
 #include "sql/system/evaluation.h"
+#include "sql/system/raw_tree.h"
 
 namespace spillway::sql::system {
 

@@ -63,7 +63,8 @@ Query SelectScope::finish(const PgQuery__SelectStmt& statement) {
 }
 
 const Expression* SelectScope::bind(const Node& node) {
-  const Expression* bound = compiler_.binder().bind(node, *this);
+  Arena arena;
+  const Expression* bound = compiler_.binder().bind(Transformer(arena).expression(node), *this);
   check_references_keep_their_names(*bound);
   return bound;
 }

@@ -18,9 +18,9 @@ class SelectScope final : public Scope {
 
   const Expression* column(std::string_view table, std::string_view name) override;
   const Expression* aggregate(const AggregateCall& call) override;
-  PlannedSubquery subquery(const PgQuery__SelectStmt& select) override;
+  PlannedSubquery subquery(const ast::SelectStmt& select) override;
   const Expression* function(std::string_view name, Expressions arguments) override;
-  const Expression* intercept(const Node& node) override;
+  const Expression* intercept(const ast::Expr& expr) override;
 
  private:
   const Expression* bind(const Node& node);

@@ -86,7 +86,8 @@ bool matches(std::string_view text, std::string_view pattern, bool case_sensitiv
 
 }  // namespace
 
-const Expression* SelectScope::intercept(const Node& node) {
+const Expression* SelectScope::intercept(const ast::Expr& expr) {
+  const Node& node = raw_of(expr.raw);
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_SUB_LINK:
       return sublink(*node.sub_link);
@@ -103,7 +104,7 @@ const Expression* SelectScope::intercept(const Node& node) {
   }
 }
 
-PlannedSubquery SelectScope::subquery(const PgQuery__SelectStmt&) { UNREACHABLE(); }  // intercept() took it.
+PlannedSubquery SelectScope::subquery(const ast::SelectStmt&) { UNREACHABLE(); }  // intercept() took it.
 
 const Expression* SelectScope::function(std::string_view name, Expressions arguments) {
   return call_catalog_function(compiler_, name, arguments);

@@ -26,10 +26,10 @@ class CatalogQuery final : public Command {
 
 }  // namespace
 
-bool is_catalog_query(const Node& statement, const Plan& plan) {
-  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT) return false;
+bool is_catalog_query(const ast::Stmt& statement, const Plan& plan) {
+  if (!statement.is<ast::SelectStmt>()) return false;
   bool found = false;
-  walk(statement, [&](const Node& node) {
+  walk(raw_of(statement.raw), [&](const Node& node) {
     if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR) {
       found |= !catalog_schema_of(*node.range_var, plan).empty();
     } else if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
@@ -43,12 +43,12 @@ bool is_catalog_query(const Node& statement, const Plan& plan) {
   return found;
 }
 
-std::unique_ptr<Command> plan_catalog_query(const Node& statement, Planner& planner) {
+std::unique_ptr<Command> plan_catalog_query(const ast::Stmt& statement, Planner& planner) {
   // The view is never read. Taking it makes the answer wait for a confirmation like any other (R6).
   planner.plan().needs_view = true;
   planner.plan().is_query = true;
   Compiler compiler(planner);
-  Query query = compiler.statement(*statement.select_stmt);
+  Query query = compiler.statement(*raw_of(statement.raw).select_stmt);
   return std::make_unique<CatalogQuery>(std::move(query), compiler.slots());
 }
 

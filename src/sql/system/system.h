@@ -13,8 +13,8 @@
 namespace spillway::sql::system {
 
 // Whether it is a SELECT that reads the catalog or calls one of its functions.
-bool is_catalog_query(const Node& statement, const Plan& plan);
+bool is_catalog_query(const ast::Stmt& statement, const Plan& plan);
 
-std::unique_ptr<Command> plan_catalog_query(const Node& statement, Planner& planner);
+std::unique_ptr<Command> plan_catalog_query(const ast::Stmt& statement, Planner& planner);
 
 }  // namespace spillway::sql::system

@@ -134,4 +134,8 @@ template <typename... Arguments>
   fail(sqlstate::feature_not_supported, "{} is not supported", feature);
 }
 
+inline void reject(bool is_present, std::string_view feature) {
+  if (is_present) unsupported(feature);
+}
+
 }  // namespace spillway::sql

@@ -35,21 +35,7 @@ struct Options {
   std::optional<Access> access;
 };
 
-std::string name_of(const PgQuery__RoleSpec& role) {
-  if (role.roletype != PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING) {
-    unsupported("a user that is not given by name");
-  }
-  return role.rolename;
-}
-
-std::vector<std::string> names_of(NodeList roles) {
-  std::vector<std::string> names;
-  for (const Node* role : roles) names.push_back(name_of(*role->role_spec));
-  return names;
-}
-
-PasswordVerifier verifier_of(const Node* password) {
-  const std::string_view text = password == nullptr ? "" : string_of(*password);
+PasswordVerifier verifier_of(std::string_view text) {
   if (text.empty()) unsupported("a user without a password");
   if (const auto hashed = PasswordVerifier::parse(text)) return *hashed;
   if (text.starts_with("md5") && text.size() == 35) unsupported("an MD5 password hash");
@@ -60,21 +46,20 @@ PasswordVerifier verifier_of(const Node* password) {
   return PasswordVerifier::of(text);
 }
 
-Options options_of(NodeList list) {
+Options options_of(ast::List<ast::Option> list) {
   Options options;
-  for (const Node* node : list) {
-    const std::string_view name = node->def_elem->defname;
-    const Node* argument = node->def_elem->arg;
+  for (const ast::Option& option : list) {
+    const std::string_view name = option.name;
     if (name == "password") {
-      options.password = verifier_of(argument);
+      options.password = verifier_of(option.value.value_or(""));
     } else if (name == "addroleto") {
-      for (const std::string& role : names_of(items_of(*argument))) {
+      for (const std::string_view role : option.names) {
         if (role != readers && role != writers) {
           unsupported(fmt::format("a role other than {} and {}", readers, writers));
         }
         if (role == writers) options.access = Access::read_write;
       }
-    } else if (name != "canlogin" || !argument->boolean->boolval) {
+    } else if (name != "canlogin" || option.value != "true") {
       unsupported(fmt::format("the role option {}", name));
     }
   }
@@ -100,21 +85,27 @@ Account existing(Execution& execution, std::string_view name) {
   return *std::move(account);
 }
 
-std::unique_ptr<Command> plan_create(const PgQuery__CreateRoleStmt& statement) {
-  if (statement.stmt_type != PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER &&
-      std::ranges::none_of(nodes(statement.options, statement.n_options), [](const Node* option) {
-        return std::string_view(option->def_elem->defname) == "canlogin";
-      })) {
+std::unique_ptr<Command> change_users(std::string_view verb, Planner& planner,
+                                      std::function<void(Execution&)> action) {
+  planner.plan().writes_as = "a change of users";
+  return std::make_unique<UserCommand>(verb, std::move(action));
+}
+
+}  // namespace
+
+std::unique_ptr<Command> plan_user_statement(const ast::CreateRoleStmt& statement, Planner& planner) {
+  if (!statement.is_user && std::ranges::count(statement.options, "canlogin", &ast::Option::name) == 0) {
     unsupported("a role that cannot log in");
   }
-  const Options options = options_of(nodes(statement.options, statement.n_options));
+  const Options options = options_of(statement.options);
   if (!options.password) unsupported("a user without a password");
-  const Account account{{statement.role, options.access.value_or(Access::read_only)}, *options.password};
+  const Account account{{std::string(statement.role), options.access.value_or(Access::read_only)},
+                        *options.password};
   if (account.user.name.starts_with("pg_")) {
     fail(sqlstate::reserved_name, R"(role name "{}" is reserved)", account.user.name);
   }
 
-  return std::make_unique<UserCommand>("CREATE ROLE", [=](Execution& execution) {
+  return change_users("CREATE ROLE", planner, [=](Execution& execution) {
     require_administrator(execution);
     if (locked(execution, account.user.name)) {
       fail(sqlstate::duplicate_object, R"(role "{}" already exists)", account.user.name);
@@ -123,10 +114,10 @@ std::unique_ptr<Command> plan_create(const PgQuery__CreateRoleStmt& statement) {
   });
 }
 
-std::unique_ptr<Command> plan_alter(const PgQuery__AlterRoleStmt& statement) {
-  const std::string name = name_of(*statement.role);
-  const Options options = options_of(nodes(statement.options, statement.n_options));
-  return std::make_unique<UserCommand>("ALTER ROLE", [=](Execution& execution) {
+std::unique_ptr<Command> plan_user_statement(const ast::AlterRoleStmt& statement, Planner& planner) {
+  const std::string name(statement.role);
+  const Options options = options_of(statement.options);
+  return change_users("ALTER ROLE", planner, [=](Execution& execution) {
     if (name != execution.settings().user().name) require_administrator(execution);
     Account account = existing(execution, name);
     account.password = options.password.value_or(account.password);
@@ -134,15 +125,14 @@ std::unique_ptr<Command> plan_alter(const PgQuery__AlterRoleStmt& statement) {
   });
 }
 
-std::unique_ptr<Command> plan_grant(const PgQuery__GrantRoleStmt& statement) {
-  if (statement.n_granted_roles != 1 || statement.granted_roles[0]->access_priv->priv_name != writers ||
-      statement.admin_opt || statement.grantor != nullptr) {
+std::unique_ptr<Command> plan_user_statement(const ast::GrantRoleStmt& statement, Planner& planner) {
+  if (statement.roles.size() != 1 || statement.roles.front() != writers) {
     unsupported(fmt::format("granting or revoking anything but {}", writers));
   }
-  const std::vector<std::string> names = names_of(nodes(statement.grantee_roles, statement.n_grantee_roles));
+  const std::vector<std::string> names(statement.grantees.begin(), statement.grantees.end());
   const Access access = statement.is_grant ? Access::read_write : Access::read_only;
   const std::string_view verb = statement.is_grant ? "GRANT ROLE" : "REVOKE ROLE";
-  return std::make_unique<UserCommand>(verb, [=](Execution& execution) {
+  return change_users(verb, planner, [=](Execution& execution) {
     require_administrator(execution);
     for (const std::string& name : names) {
       Account account = existing(execution, name);
@@ -153,10 +143,10 @@ std::unique_ptr<Command> plan_grant(const PgQuery__GrantRoleStmt& statement) {
   });
 }
 
-std::unique_ptr<Command> plan_drop(const PgQuery__DropRoleStmt& statement) {
-  const std::vector<std::string> names = names_of(nodes(statement.roles, statement.n_roles));
-  const bool may_be_missing = statement.missing_ok;
-  return std::make_unique<UserCommand>("DROP ROLE", [=](Execution& execution) {
+std::unique_ptr<Command> plan_user_statement(const ast::DropRoleStmt& statement, Planner& planner) {
+  const std::vector<std::string> names(statement.roles.begin(), statement.roles.end());
+  const bool may_be_missing = statement.if_exists;
+  return change_users("DROP ROLE", planner, [=](Execution& execution) {
     require_administrator(execution);
     for (const std::string& name : names) {
       if (may_be_missing && !locked(execution, name)) continue;
@@ -164,24 +154,6 @@ std::unique_ptr<Command> plan_drop(const PgQuery__DropRoleStmt& statement) {
       execution.session().block.note_revocation(name);
     }
   });
-}
-
-}  // namespace
-
-std::unique_ptr<Command> plan_user_statement(const Node& statement, Planner& planner) {
-  planner.plan().writes_as = "a change of users";
-  switch (statement.node_case) {
-    case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:
-      return plan_create(*statement.create_role_stmt);
-    case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
-      return plan_alter(*statement.alter_role_stmt);
-    case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
-      return plan_grant(*statement.grant_role_stmt);
-    case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
-      return plan_drop(*statement.drop_role_stmt);
-    default:
-      unsupported(kind_name(statement));
-  }
 }
 
 }  // namespace spillway::sql

@@ -13,7 +13,9 @@
 
 namespace spillway::sql {
 
-// For a CreateRoleStmt, AlterRoleStmt, GrantRoleStmt or DropRoleStmt.
-std::unique_ptr<Command> plan_user_statement(const Node& statement, Planner& planner);
+std::unique_ptr<Command> plan_user_statement(const ast::CreateRoleStmt& statement, Planner& planner);
+std::unique_ptr<Command> plan_user_statement(const ast::AlterRoleStmt& statement, Planner& planner);
+std::unique_ptr<Command> plan_user_statement(const ast::GrantRoleStmt& statement, Planner& planner);
+std::unique_ptr<Command> plan_user_statement(const ast::DropRoleStmt& statement, Planner& planner);
 
 }  // namespace spillway::sql

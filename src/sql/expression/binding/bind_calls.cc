@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/check.h"
 #include "sql/expression/binding/concat.h"
 #include "sql/expression/binding/node_binder.h"
 #include "sql/expression/binding/routine.h"
@@ -16,13 +17,12 @@ std::optional<Type> conversion_named(std::string_view name) {
   return std::nullopt;
 }
 
-const Expression* NodeBinder::bind_call(const PgQuery__FuncCall& call) {
-  const std::string_view name = builtin_name(nodes(call.funcname, call.n_funcname));
+const Expression* NodeBinder::bind(const ast::FunctionCall& call) {
+  const std::string_view name = builtin_name(call.name);
   if (call.over != nullptr) unsupported("a window function");
-  if (call.agg_within_group || call.func_variadic) unsupported("WITHIN GROUP or VARIADIC");
   if (is_aggregate_name(name)) return bind_aggregate(name, call);
-  const Expression* result = call_function(name, bind_all(nodes(call.args, call.n_args)));
-  if (call.agg_star || call.agg_distinct || call.agg_filter != nullptr || call.n_agg_order > 0) {
+  const Expression* result = call_function(name, bind_all(call.arguments));
+  if (call.star || call.distinct || call.filter != nullptr || !call.order_by.empty()) {
     fail(sqlstate::wrong_object_type, "{} is not an aggregate function", name);
   }
   return result;
@@ -44,50 +44,48 @@ const Expression* NodeBinder::call_function(std::string_view name, Expressions a
   return make_call(ExpressionKind::function, *chosen, arguments, binder_);
 }
 
-const Expression* NodeBinder::bind_aggregate(std::string_view name, const PgQuery__FuncCall& call) {
-  if (call.n_agg_order > 0) unsupported("ORDER BY in an aggregate");
+const Expression* NodeBinder::bind_aggregate(std::string_view name, const ast::FunctionCall& call) {
+  if (!call.order_by.empty()) unsupported("ORDER BY in an aggregate");
   NodeBinder inner(binder_, scope_);
   inner.inside_aggregate_ = true;
-  const Operands arguments = inner.bind_all(nodes(call.args, call.n_args));
+  const Operands arguments = inner.bind_all(call.arguments);
   const Expression* filter =
-      call.agg_filter == nullptr ? nullptr : binder_.require(inner.bind(*call.agg_filter), boolean, "FILTER");
+      call.filter == nullptr ? nullptr : binder_.require(inner.bind(*call.filter), boolean, "FILTER");
   AggregateCall aggregate = resolve_aggregate(name, arguments, binder_);
-  if (arguments.empty() && !call.agg_star) {
+  if (arguments.empty() && !call.star) {
     fail(sqlstate::wrong_object_type, "{}(*) must be used to call a parameterless aggregate function", name);
   }
   if (inside_aggregate_) fail(sqlstate::grouping_error, "aggregate function calls cannot be nested");
   aggregate.filter = filter;
-  aggregate.distinct = call.agg_distinct != 0;
+  aggregate.distinct = call.distinct;
   if (aggregate.distinct) aggregate.argument = binder_.resolve(aggregate.argument);
   return scope_.aggregate(aggregate);
 }
 
-const Expression* NodeBinder::bind_value_function(const PgQuery__SQLValueFunction& function) {
+const Expression* NodeBinder::bind(const ast::KeywordFunction& function) {
   const auto now_as = [&](TypeId id) {
     constexpr int32_t max_decimals = 6;
-    return cast_explicitly(call_function("now", {}), {id, std::min(function.typmod, max_decimals)});
+    return cast_explicitly(call_function("now", {}), {id, std::min(function.precision, max_decimals)});
   };
-  switch (function.op) {
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_DATE:
+  using enum ast::KeywordFunction::Kind;
+  switch (function.kind) {
+    case current_date:
       return now_as(date);
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP:
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N:
+    case current_timestamp:
       return now_as(timestamp_tz);
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP:
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP_N:
+    case localtimestamp:
       return now_as(timestamp);
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_ROLE:
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER:
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_USER:
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_SESSION_USER:
+    case current_role:
+    case current_user:
+    case user:
+    case session_user:
       return call_function("session_user", {});
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_CATALOG:
+    case current_catalog:
       return call_function("current_database", {});
-    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_SCHEMA:
+    case current_schema:
       return call_function("current_schema", {});
-    default:
-      unsupported("type time");
   }
+  UNREACHABLE();
 }
 
 }  // namespace spillway::sql

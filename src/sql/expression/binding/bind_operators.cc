@@ -18,11 +18,6 @@ using enum TypeId;
 // Ordering two rows takes an expression that is two levels deeper for each field.
 constexpr size_t max_row_fields = 32;
 
-bool is_row(const Node& node) { return node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR; }
-bool is_null_literal(const Node& node) {
-  return node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->isnull;
-}
-
 const Expression* call_operator(std::string_view symbol, Expressions operands, Binder& binder) {
   const std::span<const Routine> candidates = routines_named(symbol);
   const auto has_arity = [&](const Routine& routine) { return routine.parameters.size() == operands.size(); };
@@ -75,48 +70,29 @@ const Expression* Binder::apply_operator(std::string_view symbol, const Expressi
   return make_comparison(*comparison, left, pass_as(right, type, *this), arena_);
 }
 
-const Expression* NodeBinder::bind_operation(const PgQuery__AExpr& operation) {
-  const std::string_view symbol = builtin_name(nodes(operation.name, operation.n_name));
-  switch (operation.kind) {
-    case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
-    case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
-    case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
-      if (operation.lexpr == nullptr) {
-        return call_operator(symbol, std::array{bind(*operation.rexpr)}, binder_);
-      }
-      return bind_binary(symbol, *operation.lexpr, *operation.rexpr);
-    case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
-    case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL: {
-      const Expression* left = bind(*operation.lexpr);
-      return quantify(operation.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY ? any : ExpressionKind::all,
-                      symbol, left, bind(*operation.rexpr));
-    }
-    case PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT:
-      return bind_is_distinct(*operation.lexpr, *operation.rexpr);
-    case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT:
-      return make_not(bind_is_distinct(*operation.lexpr, *operation.rexpr), arena_);
-    case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF:
-      return bind_nullif(*operation.lexpr, *operation.rexpr);
-    case PG_QUERY__A__EXPR__KIND__AEXPR_IN:
-      return bind_in(symbol, *operation.lexpr, items_of(*operation.rexpr));
-    case PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR:
-      unsupported("SIMILAR TO");
-    default:
-      return bind_between(operation);
-  }
+const Expression* NodeBinder::bind(const ast::OperatorCall& call) {
+  if (call.left == nullptr) return call_operator(call.symbol, std::array{bind(*call.right)}, binder_);
+  return bind_binary(call.symbol, *call.left, *call.right);
 }
 
-const Expression* NodeBinder::bind_binary(std::string_view symbol, const Node& left, const Node& right) {
-  if (is_row(left) && is_row(right) && comparison_with_symbol(symbol)) {
-    return compare_rows(symbol, left, right);
+const Expression* NodeBinder::bind(const ast::AnyOrAll& test) {
+  const Expression* left = bind(*test.left);
+  return quantify(test.is_any ? any : ExpressionKind::all, test.symbol, left, bind(*test.array));
+}
+
+const Expression* NodeBinder::bind_binary(std::string_view symbol, const ast::Expr& left,
+                                          const ast::Expr& right) {
+  if (left.is<ast::RowExpr>() && right.is<ast::RowExpr>() && comparison_with_symbol(symbol)) {
+    return compare_rows(symbol, *left.as<ast::RowExpr>(), *right.as<ast::RowExpr>());
   }
   const Expression* first = bind(left);
   return binder_.apply_operator(symbol, first, bind(right));
 }
 
-const Expression* NodeBinder::compare_rows(std::string_view symbol, const Node& left, const Node& right) {
-  const Operands lefts = bind_all(nodes(left.row_expr->args, left.row_expr->n_args));
-  const Operands rights = bind_all(nodes(right.row_expr->args, right.row_expr->n_args));
+const Expression* NodeBinder::compare_rows(std::string_view symbol, const ast::RowExpr& left,
+                                           const ast::RowExpr& right) {
+  const Operands lefts = bind_all(left.fields);
+  const Operands rights = bind_all(right.fields);
   if (lefts.size() != rights.size()) {
     fail(sqlstate::syntax_error, "unequal number of entries in row expressions");
   }
@@ -146,22 +122,19 @@ const Expression* NodeBinder::compare_rows(std::string_view symbol, const Node& 
   return result;
 }
 
-const Expression* NodeBinder::bind_between(const PgQuery__AExpr& between) {
-  const NodeList bounds = items_of(*between.rexpr);
-  if (is_row(*between.lexpr)) unsupported("BETWEEN on rows");
-  const bool symmetric = between.kind >= PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN_SYM;
-  const bool negated = between.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN ||
-                       between.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN_SYM;
-  const Expression* subject = bind(*between.lexpr);
-  const Expression* low = bind(*bounds[0]);
+const Expression* NodeBinder::bind(const ast::Between& between) {
+  if (between.subject->is<ast::RowExpr>()) unsupported("BETWEEN on rows");
+  const bool negated = between.negated;
+  const Expression* subject = bind(*between.subject);
+  const Expression* low = bind(*between.low);
   const Expression* above = binder_.apply_operator(negated ? "<" : ">=", subject, low);
   // The first comparison may have settled a parameter's type.
-  if (subject->kind == parameter) subject = bind(*between.lexpr);
-  const Expression* high = bind(*bounds[1]);
+  if (subject->kind == parameter) subject = bind(*between.subject);
+  const Expression* high = bind(*between.high);
   const Expression* below = binder_.apply_operator(negated ? ">" : "<=", subject, high);
   const Expression* forward =
       make_connective(negated ? logical_or : logical_and, std::array{above, below}, arena_);
-  if (!symmetric) return forward;
+  if (!between.symmetric) return forward;
   const std::array reversed = {binder_.apply_operator(negated ? "<" : ">=", subject, high),
                                binder_.apply_operator(negated ? ">" : "<=", subject, low)};
   return make_connective(
@@ -171,14 +144,15 @@ const Expression* NodeBinder::bind_between(const PgQuery__AExpr& between) {
 
 // As in PostgreSQL, the items that use no column share one type if they can; the others are
 // compared one by one. That decides how literals are read.
-const Expression* NodeBinder::bind_in(std::string_view symbol, const Node& left, NodeList items) {
-  const bool negated = symbol == "<>";
+const Expression* NodeBinder::bind(const ast::InList& list) {
+  const auto& [left, items, negated] = list;
+  const std::string_view symbol = negated ? "<>" : "=";
   Operands tests;
-  if (is_row(left)) {
-    for (const Node* item : items) tests.push_back(bind_binary(symbol, left, *item));
+  if (left->is<ast::RowExpr>()) {
+    for (const ast::Expr& item : items) tests.push_back(bind_binary(symbol, *left, item));
     return make_connective(negated ? logical_and : logical_or, tests, arena_);
   }
-  const Expression* subject = bind(left);
+  const Expression* subject = bind(*left);
   Operands separate = bind_all(items);
   const auto is_listable = [](const Expression* item) { return !item->depends_on.columns; };
   Operands listed = {subject};
@@ -209,19 +183,24 @@ const Expression* NodeBinder::quantify(ExpressionKind kind, std::string_view sym
                          arena_);
 }
 
-const Expression* NodeBinder::bind_is_distinct(const Node& left, const Node& right) {
+const Expression* NodeBinder::bind(const ast::IsDistinct& test) {
+  const Expression* is_distinct = bind_is_distinct(*test.left, *test.right);
+  return test.negated ? make_not(is_distinct, arena_) : is_distinct;
+}
+
+const Expression* NodeBinder::bind_is_distinct(const ast::Expr& left, const ast::Expr& right) {
   if (is_null_literal(left) || is_null_literal(right)) {
     return make_null_test(is_not_null, bind(is_null_literal(right) ? left : right), arena_);
   }
-  if (is_row(left)) unsupported("IS DISTINCT FROM on rows");
+  if (left.is<ast::RowExpr>()) unsupported("IS DISTINCT FROM on rows");
   const Expressions sides = bind_binary("=", left, right)->arguments;
   return make_is_distinct(sides[0], sides[1], arena_);
 }
 
-const Expression* NodeBinder::bind_nullif(const Node& left, const Node& right) {
-  const Expression* subject = bind(left);
+const Expression* NodeBinder::bind(const ast::NullIf& call) {
+  const Expression* subject = bind(*call.left);
   if (subject->depends_on.is_volatile) unsupported("NULLIF on a volatile value");
-  const Expression* equal = binder_.apply_operator("=", subject, bind(right));
+  const Expression* equal = binder_.apply_operator("=", subject, bind(*call.right));
   // The result has the type that PostgreSQL's operator takes on its left. It has operators between
   // any two kinds of moment, and none for varchar.
   if (category_of(subject->type) != TypeCategory::date_time) subject = equal->arguments[0];
@@ -230,24 +209,21 @@ const Expression* NodeBinder::bind_nullif(const Node& left, const Node& right) {
                    std::array{equal, make_constant(subject->type, Value::null(), arena_), subject}, arena_);
 }
 
-const Expression* NodeBinder::bind_subquery(const PgQuery__SubLink& link) {
-  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK) unsupported("ARRAY(subquery)");
-  const PlannedSubquery planned = scope_.subquery(*link.subselect->select_stmt);
-  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
-    return make_exists(planned, arena_);
-  }
-  const Expression* left = link.testexpr == nullptr ? nullptr : bind(*link.testexpr);
+const Expression* NodeBinder::bind(const ast::SubqueryExpr& link) {
+  using Kind = ast::SubqueryExpr::Kind;
+  if (link.kind == Kind::array) unsupported("ARRAY(subquery)");
+  const PlannedSubquery planned = scope_.subquery(*link.select);
+  if (link.kind == Kind::exists) return make_exists(planned, arena_);
+  const Expression* left = link.left == nullptr ? nullptr : bind(*link.left);
   if (planned.column_types.size() != 1) fail(sqlstate::syntax_error, "subquery must return only one column");
   if (left == nullptr) return make_scalar_subquery(planned, arena_);
 
-  const std::string_view symbol =
-      link.n_oper_name == 0 ? "=" : builtin_name(nodes(link.oper_name, link.n_oper_name));
+  const std::string_view symbol = link.symbol;
   const Expression* column = make_column(0, planned.column_types[0], "", arena_);
   const Type type = comparison_type(symbol, left, column);
   const Expression* set = make_subquery_set(planned, pass_as(column, type, binder_), arena_);
-  return make_quantified(
-      link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK ? ExpressionKind::all : any,
-      *comparison_with_symbol(symbol), pass_as(left, type, binder_), set, arena_);
+  return make_quantified(link.kind == Kind::all ? ExpressionKind::all : any, *comparison_with_symbol(symbol),
+                         pass_as(left, type, binder_), set, arena_);
 }
 
 }  // namespace spillway::sql

@@ -9,10 +9,11 @@
 #include <vector>
 
 #include "sql/expression/binding/aggregate.h"
+#include "sql/expression/binding/builtin_names.h"
 #include "sql/expression/casts.h"
 #include "sql/expression/expression.h"
 #include "sql/expression/subquery.h"
-#include "sql/parser/nodes.h"
+#include "sql/parser/ast/queries.h"
 
 namespace spillway::sql {
 
@@ -25,9 +26,9 @@ class Scope {
   virtual const Expression* column(std::string_view table, std::string_view name) = 0;
   // The arguments were bound in this same scope, and hold no aggregate.
   virtual const Expression* aggregate(const AggregateCall& call) = 0;
-  virtual PlannedSubquery subquery(const PgQuery__SelectStmt& select) = 0;
+  virtual PlannedSubquery subquery(const ast::SelectStmt& select) = 0;
   // Asked first for every node, so that a scope can add constructs; null leaves it to the binder.
-  virtual const Expression* intercept(const Node& /*node*/) { return nullptr; }
+  virtual const Expression* intercept(const ast::Expr& /*node*/) { return nullptr; }
   // Asked before the built-in functions; null leaves the call to them.
   virtual const Expression* function(std::string_view /*name*/, Expressions /*arguments*/) { return nullptr; }
 };
@@ -47,7 +48,7 @@ class Binder {
 
   // The result has type unknown if it is a bare string, NULL or parameter, so pass it on to one of
   // the methods below.
-  const Expression* bind(const Node& node, Scope& scope);
+  const Expression* bind(const ast::Expr& node, Scope& scope);
 
   // For an output column or a sort key: unknown becomes text.
   const Expression* resolve(const Expression* expression);

@@ -11,41 +11,49 @@ class NodeBinder {
  public:
   NodeBinder(Binder& binder, Scope& scope) : binder_(binder), scope_(scope), arena_(binder.arena()) {}
 
-  const Expression* bind(const Node& node);
+  const Expression* bind(const ast::Expr& node);
 
  private:
   using Operands = std::vector<const Expression*>;
 
   // bind_values.cc
-  Operands bind_all(NodeList list);
-  const Expression* bind_constant(const PgQuery__AConst& constant);
-  const Expression* bind_column(const PgQuery__ColumnRef& reference);
-  const Expression* bind_cast(const PgQuery__TypeCast& cast);
+  const Expression* bind(const ast::Literal& literal);
+  const Expression* bind(const ast::ParameterRef& reference);
+  const Expression* bind(const ast::ColumnRef& reference);
+  const Expression* bind(const ast::Star& star);
+  const Expression* bind(const ast::DefaultValue& value);
+  const Expression* bind(const ast::TypeCast& cast);
+  const Expression* bind(const ast::Collate& clause);
+  const Expression* bind(const ast::ArrayExpr& array, std::optional<Type> element = std::nullopt);
+  const Expression* bind(const ast::RowExpr& row);
+  const Expression* bind(const ast::Subscript& subscript);
+  const Expression* bind(const ast::FieldSelect& selection);
+  const Expression* bind(const ast::Connective& connective);
+  const Expression* bind(const ast::IsTest& test);
+  const Expression* bind(const ast::CaseExpr& choice);
+  const Expression* bind(const ast::FirstOf& first);
+  Operands bind_all(ast::Exprs list);
   const Expression* cast_explicitly(const Expression* operand, Type type);
-  const Expression* bind_array(const PgQuery__AArrayExpr& array, std::optional<Type> element);
-  const Expression* bind_collate(const PgQuery__CollateClause& clause);
-  const Expression* bind_connective(const PgQuery__BoolExpr& connective);
-  const Expression* bind_boolean_test(const PgQuery__BooleanTest& test);
-  const Expression* bind_case(const PgQuery__CaseExpr& choice);
-  const Expression* bind_coalesce(const PgQuery__CoalesceExpr& coalesce);
-  const Expression* bind_extreme(const PgQuery__MinMaxExpr& extreme);
 
   // bind_operators.cc
-  const Expression* bind_operation(const PgQuery__AExpr& operation);
-  const Expression* bind_binary(std::string_view symbol, const Node& left, const Node& right);
-  const Expression* compare_rows(std::string_view symbol, const Node& left, const Node& right);
-  const Expression* bind_between(const PgQuery__AExpr& between);
-  const Expression* bind_in(std::string_view symbol, const Node& left, NodeList items);
-  const Expression* bind_is_distinct(const Node& left, const Node& right);
-  const Expression* bind_nullif(const Node& left, const Node& right);
+  const Expression* bind(const ast::OperatorCall& call);
+  const Expression* bind(const ast::AnyOrAll& test);
+  const Expression* bind(const ast::Between& between);
+  const Expression* bind(const ast::InList& list);
+  const Expression* bind(const ast::IsDistinct& test);
+  const Expression* bind(const ast::NullIf& call);
+  const Expression* bind(const ast::SubqueryExpr& link);
+  const Expression* bind_binary(std::string_view symbol, const ast::Expr& left, const ast::Expr& right);
+  const Expression* compare_rows(std::string_view symbol, const ast::RowExpr& left,
+                                 const ast::RowExpr& right);
+  const Expression* bind_is_distinct(const ast::Expr& left, const ast::Expr& right);
   const Expression* quantify(ExpressionKind kind, std::string_view symbol, const Expression* left,
                              const Expression* array);
-  const Expression* bind_subquery(const PgQuery__SubLink& link);
 
   // bind_calls.cc
-  const Expression* bind_call(const PgQuery__FuncCall& call);
-  const Expression* bind_aggregate(std::string_view name, const PgQuery__FuncCall& call);
-  const Expression* bind_value_function(const PgQuery__SQLValueFunction& function);
+  const Expression* bind(const ast::FunctionCall& call);
+  const Expression* bind(const ast::KeywordFunction& function);
+  const Expression* bind_aggregate(std::string_view name, const ast::FunctionCall& call);
   const Expression* call_function(std::string_view name, Expressions arguments);
 
   Binder& binder_;

@@ -1,10 +1,9 @@
 #include "sql/expression/definition/analyzer.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <array>
 
+#include "sql/expression/binding/builtin_names.h"
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/casts.h"
 #include "sql/expression/comparison.h"
@@ -36,12 +35,10 @@ std::vector<const Expression*> stand_ins(const Terms& terms, Arena& arena) {
   return expressions;
 }
 
-bool is_row_constructor(const Node& node) { return node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR; }
-
-bool reads_a_column(const Node& root) {
+bool reads_a_column(const ast::Expr& root) {
   bool found = false;
-  walk(root, [&](const Node& node) {
-    found |= node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF;
+  walk(root, [&](const ast::Expr& node) {
+    found |= node.is<ast::ColumnRef>();
     return !found;
   });
   return found;
@@ -67,131 +64,102 @@ bool casts_by_function(Type from, Type to) {
   return !(from.is(int4) && to.is(oid)) && !(from.is(oid) && to.is(int4));
 }
 
-TermPointer analyze_constant(const PgQuery__AConst& constant) {
-  if (constant.isnull) return make({null, unknown});
-  switch (constant.val_case) {
-    case PG_QUERY__A__CONST__VAL_IVAL:
-      return make({literal, int4, std::to_string(constant.ival->ival)});
-    case PG_QUERY__A__CONST__VAL_BOOLVAL:
-      return make({literal, boolean, constant.boolval->boolval != 0 ? "t" : "f"});
-    case PG_QUERY__A__CONST__VAL_FVAL: {
-      Arena arena;
-      const Expression& number = *make_number(constant.fval->fval, arena);
-      Term term{literal, number.type};
-      append_text(number.type, number.constant, TimeZone(), term.text);
-      return make(std::move(term));
-    }
-    default:
-      return make({literal, unknown, constant.sval->sval});
-  }
+}  // namespace
+
+TermPointer Analyzer::analyze_as(const ast::Expr& node, Type type) {
+  return coerced(analyze(node), type, true);
 }
 
-TermPointer analyze_value_function(const Node& node) {
-  std::string keyword = absl::AsciiStrToUpper(default_column_name(node));
-  const int32_t precision = std::min(node.sqlvalue_function->typmod, 6);
-  const Type type = keyword == "CURRENT_DATE"        ? Type(date)
-                    : keyword == "CURRENT_TIMESTAMP" ? Type(timestamp_tz, precision)
-                    : keyword == "LOCALTIMESTAMP"    ? Type(timestamp, precision)
-                                                     : Type(name);
+TermPointer Analyzer::analyze(const ast::Expr& node) {
+  return node.visit([&](const auto& content) { return analyze(content); });
+}
+
+Terms Analyzer::analyze_all(ast::Exprs list) {
+  Terms terms;
+  for (const ast::Expr& node : list) terms.push_back(analyze(node));
+  return terms;
+}
+
+TermPointer Analyzer::analyze(const ast::Literal& constant) {
+  using Kind = ast::Literal::Kind;
+  if (constant.kind == Kind::null) return make({null, unknown});
+  if (constant.kind == Kind::integer) return make({literal, int4, std::to_string(constant.integer)});
+  if (constant.kind == Kind::boolean) return make({literal, boolean, constant.integer != 0 ? "t" : "f"});
+  if (constant.kind == Kind::string) return make({literal, unknown, std::string(constant.text)});
+  Arena arena;
+  const Expression& number = *make_number(constant.text, arena);
+  Term term{literal, number.type};
+  append_text(number.type, number.constant, TimeZone(), term.text);
+  return make(std::move(term));
+}
+
+TermPointer Analyzer::analyze(const ast::KeywordFunction& function) {
+  using enum ast::KeywordFunction::Kind;
+  std::string keyword(function.keyword());
+  const int32_t precision = std::min(function.precision, 6);
+  const Type type = function.kind == current_date        ? Type(date)
+                    : function.kind == current_timestamp ? Type(timestamp_tz, precision)
+                    : function.kind == localtimestamp    ? Type(timestamp, precision)
+                                                         : Type(name);
   if (type.modifier != Type::no_modifier) keyword += fmt::format("({})", precision);
   return make({word, type, std::move(keyword)});
 }
 
-}  // namespace
-
-TermPointer Analyzer::analyze_as(const Node& node, Type type) { return coerced(analyze(node), type, true); }
-
-TermPointer Analyzer::analyze(const Node& node) {
-  switch (node.node_case) {
-    case PG_QUERY__NODE__NODE_A_CONST:
-      return analyze_constant(*node.a_const);
-    case PG_QUERY__NODE__NODE_COLUMN_REF: {
-      const std::string_view column = last_name(nodes(node.column_ref->fields, node.column_ref->n_fields));
-      return make({TermKind::column, context_.type_of_column(column), std::string(column)});
-    }
-    case PG_QUERY__NODE__NODE_TYPE_CAST:
-      return analyze_cast(*node.type_cast);
-    case PG_QUERY__NODE__NODE_A_ARRAY_EXPR: {
-      Term array =
-          unified(list, "", analyze_all(nodes(node.a_array_expr->elements, node.a_array_expr->n_elements)));
-      array.type = array.type.array();
-      return make(std::move(array));
-    }
-    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE: {
-      const PgQuery__CollateClause& clause = *node.collate_clause;
-      const TermPointer operand = analyze(*clause.arg);
-      const std::string_view order = last_name(nodes(clause.collname, clause.n_collname));
-      return make({collation, operand->type, quote_identifier(order), {operand}});
-    }
-    case PG_QUERY__NODE__NODE_BOOL_EXPR:
-      return analyze_connective(*node.bool_expr);
-    case PG_QUERY__NODE__NODE_NULL_TEST: {
-      const bool is_null = node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL;
-      return make({null_test, boolean, is_null ? "IS NULL" : "IS NOT NULL", {analyze(*node.null_test->arg)}});
-    }
-    case PG_QUERY__NODE__NODE_BOOLEAN_TEST: {
-      constexpr std::array tests = {"IS TRUE",      "IS NOT TRUE", "IS FALSE",
-                                    "IS NOT FALSE", "IS UNKNOWN",  "IS NOT UNKNOWN"};
-      const char* test = tests.at(node.boolean_test->booltesttype - PG_QUERY__BOOL_TEST_TYPE__IS_TRUE);
-      return make({truth_test, boolean, test, {analyze_as(*node.boolean_test->arg, boolean)}});
-    }
-    case PG_QUERY__NODE__NODE_CASE_EXPR:
-      return analyze_case(*node.case_expr);
-    case PG_QUERY__NODE__NODE_COALESCE_EXPR:
-      return make(unified(call, "COALESCE",
-                          analyze_all(nodes(node.coalesce_expr->args, node.coalesce_expr->n_args))));
-    case PG_QUERY__NODE__NODE_MIN_MAX_EXPR:
-      return make(unified(call, absl::AsciiStrToUpper(default_column_name(node)),
-                          analyze_all(nodes(node.min_max_expr->args, node.min_max_expr->n_args))));
-    case PG_QUERY__NODE__NODE_A_EXPR:
-      return analyze_operation(*node.a_expr);
-    case PG_QUERY__NODE__NODE_FUNC_CALL:
-      return analyze_call(*node.func_call);
-    case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
-      return analyze_value_function(node);
-    default:
-      unsupported(fmt::format("showing an expression of kind {}", kind_name(node)));
-  }
+TermPointer Analyzer::analyze(const ast::ColumnRef& reference) {
+  return make({TermKind::column, context_.type_of_column(reference.column), std::string(reference.column)});
 }
 
-Terms Analyzer::analyze_all(NodeList list) {
-  Terms terms;
-  for (const Node* node : list) terms.push_back(analyze(*node));
-  return terms;
+TermPointer Analyzer::analyze(const ast::ArrayExpr& written) {
+  Term array = unified(list, "", analyze_all(written.elements));
+  array.type = array.type.array();
+  return make(std::move(array));
 }
 
-TermPointer Analyzer::analyze_cast(const PgQuery__TypeCast& cast) {
-  const Type type = resolve_type(*cast.type_name);
-  if (!type.is_array || cast.arg->node_case != PG_QUERY__NODE__NODE_A_ARRAY_EXPR) {
-    return coerced(analyze(*cast.arg), type, false);
-  }
-  Terms elements = analyze_all(nodes(cast.arg->a_array_expr->elements, cast.arg->a_array_expr->n_elements));
+TermPointer Analyzer::analyze(const ast::Collate& clause) {
+  const TermPointer operand = analyze(*clause.operand);
+  return make({collation, operand->type, quote_identifier(clause.collation.name), {operand}});
+}
+
+TermPointer Analyzer::analyze(const ast::IsTest& test) {
+  const bool is_null_test = test.kind == ast::IsTest::Kind::is_null;
+  const TermPointer operand = is_null_test ? analyze(*test.operand) : analyze_as(*test.operand, boolean);
+  return make({is_null_test ? null_test : truth_test, boolean, std::string(test.keywords()), {operand}});
+}
+
+TermPointer Analyzer::analyze(const ast::FirstOf& first) {
+  return make(unified(call, std::string(first.keyword()), analyze_all(first.arguments)));
+}
+
+TermPointer Analyzer::analyze(const ast::TypeCast& cast) {
+  const Type type = resolve_type(cast.type);
+  const auto* array = cast.operand->as<ast::ArrayExpr>();
+  if (!type.is_array || array == nullptr) return coerced(analyze(*cast.operand), type, false);
+  Terms elements = analyze_all(array->elements);
   for (TermPointer& element : elements) element = coerced(element, type.element(), false);
   const Type made = elements.empty() ? type.unmodified() : type;
   return coerced(make({list, made, "", std::move(elements)}), type, false);
 }
 
-TermPointer Analyzer::analyze_connective(const PgQuery__BoolExpr& connective) {
-  Term term{connective.boolop == PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR  ? conjunction
-            : connective.boolop == PG_QUERY__BOOL_EXPR_TYPE__OR_EXPR ? disjunction
-                                                                     : negation,
+TermPointer Analyzer::analyze(const ast::Connective& connective) {
+  using Kind = ast::Connective::Kind;
+  Term term{connective.kind == Kind::conjunction   ? conjunction
+            : connective.kind == Kind::disjunction ? disjunction
+                                                   : negation,
             boolean};
-  for (const Node* node : nodes(connective.args, connective.n_args)) {
-    term.arguments.push_back(analyze_as(*node, boolean));
-  }
+  for (const ast::Expr& operand : connective.operands) term.arguments.push_back(analyze_as(operand, boolean));
   return make(std::move(term));
 }
 
-TermPointer Analyzer::analyze_case(const PgQuery__CaseExpr& written) {
-  TermPointer subject = written.arg == nullptr ? nullptr : analyze(*written.arg);
+TermPointer Analyzer::analyze(const ast::CaseExpr& written) {
+  TermPointer subject = written.subject == nullptr ? nullptr : analyze(*written.subject);
   if (subject && subject->type.is(unknown)) subject = converted(subject, text);
   Terms tests;
   // ELSE comes first when the type is chosen.
-  Terms results = {written.defresult != nullptr ? analyze(*written.defresult) : make({null, unknown})};
-  for (const Node* node : nodes(written.args, written.n_args)) {
-    const TermPointer test = analyze(*node->case_when->expr);
+  Terms results = {written.otherwise != nullptr ? analyze(*written.otherwise) : make({null, unknown})};
+  for (const ast::CaseExpr::When& branch : written.branches) {
+    const TermPointer test = analyze(*branch.test);
     tests.push_back(subject ? apply_operator("=", {subject, test})->arguments[1] : converted(test, boolean));
-    results.push_back(analyze(*node->case_when->result));
+    results.push_back(analyze(*branch.result));
   }
   Term term = unified(choice, "", std::move(results));
   results = std::exchange(term.arguments, subject ? Terms{subject} : Terms{});
@@ -202,37 +170,26 @@ TermPointer Analyzer::analyze_case(const PgQuery__CaseExpr& written) {
   return make(std::move(term));
 }
 
-TermPointer Analyzer::analyze_operation(const PgQuery__AExpr& written) {
-  const std::string_view symbol = last_name(nodes(written.name, written.n_name));
-  switch (written.kind) {
-    case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
-    case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
-    case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
-      return written.lexpr == nullptr ? apply_operator(symbol, {analyze(*written.rexpr)})
-                                      : analyze_binary(symbol, *written.lexpr, *written.rexpr);
-    case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
-    case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL:
-      return quantify(symbol, written.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY, analyze(*written.lexpr),
-                      analyze(*written.rexpr));
-    case PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT:
-    case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT:
-      return analyze_distinction(written);
-    case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF: {
-      const Terms sides = analyze_binary("=", *written.lexpr, *written.rexpr)->arguments;
-      return make({call, sides[0]->type, "NULLIF", sides});
-    }
-    case PG_QUERY__A__EXPR__KIND__AEXPR_IN:
-      return analyze_in(symbol, *written.lexpr, items_of(*written.rexpr));
-    default:
-      return analyze_between(written);
-  }
+TermPointer Analyzer::analyze(const ast::OperatorCall& written) {
+  return written.left == nullptr ? apply_operator(written.symbol, {analyze(*written.right)})
+                                 : analyze_binary(written.symbol, *written.left, *written.right);
 }
 
-TermPointer Analyzer::analyze_binary(std::string_view symbol, const Node& left, const Node& right) {
-  if (!is_row_constructor(left)) return apply_operator(symbol, {analyze(left), analyze(right)});
+TermPointer Analyzer::analyze(const ast::AnyOrAll& written) {
+  return quantify(written.symbol, written.is_any, analyze(*written.left), analyze(*written.array));
+}
+
+TermPointer Analyzer::analyze(const ast::NullIf& written) {
+  const Terms sides = analyze_binary("=", *written.left, *written.right)->arguments;
+  return make({call, sides[0]->type, "NULLIF", sides});
+}
+
+TermPointer Analyzer::analyze_binary(std::string_view symbol, const ast::Expr& left, const ast::Expr& right) {
+  const auto* row = left.as<ast::RowExpr>();
+  if (row == nullptr) return apply_operator(symbol, {analyze(left), analyze(right)});
   Terms fields;
-  for (size_t i = 0; i < left.row_expr->n_args; ++i) {
-    fields.push_back(analyze_binary(symbol, *left.row_expr->args[i], *right.row_expr->args[i]));
+  for (size_t i = 0; i < row->fields.size(); ++i) {
+    fields.push_back(analyze_binary(symbol, row->fields[i], right.as<ast::RowExpr>()->fields[i]));
   }
   if (symbol == "=" || symbol == "<>" || fields.size() == 1) {
     return connect(symbol == "=" ? conjunction : disjunction, std::move(fields));
@@ -244,43 +201,43 @@ TermPointer Analyzer::analyze_binary(std::string_view symbol, const Node& left, 
   return make(std::move(term));
 }
 
-TermPointer Analyzer::analyze_distinction(const PgQuery__AExpr& written) {
-  const bool is_negated = written.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT;
-  for (const auto& [one, other] : {std::pair(written.rexpr, written.lexpr), {written.lexpr, written.rexpr}}) {
-    if (one->node_case == PG_QUERY__NODE__NODE_A_CONST && one->a_const->isnull) {
+TermPointer Analyzer::analyze(const ast::IsDistinct& written) {
+  const bool is_negated = written.negated;
+  for (const auto& [one, other] : {std::pair(written.right, written.left), {written.left, written.right}}) {
+    if (is_null_literal(*one)) {
       return make({null_test, boolean, is_negated ? "IS NULL" : "IS NOT NULL", {analyze(*other)}});
     }
   }
   const TermPointer test = make({distinction, boolean, "IS DISTINCT FROM",
-                                 analyze_binary("=", *written.lexpr, *written.rexpr)->arguments});
+                                 analyze_binary("=", *written.left, *written.right)->arguments});
   return is_negated ? make({negation, boolean, "", {test}}) : test;
 }
 
-TermPointer Analyzer::analyze_between(const PgQuery__AExpr& between) {
-  const bool is_negated = between.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN ||
-                          between.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN_SYM;
-  const TermPointer subject = analyze(*between.lexpr);
-  const Terms bounds = analyze_all(items_of(*between.rexpr));
+TermPointer Analyzer::analyze(const ast::Between& between) {
+  const bool is_negated = between.negated;
+  const TermPointer subject = analyze(*between.subject);
+  const Terms bounds = {analyze(*between.low), analyze(*between.high)};
   const auto range = [&](const TermPointer& low, const TermPointer& high) {
     return connect(is_negated ? disjunction : conjunction,
                    {apply_operator(is_negated ? "<" : ">=", {subject, low}),
                     apply_operator(is_negated ? ">" : "<=", {subject, high})});
   };
-  if (between.kind < PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN_SYM) return range(bounds[0], bounds[1]);
+  if (!between.symmetric) return range(bounds[0], bounds[1]);
   return connect(is_negated ? conjunction : disjunction,
                  {range(bounds[0], bounds[1]), range(bounds[1], bounds[0])});
 }
 
 // The items that read no column become one array if they can. The others are compared one by one.
-TermPointer Analyzer::analyze_in(std::string_view symbol, const Node& left, NodeList items) {
-  const bool is_negated = symbol == "<>";
-  std::vector<const Node*> separate(items.begin(), items.end());
-  const TermPointer subject = is_row_constructor(left) ? nullptr : analyze(left);
+TermPointer Analyzer::analyze(const ast::InList& written) {
+  const auto& [left, items, is_negated] = written;
+  const std::string_view symbol = is_negated ? "<>" : "=";
+  std::vector<ast::Expr> separate(items.begin(), items.end());
+  const TermPointer subject = left->is<ast::RowExpr>() ? nullptr : analyze(*left);
   Terms tests;
   if (subject) {
     Terms listed = {subject};
-    for (const Node* item : items) {
-      if (!reads_a_column(*item)) listed.push_back(analyze(*item));
+    for (const ast::Expr& item : items) {
+      if (!reads_a_column(item)) listed.push_back(analyze(item));
     }
     const std::optional<Type> type =
         listed.size() > 2 ? common_type(stand_ins(listed, arena_)) : std::nullopt;
@@ -291,12 +248,12 @@ TermPointer Analyzer::analyze_in(std::string_view symbol, const Node& left, Node
       listed.erase(listed.begin());
       for (TermPointer& item : listed) item = converted(item, *type);
       tests.push_back(quantify(symbol, !is_negated, subject, make({list, type->array(), "", listed})));
-      std::erase_if(separate, [](const Node* item) { return !reads_a_column(*item); });
+      std::erase_if(separate, [](const ast::Expr& item) { return !reads_a_column(item); });
     }
   }
-  for (const Node* item : separate) {
-    tests.push_back(subject ? apply_operator(symbol, {subject, analyze(*item)})
-                            : analyze_binary(symbol, left, *item));
+  for (const ast::Expr& item : separate) {
+    tests.push_back(subject ? apply_operator(symbol, {subject, analyze(item)})
+                            : analyze_binary(symbol, *left, item));
   }
   if (tests.size() == 1) return tests[0];
   return make({.kind = is_negated ? conjunction : disjunction,
@@ -305,14 +262,14 @@ TermPointer Analyzer::analyze_in(std::string_view symbol, const Node& left, Node
                .nests_to_the_left = true});
 }
 
-TermPointer Analyzer::analyze_call(const PgQuery__FuncCall& written) {
-  const std::string_view function = last_name(nodes(written.funcname, written.n_funcname));
-  Terms arguments = analyze_all(nodes(written.args, written.n_args));
+TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
+  const std::string_view function = written.name.name;
+  Terms arguments = analyze_all(written.arguments);
   if (function == "nextval" || function == "currval" || function == "setval" || function == "lastval") {
     return sequence_call(function, std::move(arguments));
   }
   Term term{call, text, quote_identifier(function), std::move(arguments)};
-  if (written.funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX) {
+  if (written.has_sql_syntax) {
     term.kind = sql_call;
     term.text = function;
   }

@@ -6,7 +6,9 @@
 #include <string_view>
 
 #include "sql/expression/definition/term.h"
-#include "sql/parser/nodes.h"
+#include "sql/parser/ast/expressions.h"
+#include "sql/types/arena.h"
+#include "sql/types/error.h"
 #include "sql/types/time_zone.h"
 
 namespace spillway::sql {
@@ -24,20 +26,34 @@ class Analyzer {
   explicit Analyzer(const DefinitionContext& context) : context_(context) {}
 
   // As it is stored in a column of this type.
-  TermPointer analyze_as(const Node& node, Type type);
+  TermPointer analyze_as(const ast::Expr& node, Type type);
 
  private:
-  TermPointer analyze(const Node& node);
-  Terms analyze_all(NodeList list);
-  TermPointer analyze_cast(const PgQuery__TypeCast& cast);
-  TermPointer analyze_connective(const PgQuery__BoolExpr& connective);
-  TermPointer analyze_case(const PgQuery__CaseExpr& choice);
-  TermPointer analyze_operation(const PgQuery__AExpr& operation);
-  TermPointer analyze_binary(std::string_view symbol, const Node& left, const Node& right);
-  TermPointer analyze_distinction(const PgQuery__AExpr& operation);
-  TermPointer analyze_between(const PgQuery__AExpr& between);
-  TermPointer analyze_in(std::string_view symbol, const Node& left, NodeList items);
-  TermPointer analyze_call(const PgQuery__FuncCall& call);
+  TermPointer analyze(const ast::Expr& node);
+  TermPointer analyze(const ast::ColumnRef& reference);
+  TermPointer analyze(const ast::TypeCast& cast);
+  TermPointer analyze(const ast::ArrayExpr& written);
+  TermPointer analyze(const ast::Collate& clause);
+  TermPointer analyze(const ast::Connective& connective);
+  TermPointer analyze(const ast::IsTest& test);
+  TermPointer analyze(const ast::CaseExpr& written);
+  TermPointer analyze(const ast::FirstOf& first);
+  TermPointer analyze(const ast::OperatorCall& written);
+  TermPointer analyze(const ast::AnyOrAll& written);
+  TermPointer analyze(const ast::NullIf& written);
+  TermPointer analyze(const ast::IsDistinct& written);
+  TermPointer analyze(const ast::Between& between);
+  TermPointer analyze(const ast::InList& written);
+  TermPointer analyze(const ast::FunctionCall& written);
+  static TermPointer analyze(const ast::Literal& constant);
+  static TermPointer analyze(const ast::KeywordFunction& function);
+  template <typename Other>
+  static TermPointer analyze(const Other& /*content*/) {
+    unsupported("showing an expression of this form");
+  }
+
+  Terms analyze_all(ast::Exprs list);
+  TermPointer analyze_binary(std::string_view symbol, const ast::Expr& left, const ast::Expr& right);
   TermPointer sequence_call(std::string_view name, Terms arguments);
 
   TermPointer apply_operator(std::string_view symbol, Terms operands);

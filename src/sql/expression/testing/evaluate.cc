@@ -56,15 +56,14 @@ const Expression* EmptyScope::column(std::string_view, std::string_view name) {
 }
 
 const Expression* EmptyScope::aggregate(const AggregateCall&) { unsupported("an aggregate"); }
-PlannedSubquery EmptyScope::subquery(const PgQuery__SelectStmt&) { unsupported("a subquery"); }
+PlannedSubquery EmptyScope::subquery(const ast::SelectStmt&) { unsupported("a subquery"); }
 
-const Node* first_output(const ParseTree& tree) {
+const ast::Expr* first_output(const ParseTree& tree) {
   if (tree.statements().empty()) return nullptr;
-  const Node& statement = *tree.statements()[0].node;
-  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT || statement.select_stmt->n_target_list == 0) {
-    return nullptr;
-  }
-  return statement.select_stmt->target_list[0]->res_target->val;
+  const ast::Stmt& statement = *tree.statements()[0].node;
+  if (const auto* refused = statement.as<ast::RefusedStmt>()) refused->raise();
+  const auto* select = statement.as<ast::SelectStmt>();
+  return select == nullptr || select->targets.empty() ? nullptr : select->targets.front().value;
 }
 
 std::string evaluate_sql(std::string_view expression, const EvaluationOptions& options) {

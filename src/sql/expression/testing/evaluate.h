@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "sql/expression/binding/binder.h"
+#include "sql/parser/parser.h"
 #include "sql/types/time_zone.h"
 
 namespace spillway::sql {
@@ -15,11 +16,11 @@ class EmptyScope : public Scope {
  public:
   const Expression* column(std::string_view table, std::string_view name) override;
   const Expression* aggregate(const AggregateCall& call) override;
-  PlannedSubquery subquery(const PgQuery__SelectStmt& select) override;
+  PlannedSubquery subquery(const ast::SelectStmt& select) override;
 };
 
 // The first output column of a SELECT, or null if `tree` is anything else.
-const Node* first_output(const ParseTree& tree);
+const ast::Expr* first_output(const ParseTree& tree);
 
 struct EvaluationOptions {
   TimeContext time;

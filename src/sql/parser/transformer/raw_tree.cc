@@ -1,6 +1,4 @@
-#include "sql/parser/messages.h"
-
-#include <pg_query/pg_query.pb-c.h>
+#include "sql/parser/transformer/raw_tree.h"
 
 #include <cstring>
 #include <exception>
@@ -41,13 +39,24 @@ std::span<ProtobufCMessage* const> children_in(const ProtobufCMessage& message,
           1};
 }
 
-}  // namespace
-
-std::string pack(const ProtobufCMessage& message) {
-  std::string packed(protobuf_c_message_get_packed_size(&message), '\0');
-  protobuf_c_message_pack(&message, reinterpret_cast<uint8_t*>(packed.data()));
-  return packed;
+void for_each_child(const ProtobufCMessage& message, absl::FunctionRef<void(const ProtobufCMessage&)> visit) {
+  check_for_interrupts();
+  for (const ProtobufCFieldDescriptor& field : fields_of(message)) {
+    for (const ProtobufCMessage* child : children_in(message, field)) {
+      if (child != nullptr) visit(*child);
+    }
+  }
 }
+
+void walk_message(const ProtobufCMessage& message, absl::FunctionRef<bool(const RawNode&)> visit) {
+  if (message.descriptor == &pg_query__node__descriptor &&
+      !visit(reinterpret_cast<const RawNode&>(message))) {
+    return;
+  }
+  for_each_child(message, [&](const ProtobufCMessage& child) { walk_message(child, visit); });
+}
+
+}  // namespace
 
 ProtobufCMessage* unpack(const ProtobufCMessageDescriptor& descriptor, std::string_view packed,
                          Arena& arena) {
@@ -73,20 +82,23 @@ ProtobufCMessage* unpack(const ProtobufCMessageDescriptor& descriptor, std::stri
   return message;
 }
 
-void for_each_child(const ProtobufCMessage& message, absl::FunctionRef<void(ProtobufCMessage&)> visit) {
-  check_for_interrupts();
-  for (const ProtobufCFieldDescriptor& field : fields_of(message)) {
-    for (ProtobufCMessage* child : children_in(message, field)) {
-      if (child != nullptr) visit(*child);
-    }
-  }
+RawNodes items_of(const RawNode& list) {
+  return list.node_case == PG_QUERY__NODE__NODE_LIST ? nodes(list.list->items, list.list->n_items)
+                                                     : RawNodes();
 }
 
-void clear_locations(ProtobufCMessage& message) {
-  if (const auto* field = protobuf_c_message_descriptor_get_field_by_name(message.descriptor, "location")) {
-    std::memset(reinterpret_cast<char*>(&message) + field->offset, 0, sizeof(int32_t));
-  }
-  for_each_child(message, clear_locations);
+std::string_view string_of(const RawNode& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_STRING ? node.string->sval : "";
+}
+
+std::string_view kind_name(const RawNode& node) {
+  std::string_view name = "nothing";
+  for_each_child(node.base, [&](const ProtobufCMessage& content) { name = content.descriptor->short_name; });
+  return name;
+}
+
+void walk(const RawNode& node, absl::FunctionRef<bool(const RawNode&)> visit) {
+  walk_message(node.base, visit);
 }
 
 }  // namespace spillway::sql

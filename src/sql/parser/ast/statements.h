@@ -1,0 +1,142 @@
+// Every kind of statement, and the syntax of those that neither query nor define.
+#pragma once
+
+#include "sql/parser/ast/definitions.h"
+#include "sql/parser/ast/queries.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql::ast {
+
+struct Stmt : OneOf<SelectStmt, InsertStmt, UpdateStmt, DeleteStmt, CreateTableStmt, CreateIndexStmt,
+                    AlterTableStmt, DropStmt, TruncateStmt, struct CopyStmt, struct ExplainStmt,
+                    struct TransactionStmt, struct DeclareStmt, struct FetchStmt, struct CloseStmt,
+                    struct SetStmt, struct ShowStmt, struct VacuumStmt, struct DeallocateStmt,
+                    struct DiscardStmt, struct UnlistenStmt, struct CreateRoleStmt, struct AlterRoleStmt,
+                    struct AlterRoleSetStmt, struct GrantRoleStmt, struct DropRoleStmt, struct RefusedStmt> {
+};
+
+// From STDIN or to STDOUT.
+struct CopyStmt {
+  ObjectName table;
+  Identifiers columns;
+  const SelectStmt* query;  // In place of the table.
+  List<Option> options;
+  bool is_from;
+};
+
+struct ExplainStmt {
+  const Stmt* statement;  // A SELECT, an INSERT, an UPDATE or a DELETE.
+  List<Option> options;
+};
+
+struct TransactionStmt {
+  enum class Kind : uint8_t { begin, start, commit, rollback, savepoint, release, rollback_to };
+
+  Kind kind;
+  List<Option> modes;  // Named like the settings that they change.
+  std::string_view savepoint;
+  bool chain;
+};
+
+struct DeclareStmt {
+  std::string_view cursor;
+  const SelectStmt* query;
+};
+
+// FETCH or MOVE.
+struct FetchStmt {
+  std::string_view cursor;
+  int64_t rows;
+  bool is_move;
+  bool rewinds;  // MOVE BACKWARD ALL.
+};
+
+struct CloseStmt {
+  std::string_view cursor;  // Empty for ALL.
+};
+
+// SET or RESET.
+struct SetStmt {
+  enum class Kind : uint8_t {
+    to_value,
+    to_default,
+    from_current,
+    reset,
+    reset_all,
+    transaction,              // SET TRANSACTION, with `modes`.
+    session_characteristics,  // Likewise.
+  };
+
+  Kind kind;
+  std::string_view name;
+  List<std::string_view> values;
+  List<Option> modes;
+  bool local;
+};
+
+struct ShowStmt {
+  std::string_view name;
+};
+
+// VACUUM or ANALYZE.
+struct VacuumStmt {
+  struct Target {
+    ObjectName table;
+    Identifiers columns;
+  };
+
+  List<Target> targets;
+  bool only_analyzes;
+};
+
+struct DeallocateStmt {
+  std::string_view name;  // Empty for ALL.
+};
+
+struct DiscardStmt {
+  enum class Kind : uint8_t { all, plans, sequences, temporary };
+
+  Kind kind;
+};
+
+struct UnlistenStmt {};
+
+struct CreateRoleStmt {
+  std::string_view role;
+  List<Option> options;
+  bool is_user;  // CREATE USER, which implies LOGIN.
+};
+
+struct AlterRoleStmt {
+  std::string_view role;
+  List<Option> options;
+};
+
+struct AlterRoleSetStmt {
+  std::string_view role;  // Empty for ALL.
+  std::string_view database;
+  SetStmt setting;
+};
+
+// GRANT or REVOKE.
+struct GrantRoleStmt {
+  Identifiers roles;
+  Identifiers grantees;
+  bool is_grant;
+};
+
+struct DropRoleStmt {
+  Identifiers roles;
+  bool if_exists;
+};
+
+// The grammar accepts it, but the tree has no place for some part of it. The error is raised only when the
+// statement is planned, since a failed transaction must answer 25P02 to this statement as to any other.
+struct RefusedStmt {
+  [[noreturn]] void raise() const { fail(state, "{}", message); }
+
+  SqlState state;
+  std::string_view message;
+};
+
+}  // namespace spillway::sql::ast

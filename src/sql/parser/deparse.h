@@ -1,0 +1,18 @@
+// From an expression back to SQL text, which is how the catalog keeps defaults and checks.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "sql/parser/ast/expressions.h"
+
+namespace spillway::sql {
+
+// New values for quoted literals, by their offset in the statement.
+using Respellings = std::map<uint32_t, std::string>;
+
+// The text parses back to the same tree when it follows "SELECT ". Fails with 0A000 on what no definition
+// may hold: subqueries, parameters, aggregates and the like.
+std::string deparse_expression(const ast::Expr& expression, const Respellings& respellings = {});
+
+}  // namespace spillway::sql

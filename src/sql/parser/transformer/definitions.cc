@@ -1,0 +1,194 @@
+#include <vector>
+
+#include "sql/parser/transformer/feature_names.h"
+#include "sql/parser/transformer/transformer.h"
+
+namespace spillway::sql {
+namespace {
+
+ast::ConstraintDef::Kind kind_of(PgQuery__ConstrType type) {
+  switch (type) {
+    case PG_QUERY__CONSTR_TYPE__CONSTR_CHECK:
+      return ast::ConstraintDef::Kind::check;
+    case PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY:
+      return ast::ConstraintDef::Kind::primary_key;
+    case PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE:
+      return ast::ConstraintDef::Kind::unique;
+    case PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN:
+      unsupported("FOREIGN KEY");
+    case PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION:
+      unsupported("EXCLUDE");
+    case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
+      unsupported("a generated column");
+    default:
+      unsupported("DEFERRABLE");
+  }
+}
+
+void declare_not_null(ast::ColumnDef& column, bool not_null) {
+  if (column.not_null.value_or(not_null) != not_null) {
+    fail(sqlstate::syntax_error, R"(conflicting NULL/NOT NULL declarations for column "{}")", column.name);
+  }
+  column.not_null = not_null;
+}
+
+void require_no_default(const ast::ColumnDef& column) {
+  if (column.default_value == nullptr && column.identity == nullptr) return;
+  fail(sqlstate::syntax_error, R"(multiple default values specified for column "{}")", column.name);
+}
+
+}  // namespace
+
+ast::CreateTableStmt Transformer::create_table(const PgQuery__CreateStmt& raw) {
+  reject(raw.n_inh_relations > 0 || raw.partspec != nullptr, "inheritance or partitioning");
+  reject(raw.of_typename != nullptr, "a typed table");
+  reject(raw.oncommit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
+  reject(is_given(raw.tablespacename) || is_given(raw.access_method), "TABLESPACE or USING");
+  reject(*raw.relation->relpersistence != 'p', "a temporary or unlogged table");
+  const auto element = [&](const RawNode& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
+      return make<ast::TableElement>(constraint(*node.constraint));
+    }
+    reject(node.node_case != PG_QUERY__NODE__NODE_COLUMN_DEF, "CREATE TABLE ... LIKE");
+    return make<ast::TableElement>(column_definition(*node.column_def));
+  };
+  return {table_name(*raw.relation), each(nodes(raw.table_elts, raw.n_table_elts), element),
+          options(nodes(raw.options, raw.n_options)), raw.if_not_exists != 0};
+}
+
+ast::ColumnDef Transformer::column_definition(const PgQuery__ColumnDef& raw) {
+  reject(raw.coll_clause != nullptr, "COLLATE on a column");
+  reject(is_given(raw.compression) || raw.n_fdwoptions > 0, "COMPRESSION or OPTIONS on a column");
+  ast::ColumnDef made{text(raw.colname), type_name(*raw.type_name)};
+  std::vector<const RawNode*> keys_and_checks;
+  for (const RawNode* node : nodes(raw.constraints, raw.n_constraints)) {
+    const PgQuery__Constraint& clause = *node->constraint;
+    switch (clause.contype) {
+      case PG_QUERY__CONSTR_TYPE__CONSTR_NULL:
+      case PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL:
+        declare_not_null(made, clause.contype == PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL);
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT:
+        require_no_default(made);
+        made.default_value = child(clause.raw_expr);
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY:
+        require_no_default(made);
+        made.identity = arena_.make(ast::IdentityDef{*clause.generated_when == 'a',
+                                                     options(nodes(clause.options, clause.n_options))});
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_NOT_DEFERRABLE:  // As every constraint is.
+      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_IMMEDIATE:
+        break;
+      default:
+        keys_and_checks.push_back(node);
+    }
+  }
+  made.constraints =
+      each(keys_and_checks, [&](const RawNode& node) { return constraint(*node.constraint, made.name); });
+  return made;
+}
+
+ast::ConstraintDef Transformer::constraint(const PgQuery__Constraint& raw, std::string_view beside_column) {
+  const ast::ConstraintDef::Kind kind = kind_of(raw.contype);
+  reject(raw.deferrable, "DEFERRABLE");
+  reject(raw.nulls_not_distinct, "NULLS NOT DISTINCT");
+  reject(raw.n_including > 0, "INCLUDE");
+  reject(raw.is_no_inherit, "NO INHERIT");
+  reject(is_given(raw.indexname) || is_given(raw.indexspace), "USING INDEX");
+  return {.kind = kind,
+          .name = text(raw.conname),
+          .columns = beside_column.empty() ? identifiers(nodes(raw.keys, raw.n_keys))
+                                           : ast::Identifiers(arena_.make(beside_column), 1),
+          .condition = child(raw.raw_expr),
+          .storage_options = options(nodes(raw.options, raw.n_options)),
+          .not_valid = raw.skip_validation != 0};
+}
+
+ast::CreateIndexStmt Transformer::create_index(const PgQuery__IndexStmt& raw) {
+  reject(std::string_view(raw.access_method) != "btree", "an index method other than btree");
+  reject(raw.where_clause != nullptr, "a partial index");
+  reject(raw.n_index_including_params > 0, "INCLUDE");
+  reject(raw.nulls_not_distinct, "NULLS NOT DISTINCT");
+  reject(is_given(raw.table_space), "TABLESPACE");
+  const auto item = [&](const RawNode& node) {
+    const PgQuery__IndexElem& element = *node.index_elem;
+    reject(element.expr != nullptr, "an index on an expression");
+    reject(element.n_collation > 0 || element.n_opclass > 0, "a collation or operator class in an index");
+    return ast::IndexItem{text(element.name), is_descending(element.ordering),
+                          has_nulls_first(element.ordering, element.nulls_ordering)};
+  };
+  return {.name = text(raw.idxname),
+          .table = table_name(*raw.relation),
+          .columns = each(nodes(raw.index_params, raw.n_index_params), item),
+          .storage_options = options(nodes(raw.options, raw.n_options)),
+          .unique = raw.unique != 0,
+          .concurrently = raw.concurrent != 0,
+          .if_not_exists = raw.if_not_exists != 0};
+}
+
+ast::AlterTableStmt Transformer::alter_table(const PgQuery__AlterTableStmt& raw) {
+  if (raw.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) unsupported("ALTER " + feature_name(raw.objtype));
+  const auto action = [&](const RawNode& node) { return alter_action(*node.alter_table_cmd); };
+  return {table_name(*raw.relation), each(nodes(raw.cmds, raw.n_cmds), action), raw.missing_ok != 0};
+}
+
+ast::AlterAction Transformer::alter_action(const PgQuery__AlterTableCmd& command) {
+  using ast::AlterAction;
+  const std::string_view name = text(command.name);
+  const bool missing_ok = command.missing_ok != 0;
+  const bool cascade = command.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      return make<AlterAction>(ast::AddColumn{column_definition(*command.def->column_def), missing_ok});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      return make<AlterAction>(ast::AddConstraint{constraint(*command.def->constraint)});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+      return make<AlterAction>(ast::DropColumn{name, missing_ok, cascade});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+      return make<AlterAction>(ast::DropConstraint{name, missing_ok, cascade});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
+      return make<AlterAction>(ast::ValidateConstraint{name});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType: {
+      const PgQuery__ColumnDef& wanted = *command.def->column_def;
+      reject(wanted.coll_clause != nullptr, "COLLATE on a column");
+      return make<AlterAction>(
+          ast::SetColumnType{name, type_name(*wanted.type_name), child(wanted.raw_default)});
+    }
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+      return make<AlterAction>(ast::SetColumnDefault{name, child(command.def)});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+      return make<AlterAction>(ast::SetColumnNotNull{name, true});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+      return make<AlterAction>(ast::SetColumnNotNull{name, false});
+    default:
+      unsupported("ALTER TABLE ... " + feature_name(command.subtype));
+  }
+}
+
+ast::AlterTableStmt Transformer::rename(const PgQuery__RenameStmt& raw) {
+  const bool is_column = raw.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN;
+  const bool is_constraint = raw.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT;
+  const PgQuery__ObjectType altered = is_column ? raw.relation_type : raw.rename_type;
+  if (altered != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE && !is_constraint) {
+    unsupported(fmt::format("ALTER {} ... RENAME", feature_name(altered)));
+  }
+  const ast::Rename::Kind kind = is_column       ? ast::Rename::Kind::column
+                                 : is_constraint ? ast::Rename::Kind::constraint
+                                                 : ast::Rename::Kind::table;
+  const auto action = make<ast::AlterAction>(ast::Rename{kind, text(raw.subname), text(raw.newname)});
+  return {table_name(*raw.relation), {arena_.make(action), 1}, raw.missing_ok != 0};
+}
+
+// Nothing can depend on a table or an index, so CASCADE adds nothing.
+ast::DropStmt Transformer::drop(const PgQuery__DropStmt& raw) {
+  const bool is_index = raw.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX;
+  if (!is_index && raw.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {
+    unsupported("DROP " + feature_name(raw.remove_type));
+  }
+  const auto name = [&](const RawNode& node) { return object_name(items_of(node)); };
+  return {is_index ? ast::DropStmt::Kind::index : ast::DropStmt::Kind::table,
+          each(nodes(raw.objects, raw.n_objects), name), raw.missing_ok != 0, raw.concurrent != 0};
+}
+
+}  // namespace spillway::sql
