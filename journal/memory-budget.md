@@ -48,6 +48,8 @@ had 263,000 instead of 158,000. The machine was too busy to compare times.
 
 ## Row locks
 
+*Overturned: [locks now spill with the write set](locks-in-the-write-set.md).*
+
 Parallel loads into one table deadlocked beyond 2 million locks, because each then waits to lock the whole table. With a
 shared budget the limit could be tripled, to 6.3 million. That moves the problem and does not remove it. Locks on
 ranges, or finding a loader's keys in its staging tree, would; locks are named by hashes, so neither is a small change.

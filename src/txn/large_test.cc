@@ -204,7 +204,7 @@ TEST_F(Large, ACommitLargerThanTheWholeLogGoesThroughInParts) {
 }
 
 TEST_F(Large, SixteenLoadsIntoOneTreeNeverDeadlock) {
-  tell({.frames = 64, .limits = {.write_set_bytes = 64 * KiB, .row_locks = 1 << 16}}, [&] {
+  tell({.frames = 64, .limits = {.write_set_bytes = 64 * KiB}}, [&] {
     io::TaskGroup loaders(machine());
     for (uint64_t index = 0; index < 16; ++index) {
       loaders.spawn([&, index] { commit_rows(numbered_rows(index * 1250, 1250)); });
@@ -230,7 +230,7 @@ TEST_F(Large, TooManySavepointsBetweenSpilledWritesIsAClearError) {
 }
 
 TEST_F(Large, ASnapshotOutlivesTheTailUntilItsHistoryOutgrowsItsBound) {
-  tell({.tail_bytes = 1 * MiB, .limits = {.row_locks = 8192, .history_bytes = 8 * MiB}}, [&] {
+  tell({.tail_bytes = 1 * MiB, .limits = {.history_bytes = 8 * MiB}}, [&] {
     const auto churn = [&](int rounds) {
       for (int round = 0; round < rounds; ++round) commit_rows({{"a", std::string(4000, 'a' + round % 26)}});
     };

@@ -85,6 +85,7 @@ Result<Savepoint> Session::savepoint() {
   if (savepoints_.size() == max_savepoints) {
     return error(Code::too_large, "a transaction may keep {} savepoints", max_savepoints);
   }
+  writer_.note_unwritten_lock();
   const Savepoint name{++savepoints_made_};
   savepoints_.push_back(
       {name, context_.writes().prepare_for_rollback(), LockManager::mark(context_.locker())});
@@ -101,7 +102,7 @@ Status Session::rollback_to(Savepoint savepoint) {
   ASSIGN_OR_RETURN(const auto mark, find(savepoint));
   reader_.end_views_after(mark->step);
   writer_.forget_rows();
-  context_.writes().roll_back_to(mark->step);
+  if (context_.writes().roll_back_to(mark->step)) context_.row_locker().release_dropped_layers();
   context_.engine().locks().release_since(context_.locker(), mark->locks);
   savepoints_.erase(std::next(mark), savepoints_.end());
   return {};
@@ -119,8 +120,9 @@ Status Session::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
   return context_.use_tree(tree, tree_mode_for(mode), wait).status();
 }
 
-Status Session::make_room(size_t value_bytes) {
-  if (context_.writes().should_spill()) RETURN_IF_ERROR(spill());
+Status Session::make_room(TreeId tree, Bytes key, size_t value_bytes) {
+  // A spill between a locked read and its write would need layers for that one lock.
+  if (context_.writes().should_spill() && !writer_.has_in_hand(tree, key)) RETURN_IF_ERROR(spill());
   // A long value can spill only at the next write, which may never come.
   if (value_bytes < MemoryShare::usual_step_bytes || has_memory_for(value_bytes, MemoryNeed::refusable))
       [[likely]] {
@@ -130,12 +132,16 @@ Status Session::make_room(size_t value_bytes) {
 }
 
 Status Session::spill() {
+  writer_.note_unwritten_lock();
   std::vector<Step> marks;
   reader_.list_steps_of_views(marks);
   for (const Mark& mark : savepoints_) marks.push_back(mark.step);
   std::ranges::sort(marks);
   context_.engine().counters().spills.add();
-  return context_.writes().spill(marks, context_.interrupt());
+  RETURN_IF_ERROR(context_.writes().spill(marks, context_.interrupt()));
+  context_.row_locker().hand_over_to_layers();
+  for (Mark& mark : savepoints_) mark.locks = context_.row_locker().clamp(mark.locks);
+  return {};
 }
 
 }  // namespace spillway::txn

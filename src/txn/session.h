@@ -33,8 +33,8 @@ class Session {
 
   Status lock_tree(TreeId tree, LockMode mode, LockWait wait);
 
-  // Call it before each write. It keeps the write sets within their bounds.
-  Status make_room(size_t value_bytes);
+  // Call it before each write or lock of a row. It keeps the write sets and the locks within their bounds.
+  Status make_room(TreeId tree, Bytes key, size_t value_bytes = 0);
 
  private:
   struct Mark {

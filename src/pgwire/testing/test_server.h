@@ -13,7 +13,7 @@ namespace spillway::pgwire {
 struct TestServer {
   explicit TestServer(io::Machine& machine, ServerOptions options = {})
       : machine(machine),
-        database(machine, {.frames = 256, .tail_bytes = 4 * MiB, .limits = {.row_locks = 1 << 14}}),
+        database(machine, {.frames = 256, .tail_bytes = 4 * MiB}),
         engine(must(sql::Engine::open(machine, *database, {.temporary_directory = "/var/tmp"}))) {
     options.listen = {machine.name(), 5432};
     server = must(Server::start(machine, options));

@@ -103,6 +103,7 @@ Result<Cursor> Transaction::scan_for_update(TreeId tree) {
 
 Result<bool> Transaction::get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait) {
   const auto refusal = MemoryRefusal::forbidden();
+  RETURN_IF_ERROR(session_->make_room(tree, key));
   return answer(*session_, session_->writer().get_for_update(tree, key, value, wait));
 }
 
@@ -118,19 +119,19 @@ bool Transaction::prefetch_scan(TreeId tree, const KeyRange& range, Direction di
 
 Result<InsertOutcome> Transaction::insert(TreeId tree, Bytes key, Bytes value) {
   const auto refusal = MemoryRefusal::forbidden();
-  RETURN_IF_ERROR(session_->make_room(value.size()));
+  RETURN_IF_ERROR(session_->make_room(tree, key, value.size()));
   return answer(*session_, session_->writer().insert(tree, key, value));
 }
 
 Status Transaction::put(TreeId tree, Bytes key, Bytes value) {
   const auto refusal = MemoryRefusal::forbidden();
-  RETURN_IF_ERROR(session_->make_room(value.size()));
+  RETURN_IF_ERROR(session_->make_room(tree, key, value.size()));
   return answer(*session_, session_->writer().put(tree, key, value));
 }
 
 Status Transaction::erase(TreeId tree, Bytes key) {
   const auto refusal = MemoryRefusal::forbidden();
-  RETURN_IF_ERROR(session_->make_room(0));
+  RETURN_IF_ERROR(session_->make_room(tree, key));
   return answer(*session_, session_->writer().erase(tree, key));
 }
 
@@ -156,6 +157,7 @@ Status Transaction::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
 
 Status Transaction::lock_key(TreeId tree, Bytes key, LockWait wait) {
   const auto refusal = MemoryRefusal::forbidden();
+  RETURN_IF_ERROR(session_->make_room(tree, key));
   return answer(*session_, session_->writer().lock_key(tree, key, wait));
 }
 

@@ -15,8 +15,8 @@ struct Limits {
   // Beyond either of these, private writes move from memory into staging trees.
   size_t write_set_bytes = 24 * MiB;
   size_t all_write_sets_bytes = 96 * MiB;
-  // Of all transactions together.
-  size_t row_locks = size_t{6} << 20;
+  // So many of a transaction's row locks stay in memory. The others spill with its writes.
+  size_t resident_row_locks = 256;
   // How far behind the end of the log a snapshot may fall.
   uint64_t history_bytes = 8 * GiB;
 };

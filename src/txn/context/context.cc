@@ -17,6 +17,7 @@ Context::Context(Engine& engine, Confirmation confirmation)
       gate_(engine, confirmation),
       locker_(engine.locks().new_locker()),
       writes_(engine.store(), engine.memory(), engine.limits().write_set_bytes),
+      row_locker_(engine, *locker_, writes_, interrupt_),
       reads_(engine.memory()) {}
 
 void Context::open(const TransactionOptions& options) {
@@ -26,6 +27,7 @@ void Context::open(const TransactionOptions& options) {
 }
 
 void Context::close() {
+  row_locker_.release_all_layers();
   engine_.locks().release_since(*locker_, {});
   writes_.clear();
   reads_.clear();

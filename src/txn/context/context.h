@@ -6,6 +6,7 @@
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
 #include "txn/context/read_set.h"
+#include "txn/context/row_locker.h"
 #include "txn/context/write_set.h"
 #include "txn/engine/engine.h"
 #include "txn/engine/gate.h"
@@ -21,6 +22,7 @@ class Context {
   Interrupt& interrupt() { return interrupt_; }
   io::Deadline deadline() const { return interrupt_.deadline(); }
   Locker& locker() { return *locker_; }
+  RowLocker& row_locker() { return row_locker_; }
   WriteSet& writes() { return writes_; }
   ReadSet& reads() { return reads_; }
   const TransactionOptions& options() const { return options_; }
@@ -67,6 +69,7 @@ class Context {
   absl::flat_hash_map<TreeId, TreeHandle> trees_;  // Spares the hot path the catalog's latch.
   const LockerLoan locker_;
   WriteSet writes_;
+  RowLocker row_locker_;
   ReadSet reads_;
 };
 

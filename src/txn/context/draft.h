@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "btree/access/mutation.h"
+#include "txn/trees/key_filter.h"
 #include "txn/trees/tree.h"
 
 namespace spillway::txn {
@@ -50,17 +51,22 @@ struct Draft {
     changes,      // To the committed rows.
     replacement,  // Of the committed rows, if any: the tree was created or truncated.
     drop,
+    locks,  // Notes of rows that are locked, and were not written at once (RL1). Nobody reads their values.
   };
   using Rows = std::pmr::map<Bytes, DraftRow>;
 
   // Loads come in the order of their keys, and so need not search `rows`.
   bool ends_before(Bytes stored_key) const { return rows.empty() || rows.rbegin()->first < stored_key; }
 
+  // Whether its keys stand for row locks. Whoever replaces a tree holds all of it.
+  bool holds_row_locks() const { return kind == Kind::changes || kind == Kind::locks; }
+
   Tree* tree;
   Kind kind;
   Step first_step;
   Rows rows;
   std::vector<Layer> layers;  // Oldest first.
+  KeyFilter spilled_keys;     // Of all layers, if it holds row locks.
   bool has_erased = false;
   bool superseded = false;  // By a later draft of the same tree.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "io/tasks/preemption.h"
 #include "txn/common/stored_format.h"
 #include "txn/trees/bulk_writer.h"
 
@@ -33,13 +34,21 @@ class Stager {
   }
 
   Status copy_rows() {
+    if (draft_.rows.empty()) return {};
+    const bool is_filtered = draft_.holds_row_locks();
+    if (is_filtered) {
+      draft_.spilled_keys.reserve(draft_.rows.size(), draft_.rows.begin()->first,
+                                  draft_.rows.rbegin()->first);
+    }
     for (const auto& [last_step, first_step] : stretches_in_memory()) {
       ASSIGN_OR_RETURN(Layer* const layer, layer_for(first_step));
       BulkWriter writer(store_, layer->root, Erasures::keep, interrupt_);
       for (const auto& [key, row] : draft_.rows) {
+        io::preemption_point().ignore();
         const Version* version = row.as_of(last_step);
         if (version == nullptr || version->step < first_step) continue;
         layer->has_erasures |= tag_of(version->stored_value()) == Tag::erased;
+        if (is_filtered) draft_.spilled_keys.add(key);
         writer.add(key, version->stored_value());
         if (writer.is_full()) RETURN_IF_ERROR(writer.flush());
       }
@@ -58,6 +67,7 @@ class Stager {
   std::map<Step, Step> stretches_in_memory() const {
     std::map<Step, Step> stretches;
     for (const auto& [key, row] : draft_.rows) {
+      io::preemption_point().ignore();
       for (const Version* version = row.newest; version != nullptr; version = version->older) {
         Step& first = stretches.try_emplace(end_of_stretch(version->step), version->step).first->second;
         first = std::min(first, version->step);

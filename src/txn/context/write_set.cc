@@ -1,5 +1,8 @@
 #include "txn/context/write_set.h"
 
+#include <algorithm>
+#include <memory>
+
 #include "base/check.h"
 #include "txn/context/staging.h"
 
@@ -12,11 +15,13 @@ const Draft* WriteSet::draft_of(const Tree& tree, Step step) const {
   return nullptr;
 }
 
+Draft WriteSet::new_draft(Tree& tree, Draft::Kind kind) {
+  return {.tree = &tree, .kind = kind, .first_step = next_step(), .rows = Draft::Rows(&map_nodes_)};
+}
+
 Draft& WriteSet::begin_draft(Tree& tree, Draft::Kind kind) {
   if (Draft* previous = current_draft(tree)) previous->superseded = true;
-  drafts_.push_back(
-      {.tree = &tree, .kind = kind, .first_step = next_step(), .rows = Draft::Rows(&map_nodes_)});
-  return drafts_.back();
+  return drafts_.emplace_back(new_draft(tree, kind));
 }
 
 void WriteSet::write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint) {
@@ -24,8 +29,29 @@ void WriteSet::write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageI
   if (draft == nullptr) draft = &begin_draft(tree, Draft::Kind::changes);
   CHECK(draft->kind != Draft::Kind::drop);
   draft->has_erased |= tag == Tag::erased;
-  Draft::Rows& rows = draft->rows;
-  auto place = draft->ends_before(stored_key) ? rows.end() : rows.lower_bound(stored_key);
+  add_version(*draft, stored_key, payload, tag, leaf_hint);
+}
+
+void WriteSet::note_lock(Tree& tree, Bytes stored_key) {
+  const auto known = std::ranges::find(lock_notes_, &tree, &Draft::tree);
+  Draft& notes =
+      known != lock_notes_.end() ? *known : lock_notes_.emplace_back(new_draft(tree, Draft::Kind::locks));
+  add_version(notes, stored_key, {}, Tag::whole, btree::no_hint);
+}
+
+std::vector<const Draft*> WriteSet::spilled_drafts_with_locks() const {
+  std::vector<const Draft*> found;
+  for (const auto* drafts : {&drafts_, &lock_notes_}) {
+    for (const Draft& draft : *drafts) {
+      if (draft.holds_row_locks() && !draft.layers.empty()) found.push_back(&draft);
+    }
+  }
+  return found;
+}
+
+void WriteSet::add_version(Draft& draft, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint) {
+  Draft::Rows& rows = draft.rows;
+  auto place = draft.ends_before(stored_key) ? rows.end() : rows.lower_bound(stored_key);
   if (place == rows.end() || place->first != stored_key) {
     place = rows.emplace_hint(place, memory_.copy(stored_key), DraftRow{.leaf_hint = leaf_hint});
   }
@@ -44,36 +70,48 @@ Step WriteSet::prepare_for_rollback() {
   return step_;
 }
 
-void WriteSet::roll_back_to(Step step) {
+bool WriteSet::roll_back_to(Step step) {
   CHECK(keeps_undo_ && step <= step_);
   for (; !undo_.empty() && undo_.back()->newest->step > step; undo_.pop_back()) {
     undo_.back()->newest = undo_.back()->newest->older;
   }
+  bool has_dropped = false;
+  for (auto* drafts : {&drafts_, &lock_notes_}) {
+    for (Draft& draft : *drafts) has_dropped |= drop_layers_after(draft, step);
+  }
   while (!drafts_.empty() && drafts_.back().first_step > step) {
     const Tree& tree = *drafts_.back().tree;
-    pop_draft();
+    forget_rows(drafts_.back());
+    drafts_.pop_back();
     if (Draft* previous = current_draft(tree)) previous->superseded = false;
   }
-  for (Draft& draft : drafts_) {
-    for (; !draft.layers.empty() && draft.layers.back().first_step > step; draft.layers.pop_back()) {
-      store_.discard(draft.layers.back().root);
-    }
-  }
+  return has_dropped;
 }
 
-void WriteSet::pop_draft() {
-  for (const Layer& layer : drafts_.back().layers) store_.discard(layer.root);
-  drafts_.pop_back();
+bool WriteSet::drop_layers_after(Draft& draft, Step step) {
+  const size_t layers = draft.layers.size();
+  for (; !draft.layers.empty() && draft.layers.back().first_step > step; draft.layers.pop_back()) {
+    store_.discard(draft.layers.back().root);
+  }
+  return draft.layers.size() < layers;
 }
+
+// The nodes go with the allocator's blocks. To visit them all, as clear() does, would stall the worker.
+void WriteSet::forget_rows(Draft& draft) { std::construct_at(&draft.rows, &map_nodes_); }
 
 void WriteSet::clear() {
-  while (!drafts_.empty()) pop_draft();
-  keeps_undo_ = false;
   free_memory();
+  for (auto* drafts : {&drafts_, &lock_notes_}) {
+    for (Draft& draft : *drafts) drop_layers_after(draft, Step{0});
+    drafts->clear();
+  }
+  keeps_undo_ = false;
 }
 
 void WriteSet::free_memory() {
-  for (Draft& draft : drafts_) draft.rows.clear();
+  for (auto* drafts : {&drafts_, &lock_notes_}) {
+    for (Draft& draft : *drafts) forget_rows(draft);
+  }
   undo_ = std::vector<DraftRow*>();
   memory_.reset();
   share_.resize(0);
@@ -81,7 +119,18 @@ void WriteSet::free_memory() {
 
 Status WriteSet::spill(std::span<const Step> marks, const Interrupt& interrupt) {
   ++spill_count_;
-  for (Draft& draft : drafts_) RETURN_IF_ERROR(stage(draft, marks, store_, interrupt));
+  for (auto* drafts : {&drafts_, &lock_notes_}) {
+    for (Draft& draft : *drafts) RETURN_IF_ERROR(stage(draft, marks, store_, interrupt));
+  }
+  free_memory();
+  return {};
+}
+
+Status WriteSet::spill_for_commit() {
+  // A commit takes no heed of the statement's limits. Its waits are bounded by the layers below.
+  const Interrupt never;
+  ++spill_count_;
+  for (Draft& draft : drafts_) RETURN_IF_ERROR(stage(draft, {}, store_, never));
   free_memory();
   return {};
 }

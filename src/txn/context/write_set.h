@@ -2,6 +2,7 @@
 //   W1. It can be read as of any earlier step, and rolled back to one, provided that the step was
 //       among the `marks` of every spill since.
 //   W2. A spill changes nothing that can be read, whether it succeeds or not.
+//   W3. Its notes of locks spill and roll back as writes do, but nothing reads or commits them.
 #pragma once
 
 #include <memory_resource>
@@ -35,11 +36,15 @@ class WriteSet {
   Draft& begin_draft(Tree& tree, Draft::Kind kind);
 
   void write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint = btree::no_hint);
+  void note_lock(Tree& tree, Bytes stored_key);
+  // Notes of locks included.
+  std::vector<const Draft*> spilled_drafts_with_locks() const;
 
   // Rolling back is possible only to steps from the first call of this on.
   Step prepare_for_rollback();
   bool may_roll_back() const { return keeps_undo_; }
-  void roll_back_to(Step step);
+  // Returns whether it has dropped a layer.
+  bool roll_back_to(Step step);
   // Discards the layers too, except those that a commit has taken out of their drafts.
   void clear();
 
@@ -49,6 +54,8 @@ class WriteSet {
   }
   // Empties the memory into layers. `marks` are the live views and savepoints, in ascending order.
   Status spill(std::span<const Step> marks, const Interrupt& interrupt);
+  // The same for a commit, which leaves one layer in each draft and has no use for the notes of locks.
+  Status spill_for_commit();
 
  private:
   // Lets the drafts' maps take their nodes from the same memory as the rows.
@@ -66,7 +73,10 @@ class WriteSet {
 
   Step next_step() { return step_ = Step{raw(step_) + 1}; }
   Draft* current_draft(const Tree& tree) { return const_cast<Draft*>(draft_of(tree)); }
-  void pop_draft();
+  Draft new_draft(Tree& tree, Draft::Kind kind);
+  void add_version(Draft& draft, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint);
+  bool drop_layers_after(Draft& draft, Step step);
+  void forget_rows(Draft& draft);
   void free_memory();
 
   TreeStore& store_;
@@ -74,7 +84,8 @@ class WriteSet {
   MemoryShare share_;
   BumpAllocator memory_{1 * MiB};
   MapNodes map_nodes_{memory_};
-  std::vector<Draft> drafts_;  // In the order in which they were begun.
+  std::vector<Draft> drafts_;      // In the order in which they were begun.
+  std::vector<Draft> lock_notes_;  // One for each tree that has any.
   std::vector<DraftRow*> undo_;
   bool keeps_undo_ = false;
   Step step_{0};

@@ -1,6 +1,12 @@
 #include "txn/engine/engine.h"
 
 namespace spillway::txn {
+namespace {
+
+// The table of row locks has a bucket for each row of one full write set.
+constexpr size_t least_bytes_of_a_write = 96;
+
+}  // namespace
 
 Engine::Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& pool,
                const EngineOptions& options)
@@ -8,7 +14,7 @@ Engine::Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& 
       tail_(tail),
       pool_(pool),
       memory_(limits_.all_write_sets_bytes),
-      locks_(limits_.row_locks, environment.random()),
+      locks_(limits_.write_set_bytes / least_bytes_of_a_write, environment.random()),
       snapshots_(tail),
       history_(environment, tail, snapshots_, options.temporary_directory, limits_.history_bytes),
       cache_space_(environment.disk(), options.temporary_directory) {}
@@ -45,6 +51,8 @@ void Engine::report(MetricsVisitor& visitor) const {
                   counters_.conflicts.value());
   visitor.counter("write_set_spills_total", "Times that private writes left memory",
                   counters_.spills.value());
+  visitor.counter("spilled_lock_waits_total", "Times that a row was found locked in another's spilled writes",
+                  counters_.spilled_lock_waits.value());
   visitor.gauge("transaction_memory_bytes", "Memory that large transactions use for reads and writes",
                 static_cast<double>(memory_.used_bytes()));
   visitor.gauge("memory_budget_used_bytes", "Memory that clients, statements and transactions have drawn",

@@ -32,6 +32,7 @@ class Engine {
     Counter commits;
     Counter conflicts;
     Counter spills;
+    Counter spilled_lock_waits;
     Histogram commit_time;
   };
 

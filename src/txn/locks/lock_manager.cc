@@ -1,29 +1,22 @@
 #include "txn/locks/lock_manager.h"
 
-#include <algorithm>
 #include <mutex>
 
 #include "base/check.h"
 
 namespace spillway::txn {
-namespace {
 
-// An attempt looks at every locker, so it is not made for every row.
-constexpr size_t rows_between_attempts = 1024;
-constexpr size_t max_escalation_rows = size_t{1} << 18;
+void ReleaseToken::operator()(RowHold* hold) const {
+  const std::unique_ptr<RowHold> owned(hold);
+  rows->release(*hold);
+}
 
-}  // namespace
-
-LockManager::LockManager(size_t max_row_locks, uint64_t seed)
-    : escalation_rows_(std::min(max_row_locks / 8, max_escalation_rows)),
-      memory_(max_row_locks * sizeof(RowHold)),
-      rows_(waits_, escalation_rows_, seed),
-      trees_(waits_, lockers_) {}
+LockManager::LockManager(size_t expected_row_locks, uint64_t seed)
+    : rows_(waits_, expected_row_locks, seed), trees_(waits_, lockers_) {}
 
 LockerLoan LockManager::new_locker() {
   LockerLoan locker = lockers_.borrow();
   CHECK(locker->rows.empty() && locker->trees.empty());  // Its last user has released all.
-  locker->memory = MemoryShare(memory_);
   locker->tag = TransactionTag{};
   return locker;
 }
@@ -33,34 +26,22 @@ Status LockManager::lock_row(Locker& locker, TreeLock& lock, RowName row, LockWa
   const TreeMode held = TreeLocks::held(locker, lock);
   CHECK(held >= TreeMode::write);  // Or somebody else could lock all rows meanwhile.
   if (held >= TreeMode::all_rows) return {};
-  if (!locker.memory.is_free()) [[unlikely]] {
-    ASSIGN_OR_RETURN(const bool escalated, escalate(locker, lock, wait, interrupt));
-    if (escalated) return {};
-  }
   locker.worker.store(io::worker_index(), std::memory_order_relaxed);
   locker.wanted = {lock.tree(), LockKind::row};
-  RETURN_IF_ERROR(rows_.acquire(locker, row, wait, interrupt, get_ready));
-  locker.memory.resize(locker.rows.size() * sizeof(RowHold));
-  return {};
+  return rows_.acquire(locker, row, wait, interrupt, get_ready);
 }
 
-Result<bool> LockManager::escalate(Locker& locker, TreeLock& lock, LockWait wait,
-                                   const Interrupt& interrupt) {
-  const size_t rows = locker.rows.size();
-  if (memory_.is_exhausted(MemoryNeed::vital)) {
-    RETURN_IF_ERROR(trees_.acquire(locker, lock, TreeMode::all_rows, wait, interrupt));
-  } else if (rows < escalation_rows_ || rows % rows_between_attempts != 0 ||
-             !trees_.acquire(locker, lock, TreeMode::all_rows, LockWait::no_wait, interrupt).ok()) {
-    return false;
-  }
-  escalations_.add();
-  return true;
+LockToken LockManager::new_token(Locker& locker) {
+  auto hold = std::make_unique<RowHold>(RowHold{.owner = &locker});
+  do {
+    hold->name = name_of(TreeId{UINT64_MAX}, bytes_of(++tokens_made_));
+  } while (!rows_.try_acquire(*hold));
+  return LockToken(hold.release(), ReleaseToken{&rows_});
 }
 
 void LockManager::release_since(Locker& locker, LockMark mark) {
   CHECK(locker.long_wait == nullptr);  // W2.
   rows_.release(locker, mark.rows);
-  locker.memory.resize(locker.rows.size() * sizeof(RowHold));
   trees_.release(locker, mark.trees);
 }
 
@@ -74,12 +55,6 @@ LockReport LockManager::report_on(Locker& locker) {
   return report;
 }
 
-void LockManager::report(MetricsVisitor& visitor) const {
-  waits_.report(visitor);
-  visitor.gauge("row_lock_bytes", "Memory that large transactions use for row locks",
-                static_cast<double>(memory_.used_bytes()));
-  visitor.counter("lock_escalations_total", "Times that a transaction locked all rows of a tree",
-                  escalations_.value());
-}
+void LockManager::report(MetricsVisitor& visitor) const { waits_.report(visitor); }
 
 }  // namespace spillway::txn

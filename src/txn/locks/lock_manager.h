@@ -1,11 +1,9 @@
-// LockManager is the door to all locks: on rows, on trees, and the step from the one to the other.
-// Any thread may call it.
-//   M1. Row locks take bounded memory. A transaction with very many of them locks all rows of the
-//       tree instead. It only tries, while there is memory left, because two transactions that
-//       both waited for that would deadlock.
+// LockManager is the door to the locks that are kept in memory: on rows and on trees. Any thread may call it.
+// A large transaction moves its row locks out of here (txn/context/row_locker.h).
 #pragma once
 
-#include "base/memory_budget.h"
+#include <memory>
+
 #include "base/metrics.h"
 #include "txn/common/slot_pool.h"
 #include "txn/locks/lock_waits.h"
@@ -22,14 +20,16 @@ struct LockMark {
   size_t trees = 0;
 };
 
-struct RowWatch {
-  RowName name;
-  uint32_t releases;
+struct ReleaseToken {
+  RowLocks* rows = nullptr;
+  void operator()(RowHold* hold) const;
 };
+// The lock on a name that no row has. It is held apart from the locker's marks, until it is destroyed.
+using LockToken = std::unique_ptr<RowHold, ReleaseToken>;
 
 class LockManager {
  public:
-  LockManager(size_t max_row_locks, uint64_t seed);
+  LockManager(size_t expected_row_locks, uint64_t seed);
 
   // Release its locks before giving it back.
   LockerLoan new_locker();
@@ -38,19 +38,17 @@ class LockManager {
     return trees_.acquire(locker, lock, mode, wait, interrupt);
   }
 
-  // For these the locker must hold the tree in mode `write` at least.
-  RowWatch watch_row(TreeId tree, Bytes key) {
-    const RowName name = rows_.name_of(tree, key);
-    return {name, rows_.releases(name)};
-  }
+  RowName name_of(TreeId tree, Bytes key) const { return rows_.name_of(tree, key); }
+  // Changes whenever that lock is released.
+  uint32_t releases(RowName name) { return rows_.releases(name); }
+  // The locker must hold the tree in mode `write` at least.
   Status lock_row(
       Locker& locker, TreeLock& lock, RowName row, LockWait wait, const Interrupt& interrupt,
       GetReady get_ready = [] {});
-  // With the row locked: false if what was read of it since the watch began is still the latest.
-  // Whoever changes a row releases its lock afterwards, and the watch would have seen that.
-  bool may_have_changed(const RowWatch& watch) { return rows_.releases(watch.name) != watch.releases; }
+  LockToken new_token(Locker& locker);
 
   static LockMark mark(const Locker& locker) { return {locker.rows.size(), locker.trees.size()}; }
+  // It may suspend if the locks are very many.
   void release_since(Locker& locker, LockMark mark);
 
   // About a locker that another task may be using.
@@ -60,15 +58,11 @@ class LockManager {
   void report(MetricsVisitor& visitor) const;
 
  private:
-  Result<bool> escalate(Locker& locker, TreeLock& lock, LockWait wait, const Interrupt& interrupt);
-
-  const size_t escalation_rows_;
-  MemoryBudget memory_;
   SlotPool<Locker> lockers_;
   LockWaits waits_;
   RowLocks rows_;
   TreeLocks trees_;
-  Counter escalations_;
+  std::atomic<uint64_t> tokens_made_ = 0;
 };
 
 }  // namespace spillway::txn

@@ -3,14 +3,12 @@
 #include <gmock/gmock.h>
 
 #include <array>
-#include <deque>
 #include <numeric>
 
 #include "base/testing/status_matchers.h"
 #include "io/random.h"
 #include "io/real/environment.h"
 #include "io/sim/simulation.h"
-#include "txn/common/limits.h"
 
 namespace spillway::txn {
 namespace {
@@ -18,11 +16,9 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-constexpr size_t max_row_locks = 16384;
-
 // One tree and its locks.
 struct Table {
-  LockManager locks{max_row_locks, 1};
+  LockManager locks{2048, 1};
   TreeLock lock;
 };
 
@@ -35,12 +31,8 @@ struct Client {
   }
   Status lock_row(int row, LockWait wait = LockWait::wait, GetReady get_ready = [] {}) {
     RETURN_IF_ERROR(lock_tree(TreeMode::write, wait));
-    const RowName name = table.locks.watch_row(first_tree, bytes_of(row)).name;
+    const RowName name = table.locks.name_of(first_tree, bytes_of(row));
     return table.locks.lock_row(*locker, table.lock, name, wait, interrupt, get_ready);
-  }
-  Status lock_rows(int first, int count) {
-    for (int row = first; row < first + count; ++row) RETURN_IF_ERROR(lock_row(row));
-    return {};
   }
   void release() { table.locks.release_since(*locker, {}); }
 
@@ -276,38 +268,6 @@ TEST_F(Locks, ThousandsWhoQueueBehindAnExclusiveHolderAreAllLetInAtOnce) {
     EXPECT_CODE(bob_.lock_tree(TreeMode::exclusive, LockWait::no_wait), Code::lock_unavailable);
   });
   EXPECT_EQ(served, clients);
-}
-
-TEST_F(Locks, VeryManyRowsBecomeALockOnAllRowsThatLetsReadersPass) {
-  run([&](io::TaskGroup&) {
-    ASSERT_OK(alice_.lock_rows(0, 4 * max_row_locks));
-    EXPECT_LT(alice_.locker->rows.size(), max_row_locks / 4);
-    EXPECT_OK(bob_.lock_tree(TreeMode::read, LockWait::no_wait));
-    EXPECT_CODE(bob_.lock_row(-1, LockWait::no_wait), Code::lock_unavailable);
-  });
-}
-
-TEST_F(Locks, TwoLargeWritersDoNotDeadlockWhileThereIsMemory) {
-  run([&](io::TaskGroup&) {
-    ASSERT_OK(bob_.lock_row(-1));
-    EXPECT_OK(alice_.lock_rows(0, max_row_locks / 3));
-    EXPECT_OK(bob_.lock_rows(max_row_locks, max_row_locks / 3));
-  });
-}
-
-TEST_F(Locks, EightParallelLoadsOfDisjointRowsDoNotWaitForEachOther) {
-  run([&](io::TaskGroup&) {
-    constexpr int rows_each = 300'000;
-    Table table{.locks = {Limits().row_locks, 1}};
-    std::deque<Client> loaders;
-    for (int load = 0; load < 8; ++load) ASSERT_OK(loaders.emplace_back(table).lock_row(-1 - load));
-    int row = 0;
-    for (Client& loader : loaders) {
-      for (const int end = row + rows_each; row < end; ++row) {
-        ASSERT_OK(loader.lock_row(row, LockWait::no_wait));
-      }
-    }
-  });
 }
 
 TEST(LockStress, ThreadsExcludeEachOtherAndEveryDeadlockIsBroken) {

@@ -10,7 +10,6 @@
 
 #include "base/check.h"
 #include "base/latch.h"
-#include "base/memory_budget.h"
 #include "io/tasks/task.h"
 #include "io/tasks/wakeup.h"
 #include "spillway/locks.h"
@@ -83,7 +82,6 @@ struct alignas(cache_line_bytes) Locker {
   Latch latch;
   std::atomic<const TreeLock*> banned_from = nullptr;  // Belongs to TreeLocks (TL4).
 
-  MemoryShare memory;
   std::atomic<size_t> worker = 0;  // Or `asleep`, while it waits for a lock. Only a hint for spinners.
   io::Wakeup wakeup;               // Only says "look again".
 

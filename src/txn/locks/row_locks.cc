@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "io/tasks/preemption.h"
 #include "io/tasks/task.h"
 
 namespace spillway::txn {
@@ -17,6 +18,7 @@ namespace {
 constexpr uint32_t spin_steps = 600;
 // Giving notice walks the front of the queue, which is too dear to do at every grant.
 constexpr uint32_t grants_between_notices = 16;
+constexpr int32_t releases_between_preemption_points = 1024;
 
 void rouse(Locker* locker) {
   if (locker != nullptr) locker->wakeup.wake(io::Urgency::urgent);
@@ -178,16 +180,23 @@ Status RowLocks::sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt
 void RowLocks::release(Locker& locker, size_t kept) {
   CHECK(kept <= locker.rows.size());
   // Newest first: transactions tend to lock their hottest row last.
-  for (; locker.rows.size() > kept; locker.rows.pop_back()) {
-    const RowHold& hold = locker.rows.back();
-    CHECK(hold.owner == &locker);
-    Bucket& bucket = bucket_of(hold.name);
-    std::unique_lock guard(bucket.latch);
-    bucket.unlink(hold);
-    Locker* next = bucket.pass_on(hold.name);
-    guard.unlock();
-    rouse(next);
+  for (size_t released = 1; locker.rows.size() > kept; ++released) {
+    CHECK(locker.rows.back().owner == &locker);
+    release(locker.rows.back());
+    locker.rows.pop_back();
+    if (released % releases_between_preemption_points == 0) [[unlikely]] {
+      io::preemption_point(releases_between_preemption_points).ignore();
+    }
   }
+}
+
+void RowLocks::release(const RowHold& hold) {
+  Bucket& bucket = bucket_of(hold.name);
+  std::unique_lock guard(bucket.latch);
+  bucket.unlink(hold);
+  Locker* next = bucket.pass_on(hold.name);
+  guard.unlock();
+  rouse(next);
 }
 
 }  // namespace spillway::txn

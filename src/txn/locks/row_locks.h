@@ -40,8 +40,12 @@ class RowLocks {
 
   // A lock that the locker did not have yet becomes the last of its `rows`.
   Status acquire(Locker& locker, RowName name, LockWait wait, const Interrupt& interrupt, GetReady get_ready);
-  // Releases all but the first `kept` of the locker's rows.
+  // Releases all but the first `kept` of the locker's rows. It may suspend if they are very many.
   void release(Locker& locker, size_t kept);
+
+  // For a hold that is none of its owner's `rows`.
+  bool try_acquire(RowHold& hold) { return try_acquire(bucket_of(hold.name), hold) == nullptr; }
+  void release(const RowHold& hold);
 
  private:
   struct Sleeper : io::ListLinks<Sleeper> {

@@ -13,12 +13,12 @@ namespace spillway::txn {
 struct TestOptions {
   size_t frames = 1024;
   size_t tail_bytes = 16 * MiB;
-  Limits limits{.row_locks = size_t{1} << 18};
+  Limits limits;
   std::vector<memory::Member> memory_nodes;
 };
 
-// Makes a few kilobytes and a thousand rows count as large.
-inline constexpr Limits tiny_limits{.write_set_bytes = 16 * KiB, .row_locks = 8192};
+// Makes a few kilobytes and a few locks count as large.
+inline constexpr Limits tiny_limits{.write_set_bytes = 16 * KiB, .resident_row_locks = 2};
 
 inline constexpr ClusterId test_cluster{7};
 

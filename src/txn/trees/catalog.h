@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,7 @@ std::string end_of_entries(TreeId tree);
 struct Overlay {
   TreeHandle tree;
   RootId root;
+  std::optional<KeyFilter> keys = std::nullopt;  // Not always known: after a failover, for one.
 };
 
 // No two overlays hold the same key, since a writer first moves its row out of the old one (OF3).

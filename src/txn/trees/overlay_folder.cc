@@ -48,6 +48,7 @@ class OverlayFolder::Fold {
   // Returns whether the row was here. Its own entry leaves last, so that a move which fails halfway is
   // made again by the next writer.
   Result<bool> move_row(Bytes stored_key, const Interrupt& interrupt) {
+    if (overlay_.keys && !overlay_.keys->may_contain(stored_key)) return false;
     std::string value;
     ASSIGN_OR_RETURN(const btree::Lookup row,
                      store_.forest().get(root(), stored_key, max_lsn, value, interrupt.deadline()));

@@ -16,6 +16,7 @@
 #include "base/latch.h"
 #include "spillway/keys.h"
 #include "txn/locks/tree_locks.h"
+#include "txn/trees/spilled_locks.h"
 #include "txn/trees/tree_store.h"
 
 namespace spillway::txn {
@@ -26,6 +27,7 @@ class Tree {
 
   TreeId id() const { return id_; }
   TreeLock& lock() { return lock_; }
+  SpilledLocks& spilled_locks() { return spilled_locks_; }
 
   // As last committed. It stands still for a holder of the lock in mode `write`.
   RootId base() const { return base_.load(); }
@@ -71,6 +73,7 @@ class Tree {
   std::atomic<RootId> base_;
   std::atomic<Lsn> settled_from_ = no_lsn;
   TreeLock lock_;
+  SpilledLocks spilled_locks_;
 
   alignas(cache_line_bytes) std::atomic<Lsn> last_erasure_ = no_lsn;
   Latch latch_;

@@ -24,6 +24,17 @@ Status retry_until_done(std::string_view what, absl::FunctionRef<Status()> work)
   }
 }
 
+TreeStore::Pin::Pin(TreeStore& store, RootId root) : store_(&store), root_(root) {
+  const std::lock_guard guard(store.latch_);
+  store.pinned_.insert(root);
+}
+
+TreeStore::Pin::~Pin() {
+  if (store_ == nullptr) return;
+  const std::lock_guard guard(store_->latch_);
+  store_->pinned_.erase(store_->pinned_.find(root_));
+}
+
 void TreeStore::start_reclaiming(std::vector<RootId> in_use) {
   std::ranges::sort(in_use);
   tasks_.spawn([this, in_use = std::move(in_use)] {
@@ -67,7 +78,7 @@ Status TreeStore::destroy_unused() {
   std::unique_lock guard(latch_);
   for (size_t index = 0; index < discarded_.size();) {
     const Discarded tree = discarded_[index];
-    if (tree.unused_from > horizon) {
+    if (tree.unused_from > horizon || pinned_.contains(tree.root)) {
       ++index;
       continue;
     }

@@ -1,11 +1,13 @@
 // TreeStore is the way by which transactions change the Forest. It also owns the lifetime of the
 // physical trees. Any task may call it.
-//   D1. A discarded tree is destroyed in the background, once no snapshot can read it.
+//   D1. A discarded tree is destroyed in the background, once no snapshot can read it and no pin is on it.
 //   D2. After a crash, the trees that the catalog does not name are destroyed too. So a transaction
 //       may fill a tree of its own without recording it anywhere.
 #pragma once
 
+#include <set>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "btree/forest.h"
@@ -17,6 +19,21 @@ namespace spillway::txn {
 
 class TreeStore {
  public:
+  // Keeps a tree from being destroyed.
+  class Pin {
+   public:
+    Pin(TreeStore& store, RootId root);  // Before the tree is discarded.
+    Pin(Pin&& other) noexcept : store_(std::exchange(other.store_, nullptr)), root_(other.root_) {}
+    Pin& operator=(Pin&&) = delete;
+    ~Pin();
+
+    RootId root() const { return root_; }
+
+   private:
+    TreeStore* store_;
+    RootId root_;
+  };
+
   TreeStore(io::Environment& environment, btree::Forest& forest, log::Tail& tail, SpilledHistory& history,
             Snapshots& snapshots)
       : forest_(forest), tail_(tail), history_(history), snapshots_(snapshots), tasks_(environment) {}
@@ -56,6 +73,7 @@ class TreeStore {
   io::Event orphans_known_;
   mutable Latch latch_;
   std::vector<Discarded> discarded_;
+  std::multiset<RootId> pinned_;
   io::TaskGroup tasks_;
 };
 

@@ -12,9 +12,6 @@ constexpr int max_validation_rounds = 4;
 constexpr size_t row_bytes_of_a_bulk_commit = 128 * KiB;
 constexpr io::Duration longest_wait_for_a_keeper = std::chrono::seconds(2);
 
-// A commit takes no heed of the statement's limits. Its waits are bounded by the layers below.
-const Interrupt never;
-
 }  // namespace
 
 Result<Lsn> Committer::place(std::optional<Lsn> validate_since) {
@@ -27,7 +24,7 @@ Result<Lsn> Committer::place(std::optional<Lsn> validate_since) {
     }
   }
   context_.engine().counters().spills.add();
-  RETURN_IF_ERROR(context_.writes().spill({}, never));
+  RETURN_IF_ERROR(context_.writes().spill_for_commit());
   return attempt(validate_since);
 }
 
@@ -87,10 +84,18 @@ Status Committer::plan(Draft& draft) {
 Result<bool> Committer::may_become_base(const Draft& draft) {
   if (draft.layers.empty() || draft.layers.front().has_erasures) return false;
   if (draft.kind == Draft::Kind::replacement) return true;
-  if (TreeLocks::held(context_.locker(), draft.tree->lock()) < TreeMode::all_rows) return false;
-  if (!draft.tree->is_settled()) return false;  // An overlay is still being folded into the base.
+  ASSIGN_OR_RETURN(const bool was_empty, is_empty(*draft.tree));
+  if (!was_empty) return false;
+  // Only if no other writer is there, and only until the commit has its place, which is the next step.
+  const Status locked = context_.engine().locks().lock_tree(
+      context_.locker(), draft.tree->lock(), TreeMode::all_rows, LockWait::no_wait, context_.interrupt());
+  return locked.ok() ? is_empty(*draft.tree) : false;
+}
+
+Result<bool> Committer::is_empty(const Tree& tree) {
+  if (!tree.is_settled()) return false;  // An overlay is still being folded into the base.
   btree::RangeReader reader = context_.engine().forest().range_reader();
-  reader.start(draft.tree->base(), {}, btree::Order::ascending, max_lsn);
+  reader.start(tree.base(), {}, btree::Order::ascending, max_lsn);
   while (!reader.is_finished()) {
     ASSIGN_OR_RETURN(const std::span<const page::Entry> entries, reader.next(1, io::no_deadline));
     if (!entries.empty()) return false;
@@ -174,7 +179,9 @@ void Committer::install(const TreeChange& change, Lsn position) {
   }
   if (change.overlay != no_root) {
     overlaid_trees_.push_back(context_.handle_of(tree));
-    engine.folder().start({overlaid_trees_.back(), change.overlay});
+    Overlay overlay{overlaid_trees_.back(), change.overlay};
+    if (change.draft->holds_row_locks()) overlay.keys = std::move(change.draft->spilled_keys);
+    engine.folder().start(std::move(overlay));
   } else {
     tree.settle(position);
   }

@@ -40,6 +40,7 @@ class Committer {
   Result<Lsn> attempt(std::optional<Lsn> validate_since);
   Status plan(Draft& draft);
   Result<bool> may_become_base(const Draft& draft);
+  Result<bool> is_empty(const Tree& tree);
   void add_rows(const Draft& draft, RootId root);
   void note_erasures(Lsn position);
   void announce_changes();

@@ -9,7 +9,9 @@ namespace {
 class LockScope {
  public:
   LockScope(Context& context, Writer& writer)
-      : context_(context), writer_(writer), mark_(LockManager::mark(context.locker())) {}
+      : context_(context), writer_(writer), mark_(LockManager::mark(context.locker())) {
+    writer.note_unwritten_lock();
+  }
   LockScope(const LockScope&) = delete;
   LockScope& operator=(const LockScope&) = delete;
   ~LockScope() {
@@ -69,20 +71,20 @@ Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, IfAb
   // Whoever has made or replaced a tree holds all of it.
   if (!stack.needs_committed()) return read_row(stack, stored_value);
 
-  LockManager& locks = context_.engine().locks();
-  const RowWatch watch = locks.watch_row(row_.tree->id(), key_of_row(row_.stored_key));
+  RowLocker& locks = context_.row_locker();
+  const RowWatch watch = locks.watch(*row_.tree, row_.stored_key);
   const bool may_be_in_overlay = !row_.tree->is_settled();
   RETURN_IF_ERROR(read_row(stack, stored_value));
   const bool needs_lock = row_.found.exists || if_absent == IfAbsent::lock || may_be_in_overlay;
   if (row_.found.is_own || !needs_lock) return {};
 
-  RETURN_IF_ERROR(lock_row(watch.name, wait));
+  RETURN_IF_ERROR(lock_row(watch, wait));
   // A large commit may have come while we waited for the lock, or its fold may have ended.
   if (may_be_in_overlay || !row_.tree->is_settled()) [[unlikely]] {
     ASSIGN_OR_RETURN(row_.former_overlay,
                      context_.engine().folder().move_row(*row_.tree, row_.stored_key, context_.interrupt()));
     RETURN_IF_ERROR(read_row(stack, stored_value));
-  } else if (locks.may_have_changed(watch)) {
+  } else if (locks.may_have_changed(*row_.tree, watch)) {
     RETURN_IF_ERROR(read_row(stack, stored_value));
   }
   if (uses_one_snapshot()) {
@@ -91,11 +93,13 @@ Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, IfAb
   return {};
 }
 
-Status Writer::lock_row(RowName name, LockWait wait) {
+Status Writer::lock_row(const RowWatch& watch, LockWait wait) {
   context_.note_lock();
   KeptLeaves kept;
-  return context_.engine().locks().lock_row(context_.locker(), row_.tree->lock(), name, wait,
-                                            context_.interrupt(), [&] { kept = keep_leaves(); });
+  RowLocker& locks = context_.row_locker();
+  RETURN_IF_ERROR(locks.lock(*row_.tree, row_.stored_key, watch, wait, [&] { kept = keep_leaves(); }));
+  row_.lacks_entry = locks.needs_entry();
+  return {};
 }
 
 // A leaf that has left the cache while we were far back in the queue is fetched again.
@@ -205,7 +209,7 @@ Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value) {
 }
 
 Status Writer::lock_for_write(TreeId tree, Bytes key) {
-  if (row_.is_locked && row_.tree->id() == tree && key_of_row(row_.stored_key) == key) return {};
+  if (has_in_hand(tree, key)) return {};
   LockScope locks(context_, *this);
   RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
   RETURN_IF_ERROR(read_and_lock(latest_stack(), scratch_, IfAbsent::lock, LockWait::wait));
@@ -227,6 +231,7 @@ Status Writer::erase(TreeId tree, Bytes key) {
   if (row_.found.exists) {
     context_.writes().write(*row_.tree, row_.stored_key, {}, Tag::erased, row_.found.leaf);
     erase_chunks(0);
+    row_.lacks_entry = false;
   }
   row_.is_locked = false;
   return {};
@@ -255,6 +260,7 @@ void Writer::write_value(Bytes value) {
     }
   }
   erase_chunks(chunk_count);
+  row_.lacks_entry = false;
   row_.is_locked = false;
 }
 
@@ -273,9 +279,11 @@ Status Writer::lock_key(TreeId tree_id, Bytes key, LockWait wait) {
   RETURN_IF_ERROR(context_.enter());
   LockScope scope(context_, *this);
   ASSIGN_OR_RETURN(Tree* const tree, context_.use_tree(tree_id, TreeMode::write, wait));
-  LockManager& locks = context_.engine().locks();
-  const RowName name = locks.watch_row(tree_id, key).name;
-  RETURN_IF_ERROR(locks.lock_row(context_.locker(), tree->lock(), name, wait, context_.interrupt()));
+  // Names that are too long for a layer share the lock of their beginning.
+  const Bytes stored_key = make_row_key(key.substr(0, max_key_bytes), scratch_);
+  RowLocker& locks = context_.row_locker();
+  RETURN_IF_ERROR(locks.lock(*tree, stored_key, locks.watch(*tree, stored_key), wait));
+  if (locks.needs_entry()) context_.writes().note_lock(*tree, stored_key);
   context_.note_lock();
   scope.keep();
   return {};

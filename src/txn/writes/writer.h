@@ -31,9 +31,19 @@ class Writer {
   Result<TreeId> create_tree();
   Status replace_tree(TreeId tree, Draft::Kind kind);
 
+  // Call it before a savepoint or a spill, and before the next row is locked (RL1).
+  void note_unwritten_lock() {
+    if (std::exchange(row_.lacks_entry, false)) [[unlikely]] {
+      context_.writes().note_lock(*row_.tree, row_.stored_key);
+    }
+  }
+  bool has_in_hand(TreeId tree, Bytes key) const {
+    return row_.is_locked && row_.tree->id() == tree && key_of_row(row_.stored_key) == key;
+  }
   // Call it whenever locks are released or writes are undone.
   void forget_rows() {
     row_.is_locked = false;
+    row_.lacks_entry = false;
     crowded_tree_ = nullptr;
   }
 
@@ -47,6 +57,7 @@ class Writer {
     RootId former_overlay = no_root;  // That it was moved out of, when it was locked.
     bool changed_since_snapshot = false;
     bool is_locked = false;
+    bool lacks_entry = false;  // In the write set, which RL1 asks for.
   };
   enum class IfAbsent : uint8_t { lock, leave };
   static constexpr size_t max_kept_leaves = 8;
@@ -59,7 +70,7 @@ class Writer {
   Stack latest_stack() const;
   Status read_row(const Stack& stack, std::string& stored_value);
   Status read_and_lock(const Stack& stack, std::string& stored_value, IfAbsent if_absent, LockWait wait);
-  Status lock_row(RowName name, LockWait wait);
+  Status lock_row(const RowWatch& watch, LockWait wait);
   KeptLeaves keep_leaves();
   Status split_crowded_leaf();
   Result<bool> has_changed_since_snapshot();

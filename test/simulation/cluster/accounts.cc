@@ -27,13 +27,15 @@ Row choose_receipt(Teller& teller) {
 }
 
 // Nobody may ever see this value, which the model does not know.
-Status write_and_take_back(Teller& teller, Row account) {
+Status write_and_take_back(Teller& teller, Row first, uint32_t count = 1) {
   Transaction& transaction = teller.transaction();
   Books& books = teller.books();
   ASSIGN_OR_RETURN(const Savepoint savepoint, transaction.savepoint());
-  RETURN_IF_ERROR(teller.call("a write", [&] {
-    return transaction.put(books.trees[account.table], books.key_of(account.number), "taken back");
-  }));
+  for (uint32_t number = first.number; number < first.number + count; ++number) {
+    RETURN_IF_ERROR(teller.call("a write", [&] {
+      return transaction.put(books.trees[first.table], books.key_of(number), "taken back");
+    }));
+  }
   return transaction.rollback_to(savepoint);
 }
 
@@ -87,7 +89,7 @@ Status pay(Teller& teller) {
   return random.chance(0.03) ? Status() : teller.commit();
 }
 
-// Large enough to spill, to lock all rows, and to leave an overlay on the tree that payments use.
+// Large enough to spill its writes and locks, and to leave an overlay on the tree that payments use.
 Status charge_fees(Teller& teller) {
   io::Random& random = teller.random();
   const uint32_t accounts = teller.books().setup.accounts;
@@ -98,6 +100,30 @@ Status charge_fees(Teller& teller) {
   for (uint32_t number = collector + 1; number < end; ++number) {
     RETURN_IF_ERROR(add_to_balance(teller, {Table::accounts, number}, -1));
   }
+  return teller.commit();
+}
+
+// It locks many accounts long before it writes them, so a lock that is lost meanwhile loses a payment.
+Status level_balances(Teller& teller) {
+  io::Random& random = teller.random();
+  const uint32_t accounts = teller.books().setup.accounts;
+  const uint32_t first = random.below(accounts - 1);
+  const uint32_t end = std::min<uint32_t>(accounts, first + 2 + random.below(accounts / 2));
+  RETURN_IF_ERROR(teller.begin({.isolation = any_isolation(random)}));
+  int64_t sum = 0;
+  for (uint32_t number = first; number < end; ++number) {
+    ASSIGN_OR_RETURN(const Teller::Version balance, teller.get_for_update({Table::accounts, number}));
+    sum += balance.amount;
+  }
+  if (random.chance(0.5)) {
+    RETURN_IF_ERROR(write_and_take_back(teller, {Table::accounts, first}, random.below(accounts - first)));
+  }
+  RETURN_IF_ERROR(teller.think(20ms));
+  const int64_t share = sum / (end - first);
+  for (uint32_t number = first + 1; number < end; ++number, sum -= share) {
+    RETURN_IF_ERROR(teller.put({Table::accounts, number}, share));
+  }
+  RETURN_IF_ERROR(teller.put({Table::accounts, first}, sum));
   return teller.commit();
 }
 

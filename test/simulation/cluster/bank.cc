@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 
 // Of the primary. They show which of its paths the runs have taken.
 constexpr std::array tallied_metrics = {
-    "write_set_spills_total", "overlays_folded_total", "lock_escalations_total",
+    "write_set_spills_total", "overlays_folded_total", "spilled_lock_waits_total",
     "deadlocks_total",        "commits_refused_total", "node_splits_total",
     "node_merges_total",      "history_file_bytes",    "bulk_waits_total"};
 
@@ -33,6 +33,7 @@ const std::vector<Bank::Business>& Bank::kinds_of_business() {
       {"looks into archives", 6, look_into_archive},
       {"rewrites of archives", 3, rewrite_archive},
       {"rounds of fees", 1, charge_fees},
+      {"levellings of balances", 1, level_balances},
       {"audits", 1, audit},
       {"slow audits", 1, audit_slowly},
   };

@@ -14,6 +14,7 @@ Status create_tables(Teller& teller);
 Status open_accounts(Teller& teller);
 Status pay(Teller& teller);
 Status charge_fees(Teller& teller);
+Status level_balances(Teller& teller);
 Status look_up_balances(Teller& teller);
 Status look_at_newest_commit(Teller& teller);
 Status audit(Teller& teller);

@@ -29,7 +29,7 @@ Setup Setup::draw(io::Random& random) {
   setup.local_cache_bytes = one_of({16, 24, 32, 64}) * page::page_bytes;
   setup.log_tail_bytes = one_of({1 * MiB, 1 * MiB, 2 * MiB});
   setup.limits.write_set_bytes = one_of({8 * KiB, 32 * KiB, 1 * MiB});
-  setup.limits.row_locks = one_of({256, 2048, 65'536});
+  setup.limits.resident_row_locks = one_of({0, 4, 256});
   setup.limits.history_bytes = one_of({2 * MiB, 1 * GiB});
 
   setup.tellers = 2 + random.below(7);
@@ -38,7 +38,6 @@ Setup Setup::draw(io::Random& random) {
   const size_t row_bytes = setup.key_bytes + setup.value_bytes / 2;
   setup.accounts = std::min<uint64_t>(one_of({64 * KiB, 256 * KiB, 512 * KiB}) / row_bytes, 600);
   setup.archives = 1 + random.below(3);
-  // It takes over a thousand row locks to escalate.
   setup.rows_per_archive =
       std::min<uint64_t>(one_of({48 * KiB, 160 * KiB}) / row_bytes, setup.value_bytes < 100 ? 1200 : 300);
   setup.wallets = one_of({0, 0, 0, 0, 20, 200});
