@@ -20,6 +20,14 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} refuses commits."}
 
+      - alert: SpillwayTransactionsBlocked
+        expr: spillway_blocker_seconds > 10
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            Session {{ $labels.pid }} ({{ $labels.application }}) on {{ $labels.instance }} has blocked others for
+            {{ $value | humanizeDuration }}.
+
       - alert: SpillwayStorageNodeNotVoting
         expr: spillway_storage_node_voting == 0
         for: 5m

@@ -146,6 +146,10 @@ class Transaction {
   // for work that must miss no committed row, such as building an index.
   Result<Cursor> scan_for_update(TreeId tree);
 
+  // The bytes of the tree's pages, as last committed. It waits for no lock and reads about a thousand pages
+  // at most, so beyond some gigabytes it is an estimate.
+  Result<uint64_t> tree_bytes(TreeId tree);
+
   // Starts to fetch what a read or write of `key` will need, and returns at once: true if that call
   // would have to wait now. Only a hint; it needs no open transaction.
   bool prefetch(TreeId tree, Bytes key);

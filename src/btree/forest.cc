@@ -127,6 +127,10 @@ Result<TreeSummary> Forest::verify(io::Deadline deadline) {
   return verify_all_trees(parts_->workshop, parts_->verified_pages, deadline);
 }
 
+Result<uint64_t> Forest::count_pages(RootId root, io::Deadline deadline, size_t sample_nodes) {
+  return btree::count_pages(parts_->workshop.pool, root, sample_nodes, deadline);
+}
+
 uint64_t Forest::allocated_pages() const { return parts_->workshop.allocator.used_pages(); }
 
 void Forest::report(MetricsVisitor& visitor) const {

@@ -15,6 +15,7 @@
 #include "btree/access/history.h"
 #include "btree/access/mutation.h"
 #include "btree/access/range_reader.h"
+#include "btree/tree_size.h"
 #include "io/environment.h"
 #include "log/tail.h"
 
@@ -84,6 +85,8 @@ class Forest {
   // one place. Nothing waits for it, so the counts are exact only if nothing changes meanwhile.
   Result<TreeSummary> verify(io::Deadline deadline);
 
+  // As btree/tree_size.h says.
+  Result<uint64_t> count_pages(RootId root, io::Deadline deadline, size_t sample_nodes = usual_sample_nodes);
   uint64_t allocated_pages() const;
   void report(MetricsVisitor& visitor) const;
 

@@ -1,5 +1,6 @@
 #include <random>
 
+#include "base/page_reads.h"
 #include "base/testing/status_matchers.h"
 #include "btree/testing/test_forest.h"
 #include "io/real/environment.h"
@@ -38,6 +39,26 @@ TEST(Forest, AscendingInsertsLeaveFullLeaves) {
   with_forest(64, [](TestForest& forest) {
     for (uint64_t i = 0; i < 20000; ++i) ASSERT_OK(forest.apply(first_root, rows(i, 1, row)));
     EXPECT_GT(leaf_fill(forest), 0.97);
+  });
+}
+
+TEST(Forest, PagesAreCountedExactlyOrFromASampleThatReadsNoLeaf) {
+  with_forest(256, [](TestForest& forest) {
+    const RootId root = must(forest->create_tree(io::no_deadline));
+    const uint64_t other_pages = forest->allocated_pages() - 1;
+    EXPECT_EQ(must(forest->count_pages(root, io::no_deadline)), 1);
+    // Long keys that differ only at their ends make for many inner nodes.
+    for (uint64_t i = 0; i < 12000; ++i) {
+      ASSERT_OK(
+          forest.apply(root, {{std::string(600, 'k') + key_of(i * 7919 % 12000), std::string(1500, 'v')}}));
+    }
+    const uint64_t pages = forest->allocated_pages() - other_pages;
+    EXPECT_EQ(must(forest->count_pages(root, io::no_deadline)), pages);
+
+    const PageReads before = PageReads::current();
+    EXPECT_NEAR(must(forest->count_pages(root, io::no_deadline, 16)), pages, pages / 10);
+    const PageReads reads = PageReads::current().since(before);
+    EXPECT_LT(reads.local_hits + reads.remote_reads + reads.storage_reads, 30);
   });
 }
 

@@ -1,6 +1,6 @@
 // Stream sockets. Only tasks may call them.
 //   N1. A socket belongs to no worker: hand it to a task anywhere. One task may read while another
-//       writes, and anyone may call shutdown().
+//       writes, and anyone may call shutdown(), stop_reading() and has_peer_closed().
 //   N2. A read that timed out or was cancelled consumed nothing, and may be repeated. After a
 //       failed write an unknown part was sent, so the socket is of no further use.
 //   N3. A closed or broken connection is reported as unavailable, never as a read of zero bytes.
@@ -45,6 +45,11 @@ class Socket {
 
   // Fails the current and all later reads and writes. What was already written is still delivered.
   virtual void shutdown() = 0;
+
+  // Ends a read that waits, and keeps later ones from waiting. Writes go on.
+  virtual void stop_reading() = 0;
+  // Whether the peer has closed its end, or is known to be dead, even if some of its bytes are still unread.
+  virtual bool has_peer_closed() const = 0;
 
   virtual Address peer() const = 0;
 };

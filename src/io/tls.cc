@@ -69,6 +69,8 @@ class TlsSocket final : public Socket {
   }
 
   void shutdown() override { plain_->shutdown(); }
+  void stop_reading() override { plain_->stop_reading(); }
+  bool has_peer_closed() const override { return plain_->has_peer_closed(); }
   Address peer() const override { return plain_->peer(); }
 
  private:

@@ -5,6 +5,7 @@
 #include "io/tasks/task.h"
 #include "pgwire/wire/failures.h"
 #include "sql/catalog/revocations.h"
+#include "sql/catalog/setting_defaults.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::pgwire {
@@ -96,6 +97,12 @@ sql::Failure Reception::admit(Link& link, sql::Engine* engine, MemoryReservation
   unseen_memory.resize(stack_bytes + (link.is_encrypted() ? tls_bytes : 0));
   link.replies().authentication(Authentication::ok);
   sql::Settings settings(std::move(user), startup.database);
+  const auto defaults = sql::find_defaults(engine->database(), startup.user, startup.database);
+  if (!defaults.ok()) {
+    return failure(sqlstate::cannot_connect_now, "the database is unavailable: {}",
+                   defaults.status().message());
+  }
+  settings.set_user_defaults(*defaults);
   if (sql::Failure refusal = apply(startup, settings)) return refusal;
   if (!account->has_room_to_begin()) {
     return failure(sqlstate::too_many_connections,

@@ -74,7 +74,9 @@ Result<PinnedPage> BufferPool::pin(PageId id, const Need& need, io::Deadline dea
   const io::Instant start = io::now();
   RETURN_IF_ERROR(parts_->loader.load(id, need, purpose_of(need), deadline));
   parts_->counters.miss_waits.record(io::now() - start);
-  if (!need.once) Frame::of(*pinned.shared()).touch();
+  const SharedPage page = pinned.shared();
+  Frame::of(*page).count_use();
+  if (!need.once) Frame::of(*page).touch();
   return pinned;
 }
 
@@ -84,6 +86,7 @@ SharedPage BufferPool::try_shared(PageId id, const Need& need) {
   if (!satisfies(entry, need)) return {};
   CHECK(page->id() == id);
   if (!need.once) Frame::of(*page).touch();
+  Frame::of(*page).count_use();
   parts_->counters.local_hits.add();
   return page;
 }

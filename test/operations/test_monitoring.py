@@ -3,10 +3,11 @@ import contextlib
 import re
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
-from harness import ROOT, eventually
+from harness import ROOT, Background, eventually
 
 ALERTS = ROOT / "deploy" / "alerts.yml"
 
@@ -71,12 +72,60 @@ def test_status_says_when_commits_are_refused(start_cluster):
     eventually(lambda: cluster.run("status").stdout.startswith("Healthy"))
 
 
+def test_status_the_page_the_metrics_and_the_log_name_who_blocks_while_it_lasts(cluster, tmp_path):
+    cluster.sql("CREATE TABLE wallets (id int PRIMARY KEY, secret int); INSERT INTO wallets VALUES (1, 0)")
+    with ThreadPoolExecutor() as pool, cluster.connect(application_name="forgotten") as holder:
+        holder.execute("BEGIN; UPDATE wallets SET secret = 987654321 WHERE id = 1")
+        pid = holder.info.backend_pid
+        payments = [pool.submit(cluster.sql, "UPDATE wallets SET secret = 876543219 WHERE id = 1") for _ in range(3)]
+
+        sentence = (rf'Session {pid} \(forgotten\), idle in transaction for \d+ \w+, '
+                    r'has blocked 3 sessions for \d+ \w+, on a row of "wallets"')
+        text = eventually(lambda: re.search(sentence, shown := cluster.run("status").stdout) and shown)
+        assert text.startswith("Degraded")
+        status = cluster.status()
+        assert status["health"] == "degraded"
+        assert [(each["pid"], each["waiters"]) for each in status["locks"]["blockers"]] == [(pid, 3)]
+        metrics = cluster.metrics(cluster.primary()["name"])
+        assert [value >= 1 for series, value in metrics.items() if f'pid="{pid}"' in series] == [True]
+        page = eventually(lambda: '"value">no commits<' in (built := render(cluster, tmp_path)) and built)
+        assert re.search(sentence, page)
+
+        holder.execute("ROLLBACK")
+        assert [payment.result() for payment in payments] == [None] * 3
+    eventually(lambda: cluster.run("status").stdout.startswith("Healthy"))
+    log = cluster.logs()
+    assert re.search(rf"lock wait: Session {pid} .* UPDATE wallets SET secret = \$1 WHERE id = \$2", log)
+    assert f"session {pid} no longer blocks others" in log
+    assert len(re.findall(r"slow statement .* UPDATE wallets SET secret = \$1", log)) >= 1
+    assert "987654321" not in log and "876543219" not in log
+
+
+def test_status_names_a_blocker_although_those_behind_it_keep_giving_up(cluster):
+    cluster.sql("CREATE TABLE tills (id int PRIMARY KEY); INSERT INTO tills VALUES (1)")
+
+    def pay():
+        with cluster.connect(options="-c lock_timeout=200") as till:
+            while not payments.stopping.is_set():
+                with contextlib.suppress(psycopg.errors.LockNotAvailable):
+                    till.execute("SELECT FROM tills FOR UPDATE")
+
+    payments = Background(pay, count=3)
+    with cluster.connect() as holder:
+        # A block that has failed after a savepoint keeps its earlier locks.
+        with contextlib.suppress(psycopg.errors.DivisionByZero):
+            holder.execute("BEGIN; SELECT FROM tills FOR UPDATE; SAVEPOINT s; SELECT 1 / count(*) FROM tills WHERE id = 2")
+        with payments:
+            blocker, = eventually(lambda: cluster.status()["locks"]["blockers"])
+        assert (blocker["pid"], blocker["state"]) == (holder.info.backend_pid, "idle in transaction (aborted)")
+
+
 def test_the_status_page_shows_a_memory_node_drop_out_and_return(start_cluster, tmp_path):
     cluster = start_cluster()
     assert not re.search(r"""(src|href)=["']?(https?:)?//""", cluster.fetch("database-0", "/"))
     cluster.kill("memory-1")
     eventually(lambda: cluster.fetch("database-0", "/cluster").count('"name"') == 7)
-    page = eventually(lambda: (text := render(cluster, tmp_path)).count("<path") == 4 and text)
+    page = eventually(lambda: (text := render(cluster, tmp_path)).count("<path") == 5 and text)
     assert re.findall(r'node down" data-name="([\w-]+)"', page) == ["memory-1"]
     assert "1 of 7 nodes not well" in page
     cluster.up()

@@ -51,6 +51,10 @@ std::string format_verdict(const Survey& survey, bool in_colour) {
   if (survey.health() == cluster::ClusterHealth::healthy) {
     return fmt::format("{}: {}.\n", paint("Healthy", NodeState::up, in_colour), leader);
   }
+  if (!survey.blockages().empty()) {
+    return fmt::format("{}: {}, and transactions are blocked.\n",
+                       paint("Degraded", NodeState::catching_up, in_colour), leader);
+  }
   if (troubled == 0) {
     return fmt::format("{}: {}, and work is outstanding.\n",
                        paint("Degraded", NodeState::catching_up, in_colour), leader);
@@ -62,6 +66,7 @@ std::string format_verdict(const Survey& survey, bool in_colour) {
 
 std::string format_troubles(const Survey& survey, bool in_colour) {
   std::string lines;
+  for (const std::string& blockage : survey.blockages()) lines += fmt::format("  {}.\n", blockage);
   for (const Finding& node : survey.nodes) {
     if (node.status.trouble.empty()) continue;
     lines += fmt::format("  {} {}.\n", paint(node.record.name, NodeState::catching_up, in_colour),

@@ -8,6 +8,7 @@
 #include "cluster/json.h"
 #include "cluster/orders/order.h"
 #include "spillway/database.h"
+#include "sql/activity/findings.h"
 
 namespace spillway {
 
@@ -17,6 +18,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Statistics, data_bytes, local_ca
                                                 pages_to_refill, refill_seconds_left, is_balanced)
 
 }  // namespace spillway
+
+namespace spillway::sql {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Blocker, pid, application_name, state, state_s, blocking_s,
+                                                waiters, lock)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LockFindings, blockers, waiters, longest_wait_s,
+                                                oldest_transaction_s)
+
+}  // namespace spillway::sql
 
 namespace spillway::cluster {
 
@@ -76,6 +86,7 @@ struct NodeStatus {
   Epoch epoch{};
   Statistics counters;
   double commit_p99_ms = 0;  // Over the last second.
+  sql::LockFindings locks;
   uint64_t verified_pages = 0;
   std::vector<MemoryLink> memory_links;
   std::vector<LogLink> log_links;
@@ -86,6 +97,6 @@ struct NodeStatus {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, trouble, version, pid, uptime_s,
                                                 resident_bytes, held_bytes, epoch, counters, commit_p99_ms,
                                                 verified_pages, memory_links, log_links, store_links,
-                                                removed_nodes, orders)
+                                                removed_nodes, orders, locks)
 
 }  // namespace spillway::cluster

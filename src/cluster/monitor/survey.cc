@@ -164,8 +164,17 @@ std::vector<std::string> Survey::outstanding_work() const {
   return work;
 }
 
+std::vector<std::string> Survey::blockages() const {
+  std::vector<std::string> lines;
+  if (primary() == nullptr) return lines;
+  for (const sql::Blocker& blocker : primary()->status.locks.blockers)
+    lines.push_back(sql::describe(blocker));
+  return lines;
+}
+
 ClusterHealth Survey::health() const {
   if (!is_serving()) return ClusterHealth::not_serving;
+  if (!blockages().empty()) return ClusterHealth::degraded;
   const bool is_well = std::ranges::all_of(nodes, &Finding::is_well) && outstanding_work().empty();
   return is_well ? ClusterHealth::healthy : ClusterHealth::degraded;
 }
@@ -217,6 +226,8 @@ Json describe(const Survey& survey) {
   return {{"serving", survey.is_serving()},
           {"health", survey.health()},
           {"outstanding", survey.outstanding_work()},
+          {"blockages", survey.blockages()},
+          {"locks", primary.locks},
           {"orders", primary.orders},
           {"nodes", nodes},
           {"counters", primary.counters},

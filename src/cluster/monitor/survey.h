@@ -36,6 +36,8 @@ struct Survey {
   std::vector<Order> orders() const;
   // What is outstanding in the cluster as a whole, each as a sentence without its full stop (R14).
   std::vector<std::string> outstanding_work() const;
+  // A sentence for each session that keeps others waiting.
+  std::vector<std::string> blockages() const;
   ClusterHealth health() const;
 };
 

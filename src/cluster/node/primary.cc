@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/activity/monitor.h"
 #include "txn/api/database_parts.h"
 
 namespace spillway::cluster {
@@ -17,13 +18,11 @@ Result<std::string> to_answer(const Result<Order>& order) {
   return to_text(*order);
 }
 
-// The log paces a bulk change now and then even while storage keeps up. That is trouble only if it touches
-// many of the commits, or shows in their latency.
-bool is_felt(double throttled, const Histogram::Totals& commits) {
-  return 10 * throttled >= static_cast<double>(commits.count()) || commits.percentile(0.99) > 10ms;
-}
-
 }  // namespace
+
+bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits) {
+  return throttled > 0 && (10 * throttled >= commits.count() || commits.percentile(0.99) > 10ms);
+}
 
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
@@ -85,7 +84,8 @@ NodeStatus Primary::status() const {
                     .trouble = trouble(readings),
                     .epoch = database_->epoch(),
                     .counters = database_->statistics(),
-                    .commit_p99_ms = io::to_seconds(recent_commit_p99_) * 1000};
+                    .commit_p99_ms = io::to_seconds(recent_commit_p99_) * 1000,
+                    .locks = engine_->monitor().findings()};
 
   for (const memory::MemberStatus& node : database_->memory_nodes()) {
     status.memory_links.push_back({.name = node.member.name,
@@ -110,6 +110,11 @@ NodeStatus Primary::status() const {
   return status;
 }
 
+void Primary::report(MetricsVisitor& visitor) const {
+  database_->report(visitor);
+  engine_->monitor().report(visitor);
+}
+
 std::string Primary::trouble(Readings& readings) const {
   if (io::now() < refusing_until_ || readings.level("log_full") != 0)
     return "refuses commits: the log is full";
@@ -128,9 +133,9 @@ void Primary::sample_commits() {
       return latest.level(counter) > earlier.level(counter);
     };
     if (has_risen("commits_refused_total")) refusing_until_ = io::after(memory_of_trouble);
-    const double throttled =
+    const uint64_t throttled =
         latest.level("commits_throttled_total") - earlier.level("commits_throttled_total");
-    if (throttled > 0 && is_felt(throttled, recent)) throttling_until_ = io::after(memory_of_trouble);
+    if (is_throttling_felt(throttled, recent)) throttling_until_ = io::after(memory_of_trouble);
     std::shift_left(recent_log_ends_.begin(), recent_log_ends_.end(), 1);
     recent_log_ends_.back() = latest.level("log_end_bytes");
     earlier = std::move(latest);

@@ -17,6 +17,10 @@
 
 namespace spillway::cluster {
 
+// The log paces a bulk change now and then even while storage keeps up. That is trouble only if it touches
+// many of the commits of some period, or shows in their latency.
+bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits);
+
 class Primary {
  public:
   static Result<std::unique_ptr<Primary>> open(io::Environment& environment, const DatabaseOptions& options,
@@ -34,7 +38,7 @@ class Primary {
   Result<std::string> carry_out(const ControlRequest& request);
 
   NodeStatus status() const;
-  void report(MetricsVisitor& visitor) const { database_->report(visitor); }
+  void report(MetricsVisitor& visitor) const;
 
  private:
   Result<std::string> execute(const ControlRequest& request);

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sanitizer/tsan_interface.h>
 
 #include <atomic>
@@ -80,6 +81,13 @@ class TcpSocket final : public Socket {
 
   void shutdown() override {
     if (!shut_down_.exchange(true)) ::shutdown(socket_.number(), SHUT_RDWR);
+  }
+
+  void stop_reading() override { ::shutdown(socket_.number(), SHUT_RD); }
+
+  bool has_peer_closed() const override {
+    pollfd question{.fd = socket_.number(), .events = POLLRDHUP};
+    return poll(&question, 1, 0) > 0 || is_peer_silent();
   }
 
   Address peer() const override { return peer_; }

@@ -32,10 +32,10 @@ class SimulatedSocket final : public Socket {
 
   Result<size_t> read_some(std::span<char> buffer, Deadline deadline) override {
     if (is_cancelled()) return cancelled();
-    while (!ours_.closed && next_arrival() > time()) {
+    while (!ours_.closed && is_reading_ && next_arrival() > time()) {
       RETURN_IF_ERROR(wait_for_change(next_arrival(), deadline));
     }
-    if (ours_.closed || ours_.incoming.empty()) return closed();
+    if (ours_.closed || !is_reading_ || ours_.incoming.empty()) return closed();
 
     Random& random = network_.timeline_.random();
     const size_t count =
@@ -70,6 +70,15 @@ class SimulatedSocket final : public Socket {
     theirs_.hangup_arrival = draw_arrival();
     ours_.changed.notify();
     theirs_.changed.notify();
+  }
+
+  void stop_reading() override {
+    is_reading_ = false;
+    ours_.changed.notify();
+  }
+
+  bool has_peer_closed() const override {
+    return hears_peer() && ours_.hangup_arrival.value_or(no_deadline) <= time();
   }
 
   Address peer() const override { return theirs_.address; }
@@ -107,6 +116,7 @@ class SimulatedSocket final : public Socket {
   const std::shared_ptr<Connection> connection_;
   Endpoint& ours_;
   Endpoint& theirs_;
+  bool is_reading_ = true;
 };
 
 class SimulatedListener final : public Listener {

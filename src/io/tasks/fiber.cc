@@ -41,6 +41,7 @@ void Fiber::resume() {
   [[maybe_unused]] void* fake_stack = nullptr;
   swap_exception_state();
   std::swap(memory_, MemoryContext::current());
+  std::swap(page_reads_, PageReads::current());
   if constexpr (address_sanitizer) {
     __sanitizer_start_switch_fiber(&fake_stack, stack_.bottom(), stack_.bytes());
   }
@@ -53,6 +54,7 @@ void Fiber::resume() {
   if constexpr (address_sanitizer) __sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);
   if (MemoryContext::current().account != nullptr) trim_stack();
   std::swap(memory_, MemoryContext::current());
+  std::swap(page_reads_, PageReads::current());
   swap_exception_state();
 }
 

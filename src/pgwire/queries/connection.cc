@@ -14,7 +14,7 @@ Connection::Connection(Link& link, Turnstile& turnstile, sql::Engine& engine, sq
       key_(key),
       settings_(std::move(settings)),
       responder_(link, settings_, prepared_),
-      session_(engine, responder_, settings_, key.backend_id),
+      session_(engine, responder_, settings_, key.backend_id, &link.socket()),
       extended_(session_, prepared_, responder_, link.replies()),
       scout_(session_, prepared_) {
   responder_.attach(session_);
@@ -42,17 +42,22 @@ void Connection::serve() {
 
 void Connection::receive() {
   pass_.reset();
+  session_.become_idle();
   const bool in_transaction = session_.status() != sql::TransactionStatus::idle;
+  // A client that stops between an Execute and its Sync holds its locks just as one does after BEGIN.
+  const bool may_hold_locks = session_.is_in_transaction();
   const auto patience =
-      in_transaction ? settings_.idle_in_transaction_timeout() : settings_.idle_session_timeout();
+      may_hold_locks ? settings_.idle_in_transaction_timeout() : settings_.idle_session_timeout();
   const Status received = link_.receive(patience.count() == 0 ? io::no_deadline : io::after(patience));
-  if (received.ok()) [[likely]] {
+  if (session_.activity().is_terminated()) [[unlikely]] {
+    responder_.end(std::make_unique<sql::SqlError>(sql::termination_error()));
+  } else if (received.ok()) {
     // An open transaction may have locks for which those inside are waiting.
     if (!in_transaction) pass_.emplace(turnstile_);
     scout_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));
-  } else if (in_transaction) {
+  } else if (may_hold_locks) {
     responder_.end(failure(sqlstate::idle_in_transaction_session_timeout,
                            "terminating connection due to idle-in-transaction timeout"));
   } else {

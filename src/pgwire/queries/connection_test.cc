@@ -178,5 +178,26 @@ TEST(Settings, AnIdleTransactionIsEndedButAnIdleSessionIsNot) {
   });
 }
 
+TEST(Connection, AWaiterWhoseClientHasGoneLeavesTheQueueAndFreesItsOwnLocks) {
+  with_table([](TestServer& server, TestClient& holder) {
+    holder.query("BEGIN; DELETE FROM t WHERE id = 1");
+    {
+      TestClient waiter = server.log_in();
+      waiter.query("BEGIN; DELETE FROM t WHERE id = 2");
+      EXPECT_EQ(waiter.query("DELETE FROM t WHERE id = 1"), "silence");
+    }
+    EXPECT_EQ(server.log_in().query("DELETE FROM t WHERE id = 2"), "C(DELETE 1) Z(I)");
+  });
+}
+
+TEST(Connection, AClientThatStopsBeforeItsSyncIsIdleInATransaction) {
+  with_table([](TestServer& server, TestClient& client) {
+    client.query("SET idle_in_transaction_session_timeout = 100");
+    client.send(parse_message("", "DELETE FROM t") + bind_message("", "") + execute_message());
+    EXPECT_EQ(client.replies(), "1 2 C(DELETE 3) E(FATAL 25P03) closed");
+    EXPECT_EQ(server.log_in().query("DELETE FROM t"), "C(DELETE 3) Z(I)");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::pgwire

@@ -21,13 +21,20 @@ bool leaves_commit_in_doubt(const sql::SqlError& error) {
 
 }  // namespace
 
-sql::Failure Responder::flush() {
+sql::Failure Responder::flush(Moment moment) {
   const auto refusal_of_memory = MemoryRefusal::forbidden();  // Half a message may have gone out.
   if (has_ended()) return std::make_unique<sql::SqlError>(*farewell_);
   if (replies_.bytes().empty()) return nullptr;
   if (sql::Failure refusal = confirm()) return refusal;
   prepared_.keep_new_statements();
-  if (const Status sent = link_.send_replies(); !sent.ok()) {
+  if (moment == Moment::end_of_round_trip) {
+    session_->become_idle();  // AC3.
+  } else {
+    session_->activity().show_wait(sql::WaitEvent::client_write);
+  }
+  const Status sent = link_.send_replies();
+  if (moment == Moment::midway) session_->activity().show_wait(sql::WaitEvent::none);
+  if (!sent.ok()) {
     end(link_failure(sent));
     return link_failure(sent);
   }
@@ -66,7 +73,7 @@ void Responder::send_ready() {
   const bool settings_changed = settings_.version() != reported_version_;
   if (settings_changed) report_settings();
   replies_.ready_for_query(session_->status());
-  if (sql::Failure refusal = flush()) {
+  if (sql::Failure refusal = flush(Moment::end_of_round_trip)) {
     if (settings_changed) {  // Their report was dropped with the rest.
       reported_values_.clear();
       reported_version_ = 0;
@@ -163,7 +170,10 @@ std::optional<Bytes> Responder::read_copy_data() {
   const auto refusal = MemoryRefusal::forbidden();  // The inbox asks for its memory itself.
   const std::optional<Message> message = link_.inbox().take();
   if (!message) {
+    session_->activity().show_wait(sql::WaitEvent::client_read);
     const Status received = link_.receive(io::after(copy_poll_interval));
+    session_->activity().show_wait(sql::WaitEvent::none);
+    if (session_->activity().is_terminated()) throw sql::termination_error();
     if (!received.ok() && !received.is(Code::timed_out)) end_and_throw(link_failure(received));
     return Bytes();
   }

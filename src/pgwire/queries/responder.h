@@ -17,6 +17,8 @@ namespace spillway::pgwire {
 
 class Responder final : public sql::Client {
  public:
+  enum class Moment : uint8_t { midway, end_of_round_trip };
+
   Responder(Link& link, const sql::Settings& settings, Prepared& prepared)
       : link_(link), replies_(link.replies()), settings_(settings), prepared_(prepared) {}
   // Before any other call. A session cannot be made without its client.
@@ -26,7 +28,7 @@ class Responder final : public sql::Client {
   void expect_rows(std::span<const sql::ResultColumn> columns, const Formats& formats);
 
   // Sends the replies so far. The caller passes a failure on to send_error().
-  [[nodiscard]] sql::Failure flush();
+  [[nodiscard]] sql::Failure flush(Moment moment = Moment::midway);
   void send_error(sql::Failure error);
   // Ends a round trip: reports the settings that changed, and the transaction's status.
   void send_ready();

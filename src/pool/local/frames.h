@@ -16,6 +16,7 @@
 
 #include "base/lazy_memory.h"
 #include "base/metrics.h"
+#include "base/page_reads.h"
 #include "pool/local/directory.h"
 
 namespace spillway::pool {
@@ -27,6 +28,9 @@ enum class Standing : uint8_t {
   on_probation,
   protected_,
 };
+
+// Where a page has come from, until some task has counted it as its read.
+enum class Origin : uint8_t { counted, memory_node, storage };
 
 // The bookkeeping takes one cache line before the page. That also keeps the headers of all pages
 // from competing for the same few sets of the processor's caches.
@@ -40,11 +44,25 @@ struct Frame {
     if (now < max_heat) heat.store(now + 1, std::memory_order_relaxed);
   }
 
+  // A fetch that was begun ahead of time has no waiter, so it counts for the first task that uses the page.
+  void count_use() {
+    PageReads& reads = PageReads::current();
+    if (origin.load(std::memory_order_relaxed) == Origin::counted) [[likely]] {
+      ++reads.local_hits;
+      return;
+    }
+    const Origin source = origin.exchange(Origin::counted, std::memory_order_relaxed);
+    ++(source == Origin::memory_node ? reads.remote_reads
+       : source == Origin::storage   ? reads.storage_reads
+                                     : reads.local_hits);
+  }
+
   static constexpr uint8_t max_heat = 7;
 
   std::atomic<PageId> owner;
   std::atomic<Standing> standing;
   std::atomic<uint8_t> heat;
+  std::atomic<Origin> origin;
   // Guarded by the owner's latch: the version that its entry had when it came in.
   Lsn base_version;
   alignas(cache_line_bytes) page::Page page;

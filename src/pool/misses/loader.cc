@@ -116,6 +116,7 @@ Status Loader::load_freed(PageId id, io::Deadline deadline) {
 
 void Loader::admit_empty(PageId id, Entry& entry, Frame& frame) {
   frame.base_version = entry.residence.version();
+  frame.origin.store(Origin::counted, std::memory_order_relaxed);
   frame.page.make_blank(id);
   if (entry.residence.is_freed()) make_free(id, frame.base_version, frame.page);
   frames_.admit(frame, Purpose::demand, /*is_second_miss=*/false);
@@ -233,11 +234,12 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
 
   ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(io::after(storage_patience)));
   frame->page = *copy;
-  if (install_and_wake(id, *frame) != Verdict::wrong) return {};
+  if (install_and_wake(id, *frame, Origin::storage) != Verdict::wrong) return {};
   return error(Code::corrupt, "its copy at {} is not the one that the pool knows", copy->lsn());
 }
 
-Verdict Loader::install_and_wake(PageId id, Frame& copy) {
+Verdict Loader::install_and_wake(PageId id, Frame& copy, Origin origin) {
+  copy.origin.store(origin, std::memory_order_relaxed);
   Entry& entry = directory_[id];
   const std::lock_guard lock(entry.latch);
   const Verdict verdict = install(id, entry, copy, frames_, tail_.durable());
@@ -283,7 +285,7 @@ void Loader::take_copy(const memory::Operation& fetch, Holder holder, Bytes copy
   }
   Verdict verdict = Verdict::wrong;
   if (memory::read_copy(fetch, copy, frame->page)) {
-    verdict = install_and_wake(id, *frame);
+    verdict = install_and_wake(id, *frame, Origin::memory_node);
   } else {
     frames_.give_back(*frame);
   }

@@ -67,7 +67,7 @@ class Loader : public memory::Listener {
   void fetch_elsewhere(const memory::Operation& fetch, memory::Holder awaiting, memory::Holder old_holder);
   void disown(PageId id, memory::Holder holder);
 
-  Verdict install_and_wake(PageId id, Frame& copy);
+  Verdict install_and_wake(PageId id, Frame& copy, Origin origin);
 
   Directory& directory_;
   Frames& frames_;

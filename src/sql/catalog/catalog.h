@@ -11,6 +11,7 @@
 #include "sql/catalog/counter.h"
 #include "sql/catalog/revocations.h"
 #include "sql/catalog/schema.h"
+#include "sql/catalog/setting_defaults.h"
 
 namespace spillway::sql {
 
@@ -32,6 +33,8 @@ class Catalog {
   std::shared_ptr<Counter> new_counter(int64_t first);
 
   Revocations& revocations() { return revocations_; }
+  ServerDefaults& server_defaults() { return server_defaults_; }
+  Database& database() { return database_; }
 
  private:
   std::shared_ptr<const Schema> make_schema(Tables tables);
@@ -40,6 +43,7 @@ class Catalog {
   std::shared_ptr<Counter> ids_;
   std::atomic<uint64_t> schemas_made_ = 0;
   Revocations revocations_;
+  ServerDefaults server_defaults_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const Schema> current_;

@@ -11,7 +11,13 @@
 namespace spillway::sql {
 
 // The first byte of a key. Users have 'u'.
-enum class RecordKind : char { counter = 'c', name = 'n', table = 't' };
+enum class RecordKind : char {
+  counter = 'c',
+  name = 'n',
+  user_defaults = 'r',
+  server_defaults = 's',
+  table = 't'
+};
 
 std::string record_key(RecordKind kind, ObjectId id);
 ObjectId id_in_record_key(Bytes key);

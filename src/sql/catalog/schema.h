@@ -27,6 +27,8 @@ class Schema {
 
   // The table that has this name, or whose index or sequence has it. Null if there is none.
   const Table* owner_of(std::string_view relation_name) const;
+  // The same for a tree. It looks through all tables.
+  const Table* owner_of(TreeId tree) const;
   const Table* find_table(std::string_view name) const;
 
  private:

@@ -10,6 +10,7 @@
 #include "sql/executor/command.h"
 #include "sql/executor/key_search.h"
 #include "sql/expression/expression.h"
+#include "sql/parser/fingerprint.h"
 #include "sql/parser/parser.h"
 #include "sql/settings/search_path.h"
 
@@ -29,6 +30,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<std::unique_ptr<Subquery>> subqueries;
   std::vector<std::unique_ptr<External>> externals;
 
+  Fingerprint fingerprint;
   std::unique_ptr<Command> command;
   std::vector<Type> parameter_types;
   size_t slots = 0;

@@ -9,14 +9,27 @@
 namespace spillway::sql {
 
 SessionState::SessionState(Database& database, Catalog& shared_catalog, Workspace& shared_workspace,
-                           Client& its_client, Settings& its_settings, int32_t backend_id)
+                           ActivityRegistry& sessions, Client& its_client, Settings& its_settings,
+                           int32_t backend_id, io::Socket* socket)
     : client(its_client),
       settings(its_settings),
       workspace(shared_workspace),
       transaction(database, Confirmation::deferred),
       catalog(shared_catalog, transaction),
       block(transaction, catalog, settings, cursors),
-      backend_id_(backend_id) {}
+      activity(sessions, backend_id, settings, transaction, socket),
+      server_defaults_(shared_catalog.server_defaults()) {
+  follow_server_defaults();
+}
+
+void SessionState::follow_server_defaults() {
+  const uint64_t version = server_defaults_.version();
+  if (version == server_defaults_version_) [[likely]] {
+    return;
+  }
+  settings.set_server_defaults(server_defaults_.current());
+  server_defaults_version_ = version;
+}
 
 void SessionState::start_timer() {
   StatementLimits limits = settings.limits();
@@ -40,12 +53,19 @@ void SessionState::fail_if_cancelled() const {
 }
 
 void SessionState::begin_statement() {
-  statement_start_ = clock_timestamp();
-  start_timer();
-  if (is_terminated) [[unlikely]] {
-    fail(sqlstate::admin_shutdown, "the session has been terminated");
+  const io::WallTime now = io::wall_time();
+  statement_start_ = timestamp_of(now);
+  const bool begins_transaction = !block.is_open();
+  if (begins_transaction) {
+    follow_server_defaults();
+    activity.begin_transaction(now);
   }
-  if (!block.is_open()) block.begin(statement_start_);
+  activity.begin_statement(now);
+  start_timer();
+  if (activity.is_terminated()) [[unlikely]] {
+    throw termination_error();
+  }
+  if (begins_transaction) block.begin(statement_start_);
 }
 
 bool SessionState::is_current(const Plan& plan) const {
@@ -71,10 +91,7 @@ bool SessionState::lock_tables(const Plan& plan) {
   return true;
 }
 
-int64_t SessionState::clock_timestamp() {
-  const auto since_epoch = io::wall_time().time_since_epoch();
-  return timestamp_from_unix_micros(std::chrono::floor<std::chrono::microseconds>(since_epoch).count());
-}
+int64_t SessionState::clock_timestamp() { return timestamp_of(io::wall_time()); }
 
 // Clients use gen_random_uuid() for tokens, so these must be unpredictable.
 uint64_t SessionState::random_bits() {

@@ -1,11 +1,11 @@
 // SessionState is what a session keeps between statements, and lends to each of them.
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <optional>
 
 #include "io/tasks/clock.h"
+#include "sql/activity/activity.h"
 #include "sql/catalog/catalog_view.h"
 #include "sql/executor/client.h"
 #include "sql/executor/cursors.h"
@@ -18,8 +18,9 @@ namespace spillway::sql {
 
 class SessionState final : public FunctionHost {
  public:
-  SessionState(Database& database, Catalog& shared_catalog, Workspace& shared_workspace, Client& its_client,
-               Settings& its_settings, int32_t backend_id);
+  SessionState(Database& database, Catalog& shared_catalog, Workspace& shared_workspace,
+               ActivityRegistry& sessions, Client& its_client, Settings& its_settings, int32_t backend_id,
+               io::Socket* socket);
 
   // The statement's timeout counts from here, and earlier cancel requests are forgotten. Parse, Bind and
   // Execute share one timeout, so the first two end with pause_timer(), which carries their time over.
@@ -50,7 +51,7 @@ class SessionState final : public FunctionHost {
   std::string set_setting(std::string_view name, std::string_view value, bool local) override;
   std::string database_name() override { return settings.database(); }
   std::optional<std::string_view> current_schema() override;
-  int32_t backend_id() override { return backend_id_; }
+  int32_t backend_id() override { return activity.backend_id(); }
 
   Client& client;
   Settings& settings;
@@ -62,10 +63,13 @@ class SessionState final : public FunctionHost {
   // For currval, by counter. lastval is the currval of the sequence that was last drawn from.
   std::map<ObjectId, int64_t> sequence_values;
   std::optional<ObjectId> last_sequence;
-  std::atomic<bool> is_terminated = false;  // Set from any thread.
+  Activity activity;  // After the transaction, which other threads reach through it.
 
  private:
-  int32_t backend_id_;
+  void follow_server_defaults();
+
+  const ServerDefaults& server_defaults_;
+  uint64_t server_defaults_version_ = 0;
   int64_t statement_start_ = 0;
   std::optional<io::Instant> timer_start_;  // Only if there is a timeout.
   io::Duration time_carried_over_{};

@@ -1,7 +1,9 @@
 #include "sql/session/engine.h"
 
 #include "io/environment.h"
+#include "sql/activity/monitor.h"
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/engine_errors.h"
 #include "sql/executor/workspace.h"
 #include "sql/session/plan_cache.h"
 
@@ -22,7 +24,11 @@ Engine::Engine(io::Environment& environment, Database& database, const EngineOpt
       catalog_(std::make_unique<Catalog>(database)),
       plans_(std::make_unique<PlanCache>()),
       workspace_(std::make_unique<Workspace>(environment.disk(), options.temporary_directory,
-                                             options.temporary_file_bytes, options.total_memory_bytes)) {}
+                                             options.temporary_file_bytes, options.total_memory_bytes)),
+      sessions_(std::make_unique<ActivityRegistry>(environment.worker_count())),
+      monitor_(std::make_unique<ActivityMonitor>(environment, *sessions_, *catalog_)) {
+  or_fail(catalog_->server_defaults().reload(database));
+}
 
 Engine::~Engine() = default;
 

@@ -17,6 +17,8 @@ class Environment;
 
 namespace spillway::sql {
 
+class ActivityMonitor;
+class ActivityRegistry;
 class Catalog;
 class PlanCache;
 class Revocations;
@@ -37,6 +39,7 @@ class Engine {
 
   Database& database() const { return database_; }
   Revocations& revocations() const;
+  const ActivityMonitor& monitor() const { return *monitor_; }
 
  private:
   friend class Session;
@@ -47,6 +50,8 @@ class Engine {
   std::unique_ptr<Catalog> catalog_;
   std::unique_ptr<PlanCache> plans_;
   std::unique_ptr<Workspace> workspace_;
+  std::unique_ptr<ActivityRegistry> sessions_;
+  std::unique_ptr<ActivityMonitor> monitor_;
 };
 
 }  // namespace spillway::sql

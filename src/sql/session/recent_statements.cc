@@ -109,6 +109,7 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
   }
   std::shared_ptr<Plan> plan =
       make_plan(session_, tree, parsed.empty() ? nullptr : parsed[0].node, std::move(parameters));
+  plan->fingerprint = Fingerprint::of(text);
   plan->bytes = plan_bytes(bytes_before);
   newest_ = std::make_shared<Statement>(text, plan);
   if (!plan->is_reusable || key.size() > PlanCache::max_text_bytes) return newest_;

@@ -29,9 +29,9 @@ void Portal::close() {
   member_->run.reset();
 }
 
-Session::Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id)
-    : state_(std::make_unique<SessionState>(engine.database_, *engine.catalog_, *engine.workspace_, client,
-                                            settings, backend_id)),
+Session::Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id, io::Socket* socket)
+    : state_(std::make_unique<SessionState>(engine.database_, *engine.catalog_, *engine.workspace_,
+                                            *engine.sessions_, client, settings, backend_id, socket)),
       statements_(*state_, *engine.plans_),
       simple_query_(*state_, statements_) {}
 
@@ -64,12 +64,16 @@ Failure Session::guarded(Action action) {
   if (has_run_out && (!failure || failure->state == sqlstate::insufficient_resources)) {
     failure = std::make_unique<SqlError>(out_of_memory_error());
   }
+  if (failure->state == sqlstate::query_canceled && state_->activity.is_terminated())
+    *failure = termination_error();
   fail();
+  state_->activity.fail_statement(failure->state);
   return failure;
 }
 
 Failure Session::query(std::string_view text) {
   state_->reset_timer();
+  state_->activity.show_query(text);
   Failure failure = guarded([&] { simple_query_.run(text); });
   statements_.forget_newest();
   return failure;
@@ -78,6 +82,8 @@ Failure Session::query(std::string_view text) {
 Failure Session::prepare(std::string_view text, std::span<const Type> parameter_types,
                          std::shared_ptr<Statement>& statement) {
   return guarded([&] {
+    state_->activity.show_query(text);
+    state_->activity.begin_statement(io::wall_time());
     state_->start_timer();
     state_->catalog.refresh();
     statement = statements_.prepare(text, parameter_types);
@@ -129,19 +135,25 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
     Statement& statement = *portal.statement_;
     Run& run = portal.member_->run;
     state_->require_runnable(statement.plan());
+    Activity& activity = state_->activity;
+    activity.show_query(statement.text());
     state_->begin_statement();
+    activity.show_query_id(statement.plan().fingerprint.id);
 
-    if (run.state() == Run::State::ready) {
+    const bool is_first_part = run.state() == Run::State::ready;
+    if (is_first_part) {
       while (!state_->lock_tables(statement.plan())) statements_.replan(statement);
       if (max_rows == 0 || !statement.columns()) {
         completion = run.run(statement.plan(), state_->client);
-        return;
+        return activity.end_statement(statement.plan().fingerprint, completion->rows.value_or(0));
       }
       run.open(statement.plan(), *statement.plan().command);
     }
     const uint64_t before = run.fetched();
     completion = run.fetch(max_rows == 0 ? UINT64_MAX : max_rows, state_->client);
-    if (max_rows > 0 && run.fetched() - before == max_rows) completion.reset();
+    const uint64_t rows = run.fetched() - before;
+    if (max_rows > 0 && rows == max_rows) completion.reset();
+    activity.end_statement(statement.plan().fingerprint, rows, is_first_part);
   });
 }
 
@@ -194,16 +206,25 @@ void Session::prefetch(std::string_view text, std::span<const Type> parameter_ty
 }
 
 Failure Session::confirm() {
+  state_->activity.show_wait(WaitEvent::log);
   const Status confirmed = state_->transaction.confirm();
+  state_->activity.show_wait(WaitEvent::none);
   return confirmed.ok() ? nullptr : std::make_unique<SqlError>(to_sql_error(confirmed));
 }
 
 void Session::cancel() { state_->transaction.cancel(); }
 
-void Session::terminate() {
-  state_->is_terminated = true;
-  cancel();
+void Session::terminate() { state_->activity.terminate(); }
+
+void Session::become_idle() {
+  state_->activity.become_idle(state_->block.has_failed() ? ActivityState::idle_in_failed_transaction
+                               : state_->block.is_open()  ? ActivityState::idle_in_transaction
+                                                          : ActivityState::idle);
 }
+
+Activity& Session::activity() { return state_->activity; }
+
+bool Session::is_in_transaction() const { return state_->block.is_open(); }
 
 TransactionStatus Session::status() const {
   if (state_->block.has_failed()) return TransactionStatus::failed;

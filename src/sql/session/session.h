@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "sql/activity/activity.h"
 #include "sql/executor/client.h"
 #include "sql/executor/command.h"
 #include "sql/executor/portals.h"
@@ -64,8 +65,11 @@ class Portal {
 
 class Session {
  public:
-  // The client and the settings must outlive it. Destroying it rolls back.
-  Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id);
+  // The client, the settings and the socket must outlive it. Destroying it rolls back. The id is positive,
+  // and no other session of the engine has it. The socket serves only to notice that the client has gone, and
+  // to wake it.
+  Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id,
+          io::Socket* socket = nullptr);
   ~Session();
 
   // The simple protocol: runs each statement, with describe, rows and complete to the client.
@@ -98,6 +102,12 @@ class Session {
   void cancel();
   // Cancels the running statement, and fails every later one.
   void terminate();
+
+  // Tells other sessions that this one now waits for its client.
+  void become_idle();
+  Activity& activity();
+  // Also true outside BEGIN, between a statement and its sync().
+  bool is_in_transaction() const;
 
   TransactionStatus status() const;
   // Null if no cursor has been declared with this name.

@@ -87,6 +87,7 @@ void SimpleQuery::run_statement(std::string_view text, bool is_last) {
   do {
     session_.catalog.refresh();
     plan = find_plan(text, IfMissing::plan);
+    session_.activity.show_query_id(plan->fingerprint.id);
     session_.require_runnable(*plan);
     bind_literals(*plan);
     // PostgreSQL computes constants while planning, so 1 / 0 fails even if no row reaches it.
@@ -100,6 +101,7 @@ void SimpleQuery::run_statement(std::string_view text, bool is_last) {
   const auto refusal = MemoryRefusal::forbidden();
   // An error in the commit takes the place of the last statement's completion.
   if (is_last) session_.block.commit_if_implicit();
+  session_.activity.end_statement(plan->fingerprint, completion.rows.value_or(0));
   client.complete(completion);
 }
 

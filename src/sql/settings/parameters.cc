@@ -98,6 +98,12 @@ std::string memory(const Parameter& parameter, std::string_view value) {
   return quantity(parameter, value, memory_units, 64);
 }
 
+constexpr std::string_view never = "-1";
+
+std::string duration_or_never(const Parameter& parameter, std::string_view value) {
+  return trimmed(value) == never ? std::string(never) : duration(parameter, value);
+}
+
 std::string isolation(const Parameter& parameter, std::string_view value) {
   return one_of(parameter, value, {"read uncommitted", "read committed", "repeatable read", "serializable"});
 }
@@ -183,6 +189,11 @@ constexpr Parameter parameters[] = {
     {.name = "lc_collate", .default_value = "C"},
     {.name = "lc_ctype", .default_value = "C"},
     {.name = "lock_timeout", .default_value = "0", .canonical = duration},
+    {.name = "log_lock_waits", .default_value = "on", .canonical = fixed_boolean, .is_privileged = true},
+    {.name = "log_min_duration_statement",
+     .default_value = "1s",
+     .canonical = duration_or_never,
+     .is_privileged = true},
     {.name = "max_identifier_length", .default_value = "63"},
     {.name = "max_index_keys", .default_value = "32"},
     {.name = "password_encryption", .default_value = "scram-sha-256", .canonical = fixed_word},
@@ -201,6 +212,7 @@ constexpr Parameter parameters[] = {
     // P4: there is no switch that relaxes durability.
     {.name = "synchronous_commit", .default_value = "on", .canonical = fixed_word},
     {.name = "TimeZone", .default_value = "UTC", .canonical = time_zone, .reported = true},
+    {.name = "track_activity_query_size", .default_value = "1kB"},
     {.name = "transaction_deferrable", .default_value = "off", .canonical = fixed_boolean},
     {.name = "transaction_isolation", .default_value = "read committed", .canonical = isolation},
     {.name = "transaction_read_only", .default_value = "off", .canonical = boolean},
@@ -221,7 +233,7 @@ const Parameter* find_parameter(std::string_view name) {
 }
 
 std::chrono::milliseconds duration_setting(std::string_view value) {
-  return std::chrono::milliseconds(parse_quantity(value, time_units).value());
+  return std::chrono::milliseconds(value == never ? -1 : parse_quantity(value, time_units).value());
 }
 
 size_t memory_setting(std::string_view value) { return parse_quantity(value, memory_units).value() * 1024; }

@@ -14,7 +14,8 @@ struct Parameter {
   std::string_view default_value;
   // Returns the value as SHOW spells it, or throws. Null if the parameter cannot be changed.
   std::string (*canonical)(const Parameter& parameter, std::string_view value) = nullptr;
-  bool reported = false;  // The client is told of every change.
+  bool reported = false;       // The client is told of every change.
+  bool is_privileged = false;  // Only the administrator may change it.
 };
 
 std::span<const Parameter> all_parameters();

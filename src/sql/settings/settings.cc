@@ -44,7 +44,7 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
   }
   const Parameter& parameter = parameter_named(name);
   std::string canonical = checked(parameter, value.value_or(initial_value_of(parameter)));
-  changes_.push_back({&parameter, std::move(canonical), local || belongs_to_transaction(parameter)});
+  changes_.push_back({&parameter, std::move(canonical), local || belongs_to_transaction(parameter), !value});
   refresh();
 }
 
@@ -63,9 +63,46 @@ void Settings::set_initial(std::string_view name, std::string_view value) {
   refresh();
 }
 
+SettingDefault Settings::checked_default(std::string_view name, std::optional<std::string_view> value) const {
+  const Parameter& parameter = parameter_named(name);
+  if (belongs_to_transaction(parameter)) {
+    fail(sqlstate::cant_change_runtime_parameter, R"(parameter "{0}" has no default; set "default_{0}")",
+         parameter.name);
+  }
+  return {std::string(parameter.name), checked(parameter, value.value_or(parameter.default_value))};
+}
+
+void Settings::set_server_defaults(const SettingDefaults& defaults) {
+  if (server_.empty() && defaults.empty()) return;
+  server_.clear();
+  append_valid(defaults, server_);
+  refresh();
+}
+
+void Settings::set_user_defaults(const SettingDefaults& defaults) {
+  if (defaults.empty()) return;
+  append_valid(defaults, initial_);
+  refresh();
+}
+
+void Settings::append_valid(const SettingDefaults& defaults, Assignments& list) {
+  for (const auto& [name, value] : defaults) {
+    const Parameter* parameter = find_parameter(name);
+    if (parameter == nullptr || parameter->canonical == nullptr) continue;
+    try {
+      list.push_back({parameter, parameter->canonical(*parameter, value)});
+    } catch (const SqlError&) {
+      continue;
+    }
+  }
+}
+
 std::string Settings::checked(const Parameter& parameter, std::string_view value) const {
   if (parameter.canonical == nullptr) {
     fail(sqlstate::cant_change_runtime_parameter, R"(parameter "{}" cannot be changed)", parameter.name);
+  }
+  if (parameter.is_privileged && !user_.is_administrator()) {
+    fail(sqlstate::insufficient_privilege, R"(permission denied to set parameter "{}")", parameter.name);
   }
   if (value.size() > max_value_bytes) {
     fail(sqlstate::invalid_parameter_value, R"(the value for parameter "{}" is too long)", parameter.name);
@@ -89,7 +126,7 @@ std::string_view Settings::committed_value_of(const Parameter& parameter) const 
 }
 
 std::string_view Settings::initial_value_of(const Parameter& parameter) const {
-  return latest(initial_, parameter).value_or(parameter.default_value);
+  return latest(initial_, parameter).value_or(latest(server_, parameter).value_or(parameter.default_value));
 }
 
 std::optional<std::string_view> Settings::latest(const Assignments& list, const Parameter& parameter) {
@@ -101,7 +138,7 @@ void Settings::keep_changes() {
   for (Assignment& change : changes_) {
     if (change.local) continue;
     std::erase_if(committed_, [&](const Assignment& old) { return old.parameter == change.parameter; });
-    committed_.push_back(std::move(change));
+    if (!change.is_reset) committed_.push_back(std::move(change));
   }
   changes_.clear();
   refresh();
@@ -120,6 +157,8 @@ void Settings::refresh() {
   idle_in_transaction_timeout_ = duration_setting(value("idle_in_transaction_session_timeout"));
   idle_session_timeout_ = duration_setting(value("idle_session_timeout"));
   work_memory_bytes_ = memory_setting(value("work_mem"));
+  slow_statement_time_ = duration_setting(value("log_min_duration_statement"));
+  if (slow_statement_time_.count() < 0) slow_statement_time_ = std::chrono::nanoseconds::max();
   time_zone_ = TimeZone::find(value("TimeZone")).value();
   transaction_options_ = {.isolation = isolation_named(value("transaction_isolation")),
                           .read_only = value("transaction_read_only") == "on"};

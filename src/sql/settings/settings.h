@@ -19,6 +19,12 @@
 
 namespace spillway::sql {
 
+struct SettingDefault {
+  std::string name;
+  std::string value;
+};
+using SettingDefaults = std::vector<SettingDefault>;
+
 class Settings {
  public:
   enum class Mark : size_t {};
@@ -31,6 +37,7 @@ class Settings {
   std::chrono::milliseconds idle_in_transaction_timeout() const { return idle_in_transaction_timeout_; }
   std::chrono::milliseconds idle_session_timeout() const { return idle_session_timeout_; }
   size_t work_memory_bytes() const { return work_memory_bytes_; }
+  std::chrono::nanoseconds slow_statement_time() const { return slow_statement_time_; }
   const TimeZone& time_zone() const { return time_zone_; }
   // The defaults, or what this transaction chose. Always read-only for a read-only user.
   const TransactionOptions& transaction_options() const { return transaction_options_; }
@@ -42,6 +49,13 @@ class Settings {
   void reset_all();
   // From the startup message.
   void set_initial(std::string_view name, std::string_view value);
+  // As this user may store it as a default.
+  SettingDefault checked_default(std::string_view name, std::optional<std::string_view> value) const;
+
+  // These pass over what another version has stored and this one does not take, lest it keep everybody out.
+  // The server's replace the earlier ones. The user's override them, and come before set_initial().
+  void set_server_defaults(const SettingDefaults& defaults);
+  void set_user_defaults(const SettingDefaults& defaults);
 
   void commit() {
     if (!changes_.empty()) keep_changes();
@@ -59,9 +73,11 @@ class Settings {
     const Parameter* parameter = nullptr;
     std::string value;
     bool local = false;
+    bool is_reset = false;  // Once committed, the session follows the defaults again.
   };
   using Assignments = std::vector<Assignment>;
 
+  static void append_valid(const SettingDefaults& defaults, Assignments& list);
   static std::optional<std::string_view> latest(const Assignments& list, const Parameter& parameter);
   std::string_view committed_value_of(const Parameter& parameter) const;
   std::string_view initial_value_of(const Parameter& parameter) const;
@@ -72,6 +88,7 @@ class Settings {
   User user_;
   std::string database_;
   // Each list overrides those before it.
+  Assignments server_;
   Assignments initial_;
   Assignments committed_;
   Assignments changes_;
@@ -81,6 +98,7 @@ class Settings {
   std::chrono::milliseconds idle_in_transaction_timeout_{0};
   std::chrono::milliseconds idle_session_timeout_{0};
   size_t work_memory_bytes_ = 0;
+  std::chrono::nanoseconds slow_statement_time_{0};
   TimeZone time_zone_;
   TransactionOptions transaction_options_;
   SearchPath search_path_;

@@ -48,7 +48,7 @@ void with_engine(const std::function<void(TestEngine&)>& story, const EngineOpti
 
 TestSession::TestSession(TestEngine& engine)
     : settings_({"tester", Access::administrator}, "spillway"),
-      session_(*engine, *this, settings_, 1),
+      session_(*engine, *this, settings_, engine.new_backend_id()),
       background_(engine.environment()) {}
 
 std::string TestSession::operator()(std::string_view text) { return answer(session_.query(text)); }

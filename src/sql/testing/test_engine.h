@@ -26,6 +26,8 @@ class TestEngine {
   Engine& operator*() { return *engine_; }
   txn::TestDatabase& database() { return database_; }
 
+  int32_t new_backend_id() { return ++last_backend_id_; }
+
   // Crashes and recovers. All sessions must be gone.
   void restart();
 
@@ -36,6 +38,7 @@ class TestEngine {
   EngineOptions options_;
   txn::TestDatabase database_;
   std::unique_ptr<Engine> engine_;
+  int32_t last_backend_id_ = 0;
 };
 
 void with_engine(const std::function<void(TestEngine&)>& story, const EngineOptions& options = {},

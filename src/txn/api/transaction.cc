@@ -107,6 +107,18 @@ Result<bool> Transaction::get_for_update(TreeId tree, Bytes key, std::string& va
   return answer(*session_, session_->writer().get_for_update(tree, key, value, wait));
 }
 
+Result<uint64_t> Transaction::tree_bytes(TreeId tree) {
+  const auto refusal = MemoryRefusal::forbidden();
+  // A snapshot that is older than our look at the root keeps its pages from being freed.
+  ASSIGN_OR_RETURN(const View guard, view());
+  txn::Context& context = session_->context();
+  const txn::Tree* found = context.find_tree(tree);
+  const RootId root = found == nullptr ? no_root : found->base();
+  if (root == no_root) return 0;
+  ASSIGN_OR_RETURN(const uint64_t pages, context.engine().forest().count_pages(root, context.deadline()));
+  return answer(*session_, Result<uint64_t>(pages * page::page_bytes));
+}
+
 bool Transaction::prefetch(TreeId tree, Bytes key) {
   const auto refusal = MemoryRefusal::forbidden();
   return session_->reader().prefetch(tree, key);

@@ -1,0 +1,63 @@
+#include "btree/tree_size.h"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+#include <vector>
+
+#include "btree/access/navigator.h"
+#include "btree/access/node.h"
+#include "io/tasks/preemption.h"
+
+namespace spillway::btree {
+namespace {
+
+constexpr size_t nodes_read_ahead = 32;
+
+std::vector<PageId> even_sample(const std::vector<PageId>& nodes, size_t most) {
+  const size_t count = std::min(nodes.size(), most);
+  std::vector<PageId> sample;
+  sample.reserve(count);
+  for (size_t i = 0; i < count; ++i) sample.push_back(nodes[(2 * i + 1) * nodes.size() / (2 * count)]);
+  return sample;
+}
+
+}  // namespace
+
+Result<uint64_t> count_pages(pool::BufferPool& pool, RootId root, size_t sample_nodes,
+                             io::Deadline deadline) {
+  Navigator navigator(pool);
+  ASSIGN_OR_RETURN(pool::SharedPage top, navigator.latch(page_of(root), pool::Need::whole(), deadline));
+  uint8_t level = top->level();
+  top.release();
+
+  double pages = 1;
+  double nodes_of_level = 1;
+  for (std::vector<PageId> sample{page_of(root)}; level > 0; --level) {
+    std::vector<PageId> children;
+    size_t child_count = 0;
+    size_t parent_count = 0;
+    for (size_t i = 0; i < sample.size(); ++i) {
+      RETURN_IF_ERROR(io::preemption_point(nodes_read_ahead));
+      if (i % nodes_read_ahead == 0) {
+        pool.prefetch(std::span(sample).subspan(i, std::min(nodes_read_ahead, sample.size() - i)));
+      }
+      ASSIGN_OR_RETURN(const pool::SharedPage node, navigator.latch(sample[i], pool::Need::scan(), deadline));
+      if (!is_node(*node, root, level)) continue;  // It was merged away meanwhile.
+      ++parent_count;
+      child_count += node->size();
+      for (size_t child = 0; level > 1 && child < node->size(); ++child)
+        children.push_back(child_at(*node, child));
+    }
+    if (parent_count == 0) {  // The root has changed its level, or a whole small level has gone.
+      RETURN_IF_ERROR(before_retry(deadline));
+      return count_pages(pool, root, sample_nodes, deadline);
+    }
+    nodes_of_level *= static_cast<double>(child_count) / static_cast<double>(parent_count);
+    pages += nodes_of_level;
+    sample = even_sample(children, sample_nodes);
+  }
+  return static_cast<uint64_t>(std::llround(pages));
+}
+
+}  // namespace spillway::btree

@@ -1,0 +1,189 @@
+#include "sql/activity/activity.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/check.h"
+#include "sql/activity/registry.h"
+
+namespace spillway::sql {
+namespace {
+
+// Enough for the session to send its last message, unless its client has stopped reading.
+constexpr io::Duration time_for_farewell = std::chrono::seconds(1);
+
+std::optional<io::WallTime> time_if_set(const std::atomic<io::WallTime>& time) {
+  const io::WallTime value = time.load(std::memory_order_relaxed);
+  return value == io::WallTime() ? std::nullopt : std::optional(value);
+}
+
+// The wall clock may have been set back.
+io::Duration elapsed(io::WallTime start, io::WallTime now) { return std::max(now - start, io::Duration(0)); }
+
+}  // namespace
+
+std::string_view name_of(ActivityState state) {
+  switch (state) {
+    case ActivityState::active:
+      return "active";
+    case ActivityState::idle:
+      return "idle";
+    case ActivityState::idle_in_transaction:
+      return "idle in transaction";
+    case ActivityState::idle_in_failed_transaction:
+      return "idle in transaction (aborted)";
+  }
+  UNREACHABLE();
+}
+
+Activity::Activity(ActivityRegistry& registry, int32_t backend_id, const Settings& settings,
+                   Transaction& transaction, io::Socket* socket)
+    : registry_(registry),
+      settings_(settings),
+      transaction_(transaction),
+      socket_(socket),
+      backend_id_(backend_id),
+      user_id_(settings.user().id()),
+      state_change_(io::wall_time()),
+      user_(settings.user()),
+      database_(settings.database()),
+      session_start_(state_change_) {
+  transaction.set_tag(TransactionTag{static_cast<uint32_t>(backend_id)});
+  show_settings();
+  registry.add(*this);
+}
+
+Activity::~Activity() { registry_.remove(*this); }
+
+void Activity::show_query(std::string_view text) {
+  text = clip_text(text, max_query_bytes);
+  const std::lock_guard guard(latch_);
+  query_.assign(text);
+}
+
+void Activity::show_settings() {
+  if (std::exchange(shown_settings_version_, settings_.version()) == settings_.version()) [[likely]] {
+    return;
+  }
+  std::string name = settings_.show("application_name");
+  const std::lock_guard guard(latch_);
+  application_name_.swap(name);
+}
+
+void Activity::begin_statement(io::WallTime now) {
+  is_in_statement_ = true;
+  reads_before_statement_ = PageReads::current();
+  show_settings();
+  show_query_id({});
+  show_wait(WaitEvent::none);
+  statement_start_.store(now, std::memory_order_relaxed);
+  state_change_.store(now, std::memory_order_relaxed);
+  state_.store(ActivityState::active, std::memory_order_release);
+}
+
+void Activity::end_statement(const Fingerprint& fingerprint, uint64_t rows, bool is_first_part) {
+  is_in_statement_ = false;
+  if (fingerprint.id == QueryId{}) return;
+  const io::Duration time = elapsed(statement_start_.load(std::memory_order_relaxed), io::wall_time());
+  auto counts = StatementCounts::of_one_call(time, rows, PageReads::current().since(reads_before_statement_));
+  counts.calls = is_first_part ? 1 : 0;
+  registry_.statements().record(user_id_, fingerprint, counts);
+  if (time >= settings_.slow_statement_time()) [[unlikely]] {
+    log_as_slow(time, fmt::format("{} rows", rows), fingerprint.text);
+  }
+}
+
+void Activity::fail_statement(SqlState state) {
+  if (!std::exchange(is_in_statement_, false)) return;
+  const io::Duration time = elapsed(statement_start_.load(std::memory_order_relaxed), io::wall_time());
+  // Only the code of the error, since its message may quote a value.
+  if (time >= settings_.slow_statement_time()) log_as_slow(time, fmt::format("error {}", state.code), {});
+}
+
+void Activity::log_as_slow(io::Duration time, std::string_view outcome, std::string_view text) {
+  const PageReads reads = PageReads::current().since(reads_before_statement_);
+  registry_.slow_log().write([&] {
+    const ActivityReport self = report();
+    return fmt::format(
+        "slow statement in {}: {:.1f} ms, {}, {} local hits, {} remote reads, {} storage reads: {}",
+        describe_session(self), io::to_seconds(time) * 1000, outcome, reads.local_hits, reads.remote_reads,
+        reads.storage_reads, text.empty() ? Fingerprint::of(self.query).text : text);
+  });
+}
+
+void Activity::become_idle(ActivityState state) {
+  is_in_statement_ = false;
+  show_wait(WaitEvent::client_read);
+  if (state_.load(std::memory_order_relaxed) == state) return;
+  show_settings();
+  // A block that has failed after a savepoint still holds its earlier locks.
+  if (!transaction_.is_open()) transaction_start_.store({}, std::memory_order_relaxed);
+  state_change_.store(io::wall_time(), std::memory_order_relaxed);
+  state_.store(state, std::memory_order_release);
+}
+
+ActivityReport Activity::report() const {
+  const ActivityState state = state_.load(std::memory_order_acquire);
+  ActivityReport report{.backend_id = backend_id_,
+                        .user = user_,
+                        .database = database_,
+                        .client = socket_ == nullptr ? std::nullopt : std::optional(socket_->peer()),
+                        .session_start = session_start_,
+                        .transaction_start = transaction_start(),
+                        .statement_start = time_if_set(statement_start_),
+                        .state_change = state_change_.load(std::memory_order_relaxed),
+                        .state = state,
+                        .wait = wait_.load(std::memory_order_relaxed),
+                        .query_id = query_id_.load(std::memory_order_relaxed),
+                        .locks = locks()};
+  const std::lock_guard guard(latch_);
+  report.query = query_;
+  report.application_name = application_name_;
+  return report;
+}
+
+io::Duration Activity::active_for(io::WallTime now) const {
+  if (state_.load(std::memory_order_acquire) != ActivityState::active) return {};
+  return elapsed(statement_start_.load(std::memory_order_relaxed), now);
+}
+
+std::optional<io::WallTime> Activity::transaction_start() const { return time_if_set(transaction_start_); }
+
+std::vector<int32_t> Activity::blockers() const {
+  std::vector<int32_t> ids;
+  for (const TransactionTag tag : transaction_.blockers()) ids.push_back(static_cast<int32_t>(tag));
+  return ids;
+}
+
+void Activity::terminate() {
+  io::Instant never = io::no_deadline;
+  terminated_at_.compare_exchange_strong(never, io::now());
+  cancel();
+  if (socket_ != nullptr) socket_->stop_reading();
+}
+
+void Activity::end_if_abandoned() {
+  if (socket_ == nullptr) return;
+  if (!is_terminated()) {
+    if (socket_->has_peer_closed()) terminate();
+  } else if (io::now() - terminated_at_.load() >= time_for_farewell) {
+    cancel();
+    socket_->shutdown();
+  }
+}
+
+SqlError termination_error() {
+  return {sqlstate::admin_shutdown, "terminating connection due to administrator command"};
+}
+
+int64_t timestamp_of(io::WallTime time) {
+  return timestamp_from_unix_micros(
+      std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count());
+}
+
+std::string describe_session(const ActivityReport& session) {
+  return fmt::format(R"(session {} (user "{}", application "{}"))", session.backend_id, session.user.name,
+                     session.application_name);
+}
+
+}  // namespace spillway::sql

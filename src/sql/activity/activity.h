@@ -1,0 +1,135 @@
+// Activity is what one session shows of itself to others, and their handle to stop it.
+//   AC1. Publishing writes only to the session's own memory, so it costs the same however many sessions there
+//   are. AC2. Other threads reach it only through the ActivityRegistry, which it leaves before anything that
+//   it
+//        refers to is destroyed.
+//   AC3. A session is shown as idle before its client has the answer, so whoever has heard from it sees that.
+// Times come from the wall clock, since they are for people, and must agree with now() in SQL.
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/latch.h"
+#include "base/page_reads.h"
+#include "io/network.h"
+#include "spillway/transaction.h"
+#include "sql/parser/fingerprint.h"
+#include "sql/settings/settings.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+
+class ActivityRegistry;
+
+enum class ActivityState : uint8_t { active, idle, idle_in_transaction, idle_in_failed_transaction };
+
+// As pg_stat_activity spells it.
+std::string_view name_of(ActivityState state);
+
+// Waits for locks are in the LockReport.
+enum class WaitEvent : uint8_t { none, client_read, client_write, log, sleep };
+
+struct ActivityReport {
+  int32_t backend_id = 0;
+  User user;
+  std::string database;
+  std::string application_name;
+  std::optional<io::Address> client;
+  io::WallTime session_start;
+  std::optional<io::WallTime> transaction_start;
+  std::optional<io::WallTime> statement_start;
+  io::WallTime state_change;
+  ActivityState state = ActivityState::idle;
+  WaitEvent wait = WaitEvent::none;
+  std::string query;  // The running one, or else the last.
+  QueryId query_id{};
+  LockReport locks;
+};
+
+class Activity {
+ public:
+  static constexpr size_t max_query_bytes = 1023;
+
+  // `socket` is null for a session without a client.
+  Activity(ActivityRegistry& registry, int32_t backend_id, const Settings& settings, Transaction& transaction,
+           io::Socket* socket);
+  Activity(const Activity&) = delete;
+  Activity& operator=(const Activity&) = delete;
+  ~Activity();
+
+  // ---- For the session's own task
+
+  ActivityRegistry& registry() const { return registry_; }
+  void show_query(std::string_view text);
+  void show_query_id(QueryId id) { query_id_.store(id, std::memory_order_relaxed); }
+  void show_wait(WaitEvent wait) { wait_.store(wait, std::memory_order_relaxed); }
+  void begin_transaction(io::WallTime now) { transaction_start_.store(now, std::memory_order_relaxed); }
+  void begin_statement(io::WallTime now);
+  // Both log the statement if it was slow. One that is fetched in parts ends once for each.
+  void end_statement(const Fingerprint& fingerprint, uint64_t rows, bool is_first_part = true);
+  void fail_statement(SqlState state);
+  void become_idle(ActivityState state);
+
+  // ---- For any thread
+
+  int32_t backend_id() const { return backend_id_; }
+  const User& user() const { return user_; }
+  ActivityReport report() const;
+  // Zero unless a statement is running.
+  io::Duration active_for(io::WallTime now) const;
+  std::optional<io::WallTime> transaction_start() const;
+  LockReport locks() const { return transaction_.locks(); }
+  // Their backend ids. Zero stands for work of the database's own.
+  std::vector<int32_t> blockers() const;
+
+  void cancel() { transaction_.cancel(); }
+  // Fails the running statement and every later one, and wakes the session if it waits for its client.
+  void terminate();
+  bool is_terminated() const { return terminated_at_.load() != io::no_deadline; }
+  // Terminates a session whose client has gone, and cuts off one that was terminated a while ago.
+  void end_if_abandoned();
+
+ private:
+  void show_settings();
+  void log_as_slow(io::Duration time, std::string_view outcome, std::string_view text);
+
+  ActivityRegistry& registry_;
+  const Settings& settings_;
+  Transaction& transaction_;
+  io::Socket* const socket_;
+  const int32_t backend_id_;
+  const UserId user_id_;
+
+  bool is_in_statement_ = false;
+  uint64_t shown_settings_version_ = 0;
+  PageReads reads_before_statement_;
+
+  std::atomic<ActivityState> state_ = ActivityState::idle;
+  std::atomic<WaitEvent> wait_ = WaitEvent::client_read;
+  std::atomic<QueryId> query_id_{};
+  std::atomic<io::WallTime> transaction_start_{};
+  std::atomic<io::WallTime> statement_start_{};
+  std::atomic<io::WallTime> state_change_;
+  std::atomic<io::Instant> terminated_at_ = io::no_deadline;
+
+  mutable Latch latch_;  // Guards the next two.
+  std::string query_;
+  std::string application_name_;
+
+  const User user_;
+  const std::string database_;
+  const io::WallTime session_start_;
+};
+
+// What a session that was terminated tells its client.
+SqlError termination_error();
+// As a value of type timestamptz.
+int64_t timestamp_of(io::WallTime time);
+// For the log: `session 7 (user "ledger", application "psql")`.
+std::string describe_session(const ActivityReport& session);
+
+}  // namespace spillway::sql

@@ -1,0 +1,178 @@
+#include "sql/activity/monitor.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "sql/catalog/catalog.h"
+
+namespace spillway::sql {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t max_blockers = 5;
+// A younger statement cannot have a wait that shows (spillway/locks.h).
+constexpr io::Duration shortest_wait = 5ms;
+constexpr io::Duration longest_log_interval = 60s;
+// Finding the blockers of a wait for a table costs as much as its queue is long. Those who want the same lock
+// wait for the same sessions in the end, so beyond this many the last answer serves for the rest.
+constexpr size_t askers_for_a_table = 16;
+
+std::string statement_in(const std::optional<ActivityReport>& session) {
+  if (!session) return "none";
+  return fmt::format("{}: {}", describe_session(*session), Fingerprint::of(session->query).text);
+}
+
+}  // namespace
+
+ActivityMonitor::ActivityMonitor(io::Environment& environment, ActivityRegistry& sessions,
+                                 const Catalog& catalog)
+    : sessions_(sessions), catalog_(catalog), tasks_(environment) {
+  tasks_.spawn([this] {
+    while (io::sleep_for(interval).ok()) look();
+  });
+}
+
+void ActivityMonitor::look() {
+  LockFindings findings;
+  follow_episodes(sweep(findings));
+  std::vector<Episode*> lasting;
+  for (auto& [id, episode] : episodes_) {
+    if (episode.last_seen - episode.began >= long_wait) lasting.push_back(&episode);
+  }
+  std::ranges::sort(lasting, std::greater(), [](const Episode* each) { return each->root.waiters; });
+  lasting.resize(std::min(lasting.size(), max_blockers));
+  for (Episode* episode : lasting) findings.blockers.push_back(describe_episode(*episode));
+
+  sessions_.slow_log().report_omissions();
+  log_.report_omissions();
+  const std::lock_guard held(mutex_);
+  findings_ = std::move(findings);
+}
+
+WaitGraph ActivityMonitor::sweep(LockFindings& findings) {
+  struct Answer {
+    size_t askers = 0;
+    std::vector<int32_t> blockers;
+  };
+  std::map<std::pair<TreeId, LockKind>, Answer> answers;
+  WaitGraph graph;
+  const io::WallTime now = io::wall_time();
+  const auto look_at = [&](Activity& session) {
+    const double transaction_s = io::to_seconds(now - session.transaction_start().value_or(now));
+    findings.oldest_transaction_s = std::max(findings.oldest_transaction_s, transaction_s);
+    const io::Duration active_for = session.active_for(now);
+    if (active_for >= interval || session.is_terminated()) session.end_if_abandoned();
+    if (active_for < shortest_wait) return;
+    const LockReport locks = session.locks();
+    if (!locks.awaited) return;
+
+    ++findings.waiters;
+    findings.longest_wait_s = std::max(findings.longest_wait_s, io::to_seconds(locks.waited));
+    Answer& answer = answers[{locks.awaited->tree, locks.awaited->kind}];
+    if (locks.awaited->kind == LockKind::row || ++answer.askers <= askers_for_a_table) {
+      answer.blockers = session.blockers();
+    }
+    graph.add({session.backend_id(), *locks.awaited, locks.waited}, answer.blockers);
+  };
+  sessions_.for_each(look_at).ignore();  // Nothing interrupts this task.
+  return graph;
+}
+
+void ActivityMonitor::follow_episodes(const WaitGraph& graph) {
+  const io::Instant now = io::now();
+  std::erase_if(episodes_, [&](const auto& item) {
+    const Episode& episode = item.second;
+    if (episode.transaction_start == transaction_start_of(item.first) &&
+        now - episode.last_seen < long_wait) {
+      return false;
+    }
+    if (episode.log_after > long_wait) {
+      log_.write([&] {
+        return fmt::format("lock wait: session {} no longer blocks others, after {:.1f} s", item.first,
+                           io::to_seconds(episode.last_seen - episode.began));
+      });
+    }
+    return true;
+  });
+
+  // Asked once for each, since the order must not change during the sort.
+  std::map<int32_t, std::optional<io::WallTime>> starts;
+  const auto start_of = [&](int32_t id) {
+    return starts.contains(id) ? starts[id] : starts[id] = transaction_start_of(id);
+  };
+  const auto is_older = [&](int32_t left, int32_t right) { return start_of(left) < start_of(right); };
+  for (const WaitGraph::Root& root : graph.roots(is_older)) {
+    const std::optional<io::WallTime> start = start_of(root.backend_id);
+    if (!start && root.backend_id != 0) continue;  // It has just ended.
+    // The longest waiter may have been waiting for another at first.
+    const io::Duration lasted =
+        std::min(root.longest.waited, start ? io::wall_time() - *start : io::Duration::max());
+    Episode& episode = episodes_.try_emplace(root.backend_id, Episode{start, now - lasted}).first->second;
+    episode.last_seen = now;
+    episode.root = root;
+  }
+}
+
+std::optional<io::WallTime> ActivityMonitor::transaction_start_of(int32_t backend_id) {
+  std::optional<io::WallTime> start;
+  sessions_.visit(backend_id, [&](const Activity& session) { start = session.transaction_start(); });
+  return start;
+}
+
+std::optional<ActivityReport> ActivityMonitor::report_of(int32_t backend_id) {
+  std::optional<ActivityReport> report;
+  sessions_.visit(backend_id, [&](const Activity& session) { report = session.report(); });
+  return report;
+}
+
+// It also logs the episode, at ever longer intervals.
+Blocker ActivityMonitor::describe_episode(Episode& episode) {
+  const WaitGraph::Root& root = episode.root;
+  const io::Duration lasted = episode.last_seen - episode.began;
+  const std::optional<ActivityReport> holder = report_of(root.backend_id);
+  Blocker blocker{.pid = root.backend_id,
+                  .blocking_s = io::to_seconds(lasted),
+                  .waiters = root.waiters,
+                  .lock = name_of(root.longest.target)};
+  if (holder) {
+    blocker.application_name = holder->application_name;
+    blocker.state = sql::name_of(holder->state);
+    blocker.state_s = std::max(0.0, io::to_seconds(io::wall_time() - holder->state_change));
+  }
+  if (lasted >= episode.log_after) {
+    episode.log_after = lasted + std::min(lasted, longest_log_interval);
+    log_.write([&] {
+      return fmt::format("lock wait: {}. The blocker is {}. The longest waiter is {}", describe(blocker),
+                         statement_in(holder), statement_in(report_of(root.longest.backend_id)));
+    });
+  }
+  return blocker;
+}
+
+std::string ActivityMonitor::name_of(const LockTarget& target) const {
+  const std::shared_ptr<const Schema> schema = catalog_.current();
+  const Table* table = schema->owner_of(target.tree);
+  if (table == nullptr) return target.tree == first_tree ? "a name in the catalog" : "a new table";
+  return fmt::format(R"({} "{}")", target.kind == LockKind::row ? "a row of" : "table", table->name);
+}
+
+LockFindings ActivityMonitor::findings() const {
+  const std::lock_guard held(mutex_);
+  return findings_;
+}
+
+void ActivityMonitor::report(MetricsVisitor& visitor) const {
+  LockFindings found = findings();
+  visitor.gauge("lock_waiters", "Sessions that wait for a lock", static_cast<double>(found.waiters));
+  visitor.gauge("longest_lock_wait_seconds", "How long the longest of them has waited", found.longest_wait_s);
+  visitor.gauge("oldest_transaction_seconds", "The age of the oldest open transaction",
+                found.oldest_transaction_s);
+  if (found.blockers.empty()) found.blockers.emplace_back();  // So that the metric always exists.
+  for (const Blocker& blocker : found.blockers) {
+    visitor.gauge("blocker_seconds", "How long a session has kept others waiting", blocker.blocking_s,
+                  {{"pid", std::to_string(blocker.pid)}, {"application", blocker.application_name}});
+  }
+}
+
+}  // namespace spillway::sql

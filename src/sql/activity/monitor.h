@@ -1,0 +1,64 @@
+// ActivityMonitor looks at all sessions a few times a second, so that they need not look after themselves. It
+// finds who blocks whom and logs that, and ends the statements of clients that have gone. Any thread may call
+// it.
+//   AM1. A transaction is reported once it has kept others waiting for a second, and until that ends. The
+//   waiters
+//        need not be the same all along: payments that give up after 100 ms and try again are stopped too.
+//   AM2. Its findings name no user and no statement, since they are served without a login. The log does.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/metrics.h"
+#include "io/environment.h"
+#include "io/tasks/task.h"
+#include "sql/activity/findings.h"
+#include "sql/activity/registry.h"
+#include "sql/activity/wait_graph.h"
+
+namespace spillway::sql {
+
+class Catalog;
+
+class ActivityMonitor {
+ public:
+  static constexpr io::Duration interval = std::chrono::milliseconds(250);
+  static constexpr io::Duration long_wait = std::chrono::seconds(1);
+
+  ActivityMonitor(io::Environment& environment, ActivityRegistry& sessions, const Catalog& catalog);
+
+  LockFindings findings() const;
+  void report(MetricsVisitor& visitor) const;
+
+ private:
+  // One transaction's time at the head of a queue.
+  struct Episode {
+    std::optional<io::WallTime> transaction_start;
+    io::Instant began;
+    io::Instant last_seen;
+    WaitGraph::Root root;
+    io::Duration log_after = long_wait;
+  };
+
+  void look();
+  WaitGraph sweep(LockFindings& findings);
+  void follow_episodes(const WaitGraph& graph);
+  std::optional<io::WallTime> transaction_start_of(int32_t backend_id);
+  std::optional<ActivityReport> report_of(int32_t backend_id);
+  Blocker describe_episode(Episode& episode);
+  std::string name_of(const LockTarget& target) const;
+
+  ActivityRegistry& sessions_;
+  const Catalog& catalog_;
+  std::map<int32_t, Episode> episodes_;
+  SlowLog log_;  // Its own, so that slow statements cannot crowd out their cause.
+  mutable std::mutex mutex_;
+  LockFindings findings_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,52 @@
+#include "sql/activity/registry.h"
+
+#include <mutex>
+#include <shared_mutex>
+
+#include "base/check.h"
+#include "io/tasks/preemption.h"
+
+namespace spillway::sql {
+namespace {
+
+// Logins wait for the latch, so it is let go after this many.
+constexpr int32_t sessions_in_a_batch = 16;
+constexpr int32_t steps_for_a_session = 4;
+
+}  // namespace
+
+bool ActivityRegistry::visit(int32_t backend_id, Visitor visitor) {
+  const auto refusal = MemoryRefusal::forbidden();
+  const std::shared_lock guard(latch_);
+  const auto found = sessions_.find(backend_id);
+  if (found == sessions_.end()) return false;
+  visitor(*found->second);
+  return true;
+}
+
+Status ActivityRegistry::for_each(Visitor visitor) {
+  const auto refusal = MemoryRefusal::forbidden();
+  for (int32_t last_id = 0;;) {
+    RETURN_IF_ERROR(io::preemption_point(sessions_in_a_batch * steps_for_a_session));
+    const std::shared_lock guard(latch_);
+    auto next = sessions_.upper_bound(last_id);
+    for (int32_t count = 0; count < sessions_in_a_batch; ++count, ++next) {
+      if (next == sessions_.end()) return {};
+      last_id = next->first;
+      visitor(*next->second);
+    }
+  }
+}
+
+void ActivityRegistry::add(Activity& activity) {
+  const std::lock_guard guard(latch_);
+  const bool is_new = sessions_.emplace(activity.backend_id(), &activity).second;
+  CHECK(is_new && activity.backend_id() > 0);
+}
+
+void ActivityRegistry::remove(const Activity& activity) {
+  const std::lock_guard guard(latch_);
+  sessions_.erase(activity.backend_id());
+}
+
+}  // namespace spillway::sql
