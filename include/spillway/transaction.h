@@ -18,6 +18,7 @@
 #include "spillway/cursor.h"
 #include "spillway/keys.h"
 #include "spillway/locks.h"
+#include "spillway/online.h"
 #include "spillway/status.h"
 
 namespace spillway {
@@ -169,6 +170,17 @@ class Transaction {
   Result<TreeId> create_tree();
   Status drop_tree(TreeId tree);
   Status truncate_tree(TreeId tree);
+
+  // ---- Building a tree beside the traffic (online.h)
+
+  // Locks the tree in mode `alter`. The feed shows the latest rows, whatever the isolation level.
+  Result<ChangeFeed> follow_tree(TreeId tree);
+  Result<TreeLoader> load_tree();
+  // As create_tree(), with the loader's rows. It and the commit take no longer if they are many.
+  Result<TreeId> adopt_tree(TreeLoader loader);
+  // Whether the tree was created or adopted after the transaction took its one snapshot. Then it cannot be
+  // read, or shows rows that the snapshot does not.
+  bool is_newer_than_snapshot(TreeId tree) const;
 
   // ---- Explicit locks, held until the transaction ends. Neither takes a snapshot.
 

@@ -1,5 +1,6 @@
 #include "btree/forest.h"
 
+#include "btree/access/split_keys.h"
 #include "btree/batch_writer.h"
 #include "btree/structure/lifecycle.h"
 #include "btree/verifier.h"
@@ -88,6 +89,11 @@ bool Forest::is_plainly_unchanged(RootId root, page::KeySpan keys, Lsn position)
     lower.swap(upper);
   }
   return false;
+}
+
+Result<std::vector<std::string>> Forest::split_keys(RootId root, page::KeySpan keys, size_t ranges,
+                                                    io::Deadline deadline) {
+  return find_split_keys(parts_->workshop.navigator, root, keys, ranges, deadline);
 }
 
 RangeReader Forest::range_reader() { return {parts_->workshop.navigator, parts_->history}; }

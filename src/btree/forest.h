@@ -63,6 +63,9 @@ class Forest {
   // True if the versions of a few leaves show that none of `keys` has changed between `position` and
   // the start of this call. False says nothing. It fetches no page and never suspends.
   bool is_plainly_unchanged(RootId root, page::KeySpan keys, Lsn position);
+  // Ascending keys inside `keys` that cut them into about so many ranges of similar size. It reads no leaf.
+  Result<std::vector<std::string>> split_keys(RootId root, page::KeySpan keys, size_t ranges,
+                                              io::Deadline deadline);
   RangeReader range_reader();
   Prefetcher& prefetcher();
 

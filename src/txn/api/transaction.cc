@@ -4,6 +4,8 @@
 
 #include "base/memory_account.h"
 #include "txn/api/database_parts.h"
+#include "txn/online/loaded_tree.h"
+#include "txn/online/log_follower.h"
 #include "txn/session.h"
 
 namespace spillway {
@@ -160,6 +162,33 @@ Status Transaction::drop_tree(TreeId tree) {
 Status Transaction::truncate_tree(TreeId tree) {
   const auto refusal = MemoryRefusal::forbidden();
   return answer(*session_, session_->writer().replace_tree(tree, txn::Draft::Kind::replacement));
+}
+
+Result<ChangeFeed> Transaction::follow_tree(TreeId tree) {
+  const auto refusal = MemoryRefusal::forbidden();
+  RETURN_IF_ERROR(lock_tree(tree, LockMode::alter));
+  txn::Context& context = session_->context();
+  return ChangeFeed(std::make_unique<txn::LogFollower>(context, *context.find_tree(tree)));
+}
+
+Result<TreeLoader> Transaction::load_tree() {
+  const auto refusal = MemoryRefusal::forbidden();
+  ASSIGN_OR_RETURN(const RootId root, session_->writer().create_private_tree());
+  return TreeLoader(std::make_unique<txn::LoadedTree>(session_->context(), root));
+}
+
+Result<TreeId> Transaction::adopt_tree(TreeLoader loader) {
+  const auto refusal = MemoryRefusal::forbidden();
+  ASSIGN_OR_RETURN(const TreeId tree, session_->writer().create_tree(loader.tree_->root()));
+  loader.tree_->release();
+  return tree;
+}
+
+bool Transaction::is_newer_than_snapshot(TreeId tree) const {
+  const auto refusal = MemoryRefusal::forbidden();
+  const std::optional<Lsn> snapshot = session_->reader().transaction_snapshot_if_taken();
+  const txn::Tree* const found = snapshot ? session_->context().find_tree(tree) : nullptr;
+  return found != nullptr && found->creation() > *snapshot;
 }
 
 Status Transaction::lock_tree(TreeId tree, LockMode mode, LockWait wait) {

@@ -67,6 +67,7 @@ struct Draft {
   Rows rows;
   std::vector<Layer> layers;  // Oldest first.
   KeyFilter spilled_keys;     // Of all layers, if it holds row locks.
+  RootId loaded = no_root;    // A private tree below the layers of a replacement. It will be the base.
   bool has_erased = false;
   bool superseded = false;  // By a later draft of the same tree.
 };

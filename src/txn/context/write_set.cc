@@ -93,6 +93,8 @@ bool WriteSet::drop_layers_after(Draft& draft, Step step) {
   for (; !draft.layers.empty() && draft.layers.back().first_step > step; draft.layers.pop_back()) {
     store_.discard(draft.layers.back().root);
   }
+  if (draft.loaded != no_root && draft.first_step > step)
+    store_.discard(std::exchange(draft.loaded, no_root));
   return draft.layers.size() < layers;
 }
 

@@ -10,6 +10,7 @@ Stack::Stack(btree::Forest& forest, const Draft* draft, Step step)
   for (auto layer = draft->layers.rbegin(); layer != draft->layers.rend(); ++layer) {
     if (layer->first_step <= step) parts_.push_back({layer->root, true});
   }
+  if (draft->loaded != no_root) parts_.push_back({draft->loaded, true});
 }
 
 void Stack::add_committed(const Layout& layout, Lsn position) {

@@ -34,6 +34,10 @@ class Tree {
   bool exists() const { return base() != no_root; }
   bool is_settled() const { return settled_from_.load() != max_lsn; }
 
+  // No earlier snapshot agrees with its rows. no_lsn for a tree that an earlier primary made.
+  Lsn creation() const { return creation_.load(); }
+  void set_creation(Lsn position) { creation_ = position; }
+
   // The base, if it is certain that at `position` it was the whole tree.
   std::optional<RootId> sole_root_at(Lsn position) const {
     const Lsn settled_from = settled_from_.load();
@@ -72,6 +76,7 @@ class Tree {
   const TreeId id_;
   std::atomic<RootId> base_;
   std::atomic<Lsn> settled_from_ = no_lsn;
+  std::atomic<Lsn> creation_ = no_lsn;
   TreeLock lock_;
   SpilledLocks spilled_locks_;
 

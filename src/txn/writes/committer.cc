@@ -71,18 +71,20 @@ Status Committer::plan(Draft& draft) {
   }
 
   TreeChange change{.draft = &draft, .new_base = tree.base()};
-  if (draft.kind == Draft::Kind::replacement) {
+  if (draft.loaded != no_root) {
+    change.new_base = draft.loaded;
+  } else if (draft.kind == Draft::Kind::replacement) {
     ASSIGN_OR_RETURN(change.new_base, context_.engine().store().create(io::no_deadline));
     change.owns_new_base = true;
   }
   if (!draft.layers.empty()) change.overlay = draft.layers.front().root;
-  if (change.owns_new_base || change.overlay != no_root) changes_.push_back(change);
+  if (change.new_base != tree.base() || change.overlay != no_root) changes_.push_back(change);
   add_rows(draft, change.new_base);
   return {};
 }
 
 Result<bool> Committer::may_become_base(const Draft& draft) {
-  if (draft.layers.empty() || draft.layers.front().has_erasures) return false;
+  if (draft.layers.empty() || draft.layers.front().has_erasures || draft.loaded != no_root) return false;
   if (draft.kind == Draft::Kind::replacement) return true;
   ASSIGN_OR_RETURN(const bool was_empty, is_empty(*draft.tree));
   if (!was_empty) return false;
@@ -172,7 +174,11 @@ Result<Lsn> Committer::apply(std::optional<Lsn> validate_since) {
 void Committer::install(const TreeChange& change, Lsn position) {
   Engine& engine = context_.engine();
   Tree& tree = *change.draft->tree;
-  if (change.new_base != no_root) change.draft->layers.clear();  // The catalog owns that tree now.
+  if (change.new_base != no_root) {  // The catalog owns these trees now.
+    change.draft->layers.clear();
+    change.draft->loaded = no_root;
+  }
+  if (!tree.exists()) tree.set_creation(position);
   if (const RootId old_base = tree.base(); old_base != change.new_base) {
     tree.set_base(change.new_base);
     if (old_base != no_root) engine.store().discard(old_base, position);

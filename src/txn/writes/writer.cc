@@ -295,10 +295,16 @@ Status Writer::enter_tree_change() {
   return error(Code::too_large, "a transaction may create, truncate or drop {} trees", max_tree_changes);
 }
 
-Result<TreeId> Writer::create_tree() {
+Result<RootId> Writer::create_private_tree() {
+  RETURN_IF_ERROR(enter_tree_change());
+  return context_.engine().store().create(context_.deadline());
+}
+
+Result<TreeId> Writer::create_tree(RootId loaded) {
   RETURN_IF_ERROR(enter_tree_change());
   ASSIGN_OR_RETURN(Tree* const tree, context_.use_new_tree());
-  context_.writes().begin_draft(*tree, Draft::Kind::replacement);
+  context_.writes().begin_draft(*tree, Draft::Kind::replacement).loaded = loaded;
+  if (loaded != no_root) tree->set_creation(context_.engine().tail().end());
   return tree->id();
 }
 

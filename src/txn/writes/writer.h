@@ -28,7 +28,9 @@ class Writer {
   Status erase(TreeId tree, Bytes key);
   Status lock_key(TreeId tree, Bytes key, LockWait wait);
 
-  Result<TreeId> create_tree();
+  Result<RootId> create_private_tree();
+  // On success the transaction owns `loaded`.
+  Result<TreeId> create_tree(RootId loaded = no_root);
   Status replace_tree(TreeId tree, Draft::Kind kind);
 
   // Call it before a savepoint or a spill, and before the next row is locked (RL1).

@@ -1,0 +1,119 @@
+// Building one tree from another while that is being written, as for an index: ChangeFeed and TreeLoader.
+// Both come from a Transaction, and must be destroyed by its task before it ends. Unlike the Transaction,
+// they serve several tasks at once. While other tasks use them, it may take and release locks, and nothing
+// else. Their calls fail when its statement is cancelled or times out.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "spillway/cursor.h"
+#include "spillway/keys.h"
+#include "spillway/status.h"
+
+namespace spillway {
+
+namespace txn {
+class FeedScan;
+class LoadWriter;
+class LoadedTree;
+class LogFollower;
+}  // namespace txn
+
+// The rows of a tree and all that others commit to it afterwards, read from the log. Writers do nothing for
+// it, and it needs no snapshot that grows old. It advances in steps. Each ends at a committed state of the
+// tree, with the transaction's own writes on top.
+//   CF1. A step gives exactly the rows that differ between its two ends, each of them once.
+//   CF2. A scan shows each row as it was at the end of some completed step, or at the feed's beginning.
+//        So a scan, together with all steps up to one that ends after it, gives that step's state.
+// What it shows may not be durable yet. The transaction depends on all of it once the feed is destroyed.
+class ChangeFeed {
+ public:
+  struct Change {
+    Bytes key;
+    std::optional<Bytes> before;
+    std::optional<Bytes> after;
+  };
+
+  class Scan {
+   public:
+    Scan(Scan&&) noexcept;
+    ~Scan();
+
+    // Empty only at the end of the range. The rows are valid until the next call.
+    Result<std::span<const Cursor::Row>> next_batch();
+
+   private:
+    friend class ChangeFeed;
+    explicit Scan(std::unique_ptr<txn::FeedScan> scan);
+
+    std::unique_ptr<txn::FeedScan> scan_;
+  };
+
+  ChangeFeed(ChangeFeed&&) noexcept;
+  ~ChangeFeed();
+
+  // ---- For any task
+
+  Scan scan(const KeyRange& range);
+  // Ascending keys that cut the tree into about so many ranges of similar size, or fewer if it is small.
+  Result<std::vector<std::string>> split_keys(size_t ranges);
+  // Whether a large commit to the tree is still being finished. Dropping the tree would wait for that.
+  bool is_busy() const;
+
+  // ---- For one task at a time
+
+  // Returns whether the step will take in all that was committed before this call. If the feed has fallen
+  // far behind, that takes several.
+  Result<bool> begin_step();
+  // Valid until the next call. Null when the step is complete.
+  Result<const Change*> next_change();
+
+ private:
+  friend class Transaction;
+  explicit ChangeFeed(std::unique_ptr<txn::LogFollower> follower);
+
+  std::unique_ptr<txn::LogFollower> follower_;
+};
+
+// A tree that nobody else knows, written without locks and without passing through a write set. Unless
+// Transaction::adopt_tree() takes it, its pages are freed when this is destroyed, or after a crash.
+class TreeLoader {
+ public:
+  // For one task. Keys must ascend from one flush() to the next, and no two writers may have the same one.
+  class Writer {
+   public:
+    Writer(Writer&&) noexcept;
+    ~Writer();
+
+    Status add(Bytes key, Bytes value);  // The key is absent.
+    Status replace(Bytes key, Bytes value);
+    Status erase(Bytes key);
+    Status flush();
+
+   private:
+    friend class TreeLoader;
+    explicit Writer(std::unique_ptr<txn::LoadWriter> writer);
+
+    std::unique_ptr<txn::LoadWriter> writer_;
+  };
+
+  TreeLoader(TreeLoader&&) noexcept;
+  ~TreeLoader();
+
+  Writer writer();
+  // These see what has been flushed, and perhaps more.
+  Result<bool> get(Bytes key, std::string& value) const;
+  void prefetch(Bytes key) const;
+
+ private:
+  friend class Transaction;
+  explicit TreeLoader(std::unique_ptr<txn::LoadedTree> tree);
+
+  std::unique_ptr<txn::LoadedTree> tree_;
+};
+
+}  // namespace spillway

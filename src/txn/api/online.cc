@@ -1,0 +1,85 @@
+// As in transaction.cc, each call that allocates forbids the heap to refuse.
+#include "spillway/online.h"
+
+#include "base/memory_account.h"
+#include "txn/online/feed_scan.h"
+#include "txn/online/loaded_tree.h"
+#include "txn/online/log_follower.h"
+
+namespace spillway {
+
+ChangeFeed::Scan::Scan(std::unique_ptr<txn::FeedScan> scan) : scan_(std::move(scan)) {}
+ChangeFeed::Scan::Scan(Scan&&) noexcept = default;
+ChangeFeed::Scan::~Scan() = default;
+
+Result<std::span<const Cursor::Row>> ChangeFeed::Scan::next_batch() {
+  const auto refusal = MemoryRefusal::forbidden();
+  return scan_->next_batch();
+}
+
+ChangeFeed::ChangeFeed(std::unique_ptr<txn::LogFollower> follower) : follower_(std::move(follower)) {}
+ChangeFeed::ChangeFeed(ChangeFeed&&) noexcept = default;
+ChangeFeed::~ChangeFeed() = default;
+
+ChangeFeed::Scan ChangeFeed::scan(const KeyRange& range) {
+  return Scan(std::make_unique<txn::FeedScan>(*follower_, range));
+}
+
+Result<std::vector<std::string>> ChangeFeed::split_keys(size_t ranges) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return follower_->split_keys(ranges);
+}
+
+bool ChangeFeed::is_busy() const { return !follower_->tree().is_settled(); }
+
+Result<bool> ChangeFeed::begin_step() {
+  const auto refusal = MemoryRefusal::forbidden();
+  return follower_->begin_step();
+}
+
+Result<const ChangeFeed::Change*> ChangeFeed::next_change() {
+  const auto refusal = MemoryRefusal::forbidden();
+  return follower_->next_change();
+}
+
+TreeLoader::Writer::Writer(std::unique_ptr<txn::LoadWriter> writer) : writer_(std::move(writer)) {}
+TreeLoader::Writer::Writer(Writer&&) noexcept = default;
+TreeLoader::Writer::~Writer() = default;
+
+Status TreeLoader::Writer::add(Bytes key, Bytes value) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return writer_->add(key, value);
+}
+
+Status TreeLoader::Writer::replace(Bytes key, Bytes value) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return writer_->replace(key, value);
+}
+
+Status TreeLoader::Writer::erase(Bytes key) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return writer_->erase(key);
+}
+
+Status TreeLoader::Writer::flush() {
+  const auto refusal = MemoryRefusal::forbidden();
+  return writer_->flush();
+}
+
+TreeLoader::TreeLoader(std::unique_ptr<txn::LoadedTree> tree) : tree_(std::move(tree)) {}
+TreeLoader::TreeLoader(TreeLoader&&) noexcept = default;
+TreeLoader::~TreeLoader() = default;
+
+TreeLoader::Writer TreeLoader::writer() { return Writer(std::make_unique<txn::LoadWriter>(*tree_)); }
+
+Result<bool> TreeLoader::get(Bytes key, std::string& value) const {
+  const auto refusal = MemoryRefusal::forbidden();
+  return tree_->get(key, value);
+}
+
+void TreeLoader::prefetch(Bytes key) const {
+  const auto refusal = MemoryRefusal::forbidden();
+  tree_->prefetch(key);
+}
+
+}  // namespace spillway

@@ -1,0 +1,66 @@
+#include "txn/online/feed_scan.h"
+
+#include "io/tasks/preemption.h"
+
+namespace spillway::txn {
+namespace {
+
+constexpr size_t rows_per_batch = 1024;
+constexpr int32_t steps_for_a_batch = 32;
+
+}  // namespace
+
+FeedScan::FeedScan(LogFollower& follower, const KeyRange& range)
+    : follower_(follower), is_finished_(make_row_span(range, lower_, upper_).is_empty()) {}
+
+FeedScan::~FeedScan() {
+  if (position_) follower_.unpin(*position_);
+}
+
+Result<std::span<const Cursor::Row>> FeedScan::next_batch() {
+  Context& context = follower_.context();
+  const uint64_t most_lag_bytes = context.engine().tail().capacity_bytes() / 16;
+  rows_.clear();
+  while (rows_.empty() && !is_finished_) {
+    RETURN_IF_ERROR(io::preemption_point(steps_for_a_batch));
+    RETURN_IF_ERROR(context.interrupt().check());
+    if (entries_.empty()) {
+      if (!stack_ || follower_.position() - *position_ > most_lag_bytes) {
+        RETURN_IF_ERROR(move_to_latest_position());
+      }
+      ASSIGN_OR_RETURN(entries_, merger_.next(*stack_, rows_per_batch, context.deadline()));
+      if (!entries_.empty()) lower_.assign(entries_.back().key).push_back('\0');
+    }
+    RETURN_IF_ERROR(take_rows());
+    is_finished_ = entries_.empty() && (merger_.is_finished() || lower_ >= upper_);
+  }
+  return std::span<const Cursor::Row>(rows_);
+}
+
+Status FeedScan::move_to_latest_position() {
+  stack_.reset();
+  if (const std::optional<Lsn> earlier = std::exchange(position_, follower_.pin())) follower_.unpin(*earlier);
+  ASSIGN_OR_RETURN(stack_, follower_.stack_at(*position_));
+  merger_.start(follower_.context().engine().forest(), *stack_, {lower_, upper_}, btree::Order::ascending);
+  return {};
+}
+
+// A long value needs a buffer, so it ends the batch.
+Status FeedScan::take_rows() {
+  while (!entries_.empty()) {
+    const Bytes key = key_of_row(entries_.front().key);
+    const Bytes stored_value = entries_.front().value;
+    entries_ = entries_.subspan(1);
+    if (tag_of(stored_value) == Tag::whole) {
+      rows_.push_back({key, payload_of(stored_value)});
+    } else if (tag_of(stored_value) == Tag::chunked) {
+      long_value_ = stored_value;
+      RETURN_IF_ERROR(stack_->unpack(key, long_value_, follower_.context().deadline()));
+      rows_.push_back({key, long_value_});
+      break;
+    }
+  }
+  return {};
+}
+
+}  // namespace spillway::txn

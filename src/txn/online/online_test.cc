@@ -1,0 +1,161 @@
+#include "spillway/online.h"
+
+#include "io/random.h"
+#include "txn/testing/story.h"
+
+namespace spillway::txn {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Online : public Story {
+ protected:
+  // Applies one step to `rows`, and checks what it says was there before if the rows are known to be exact.
+  static void take_step(ChangeFeed& feed, Rows& rows, bool is_exact) {
+    for (bool is_last = false; !is_last;) {
+      is_last = must(feed.begin_step());
+      while (const ChangeFeed::Change* change = must(feed.next_change())) {
+        const std::string key(change->key);
+        const auto old = rows.find(key);
+        if (is_exact) {
+          ASSERT_EQ(change->before, old == rows.end() ? std::nullopt : std::optional<Bytes>(old->second));
+        }
+        if (change->after) {
+          rows[key] = *change->after;
+        } else {
+          rows.erase(key);
+        }
+      }
+    }
+  }
+
+  static Rows scan(ChangeFeed& feed, const KeyRange& range = {}) {
+    Rows rows;
+    ChangeFeed::Scan scan = feed.scan(range);
+    for (auto batch = must(scan.next_batch()); !batch.empty(); batch = must(scan.next_batch())) {
+      for (const Cursor::Row& row : batch) EXPECT_TRUE(rows.emplace(row.key, row.value).second);
+    }
+    return rows;
+  }
+
+  // Small and large commits, of short and long values.
+  void write_at_random(TreeId tree, uint64_t seed, const bool& is_over) {
+    io::Random random(seed);
+    Client writer = client();
+    while (!is_over) {
+      writer.start();
+      Status status;
+      for (int rows = random.chance(0.1) ? 300 : 3; rows > 0 && status.ok(); --rows) {
+        const std::string key = key_of(random.below(2000));
+        const std::string value(random.chance(0.01) ? 9000 : 50 + random.below(3), 'a' + random.below(3));
+        status = random.chance(0.3) ? writer.erase(tree, key) : writer.put(tree, key, value);
+      }
+      if (status.ok()) CHECK_OK(writer.commit());
+      writer.rollback();
+      CHECK_OK(io::sleep_for(200us));
+    }
+  }
+};
+
+TEST_F(Online, StepsTellExactlyWhatSmallAndLargeCommitsHaveChanged) {
+  tell({.limits = tiny_limits}, [&] {
+    const TreeId tree = commit_new_tree();
+    commit_rows(numbered_rows(0, 1000), tree);
+    Client owner = client();
+    ASSERT_OK(owner.start().put(tree, "own", "row"));
+    ChangeFeed feed = must(owner.follow_tree(tree));
+    Rows rows = scan(feed);
+
+    bool is_over = false;
+    io::TaskGroup writers(machine());
+    for (uint64_t seed = 0; seed < 3; ++seed) {
+      writers.spawn([&, seed] { write_at_random(tree, seed, is_over); }, io::StackSize::large);
+    }
+    for (int step = 0; step < 300; ++step) {
+      take_step(feed, rows, true);
+      if (step % 20 == 0) ASSERT_TRUE(scan(feed) == rows);
+      ASSERT_OK(io::sleep_for(step % 7 * 100us));
+    }
+    is_over = true;
+    writers.join();
+    take_step(feed, rows, true);
+    EXPECT_TRUE(rows == owner.rows(tree));
+    EXPECT_GT(database().metric("overlays_folded_total"), 10);
+  });
+}
+
+TEST_F(Online, SplitKeysCutATreeIntoRangesOfSimilarSize) {
+  tell([&] {
+    const TreeId tree = commit_new_tree();
+    commit_rows(numbered_rows(0, 20'000), tree);
+    Client owner = client();
+    ChangeFeed feed = must(owner.start().follow_tree(tree));
+    const std::vector<std::string> keys = must(feed.split_keys(8));
+    ASSERT_THAT(keys.size(), testing::AllOf(testing::Ge(7), testing::Le(16)));
+    for (size_t index = 1; index < keys.size(); ++index) {
+      EXPECT_THAT(scan(feed, {keys[index - 1], keys[index]}).size(),
+                  testing::AllOf(testing::Ge(1000), testing::Le(3000)));
+    }
+  });
+}
+
+TEST_F(Online, AnAdoptedTreeTakesFurtherWritesAndCommitsWithThem) {
+  tell({.limits = tiny_limits}, [&] {
+    for (const uint64_t later_rows : {0, 3, 1000}) {
+      Rows rows = numbered_rows(0, 2000);
+      rows[key_of(5)] = std::string(20'000, 'x');
+      Client owner = client();
+      TreeLoader loader = must(owner.start().load_tree());
+      {
+        TreeLoader::Writer writer = loader.writer();
+        for (const auto& [key, value] : rows) ASSERT_OK(writer.add(key, value));
+        ASSERT_OK(writer.flush());
+      }
+      const TreeId tree = must(owner.adopt_tree(std::move(loader)));
+      for (uint64_t row = 10; row < 10 + later_rows; ++row) {
+        ASSERT_OK(owner.put(tree, key_of(row), rows[key_of(row)] = std::string(100, 'n')));
+        ASSERT_OK(owner.erase(tree, key_of(row + 1000)));
+        rows.erase(key_of(row + 1000));
+      }
+      EXPECT_TRUE(owner.rows(tree) == rows);
+      ASSERT_OK(owner.commit());
+      EXPECT_TRUE(committed_rows(tree) == rows);
+    }
+  });
+}
+
+TEST_F(Online, ALoadThatIsDroppedRolledBackOrCutShortByACrashLeavesNoPages) {
+  tell([&] {
+    const auto load = [](Client& owner) {
+      TreeLoader loader = must(owner.start().load_tree());
+      TreeLoader::Writer writer = loader.writer();
+      for (const auto& [key, value] : numbered_rows(0, 5000)) CHECK_OK(writer.add(key, value));
+      CHECK_OK(writer.flush());
+      return loader;
+    };
+    const auto trees_left = [&] {
+      CHECK_OK(io::sleep_for(1s));
+      return must(database()->verify()).pages;
+    };
+    const uint64_t before = trees_left();
+    {
+      Client owner = client();
+      load(owner);
+      owner.rollback();
+      EXPECT_EQ(trees_left(), before);
+      ASSERT_OK(owner.adopt_tree(load(owner)).status());
+      EXPECT_GT(trees_left(), before);
+      owner.rollback();
+      EXPECT_EQ(trees_left(), before);
+
+      const TreeLoader loader = load(owner);
+      let_others_run();
+      database().crash();
+    }
+    database().recover();
+    EXPECT_EQ(trees_left(), before);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::txn
