@@ -64,6 +64,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [Where are uncommitted writes?](commit-and-recovery.md) | In private, so recovery has nothing to undo |
 | [What does finishing a large commit hold up?](folding-without-locks.md) | Nothing: a writer moves its own row into place |
 | [How are millions of row locks kept?](locks-in-the-write-set.md) | In the spilled write set, so no table is ever locked instead |
+| [How much log may bulk work write beside payments?](bulk-log-beside-payments.md) | Little ahead of them, and never the last of the room |
 | [When are locks released?](early-lock-release.md) | Before the commit is durable; replies wait instead |
 | [How is SERIALIZABLE checked?](serializable.md) | At commit, against what has changed since the snapshot |
 | [Who gets a hot row's lock?](hot-rows.md) | A running transaction may overtake, and nobody fetches under the lock |

@@ -10,6 +10,8 @@ namespace spillway::btree {
 namespace {
 
 constexpr size_t guessed_old_value_bytes = 512;
+// A group holds all its latches for a microsecond or two a leaf, and whoever wants one of them spins.
+constexpr size_t max_leaves = 1024;
 constexpr size_t leaves_between_yields = 32;
 
 Status too_much_redo() { return error(Code::too_large, "the batch makes more redo than one group may hold"); }
@@ -37,9 +39,13 @@ Status BatchWriter::estimate_redo(std::span<const Mutation> batch) {
     previous = &mutation;
   }
   // Refusing a hopeless batch here saves splitting leaves for it.
-  if (new_bytes > workshop_.tail.max_reservation_bytes()) return too_much_redo();
+  if (is_too_much_redo(new_bytes)) return too_much_redo();
   edit_bytes_ = new_bytes + std::min(batch.size() * guessed_old_value_bytes, 64 * KiB);
   return {};
+}
+
+bool BatchWriter::is_too_much_redo(size_t bytes) const {
+  return bytes > workshop_.tail.max_reservation_bytes() || workshop_.tail.bulk_pace().is_too_large(bytes);
 }
 
 Status BatchWriter::plan(std::span<const Mutation> batch) {
@@ -70,7 +76,7 @@ Status BatchWriter::plan_tree(std::span<const Mutation> pending, const Mutation*
       RETURN_IF_ERROR(splitter_.make_room(pending, deadline_));
       continue;
     }
-    if (runs_.size() == workshop_.pool.reservable_frames()) {
+    if (runs_.size() == std::min(max_leaves, workshop_.pool.reservable_frames())) {
       return error(Code::too_large, "the batch changes more than {} pages", runs_.size());
     }
     const page::KeySpan fences = leaf->fences();
@@ -153,7 +159,7 @@ Result<std::optional<Lsn>> BatchWriter::try_to_commit(const Validator* validator
   if (group.page_count() < runs_.size()) return std::optional<Lsn>();  // Two runs now share a leaf.
   for (Run& run : runs_) {
     if (!write_redo(run, group)) return std::optional<Lsn>();
-    if (group.redo().size() > most_redo_bytes) return too_much_redo();
+    if (is_too_much_redo(group.redo().size())) return too_much_redo();
   }
   if (!group.is_within_reservation()) {
     edit_bytes_ = group.redo().size();

@@ -29,6 +29,7 @@ class BatchWriter {
   };
 
   Status estimate_redo(std::span<const Mutation> batch);
+  bool is_too_much_redo(size_t bytes) const;
   Status plan_tree(std::span<const Mutation> pending, const Mutation* end_of_batch);
   Result<pool::SharedPage> find_leaf(std::span<const Mutation> rest);
   Status pin_leaves(PageGroup& group);

@@ -94,6 +94,12 @@ void Admission::update_free_until() {
   if (std::min(space_.refuse_from, buffer_limit_) > stuck_at_) stuck_since_ = io::no_deadline;
 }
 
+uint64_t Admission::room_bytes() const {
+  const std::lock_guard guard(latch_);
+  return raw(space_.refuse_from) -
+         std::min(raw(space_.refuse_from), granted_end_.load(std::memory_order_relaxed));
+}
+
 void Admission::set_space_limit(SpaceLimit limit) {
   const std::lock_guard guard(latch_);
   space_ = std::move(limit);

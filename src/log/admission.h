@@ -40,6 +40,9 @@ class Admission {
   // Gives back granted bytes that were not appended.
   void release(size_t bytes) { granted_end_.fetch_sub(bytes, std::memory_order_relaxed); }
 
+  // How much more log the storage nodes would take now.
+  uint64_t room_bytes() const;
+
   // Of the storage nodes. It may fall as well as rise.
   void set_space_limit(SpaceLimit limit);
   // Of the primary's own buffer, which cannot drop what is not yet durable.

@@ -1,36 +1,94 @@
 #include "log/bulk_pace.h"
 
 #include <algorithm>
+#include <mutex>
 
+#include "base/memory_account.h"
 #include "io/tasks/task.h"
 
 namespace spillway::log {
 namespace {
 
-constexpr io::Duration time_between_looks = std::chrono::milliseconds(1);
+using namespace std::chrono_literals;
+
+constexpr size_t least_bytes_of_a_bulk_commit = 128 * KiB;
+constexpr io::Duration time_between_looks = 1ms;
+constexpr io::Duration longest_wait_for_the_majority = 250ms;
+constexpr io::Duration longest_wait = 2s;
+// It takes two short commits within the memory, and so far apart, to count as traffic. The CREATE TABLE
+// before a load does not.
+constexpr io::Duration time_between_notes = 100ms;
+constexpr io::Duration memory_of_short_commits = 1s;
+// Longer than the checkpoint takes from one step to the next.
+constexpr io::Duration memory_of_room = 60s;
+constexpr uint64_t reserved_room_divisor = 4;
 
 }  // namespace
 
-bool BulkPace::is_too_far_ahead(Lsn end) const {
-  const Lsn slowest = slowest_.load(std::memory_order_relaxed);
-  return end > slowest && end - slowest > allowance_bytes_;
+void BulkPace::after_commit(size_t bytes, Lsn end, io::Instant begun_at, io::Deadline deadline) {
+  if (bytes >= least_bytes_of_a_bulk_commit) [[unlikely]] {
+    return after_bulk_group(bytes, end, deadline);
+  }
+  io::Instant noted_at = short_commit_at_.load(std::memory_order_relaxed);
+  if (noted_at < begun_at - time_between_notes &&
+      short_commit_at_.compare_exchange_strong(noted_at, begun_at)) {
+    short_commit_before_ = noted_at;
+  }
 }
 
-void BulkPace::wait(size_t bytes, Lsn end, io::Deadline deadline) {
-  if (!is_too_far_ahead(end)) return;
+bool BulkPace::is_beside_short_commits() const {
+  return short_commit_before_.load() > io::now() - memory_of_short_commits;
+}
+
+void BulkPace::after_bulk_group(size_t bytes, Lsn end, io::Deadline deadline) {
+  const Lsn awaited = note_undurable({end, bytes});
+  durable_.wait_for(raw(awaited), std::min(io::after(longest_wait_for_the_majority), deadline)).ignore();
+
+  if (!must_hold_back(end)) return;
   waits_.add();
   // BW2. Each waits for the bytes of all who are waiting, so twenty loaders get no more than one would.
-  const std::chrono::duration<double> share(static_cast<double>(waiting_bytes_ += bytes) /
-                                            least_bytes_per_second);
-  deadline = std::min(deadline, io::after(std::chrono::duration_cast<io::Duration>(share)));
-  while (is_too_far_ahead(end) && io::now() < deadline) {
+  const double rate = is_short_of_room() ? least_bytes_per_second_without_room : least_bytes_per_second;
+  const std::chrono::duration<double> share(static_cast<double>(waiting_bytes_ += bytes) / rate);
+  deadline =
+      std::min(deadline, io::after(std::min(std::chrono::duration_cast<io::Duration>(share), longest_wait)));
+  while (must_hold_back(end) && io::now() < deadline) {
     if (!io::sleep_until(std::min(io::after(time_between_looks), deadline)).ok()) break;
   }
   waiting_bytes_ -= bytes;
 }
 
+// Returns how far the log must be durable before the group's writer may go on (BW3).
+Lsn BulkPace::note_undurable(Group group) {
+  const ChargedTo nobody(nullptr);
+  const std::lock_guard guard(latch_);
+  recent_groups_.push_back(group);
+  recent_bytes_ += group.bytes;
+  for (; recent_bytes_ > most_bytes_ahead; recent_groups_.pop_front()) {
+    recent_bytes_ -= recent_groups_.front().bytes;
+    before_recent_groups_ = std::max(before_recent_groups_, recent_groups_.front().end);
+  }
+  return before_recent_groups_;
+}
+
+bool BulkPace::must_hold_back(Lsn end) {
+  const Lsn slowest = slowest_.load(std::memory_order_relaxed);
+  return is_short_of_room() || (end > slowest && end - slowest > allowance_bytes_);
+}
+
+bool BulkPace::is_short_of_room() {
+  const uint64_t room = admission_.room_bytes();
+  const io::Instant now = io::now();
+  const std::lock_guard guard(latch_);
+  if (room >= most_room_bytes_ || now - most_room_at_ > memory_of_room) {
+    most_room_bytes_ = room;
+    most_room_at_ = now;
+  }
+  return room < most_room_bytes_ / reserved_room_divisor && is_beside_short_commits();
+}
+
 void BulkPace::report(MetricsVisitor& visitor) const {
-  visitor.counter("bulk_waits_total", "Times that bulk work has waited for the slowest storage node",
+  visitor.counter("bulk_waits_total",
+                  "Times that bulk work has waited for the slowest storage node, or for room in the log",
                   waits_.value());
 }
 

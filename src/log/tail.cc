@@ -30,7 +30,7 @@ Tail::Tail(Lsn start, size_t capacity_bytes)
       ring_(capacity_bytes, start),
       end_(raw(start)),
       durable_(raw(start)),
-      bulk_pace_(capacity_bytes / bulk_allowance_divisor) {
+      bulk_pace_(durable_, admission_, capacity_bytes / bulk_allowance_divisor) {
   advance_durable(start);
 }
 

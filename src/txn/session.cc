@@ -59,7 +59,10 @@ Status Session::commit(const std::function<void()>& on_placed) {
   }
   rollback();
   committer_.await_folds();
-  if (placed.ok() && *placed != no_lsn) committer_.await_slowest_keeper(*placed);
+  if (placed.ok() && *placed != no_lsn) {
+    // A load that commits a few megabytes at a time is bulk work too. A payment never waits here.
+    engine.tail().bulk_pace().after_commit(committer_.row_bytes(), *placed, begun_at, context_.deadline());
+  }
   return placed.status();
 }
 

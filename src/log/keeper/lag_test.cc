@@ -14,7 +14,7 @@ uint64_t write_in_bulk(SimulatedKeepers& keepers, SimulatedPrimary& primary, uin
   for (uint64_t written = 0; written < bytes; written += text.size()) {
     const Lsn end = must(primary.append(text));
     CHECK_OK(tail.wait_durable(back_from(end, 2 * text.size()), io::after(5s)));
-    tail.bulk_pace().wait(text.size(), end, io::no_deadline);
+    tail.bulk_pace().after_bulk_group(text.size(), end, io::no_deadline);
     worst_lag = std::max(worst_lag, end - Lsn{static_cast<uint64_t>(keepers.metric(2, "log_end_bytes"))});
   }
   return worst_lag;

@@ -47,15 +47,12 @@ Status BulkWriter::write_groups(Validator... validator) {
 Status BulkWriter::flush() { return write_groups(); }
 Status BulkWriter::flush(btree::Validator validator) { return write_groups(validator); }
 
-// Every other commit has to wait until what we have put ahead of it is durable. If the log has stopped
-// altogether, it is for the next group's reservation to say so.
 void BulkWriter::keep_pace_with_the_log(Lsn end_before, Lsn group_end) {
-  constexpr io::Duration patience = std::chrono::milliseconds(250);
-  const Lsn earlier_end = std::exchange(recent_ends_[groups_++ % groups_ahead], group_end);
-  store_.tail().wait_durable(earlier_end, std::min(io::after(patience), interrupt_.deadline())).ignore();
-  // What others wrote in the same moment counts too, but for no more than a few groups of our own.
-  const uint64_t bytes = std::min(std::max(group_end, end_before) - end_before, groups_ahead * group_bytes);
-  store_.tail().bulk_pace().wait(bytes, group_end, std::min(io::after(patience), interrupt_.deadline()));
+  if (pacing_ == Pacing::none) return;
+  // This counts the splits that the group needed. What others wrote in the same moment counts too, but for no
+  // more than a group of our own.
+  const uint64_t bytes = std::min<uint64_t>(std::max(group_end, end_before) - end_before, 2 * group_bytes);
+  store_.tail().bulk_pace().after_bulk_group(bytes, group_end, interrupt_.deadline());
   io::yield();
 }
 

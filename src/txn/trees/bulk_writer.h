@@ -2,7 +2,6 @@
 // atomic: it is for private trees, and for moving keys between an overlay and its base.
 #pragma once
 
-#include <array>
 #include <optional>
 #include <span>
 #include <vector>
@@ -18,10 +17,16 @@ enum class Erasures : uint8_t {
   apply,  // The target is a base.
 };
 
+enum class Pacing : uint8_t {
+  bulk,  // It gives way to short commits (log/bulk_pace.h).
+  none,  // For the few keys that a short transaction has to move while it holds a lock.
+};
+
 class BulkWriter {
  public:
-  BulkWriter(TreeStore& store, RootId target, Erasures erasures, const Interrupt& interrupt)
-      : store_(store), target_(target), erasures_(erasures), interrupt_(interrupt) {}
+  BulkWriter(TreeStore& store, RootId target, Erasures erasures, const Interrupt& interrupt,
+             Pacing pacing = Pacing::bulk)
+      : store_(store), target_(target), erasures_(erasures), pacing_(pacing), interrupt_(interrupt) {}
 
   // The bytes must stay valid until flush().
   void add(Bytes key, Bytes stored_value);
@@ -45,19 +50,17 @@ class BulkWriter {
 
   // Small enough that other commits hardly notice such a group, or the latches that it holds.
   static constexpr size_t group_bytes = 128 * KiB;
-  static constexpr size_t max_keys_per_group = 1024;
-  static constexpr size_t groups_ahead = 4;
+  static constexpr size_t max_keys_per_group = 512;
 
   TreeStore& store_;
   const RootId target_;
   const Erasures erasures_;
+  const Pacing pacing_;
   const Interrupt& interrupt_;
   std::vector<btree::Mutation> mutations_;
   BumpAllocator copies_;
   size_t bytes_ = 0;
   size_t keys_per_group_ = max_keys_per_group;  // Falls if the keys need more frames than there are.
-  std::array<Lsn, groups_ahead> recent_ends_{};
-  size_t groups_ = 0;
 };
 
 }  // namespace spillway::txn

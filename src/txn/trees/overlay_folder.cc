@@ -64,9 +64,10 @@ class OverlayFolder::Fold {
   static std::string key_after(Bytes key) { return std::string(key) + '\0'; }
 
   Status move(page::KeySpan keys, const Interrupt& interrupt) {
-    RETURN_IF_ERROR(BulkWriter(store_, tree().base(), Erasures::apply, interrupt).copy_from(root(), keys));
+    RETURN_IF_ERROR(
+        BulkWriter(store_, tree().base(), Erasures::apply, interrupt, Pacing::none).copy_from(root(), keys));
     // Some of the keys may have left even if this fails.
-    Status erased = BulkWriter(store_, root(), Erasures::apply, interrupt).erase(keys);
+    Status erased = BulkWriter(store_, root(), Erasures::apply, interrupt, Pacing::none).erase(keys);
     const std::lock_guard guard(latch_);
     if (keys.is_below_upper(next_key_) && (!first_moved_ || keys.lower < *first_moved_)) {
       first_moved_ = std::string(keys.lower);

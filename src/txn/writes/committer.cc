@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/tasks/preemption.h"
+
 namespace spillway::txn {
 namespace {
 
@@ -9,8 +11,6 @@ constexpr size_t mutations_of_a_small_commit = 128;
 // The log stands still while this much of it, at most, is checked against a read set.
 constexpr uint64_t bytes_validated_under_latch = 4 * KiB;
 constexpr int max_validation_rounds = 4;
-constexpr size_t row_bytes_of_a_bulk_commit = 128 * KiB;
-constexpr io::Duration longest_wait_for_a_keeper = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -107,6 +107,7 @@ Result<bool> Committer::is_empty(const Tree& tree) {
 
 void Committer::add_rows(const Draft& draft, RootId root) {
   for (const auto& [key, row] : draft.rows) {
+    if (mutations_.size() > mutations_of_a_small_commit) io::preemption_point().ignore();
     if (row.newest == nullptr) continue;
     const Bytes value = row.newest->stored_value();
     row_bytes_ += key.size() + value.size();
@@ -199,15 +200,6 @@ void Committer::abandon(const TreeChange& change) {
   if (change.owns_new_base) context_.engine().store().discard(change.new_base);
   tree.settle(no_lsn);
   if (!tree.exists()) context_.engine().catalog().remove(tree.id());
-}
-
-void Committer::await_slowest_keeper(Lsn position) {
-  if (row_bytes_ < row_bytes_of_a_bulk_commit) [[likely]] {
-    return;
-  }
-  const io::Deadline deadline =
-      std::min(io::after(longest_wait_for_a_keeper), context_.interrupt().deadline());
-  context_.engine().tail().bulk_pace().wait(row_bytes_, position, deadline);
 }
 
 void Committer::await_folds() {

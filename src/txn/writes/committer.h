@@ -24,9 +24,8 @@ class Committer {
   // After the locks have been released: waits while the commit's overlays are folded, unless storage
   // refuses that. A client thus cannot pile them up.
   void await_folds();
-  // Likewise. A load that commits a few megabytes at a time is bulk work too (BW1). A payment never waits
-  // here.
-  void await_slowest_keeper(Lsn position);
+  // Of the rows in the last commit's own group.
+  size_t row_bytes() const { return row_bytes_; }
 
  private:
   // What the commit does to one tree's catalog entries.

@@ -1,0 +1,33 @@
+# Bulk work gives way in the log
+
+**In short.** One class, `BulkPace`, decides when bulk work may write more log. It bounds what a payment finds ahead of it,
+keeps a quarter of the log's room for short commits, and has a large commit come in parts while they are running.
+
+## Problem
+
+The log is one queue, and a commit is durable only when all before it is. Reading the code showed four ways for bulk work
+to get ahead of a payment. The figures are from `src/txn/bulk_pace_test.cc`, in simulated time.
+
+| How | Before | Now |
+|---|---|---|
+| Each bulk writer had its own allowance of log that is not durable | 4 groups for each | 512 KiB for all, and one group for each |
+| A commit was one group if it fitted | up to 16 MiB, and half of the cache latched | 1,024 leaves; 1 MiB beside short commits |
+| [Admission](back-pressure.md) slows everybody alike, so a load used up the room between two checkpoints | the longest payment took 206 ms | under 50 ms |
+| A payment that moved its row out of an overlay counted as bulk work | it waited for the slowest keeper, under its lock | it does not wait |
+
+The committer and the bulk writer also each had their own rule for a slow keeper, with limits of 2 s and 0.25 s.
+
+## Options
+
+| Option | Trouble |
+|---|---|
+| Two queues in Admission | It would order the requests for space, but bulk work would still take the last of the room whenever no payment happened to be waiting |
+| Always send a commit of over 1 MiB through an overlay | An overlay writes each row twice, and a load into an idle database commits some megabytes at a time |
+| A setting for the bulk rate | Nobody knows the right value, and it is wrong at night |
+| **Give way only while short commits are running** | Chosen. A short commit notes the time at most ten times a second, so the others read one shared cache line |
+
+## A wrong guess
+
+The reserve of room first shared its floor with the slow keeper's rule, 8 MiB/s. Payments write about as much at 40,000 a
+second, so a load at that floor would halve the time that the reserve lasts. There must be a floor, since bulk work holds
+locks; it is now 1 MiB/s.
