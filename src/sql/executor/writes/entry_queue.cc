@@ -1,5 +1,6 @@
 #include "sql/executor/writes/entry_queue.h"
 
+#include "base/page_reads.h"
 #include "base/units.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/key_search.h"
@@ -23,9 +24,17 @@ void EntryQueue::submit(const Entry& entry) {
 void EntryQueue::flush() {
   if (waiting_.empty()) return;
   const uint64_t current = position_;
-  for (const auto& [entry, position] : waiting_) {
-    position_ = position;
-    write(entry);
+  for (size_t i = 0; i < waiting_.size(); ++i) {
+    position_ = waiting_[i].position;
+    const PageReads before = PageReads::current();
+    write(waiting_[i].entry);
+    // A hint stops at the first inner page that is missing. If this entry has met one, so may the others
+    // have, and each would then fetch the rest of its way alone.
+    const PageReads reads = PageReads::current().since(before);
+    if (reads.remote_reads + reads.storage_reads < 2) continue;
+    for (const Waiting& later : std::span(waiting_).subspan(i + 1)) {
+      execution_.transaction().prefetch(later.entry.index->tree, later.entry.key);
+    }
   }
   position_ = current;
   waiting_.clear();
