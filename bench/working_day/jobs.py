@@ -69,11 +69,11 @@ class Jobs:
         return self._statements(*[report] * self._args.reports)
 
     def scans(self):
-        """The yardstick's audit reads both large tables in this way, and two sorts spill beside it."""
+        """The yardstick's audit reads both large tables in this way, and two sorts of all wallets spill beside it."""
         return self._statements("SELECT sum(balance), sum(id * balance) FROM wallet", "SELECT sum(amount), sum(wallet * amount) FROM payment",
                                 "SELECT merchant, sum(amount) FROM payment GROUP BY merchant ORDER BY merchant",
                                 f"SELECT id FROM wallet ORDER BY balance OFFSET {self._wallets - 1}",
-                                f"SELECT wallet FROM payment ORDER BY amount OFFSET {4 * self._wallets - 1} LIMIT 1")
+                                f"SELECT substr(profile, 1, 100) FROM wallet ORDER BY balance DESC OFFSET {self._wallets - 1}")
 
     def update(self):
         """These rows share their leaves with the payments that are posted meanwhile."""
@@ -153,7 +153,7 @@ class Jobs:
         script.write_text("SELECT 1;")
 
         def work():
-            done = subprocess.run(["nice", "-n19", "pgbench", "-nC", f"-c{FLOOD_CLIENTS}", f"-j{FLOOD_CLIENTS}", f"-T{self._args.seconds}",
+            done = subprocess.run(["chrt", "--idle", "0", "pgbench", "-nC", f"-c{FLOOD_CLIENTS}", f"-j{FLOOD_CLIENTS}", f"-T{self._args.seconds}",
                                    f"-f{script}", self._cluster.dsn], capture_output=True, text=True)
             if done.returncode:
                 raise Failed(done.stderr.strip().splitlines()[0])
@@ -166,7 +166,7 @@ class Jobs:
         """Half of the senders ask the primary, and the rest ask the storage nodes and two memory nodes."""
         primary = [self._cluster.primary()["metrics_url"]]
         others = [node["metrics_url"] for node in self._cluster.nodes("storage") + self._cluster.nodes("memory")[-2:]]
-        with multiprocessing.Pool(FLOOD_CLIENTS, os.nice, [19]) as senders:
+        with multiprocessing.Pool(FLOOD_CLIENTS, os.sched_setscheduler, [0, os.SCHED_IDLE, os.sched_param(0)]) as senders:
             def work():
                 end = time.time() + self._args.seconds
                 return sum(senders.starmap(fetch_until, [(primary, end), (others, end)] * (FLOOD_CLIENTS // 2), 1)) / FLOOD_UNIT

@@ -120,6 +120,7 @@ void Link::abandon_requests() {
   set_health(Health::down);
   set_steady(false);
   outbox_.close();
+  abandon_deferred_fetches();
   take_requests(io::now());
   for (const Request& request : unanswered_) {
     for_each_operation(request, [this](const Operation& operation) {
@@ -129,6 +130,10 @@ void Link::abandon_requests() {
   }
   unanswered_.clear();
   unwritten_ = 0;
+}
+
+void Link::abandon_deferred_fetches() {
+  for (const Operation& fetch : outbox_.withdraw_deferred()) context_.listener.on_unanswered(fetch, holder());
 }
 
 // Succeeds when the channel has closed; the receiver knows why.
@@ -194,6 +199,7 @@ void Link::judge_health(io::Instant now) {
   // Whoever submits a fetch reads the health afterwards, so each is raced either there or here.
   set_health(verdict);
   if (verdict == Health::up) return;
+  abandon_deferred_fetches();
   take_requests(now);
   for (const Request& request : unanswered_) {
     for_each_operation(request, [this](const Operation& operation) {

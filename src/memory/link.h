@@ -1,6 +1,6 @@
 // Link is the primary's connection to one memory node, made again whenever it breaks. Any thread
 // may call it; its own tasks share one worker.
-//   K1. Operations reach the node in the order in which they were submitted.
+//   K1. Operations reach the node in the order in which they were submitted, unless they are deferred.
 //   K2. Of every operation that it accepts, the listener hears either an answer or that none will
 //       come. When the node turns late, it hears of every fetch that is still open (R4).
 #pragma once
@@ -49,10 +49,11 @@ class Link {
   // Nothing makes it hang up and idle.
   void set_address(const std::optional<io::Address>& address);
   Status wait_for_first_attempt(io::Deadline deadline) { return attempted_.wait(deadline); }
-  void set_backlog_limit(size_t bytes) { outbox_.set_backlog_limit(bytes); }
+  void set_limits(const Outbox::Limits& limits) { outbox_.set_limits(limits); }
 
   // Never waits. False if the node is down or too far behind.
   bool submit(const Operation& operation);
+  bool defer(const Operation& fetch) { return outbox_.defer(fetch); }
   Status flush(io::Deadline deadline) { return outbox_.flush(deadline); }
 
   Health health() const { return health_; }
@@ -71,6 +72,7 @@ class Link {
   Status connect_and_serve(const io::Address& address);
   Status greet(io::Channel& channel, io::Deadline deadline);
   void abandon_requests();
+  void abandon_deferred_fetches();
 
   Status send_requests(io::Channel& channel);
   io::Deadline next_send_time() const;

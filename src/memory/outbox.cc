@@ -1,12 +1,15 @@
 #include "memory/outbox.h"
 
-#include <mutex>
+#include <utility>
+
+#include "base/check.h"
 
 namespace spillway::memory {
 namespace {
 
 constexpr size_t bytes_kept_for_fetches = 256 * KiB;
 constexpr size_t max_spare_requests = 4;
+constexpr size_t max_deferred_fetches = 16 * 1024;
 
 bool is_full(const Request& request) {
   return request.operations.size() >= max_request_bytes || request.fetches >= max_fetches_per_request;
@@ -18,18 +21,45 @@ bool Outbox::add(const Operation& operation) {
   const bool is_fetch = operation.action == Action::fetch;
   {
     const std::lock_guard lock(latch_);
-    const size_t limit = backlog_limit_bytes_ + (is_fetch ? bytes_kept_for_fetches : 0);
+    const size_t limit = limits_.backlog_bytes + (is_fetch ? bytes_kept_for_fetches : 0);
     if (!is_open_ || backlog_bytes_ >= limit) return false;
-    Request& request = open_request();
-    write_operation(request.operations, operation);
-    request.fetches += returns_bytes(operation.action) ? 1 : 0;
-    backlog_bytes_ += operation.encoded_size();
+    const Request& request = append(operation);
     const Haste haste = is_fetch || is_full(request) ? Haste::hurried : Haste::unhurried;
     if (haste <= this->haste()) return true;
     haste_.store(haste, std::memory_order_release);
   }
   sender_.wake(io::Urgency::urgent);
   return true;
+}
+
+bool Outbox::defer(const Operation& fetch) {
+  CHECK(fetch.action == Action::fetch && fetch.body.empty());
+  std::unique_lock lock(latch_);
+  if (!is_open_ || deferred_.size() >= max_deferred_fetches) return false;
+  deferred_.push_back(fetch);
+  hurry_if_deferred_can_go(std::move(lock));
+  return true;
+}
+
+bool Outbox::can_release_deferred() const {
+  return !deferred_.empty() && unanswered_deferred_ < limits_.deferred_fetches;
+}
+
+void Outbox::hurry_if_deferred_can_go(std::unique_lock<Latch> lock) {
+  if (!can_release_deferred() || haste() == Haste::hurried) return;
+  haste_.store(Haste::hurried, std::memory_order_release);
+  lock.unlock();
+  sender_.wake(io::Urgency::urgent);
+}
+
+std::deque<Operation> Outbox::withdraw_deferred() {
+  const std::lock_guard lock(latch_);
+  return std::exchange(deferred_, {});
+}
+
+void Outbox::set_limits(const Limits& limits) {
+  const std::lock_guard lock(latch_);
+  limits_ = limits;
 }
 
 Status Outbox::flush(io::Deadline deadline) {
@@ -44,10 +74,20 @@ Status Outbox::flush(io::Deadline deadline) {
 }
 
 void Outbox::count_as_answered(const Request& request) {
-  const std::lock_guard lock(latch_);
+  std::unique_lock lock(latch_);
+  unanswered_deferred_ -= request.deferred_fetches;
   backlog_bytes_ -= request.operations.size();
   answered_bytes_ += request.operations.size();
   flushers_.wake_all();
+  hurry_if_deferred_can_go(std::move(lock));
+}
+
+Request& Outbox::append(const Operation& operation) {
+  Request& request = open_request();
+  write_operation(request.operations, operation);
+  request.fetches += returns_bytes(operation.action) ? 1 : 0;
+  backlog_bytes_ += operation.encoded_size();
+  return request;
 }
 
 Request& Outbox::open_request() {
@@ -56,7 +96,7 @@ Request& Outbox::open_request() {
   Request& request = gathered_.emplace_back(std::move(spare_.back()));
   spare_.pop_back();
   request.operations.clear();
-  request.fetches = 0;
+  request.fetches = request.deferred_fetches = 0;
   return request;
 }
 
@@ -74,6 +114,10 @@ void Outbox::close() {
 
 void Outbox::take(std::vector<Request>& gathered, std::vector<Request>& spent) {
   const std::lock_guard lock(latch_);
+  for (; can_release_deferred(); deferred_.pop_front()) {
+    ++append(deferred_.front()).deferred_fetches;
+    ++unanswered_deferred_;
+  }
   gathered.swap(gathered_);
   haste_.store(Haste::empty, std::memory_order_release);
   while (!spent.empty() && spare_.size() < max_spare_requests) {

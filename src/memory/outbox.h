@@ -2,9 +2,13 @@
 //   O1. Adding never waits. It fails if the outbox is closed, or too much is unanswered (R4, R7).
 //   O2. Writes cannot crowd out fetches.
 //   O3. The sender is woken once for a batch, not once for each operation.
+//   O4. A fetch that can wait is deferred until only a few of its kind are unanswered. So whatever scans
+//       ask for, another fetch finds only those few pages ahead of it, at the node and on the wire.
 #pragma once
 
 #include <atomic>
+#include <deque>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -19,6 +23,7 @@ namespace spillway::memory {
 struct Request {
   std::string operations;
   size_t fetches = 0;
+  size_t deferred_fetches = 0;
   io::Instant made_at;
 };
 
@@ -30,9 +35,17 @@ class Outbox {
     hurried,
   };
 
+  // Of what is unanswered.
+  struct Limits {
+    size_t backlog_bytes = 0;
+    size_t deferred_fetches = 0;
+  };
+
   explicit Outbox(io::Wakeup& sender) : sender_(sender) {}
 
   bool add(const Operation& operation);
+  // For the fetch of a whole page. Later operations may overtake it.
+  bool defer(const Operation& fetch);
   // Waits until all that has been added so far is answered. It fails if the outbox is closed first.
   Status flush(io::Deadline deadline);
 
@@ -43,12 +56,16 @@ class Outbox {
   // Exchanges what has gathered for requests that are done with, whose memory it uses again.
   void take(std::vector<Request>& gathered, std::vector<Request>& spent);
   void count_as_answered(const Request& request);
+  std::deque<Operation> withdraw_deferred();
 
-  void set_backlog_limit(size_t bytes) { backlog_limit_bytes_ = bytes; }
+  void set_limits(const Limits& limits);
   size_t backlog_bytes() const { return backlog_bytes_; }
 
  private:
+  Request& append(const Operation& operation);
   Request& open_request();
+  bool can_release_deferred() const;
+  void hurry_if_deferred_can_go(std::unique_lock<Latch> lock);
 
   io::Wakeup& sender_;
   alignas(cache_line_bytes) Latch latch_;
@@ -56,7 +73,9 @@ class Outbox {
   std::atomic<Haste> haste_ = Haste::empty;
   std::vector<Request> gathered_;
   std::atomic<size_t> backlog_bytes_ = 0;
-  std::atomic<size_t> backlog_limit_bytes_ = 0;
+  Limits limits_;
+  std::deque<Operation> deferred_;
+  size_t unanswered_deferred_ = 0;
   std::vector<Request> spare_;
   uint64_t answered_bytes_ = 0;
   uint64_t closings_ = 0;

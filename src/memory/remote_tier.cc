@@ -13,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t total_backlog_bytes = 64 * MiB;
+// That is 4 MiB, so scans can read over a gigabyte a second even if a round trip takes 1.5 ms.
+constexpr size_t total_deferred_fetches = 256;
 constexpr io::Duration watch_period = 50ms;
 
 }  // namespace
@@ -49,7 +51,9 @@ std::vector<Link*> RemoteTier::seat_members(const std::vector<Member>& members) 
     }
     seat->member = member;
     Link* link = seated.emplace_back(link_in(seat->slot));
-    link->set_backlog_limit(std::clamp(total_backlog_bytes / members.size(), 512 * KiB, 16 * MiB));
+    link->set_limits(
+        {.backlog_bytes = std::clamp(total_backlog_bytes / members.size(), 512 * KiB, 16 * MiB),
+         .deferred_fetches = std::clamp<size_t>(total_deferred_fetches / members.size(), 4, 32)});
     link->set_address(member.address);
   }
   place_pages();
@@ -147,6 +151,11 @@ Health RemoteTier::health_of(Holder holder) const {
 bool RemoteTier::submit(Holder holder, const Operation& operation) {
   Link* link = link_in(holder.slot());
   return link != nullptr && link->holder() == holder && link->submit(operation);
+}
+
+bool RemoteTier::defer(Holder holder, const Operation& fetch) {
+  Link* link = link_in(holder.slot());
+  return link != nullptr && link->holder() == holder && link->defer(fetch);
 }
 
 Status RemoteTier::flush(Holder holder, io::Deadline deadline) {

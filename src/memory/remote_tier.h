@@ -59,6 +59,8 @@ class RemoteTier {
   // The listener hears of it if, and only if, this returns true. A fetch for a node that is late
   // already is not reported as overdue, so look at the node's health afterwards.
   bool submit(Holder holder, const Operation& operation);
+  // The same for the fetch of a whole page that gives way to all others (O4 in memory/outbox.h).
+  bool defer(Holder holder, const Operation& fetch);
   // Waits until the listener has heard the answer to all that has been submitted to the node so far.
   Status flush(Holder holder, io::Deadline deadline);
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 #include "pgwire/wire/failures.h"
 #include "sql/catalog/revocations.h"
@@ -72,6 +73,8 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
 sql::Failure Reception::admit(Link& link, sql::Engine* engine, MemoryReservation& memory_as_stranger) {
   const io::Deadline deadline = io::after(options_.login_timeout);
   std::optional<io::Lobby::Stay> stay(std::in_place, lobby_, link.socket());
+  // Anyone can ask for handshakes, and those of TLS take as long as thirty payments.
+  std::optional<io::BackgroundScope> background(std::in_place);
   const auto greeting = read_startup(link, tls(), deadline);
   if (!greeting.ok()) return link_failure(greeting.status());
   if (const auto* key = std::get_if<CancelKey>(&*greeting)) {
@@ -108,6 +111,7 @@ sql::Failure Reception::admit(Link& link, sql::Engine* engine, MemoryReservation
     return failure(sqlstate::too_many_connections,
                    R"(there is no memory left for another client of user "{}")", settings.user().name);
   }
+  background.reset();
   return serve(link, *engine, std::move(settings));
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/tasks/priority.h"
 #include "pool/eviction/probation_sizer.h"
 #include "pool/misses/loader.h"
 #include "pool/refill/refill.h"
@@ -9,7 +10,17 @@
 namespace spillway::pool {
 namespace {
 
-Purpose purpose_of(const Need& need) { return need.once ? Purpose::scan : Purpose::demand; }
+// An UPDATE of a million rows uses each leaf a hundred times by key, and then never again.
+Purpose purpose_of(const Need& need) {
+  return need.once || io::is_long_work() ? Purpose::scan : Purpose::demand;
+}
+
+void note_use(Frames& frames, const page::Page& page, const Need& need) {
+  Frame& frame = Frame::of(page);
+  frame.count_use();
+  frames.note_read(frame);
+  if (!frame.is_hot() && (page.level() > 0 || purpose_of(need) == Purpose::demand)) frame.warm();
+}
 
 size_t frames_in(uint64_t cache_bytes) {
   CHECK(cache_bytes >= PoolOptions::min_cache_bytes);
@@ -74,9 +85,7 @@ Result<PinnedPage> BufferPool::pin(PageId id, const Need& need, io::Deadline dea
   const io::Instant start = io::now();
   RETURN_IF_ERROR(parts_->loader.load(id, need, purpose_of(need), deadline));
   parts_->counters.miss_waits.record(io::now() - start);
-  const SharedPage page = pinned.shared();
-  Frame::of(*page).count_use();
-  if (!need.once) Frame::of(*page).touch();
+  note_use(parts_->frames, *pinned.shared(), need);
   return pinned;
 }
 
@@ -85,8 +94,7 @@ SharedPage BufferPool::try_shared(PageId id, const Need& need) {
   SharedPage page(entry);
   if (!satisfies(entry, need)) return {};
   CHECK(page->id() == id);
-  if (!need.once) Frame::of(*page).touch();
-  Frame::of(*page).count_use();
+  note_use(parts_->frames, *page, need);
   parts_->counters.local_hits.add();
   return page;
 }

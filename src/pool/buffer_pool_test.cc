@@ -2,6 +2,7 @@
 #include "pool/buffer_pool.h"
 
 #include "base/testing/status_matchers.h"
+#include "io/tasks/priority.h"
 #include "pool/testing/simulated_pool.h"
 
 namespace spillway::pool {
@@ -137,6 +138,50 @@ TEST(BufferPool, NeitherAScanNorAStreamOfColdMissesDisplacesTheHotPages) {
     use_hot_pages();
     EXPECT_EQ(misses(rig), before);
   });
+}
+
+TEST(BufferPool, LongWorkThatUsesEachPageOftenDoesNotDisplaceTheHotPages) {
+  SimulatedPool::run({.frames = 64, .pages = 1000}, [](SimulatedPool& rig) {
+    const auto use_each_ten_times = [&rig](uint64_t first, uint64_t end) {
+      for (uint64_t use = 10 * first; use < 10 * end; ++use)
+        ASSERT_OK(rig.pages().check_whole(PageId{use / 10}));
+    };
+    use_each_ten_times(0, 30);
+    {
+      const io::BackgroundScope long_work;
+      use_each_ten_times(30, 900);
+    }
+    const uint64_t before = misses(rig);
+    use_each_ten_times(0, 30);
+    EXPECT_EQ(misses(rig), before);
+  });
+}
+
+TEST(BufferPool, PagesThatWereReadAheadOutlastAStreamOfMissesUntilTheyAreRead) {
+  SimulatedPool::run({.frames = 64, .pages = 1000}, [](SimulatedPool& rig) {
+    const auto miss = [&rig](uint64_t first) {
+      for (uint64_t id = first; id < first + 300; ++id) ASSERT_OK(rig.pages().check(PageId{id}, 0));
+    };
+    const std::vector<PageId> ids{PageId{9}, PageId{3}, PageId{70}};
+    rig.pool().prefetch(ids);
+    miss(100);
+    for (const PageId id : ids) EXPECT_TRUE(rig.pool().try_shared(id, Need::scan()));
+    miss(400);
+    for (const PageId id : ids) EXPECT_FALSE(rig.pool().try_shared(id, Need::scan()));
+  });
+}
+
+TEST(BufferPool, AMissFindsFewPagesOfScansAheadOfItEvenIfAScanHasAskedForTheSamePage) {
+  SimulatedPool::run({.frames = 512, .pages = 2000, .memory_nodes = 1, .node_pages = 2048},
+                     [](SimulatedPool& rig) {
+                       for (uint64_t id = 0; id < 400; ++id) rig.pool().prefetch(PageId{id}, Need::scan());
+                       ASSERT_OK(rig.pages().check(PageId{399}, 0));
+                       EXPECT_LE(misses(rig), 40);
+                       ASSERT_OK(rig.pages().check(PageId{400}, 0));
+                       EXPECT_LE(misses(rig), 120);
+                       ASSERT_OK(io::sleep_for(100ms));
+                       EXPECT_EQ(rig.statistics().remote_reads, 401);
+                     });
 }
 
 TEST(BufferPool, ANewHotSetReplacesTheOldOne) {

@@ -47,6 +47,19 @@ TEST(MemoryNodeFailure, AFrozenNodeHoldsUpNothingAndIsUsedAgainWhenItWakes) {
   });
 }
 
+TEST(MemoryNodeFailure, TheFetchesOfAScanThatWereStillHeldBackGoToStorage) {
+  for (const bool is_killed : {true, false}) {
+    SimulatedPool::run({.frames = 256, .pages = 800, .memory_nodes = 1}, [&](SimulatedPool& rig) {
+      rig.simulation().network().isolate(rig.machine(0).name());
+      for (uint64_t id = 0; id < 100; ++id) rig.pool().prefetch(PageId{id}, Need::scan());
+      if (is_killed) rig.simulation().network().reset_connections(rig.machine(0).name());
+      const io::Instant start = io::now();
+      EXPECT_OK(rig.pages().check_whole(PageId{99}, Need::scan()));
+      EXPECT_LT(io::now() - start, 200ms);
+    });
+  }
+}
+
 TEST(MemoryNodeFailure, ASlowNodeIsAvoidedWithoutFlapping) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
     rig.simulation().network().slow_down("memory-0", {7ms, 8ms});

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "io/byte_queue.h"
+#include "io/tasks/priority.h"
 
 namespace spillway::cluster {
 namespace {
@@ -18,6 +19,9 @@ constexpr unsigned http_1_1 = 11;
 constexpr size_t largest_response_bytes = 8 * MiB;
 constexpr size_t max_connections = 128;
 constexpr io::Duration connection_time_limit = 10s;
+// The metrics of a primary take a few tenths of a millisecond to write.
+constexpr io::Duration time_per_answer = 4ms;
+constexpr int answers_in_a_burst = 64;
 
 template <typename Message>
 Status send(io::Socket& socket, Message& message, io::Deadline deadline) {
@@ -75,6 +79,10 @@ HttpServer::HttpServer(io::Environment& environment, std::unique_ptr<io::Listene
 
 void HttpServer::accept_connections() {
   while (!io::is_cancelled()) {
+    if (const io::Instant turn = paid_off_at_ - answers_in_a_burst * time_per_answer; turn > io::now()) {
+      io::sleep_until(turn).ignore();
+      continue;
+    }
     Result<std::unique_ptr<io::Socket>> socket = listener_->accept(io::no_deadline);
     if (!socket.ok()) {
       io::sleep_for(100ms).ignore();
@@ -90,6 +98,9 @@ void HttpServer::answer(io::Socket& socket) {
     const io::Lobby::Stay stay(lobby_, socket);
     return receive<true>(socket, 0, deadline);
   }();
+  // A connection that asks nothing costs next to nothing, and must not use up the rate of those that do.
+  if (request.ok()) paid_off_at_ = std::max(paid_off_at_, io::now()) + time_per_answer;
+  const io::BackgroundScope background;
   HttpResponse response{.status = 400, .body = "only GET is understood here\n"};
   if (request.ok() && request->method() == http::verb::get) {
     const std::string_view target(request->target().data(), request->target().size());

@@ -27,7 +27,8 @@ struct HttpResponse {
 // The body of the answer. Any status but 200 is an error.
 Result<std::string> fetch(io::Environment& environment, const HttpRequest& request, io::Deadline deadline);
 
-// Answers GET requests, on the worker that made it.
+// Answers GET requests, on the worker that made it. It does so in the background, and at a bounded rate, so
+// that a flood of requests waits in the kernel's queue of connections and takes little from the node.
 class HttpServer {
  public:
   using Handler = std::function<HttpResponse(std::string_view path)>;
@@ -41,6 +42,7 @@ class HttpServer {
   const std::unique_ptr<io::Listener> listener_;
   const Handler handler_;
   io::Lobby lobby_;
+  io::Instant paid_off_at_;  // When the answers so far would have ended, had they kept to the rate.
   io::TaskGroup tasks_;
 };
 

@@ -5,6 +5,8 @@
 #include <numeric>
 
 #include "base/testing/status_matchers.h"
+#include "io/tasks/priority.h"
+#include "io/tasks/sync.h"
 #include "io/testing/any_environment.h"
 
 namespace spillway::io {
@@ -76,6 +78,13 @@ class Scheduling : public testing::Test {
 
   int all_slices() const { return std::accumulate(slices_.begin(), slices_.end(), 0); }
 
+  // How many slices the others get meanwhile.
+  int compute_for(int slices) const {
+    const int before = all_slices();
+    for (int look = 0; look < 16 * slices; ++look) EXPECT_OK(preemption_point(1000));
+    return all_slices() - before;
+  }
+
   std::array<int, 30> slices_{};
 
  private:
@@ -121,11 +130,65 @@ TEST(LongSteps, DoNotGoAheadOfShortWorkThatCameAfterThem) {
 }
 
 TEST_F(Scheduling, AComputationOfAFewSlicesDoesNotQueueBehindAllTheEndlessOnes) {
+  run_beside_long_work([&] { EXPECT_LE(compute_for(10), 11); });
+}
+
+void compute_between_waits() {
+  for (int wait = 0; wait < 1000; ++wait) {
+    for (int look = 0; look < 4; ++look) EXPECT_OK(preemption_point(1000));
+    EXPECT_OK(sleep_for(100us));
+  }
+}
+
+TEST_F(Scheduling, AScanThatOftenWaitsSinksAllTheSameAndTheNextRequestStartsAfresh) {
   run_beside_long_work([&] {
-    const int before = all_slices();
-    constexpr int looks_in_ten_slices = 160;
-    for (int look = 0; look < looks_in_ten_slices; ++look) EXPECT_OK(preemption_point(1000));
-    EXPECT_LE(all_slices(), before + 11);
+    compute_between_waits();
+    EXPECT_FALSE(is_long_work());
+    {
+      const UnitOfWork scan;
+      compute_between_waits();
+      EXPECT_TRUE(is_long_work());
+      EXPECT_GE(compute_for(3), 60);
+    }
+    const UnitOfWork payment;
+    EXPECT_FALSE(is_long_work());
+    EXPECT_LE(compute_for(1), 1);
+  });
+}
+
+TEST_F(Scheduling, LongWorkGoesFirstForAsLongAsItIsLentPriority) {
+  run_beside_long_work([&] {
+    const UnitOfWork batch;
+    compute_for(200);
+    InheritedPriority::of_this_task()->lend_until(after(1s));
+    EXPECT_FALSE(is_long_work());
+    EXPECT_LE(compute_for(20), 20);
+    EXPECT_OK(sleep_for(1s));
+    EXPECT_GE(compute_for(3), 60);
+  });
+}
+
+TEST(BackgroundWork, DoesNotGoAheadOfShortWorkThatWakesAfterIt) {
+  Simulation simulation(1);
+  Machine& machine = simulation.add_machine("machine", 1);
+  simulation.run([&] {
+    machine.run([&] {
+      int logins = 0;
+      Event proofs_have_come;
+      TaskGroup group(machine);
+      for (int task = 0; task < 30; ++task) {
+        group.spawn([&] {
+          const BackgroundScope background;
+          EXPECT_OK(proofs_have_come.wait(no_deadline));
+          ++logins;
+        });
+      }
+      EXPECT_OK(sleep_for(100ms));
+      proofs_have_come.set();
+      yield();
+      EXPECT_LE(logins, 1);
+      while (logins < 30) yield();
+    });
   });
 }
 

@@ -4,11 +4,13 @@
 #include <atomic>
 #include <cstddef>
 #include <limits>
+#include <memory>
 #include <utility>
 
 #include "io/tasks/clock.h"
 #include "io/tasks/fiber.h"
 #include "io/tasks/intrusive_list.h"
+#include "io/tasks/priority.h"
 #include "io/tasks/wakeup.h"
 
 namespace spillway::io {
@@ -20,9 +22,22 @@ struct GroupMembership : ListLinks<GroupMembership> {};
 
 struct Task : GroupMembership {
   static constexpr size_t no_timer = std::numeric_limits<size_t>::max();
+  // The first may have ended only because the kernel ran something else in the middle of it.
+  static constexpr uint32_t slices_of_short_work = 1;
+  static constexpr uint32_t slices_of_long_work = 100;
 
   Task(TaskGroup& group, Worker& worker, TaskFunction function, StackSize stack)
       : group(group), worker(worker), fiber(std::move(function), stack) {}
+
+  bool is_short_work() const {
+    return (slices_used <= slices_of_short_work && !is_in_background) || has_lent_priority();
+  }
+  bool is_very_long_work() const { return slices_used > slices_of_long_work || is_in_background; }
+  bool has_lent_priority() const { return inherited_priority != nullptr && inherited_priority->is_lent(); }
+  void forget_cpu_time() {
+    slices_used = 0;
+    used_of_slice = {};
+  }
 
   TaskGroup& group;
   Worker& worker;
@@ -35,7 +50,11 @@ struct Task : GroupMembership {
   // Belong to the worker.
   Wakeup* interruptible_wait = nullptr;
   const InterruptScope* interrupt_scope = nullptr;
-  uint32_t slices_since_wait = 0;
+  uint32_t slices_used = 0;
+  bool is_in_unit_of_work = false;
+  bool is_in_background = false;
+  Duration used_of_slice{};
+  std::shared_ptr<InheritedPriority> inherited_priority;
   Deadline deadline = no_deadline;
   size_t timer_slot = no_timer;
   Fiber fiber;

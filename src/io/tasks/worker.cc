@@ -16,12 +16,9 @@ constexpr size_t max_tasks_per_turn = 256;
 // Several times what a payment needs, so that it is not stopped while it holds a hot row.
 constexpr Duration slice_of_short_work = std::chrono::microseconds(250);
 // What a payment may have to wait for, each time that it is woken.
-constexpr Duration slice_of_long_work = std::chrono::microseconds(50);
-constexpr uint32_t looks_in_simulated_slice = 16;
+constexpr Duration slice_of_long_work = std::chrono::microseconds(100);
+constexpr int looks_in_simulated_slice = 16;
 
-// The first may have ended only because the kernel ran something else in the middle of it.
-constexpr uint32_t slices_of_short_work = 1;
-constexpr uint32_t slices_of_long_work = std::chrono::milliseconds(10) / slice_of_long_work;
 // A slice that could not be ended in time earns short work a longer turn. The bound is for one in which
 // the whole process was paused.
 constexpr int short_work_per_long_work = 3;
@@ -32,6 +29,8 @@ constinit thread_local Worker* current_worker = nullptr;
 }  // namespace
 
 Worker* Worker::current() { return current_worker; }
+
+Task* Worker::running_task() { return current_worker != nullptr ? current_worker->running_ : nullptr; }
 
 void Worker::set_current(Worker* worker) {
   current_worker = worker;
@@ -70,11 +69,15 @@ void Worker::run_ready_tasks(Instant start) {
 }
 
 void Worker::run_slice_of_long_work() {
-  const bool is_very_long = long_work_.empty() || (very_long_goes_next_ && !very_long_work_.empty());
-  very_long_goes_next_ = !is_very_long;
   const Instant start = now();
-  run((is_very_long ? very_long_work_ : long_work_).pop_front());
-  const Instant end = now();
+  Instant end;
+  // A step of a login leaves most of the slice to the next in line.
+  do {
+    const bool is_very_long = long_work_.empty() || (very_long_goes_next_ && !very_long_work_.empty());
+    very_long_goes_next_ = !is_very_long;
+    run((is_very_long ? very_long_work_ : long_work_).pop_front());
+    end = now();
+  } while (has_long_work() && end - start < slice_of_long_work / 2 && !clock_is_virtual());
   long_work_due_ =
       end + short_work_per_long_work * std::clamp(end - start, slice_of_long_work, longest_counted_slice);
 }
@@ -98,7 +101,7 @@ void Worker::ring_if_sleeping() {
 void Worker::wait_for(Wakeup& wakeup, Deadline deadline, bool cancellable) {
   Task& task = *running_;
   if (!wakeup.enlist(reinterpret_cast<uintptr_t>(&task))) return;
-  task.slices_since_wait = 0;
+  if (!task.is_in_unit_of_work) task.forget_cpu_time();  // TP1.
   if (cancellable) {
     task.interruptible_wait = &wakeup;
     task.deadline = deadline;
@@ -122,30 +125,29 @@ void Worker::yield_until_end_of_turn() {
 void Worker::yield_if_slice_has_ended() {
   Task& task = *running_;
   const Instant time = now();
-  if (looks_in_slice_++ == 0) slice_start_ = time;
-  const Duration slice =
-      task.slices_since_wait > slices_of_short_work ? slice_of_long_work : slice_of_short_work;
-  if (clock_is_virtual() ? looks_in_slice_ <= looks_in_simulated_slice : time - slice_start_ < slice) return;
-
-  if (task.slices_since_wait <= slices_of_long_work) ++task.slices_since_wait;
-  if (task.slices_since_wait <= slices_of_short_work) {
-    next_turn_.push_back(task);
-  } else {
-    (task.slices_since_wait <= slices_of_long_work ? long_work_ : very_long_work_).push_back(task);
-  }
-  task.fiber.suspend();
-  // The next step may be a dear one, and must count towards the new slice.
-  looks_in_slice_ = 1;
-  slice_start_ = now();
+  const std::optional<Instant> last_look = std::exchange(last_look_, time);
+  if (!last_look) return;
+  const Duration slice = task.is_short_work() ? slice_of_short_work : slice_of_long_work;
+  task.used_of_slice += clock_is_virtual() ? slice / looks_in_simulated_slice : time - *last_look;
+  if (task.used_of_slice < slice) return;
+  if (task.slices_used <= Task::slices_of_long_work) ++task.slices_used;
+  end_slice(task);
 }
 
 void Worker::put_aside() {
-  Task& task = *running_;
-  task.slices_since_wait = slices_of_long_work + 1;
-  very_long_work_.push_back(task);
+  running_->slices_used = Task::slices_of_long_work + 1;
+  end_slice(*running_);
+}
+
+void Worker::end_slice(Task& task) {
+  task.used_of_slice = {};
+  if (task.is_short_work()) {
+    next_turn_.push_back(task);
+  } else {
+    (task.is_very_long_work() ? very_long_work_ : long_work_).push_back(task);
+  }
   task.fiber.suspend();
-  looks_in_slice_ = 1;
-  slice_start_ = now();
+  last_look_ = now();  // The next step may be a dear one, and must count towards the new slice.
 }
 
 void Worker::prompt_look_at_clock() {
@@ -173,7 +175,9 @@ void Worker::cancel(Task& task) {
 }
 
 void Worker::enqueue(Task& task) {
-  if (task.urgency == Urgency::urgent) {
+  if (task.is_in_background && !task.has_lent_priority()) [[unlikely]] {
+    very_long_work_.push_back(task);  // TP2.
+  } else if (task.urgency == Urgency::urgent) {
     ready_.push_front(task);
   } else {
     ready_.push_back(task);
@@ -183,7 +187,7 @@ void Worker::enqueue(Task& task) {
 void Worker::run(Task& task) {
   running_ = &task;
   runs_.store(runs() + 1, std::memory_order_relaxed);
-  looks_in_slice_ = 0;
+  last_look_.reset();
   preemption_internal::steps_left.store(0, std::memory_order_relaxed);  // Y2.
   task.fiber.resume();
   running_ = nullptr;

@@ -4,15 +4,17 @@
 //   K6. Other threads pass work only by the inbox and the list of cancelled tasks. They ring the doorbell
 //       if the worker has said that it is going to sleep, and then only the first of them does.
 //   K7. A turn is bounded, so tasks that keep waking each other cannot starve I/O or timers.
-//   K8. Short work goes first. A task that has used up two time slices since it last waited is put
-//       aside. Such tasks run one shorter slice at a time, with a turn and its I/O in between, so a task that
-//       becomes ready waits for one slice at most, however many of them there are.
-//   K9. Tasks that are put aside get about a fifth of a busy worker's time, since they may hold rows that
+//   K8. Short work goes first. A task that has used up two time slices is put aside (io/tasks/priority.h
+//       says since when). Such tasks run one shorter slice at a time, with a turn and its I/O in between, so
+//       a task that becomes ready waits for one slice at most, however many of them there are. One that
+//       wakes from a wait gets its next slice in the ordinary turn, since others may queue behind it.
+//   K9. Tasks that are put aside get about a quarter of a busy worker's time, since they may hold rows that
 //       the others want. Those that have computed for under 10 ms get every second slice of that.
 #pragma once
 
 #include <atomic>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/latch.h"
@@ -28,6 +30,7 @@ class Worker {
 
   // Null on an ordinary thread.
   static Worker* current();
+  static Task* running_task();
   static void set_current(Worker* worker);
 
   size_t index() const { return index_; }
@@ -64,6 +67,7 @@ class Worker {
   void run_slice_of_long_work();
   bool has_long_work() const { return !long_work_.empty() || !very_long_work_.empty(); }
   void enqueue(Task& task);
+  void end_slice(Task& task);
   void run(Task& task);
   void retire(Task& task);
   void interrupt(Task& task);
@@ -83,9 +87,8 @@ class Worker {
   Instant long_work_due_;
   Timers timers_;
 
-  // The running task's time slice begins at its first preemption point, so others read no clock.
-  Instant slice_start_;
-  uint32_t looks_in_slice_ = 0;
+  // A run is timed from its first preemption point, so tasks that pass none read no clock.
+  std::optional<Instant> last_look_;
   std::atomic<uint64_t> runs_ = 0;
   std::atomic<std::atomic<int32_t>*> steps_left_ = nullptr;  // That of the worker's thread.
 

@@ -43,6 +43,7 @@ void Connection::serve() {
 void Connection::receive() {
   pass_.reset();
   session_.become_idle();
+  work_.reset();
   const bool in_transaction = session_.status() != sql::TransactionStatus::idle;
   // A client that stops between an Execute and its Sync holds its locks just as one does after BEGIN.
   const bool may_hold_locks = session_.is_in_transaction();
@@ -54,6 +55,7 @@ void Connection::receive() {
   } else if (received.ok()) {
     // An open transaction may have locks for which those inside are waiting.
     if (!in_transaction) pass_.emplace(turnstile_);
+    work_.emplace();
     scout_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "io/tasks/priority.h"
 #include "pgwire/queries/extended_query.h"
 #include "pgwire/queries/prepared.h"
 #include "pgwire/queries/responder.h"
@@ -36,6 +37,7 @@ class Connection {
   Link& link_;
   Turnstile& turnstile_;
   std::optional<Turnstile::Pass> pass_;
+  std::optional<io::UnitOfWork> work_;  // All that has arrived in one piece.
   const CancelKey key_;
   sql::Settings settings_;
   Prepared prepared_;

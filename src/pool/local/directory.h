@@ -23,7 +23,8 @@
 
 namespace spillway::pool {
 
-// Why a page is being fetched, from the most pressing reason to the least.
+// Why a page is being fetched, from the most pressing reason to the least. All fetches of long work count
+// as a scan's.
 enum class Purpose : uint8_t { demand, scan };
 
 // Where a page is, whether it is being fetched, and how often it has been, in one word.

@@ -14,6 +14,9 @@ constexpr uint8_t heat_for_protection = 5;
 
 constexpr size_t refusals_that_mean_shortage = 8;
 
+// A scan may have ended early, and never come to its pages.
+constexpr uint8_t most_laps_unread = 32;
+
 }  // namespace
 
 Frames::Frames(size_t count)
@@ -88,10 +91,21 @@ bool Frames::deserves_to_stay(Frame& frame, Standing standing, bool is_short_of_
     frame.heat.store(heat / 2, std::memory_order_relaxed);
     return heat > 0;
   }
+  if (standing == Standing::unread) {
+    if (!is_short_of_room && frame.laps_unread.fetch_add(1, std::memory_order_relaxed) < most_laps_unread)
+      return true;
+    let_pass(frame);
+    return false;
+  }
   if (heat < heat_for_protection) return false;
   ++protected_count_;
   if (!frame.standing.compare_exchange_strong(standing, Standing::protected_)) --protected_count_;
   return true;
+}
+
+void Frames::let_pass(Frame& frame) {
+  Standing unread = Standing::unread;
+  if (frame.standing.compare_exchange_strong(unread, Standing::passing)) --unread_count_;
 }
 
 void Frames::admit(Frame& frame, Purpose purpose, bool is_second_miss) {
@@ -102,6 +116,10 @@ void Frames::admit(Frame& frame, Purpose purpose, bool is_second_miss) {
   if (is_inner || (is_second_miss && purpose == Purpose::demand)) {
     standing = Standing::protected_;
     ++protected_count_;
+  } else if (purpose == Purpose::scan && unread_count_.load(std::memory_order_relaxed) < count_ / 8) {
+    standing = Standing::unread;
+    ++unread_count_;
+    frame.laps_unread.store(0, std::memory_order_relaxed);
   }
   frame.owner.store(id, std::memory_order_relaxed);
   frame.heat.store(is_inner ? Frame::max_heat : 0, std::memory_order_relaxed);
@@ -113,6 +131,7 @@ void Frames::vacate(Frame& frame) {
   const Standing was = frame.standing.exchange(Standing::taken);
   CHECK(was != Standing::free && was != Standing::taken);
   if (was == Standing::protected_) --protected_count_;
+  if (was == Standing::unread) --unread_count_;
   if (was == Standing::on_probation && frame.heat.load(std::memory_order_relaxed) > 0) {
     ghosts_[ghost_index(id)].store(ghost_mark(id), std::memory_order_relaxed);
   }

@@ -6,6 +6,9 @@
 //       or any other stream of pages that are used once, displaces none of them.
 //       But they give way when the pages on probation cannot leave yet, for pins or for their redo.
 //   F3. A use writes nothing to a page that is already hot, and there is no list and no lock.
+//   F5. A page that was fetched for a scan stays until it has been read, for some laps of the hand. A scan
+//       that gives way to payments would otherwise lose what it has read ahead, and miss page by page.
+//       Such pages fill an eighth of the frames at most.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -24,6 +27,7 @@ namespace spillway::pool {
 enum class Standing : uint8_t {
   free,
   taken,    // Being filled.
+  unread,   // Fetched for a scan that has not come to it yet.
   passing,  // Not even its return would be news.
   on_probation,
   protected_,
@@ -39,10 +43,8 @@ struct Frame {
     return *reinterpret_cast<Frame*>(reinterpret_cast<uintptr_t>(&page) - offsetof(Frame, page));
   }
 
-  void touch() {
-    const uint8_t now = heat.load(std::memory_order_relaxed);
-    if (now < max_heat) heat.store(now + 1, std::memory_order_relaxed);
-  }
+  bool is_hot() const { return heat.load(std::memory_order_relaxed) >= max_heat; }
+  void warm() { heat.store(heat.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed); }
 
   // A fetch that was begun ahead of time has no waiter, so it counts for the first task that uses the page.
   void count_use() {
@@ -63,6 +65,7 @@ struct Frame {
   std::atomic<Standing> standing;
   std::atomic<uint8_t> heat;
   std::atomic<Origin> origin;
+  std::atomic<uint8_t> laps_unread;
   // Guarded by the owner's latch: the version that its entry had when it came in.
   Lsn base_version;
   alignas(cache_line_bytes) page::Page page;
@@ -89,6 +92,12 @@ class Frames {
   void admit(Frame& frame, Purpose purpose, bool is_second_miss);
   void vacate(Frame& frame);
 
+  void note_read(Frame& frame) {
+    if (frame.standing.load(std::memory_order_relaxed) == Standing::unread) [[unlikely]] {
+      let_pass(frame);
+    }
+  }
+
   // Whether the page was used on probation a short while ago. May err either way.
   bool left_lately(PageId id) const {
     return ghosts_[ghost_index(id)].load(std::memory_order_relaxed) == ghost_mark(id);
@@ -112,6 +121,7 @@ class Frames {
 
   Frame* take_spare();
   Frame& advance_hand();
+  void let_pass(Frame& frame);
   bool deserves_to_stay(Frame& frame, Standing standing, bool is_short_of_room);
   size_t ghost_index(PageId id) const { return (raw(id) * 0x9e3779b97f4a7c15 >> 32) * ghosts_.size() >> 32; }
   static uint32_t ghost_mark(PageId id) { return static_cast<uint32_t>(raw(id)) + 1; }
@@ -125,6 +135,7 @@ class Frames {
 
   alignas(cache_line_bytes) std::atomic<size_t> hand_ = 0;
   alignas(cache_line_bytes) std::atomic<size_t> protected_count_ = 0;
+  alignas(cache_line_bytes) std::atomic<size_t> unread_count_ = 0;
   std::array<Stretch, 64> stretches_;
   alignas(cache_line_bytes) std::atomic<Frame*> spare_ = nullptr;
 };

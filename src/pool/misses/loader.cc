@@ -69,7 +69,7 @@ Status Loader::load(PageId id, const Need& need, Purpose purpose, io::Deadline d
       return error(Code::not_found, "page {} was never written", id);
     }
     if (entry.residence.is_being_fetched()) {
-      hasten_fetch(id, entry, purpose);
+      hasten_fetch(id, entry, need, purpose);
     } else {
       begin_fetch(id, entry, need, purpose);
     }
@@ -142,10 +142,11 @@ void Loader::free(PageId id, Lsn lsn) {
 void Loader::prefetch(PageId id, const Need& need, Purpose purpose) {
   Entry& entry = directory_[id];
   const std::lock_guard lock(entry.latch);
-  if (entry.residence.is_unknown() || entry.residence.is_freed() || entry.residence.is_being_fetched() ||
-      satisfies(entry, need) || acceptable_versions(entry).oldest == no_lsn) {
+  if (entry.residence.is_unknown() || entry.residence.is_freed() || satisfies(entry, need) ||
+      acceptable_versions(entry).oldest == no_lsn) {
     return;
   }
+  if (entry.residence.is_being_fetched()) return hasten_fetch(id, entry, need, purpose);
   const bool is_for_storage = remote_.health_of(remote_.resolve(id, entry.holder)) != memory::Health::up;
   if (is_for_storage && demands_.size() + background_reads_.size() > max_queued_prefetches) return;
   begin_fetch(id, entry, need, purpose);
@@ -164,7 +165,9 @@ void Loader::begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purp
   }
   const Holder holder = remote_.resolve(id, entry.holder);
   const Lsn version = acceptable_versions(entry).oldest;
-  const bool is_sent = remote_.submit(holder, {Action::fetch, id, version, {keys.data(), keys.size()}});
+  const memory::Operation fetch{Action::fetch, id, version, {keys.data(), keys.size()}};
+  const bool can_wait = purpose == Purpose::scan && keys.empty();
+  const bool is_sent = can_wait ? remote_.defer(holder, fetch) : remote_.submit(holder, fetch);
   // If the node turns late after this, the link reports the fetch as overdue.
   if (is_sent && remote_.health_of(holder) == memory::Health::up) return;
   if (is_sent) counters_.raced_reads.add();
@@ -172,11 +175,11 @@ void Loader::begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purp
 }
 
 // A transaction must not wait behind background work just because that wanted the page first.
-void Loader::hasten_fetch(PageId id, Entry& entry, Purpose purpose) {
+void Loader::hasten_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose) {
   if (purpose >= entry.residence.purpose()) return;
-  const bool was_storage_asked = entry.residence.is_storage_asked();
+  if (!entry.residence.is_storage_asked()) return begin_fetch(id, entry, need, purpose);
   entry.residence.begin_fetch(purpose);
-  if (was_storage_asked) ask_storage(id, entry);
+  ask_storage(id, entry);
 }
 
 void Loader::ask_storage(PageId id, Entry& entry) {

@@ -56,7 +56,7 @@ class Loader : public memory::Listener {
   // Under the entry's exclusive latch.
   void admit_empty(PageId id, Entry& entry, Frame& frame);
   void begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose);
-  void hasten_fetch(PageId id, Entry& entry, Purpose purpose);
+  void hasten_fetch(PageId id, Entry& entry, const Need& need, Purpose purpose);
   void ask_storage(PageId id, Entry& entry);
   void end_fetch(PageId id, Entry& entry, const Status& outcome);
 

@@ -18,6 +18,8 @@ LockerLoan LockManager::new_locker() {
   LockerLoan locker = lockers_.borrow();
   CHECK(locker->rows.empty() && locker->trees.empty());  // Its last user has released all.
   locker->tag = TransactionTag{};
+  const std::lock_guard guard(locker->latch);
+  locker->priority = io::InheritedPriority::of_this_task();
   return locker;
 }
 
@@ -43,6 +45,7 @@ void LockManager::release_since(Locker& locker, LockMark mark) {
   CHECK(locker.long_wait == nullptr);  // W2.
   rows_.release(locker, mark.rows);
   trees_.release(locker, mark.trees);
+  if (mark.trees == 0 && locker.priority != nullptr) locker.priority->give_back();
 }
 
 LockReport LockManager::report_on(Locker& locker) {

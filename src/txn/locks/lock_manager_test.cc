@@ -9,6 +9,7 @@
 #include "io/random.h"
 #include "io/real/environment.h"
 #include "io/sim/simulation.h"
+#include "io/tasks/preemption.h"
 
 namespace spillway::txn {
 namespace {
@@ -104,6 +105,32 @@ TEST_F(Locks, AReportSaysWhatALockerHoldsAndForWhomItWaits) {
     EXPECT_EQ(table_.locks.report_on(*carol_.locker).awaited.value().kind, LockKind::tree_exclusive);
     EXPECT_THAT(table_.locks.blockers_of(*carol_.locker), ElementsAre(TransactionTag{2}));
     bob_.release();
+  });
+}
+
+TEST_F(Locks, APaymentLendsItsPriorityToAllTheLongWorkInItsWayButOtherLongWorkDoesNot) {
+  run([&](io::TaskGroup& others) {
+    const io::UnitOfWork work;
+    Client batch(table_);
+    ASSERT_OK(batch.lock_row(1));
+    ASSERT_OK(io::preemption_point_before_long_step());
+    others.spawn([&] {
+      const io::UnitOfWork its_work;
+      Client second_batch(table_);
+      EXPECT_OK(second_batch.lock_row(2));
+      EXPECT_OK(io::preemption_point_before_long_step());
+      EXPECT_OK(second_batch.lock_row(1));
+    });
+    let_others_run();
+    EXPECT_TRUE(io::is_long_work());
+
+    others.spawn([&] { EXPECT_OK(Client(table_).lock_row(2)); });
+    for (int look = 0; look < 20; ++look) {
+      let_others_run();
+      EXPECT_FALSE(io::is_long_work());
+    }
+    batch.release();
+    EXPECT_TRUE(io::is_long_work());
   });
 }
 

@@ -14,17 +14,20 @@ namespace {
 // Most waits on a hot row are over by then, and never touch the graph's latch.
 constexpr auto long_wait_threshold = std::chrono::milliseconds(5);
 
-bool waits_for_itself(const Locker& start, const ListBlockers& list_blockers) {
+// The holder may change, so a loan is renewed. That is done ever more seldom, since thousands may be waiting.
+constexpr int wait_growth_between_loans = 8;
+
+// Those that a request waits for, and those that they wait for in turn. The caller holds the graph's latch.
+absl::flat_hash_set<Locker*> all_in_the_way(const ListBlockers& list_blockers) {
   std::vector<Locker*> frontier;
-  absl::flat_hash_set<const Locker*> visited;
+  absl::flat_hash_set<Locker*> found;
   list_blockers(frontier);
   while (!frontier.empty()) {
-    const Locker* blocker = frontier.back();
+    Locker* blocker = frontier.back();
     frontier.pop_back();
-    if (blocker == &start) return true;
-    if (blocker->long_wait != nullptr && visited.insert(blocker).second) (*blocker->long_wait)(frontier);
+    if (found.insert(blocker).second && blocker->long_wait != nullptr) (*blocker->long_wait)(frontier);
   }
-  return false;
+  return found;
 }
 
 }  // namespace
@@ -34,6 +37,7 @@ Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::Functio
   const io::Instant start = io::now();
   const io::Deadline lock_deadline = interrupt.lock_deadline();
   io::Deadline join_time = start + long_wait_threshold;
+  io::Deadline lending_time = io::is_long_work() ? io::no_deadline : join_time;
   locker.worker.store(Locker::asleep, std::memory_order_relaxed);
   const absl::Cleanup finish = [&] {
     locker.worker.store(io::worker_index(), std::memory_order_relaxed);
@@ -52,20 +56,35 @@ Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::Functio
       RETURN_IF_ERROR(join_graph(locker, list_blockers));
       join_time = io::no_deadline;
     }
+    if (now >= lending_time) {
+      lending_time = start + wait_growth_between_loans * (now - start);
+      lend_priority(list_blockers, lending_time);
+    }
     // Whatever ends the sleep, the checks above give the better message.
-    locker.wakeup.wait(std::min({next_try, join_time, lock_deadline, interrupt.deadline()})).ignore();
+    locker.wakeup.wait(std::min({next_try, join_time, lending_time, lock_deadline, interrupt.deadline()}))
+        .ignore();
   }
 }
 
 Status LockWaits::join_graph(Locker& locker, const ListBlockers& list_blockers) {
   const std::lock_guard guard(graph_latch_);
   CHECK(locker.long_wait == nullptr);  // W1.
-  if (waits_for_itself(locker, list_blockers)) {
+  if (all_in_the_way(list_blockers).contains(&locker)) {
     deadlocks_.add();
     return error(Code::deadlock, "deadlock detected");
   }
   locker.long_wait = &list_blockers;
   return {};
+}
+
+void LockWaits::lend_priority(const ListBlockers& list_blockers, io::Instant until) {
+  std::unique_lock graph_guard(graph_latch_);
+  const absl::flat_hash_set<Locker*> blockers = all_in_the_way(list_blockers);
+  graph_guard.unlock();
+  for (Locker* blocker : blockers) {
+    const std::lock_guard guard(blocker->latch);
+    if (blocker->priority != nullptr) blocker->priority->lend_until(until);
+  }
 }
 
 void LockWaits::leave_graph(Locker& locker) {

@@ -3,6 +3,9 @@
 //       That suffices: the last member of a cycle to join sees all of it, and is the one to fail.
 //   W2. No deadlock is reported that does not exist. A member of the graph releases nothing before
 //       it has left, and cannot leave during a search.
+//   W3. Short work that has waited for a moment lends its priority to all that are in its way, directly or
+//       not. Otherwise a batch that holds a merchant's row would take turns with thirty reports, and the
+//       merchant's payments would wait for all of them.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -30,6 +33,7 @@ class LockWaits {
 
  private:
   Status join_graph(Locker& locker, const ListBlockers& list_blockers);
+  void lend_priority(const ListBlockers& list_blockers, io::Instant until);
   void leave_graph(Locker& locker);
 
   Latch graph_latch_;

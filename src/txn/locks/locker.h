@@ -10,6 +10,8 @@
 
 #include "base/check.h"
 #include "base/latch.h"
+#include "base/memory_budget.h"
+#include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 #include "io/tasks/wakeup.h"
 #include "spillway/locks.h"
@@ -81,6 +83,8 @@ struct alignas(cache_line_bytes) Locker {
   uint32_t tree_holds_taken = 0;
   Latch latch;
   std::atomic<const TreeLock*> banned_from = nullptr;  // Belongs to TreeLocks (TL4).
+
+  std::shared_ptr<io::InheritedPriority> priority;  // Of the task that borrowed it. Guarded by `latch`.
 
   std::atomic<size_t> worker = 0;  // Or `asleep`, while it waits for a lock. Only a hint for spinners.
   io::Wakeup wakeup;               // Only says "look again".

@@ -66,6 +66,11 @@ TEST(ColdTables, ACommitFetchesTogetherTheLeavesThatItHasLost) {
 
 TEST(ColdTables, ThePiecesOfLongValuesAreFetchedTogether) {
   with_cold_tables([](ColdTables& cold) {
+    // Writing the long value has made its pages hot, and only short statements displace those.
+    for (int id = 0; id < 20'000; id += 16) {
+      cold.sql.must(
+          fmt::format("SELECT count(*) FROM generate_series({}, {}) AS n JOIN t ON id = n", id, id + 15));
+    }
     EXPECT_GT(cold.overlap("SELECT length(body) FROM documents WHERE id = 0"), 3);
     EXPECT_GT(cold.overlap("SELECT sum(length(body)) FROM documents WHERE id > 0"), 3);
   });

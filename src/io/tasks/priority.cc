@@ -1,0 +1,61 @@
+#include "io/tasks/priority.h"
+
+#include "base/check.h"
+#include "base/memory_account.h"
+#include "io/tasks/worker.h"
+
+namespace spillway::io {
+
+bool is_long_work() {
+  const Task* task = Worker::running_task();
+  return task != nullptr && task->is_very_long_work() && !task->has_lent_priority();
+}
+
+UnitOfWork::UnitOfWork() {
+  Task* task = Worker::running_task();
+  if (task == nullptr) return;
+  CHECK(!task->is_in_unit_of_work);
+  task->is_in_unit_of_work = true;
+  task->forget_cpu_time();
+}
+
+UnitOfWork::~UnitOfWork() {
+  if (Task* task = Worker::running_task()) task->is_in_unit_of_work = false;
+}
+
+BackgroundScope::BackgroundScope() {
+  Task* task = Worker::running_task();
+  if (task == nullptr) return;
+  was_in_background_ = std::exchange(task->is_in_background, true);
+  task->worker.put_aside();
+}
+
+BackgroundScope::~BackgroundScope() {
+  Task* task = Worker::running_task();
+  if (task == nullptr) return;
+  task->is_in_background = was_in_background_;
+  if (!task->is_in_unit_of_work) task->forget_cpu_time();
+}
+
+std::shared_ptr<InheritedPriority> InheritedPriority::of_this_task() {
+  Task* task = Worker::running_task();
+  if (task == nullptr) return nullptr;
+  if (task->inherited_priority == nullptr) [[unlikely]] {
+    const ChargedTo nobody(nullptr);  // It may outlive the task's client.
+    task->inherited_priority = std::make_shared<InheritedPriority>();
+  }
+  return task->inherited_priority;
+}
+
+void InheritedPriority::lend_until(Instant end) {
+  Instant before = end_.load(std::memory_order_relaxed);
+  while (before < end && !end_.compare_exchange_weak(before, end, std::memory_order_relaxed)) {
+  }
+}
+
+bool InheritedPriority::is_lent() const {
+  const Instant end = end_.load(std::memory_order_relaxed);
+  return end != Instant() && now() < end;
+}
+
+}  // namespace spillway::io
