@@ -61,6 +61,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [How is the B+tree latched and reshaped?](btree.md) | One latch at a time, and splits apart from commits |
 | [How full does a load leave its leaves?](loading.md) | Unevenly, so that they do not all split at once |
 | [Where are old versions of rows?](versions-from-the-log.md) | Nowhere: they are worked out from the log |
+- [Reading the past without cliffs, and spilling groups](reading-the-past.md)
 | [Where are uncommitted writes?](commit-and-recovery.md) | In private, so recovery has nothing to undo |
 | [What does finishing a large commit hold up?](folding-without-locks.md) | Nothing: a writer moves its own row into place |
 | [How are millions of row locks kept?](locks-in-the-write-set.md) | In the spilled write set, so no table is ever locked instead |

@@ -99,6 +99,7 @@ WORKLOADS = [
     plain(BANK, "queue"),
     plain(BANK, "bulk-insert", clients=lambda usual: 4),
     Workload("transfer-beside-bulk", BANK, only(script("bank/transfer")), beside=plain(BANK, "bulk-insert", clients=lambda usual: 1)),
+    Workload("transfer-beside-audits", BANK, only(script("bank/transfer")), beside=plain(BANK, "live-audit", clients=lambda usual: 2)),
     plain(BANK, "bulk-update", clients=lambda usual: 4),
 
     plain(DOCUMENTS, "read"),

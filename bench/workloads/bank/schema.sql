@@ -16,6 +16,7 @@ CREATE TABLE transfer (
   memo      text        NOT NULL DEFAULT repeat('m', 100));
 CREATE INDEX ON transfer (source, posted_at);
 CREATE INDEX ON transfer (target);
+CREATE INDEX ON transfer (posted_at);
 
 CREATE TABLE turnover (
   account bigint NOT NULL,

@@ -1,4 +1,4 @@
--- From one account to another in one round trip. The new row enters four indexes.
+-- From one account to another in one round trip. The new row enters five indexes.
 \set source random(0, :ids - 1)
 \set target random(0, :ids - 1)
 \set amount random(1, 20000)

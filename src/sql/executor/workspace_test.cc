@@ -87,7 +87,7 @@ TEST(Workspace, TheFilesOfAGroupingGrowWithItsGroupsAndNotWithItsRows) {
                                   scrambled(100'000))),
                   "1000|100|100");
       },
-      {.temporary_file_bytes = 48 * MiB});
+      {.temporary_file_bytes = 64 * MiB});
 }
 
 TEST(Workspace, WorkMemIsASizeOfAtLeast64kB) {

@@ -10,8 +10,8 @@ namespace {
 
 // More than the clients that a short transaction has beside it, so that only long ones pay for learning.
 constexpr size_t edits_worth_remembering = 256;
-constexpr size_t block_bytes = 16 * KiB;
-// The rest is for the blocks' bounds, which is enough for a file of about a gigabyte.
+constexpr size_t block_bytes = 8 * KiB;
+// The rest is for the blocks' bounds, which is enough for a file of half a gigabyte.
 constexpr size_t max_bytes_with_rows = 8 * MiB;
 constexpr size_t max_memory_bytes = 24 * MiB;
 constexpr size_t bytes_around_a_block = 224;

@@ -4,6 +4,8 @@
 
 #include "sql/executor/explanation.h"
 #include "sql/executor/operators/group_table.h"
+#include "sql/rows/key_format.h"
+#include "sql/settings/settings.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
@@ -49,42 +51,73 @@ class SingleGroupRows final : public Rows {
 
 class Groups {
  public:
-  Groups(const Aggregation& plan, Execution& execution) : evaluation_(execution), table_(plan, execution) {
+  Groups(const Aggregation& plan, Execution& execution)
+      : plan_(plan),
+        execution_(execution),
+        evaluation_(execution),
+        first_groups_(plan, execution, execution.settings().work_memory_bytes()) {
     const std::unique_ptr<Rows> input = plan.input->open(execution);
-    for (input->start(); input->next(); evaluation_.reset()) {
-      evaluation_.assign(plan.keys);
-      evaluate_inputs(plan.aggregates, evaluation_, execution.frame());
-      table_.add_row();
-      if (table_.is_full()) [[unlikely]] {
-        table_.spill_to(runs_ ? *runs_ : runs_.emplace(execution, table_.combiner()));
-      }
-    }
+    for (input->start(); input->next(); evaluation_.reset()) add_row();
     if (runs_) {
-      table_.spill_to(*runs_);
+      later_groups().spill_to(*runs_);
       runs_->finish();
       has_spilled_record_ = runs_->next();
-    } else if (!plan.is_grouped && table_.size() == 0) {
-      table_.add_empty_group();
+    } else if (!plan.is_grouped && first_groups_.size() == 0) {
+      first_groups_.add_empty_group();
     }
   }
 
   bool next() {
     check_for_interrupts();
     evaluation_.reset();
+    if (emit_next(first_groups_, first_emitted_)) return true;
     if (has_spilled_record_) {
-      table_.load_one_group(*runs_, has_spilled_record_);
-      emitted_ = 0;
+      later_groups_->load_one_group(*runs_, has_spilled_record_);
+      later_emitted_ = 0;
     }
-    if (emitted_ == table_.size()) return false;
-    table_.emit(emitted_++, evaluation_.arena());
-    return true;
+    return later_groups_ && emit_next(*later_groups_, later_emitted_);
   }
 
  private:
+  void add_row() {
+    Value* const frame = execution_.frame();
+    evaluation_.assign(plan_.keys);
+    evaluate_inputs(plan_.aggregates, evaluation_, frame);
+    key_.clear();
+    for (const auto& [slot, value] : plan_.keys) append_key({value->type}, frame[slot], key_);
+    GroupTable* table = &first_groups_;
+    if (!table->add_row(key_)) (table = &later_groups())->add_row(key_);
+    if (!table->is_full()) [[likely]] {
+      return;
+    }
+    if (table == &first_groups_ && !table->is_closed()) return table->close();
+    table->spill_to(runs_ ? *runs_ : runs_.emplace(execution_, table->combiner()));
+  }
+
+  GroupTable& later_groups() {
+    if (!later_groups_)
+      later_groups_.emplace(plan_, execution_, execution_.settings().work_memory_bytes() / 4);
+    return *later_groups_;
+  }
+
+  bool emit_next(const GroupTable& table, size_t& emitted) {
+    if (emitted == table.size()) return false;
+    table.emit(emitted++, evaluation_.arena());
+    return true;
+  }
+
+  const Aggregation& plan_;
+  Execution& execution_;
   Evaluation evaluation_;
-  GroupTable table_;
-  size_t emitted_ = 0;
+  std::string key_;
+
+  // No group is in both. The first table stays closed even if it has had to spill.
+  GroupTable first_groups_;
+  std::optional<GroupTable> later_groups_;
   std::optional<CombinedRuns> runs_;
+
+  size_t first_emitted_ = 0;
+  size_t later_emitted_ = 0;
   bool has_spilled_record_ = false;
 };
 

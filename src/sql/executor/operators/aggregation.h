@@ -1,5 +1,6 @@
-// Aggregation serves aggregates, GROUP BY and DISTINCT. Groups live in a hash table. Whenever that
-// reaches its memory bound, they are spilled as they are, partly aggregated, and combined at the end.
+// Aggregation serves aggregates, GROUP BY and DISTINCT. The groups that come first fill one hash table,
+// and stay there. The others go to a smaller one. Whenever that is full they are spilled as they are, partly
+// aggregated, and at the end the parts are combined.
 #pragma once
 
 #include <vector>

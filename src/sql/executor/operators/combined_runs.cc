@@ -8,7 +8,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr ptrdiff_t least_runs_of_a_merge = 12;
+constexpr ptrdiff_t least_runs_of_a_merge = 32;
 
 }  // namespace
 

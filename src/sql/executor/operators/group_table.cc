@@ -1,11 +1,11 @@
 #include "sql/executor/operators/group_table.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/codec.h"
 #include "sql/rows/key_format.h"
-#include "sql/settings/settings.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
@@ -18,38 +18,49 @@ constexpr uint32_t whole_group = UINT32_MAX;
 // Its slot in a hash table that is half empty, and its place in the list that is sorted for a spill.
 constexpr size_t bytes_around_an_entry = 96;
 
-auto& shard_of(auto& shards, Bytes key) { return shards[crc32c(key) % shards.size()]; }
+// A hash table uses the low bits.
+auto& shard_of(auto& shards, size_t hash) { return shards[(hash >> 56) % shards.size()]; }
 
 }  // namespace
 
-GroupTable::GroupTable(const Aggregation& plan, Execution& execution)
+size_t GroupTable::KeyHash::operator()(Bytes key) const {
+  return absl::Hash<absl::string_view>()({key.data(), key.size()});
+}
+
+GroupTable::GroupTable(const Aggregation& plan, Execution& execution, size_t memory_limit_bytes)
     : plan_(plan),
       frame_(execution.frame()),
-      memory_limit_bytes_(execution.settings().work_memory_bytes()),
+      memory_limit_bytes_(memory_limit_bytes),
       memory_(execution.workspace()) {
   for (const Assignment& key : plan.keys) key_slots_.push_back(key.slot);
 }
 
-void GroupTable::add_row() {
-  key_.clear();
-  for (const auto& [slot, value] : plan_.keys) append_key({value->type}, frame_[slot], key_);
-  auto& groups = shard_of(groups_, key_);
-  auto found = groups.find(key_);
+bool GroupTable::add_row(Bytes key) {
+  const size_t hash = KeyHash()(key);
+  auto& groups = shard_of(groups_, hash);
+  auto found = groups.find(key, hash);
   if (found == groups.end()) {
+    if (is_closed_) return false;
     pack_slots(frame_, key_slots_, packed_);
-    found = groups.emplace(arena_.copy(key_), add_group(packed_)).first;
-    use_memory(key_.size() + bytes_around_an_entry);
+    found = groups.emplace(arena_.copy(key), add_group(packed_)).first;
+    use_memory(key.size() + bytes_around_an_entry);
   }
 
   const size_t first = found->second * plan_.aggregates.size();
   for (size_t index = 0; index < plan_.aggregates.size(); ++index) {
     const auto& [call, slot] = plan_.aggregates[index];
-    if (call.distinct && !is_new_input(index)) continue;
+    if (call.distinct && !is_new_input(key, index)) continue;
     Accumulator& accumulator = accumulators_[first + index];
     const size_t before = accumulator.value_bytes.capacity();
     call.add(accumulator, frame_[slot]);
     if (const size_t after = accumulator.value_bytes.capacity(); after > before) use_memory(after - before);
   }
+  return true;
+}
+
+void GroupTable::close() {
+  is_closed_ = true;
+  is_full_ = false;
 }
 
 void GroupTable::add_empty_group() { add_group({}); }
@@ -61,12 +72,12 @@ size_t GroupTable::add_group(Bytes packed_key) {
   return size() - 1;
 }
 
-bool GroupTable::is_new_input(size_t aggregate) {
+bool GroupTable::is_new_input(Bytes group_key, size_t aggregate) {
   const auto& [call, slot] = plan_.aggregates[aggregate];
-  const size_t group_key_bytes = key_.size();
+  key_ = group_key;
   Encoder(key_).put(static_cast<uint32_t>(aggregate));
   append_key({call.argument->type}, frame_[slot], key_);
-  auto& inputs = shard_of(distinct_inputs_, key_);
+  auto& inputs = shard_of(distinct_inputs_, KeyHash()(key_));
   const bool is_new = !inputs.contains(key_);
   if (is_new) {
     pack_slots(frame_, {&slot, 1}, packed_);
@@ -74,7 +85,6 @@ bool GroupTable::is_new_input(size_t aggregate) {
     inputs.emplace(arena_.copy(key_), arena_.copy(packed_));
     use_memory(key_.size() + packed_.size() + bytes_around_an_entry);
   }
-  key_.resize(group_key_bytes);
   return is_new;
 }
 
@@ -89,22 +99,25 @@ void GroupTable::emit(size_t group, Arena& arena) const {
 
 void GroupTable::spill_to(CombinedRuns& runs) {
   struct Entry {
+    uint64_t key_start;
     Record record;
     size_t group;  // If the payload is empty.
   };
   std::vector<Entry> entries;
   for (size_t shard = 0; shard < groups_.size(); ++shard) {
     check_for_interrupts();
-    for (const auto& [key, group] : groups_[shard]) entries.push_back({{key, {}}, group});
-    for (const auto& [key, payload] : distinct_inputs_[shard]) entries.push_back({{key, payload}, 0});
+    for (const auto& [key, group] : groups_[shard]) entries.push_back({start_of_key(key), {key, {}}, group});
+    for (const auto& [key, payload] : distinct_inputs_[shard])
+      entries.push_back({start_of_key(key), {key, payload}, 0});
   }
   std::ranges::sort(entries, [](const Entry& left, const Entry& right) {
     check_for_interrupts();
+    if (left.key_start != right.key_start) return left.key_start < right.key_start;
     return left.record.key < right.record.key;
   });
 
   runs.begin_run();
-  for (auto [record, group] : entries) {
+  for (auto [key_start, record, group] : entries) {
     check_for_interrupts();
     if (record.payload.empty()) {
       pack_group(group, packed_);

@@ -17,14 +17,18 @@ namespace spillway::sql {
 
 class GroupTable {
  public:
-  GroupTable(const Aggregation& plan, Execution& execution);
+  GroupTable(const Aggregation& plan, Execution& execution, size_t memory_limit_bytes);
 
-  // These take the key and each aggregate's input from their slots.
-  void add_row();
+  // Takes the grouping values and each aggregate's input from their slots. `key` is the encoding of those
+  // values. Returns false, and does nothing, if the table is closed and lacks that group.
+  bool add_row(Bytes key);
   void add_empty_group();
 
   size_t size() const { return packed_keys_.size(); }
   bool is_full() const { return is_full_; }
+  // From now on it takes no new groups. It is full again only if those that it has go on growing.
+  void close();
+  bool is_closed() const { return is_closed_; }
   // Leaves the key and each aggregate's result in their slots.
   void emit(size_t group, Arena& arena) const;
 
@@ -34,12 +38,15 @@ class GroupTable {
   void load_one_group(CombinedRuns& runs, bool& has_record);
 
  private:
+  struct KeyHash {
+    size_t operator()(Bytes key) const;
+  };
   // One large table would keep the worker for many milliseconds whenever it grew.
   template <typename Mapped>
-  using ShardedMap = std::array<HashMap<Bytes, Mapped>, 16>;
+  using ShardedMap = std::array<HashMap<Bytes, Mapped, KeyHash>, 16>;
 
   size_t add_group(Bytes packed_key);
-  bool is_new_input(size_t aggregate);
+  bool is_new_input(Bytes group_key, size_t aggregate);
   void use_memory(size_t bytes);
   void pack_group(size_t group, std::string& payload) const;
   void clear();
@@ -53,6 +60,7 @@ class GroupTable {
   const size_t memory_limit_bytes_;
   MemoryGrant memory_;
   bool is_full_ = false;
+  bool is_closed_ = false;
   Arena arena_;
   ShardedMap<size_t> groups_;
   ShardedMap<Bytes> distinct_inputs_;  // The payloads of their records.

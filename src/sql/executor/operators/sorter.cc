@@ -21,12 +21,6 @@ size_t affordable_merge_width(size_t longest_record_bytes) {
 constexpr size_t min_dropped = 256;
 constexpr size_t long_record_bytes = 1 * MiB;
 
-uint64_t start_of(Bytes key) {
-  char start[sizeof(uint64_t)] = {};
-  copy_bytes(start, key.substr(0, sizeof start));
-  return big_endian(load<uint64_t>(start));
-}
-
 }  // namespace
 
 Sorter::Sorter(Execution& execution, uint64_t wanted)
@@ -63,7 +57,7 @@ void Sorter::keep(const Record& record) {
   const size_t size = record.key.size() + record.payload.size();
   char* bytes = arena_.allocate(size);
   copy_bytes(copy_bytes(bytes, record.key), record.payload);
-  entries_.push_back({start_of(record.key), bytes, static_cast<uint32_t>(record.key.size()),
+  entries_.push_back({start_of_key(record.key), bytes, static_cast<uint32_t>(record.key.size()),
                       static_cast<uint32_t>(record.payload.size())});
 }
 

@@ -30,7 +30,7 @@ class Sorter {
   struct Entry {
     Record record() const { return {{bytes, key_bytes}, {bytes + key_bytes, payload_bytes}}; }
 
-    uint64_t key_start;  // Settles most comparisons without a cache miss.
+    uint64_t key_start;
     const char* bytes;
     uint32_t key_bytes;
     uint32_t payload_bytes;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/bytes.h"
 #include "base/units.h"
 #include "spillway/keys.h"
 #include "sql/executor/temporary_space.h"
@@ -14,6 +15,13 @@ struct Record {
   Bytes key;
   Bytes payload;
 };
+
+// Sorts like the key wherever it differs, and so settles most comparisons without a cache miss.
+inline uint64_t start_of_key(Bytes key) {
+  char start[sizeof(uint64_t)] = {};
+  copy_bytes(start, key.substr(0, sizeof start));
+  return big_endian(load<uint64_t>(start));
+}
 
 class SpillFile {
  public:
