@@ -5,7 +5,7 @@ keeps a quarter of the log's room for short commits, and has a large commit come
 
 ## Problem
 
-The log is one queue, and a commit is durable only when all before it is. Reading the code showed four ways for bulk work
+The log is one queue, and a commit is durable only when all before it is. Reading the code showed six ways for bulk work
 to get ahead of a payment. The figures are from `src/txn/bulk_pace_test.cc`, in simulated time.
 
 | How | Before | Now |
@@ -14,6 +14,11 @@ to get ahead of a payment. The figures are from `src/txn/bulk_pace_test.cc`, in 
 | A commit was one group if it fitted | up to 16 MiB, and half of the cache latched | 1,024 leaves; 1 MiB beside short commits |
 | [Admission](back-pressure.md) slows everybody alike, so a load used up the room between two checkpoints | the longest payment took 206 ms | under 50 ms |
 | A payment that moved its row out of an overlay counted as bulk work | it waited for the slowest keeper, under its lock | it does not wait |
+| The merges of leaves after a mass DELETE were not paced | as fast as one task can | like other bulk work |
+| A bulk UPDATE's snapshot needs the log saved to a file, and every writer stopped when that fell behind | all at 3/8 of the tail | large writes at 3/8, small ones at 5/8 |
+
+The same reading showed that nothing was fetched ahead in a tree while one of its overlays was being folded, so that the
+misses of a payment came one after another for as long as that took. Now the base is fetched ahead as ever.
 
 The committer and the bulk writer also each had their own rule for a slow keeper, with limits of 2 s and 0.25 s.
 

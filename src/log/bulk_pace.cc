@@ -41,6 +41,7 @@ bool BulkPace::is_beside_short_commits() const {
 }
 
 void BulkPace::after_bulk_group(size_t bytes, Lsn end, io::Deadline deadline) {
+  if (bytes == 0) return;
   const Lsn awaited = note_undurable({end, bytes});
   durable_.wait_for(raw(awaited), std::min(io::after(longest_wait_for_the_majority), deadline)).ignore();
 

@@ -70,11 +70,21 @@ std::optional<Merger::Suggestion> Merger::next_suggestion() {
 void Merger::run() {
   while (has_suggestions_.wait(io::no_deadline).ok() && !io::is_cancelled()) {
     io::yield();
-    const std::lock_guard guard(working_);
-    if (const std::optional<Suggestion> suggestion = next_suggestion()) {
-      const Status status = merge_upward(*suggestion, io::after(time_for_one_suggestion));
-      if (status.is(Code::corrupt)) spdlog::error("cannot merge in tree {}: {}", suggestion->root, status);
-    }
+    const Lsn end_before = workshop_.tail.end();
+    take_next_suggestion();
+    // After a mass erasure the merges are bulk work. Others write meanwhile, but a merge moves a page at
+    // most.
+    const Lsn end = workshop_.tail.end();
+    workshop_.tail.bulk_pace().after_bulk_group(std::min<size_t>(end - end_before, page::page_bytes), end,
+                                                io::no_deadline);
+  }
+}
+
+void Merger::take_next_suggestion() {
+  const std::lock_guard guard(working_);
+  if (const std::optional<Suggestion> suggestion = next_suggestion()) {
+    const Status status = merge_upward(*suggestion, io::after(time_for_one_suggestion));
+    if (status.is(Code::corrupt)) spdlog::error("cannot merge in tree {}: {}", suggestion->root, status);
   }
 }
 

@@ -35,6 +35,7 @@ class Merger {
   };
 
   void run();
+  void take_next_suggestion();
   std::optional<Suggestion> next_suggestion();
   Status merge_upward(const Suggestion& suggestion, io::Deadline deadline);
   Result<bool> merge_with_a_sibling(const Destination& node, io::Deadline deadline);

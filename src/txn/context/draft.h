@@ -60,6 +60,9 @@ struct Draft {
 
   // Whether its keys stand for row locks. Whoever replaces a tree holds all of it.
   bool holds_row_locks() const { return kind == Kind::changes || kind == Kind::locks; }
+  bool may_have_spilled(Bytes stored_key) const {
+    return !holds_row_locks() || spilled_keys.may_contain(stored_key);
+  }
 
   Tree* tree;
   Kind kind;

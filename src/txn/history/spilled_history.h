@@ -29,10 +29,13 @@ class SpilledHistory final : public btree::History {
   Status read(Lsn from, std::span<char> out) override;
 
   // Call it before appending. If the background task has fallen behind, it does that task's work,
-  // so that a fast writer cannot overrun a reader.
-  void keep_up() {
-    if (tail_.end() > safe_until_.load(std::memory_order_relaxed) + tail_.capacity_bytes() * 3 / 8) {
-      [[unlikely]] save_what_is_needed();
+  // so that a fast writer cannot overrun a reader. Large writes stop for that well before short ones do,
+  // which therefore do not wait for the disk on account of a bulk UPDATE and its snapshot.
+  enum class Append : uint8_t { large, small };
+  void keep_up(Append append = Append::large) {
+    const uint64_t allowed_bytes = tail_.capacity_bytes() / 8 * (append == Append::large ? 3 : 5);
+    if (tail_.end() > safe_until_.load(std::memory_order_relaxed) + allowed_bytes) [[unlikely]] {
+      save_what_is_needed();
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/readings.h"
 #include "base/testing/status_matchers.h"
 #include "io/real/environment.h"
 #include "io/sim/simulation.h"
@@ -39,6 +40,29 @@ TEST(SpilledHistory, ASnapshotWithinTheBoundIsKeptWhileOthersAppend) {
 
     std::string oldest(sizeof(page::GroupHeader), ' ');
     EXPECT_OK(history.read(snapshot, oldest));
+  });
+}
+
+TEST(SpilledHistory, ALargeWriteStopsToSaveItBeforeASmallOneHasTo) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    log::Tail tail(Lsn{8}, 16 * KiB);
+    Snapshots snapshots(tail);
+    const Snapshots::Loan slot = snapshots.new_slot();
+    slot->pin(tail);
+    SpilledHistory history(simulation.environment(), tail, snapshots, "/", 8 * GiB);
+    page::GroupBuilder builder;
+    const Bytes group = builder.finish();
+    log::Tail::Reservation space = must(tail.reserve(4 * KiB, io::no_deadline));
+    log::Tail::Reservation more = must(tail.reserve(3 * KiB, io::no_deadline));
+    for (log::Tail::Reservation* part : {&space, &more}) {
+      while (part->bytes() >= group.size()) tail.append(*part, group);
+    }
+
+    history.keep_up(SpilledHistory::Append::small);
+    EXPECT_EQ(metric_of(history, "history_file_bytes"), 0);
+    history.keep_up(SpilledHistory::Append::large);
+    EXPECT_GT(metric_of(history, "history_file_bytes"), 0);
   });
 }
 

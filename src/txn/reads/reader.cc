@@ -186,7 +186,7 @@ bool Reader::prefetch_in_each_part(TreeId tree_id,
   if (!own.needs_committed()) return is_missing;
 
   // No lock is held, so it takes a snapshot to keep the base from being destroyed meanwhile.
-  const RootId base = tree->sole_root_at(slot_->pin(engine.tail())).value_or(no_root);
+  const RootId base = tree->lasting_base_at(slot_->pin(engine.tail())).value_or(no_root);
   if (base != no_root) is_missing |= fetch(engine.forest().prefetcher(), base);
   update_pin();
   return is_missing;

@@ -31,6 +31,7 @@ Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadl
   }
   Found found;
   for (const Part& part : parts_) {
+    if (part.is_own && !draft_->may_have_spilled(stored_key)) continue;
     ASSIGN_OR_RETURN(const btree::Lookup lookup,
                      past != nullptr && !part.is_own
                          ? past->get(part.root, stored_key, position_, stored_value, deadline)

@@ -127,6 +127,7 @@ class OverlayFolder::Fold {
 
 void OverlayFolder::start(Overlay overlay) {
   CHECK(!overlay.tree->is_settled());
+  overlay.tree->begin_fold();
   auto fold = std::make_shared<Fold>(store_, std::move(overlay));
   {
     const std::lock_guard guard(latch_);
@@ -136,6 +137,7 @@ void OverlayFolder::start(Overlay overlay) {
     // It gives up only when the database closes.
     if (!retry_until_done("finish a large commit", [&] { return fold->attempt(); }).ok()) return;
     folded_.add();
+    fold->tree().end_fold();  // While whoever would replace the base still waits for the fold.
     // In this order. Once the tree is settled, writers change the base without a look at the overlay, and
     // a row that somebody then moved out of it would be stale.
     {

@@ -51,6 +51,19 @@ TEST_F(Folding, WhileTheLogIsFullReadsGoOnAndWritesAreRefused) {
   });
 }
 
+TEST_F(Folding, LeavesOfTheBaseAreStillFetchedAhead) {
+  tell(options_, [&] {
+    for (uint64_t first = 1000; first < 2000; first += 5) commit_rows(numbered_rows(first, 5, 2000));
+    commit_with_a_stuck_fold();
+    Client payer = impatient_client();
+    size_t missing = 0;
+    for (uint64_t number = 1000; number < 2000; number += 50)
+      missing += payer.prefetch(first_tree, key_of(number));
+    EXPECT_GT(missing, 0);
+    finish_fold();
+  });
+}
+
 TEST_F(Folding, RowsThatChangeBeforeTheFoldComesToThemStayChanged) {
   tell(options_, [&] {
     commit_with_a_stuck_fold();

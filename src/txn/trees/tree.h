@@ -46,6 +46,14 @@ class Tree {
     return root;
   }
 
+  // The base, if whatever replaces it will come after `position`, which was durable before this call.
+  // Nothing replaces a base while an overlay is being folded into it.
+  std::optional<RootId> lasting_base_at(Lsn position) const {
+    return folds_.load() > 0 ? base() : sole_root_at(position);
+  }
+  void begin_fold() { ++folds_; }
+  void end_fold() { --folds_; }
+
   void unsettle() {
     const std::lock_guard guard(latch_);
     ++changes_under_way_;
@@ -76,6 +84,7 @@ class Tree {
   const TreeId id_;
   std::atomic<RootId> base_;
   std::atomic<Lsn> settled_from_ = no_lsn;
+  std::atomic<size_t> folds_ = 0;
   std::atomic<Lsn> creation_ = no_lsn;
   TreeLock lock_;
   SpilledLocks spilled_locks_;

@@ -47,7 +47,8 @@ class TreeStore {
   template <typename... Validator>
   Result<Lsn> apply(std::span<const btree::Mutation> mutations, io::Deadline deadline,
                     Validator... validator) {
-    history_.keep_up();
+    using enum SpilledHistory::Append;
+    history_.keep_up(mutations.size() > mutations_of_a_small_append ? large : small);
     return forest_.apply(mutations, deadline, validator...);
   }
 
@@ -58,6 +59,8 @@ class TreeStore {
   size_t discarded_count() const;
 
  private:
+  static constexpr size_t mutations_of_a_small_append = 16;
+
   struct Discarded {
     RootId root;
     Lsn unused_from;
