@@ -32,7 +32,7 @@ struct Forest::Parts {
   Workshop workshop;
   Splitter splitter;
   Merger merger;
-  Counter verified_pages;
+  VerifyProgress verify_progress;
 };
 
 Forest::Forest(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -130,7 +130,7 @@ Result<std::vector<RootId>> Forest::list_trees(io::Deadline deadline) {
 }
 
 Result<TreeSummary> Forest::verify(io::Deadline deadline) {
-  return verify_all_trees(parts_->workshop, parts_->verified_pages, deadline);
+  return verify_all_trees(parts_->workshop, parts_->verify_progress, deadline);
 }
 
 Result<uint64_t> Forest::count_pages(RootId root, io::Deadline deadline, size_t sample_nodes) {
@@ -143,7 +143,9 @@ void Forest::report(MetricsVisitor& visitor) const {
   visitor.counter("node_splits_total", "B+tree nodes that were split", parts_->splitter.splits());
   visitor.counter("node_merges_total", "B+tree nodes that were merged", parts_->merger.merges());
   visitor.counter("verified_pages_total", "B+tree nodes that verify has checked",
-                  parts_->verified_pages.value());
+                  parts_->verify_progress.walked_pages.value());
+  visitor.counter("outlined_pages_total", "Pages that the stores have checked for verify",
+                  parts_->verify_progress.outlined_pages.value());
 }
 
 }  // namespace spillway::btree

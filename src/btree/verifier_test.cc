@@ -25,25 +25,39 @@ void fill(TestForest& forest, RootId root, uint64_t count) {
 
 // What verify() says after `damage` has been done, in one group, to a root and its second child.
 template <typename Damage>
-std::string complaint_after(Damage damage) {
+std::string complaint_after(Damage damage, bool is_cached) {
   io::Simulation simulation(1);
   std::string complaint;
   simulation.run([&] {
     TestForest forest(simulation.environment(), 32);
     fill(forest, first_root, 12);
-    Workshop workshop(forest.pool(), forest.tail());
-    ASSERT_OK(workshop.allocator.open(first_root, io::no_deadline));
+    auto workshop = std::make_unique<Workshop>(forest.pool(), forest.tail());
+    ASSERT_OK(workshop->allocator.open(first_root, io::no_deadline));
     const PageId root = page_of(first_root);
     const PageId child =
-        child_at(*must(workshop.navigator.latch(root, pool::Need::whole(), io::no_deadline)), 1);
+        child_at(*must(workshop->navigator.latch(root, pool::Need::whole(), io::no_deadline)), 1);
     {
-      PageGroup group = workshop.new_group(io::no_deadline);
+      PageGroup group = workshop->new_group(io::no_deadline);
       ASSERT_OK(prepare_to_retire(child, {root}, group));
-      damage(workshop.allocator, group, group[root], group[child]);
+      damage(workshop->allocator, group, group[root], group[child]);
       group.commit();
     }
+    if (!is_cached) {
+      ASSERT_OK(forest.tail().wait_durable(forest.tail().end(), io::no_deadline));
+      workshop.reset();
+      forest.crash_and_recover();
+    }
     complaint = forest->verify(io::no_deadline).status().message();
+    EXPECT_EQ(metric_of(*forest, "outlined_pages_total") == 0, is_cached);
   });
+  return complaint;
+}
+
+// It must be the same whether the primary checks the leaves or the stores do (V3).
+template <typename Damage>
+std::string complaint_after(Damage damage) {
+  const std::string complaint = complaint_after(damage, /*is_cached=*/true);
+  EXPECT_EQ(complaint_after(damage, /*is_cached=*/false), complaint);
   return complaint;
 }
 
@@ -68,6 +82,28 @@ TEST(Verifier, FindsPagesThatAreInNoTree) {
                 group.redo().begin_format(root.id(), {.root = first_root});
               }),
               HasSubstr("is allocated, but in no tree"));
+}
+
+TEST(Verifier, FindsALeafOfAnotherTree) {
+  EXPECT_THAT(complaint_after([](Allocator&, PageGroup& group, const page::Page&, const page::Page& child) {
+                group.redo().begin_format(child.id(), {.root = RootId{999}, .fences = child.fences()});
+              }),
+              HasSubstr("is not the node expected"));
+}
+
+TEST(Verifier, CountsEveryLeafAndReadsNone) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    TestForest forest(simulation.environment(), 48, 64 * MiB);
+    fill(forest, first_root, 1000);
+    ASSERT_OK(forest.tail().wait_durable(forest.tail().end(), io::no_deadline));
+    forest.crash_and_recover();
+    const uint64_t reads_before = forest.storage().pages_read();
+    const TreeSummary summary = must(forest->verify(io::no_deadline));
+    EXPECT_EQ(summary.entries, 1000);
+    EXPECT_GT(summary.leaves, 5 * summary.inner_nodes);
+    EXPECT_LE(forest.storage().pages_read() - reads_before, summary.inner_nodes + 2);
+  });
 }
 
 TEST(Verifier, HoldsUpNoSplit) {

@@ -2,6 +2,8 @@
 // Any task may call it. It tries other replicas and waits for lagging ones until the deadline.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -10,6 +12,7 @@
 #include "base/status.h"
 #include "io/network.h"
 #include "io/tasks/clock.h"
+#include "page/leaf_outline.h"
 #include "page/page.h"
 
 namespace spillway::page {
@@ -17,6 +20,21 @@ namespace spillway::page {
 enum class ReadPriority : uint8_t {
   demand,      // A transaction waits for it.
   background,  // A read ahead, which must not delay demands.
+};
+
+struct PageRange {
+  PageId first;
+  PageId end;
+
+  uint64_t size() const { return raw(end) - raw(first); }
+};
+
+struct OutlineQuery {
+  std::span<const PageRange> ranges;
+  Lsn position;  // Durable. Each outline is of the page as it was then, or at any later time.
+  io::Deadline deadline;
+  // Is given the outlines of the pages from `first` on, all in one range. It runs on the caller's worker.
+  absl::FunctionRef<void(PageId first, std::span<const LeafOutline>)> take;
 };
 
 class PageSource {
@@ -31,6 +49,10 @@ class PageSource {
   // `settled_end` (R8); no_lsn for a page that is free or was never written. A page that has changed since
   // `settled_end` may be given any of its later versions: the caller made those, and knows better.
   virtual Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) = 0;
+
+  // Has the stores build and check the pages, and pass on only their outlines, in any order. It leaves out
+  // what no store can give: the caller then has to read those pages, and so learns why.
+  virtual void read_outlines(const OutlineQuery& /*query*/) {}
 
   // The nodes that take orders to send a page to a memory node (page/transfer/protocol.h). The same ones
   // have the pages that follow it, up to `end`. It never suspends.

@@ -142,6 +142,8 @@ KeptPage BufferPool::keep(PageId id) {
   return {std::move(frame), PinnedPage(id, parts_->directory[id])};
 }
 
+page::PageSource& BufferPool::storage() { return parts_->shared.storage; }
+
 void BufferPool::set_memory_nodes(const std::vector<memory::Member>& members) {
   parts_->remote.set_members(members);
 }

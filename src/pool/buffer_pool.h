@@ -95,6 +95,9 @@ class BufferPool {
   // nothing, and does nothing if an eighth of the pool is kept already.
   KeptPage keep(PageId id);
 
+  // For what is asked of storage and needs no frame.
+  page::PageSource& storage();
+
   // Replaces the membership, at any time. It waits a moment for new nodes to answer.
   void set_memory_nodes(const std::vector<memory::Member>& members);
   std::vector<memory::MemberStatus> memory_nodes() const;

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "btree/access/node.h"
 #include "btree/structure/region_map.h"
+#include "io/tasks/preemption.h"
 
 namespace spillway::btree {
 namespace {
@@ -163,6 +164,7 @@ Status Allocator::for_each_used_page(io::Deadline deadline, absl::FunctionRef<vo
     for (uint64_t i = 0; i < pages_per_region; ++i) {
       const PageId id{region * pages_per_region + i};
       if (const Use use = use_in(*map, id); use != Use::free) visit(id, use);
+      RETURN_IF_ERROR(io::preemption_point());
     }
   }
   return {};

@@ -7,20 +7,36 @@
 namespace spillway::cli {
 namespace {
 
+// One stage of the primary's check. Its counter of pages also has those of earlier runs.
+class StageMeter {
+ public:
+  explicit StageMeter(std::string stage) : stage_(std::move(stage)) {}
+
+  void note(uint64_t counter, uint64_t total_bytes) {
+    const uint64_t pages = counter - std::min(counter, earlier_pages_.value_or(counter));
+    if (!earlier_pages_) earlier_pages_ = counter;
+    const uint64_t bytes = pages * page::page_bytes;
+    // Until the stage begins, its clock is started anew each time.
+    if (pages == 0) meter_.emplace(show_progress, stage_, total_bytes);
+    if (std::exchange(bytes_, bytes) != bytes) meter_.value().set(bytes, bytes);
+  }
+
+ private:
+  const std::string stage_;
+  std::optional<uint64_t> earlier_pages_;
+  std::optional<storage::ProgressMeter> meter_;
+  uint64_t bytes_ = 0;
+};
+
 void show_progress_of_walk(Target& target) {
-  std::optional<storage::ProgressMeter> meter;
-  uint64_t earlier_pages = 0;  // Checked by other runs.
+  StageMeter leaves("checking the leaves");
+  StageMeter trees("walking the trees");
   do {
     const Result<cluster::Survey> survey = target.survey();
     if (!survey.ok() || survey->primary() == nullptr) continue;
     const cluster::NodeStatus& primary = survey->primary()->status;
-    if (!meter) {
-      meter.emplace(show_progress, "walking the trees", primary.counters.data_bytes);
-      earlier_pages = primary.verified_pages;
-    }
-    const uint64_t bytes =
-        (std::max(primary.verified_pages, earlier_pages) - earlier_pages) * page::page_bytes;
-    meter->set(bytes, bytes);
+    leaves.note(primary.outlined_pages, primary.counters.data_bytes);
+    trees.note(primary.verified_pages, primary.counters.data_bytes);
   } while (io::sleep_for(std::chrono::seconds(1)).ok());
 }
 

@@ -87,6 +87,7 @@ struct NodeStatus {
   Statistics counters;
   double commit_p99_ms = 0;  // Over the last second.
   sql::LockFindings locks;
+  uint64_t outlined_pages = 0;
   uint64_t verified_pages = 0;
   std::vector<MemoryLink> memory_links;
   std::vector<LogLink> log_links;
@@ -96,7 +97,7 @@ struct NodeStatus {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, trouble, version, pid, uptime_s,
                                                 resident_bytes, held_bytes, epoch, counters, commit_p99_ms,
-                                                verified_pages, memory_links, log_links, store_links,
-                                                removed_nodes, orders, locks)
+                                                outlined_pages, verified_pages, memory_links, log_links,
+                                                store_links, removed_nodes, orders, locks)
 
 }  // namespace spillway::cluster

@@ -92,6 +92,7 @@ NodeStatus Primary::status() const {
                                    .answers = node.health != memory::Health::down,
                                    .draining = node.member.draining});
   }
+  status.outlined_pages = readings.level("outlined_pages_total");
   status.verified_pages = readings.level("verified_pages_total");
   for (const io::Address& node : database_->storage_nodes()) {
     const uint64_t lag_bytes = readings.level("storage_node_lag_bytes", node.to_string());

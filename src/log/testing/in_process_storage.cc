@@ -106,4 +106,18 @@ Status InProcessStorage::read_versions(PageId first, Lsn, std::span<Lsn> out, io
   return {};
 }
 
+void InProcessStorage::read_outlines(const page::OutlineQuery& query) {
+  CHECK(query.position <= tail_->durable());
+  for (const page::PageRange& range : query.ranges) {
+    std::vector<page::LeafOutline> outlines(range.size());
+    std::unique_lock lock(latch_);
+    for (auto page = pages_.lower_bound(range.first); page != pages_.lower_bound(range.end); ++page) {
+      outlines[raw(page->first) - raw(range.first)] = page::LeafOutline::of(page->second);
+    }
+    lock.unlock();
+    io::yield();  // So that they are out of date when they arrive.
+    query.take(range.first, outlines);
+  }
+}
+
 }  // namespace spillway::log

@@ -44,6 +44,7 @@ class InProcessStorage : public page::PageSource {
   Status read(PageId id, Lsn version, page::Page& out, page::ReadPriority priority,
               io::Deadline deadline) override;
   Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) override;
+  void read_outlines(const page::OutlineQuery& query) override;
   Location locate(PageId id) override;
 
  private:

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "storage/client/outline_reader.h"
+
 namespace spillway::storage {
 namespace {
 
@@ -127,6 +129,10 @@ Status PageClient::read_versions(PageId first, Lsn settled_end, std::span<Lsn> o
     RETURN_IF_ERROR(status.with_context("reading the versions of pages from storage"));
   }
   return {};
+}
+
+void PageClient::read_outlines(const page::OutlineQuery& query) {
+  read_outlines_from_stores(environment_, cluster_, *this, query);
 }
 
 PageClient::Location PageClient::locate(PageId id) {

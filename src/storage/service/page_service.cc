@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "page/leaf_outline.h"
 
 namespace spillway::storage {
 namespace {
@@ -69,6 +70,8 @@ Status PageService::answer_primary(const Request& request) {
       return read_page(request);
     case MessageKind::read_versions:
       return read_versions(request);
+    case MessageKind::read_outlines:
+      return read_outlines(request);
     default:
       return error(Code::invalid_argument, "unknown request {} from a primary", raw(request.kind));
   }
@@ -128,6 +131,30 @@ Status PageService::read_versions(const Request& request) {
                    reader_.read_versions(wanted.first, wanted.count, wanted.position,
                                          io::after(primary_patience), PageReader::FreePages::absent));
   return send_data(request.channel, request.id, bytes_of_all(versions), io::after(longest_send));
+}
+
+Status PageService::read_outlines(const Request& request) {
+  ASSIGN_OR_RETURN(const auto wanted, parse<OutlinesRequest>(request.body));
+  const PageId end = wanted.first + wanted.count;
+  if (wanted.count > OutlinesRequest::max_count || end < wanted.first) {
+    return error(Code::invalid_argument, "a request for {} outlines is too large", wanted.count);
+  }
+  std::vector<page::LeafOutline> outlines(wanted.count);
+  const auto page = std::make_unique<page::Page>();
+  const auto add_outline = [&](Bytes image) {
+    const uint64_t index = raw(page::Page::id_in_image(image)) - raw(wanted.first);
+    // An image opens only if its keys are in order and within its fences.
+    if (index < outlines.size() && page->read_image(image).ok())
+      outlines[index] = page::LeafOutline::of(*page);
+    return Status();
+  };
+  const Layout& layout = table_.layout();
+  for (uint64_t done = 0; done < wanted.count;
+       done += layout.extent_pages - layout.slot_of(wanted.first + done)) {
+    RETURN_IF_ERROR(
+        scan_beside_commits(layout.extent_of(wanted.first + done), wanted.position, no_lsn, add_outline));
+  }
+  return send_data(request.channel, request.id, bytes_of_all(outlines), io::after(longest_send));
 }
 
 Status PageService::read_latest_page(const Request& request) {

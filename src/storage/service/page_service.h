@@ -55,6 +55,7 @@ class PageService {
                            std::vector<std::string>& images);
   size_t store_count() const;
   Status read_versions(const Request& request);
+  Status read_outlines(const Request& request);
   Status read_latest_page(const Request& request);
   Status read_placement(const Request& request);
   Status list_extents(const Request& request);

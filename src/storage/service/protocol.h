@@ -24,6 +24,8 @@ enum class MessageKind : io::MessageType {
   // From a backup, or from `verify`.
   copy_changes = 32,  // ChangesRequest; answered by the versions as `data`, and then like copy_extent.
   digest_extent,      // ExtentRequest; answered by `data`, which has a PageDigest for each page.
+  // From a primary, for `verify`.
+  read_outlines,  // OutlinesRequest; answered by `data`, which has a LeafOutline for each page.
 
   page = 64,  // With the image as the attachment.
   data,       // With the answer after the number.
@@ -39,6 +41,14 @@ struct PageRequest {
 
 struct VersionsRequest {
   static constexpr uint64_t max_count = 64 * 1024;
+
+  PageId first;
+  uint64_t count;
+  Lsn position;
+};
+
+struct OutlinesRequest {
+  static constexpr uint64_t max_count = 2048;
 
   PageId first;
   uint64_t count;
