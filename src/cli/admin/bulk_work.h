@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "cli/node/access.h"
+#include "cli/node/allocator.h"
 #include "io/real/environment.h"
 
 namespace spillway::cli {
@@ -18,6 +19,7 @@ inline void show_progress(const std::string& line) { fmt::print(stderr, "{}\n", 
 
 inline Status run_bulk_work(const Access& access, const std::function<Status(io::Environment&)>& work) {
   ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(access));
+  keep_freed_memory_for_reuse();
   io::RealEnvironment environment({.workers = workers_for_bulk_work(), .credentials = credentials});
   return environment.run([&] { return work(environment); });
 }

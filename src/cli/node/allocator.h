@@ -6,4 +6,8 @@ namespace spillway::cli {
 // own peak until it is busy again, and the memory budget says little about what is resident.
 void return_freed_memory_promptly();
 
+// The opposite, for work that goes through one large buffer after the other. Faulting each of them in anew
+// took a third of a restore's time.
+void keep_freed_memory_for_reuse();
+
 }  // namespace spillway::cli

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "cli/node/allocator.h"
 #include "cli/node/directory_lock.h"
 #include "cli/node/systemd.h"
 #include "cluster/node/presence.h"
@@ -192,6 +193,7 @@ Status run_backup_server(const NodeProcess& process) {
   log_to_standard_error("backup-server");
   ASSIGN_OR_RETURN(io::Credentials credentials, load_node_credentials(process.access, io::Principal::backup));
   if (!process.self.address.is_loopback()) credentials.encrypts_on_loopback = true;
+  keep_freed_memory_for_reuse();
   block_signals();
   io::RealEnvironment environment(
       {.workers = process.workers, .thread_name = "backup", .credentials = credentials});

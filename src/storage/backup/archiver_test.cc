@@ -52,7 +52,7 @@ class ArchivingNode {
   Status check_archive_has_all() {
     return machine_.run([&]() -> Status {
       ASSIGN_OR_RETURN(const Destination archive, open_destination(machine_, "/archive", {}));
-      const auto ignore = [](Bytes) { return Status(); };
+      const auto ignore = [](const ExcerptsByShard&) { return Status(); };
       ASSIGN_OR_RETURN(const ArchiveEnd end,
                        read_archive(machine_, archive, {options_.cluster}, ignore, quietly));
       return end.position == model_.end() ? Status() : error(Code::corrupt, "it ends at {}", end.position);

@@ -107,8 +107,9 @@ Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSour
   if (!archive) return check;
 
   const ArchiveQuery query{label.plan.cluster, label.position, source.until, label.plan.layout};
-  ASSIGN_OR_RETURN(const ArchiveEnd end,
-                   read_archive(environment, *archive, query, [](Bytes) { return Status(); }, show));
+  ASSIGN_OR_RETURN(
+      const ArchiveEnd end,
+      read_archive(environment, *archive, query, [](const ExcerptsByShard&) { return Status(); }, show));
   check.end_of_archive = {end.position, std::max(end.time.value_or(label.taken_at), label.taken_at)};
   return check;
 }

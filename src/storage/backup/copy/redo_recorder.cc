@@ -95,7 +95,7 @@ Status RedoRecorder::save() {
   // A power cut that lost this name and kept a later one would leave a gap, and make all pieces stale.
   RETURN_IF_ERROR(environment_.disk().sync_directory(directory_));
   segments_.push_back(name);
-  unsaved_ = {};
+  unsaved_ = ExcerptsByShard(shard_count);
   unsaved_bytes_ = 0;
   return {};
 }
@@ -112,7 +112,7 @@ Status RedoRecorder::skip_freed_log() {
 
 // An empty segment marks the place. It is written before the old ones go, so some start is always on disk.
 Status RedoRecorder::start_at(Lsn position) {
-  unsaved_ = {};
+  unsaved_ = ExcerptsByShard(shard_count);
   unsaved_bytes_ = 0;
   const SegmentName mark{position, position};
   RETURN_IF_ERROR(write_segment(environment_.disk(), directory_, plan_.id, mark, unsaved_).status());

@@ -47,7 +47,7 @@ class RedoRecorder {
 
   std::vector<SegmentName> segments_;  // Never empty, once it is open.
   Lsn recorded_{};
-  ExcerptsByShard unsaved_;
+  ExcerptsByShard unsaved_ = ExcerptsByShard(shard_count);
   uint64_t unsaved_bytes_ = 0;
   io::Instant saved_at_ = io::now();
   size_t times_found_freed_ = 0;

@@ -4,7 +4,6 @@
 
 #include "base/checksum.h"
 #include "io/tasks/preemption.h"
-#include "storage/backup/format/redo_segment.h"
 
 namespace spillway::storage {
 namespace {
@@ -68,9 +67,7 @@ std::string archive_directory_of(const std::string& archive, ClusterId cluster) 
 
 Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query) {
   if (query.layout.extent_pages == 0) return error(Code::invalid_argument, "an extent cannot be empty");
-  ArchiveExcerpt excerpt{.end = query.from};
-  // Its LSN adds about a sixth to a payment's record. Growing by steps would touch twice the memory.
-  excerpt.records.reserve(file.size() * query.wanted.size() / shard_count * 5 / 4);
+  ArchiveExcerpt excerpt{.end = query.from, .records = ExcerptsByShard(shard_count)};
   while (const std::optional<ArchiveChunk> chunk = ArchiveChunk::find(query.cluster, file)) {
     if (chunk->end() <= excerpt.end) continue;
     if (chunk->start > excerpt.end || chunk->seen_at > query.until) {
@@ -81,9 +78,8 @@ Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query)
       page::RecordReader records(chunk->groups.substr(excerpt.end - chunk->start), excerpt.end);
       while (const std::optional<page::Record> record = records.next()) {
         RETURN_IF_ERROR(io::preemption_point());
-        if (query.wanted.contains(shard_of(query.layout.extent_of(record->page)))) {
-          add_to_excerpt(*record, excerpt.records);
-        }
+        const Shard shard = shard_of(query.layout.extent_of(record->page));
+        if (query.wanted.contains(shard)) add_to_excerpt(*record, excerpt.records[shard]);
       }
       RETURN_IF_ERROR(records.status());
     }

@@ -7,6 +7,7 @@
 
 #include "io/tasks/clock.h"
 #include "page/redo.h"
+#include "storage/backup/format/redo_segment.h"
 #include "storage/placement/shards.h"
 
 namespace spillway::storage {
@@ -59,7 +60,7 @@ struct ArchiveExcerpt {
   Lsn end{};
   io::WallTime seen_at;  // Of the last chunk, if there was any.
   Stop stop = Stop::end_of_file;
-  std::string records;  // Of the wanted shards.
+  ExcerptsByShard records;
 
   static Result<ArchiveExcerpt> of(Bytes file, const ArchiveQuery& query);
   static auto fields(auto& e) { return std::tie(e.end, e.seen_at, e.stop, e.records); }

@@ -1,5 +1,7 @@
 #include "storage/backup/format/redo_segment.h"
 
+#include <array>
+
 #include "base/checksum.h"
 
 namespace spillway::storage {
@@ -20,6 +22,7 @@ struct SegmentIndex {
 
 Result<uint64_t> write_segment(io::Disk& disk, const std::string& directory, BackupId backup,
                                const SegmentName& name, const ExcerptsByShard& excerpts) {
+  CHECK(excerpts.size() == shard_count);
   SegmentIndex index{backup, name};
   for (Shard shard = 0; shard < shard_count; ++shard) {
     index.sections[shard] = {static_cast<uint32_t>(excerpts[shard].size()), crc32c(excerpts[shard])};
@@ -32,8 +35,8 @@ Result<uint64_t> write_segment(io::Disk& disk, const std::string& directory, Bac
   return file.finish();
 }
 
-Result<std::string> read_segment(io::Disk& disk, const std::string& directory, BackupId backup,
-                                 const SegmentName& name, const ShardSet& wanted) {
+Result<ExcerptsByShard> read_segment(io::Disk& disk, const std::string& directory, BackupId backup,
+                                     const SegmentName& name, const ShardSet& wanted) {
   ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk.open(path_in(directory, name.to_string()), {}));
   std::string head(sizeof(SegmentIndex) + sizeof(uint32_t), '\0');
   RETURN_IF_ERROR(file->read(backup_file_header_bytes, head));
@@ -45,19 +48,18 @@ Result<std::string> read_segment(io::Disk& disk, const std::string& directory, B
     return error(Code::corrupt, "it belongs to another backup, or has been renamed");
   }
 
-  std::string excerpt;
+  ExcerptsByShard excerpts(shard_count);
   uint64_t offset = backup_file_header_bytes + head.size();
   for (Shard shard = 0; shard < shard_count; offset += index.sections[shard++].size) {
     const auto [size, checksum] = index.sections[shard];
     if (!wanted.contains(shard) || size == 0) continue;
-    excerpt.resize(excerpt.size() + size);
-    const std::span<char> section = std::span(excerpt).last(size);
-    RETURN_IF_ERROR(file->read(offset, section));
-    if (crc32c({section.data(), size}) != checksum) {
+    excerpts[shard].resize(size);
+    RETURN_IF_ERROR(file->read(offset, excerpts[shard]));
+    if (crc32c(excerpts[shard]) != checksum) {
       return error(Code::corrupt, "it is damaged: the redo of shard {} fails its checksum", shard);
     }
   }
-  return excerpt;
+  return excerpts;
 }
 
 }  // namespace spillway::storage

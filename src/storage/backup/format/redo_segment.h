@@ -2,7 +2,7 @@
 // is being restored reads only the redo of its own shards.
 #pragma once
 
-#include <array>
+#include <vector>
 
 #include "page/redo.h"
 #include "storage/backup/format/backup_file.h"
@@ -26,14 +26,15 @@ Status for_each_in_excerpt(Bytes excerpt, Visit visit) {
   return in.finish("excerpt of the log");
 }
 
-using ExcerptsByShard = std::array<std::string, shard_count>;
+// One for each shard, which is empty if that was not asked for.
+using ExcerptsByShard = std::vector<std::string>;
 
 // Returns the size of the file.
 Result<uint64_t> write_segment(io::Disk& disk, const std::string& directory, BackupId backup,
                                const SegmentName& name, const ExcerptsByShard& excerpts);
 
-// Returns the sections of the `wanted` shards as one excerpt. It reads and checks no others.
-Result<std::string> read_segment(io::Disk& disk, const std::string& directory, BackupId backup,
-                                 const SegmentName& name, const ShardSet& wanted);
+// It reads and checks only the sections of the `wanted` shards.
+Result<ExcerptsByShard> read_segment(io::Disk& disk, const std::string& directory, BackupId backup,
+                                     const SegmentName& name, const ShardSet& wanted);
 
 }  // namespace spillway::storage

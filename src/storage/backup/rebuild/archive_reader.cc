@@ -13,7 +13,7 @@ constexpr size_t archive_files_at_once = 4;
 class ArchiveReader {
  public:
   ArchiveReader(io::Environment& environment, std::vector<ArchiveFile> files, const ArchiveQuery& query,
-                absl::FunctionRef<Status(Bytes)> take, const ShowProgress& show)
+                TakeRedo take, const ShowProgress& show)
       : environment_(environment),
         files_(std::move(files)),
         query_(query),
@@ -75,7 +75,7 @@ class ArchiveReader {
   io::Environment& environment_;
   const std::vector<ArchiveFile> files_;
   const ArchiveQuery query_;
-  const absl::FunctionRef<Status(Bytes)> take_;
+  const TakeRedo take_;
   ArchiveEnd end_;
   ProgressMeter meter_;
   bool is_too_late_ = false;
@@ -111,8 +111,7 @@ Result<std::vector<ArchiveFile>> list_archive(const Destination& archive, Cluste
 }
 
 Result<ArchiveEnd> read_archive(io::Environment& environment, const Destination& archive,
-                                const ArchiveQuery& query, absl::FunctionRef<Status(Bytes)> take,
-                                const ShowProgress& show) {
+                                const ArchiveQuery& query, TakeRedo take, const ShowProgress& show) {
   const std::string name =
       archive.repositories.front()->describe(archive_directory_of(archive.path, query.cluster));
   ASSIGN_OR_RETURN(std::vector<ArchiveFile> files, list_archive(archive, query.cluster));

@@ -31,9 +31,10 @@ struct ArchiveEnd {
   std::optional<io::WallTime> time;  // Of the last redo, if there was any.
 };
 
-// Passes on one excerpt after the other, in the order of the log.
+using TakeRedo = absl::FunctionRef<Status(const ExcerptsByShard&)>;
+
+// Passes on one stretch of the log after the other.
 Result<ArchiveEnd> read_archive(io::Environment& environment, const Destination& archive,
-                                const ArchiveQuery& query, absl::FunctionRef<Status(Bytes excerpt)> take,
-                                const ShowProgress& show);
+                                const ArchiveQuery& query, TakeRedo take, const ShowProgress& show);
 
 }  // namespace spillway::storage

@@ -1,7 +1,6 @@
 #include "storage/backup/rebuild/rebuild.h"
 
 #include <algorithm>
-#include <bit>
 #include <deque>
 
 #include "io/tasks/preemption.h"
@@ -14,6 +13,12 @@
 namespace spillway::storage {
 namespace {
 
+uint64_t total_size(const std::vector<std::string>& strings) {
+  uint64_t bytes = 0;
+  for (const std::string& string : strings) bytes += string.size();
+  return bytes;
+}
+
 class Rebuild {
  public:
   Rebuild(io::Environment& environment, const std::vector<BackupPart>& parts, const RebuildOptions& options,
@@ -23,7 +28,7 @@ class Rebuild {
         label_(parts.front().label()),
         options_(options),
         show_(show) {
-    const size_t spool_count = std::bit_floor(std::min(options.extents_at_once, most_spools));
+    const size_t spool_count = std::min(options.extents_at_once, most_spools);
     while (spools_.size() < spool_count) {
       spools_.emplace_back(environment.disk(), options.temporary_directory,
                            options.redo_memory_bytes / spool_count);
@@ -41,9 +46,9 @@ class Rebuild {
     ProgressMeter meter(show_, "reading the backup's redo", segments);
     for (const BackupPart& part : parts_) {
       for (const SegmentName& segment : part.label().segments) {
-        ASSIGN_OR_RETURN(const std::string excerpt, read_redo(part, segment));
-        RETURN_IF_ERROR(sort(excerpt, label_.position));
-        meter.add(1, excerpt.size());
+        ASSIGN_OR_RETURN(const ExcerptsByShard excerpts, read_redo(part, segment));
+        RETURN_IF_ERROR(sort(excerpts, label_.position));
+        meter.add(1, total_size(excerpts));
       }
     }
     return {};
@@ -53,7 +58,7 @@ class Rebuild {
     if (options_.archive == nullptr) return RestorePoint{label_.position, label_.taken_at};
     const ArchiveQuery query{label_.plan.cluster, label_.position, options_.until, label_.plan.layout,
                              options_.shards};
-    const auto take = [this](Bytes excerpt) { return sort(excerpt, max_lsn); };
+    const auto take = [this](const ExcerptsByShard& excerpts) { return sort(excerpts, max_lsn); };
     ASSIGN_OR_RETURN(const ArchiveEnd end, read_archive(environment_, *options_.archive, query, take, show_));
     return RestorePoint{end.position, std::max(end.time.value_or(label_.taken_at), label_.taken_at)};
   }
@@ -81,23 +86,21 @@ class Rebuild {
                                   const auto [work, extent] = jobs[index];
                                   ASSIGN_OR_RETURN(const std::vector<std::string> images, build(extent));
                                   RETURN_IF_ERROR(take(extent, images));
-                                  uint64_t bytes = 0;
-                                  for (const std::string& image : images) bytes += image.size();
-                                  meter.add(work, bytes);
+                                  meter.add(work, total_size(images));
                                   return {};
                                 });
   }
 
  private:
-  static constexpr size_t most_spools = 4;
+  static constexpr size_t most_spools = 8;
   // Roughly how much longer it takes to apply a byte of redo than to copy a byte of an image.
   static constexpr uint64_t work_of_redo_byte = 4;
 
-  Result<std::string> read_redo(const BackupPart& part, const SegmentName& segment) const {
+  Result<ExcerptsByShard> read_redo(const BackupPart& part, const SegmentName& segment) const {
     const ShardSet wanted = options_.shards & part.label().plan.shards();
-    if (wanted.empty()) return std::string();
+    if (wanted.empty()) return ExcerptsByShard();
     const std::string& directory = part.chain.front().directory;
-    Result<std::string> excerpt = part.repository->read_redo(directory, label_.plan.id, segment, wanted);
+    Result<ExcerptsByShard> excerpt = part.repository->read_redo(directory, label_.plan.id, segment, wanted);
     const std::string path = part.repository->describe(path_in(directory, segment.to_string()));
     if (excerpt.status().is(Code::not_found))
       return error(Code::corrupt, "the backup is damaged: {} is missing", path);
@@ -105,22 +108,28 @@ class Rebuild {
     return excerpt;
   }
 
-  size_t spool_of(ExtentId extent) const { return raw(extent) & (spools_.size() - 1); }
+  size_t spool_of(ExtentId extent) const { return shard_of(extent) % spools_.size(); }
 
-  // Each task reads all of the excerpt, which costs little beside filing the records of its own extents.
-  Status sort(Bytes excerpt, Lsn end) {
-    return for_each_in_parallel(environment_, spools_.size(), spools_.size(), [&](size_t spool) {
-      return for_each_in_excerpt(excerpt, [&](const page::Record& record) {
-        const ExtentId extent = label_.plan.layout.extent_of(record.page);
-        // The placement is that of the old cluster's stores.
-        if (spool_of(extent) != spool || record.lsn >= end || record.page >= Placement::page_id)
-          return Status();
-        RETURN_IF_ERROR(io::preemption_point());
-        const auto piece = as_of_.find(extent);
-        return piece != as_of_.end() && record.lsn < piece->second ? Status()
-                                                                   : spools_[spool].add(extent, record);
-      });
+  Status sort(const ExcerptsByShard& excerpts, Lsn end) {
+    return for_each_in_parallel(environment_, spools_.size(), spools_.size(), [&](size_t spool) -> Status {
+      for (size_t shard = spool; shard < excerpts.size(); shard += spools_.size()) {
+        RETURN_IF_ERROR(for_each_in_excerpt(
+            excerpts[shard], [&](const page::Record& record) { return add_to_spool(record, shard, end); }));
+      }
+      return {};
     });
+  }
+
+  Status add_to_spool(const page::Record& record, size_t shard, Lsn end) {
+    RETURN_IF_ERROR(io::preemption_point());
+    // The placement is that of the old cluster's stores.
+    if (record.lsn >= end || record.page >= Placement::page_id) return {};
+    const ExtentId extent = label_.plan.layout.extent_of(record.page);
+    if (shard_of(extent) != shard)
+      return error(Code::corrupt, "the redo of page {} came with that of shard {}", record.page, shard);
+    const auto piece = as_of_.find(extent);
+    if (piece != as_of_.end() && record.lsn < piece->second) return {};
+    return spools_[spool_of(extent)].add(extent, record);
   }
 
   Result<std::vector<std::string>> build(ExtentId extent) const {
@@ -149,7 +158,7 @@ class Rebuild {
   const RebuildOptions& options_;
   const ShowProgress& show_;
   absl::flat_hash_map<ExtentId, Lsn> as_of_;  // Of each wanted piece.
-  std::deque<RedoSpool> spools_;              // A power of two of them.
+  std::deque<RedoSpool> spools_;              // Each has the redo of some shards.
 };
 
 }  // namespace

@@ -33,9 +33,9 @@ class RemoteRepository final : public Repository {
                                               const PieceChain& chain) override {
     return ask<std::vector<std::string>>(RepositoryMessage::read_pages, directory, chain);
   }
-  Result<std::string> read_redo(const std::string& directory, BackupId backup, const SegmentName& segment,
-                                const ShardSet& wanted) override {
-    return ask<std::string>(RepositoryMessage::read_redo, directory, backup, segment, wanted);
+  Result<ExcerptsByShard> read_redo(const std::string& directory, BackupId backup, const SegmentName& segment,
+                                    const ShardSet& wanted) override {
+    return ask<ExcerptsByShard>(RepositoryMessage::read_redo, directory, backup, segment, wanted);
   }
   Result<ArchiveExcerpt> read_archive(const std::string& path, const ArchiveQuery& query) override {
     return ask<ArchiveExcerpt>(RepositoryMessage::read_archive, path, query);

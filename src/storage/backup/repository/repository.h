@@ -70,8 +70,8 @@ class Repository {
   virtual Result<std::string> read(const std::string& path) = 0;
   virtual Result<std::vector<std::string>> read_pages(const std::string& directory,
                                                       const PieceChain& chain) = 0;
-  virtual Result<std::string> read_redo(const std::string& directory, BackupId backup,
-                                        const SegmentName& segment, const ShardSet& wanted) = 0;
+  virtual Result<ExcerptsByShard> read_redo(const std::string& directory, BackupId backup,
+                                            const SegmentName& segment, const ShardSet& wanted) = 0;
   virtual Result<ArchiveExcerpt> read_archive(const std::string& path, const ArchiveQuery& query) = 0;
 
   // Durably. It fails as already_exists unless the file ends at `offset`, so nothing is ever overwritten.

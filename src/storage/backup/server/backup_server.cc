@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 // Dozens of stores may be restored at once, and each of their requests holds a file in memory three times.
 constexpr size_t bulk_reads_at_once = 12;
+// With three servers, the stores of a restore may be some seconds apart and still share what has been read.
+constexpr uint64_t archive_cache_bytes = 768 * MiB;
 constexpr io::Duration longest_transfer = 60s;
 
 std::optional<io::Right> right_for(RepositoryMessage kind) {
@@ -60,7 +62,8 @@ Result<std::unique_ptr<BackupServer>> BackupServer::start(io::Environment& envir
 BackupServer::BackupServer(io::Environment& environment, std::string directory)
     : environment_(environment),
       directory_(std::move(directory)),
-      repository_(environment),
+      archive_cache_(environment, archive_cache_bytes),
+      repository_(environment, &archive_cache_),
       room_for_bulk_reads_(bulk_reads_at_once) {}
 
 Status BackupServer::serve(io::Channel& channel) {

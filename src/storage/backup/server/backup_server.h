@@ -26,6 +26,7 @@ class BackupServer {
 
   io::Environment& environment_;
   const std::string directory_;
+  ArchiveCache archive_cache_;
   LocalRepository repository_;
   io::Semaphore room_for_bulk_reads_;
   std::unique_ptr<io::ChannelServer> server_;

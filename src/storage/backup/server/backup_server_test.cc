@@ -21,6 +21,39 @@ TEST(BackupServer, NoRequestLeavesItsDirectoryOrRemovesWhatHasNotExpired) {
   });
 }
 
+TEST(BackupServer, ReadsAFileOfTheArchiveOnceForAllStoresOfARestore) {
+  BackupStory::tell([](BackupStory& story) {
+    const auto server = make_remote_repository(story.simulation().environment(), {"server-0", 7300}, {});
+    const std::string path = "/" + ArchiveFileName().to_string();
+    PageModel model(1);
+    std::string file;
+    const auto append_change_of = [&](ExtentId extent) {
+      const size_t size = file.size();
+      const Lsn start = model.end();
+      const std::string group = model.format(Layout::tiny().first_page(extent), 100);
+      ArchiveChunk{start, io::wall_time(), group}.write(ClusterId{1}, file);
+      ASSERT_OK(server->append_to_archive(path, size, file.substr(size)));
+    };
+    const auto redo_of = [&](Shard shard) {
+      ArchiveQuery query{.cluster = ClusterId{1}, .layout = Layout::tiny()};
+      query.wanted.insert(shard);
+      ExcerptsByShard records = must(server->read_archive(path, query)).records;
+      EXPECT_GE(std::ranges::count(records, ""), shard_count - 1);
+      return records.at(shard);
+    };
+    append_change_of(ExtentId{1});
+    EXPECT_NE(redo_of(1), "");
+    append_change_of(ExtentId{2});
+    EXPECT_NE(redo_of(2), "");
+
+    // Only a new reading of the file can meet this damage.
+    story.server(0).disk().flip_bits("/srv" + path, 50);
+    EXPECT_NE(redo_of(1), "");
+    pass(30s);
+    EXPECT_EQ(redo_of(1), "");
+  });
+}
+
 TEST(BackupServer, OneThatFreezesInTheMiddleOfAnAppendCostsAnArchiverOnlySeconds) {
   BackupStory::tell([](BackupStory& story) {
     story.server(0).disk().set_delay({100ms, 100ms});

@@ -30,20 +30,25 @@ Status check_is_archive_file(const std::string& path) {
 
 }  // namespace
 
-LocalRepository::LocalRepository(io::Environment& environment)
-    : environment_(environment), disk_(environment.disk()), tasks_(environment) {}
+LocalRepository::LocalRepository(io::Environment& environment, ArchiveCache* archive_cache)
+    : environment_(environment),
+      disk_(environment.disk()),
+      archive_cache_(archive_cache),
+      tasks_(environment) {}
 
 LocalRepository::~LocalRepository() {
   tasks_.cancel_and_join();
   if (!jobs_.empty()) io::run_task(environment_, 0, [this] { jobs_.clear(); });
 }
 
-Result<std::string> LocalRepository::read_redo(const std::string& directory, BackupId backup,
-                                               const SegmentName& segment, const ShardSet& wanted) {
+Result<ExcerptsByShard> LocalRepository::read_redo(const std::string& directory, BackupId backup,
+                                                   const SegmentName& segment, const ShardSet& wanted) {
   return read_segment(disk_, directory, backup, segment, wanted);
 }
 
 Result<ArchiveExcerpt> LocalRepository::read_archive(const std::string& path, const ArchiveQuery& query) {
+  // Whoever wants no records is checking the file, and must see it as it is now.
+  if (archive_cache_ != nullptr && !query.wanted.empty()) return archive_cache_->read(path, query);
   ASSIGN_OR_RETURN(const std::string file, disk_.read_file(path));
   return ArchiveExcerpt::of(file, query);
 }

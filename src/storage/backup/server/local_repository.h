@@ -8,12 +8,13 @@
 #include "io/tasks/sync.h"
 #include "storage/backup/copy/part_writer.h"
 #include "storage/backup/repository/repository.h"
+#include "storage/backup/server/archive_cache.h"
 
 namespace spillway::storage {
 
 class LocalRepository final : public Repository {
  public:
-  explicit LocalRepository(io::Environment& environment);
+  explicit LocalRepository(io::Environment& environment, ArchiveCache* archive_cache = nullptr);
   ~LocalRepository() override;
 
   std::string describe(const std::string& path) const override { return path; }
@@ -25,8 +26,8 @@ class LocalRepository final : public Repository {
                                               const PieceChain& chain) override {
     return chain.read_images(disk_, directory);
   }
-  Result<std::string> read_redo(const std::string& directory, BackupId backup, const SegmentName& segment,
-                                const ShardSet& wanted) override;
+  Result<ExcerptsByShard> read_redo(const std::string& directory, BackupId backup, const SegmentName& segment,
+                                    const ShardSet& wanted) override;
   Result<ArchiveExcerpt> read_archive(const std::string& path, const ArchiveQuery& query) override;
   Status append_to_archive(const std::string& path, uint64_t offset, const std::string& chunks) override;
   Status sync_archive(const std::string& path) override;
@@ -54,6 +55,7 @@ class LocalRepository final : public Repository {
 
   io::Environment& environment_;
   io::Disk& disk_;
+  ArchiveCache* const archive_cache_;  // Only a server has one.
   std::map<std::string, Job> jobs_;
   io::TaskGroup tasks_;
 };
