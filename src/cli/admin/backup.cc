@@ -1,6 +1,7 @@
 #include "cli/admin/backup.h"
 
 #include <absl/time/time.h>
+#include <sys/stat.h>
 
 #include "cli/admin/bulk_work.h"
 #include "storage/backup/backup.h"
@@ -20,6 +21,13 @@ Result<std::string> name_of_base(const BackupRequest& request) {
                  request.base, request.location);
   }
   return storage::last_name_of_path(base.path);
+}
+
+bool shares_disk_with_cluster(const Target& target, const std::string& location) {
+  struct stat backup{};
+  struct stat cluster{};
+  return target.local() != nullptr && stat(location.c_str(), &backup) == 0 &&
+         stat(target.local()->directory().c_str(), &cluster) == 0 && backup.st_dev == cluster.st_dev;
 }
 
 std::string_view describe(storage::BackupFate fate, bool is_dry_run) {
@@ -50,6 +58,7 @@ Status back_up(Target& target, const BackupRequest& request) {
   storage::BackupOptions options{.cluster = target.cluster_id(),
                                  .location = request.location,
                                  .is_incremental = request.is_incremental || !request.base.empty()};
+  options.shares_disk_with_log = shares_disk_with_cluster(target, request.location);
   ASSIGN_OR_RETURN(options.base, name_of_base(request));
   ASSIGN_OR_RETURN(options.keepers, target.keepers());
   ASSIGN_OR_RETURN(const storage::BackupSummary backup,

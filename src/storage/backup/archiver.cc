@@ -19,6 +19,9 @@ constexpr size_t worthwhile_chunk_bytes = 256 * KiB;
 // This is also how finely a time to restore to can be chosen.
 constexpr io::Duration gathering_time = 5ms;
 constexpr io::Duration sync_interval = 200ms;
+// An archive on this machine may share the log's disk. What 120,000 payments a second write in one
+// sync_interval would then reach it all at once, from three keepers, and commits would wait behind that.
+constexpr uint64_t largest_local_burst_bytes = 512 * KiB;
 constexpr io::Duration rest_after_failure = 1s;
 constexpr io::Duration hung_server_avoided_for = 30s;
 
@@ -30,6 +33,7 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment, c
   std::unique_ptr<Archiver> archiver(new Archiver(environment, options, std::move(destination), feed));
   if (!Location::names_servers(archive)) {
     // A path that is wrong should show at once. A full disk is no reason not to keep the log.
+    archiver->burst_bytes_ = std::min(archiver->burst_bytes_, largest_local_burst_bytes);
     const Status made = environment.disk().create_directories(archiver->directory_);
     if (!made.is(Code::disk_full)) RETURN_IF_ERROR(made.with_context("opening the archive"));
   }
@@ -43,6 +47,7 @@ Archiver::Archiver(io::Environment& environment, const StoreOptions& options, De
       self_(options.self.address),
       file_bytes_(std::clamp<uint64_t>(options.log_limit_bytes / 4, 1, archive_file_bytes)),
       most_gathered_bytes_(std::min(options.log_limit_bytes / 32, 8 * MiB)),
+      burst_bytes_(most_gathered_bytes_),
       archive_(std::move(archive)),
       directory_(path_in(archive_directory_of(archive_.path, cluster_), self_.to_string())),
       feed_(feed),
@@ -77,8 +82,10 @@ Lsn Archiver::find_end() const {
 }
 
 Status Archiver::copy_next() {
+  const bool is_behind = groups_.size() >= worthwhile_chunk_bytes;
+  const uint64_t enough_bytes = is_behind ? most_gathered_bytes_ : burst_bytes_;
   if (!chunks_.empty() &&
-      (ends_file() || chunks_.size() > most_gathered_bytes_ || io::now() - synced_at_ >= sync_interval)) {
+      (ends_file() || chunks_.size() > enough_bytes || io::now() - synced_at_ >= sync_interval)) {
     return write_gathered();
   }
   const Status read =

@@ -59,6 +59,7 @@ class Archiver final : public log::RedoFeed {
   const io::Address self_;
   const uint64_t file_bytes_;
   const uint64_t most_gathered_bytes_;
+  uint64_t burst_bytes_;  // The same, while it keeps up with the log.
   const Destination archive_;
   const std::string directory_;
   log::RedoFeed& feed_;

@@ -138,8 +138,8 @@ class BackupCoordinator {
     std::vector<Status> failures(count);
     RETURN_IF_ERROR(for_each_in_parallel(environment_, count, count, [&](size_t part) {
       Result<PartState> state = destination_.repositories[part]->advance_part(
-          destination_.path,
-          {command_, plan_.for_part(part), options_.keepers, std::exchange(void_labels_[part], {})});
+          destination_.path, {command_, plan_.for_part(part), options_.keepers,
+                              std::exchange(void_labels_[part], {}), options_.shares_disk_with_log});
       failures[part] = state.status();
       if (state.ok()) states_[part] = *std::move(state);
       return may_pass(failures[part]) ? Status() : failures[part];

@@ -23,6 +23,8 @@ struct BackupOptions {
   // Without a name, it is the cluster's newest there; and if there is none, the backup is a full one.
   bool is_incremental = false;
   std::string base;
+  // Whether the location is on a disk that a keeper uses. See SharedDiskPace.
+  bool shares_disk_with_log = false;
   // It gives up when nothing has been copied for so long.
   io::Duration patience = std::chrono::minutes(2);
 };

@@ -44,7 +44,7 @@ Status PageCopier::keep_only_newest(const PieceName& piece) {
   return environment_.disk().remove(path_in(directory_, older.to_string()));
 }
 
-Status PageCopier::copy_all(const RedoRecorder& recorder) {
+Status PageCopier::copy_all(const RedoRecorder& recorder, Pacer* pacer) {
   const Lsn redo_start = recorder.start();
   // The work is listed only once. An extent that comes later has all its pages in the redo.
   for (bool is_listed = false; !is_listed || !to_copy_.empty();) {
@@ -58,6 +58,7 @@ Status PageCopier::copy_all(const RedoRecorder& recorder) {
       continue;
     }
     is_listed = true;
+    pass->pacer = pacer;
 
     Status failure;
     io::TaskGroup streams(environment_);
@@ -159,7 +160,7 @@ std::vector<io::Address> PageCopier::holders_in_order(const Pass& pass, ExtentId
 }
 
 Status PageCopier::copy_extent(const Pass& pass, ExtentId extent, Peers& links, size_t worker) {
-  PieceDownload download{directory_, plan_, {extent, pass.position}};
+  PieceDownload download{directory_, plan_, {extent, pass.position}, pass.pacer};
   if (const PieceName* in_base = base_.find_piece(extent)) download.base_as_of = in_base->as_of;
   if (pieces_.contains(extent)) download.earlier = PieceName{extent, pieces_[extent]};
 

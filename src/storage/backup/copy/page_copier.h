@@ -11,6 +11,7 @@
 #include "storage/backup/common/store_survey.h"
 #include "storage/backup/copy/redo_recorder.h"
 #include "storage/backup/format/piece.h"
+#include "storage/files/pacer.h"
 #include "storage/repair/peers.h"
 
 namespace spillway::storage {
@@ -31,7 +32,8 @@ class PageCopier {
 
   // Returns once every extent has a piece that is no older than the start of the recorder's redo. It waits
   // for stores as long as it takes, and fails only if it is cancelled or cannot write.
-  Status copy_all(const RedoRecorder& recorder);
+  // `pacer` may be null.
+  Status copy_all(const RedoRecorder& recorder, Pacer* pacer);
 
   const Progress& progress() const { return progress_; }
   std::vector<PieceName> pieces() const;
@@ -48,6 +50,7 @@ class PageCopier {
     Lsn position;
     std::vector<io::Address> keepers;
     io::Deadline ends_at;
+    Pacer* pacer = nullptr;
     std::deque<ExtentId> failed;
   };
 

@@ -24,6 +24,7 @@ Result<std::unique_ptr<PartWriter>> PartWriter::open(io::Environment& environmen
                    RedoRecorder::open(environment, directory, order.plan, order.keepers, files));
   ASSIGN_OR_RETURN(writer->copier_,
                    PageCopier::open(environment, directory, order.plan, std::move(base), files));
+  if (order.shares_disk_with_log) writer->pace_.emplace();
   writer->task_.spawn([&writer = *writer] { writer.run(); });
   return writer;
 }
@@ -73,14 +74,16 @@ void PartWriter::run() {
     const Lsn start = recorder_->start();
     io::TaskGroup copying(environment_);
     copying.spawn([&] {
-      const Status copied = copier_->copy_all(*recorder_);
+      const Status copied = copier_->copy_all(*recorder_, pace_ ? &pace_->pacer() : nullptr);
       if (io::is_cancelled()) return;
       if (!copied.ok()) return fail(copied);
       copy_ = environment_.random() | 1U;
       copied_for_ = start;
     });
-    while (!io::is_cancelled() && failure_.ok() && recorder_->start() == start)
+    while (!io::is_cancelled() && failure_.ok() && recorder_->start() == start) {
       fail(recorder_->record_more());
+      if (pace_) pace_->note_end_of_log(recorder_->recorded());
+    }
   }
 }
 

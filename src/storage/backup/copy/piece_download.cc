@@ -3,6 +3,8 @@
 namespace spillway::storage {
 namespace {
 
+constexpr uint64_t paced_download_bytes = 256 * KiB;
+
 // A piece that cannot be read is as good as none: the stores still have everything.
 std::optional<Piece> read_earlier(io::Disk& disk, const PieceDownload& download, std::string& file) {
   if (!download.earlier) return std::nullopt;
@@ -25,8 +27,10 @@ Result<uint64_t> PieceDownload::run(io::Disk& disk, Peers& links, const io::Addr
   std::vector<bool> was_sent(plan.layout.extent_pages);
   uint64_t bytes = 0;
   Status written;
-  const auto take = [&](const page::Page& page, Bytes image) {
+  const auto take = [&](const page::Page& page, Bytes image) -> Status {
     was_sent[plan.layout.slot_of(page.id())] = true;
+    if (pacer != nullptr && bytes % paced_download_bytes + image.size() >= paced_download_bytes)
+      RETURN_IF_ERROR(pacer->pace(paced_download_bytes));
     bytes += image.size();
     if (page.kind() != page::Kind::free) written = piece.add_image(image);
     return written;

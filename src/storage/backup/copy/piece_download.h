@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/backup/format/piece.h"
+#include "storage/files/pacer.h"
 #include "storage/repair/peers.h"
 
 namespace spillway::storage {
@@ -9,6 +10,7 @@ struct PieceDownload {
   const std::string& directory;
   const BackupPlan& plan;
   PieceName name;
+  Pacer* pacer = nullptr;  // If the writes must be spread more thinly than the stores send.
   // The base has every page whose version is older than this.
   Lsn base_as_of = no_lsn;
   // If there is one, only the pages that have changed since are fetched, and the others are taken from it.

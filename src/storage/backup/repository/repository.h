@@ -24,8 +24,11 @@ struct PartOrder {
   // A part that has a label is taken up again only if this is that label's time. Otherwise an order that
   // had been held up on its way could arrive after the end, and undo a backup that was reported complete.
   io::WallTime void_label;
+  bool shares_disk_with_log = false;
 
-  static auto fields(auto& o) { return std::tie(o.command, o.plan, o.keepers, o.void_label); }
+  static auto fields(auto& o) {
+    return std::tie(o.command, o.plan, o.keepers, o.void_label, o.shares_disk_with_log);
+  }
 };
 
 struct PartState {
