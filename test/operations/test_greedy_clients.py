@@ -38,8 +38,9 @@ NESTED = "SELECT " + "(SELECT " * 14 + "random()" + ")" * 14
 
 # The number of connections, and what each sends. All of it ends in one ReadyForQuery.
 ATTACKS = {
-    "catalog joins": (100, lambda: query("SELECT count(*) FROM " + listed("pg_type t{}", 5))),
-    "catalog series": (30, lambda: query("SELECT count(*) FROM pg_am, generate_series(1, 1000000000)")),
+    "catalog joins": (100, lambda: query("SELECT array_agg(t0.typname) FROM " + listed("pg_type t{}", 5))),
+    "catalog series": (30, lambda: query("SELECT string_agg(amname, ',') FROM pg_am, generate_series(1, 1000000000)")),
+    "recursion": (30, lambda: query("WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r) SELECT count(*) FROM r")),
     "long prepared statements": (1, lambda: b"".join(parse(f"s{n}", f"SELECT {n} --{'x' * MIB}") for n in range(300)) + SYNC),
     "many prepared statements": (12, lambda: b"".join(parse(f"s{n}", f"SELECT {n} FROM pg_class") for n in range(9000)) + SYNC),
     "long names": (8, lambda: b"".join(parse(f"{n}{'x' * 60_000}", "SELECT 1") for n in range(1500)) + SYNC),

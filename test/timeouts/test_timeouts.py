@@ -35,7 +35,8 @@ ENDLESS = {
     "one row": "SELECT " + ", ".join(["md5(x)"] * 1500) + " FROM (SELECT repeat('a', 30000000 + (random() * 0)::int) x) t",
     "array": "SELECT ('a' || repeat(' ', 4000000))::bpchar = ANY (('{' || repeat('1,', 100000) || '1}')::bpchar[])",
     "planner": "SELECT coalesce(" + ",".join(f"sum(i + {n})" for n in range(60000)) + ") FROM generate_series(1, 9000000) i",
-    "catalog": "SELECT 1 FROM " + ", ".join(f"pg_type {name}" for name in "abcdefg") + " WHERE g.typlen + a.typlen = 9999",
+    "catalog": "SELECT 1 FROM " + ", ".join(f"pg_type {name}" for name in "abcdefg") +
+               " WHERE " + " + ".join(f"{name}.typlen" for name in "abcdefg") + " = 9999",
 }
 
 

@@ -27,6 +27,8 @@ class Schema {
 
   // The table that has this name, or whose index or sequence has it. Null if there is none.
   const Table* owner_of(std::string_view relation_name) const;
+  // The same by number, which may also be that of one of its checks.
+  const Table* owner_of(ObjectId id) const;
   // The same for a tree. It looks through all tables.
   const Table* owner_of(TreeId tree) const;
   const Table* find_table(std::string_view name) const;
@@ -35,6 +37,7 @@ class Schema {
   SchemaVersion version_;
   Tables tables_;
   HashMap<std::string_view, const Table*> owners_;
+  HashMap<ObjectId, const Table*> owners_by_id_;
 };
 
 }  // namespace spillway::sql

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "sql/planner/planner.h"
+#include "sql/types/object_reference.h"
 
 namespace spillway::sql {
 namespace {
@@ -83,6 +84,7 @@ Column read_column(const ast::ColumnDef& definition) {
   const std::optional<TypeId> serial = serial_type(definition.type);
   column.type = serial ? *serial : resolve_type(definition.type);
   reject(definition.type.is_array || column.type.is_array, "a column of arrays");
+  reject(is_object_reference(column.type), "a column that refers to the catalog");
   reject(column.type.is(TypeId::unknown) || column.type.is(TypeId::single_char), "a column of this type");
   column.not_null = definition.not_null.value_or(false);
   if (serial) add_sequence(definition, {}, column);

@@ -16,6 +16,8 @@
 
 namespace spillway::sql {
 
+class SystemCatalog;
+
 struct Plan : std::enable_shared_from_this<Plan> {
   // Starts to fetch the pages of the hints, so that their misses overlap.
   void prefetch(Transaction& transaction, std::span<const Value> parameters, std::string& key_buffer) const;
@@ -24,6 +26,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
   bool folds_cleanly(std::span<const Value> parameters) const;
 
   std::shared_ptr<const Schema> schema;
+  const SystemCatalog* system_catalog = nullptr;  // Null if it only binds the definitions of a table.
   std::shared_ptr<const ParseTree> parse_tree;
   Arena arena;
   size_t bytes = 0;  // What making it took, by which the plan cache limits its size.

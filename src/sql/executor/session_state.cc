@@ -4,14 +4,16 @@
 #include "io/tasks/clock.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
+#include "sql/executor/system_catalog.h"
 #include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
 
-SessionState::SessionState(Database& database, Catalog& shared_catalog, Workspace& shared_workspace,
-                           ActivityRegistry& sessions, Client& its_client, Settings& its_settings,
-                           int32_t backend_id, io::Socket* socket)
-    : client(its_client),
+SessionState::SessionState(Database& database, Catalog& shared_catalog, const SystemCatalog& system,
+                           Workspace& shared_workspace, ActivityRegistry& sessions, Client& its_client,
+                           Settings& its_settings, int32_t backend_id, io::Socket* socket)
+    : system_catalog(system),
+      client(its_client),
       settings(its_settings),
       workspace(shared_workspace),
       transaction(database, Confirmation::deferred),
@@ -109,6 +111,14 @@ uint64_t SessionState::random_bits() {
 std::optional<std::string_view> SessionState::current_schema() {
   const std::span<const Namespace> listed = settings.search_path().listed();
   return listed.empty() ? std::nullopt : std::optional(name_of(listed.front()));
+}
+
+uint32_t SessionState::find_object(TypeId kind, std::string_view name) {
+  return system_catalog.find_object(*this, kind, name);
+}
+
+std::string SessionState::object_name(TypeId kind, uint32_t oid) {
+  return system_catalog.object_name(*this, kind, oid);
 }
 
 std::string SessionState::set_setting(std::string_view name, std::string_view value, bool local) {

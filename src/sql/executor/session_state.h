@@ -16,11 +16,13 @@
 
 namespace spillway::sql {
 
+class SystemCatalog;
+
 class SessionState final : public FunctionHost {
  public:
-  SessionState(Database& database, Catalog& shared_catalog, Workspace& shared_workspace,
-               ActivityRegistry& sessions, Client& its_client, Settings& its_settings, int32_t backend_id,
-               io::Socket* socket);
+  SessionState(Database& database, Catalog& shared_catalog, const SystemCatalog& system,
+               Workspace& shared_workspace, ActivityRegistry& sessions, Client& its_client,
+               Settings& its_settings, int32_t backend_id, io::Socket* socket);
 
   // The statement's timeout counts from here, and earlier cancel requests are forgotten. Parse, Bind and
   // Execute share one timeout, so the first two end with pause_timer(), which carries their time over.
@@ -52,7 +54,10 @@ class SessionState final : public FunctionHost {
   std::string database_name() override { return settings.database(); }
   std::optional<std::string_view> current_schema() override;
   int32_t backend_id() override { return activity.backend_id(); }
+  uint32_t find_object(TypeId kind, std::string_view name) override;
+  std::string object_name(TypeId kind, uint32_t oid) override;
 
+  const SystemCatalog& system_catalog;
   Client& client;
   Settings& settings;
   Workspace& workspace;

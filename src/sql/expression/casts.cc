@@ -1,5 +1,8 @@
 #include "sql/expression/casts.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <cmath>
 
 #include "sql/expression/arrays.h"
@@ -9,6 +12,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/error.h"
 #include "sql/types/modifier.h"
+#include "sql/types/object_reference.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
@@ -86,6 +90,50 @@ Value read_literal_once(const Expression& node, EvaluationContext& context) {
   return context.cache->once(&node, [&] { return strict<through_text>(node, context); });
 }
 
+Value reference_to(Call call, uint32_t oid) {
+  return ObjectReference::pack(oid, call.host().object_name(call.result_type(), oid), call.arena());
+}
+
+Value integer_to_reference(Call call, int64_t number) {
+  return reference_to(call, integer_to_oid(call, number));
+}
+
+Value name_to_reference(Call call, std::string_view text) {
+  if (text == "-") return reference_to(call, 0);
+  if (!text.empty() && std::ranges::all_of(text, absl::ascii_isdigit)) {
+    return reference_to(call, parse_text(TypeId::oid, text, {}, call.arena()).integer());
+  }
+  return reference_to(call, call.host().find_object(call.result_type(), text));
+}
+
+// A condition such as attrelid = 'payment'::regclass would otherwise look the name up for each row.
+template <auto look_up>
+Value look_up_once_if_possible(const Expression& node, EvaluationContext& context) {
+  if (!node.depends_on.same_for_all_rows()) return strict<look_up>(node, context);
+  return context.cache->once(&node, [&] { return strict<look_up>(node, context); });
+}
+
+int64_t reference_to_integer(Call call, Value reference) {
+  const uint32_t oid = ObjectReference(reference).oid();
+  return call.result_type() == int4 ? oid_to_int4(oid) : oid;
+}
+
+std::optional<Cast> cast_to_reference(Type from, Type to) {
+  if (is_integer(from) || from.is(TypeId::oid)) {
+    return Cast{implicit, look_up_once_if_possible<integer_to_reference>, stable};
+  }
+  if (category_of(from) != TypeCategory::string) return std::nullopt;
+  const bool is_implicit = to.is(regclass) && (from.is(TypeId::text) || from.is(varchar));
+  return Cast{is_implicit ? implicit : explicit_cast, look_up_once_if_possible<name_to_reference>, stable};
+}
+
+std::optional<Cast> cast_from_reference(Type to) {
+  if (to.is(TypeId::oid)) return Cast{implicit, strict<reference_to_integer>};
+  if (to.is(int4) || to.is(int8)) return Cast{assignment, strict<reference_to_integer>};
+  if (category_of(to) == TypeCategory::string) return Cast{assignment, strict<through_text>};
+  return std::nullopt;
+}
+
 std::optional<Cast> cast_between_numbers(Type from, Type to) {
   if (is_integer(from)) {
     if (is_subtype(from, to)) return Cast{implicit, unchanged};
@@ -103,6 +151,8 @@ std::optional<Cast> cast_between_numbers(Type from, Type to) {
 
 // For two different types that are not both arrays.
 std::optional<Cast> find_cast(Type from, Type to) {
+  if (is_object_reference(to)) return cast_to_reference(from, to);
+  if (is_object_reference(from)) return cast_from_reference(to);
   const TypeCategory source = category_of(from);
   const TypeCategory target = category_of(to);
   if (source == target && source == TypeCategory::number) return cast_between_numbers(from, to);

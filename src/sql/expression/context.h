@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -12,6 +13,7 @@
 #include "sql/types/arena.h"
 #include "sql/types/hash_table.h"
 #include "sql/types/time_zone.h"
+#include "sql/types/type.h"
 #include "sql/types/value.h"
 
 namespace spillway::sql {
@@ -32,6 +34,9 @@ class FunctionHost {
   virtual std::string database_name() = 0;
   virtual std::optional<std::string_view> current_schema() = 0;
   virtual int32_t backend_id() = 0;
+  // For regclass and its kin. The first fails if the name means nothing, and the second never does.
+  virtual uint32_t find_object(TypeId kind, std::string_view name) = 0;
+  virtual std::string object_name(TypeId kind, uint32_t oid) = 0;
 };
 
 // A subquery, which the planner implements and its plan owns.
@@ -58,6 +63,7 @@ class External {
 class StatementCache {
  public:
   void clear() {
+    if (!objects_.empty()) objects_.clear();
     if (results_.empty()) return;
     results_.clear();
     arena_.reset();
@@ -71,8 +77,13 @@ class StatementCache {
     return result;
   }
 
+  // Room for what is no Value, such as a compiled pattern. It is null until its owner fills it, always with
+  // the same type. The reference holds until the next call.
+  std::shared_ptr<void>& object_of(const void* owner) { return objects_[owner]; }
+
  private:
   HashMap<const void*, Value> results_;
+  HashMap<const void*, std::shared_ptr<void>> objects_;
   Arena arena_;
 };
 

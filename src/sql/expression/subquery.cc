@@ -40,17 +40,27 @@ Value find_only_row(const Expression& node, EvaluationContext& context, Arena& r
   return only.value_or(Value::null());
 }
 
-Value collect_rows(const Expression& node, EvaluationContext& context, Arena& results) {
+std::vector<Value> all_rows(const Expression& node, EvaluationContext& context, Arena& results) {
   EvaluationContext converting = context;
   converting.arena = &results;
   std::vector<Value> rows;
   run(node, context, [&](Value value) {
-    rows.push_back(convert_element(*node.element, value.copy_to(results), converting));
+    value = value.copy_to(results);
+    rows.push_back(node.element == nullptr ? value : convert_element(*node.element, value, converting));
     if (rows.size() * sizeof(Value) + results.reserved_bytes() > max_value_bytes) {
       fail(sqlstate::program_limit_exceeded, "the result of a subquery exceeds {} bytes", max_value_bytes);
     }
     return true;
   });
+  return rows;
+}
+
+Value list_rows(const Expression& node, EvaluationContext& context, Arena& results) {
+  return Array::pack(all_rows(node, context, results), results);
+}
+
+Value collect_rows(const Expression& node, EvaluationContext& context, Arena& results) {
+  std::vector<Value> rows = all_rows(node, context, results);
   std::ranges::sort(rows,
                     [&](Value left, Value right) { return compare(node.element->type, left, right) < 0; });
   return Array::pack(rows, results);
@@ -83,6 +93,11 @@ const Expression* make_exists(const PlannedSubquery& planned, Arena& arena) {
 
 const Expression* make_scalar_subquery(const PlannedSubquery& planned, Arena& arena) {
   return make_subquery(planned, planned.column_types[0], once_if_possible<find_only_row>, nullptr, arena);
+}
+
+const Expression* make_array_subquery(const PlannedSubquery& planned, Arena& arena) {
+  if (planned.column_types[0].is_array) unsupported("an array with several dimensions");
+  return make_subquery(planned, planned.column_types[0].array(), once_if_possible<list_rows>, nullptr, arena);
 }
 
 const Expression* make_subquery_set(const PlannedSubquery& planned, const Expression* conversion,

@@ -18,6 +18,8 @@ struct PlannedSubquery {
 const Expression* make_exists(const PlannedSubquery& planned, Arena& arena);
 // NULL if there is no row; 21000 if there are several.
 const Expression* make_scalar_subquery(const PlannedSubquery& planned, Arena& arena);
+// ARRAY(SELECT ...).
+const Expression* make_array_subquery(const PlannedSubquery& planned, Arena& arena);
 // A sorted array of the results of `conversion`, which reads each row as column 0.
 const Expression* make_subquery_set(const PlannedSubquery& planned, const Expression* conversion,
                                     Arena& arena);

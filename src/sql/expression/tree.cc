@@ -88,6 +88,15 @@ void visit(const Expression& root, absl::FunctionRef<bool(const Expression&)> vi
   for (const Expression* argument : root.arguments) sql::visit(*argument, visitor);
 }
 
+bool reads_column(const Expression& root, absl::FunctionRef<bool(uint32_t)> test) {
+  bool found = false;
+  sql::visit(root, [&](const Expression& node) {
+    found |= node.kind == column && test(node.index);
+    return !found;
+  });
+  return found;
+}
+
 const Expression* rewrite(const Expression& root, Arena& arena,
                           absl::FunctionRef<const Expression*(const Expression&)> replacement) {
   check_for_interrupts();

@@ -30,6 +30,9 @@ bool equivalent(const Expression& left, const Expression& right);
 // Calls `visitor` for each node, parents first. False skips a node's arguments.
 void visit(const Expression& root, absl::FunctionRef<bool(const Expression&)> visitor);
 
+// Whether it reads a column whose index passes the test.
+bool reads_column(const Expression& root, absl::FunctionRef<bool(uint32_t)> test);
+
 // A copy in which each subtree for which `replacement` does not return null has been replaced.
 const Expression* rewrite(const Expression& root, Arena& arena,
                           absl::FunctionRef<const Expression*(const Expression&)> replacement);

@@ -5,17 +5,12 @@
 #include <vector>
 
 #include "sql/executor/operators/scan.h"
+#include "sql/expression/order_key.h"
 #include "sql/planner/planner.h"
 
 namespace spillway::sql {
 
 using Conditions = std::vector<const Expression*>;
-
-struct OrderKey {
-  const Expression* value = nullptr;
-  bool descending = false;
-  bool nulls_first = false;
-};
 
 struct AccessPath {
   // A whole unique key first, then more equal columns, then tighter bounds, then the wanted order.

@@ -5,9 +5,12 @@
 #include <algorithm>
 
 #include "sql/executor/query.h"
+#include "sql/executor/system_catalog.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/select.h"
 #include "sql/planner/session_functions.h"
+#include "sql/planner/set_calls.h"
+#include "sql/planner/windows.h"
 
 namespace spillway::sql {
 
@@ -56,7 +59,7 @@ const Expression* Clause::column(std::string_view table, std::string_view name) 
   bool has_table = names_.has_table(table);
   for (size_t level = enclosing.size(); level-- > 0 && (table.empty() || !has_table);) {
     if (const NamedValue* found = enclosing[level].names->find(table, name)) {
-      return pass_inward(*found, level);
+      return planner_.pass_inward(found->value, found->name, level);
     }
     has_table = enclosing[level].names->has_table(table);
   }
@@ -66,25 +69,6 @@ const Expression* Clause::column(std::string_view table, std::string_view name) 
   }
   if (!has_table) fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", table);
   fail(sqlstate::undefined_column, "column {}.{} does not exist", table, name);
-}
-
-// Each subquery on the way takes the value as an argument, and so is known to depend on it.
-const Expression* Clause::pass_inward(const NamedValue& column, size_t level) {
-  const std::span<EnclosingQuery> queries = std::span(planner_.enclosing_queries()).subspan(level);
-  reject(!queries.front().is_usable, "LATERAL");
-  planner_.mark_used(*column.value);
-  const Expression* value = column.value;
-  for (EnclosingQuery& query : queries) {
-    if (!query.is_usable) continue;
-    const auto is_same = [&](const Expression* argument) { return equivalent(*argument, *value); };
-    const size_t position = std::ranges::find_if(query.arguments, is_same) - query.arguments.begin();
-    if (position == query.arguments.size()) {
-      query.arguments.push_back(value);
-      query.argument_slots.push_back(planner_.add_slots(1));
-    }
-    value = make_column(query.argument_slots[position], value->type, column.name, planner_.arena());
-  }
-  return value;
 }
 
 // In PostgreSQL such an aggregate belongs to the outer query.
@@ -129,6 +113,25 @@ PlannedSubquery Clause::subquery(const ast::SelectStmt& select) {
   PlannedSubquery planned{owned.get(), {}, own.arguments, own.has_volatile_subquery};
   for (const ResultColumn& column : query.columns) planned.column_types.push_back(column.type);
   return planned;
+}
+
+const Expression* Clause::set_call(const SetCall& call) {
+  if (sets_ != nullptr) return sets_->add(call);
+  fail(sqlstate::feature_not_supported, "set-returning functions are not allowed in {}", title_);
+}
+
+const Expression* Clause::window_call(const WindowCall& call) {
+  if (windows_ != nullptr) return windows_->add(call);
+  fail(sqlstate::windowing_error, "window functions are not allowed in {}", title_);
+}
+
+std::span<const Routine> Clause::system_routines(const ast::ObjectName& name) {
+  const std::optional<Namespace> space =
+      name.schema.empty() ? Namespace::pg_catalog : namespace_named(name.schema);
+  if (!space) return {};
+  const std::span<const Routine> routines = planner_.plan().system_catalog->routines_named(*space, name.name);
+  if (!routines.empty()) planner_.note_catalog_read();
+  return routines;
 }
 
 const Expression* Clause::function(std::string_view name, Expressions arguments) {

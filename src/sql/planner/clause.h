@@ -10,12 +10,19 @@
 
 namespace spillway::sql {
 
+class SetCalls;
+class Windows;
+
 class Clause : public Scope {
  public:
   // Aggregates are allowed only if there is a list to collect them in. `title` is for errors.
   Clause(Planner& planner, const Names& names, std::string_view title,
          std::vector<Aggregate>* aggregates = nullptr)
       : planner_(planner), names_(names), title_(title), aggregates_(aggregates) {}
+
+  // Likewise for the calls that return sets, and for window functions.
+  void allow(SetCalls& sets) { sets_ = &sets; }
+  void allow(Windows& windows) { windows_ = &windows; }
 
   // Its type may be unknown.
   const Expression* bind(const ast::Expr& node) { return planner_.binder().bind(node, *this); }
@@ -28,11 +35,13 @@ class Clause : public Scope {
   const Expression* column(std::string_view table, std::string_view name) override;
   const Expression* aggregate(const AggregateCall& call) override;
   PlannedSubquery subquery(const ast::SelectStmt& select) override;
+  const Expression* set_call(const SetCall& call) override;
+  const Expression* window_call(const WindowCall& call) override;
+  std::span<const Routine> system_routines(const ast::ObjectName& name) override;
   const Expression* function(std::string_view name, Expressions arguments) override;
 
  private:
   void expand_star(std::string_view table, NamedValues& targets);
-  const Expression* pass_inward(const NamedValue& column, size_t level);
   bool is_outer_table(std::string_view table) const;
   bool has_only_outer_columns(const AggregateCall& call) const;
 
@@ -40,6 +49,8 @@ class Clause : public Scope {
   const Names& names_;
   std::string_view title_;
   std::vector<Aggregate>* aggregates_;
+  SetCalls* sets_ = nullptr;
+  Windows* windows_ = nullptr;
 };
 
 }  // namespace spillway::sql

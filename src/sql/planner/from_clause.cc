@@ -4,10 +4,12 @@
 
 #include <algorithm>
 
+#include "sql/executor/operators/streaming.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
 #include "sql/planner/row_sources.h"
 #include "sql/planner/select.h"
+#include "sql/planner/system_relations.h"
 #include "sql/planner/with.h"
 
 namespace spillway::sql {
@@ -23,13 +25,6 @@ NamedValues output_of(const PlannedQuery& query, Arena& arena) {
                        column.column_number});
   }
   return columns;
-}
-
-Relation relation_over(PlannedQuery& query, std::string alias) {
-  return {.alias = std::move(alias),
-          .first = query.first,
-          .width = query.columns.size(),
-          .rows = std::move(query.root)};
 }
 
 std::vector<std::string_view> shared_names(const ast::JoinRef& join, const Names& left, const Names& right) {
@@ -65,9 +60,7 @@ void FromClause::add(Part part) {
   group_.merge(std::move(part.group));
 }
 
-void FromClause::add_unnamed(PlannedQuery query) {
-  add(add_relation(relation_over(query, "*"), output_of(query, planner_.arena())));
-}
+void FromClause::add_unnamed(PlannedQuery query) { add(add_query(std::move(query), "*", {})); }
 
 void FromClause::add_target(const TableSlots& slots, std::string alias) {
   const Table& table = *slots.table;
@@ -92,6 +85,14 @@ RelationSet FromClause::relations_in(const Expression& expression) const {
   return found;
 }
 
+RelationSet FromClause::needed_by(RelationSet members) const {
+  RelationSet needed = 0;
+  for (size_t i = 0; i < relations_.size(); ++i) {
+    if ((members >> i & 1) != 0) needed |= relations_[i].needs;
+  }
+  return needed & ~members;
+}
+
 std::vector<Slot> FromClause::used_slots(RelationSet members) const {
   std::vector<Slot> slots;
   for (size_t i = 0; i < relations_.size(); ++i) {
@@ -109,10 +110,12 @@ FromClause::Part FromClause::read(const ast::FromItem& item) {
 
 FromClause::Part FromClause::read(const ast::TableRef& reference) {
   const auto& [name, alias] = reference;
-  if (const CommonTable* common = name.schema.empty() ? planner_.find_common_table(name.name) : nullptr) {
-    PlannedQuery rows = read_common_table(*common, planner_);
-    return add_relation(relation_over(rows, std::string(name.name)), output_of(rows, planner_.arena()),
-                        alias);
+  if (std::optional<PlannedQuery> rows =
+          name.schema.empty() ? read_common_table(name.name, planner_) : std::nullopt) {
+    return add_query(std::move(*rows), std::string(name.name), alias);
+  }
+  if (const SystemRelation* relation = planner_.find_system_relation(name)) {
+    return add_query(plan_system_relation(*relation, planner_), std::string(name.name), alias);
   }
   const Table& table = planner_.use_table(name);
   planner_.plan().needs_view = true;
@@ -122,24 +125,48 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
 }
 
 FromClause::Part FromClause::read(const ast::SubqueryRef& subselect) {
-  reject(subselect.lateral, "LATERAL");
-  PlannedQuery query = plan_query(*subselect.select, planner_);
-  return add_relation(relation_over(query, {}), output_of(query, planner_.arena()), subselect.alias);
+  const auto plan = [&] { return plan_query(*subselect.select, planner_); };
+  return subselect.lateral ? read_lateral(plan, {}, subselect.alias) : add_query(plan(), {}, subselect.alias);
 }
 
 FromClause::Part FromClause::read(const ast::FunctionRef& function) {
-  planner_.enclosing_queries().push_back({&names_, false});
+  return read_lateral([&] { return plan_table_function(function, planner_); },
+                      ast::column_name({function.call}), function.alias);
+}
+
+// It is planned like a correlated subquery, whose outer query is all that stands to its left.
+FromClause::Part FromClause::read_lateral(absl::FunctionRef<PlannedQuery()> plan, std::string name,
+                                          const ast::Alias& alias) {
+  Names to_the_left = names_;
+  for (const Names* side : left_sides_) to_the_left.add(*side);
+  planner_.enclosing_queries().push_back({&to_the_left, /*is_lateral=*/true});
   const absl::Cleanup leave = [&] { planner_.enclosing_queries().pop_back(); };
-  PlannedQuery rows = plan_table_function(function, planner_);
-  std::string& name = rows.columns.front().name;
-  if (!function.alias.name.empty() && rows.columns.size() == 1) name = function.alias.name;
-  return add_relation(relation_over(rows, name), output_of(rows, planner_.arena()), function.alias);
+  PlannedQuery query = plan();
+
+  const EnclosingQuery& own = planner_.enclosing_queries().back();
+  std::vector<Assignment> arguments;
+  RelationSet needs = 0;
+  for (const Expression* argument : own.arguments) {
+    arguments.push_back({own.argument_slots[arguments.size()], argument});
+    needs |= relations_in(*argument);
+  }
+  query.root = with_arguments(std::move(query.root), std::move(arguments));
+  Part part = add_query(std::move(query), std::move(name), alias);
+  relations_.back().needs = needs;
+  return part;
 }
 
 FromClause::Part FromClause::read(const ast::JoinRef& join) {
   reject(join.kind == ast::JoinRef::Kind::full, "FULL JOIN");
   Part left = read(join.left);
+  left_sides_.push_back(&left.names);
   Part right = read(join.right);
+  left_sides_.pop_back();
+  if (join.kind == ast::JoinRef::Kind::right &&
+      (needed_by(right.group.members()) & left.group.members()) != 0) {
+    fail(sqlstate::invalid_column_reference,
+         "a LATERAL item cannot refer to the left side of its RIGHT JOIN");
+  }
 
   Part joined{.names = left.names};
   joined.names.add(right.names);
@@ -186,6 +213,14 @@ NamedValues FromClause::merge_columns(const ast::JoinRef& join, const Names& lef
     });
   }
   return columns;
+}
+
+FromClause::Part FromClause::add_query(PlannedQuery query, std::string name, const ast::Alias& alias) {
+  return add_relation({.alias = std::move(name),
+                       .first = query.first,
+                       .width = query.columns.size(),
+                       .rows = std::move(query.root)},
+                      output_of(query, planner_.arena()), alias);
 }
 
 FromClause::Part FromClause::add_relation(Relation relation, NamedValues columns, const ast::Alias& alias) {

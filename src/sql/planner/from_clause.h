@@ -24,7 +24,8 @@ struct Relation {
   Slot first = 0;
   size_t width = 0;
   const Table* table = nullptr;
-  OperatorPointer rows;  // If it is not a table.
+  OperatorPointer rows;   // If it is not a table.
+  RelationSet needs = 0;  // Those to its left whose values it reads, if it is LATERAL.
 };
 
 struct JoinGroup;
@@ -63,6 +64,8 @@ class FromClause {
 
   const Relation* relation_holding(Slot slot) const;
   RelationSet relations_in(const Expression& expression) const;
+  // The other relations that must be joined before these can be.
+  RelationSet needed_by(RelationSet members) const;
   // The slots of these relations that the query reads.
   std::vector<Slot> used_slots(RelationSet members) const;
 
@@ -78,6 +81,8 @@ class FromClause {
   Part read(const ast::SubqueryRef& subselect);
   Part read(const ast::FunctionRef& function);
   Part read(const ast::JoinRef& join);
+  Part read_lateral(absl::FunctionRef<PlannedQuery()> plan, std::string name, const ast::Alias& alias);
+  Part add_query(PlannedQuery query, std::string name, const ast::Alias& alias);
   Part add_relation(Relation relation, NamedValues columns, const ast::Alias& alias = {});
   NamedValues merge_columns(const ast::JoinRef& join, const Names& left, const Names& right,
                             Conditions& equalities);
@@ -88,6 +93,7 @@ class FromClause {
   JoinGroup group_;
   Names names_;
   bool has_outer_join_ = false;
+  std::vector<const Names*> left_sides_;  // Of the joins whose right side is being read.
 };
 
 }  // namespace spillway::sql

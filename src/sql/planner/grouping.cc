@@ -14,13 +14,15 @@ void Grouping::add_key(const Expression* key) {
 }
 
 bool Grouping::holds_aggregate(const Expression& expression) const {
-  bool found = false;
-  sql::visit(expression, [&](const Expression& node) {
-    found |= node.kind == ExpressionKind::column &&
-             std::ranges::count(aggregates_, node.index, &Aggregate::slot) > 0;
-    return !found;
-  });
-  return found;
+  return reads_column(expression,
+                      [&](Slot slot) { return std::ranges::count(aggregates_, slot, &Aggregate::slot) > 0; });
+}
+
+std::vector<Slot> Grouping::slots() const {
+  std::vector<Slot> all;
+  for (const Assignment& key : keys_) all.push_back(key.slot);
+  for (const Aggregate& aggregate : aggregates_) all.push_back(aggregate.slot);
+  return all;
 }
 
 const Expression* Grouping::over_groups(const Expression& expression) {

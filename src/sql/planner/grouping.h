@@ -18,6 +18,8 @@ class Grouping {
   bool is_needed() const { return !aggregates_.empty() || !keys_.empty(); }
   bool has_keys() const { return !keys_.empty(); }
   bool holds_aggregate(const Expression& expression) const;
+  // Those in which it leaves each group.
+  std::vector<Slot> slots() const;
 
   // The same value, computed from a group instead of a row. Fails with 42803 if it cannot be.
   const Expression* over_groups(const Expression& expression);

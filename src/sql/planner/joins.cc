@@ -28,12 +28,6 @@ Conditions extract(Conditions& conditions, Predicate is_taken) {
   return taken;
 }
 
-OperatorPointer one_empty_row() {
-  auto values = std::make_unique<Values>();
-  values->rows.resize(1);
-  return values;
-}
-
 // The outer side's order holds, or the inner side's if there is only one outer row.
 Joined combine(OperatorPointer root, const Joined& outer, const Joined& inner) {
   return {std::move(root), outer.has_one_row && inner.has_one_row,
@@ -118,16 +112,18 @@ class JoinPlanner {
     return choose_access_path(item.relation->table_slots(), usable, order).rank();
   }
 
-  // Avoid a cross product; then take the best index; then leave for later what an index can reach later.
-  std::tuple<bool, int, int> preference(const JoinItem& item, const Conditions& pending,
-                                        const Outer& outer) const {
+  // A LATERAL item must wait for what it reads. Otherwise avoid a cross product; then take the best index;
+  // then leave for later what an index can reach later.
+  std::tuple<bool, bool, int, int> preference(const JoinItem& item, const Conditions& pending,
+                                              const Outer& outer) const {
     const bool is_connected = std::ranges::any_of(pending, [&](const Expression* condition) {
       const RelationSet named = from_.relations_in(*condition);
       return (named & item.members) != 0 && (named & outer.available) != 0 &&
              is_within(*condition, outer.available | item.members);
     });
-    return {is_connected, rank(item, pending, outer.available, outer.order),
-            -rank(item, pending, ~RelationSet{0}, {})};
+    const RelationSet needs = from_.needed_by(item.members);
+    return {(needs & ~outer.available) == 0, is_connected || needs != 0,
+            rank(item, pending, outer.available, outer.order), -rank(item, pending, ~RelationSet{0}, {})};
   }
 
   Joined plan_item(const JoinItem& item, Conditions conditions, const Outer& outer) {
@@ -143,7 +139,8 @@ class JoinPlanner {
                 path.depends_on_outer_row ? path.hint() : KeyHint()};
       }
     }
-    return {outer.starts_once ? read_alone(item, conditions) : read_through_hash(item, std::move(conditions)),
+    const bool is_read_anew = outer.starts_once || relation.needs != 0;
+    return {is_read_anew ? read_alone(item, conditions) : read_through_hash(item, std::move(conditions)),
             false, false};
   }
 

@@ -3,6 +3,7 @@
 //       below the nullable side of a left join unless it belongs to that join.
 //   J2. The next relation is the one that is cheapest to reach from those joined so far: by an
 //       index if possible, otherwise through a hash table.
+//   J3. A LATERAL relation comes after those that it reads, and runs again for each of their rows.
 #pragma once
 
 #include <span>

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/operators/common_table.h"
+#include "sql/executor/system_catalog.h"
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
 
@@ -14,6 +14,10 @@ constexpr size_t max_slots = 1 << 16;
 }  // namespace
 
 const Table& Planner::use_table(const ast::ObjectName& name) {
+  if (find_system_relation(name) != nullptr) {
+    fail(sqlstate::feature_not_supported, R"("{}" is part of the catalog, and can only be read by SELECT)",
+         name.name);
+  }
   const Table* table = plan_.search_path.reaches_public(name.schema) ? schema().owner_of(name.name) : nullptr;
   if (table == nullptr) fail_undefined_table(name);
   if (table->name != name.name) {
@@ -85,13 +89,33 @@ void Planner::hint(const KeyHint& place) {
   plan_.hints.push_back(std::move(known));
 }
 
-void Planner::check_with(const ast::WithClause* clause) const {
-  reject(clause != nullptr && clause != accepted_with_, "WITH anywhere but at the head of a statement");
+const SystemRelation* Planner::find_system_relation(const ast::ObjectName& name) const {
+  const SystemCatalog* catalog = plan_.system_catalog;
+  if (catalog == nullptr) return nullptr;
+  const std::optional<Namespace> space =
+      name.schema.empty() ? catalog->namespace_of({}, name.name, plan_.search_path, schema())
+                          : namespace_named(name.schema);
+  if (!space || space == Namespace::public_schema) return nullptr;
+  const SystemRelation* relation = catalog->find_relation(*space, name.name);
+  if (relation == nullptr) unsupported(fmt::format("the catalog relation {}", name.name));
+  return relation;
 }
 
-const CommonTable* Planner::find_common_table(std::string_view name) const {
-  const auto found = std::ranges::find(common_tables_, name, &CommonTable::name);
-  return found == common_tables_.end() ? nullptr : *found;
+// The view may never be read. Taking it makes the answer wait for a confirmation like any other (R6).
+void Planner::note_catalog_read() { plan_.needs_view = true; }
+
+const Expression* Planner::pass_inward(const Expression* value, std::string_view name, size_t level) {
+  mark_used(*value);
+  for (EnclosingQuery& query : std::span(enclosing_queries_).subspan(level)) {
+    const auto is_same = [&](const Expression* argument) { return equivalent(*argument, *value); };
+    const size_t position = std::ranges::find_if(query.arguments, is_same) - query.arguments.begin();
+    if (position == query.arguments.size()) {
+      query.arguments.push_back(value);
+      query.argument_slots.push_back(add_slots(1));
+    }
+    value = make_column(query.argument_slots[position], value->type, name, arena());
+  }
+  return value;
 }
 
 void fail_undefined_table(const ast::ObjectName& name) {

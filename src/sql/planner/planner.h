@@ -14,17 +14,30 @@
 namespace spillway::sql {
 
 class Names;
-struct CommonTable;
+struct SystemRelation;
 
 // A query around the one that is being planned.
 struct EnclosingQuery {
   const Names* names;
-  // Otherwise these are the relations to the left of a function in FROM, which it must not use.
-  bool is_usable = true;
+  bool is_lateral = false;  // Then the names are those to the left of an item in its FROM.
   // What the subquery uses of this query and those around it, and the slots in which it finds those values.
   std::vector<const Expression*> arguments = {};
   std::vector<Slot> argument_slots = {};
   bool has_volatile_subquery = false;
+};
+
+// An entry of WITH, as the queries that may read it see it.
+struct CommonTableName {
+  // An entry of WITH RECURSIVE can be named before it is complete.
+  enum class Stage : uint8_t { not_begun, not_recursive, in_seed, in_step, complete };
+
+  std::string_view name;
+  Stage stage = Stage::not_begun;
+  ResultColumns columns = {};
+  Slot handle = 0;
+  size_t level = 0;     // How many queries enclose the one that it belongs to.
+  bool varies = false;  // Whether its rows may differ from one start of that query to the next.
+  size_t reads = 0;
 };
 
 class Planner {
@@ -41,6 +54,9 @@ class Planner {
   // Finds the table, or fails with 42P01, and has it locked whenever the plan runs.
   const Table& use_table(const ast::ObjectName& name);
   void use_table(const Table& table);
+  // Null unless the name means a relation of pg_catalog or information_schema.
+  const SystemRelation* find_system_relation(const ast::ObjectName& name) const;
+  void note_catalog_read();
 
   // The first of `count` consecutive slots.
   Slot add_slots(size_t count);
@@ -59,14 +75,12 @@ class Planner {
 
   // Outermost first.
   std::vector<EnclosingQuery>& enclosing_queries() { return enclosing_queries_; }
+  // Has each subquery from that level inward take the value as an argument, so that it is known to depend on
+  // it. Returns the column in which the innermost finds it.
+  const Expression* pass_inward(const Expression* value, std::string_view name, size_t level);
 
-  // WITH is accepted only at the head of a statement.
-  void accept_with(const ast::WithClause* clause) { accepted_with_ = clause; }
-  void check_with(const ast::WithClause* clause) const;
-  void add_common_table(const CommonTable& table) { common_tables_.push_back(&table); }
-  // Null if no entry so far has this name.
-  const CommonTable* find_common_table(std::string_view name) const;
-  std::vector<const CommonTable*>& common_tables_read() { return common_tables_read_; }
+  // Those that may be named here. A later one hides an earlier one.
+  std::vector<CommonTableName>& common_tables() { return common_tables_; }
 
  private:
   Plan& plan_;
@@ -74,9 +88,7 @@ class Planner {
   Binder binder_;
   std::vector<bool> used_;
   std::vector<EnclosingQuery> enclosing_queries_;
-  const ast::WithClause* accepted_with_ = nullptr;
-  std::vector<const CommonTable*> common_tables_;
-  std::vector<const CommonTable*> common_tables_read_;
+  std::vector<CommonTableName> common_tables_;
 };
 
 // Whether computing it once more, and early, changes nothing: it runs no subquery and draws no number.

@@ -1,40 +1,31 @@
 #include "sql/planner/row_sources.h"
 
-#include <algorithm>
 #include <array>
 
 #include "sql/executor/operators/sources.h"
 #include "sql/executor/operators/streaming.h"
+#include "sql/expression/arrays.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
+#include "sql/planner/set_calls.h"
 
 namespace spillway::sql {
 namespace {
 
-PlannedQuery plan_series(std::vector<const Expression*> arguments, Planner& planner) {
-  if (arguments.size() == 2) {
-    arguments.push_back(make_constant(TypeId::int4, Value::of_integer(1), planner.arena()));
+// In FROM alone, unnest(a, b) stands for unnest(a) beside unnest(b).
+std::vector<const Expression*> bind_calls(const ast::Expr& written, Clause& clause) {
+  const auto* call = written.as<ast::FunctionCall>();
+  if (call == nullptr || call->name.name != "unnest" || !call->name.schema.empty() ||
+      call->arguments.size() < 2) {
+    return {clause.bind_value(written)};
   }
-  const Type type = planner.binder().unify(arguments, "generate_series");
-  reject(!is_integer(type), "generate_series over anything but integers");
-  auto series = std::make_unique<Series>();
-  const Slot slot = series->slot = planner.add_slots(1);
-  series->first = planner.fold(arguments[0]);
-  series->last = planner.fold(arguments[1]);
-  series->step = planner.fold(arguments[2]);
-  return {
-      std::move(series), slot, {{"generate_series", type.is(TypeId::int8) ? TypeId::int8 : TypeId::int4}}};
-}
-
-PlannedQuery plan_unnest(Expressions arrays, Planner& planner) {
-  auto unnest = std::make_unique<Unnest>();
-  PlannedQuery query{.first = planner.add_slots(arrays.size())};
-  for (const Expression* array : arrays) {
-    unnest->arrays.push_back({query.first + static_cast<Slot>(query.columns.size()), planner.fold(array)});
-    query.columns.push_back({"unnest", array->type.element()});
+  std::vector<const Expression*> values;
+  for (const ast::Expr& array : call->arguments) {
+    ast::FunctionCall single = *call;
+    single.arguments = {&array, 1};
+    values.push_back(clause.bind_value(ast::Expr{{&single}}));
   }
-  query.root = std::move(unnest);
-  return query;
+  return values;
 }
 
 }  // namespace
@@ -61,13 +52,25 @@ PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner) {
 }
 
 PlannedQuery plan_union(const ast::SetOperation& operation, Planner& planner) {
-  std::array sides{plan_operand(*operation.left, planner), plan_operand(*operation.right, planner)};
+  PlannedQuery left = plan_operand(*operation.left, planner);
+  return align_for_union(std::move(left), plan_operand(*operation.right, planner), planner).concatenated();
+}
+
+PlannedQuery UnionSides::concatenated() && {
+  std::vector<OperatorPointer> inputs;
+  inputs.push_back(std::move(left));
+  inputs.push_back(std::move(right));
+  return {concatenate(std::move(inputs)), first, std::move(columns)};
+}
+
+UnionSides align_for_union(PlannedQuery left, PlannedQuery right, Planner& planner) {
+  std::array sides{std::move(left), std::move(right)};
   const size_t width = sides[0].columns.size();
   if (sides[1].columns.size() != width) {
     fail(sqlstate::syntax_error, "each UNION query must have the same number of columns");
   }
 
-  PlannedQuery query{.first = planner.add_slots(width)};
+  UnionSides query{.first = planner.add_slots(width)};
   std::array<std::vector<Assignment>, 2> outputs;
   for (Slot i = 0; i < width; ++i) {
     const auto value_in = [&](const PlannedQuery& side) {
@@ -78,34 +81,45 @@ PlannedQuery plan_union(const ast::SetOperation& operation, Planner& planner) {
     query.columns.push_back({sides[0].columns[i].name, planner.binder().unify(values, "UNION")});
     for (const size_t side : {0, 1}) outputs[side].push_back({query.first + i, planner.fold(values[side])});
   }
-  std::vector<OperatorPointer> inputs;
-  for (const size_t side : {0, 1}) {
-    inputs.push_back(with_projection(std::move(sides[side].root), outputs[side]));
-  }
-  query.root = concatenate(std::move(inputs));
+  query.left = with_projection(std::move(sides[0].root), outputs[0]);
+  query.right = with_projection(std::move(sides[1].root), outputs[1]);
   return query;
 }
 
 PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& planner) {
-  reject(function.with_ordinality, "WITH ORDINALITY");
-  reject(!function.call->is<ast::FunctionCall>(), "this expression in FROM");
-  const ast::FunctionCall& call = *function.call->as<ast::FunctionCall>();
-  reject(call.distinct || !call.order_by.empty(), "this form of call in FROM");
-
   const Names none;
+  SetCalls sets(planner);
   Clause clause(planner, none, "functions in FROM");
-  std::vector<const Expression*> arguments;
-  for (const ast::Expr& argument : call.arguments) arguments.push_back(clause.bind(argument));
+  clause.allow(sets);
+  const std::vector<const Expression*> values = bind_calls(*function.call, clause);
 
-  const std::string_view name = call.name.name;
-  if (name == "generate_series" && (arguments.size() == 2 || arguments.size() == 3)) {
-    return plan_series(arguments, planner);
+  NamedValues outputs;
+  const bool takes_alias = values.size() == 1 && !function.alias.name.empty();
+  for (const Expression* value : values) {
+    if (!sets.empty() && value->kind != ExpressionKind::column) {
+      fail(sqlstate::feature_not_supported, "set-returning functions must appear at top level of FROM");
+    }
+    const std::span<const CompositeField> fields = fields_of(value->type);
+    for (size_t i = 0; i < fields.size(); ++i)
+      outputs.push_back({std::string(fields[i].name), make_field(value, i, planner.arena())});
+    if (fields.empty())
+      outputs.push_back(
+          {takes_alias ? std::string(function.alias.name) : ast::column_name({function.call}), value});
   }
-  const auto is_array = [](const Expression* argument) { return argument->type.is_array; };
-  if (name == "unnest" && !arguments.empty() && std::ranges::all_of(arguments, is_array)) {
-    return plan_unnest(arguments, planner);
+  if (function.with_ordinality) {
+    outputs.push_back({"ordinality", sets.empty()
+                                         ? make_constant(TypeId::int8, Value::of_integer(1), planner.arena())
+                                         : sets.ordinality()});
   }
-  unsupported(fmt::format("this call of {} in FROM", name));
+
+  PlannedQuery query{.first = planner.add_slots(outputs.size())};
+  std::vector<Assignment> assignments;
+  for (const NamedValue& output : outputs) {
+    assignments.push_back({query.first + static_cast<Slot>(assignments.size()), planner.fold(output.value)});
+    query.columns.push_back(output.describe());
+  }
+  query.root = with_projection(sets.empty() ? one_empty_row() : sets.plan(), std::move(assignments));
+  return query;
 }
 
 }  // namespace spillway::sql

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/operators/join.h"
 #include "sql/executor/operators/sort.h"
 #include "sql/executor/query.h"
 #include "sql/expression/tree.h"
@@ -10,6 +11,9 @@
 #include "sql/planner/joins.h"
 #include "sql/planner/locking.h"
 #include "sql/planner/row_sources.h"
+#include "sql/planner/set_calls.h"
+#include "sql/planner/windows.h"
+#include "sql/planner/with.h"
 
 namespace spillway::sql {
 namespace {
@@ -42,11 +46,13 @@ class SelectPlanner {
   SelectPlanner(const ast::SelectStmt& select, Planner& planner)
       : select_(select),
         planner_(planner),
+        with_(select.with, planner),
         from_(planner),
         grouping_(from_, planner),
+        windows_(planner),
+        sets_(planner),
         is_distinct_(select.distinct || (is_union(select) && !select.set_operation->all)) {
     reject_unsupported(select);
-    planner.check_with(select.with);
     planner.plan().is_query = true;
   }
 
@@ -58,7 +64,7 @@ class SelectPlanner {
       targets_.assign(from_.names().columns().begin(), from_.names().columns().end());
     } else {
       for (const ast::FromItem& item : select_.from) from_.add(item);
-      targets_ = with_aggregates("SELECT").bind_targets(select_.targets);
+      targets_ = for_outputs("SELECT").bind_targets(select_.targets);
     }
     visible_ = targets_.size();
   }
@@ -79,16 +85,24 @@ class SelectPlanner {
     having_ = with_aggregates("HAVING").bind_condition(select_.having);
     resolve_target_types(destinations);
     for (const ast::SortItem& item : select_.order_by) bind_order_key(item);
+    // PostgreSQL expands sets after it has sorted, so the values of each stay in their order.
+    if (!order_.empty() && !sets_.empty() && !is_distinct_)
+      order_.push_back({find_or_add_target(sets_.ordinality()), false, false});
     for (const ast::Expr& item : select_.group_by) bind_group_key(item);
     window_.offset = bind_row_count(select_.offset, "OFFSET");
     window_.count = bind_row_count(select_.limit, "LIMIT");
 
     const bool locks_rows = !select_.locking.empty();
     reject(locks_rows && (is_grouped() || is_distinct_), "FOR UPDATE with DISTINCT, GROUP BY or aggregates");
+    reject(locks_rows && !(windows_.empty() && sets_.empty()),
+           "FOR UPDATE with window functions or sets in the select list");
     locks_ = plan_row_locks(select_.locking, from_, planner_);
     if (is_grouped()) {
       for (NamedValue& target : targets_) target.value = grouping_.over_groups(*target.value);
       if (having_ != nullptr) having_ = grouping_.over_groups(*having_);
+      const auto over_groups = [&](const Expression& value) { return grouping_.over_groups(value); };
+      windows_.rewrite_keys(over_groups);
+      sets_.rewrite_arguments(over_groups);
     }
     from_.add_condition(where);
   }
@@ -107,6 +121,7 @@ class SelectPlanner {
     if (!order_.empty() && !source.is_ordered) query.root = with_sort(std::move(query.root));
     if (!locks_.empty()) query.root = with_locks(std::move(query.root));
     query.root = with_limit(with_projection(std::move(query.root), std::move(postponed)), window_);
+    query.root = with_.around(std::move(query.root));
     return query;
   }
 
@@ -119,6 +134,12 @@ class SelectPlanner {
 
   Clause with_aggregates(std::string_view title) {
     return {planner_, from_.names(), title, &grouping_.aggregates()};
+  }
+  Clause for_outputs(std::string_view title) {
+    Clause clause = with_aggregates(title);
+    clause.allow(windows_);
+    clause.allow(sets_);
+    return clause;
   }
   bool is_grouped() const { return grouping_.is_needed() || having_ != nullptr; }
 
@@ -171,7 +192,7 @@ class SelectPlanner {
     std::optional<size_t> target = find_output(*key.value, "ORDER BY");
     reject(!target && is_union(select_) && bare_name(*key.value).empty(),
            "ordering a UNION by an expression");
-    if (!target) target = find_or_add_target(with_aggregates("ORDER BY").bind_value(*key.value));
+    if (!target) target = find_or_add_target(for_outputs("ORDER BY").bind_value(*key.value));
     order_.push_back({*target, key.descending, key.nulls_first});
   }
 
@@ -183,6 +204,9 @@ class SelectPlanner {
     if (grouping_.holds_aggregate(*key)) {
       fail(sqlstate::grouping_error, "aggregate functions are not allowed in GROUP BY");
     }
+    if (windows_.is_read_by(*key))
+      fail(sqlstate::windowing_error, "window functions are not allowed in GROUP BY");
+    reject(sets_.is_read_by(*key), "grouping by a function that returns a set");
     grouping_.add_key(key);
   }
 
@@ -216,14 +240,28 @@ class SelectPlanner {
   }
 
   Joined plan_source() {
+    // DISTINCT loses the order of its input if it spills.
+    if (windows_.empty() && sets_.empty()) return plan_rows_or_groups(/*wants_order=*/!is_distinct_);
+    OperatorPointer rows = plan_rows_or_groups(/*wants_order=*/false).root;
+    rows = windows_.plan(std::move(rows),
+                         is_grouped() ? grouping_.slots() : from_.used_slots(from_.group().members()));
+    if (!sets_.empty()) {
+      auto expansion = std::make_unique<NestedLoop>();
+      expansion->outer = std::move(rows);
+      expansion->inner = sets_.plan();
+      rows = std::move(expansion);
+    }
+    return {.root = std::move(rows), .is_ordered = false};
+  }
+
+  Joined plan_rows_or_groups(bool wants_order) {
     if (is_grouped()) {
       return {.root = with_filter(grouping_.plan(), planner_.fold(having_)),
               .is_ordered = !grouping_.has_keys()};
     }
-    // DISTINCT loses the order of its input if it spills.
     std::vector<OrderKey> order;
     for (const SortedTarget& key : order_) {
-      if (!is_distinct_) order.push_back({outputs_[key.target].value, key.descending, key.nulls_first});
+      if (wants_order) order.push_back({outputs_[key.target].value, key.descending, key.nulls_first});
     }
     return plan_joins(from_, order, planner_);
   }
@@ -273,8 +311,11 @@ class SelectPlanner {
 
   const ast::SelectStmt& select_;
   Planner& planner_;
+  WithScope with_;
   FromClause from_;
   Grouping grouping_;
+  Windows windows_;
+  SetCalls sets_;
   const bool is_distinct_;
   NamedValues targets_;  // The visible ones, and then those that only ORDER BY needs.
   size_t visible_ = 0;
@@ -302,6 +343,18 @@ PlannedQuery plan_operand(const ast::SelectStmt& select, Planner& planner) {
   steps.bind_other_clauses({});
   PlannedQuery query = steps.plan();
   query.untyped = std::move(untyped);
+  return query;
+}
+
+PlannedQuery without_duplicates(PlannedQuery query, Planner& planner) {
+  auto distinct = std::make_unique<Aggregation>();
+  distinct->input = std::move(query.root);
+  distinct->is_grouped = true;
+  for (const ResultColumn& column : query.columns) {
+    const Slot slot = query.first + static_cast<Slot>(distinct->keys.size());
+    distinct->keys.push_back({slot, make_column(slot, column.type, column.name, planner.arena())});
+  }
+  query.root = std::move(distinct);
   return query;
 }
 

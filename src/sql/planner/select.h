@@ -1,5 +1,5 @@
-// Planning SELECT. Its steps are, in this order: joins, grouping, HAVING, the select list, DISTINCT,
-// ORDER BY, FOR UPDATE and LIMIT.
+// Planning SELECT. Its steps are, in this order: joins, grouping, HAVING, window functions, functions that
+// return sets, the select list, DISTINCT, ORDER BY, FOR UPDATE and LIMIT.
 #pragma once
 
 #include <memory>
@@ -26,6 +26,9 @@ PlannedQuery plan_query(const ast::SelectStmt& select, Planner& planner,
 
 // For a side of a UNION, where the other side has a say in the types.
 PlannedQuery plan_operand(const ast::SelectStmt& select, Planner& planner);
+
+// The same rows without duplicates.
+PlannedQuery without_duplicates(PlannedQuery query, Planner& planner);
 
 std::unique_ptr<Command> plan_select(const ast::SelectStmt& select, Planner& planner);
 // These columns of every row, for COPY.

@@ -97,7 +97,7 @@ TEST(Select, MistakesGetPostgresCodesAndMissingFeaturesGet0A000) {
       {"SELECT DISTINCT ON (id) id FROM customer", "0A000"},
       {"SELECT * FROM customer FULL JOIN sale ON customer = id", "0A000"},
       {"SELECT * FROM customer FOR SHARE", "0A000"},
-      {"WITH RECURSIVE w AS (SELECT 1) SELECT * FROM w", "0A000"},
+      {"SELECT sum(id) OVER () FROM customer", "0A000"},
   };
   with_shop([&](TestSession& sql) {
     for (const auto& [query, code] : cases) EXPECT_EQ(sql(query), code) << query;

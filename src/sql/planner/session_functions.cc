@@ -44,6 +44,10 @@ const Expression* bind_session_function(std::string_view name, Expressions argum
   if (signature == std::end(signatures)) return nullptr;
   std::vector<const Expression*> coerced;
   for (const Expression* argument : arguments) {
+    // PostgreSQL names a sequence by a regclass, and its dumps spell that out.
+    if (coerced.empty() && signature->result == TypeId::int8 && argument->type.is(TypeId::regclass)) {
+      argument = planner.binder().coerce(argument, TypeId::text, Coercion::assignment);
+    }
     coerced.push_back(
         planner.binder().coerce(argument, signature->parameters[coerced.size()], Coercion::implicit));
     if (coerced.back() == nullptr) {

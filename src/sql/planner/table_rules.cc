@@ -16,6 +16,8 @@ class CheckClause : public Clause {
   PlannedSubquery subquery(const ast::SelectStmt& /*select*/) override {
     fail(sqlstate::feature_not_supported, "cannot use subquery in a check constraint or DEFAULT expression");
   }
+
+  std::span<const Routine> system_routines(const ast::ObjectName& /*name*/) override { return {}; }
 };
 
 class DefaultClause final : public CheckClause {

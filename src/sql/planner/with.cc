@@ -1,79 +1,187 @@
 #include "sql/planner/with.h"
 
-#include "sql/executor/operators/common_table.h"
+#include <algorithm>
+
+#include "sql/executor/query.h"
+#include "sql/expression/tree.h"
 #include "sql/planner/insert.h"
 #include "sql/planner/modify.h"
+#include "sql/planner/row_sources.h"
 
 namespace spillway::sql {
 namespace {
 
-constexpr size_t max_common_tables = 32;
+using enum CommonTableName::Stage;
 
-const ast::WithClause* with_clause_of(const ast::Stmt& statement) {
-  if (const auto* select = statement.as<ast::SelectStmt>()) return select->with;
-  if (const auto* insert = statement.as<ast::InsertStmt>()) return insert->with;
-  if (const auto* update = statement.as<ast::UpdateStmt>()) return update->with;
-  if (const auto* deletion = statement.as<ast::DeleteStmt>()) return deletion->with;
-  return nullptr;
-}
+constexpr size_t max_common_tables = 200;
 
-std::unique_ptr<Command> plan_body(const ast::Stmt& statement, Planner& planner) {
-  planner.check_with(with_clause_of(statement));
-  if (const auto* select = statement.as<ast::SelectStmt>()) return plan_select(*select, planner);
-  if (const auto* insert = statement.as<ast::InsertStmt>()) return plan_insert(*insert, planner);
-  if (const auto* update = statement.as<ast::UpdateStmt>()) return plan_update(*update, planner);
-  if (const auto* deletion = statement.as<ast::DeleteStmt>()) return plan_delete(*deletion, planner);
-  return nullptr;
-}
+bool writes(const ast::CommonTableExpr& entry) { return !entry.statement->is<ast::SelectStmt>(); }
 
-std::unique_ptr<CommonTable> plan_common_table(const ast::CommonTableExpr& entry, Planner& planner) {
-  if (planner.find_common_table(entry.name) != nullptr) {
-    fail(sqlstate::duplicate_alias, R"(WITH query name "{}" specified more than once)", entry.name);
+std::unique_ptr<Command> plan_statement(const ast::Stmt& statement, Planner& planner, bool is_outermost) {
+  const auto plan_under_with = [&](const ast::WithClause* clause, auto plan_body) {
+    WithScope with(clause, planner, /*may_write=*/is_outermost);
+    return with.around(plan_body());
+  };
+  if (const auto* select = statement.as<ast::SelectStmt>()) {
+    // If nothing writes it is a plain query, which a portal computes only as far as it is fetched.
+    if (select->with == nullptr || std::ranges::none_of(select->with->entries, writes))
+      return plan_select(*select, planner);
+    ast::SelectStmt body = *select;
+    body.with = nullptr;
+    return plan_under_with(select->with, [&] { return plan_select(body, planner); });
   }
-  auto table = std::make_unique<CommonTable>();
-  table->name = entry.name;
-  table->writes = !entry.statement->is<ast::SelectStmt>();
-  table->command = plan_body(*entry.statement, planner);
-  table->columns = table->command->columns();
-  table->inputs = std::exchange(planner.common_tables_read(), {});
+  if (const auto* insert = statement.as<ast::InsertStmt>()) {
+    return plan_under_with(insert->with, [&] { return plan_insert(*insert, planner); });
+  }
+  if (const auto* update = statement.as<ast::UpdateStmt>()) {
+    return plan_under_with(update->with, [&] { return plan_update(*update, planner); });
+  }
+  if (const auto* deletion = statement.as<ast::DeleteStmt>()) {
+    return plan_under_with(deletion->with, [&] { return plan_delete(*deletion, planner); });
+  }
+  return nullptr;
+}
 
-  const size_t width = table->columns ? table->columns->size() : 0;
+ResultColumns renamed(ResultColumns columns, const ast::CommonTableExpr& entry) {
+  const size_t width = columns ? columns->size() : 0;
   if (entry.columns.size() > width) {
     fail(sqlstate::invalid_column_reference,
-         R"(WITH query "{}" has {} columns available but {} columns specified)", table->name, width,
+         R"(WITH query "{}" has {} columns available but {} columns specified)", entry.name, width,
          entry.columns.size());
   }
-  for (size_t i = 0; i < entry.columns.size(); ++i) {
-    (*table->columns)[i].name = entry.columns[i];
-  }
-  return table;
+  for (size_t i = 0; i < entry.columns.size(); ++i) (*columns)[i].name = entry.columns[i];
+  return columns;
+}
+
+bool is_plain_union(const ast::SelectStmt& select) {
+  return select.set_operation != nullptr &&
+         select.set_operation->kind == ast::SetOperation::Kind::set_union && select.with == nullptr &&
+         select.order_by.empty() && select.offset == nullptr && select.limit == nullptr &&
+         select.locking.empty();
+}
+
+// What is planned here may depend on the row of an outer query, or on the round of a recursion.
+bool may_vary(Planner& planner) {
+  const std::vector<EnclosingQuery>& enclosing = planner.enclosing_queries();
+  return (!enclosing.empty() && !enclosing.back().arguments.empty()) ||
+         std::ranges::count(planner.common_tables(), in_step, &CommonTableName::stage) > 0;
+}
+
+void check_readable(const CommonTableName& table, std::span<const EnclosingQuery> between) {
+  const auto refuse = [&](std::string_view place) {
+    fail(sqlstate::invalid_recursion, R"(recursive reference to query "{}" must not appear {})", table.name,
+         place);
+  };
+  reject(table.stage == not_begun, "a reference to a later entry of WITH RECURSIVE");
+  reject(table.stage == not_recursive, "a recursive query other than a plain UNION");
+  if (table.stage == in_seed) refuse("within its non-recursive term");
+  if (table.stage == in_step && table.reads > 0) refuse("more than once");
+  if (table.stage == in_step && !std::ranges::all_of(between, &EnclosingQuery::is_lateral))
+    refuse("within a subquery");
+  reject(!table.columns, "reading a WITH query without RETURNING");
 }
 
 }  // namespace
 
 std::unique_ptr<Command> plan_data_statement(const ast::Stmt& statement, Planner& planner) {
-  const ast::WithClause* with = with_clause_of(statement);
-  if (with == nullptr) return plan_body(statement, planner);
-  reject(with->recursive, "WITH RECURSIVE");
-  if (with->entries.size() > max_common_tables) {
-    fail(sqlstate::statement_too_complex, "WITH can have at most {} entries", max_common_tables);
-  }
-  planner.accept_with(with);
-  planner.plan().needs_view = true;
-
-  std::vector<std::unique_ptr<CommonTable>> tables;
-  for (const ast::CommonTableExpr& entry : with->entries) {
-    planner.add_common_table(*tables.emplace_back(plan_common_table(entry, planner)));
-    planner.plan().may_meet_rows_twice |= tables.back()->writes;
-  }
-  return with_common_tables(std::move(tables), plan_body(statement, planner));
+  return plan_statement(statement, planner, /*is_outermost=*/true);
 }
 
-PlannedQuery read_common_table(const CommonTable& table, Planner& planner) {
-  reject(!table.columns || table.columns->empty(), "reading a WITH query that returns no columns");
-  planner.common_tables_read().push_back(&table);
-  const Slot first = planner.add_slots(table.columns->size());
-  return {scan_common_table(table, first), first, *table.columns};
+WithScope::WithScope(const ast::WithClause* clause, Planner& planner, bool may_write)
+    : planner_(planner), outer_names_(planner.common_tables().size()) {
+  if (clause == nullptr) return;
+  if (outer_names_ + clause->entries.size() > max_common_tables) {
+    fail(sqlstate::statement_too_complex, "WITH can have at most {} entries", max_common_tables);
+  }
+  planner.plan().needs_view = true;
+  for (const ast::CommonTableExpr& entry : clause->entries) {
+    if (std::ranges::count(clause->entries, entry.name, &ast::CommonTableExpr::name) > 1) {
+      fail(sqlstate::duplicate_alias, R"(WITH query name "{}" specified more than once)", entry.name);
+    }
+    reject(writes(entry) && !may_write, "WITH that changes data anywhere but at the head of a statement");
+    if (clause->recursive) planner.common_tables().push_back({entry.name});
+  }
+  for (const ast::CommonTableExpr& entry : clause->entries) add(entry, clause->recursive);
+}
+
+WithScope::~WithScope() { planner_.common_tables().resize(outer_names_); }
+
+void WithScope::add(const ast::CommonTableExpr& entry, bool is_recursive) {
+  const size_t position = outer_names_ + tables_.size();
+  Plan& plan = planner_.plan();
+  // FOR UPDATE sets it as well, which shows whether this entry locks rows.
+  const std::string_view wrote_as = std::exchange(plan.writes_as, {});
+  std::unique_ptr<Command> command = is_recursive
+                                         ? plan_recursive(entry, position)
+                                         : plan_statement(*entry.statement, planner_, /*is_outermost=*/false);
+  const bool may_lock = !plan.writes_as.empty();
+  if (!wrote_as.empty()) plan.writes_as = wrote_as;
+  plan.may_meet_rows_twice |= writes(entry);
+
+  const Slot handle = planner_.add_slots(1);
+  if (!is_recursive) planner_.common_tables().emplace_back();
+  const bool reads_itself = planner_.common_tables()[position].reads > 0;
+  planner_.common_tables()[position] = {entry.name,
+                                        complete,
+                                        renamed(command->columns(), entry),
+                                        handle,
+                                        planner_.enclosing_queries().size(),
+                                        may_vary(planner_)};
+  tables_.push_back(
+      {std::string(entry.name), std::move(command), handle, writes(entry), may_lock, reads_itself});
+}
+
+// Whether the entry really reads itself shows only when its second side has been planned.
+std::unique_ptr<Command> WithScope::plan_recursive(const ast::CommonTableExpr& entry, size_t position) {
+  std::vector<CommonTableName>& names = planner_.common_tables();
+  const auto* select = entry.statement->as<ast::SelectStmt>();
+  if (select == nullptr || !is_plain_union(*select)) {
+    names[position].stage = not_recursive;
+    return plan_statement(*entry.statement, planner_, /*is_outermost=*/false);
+  }
+  const ast::SetOperation& operation = *select->set_operation;
+  names[position].stage = in_seed;
+  PlannedQuery seed = plan_operand(*operation.left, planner_);
+  const std::vector<ResultColumn> seed_columns = seed.columns;
+  const Slot handle = planner_.add_slots(1);
+  names[position] = {
+      entry.name,     in_step, renamed(seed_columns, entry), handle, planner_.enclosing_queries().size(),
+      /*varies=*/true};
+  UnionSides sides = align_for_union(std::move(seed), plan_operand(*operation.right, planner_), planner_);
+  names[position].stage = complete;
+
+  if (names[position].reads == 0) {
+    PlannedQuery both = std::move(sides).concatenated();
+    if (!operation.all) both = without_duplicates(std::move(both), planner_);
+    return std::make_unique<Query>(std::move(both.root), both.first, std::move(both.columns));
+  }
+  auto recursion = std::make_unique<RecursiveUnion>();
+  for (size_t i = 0; i < seed_columns.size(); ++i) {
+    recursion->types.push_back(sides.columns[i].type);
+    if (seed_columns[i].type == sides.columns[i].type) continue;
+    fail(sqlstate::datatype_mismatch,
+         R"(recursive query "{}" column {} has type {} in non-recursive term but type {} overall)",
+         entry.name, i + 1, to_string(seed_columns[i].type), to_string(sides.columns[i].type));
+  }
+  recursion->seed = std::move(sides.left);
+  recursion->step = std::move(sides.right);
+  recursion->handle = handle;
+  recursion->first = sides.first;
+  recursion->is_distinct = !operation.all;
+  return std::make_unique<Query>(std::move(recursion), sides.first, std::move(sides.columns));
+}
+
+std::optional<PlannedQuery> read_common_table(std::string_view name, Planner& planner) {
+  std::vector<CommonTableName>& names = planner.common_tables();
+  const auto table = std::ranges::find(names.rbegin(), names.rend(), name, &CommonTableName::name);
+  if (table == names.rend()) return std::nullopt;
+  check_readable(*table, std::span(planner.enclosing_queries()).subspan(table->level));
+  ++table->reads;
+  // A subquery without arguments runs only once for the statement, and would keep an answer from other rows.
+  if (table->varies)
+    planner.pass_inward(make_column(table->handle, TypeId::int8, name, planner.arena()), name, table->level);
+  const Slot first = planner.add_slots(table->columns->size());
+  return PlannedQuery{scan_common_table(std::string(name), table->handle, first), first, *table->columns};
 }
 
 }  // namespace spillway::sql

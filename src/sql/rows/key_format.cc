@@ -7,6 +7,8 @@
 #include "base/check.h"
 #include "sql/types/array.h"
 #include "sql/types/compare.h"
+#include "sql/types/composite.h"
+#include "sql/types/object_reference.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
@@ -19,12 +21,26 @@ constexpr char null_last = 2;
 constexpr size_t numeric_key_bytes = 19;
 constexpr size_t wide_key_bytes = 16;
 
-enum class KeyForm : uint8_t { integer, text, bytea, uuid, floating, numeric, interval, array };
+enum class KeyForm : uint8_t {
+  integer,
+  text,
+  bytea,
+  uuid,
+  floating,
+  numeric,
+  interval,
+  array,
+  reference,
+  composite
+};
 
 KeyForm form_of(Type type) {
   if (is_ordered_as_integer(type)) return KeyForm::integer;
   if (type.is_array) return KeyForm::array;
+  if (is_object_reference(type)) return KeyForm::reference;
   switch (type.id) {
+    case TypeId::record:
+      return KeyForm::composite;
     case TypeId::bytea:
       return KeyForm::bytea;
     case TypeId::uuid:
@@ -91,6 +107,12 @@ void append_numeric_key(const Numeric& number, std::string& key) {
 void append_array(Type type, const Array& array, std::string& key) {
   for (size_t i = 0; i < array.size(); ++i) append_key({type.element()}, array[i], key);
   key.push_back(0);
+  if (array.size() > 0) append_integer(array.lower_bound(), key);
+}
+
+void append_composite(const Composite& composite, std::string& key) {
+  for (size_t i = 0; i < composite.size(); ++i) append_key({composite.type_of(i)}, composite[i], key);
+  key.push_back(0);
 }
 
 void append_ascending(Type type, Value value, std::string& key) {
@@ -113,6 +135,10 @@ void append_ascending(Type type, Value value, std::string& key) {
       return append_low_bytes(value.interval().span_micros() + (Int128{1} << 126), wide_key_bytes, key);
     case KeyForm::array:
       return append_array(type, Array(value), key);
+    case KeyForm::reference:
+      return append_integer(ObjectReference(value).oid(), key);
+    case KeyForm::composite:
+      return append_composite(Composite(value), key);
   }
 }
 
@@ -135,6 +161,8 @@ size_t encoded_size(Type type, Bytes key, char flip) {
     case KeyForm::interval:
       return wide_key_bytes;
     case KeyForm::array:
+    case KeyForm::reference:
+    case KeyForm::composite:
       break;
   }
   UNREACHABLE();

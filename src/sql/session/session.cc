@@ -5,6 +5,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/run.h"
 #include "sql/executor/session_state.h"
+#include "sql/system/system.h"
 #include "sql/types/codecs/codec.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
@@ -30,8 +31,9 @@ void Portal::close() {
 }
 
 Session::Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id, io::Socket* socket)
-    : state_(std::make_unique<SessionState>(engine.database_, *engine.catalog_, *engine.workspace_,
-                                            *engine.sessions_, client, settings, backend_id, socket)),
+    : state_(std::make_unique<SessionState>(engine.database_, *engine.catalog_, system::catalog(),
+                                            *engine.workspace_, *engine.sessions_, client, settings,
+                                            backend_id, socket)),
       statements_(*state_, *engine.plans_),
       simple_query_(*state_, statements_) {}
 

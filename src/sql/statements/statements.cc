@@ -9,7 +9,6 @@
 #include "sql/statements/housekeeping.h"
 #include "sql/statements/set_and_show.h"
 #include "sql/statements/transactions.h"
-#include "sql/system/system.h"
 #include "sql/users/commands.h"
 
 namespace spillway::sql {
@@ -99,6 +98,7 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
                                 const ast::Stmt* statement, ParameterTypes parameters) {
   auto plan = std::make_shared<Plan>();
   plan->schema = session.catalog.schema();
+  plan->system_catalog = &session.system_catalog;
   plan->search_path = session.settings.search_path();
   plan->ends_failed_block = statement == nullptr || ends_failed_block(*statement);
   plan->frees_memory = plan->ends_failed_block || closes_something(*statement);
@@ -107,13 +107,11 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
   Planner planner(*plan, parameters);
   if (statement == nullptr) {
     plan->command = make_action({}, [](Execution&) {});
-  } else if (system::is_catalog_query(*statement, *plan)) {
-    plan->parse_tree = std::move(tree);
-    plan->command = system::plan_catalog_query(*statement, planner);
   } else {
     if (!is_fully_bound(*statement)) plan->parse_tree = std::move(tree);
     plan->command = statement->visit(StatementPlanner(*statement, planner, session));
   }
+  if (planner.binder().looks_up_objects()) planner.note_catalog_read();
   parameters.check_all_known();
   plan->parameter_types = std::move(parameters.types);
   return plan;

@@ -1,9 +1,15 @@
 #include "sql/system/contents.h"
 
+#include <charconv>
+
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/session_state.h"
 #include "sql/planner/definitions.h"
+#include "sql/planner/system_relations.h"
 #include "sql/settings/settings.h"
+#include "sql/system/object_names.h"
+#include "sql/system/relations.h"
 #include "sql/system/row_writer.h"
 #include "sql/types/array.h"
 #include "sql/users/accounts.h"
@@ -15,7 +21,6 @@ constexpr int64_t heap_method = 2;
 constexpr int64_t btree_method = 403;
 constexpr int64_t default_collation = 100;
 constexpr int64_t c_collation = 950;
-constexpr int64_t utf8_encoding = 6;
 
 int64_t collation_of(Type type) {
   if (type.id == TypeId::name) return c_collation;
@@ -25,9 +30,9 @@ int64_t collation_of(Type type) {
 
 template <typename Number>
 Value array_over(const Index& index, RowWriter& writer, int32_t lower_bound, Number number) {
-  Row numbers;
+  std::vector<Value> numbers;
   for (const IndexColumn& column : index.columns) numbers.push_back(Value::of_integer(number(column)));
-  return Array::pack(numbers, writer.evaluation().arena(), lower_bound);
+  return Array::pack(numbers, writer.arena(), lower_bound);
 }
 
 Value column_numbers(const Index& index, RowWriter& writer, int32_t lower_bound) {
@@ -35,17 +40,16 @@ Value column_numbers(const Index& index, RowWriter& writer, int32_t lower_bound)
 }
 
 DefinitionWriter definitions_of(const Table& table, RowWriter& writer) {
-  return {writer.evaluation().execution(), table, Brackets::all};
+  return {writer.execution(), table, Brackets::all};
 }
 
 std::string_view storage_of(Type type) {
   return type.is(TypeId::numeric) ? "m" : declared_size(type) < 0 ? "x" : "p";
 }
 
-std::string input_function_of(TypeId id) {
-  const bool has_underscore = category_of(id) == TypeCategory::date_time || id == TypeId::interval ||
-                              id == TypeId::numeric || id == TypeId::uuid;
-  return fmt::format("{}{}in", internal_name(id), has_underscore ? "_" : "");
+// Those of a view are known only once it has been planned.
+std::vector<ResultColumn> columns_of(const SystemRelation& relation, RowWriter& writer) {
+  return relation.is_view() ? describe_view(relation, writer.execution().session()) : relation.columns;
 }
 
 // Calls `visit` with each table, each of its columns, and the column's number.
@@ -91,7 +95,8 @@ void add_type(RowWriter& writer, Type type, std::string_view name) {
               {"typnamespace", oids::catalog_schema},
               {"typowner", oids::administrator},
               {"typlen", declared_size(type)},
-              {"typtype", "b"},
+              {"typtype", type.id == TypeId::record ? "p" : "b"},
+              {"typinput", input_function_of(type)},
               {"typisdefined", true},
               {"typdelim", ","},
               {"typtypmod", -1},
@@ -100,14 +105,18 @@ void add_type(RowWriter& writer, Type type, std::string_view name) {
 
 }  // namespace
 
-std::string expression_handle(const Table& table, std::string_view part) {
-  return fmt::format("table {}, {}", static_cast<uint32_t>(table.id), part);
-}
 std::string expression_handle(const Table& table, const Column& column) {
-  return expression_handle(table, "default of " + column.name);
+  return fmt::format("{}, default of {}", static_cast<uint32_t>(table.id), column.name);
 }
+
 std::string expression_handle(const Table& table, const Check& check) {
-  return expression_handle(table, "check " + check.name);
+  return fmt::format("{}, check {}", static_cast<uint32_t>(table.id), check.name);
+}
+
+ObjectId table_of_handle(std::string_view handle) {
+  uint32_t id = 0;
+  std::from_chars(handle.begin(), handle.end(), id);
+  return static_cast<ObjectId>(id);
 }
 
 std::optional<Type> described_type(int64_t oid) {
@@ -118,9 +127,10 @@ std::optional<Type> described_type(int64_t oid) {
 }
 
 void fill_classes(RowWriter& writer) {
-  for (const Relation& relation : all_relations()) {
-    add_class(writer, {"oid", relation.oid}, relation.name, "r", relation.columns().size());
-    writer.amend({{"relnamespace", oids::catalog_schema}});
+  for (const SystemRelation& relation : all_relations()) {
+    add_class(writer, {"oid", relation.oid}, relation.name, relation.is_view() ? "v" : "r",
+              columns_of(relation, writer).size());
+    writer.amend({{"relnamespace", oid_of_namespace(relation.space)}});
   }
   for (const Table* table : writer.tables()) {
     add_class(writer, {"oid", table->id}, table->name, "r", table->columns.size());
@@ -137,9 +147,9 @@ void fill_classes(RowWriter& writer) {
 }
 
 void fill_attributes(RowWriter& writer) {
-  for (const Relation& relation : all_relations()) {
+  for (const SystemRelation& relation : all_relations()) {
     size_t number = 0;
-    for (const ResultColumn& column : relation.columns()) {
+    for (const ResultColumn& column : columns_of(relation, writer)) {
       add_attribute(writer, {"attrelid", relation.oid}, column.name, column.type, ++number);
     }
   }
@@ -214,13 +224,12 @@ void fill_constraints(RowWriter& writer) {
     }
     for (const Check& check : table->checks) {
       add(check.id, check.name, "c");
-      Row numbers;
+      std::vector<Value> numbers;
       for (const size_t position : definitions_of(*table, writer).columns_of(check)) {
         numbers.push_back(Value::of_integer(static_cast<int64_t>(position) + 1));
       }
-      writer.amend(
-          {{"conbin", expression_handle(*table, check)},
-           {"conkey", numbers.empty() ? Value::null() : Array::pack(numbers, writer.evaluation().arena())}});
+      writer.amend({{"conbin", expression_handle(*table, check)},
+                    {"conkey", numbers.empty() ? Value::null() : Array::pack(numbers, writer.arena())}});
     }
   }
 }
@@ -252,26 +261,29 @@ void fill_dependencies(RowWriter& writer) {
   });
 }
 
+std::vector<User> all_roles(Execution& execution) {
+  std::vector<User> roles = or_fail(list_users(execution.transaction()));
+  roles.insert(roles.begin(), {std::string(administrator_name), Access::administrator});
+  return roles;
+}
+
 void fill_roles(RowWriter& writer) {
-  const auto add = [&](int64_t oid, std::string_view name) {
-    writer.add(
-        {{"oid", oid}, {"rolname", name}, {"rolcanlogin", true}, {"rolinherit", true}, {"rolconnlimit", -1}});
-  };
-  add(oids::administrator, administrator_name);
-  writer.amend({{"rolsuper", true}, {"rolcreaterole", true}});
-  // Nothing refers to a user, so their numbers need only differ.
-  int64_t oid = oids::administrator;
-  for (const User& user : or_fail(list_users(writer.evaluation().execution().transaction()))) {
-    add(++oid, user.name);
+  for (const User& role : all_roles(writer.execution())) {
+    writer.add({{"oid", role.id()},
+                {"rolname", role.name},
+                {"rolsuper", role.is_administrator()},
+                {"rolcreaterole", role.is_administrator()},
+                {"rolcanlogin", true},
+                {"rolinherit", true},
+                {"rolconnlimit", -1}});
     const Value setting = Value::of_bytes("transaction_read_only=on");
-    if (user.access == Access::read_only) {
-      writer.amend({{"rolconfig", Array::pack({&setting, 1}, writer.evaluation().arena())}});
-    }
+    if (role.access == Access::read_only)
+      writer.amend({{"rolconfig", Array::pack({&setting, 1}, writer.arena())}});
   }
 }
 
 void fill_settings(RowWriter& writer) {
-  const Settings& settings = writer.evaluation().execution().settings();
+  const Settings& settings = writer.execution().settings();
   for (const Parameter& parameter : all_parameters()) {
     std::string value(settings.value_of(parameter));
     // SHOW says "5min", and this view the number of milliseconds.
@@ -282,7 +294,7 @@ void fill_settings(RowWriter& writer) {
 
 void fill_databases(RowWriter& writer) {
   writer.add({{"oid", 1},
-              {"datname", writer.evaluation().execution().settings().database()},
+              {"datname", writer.execution().settings().database()},
               {"datdba", oids::administrator},
               {"encoding", utf8_encoding},
               {"datlocprovider", "c"},
@@ -297,14 +309,13 @@ void fill_types(RowWriter& writer) {
     const std::string name(internal_name(type.id));
     add_type(writer, type, name);
     writer.amend({{"typarray", oid_of(type.array())},
-                  {"typelem", type.is(TypeId::name) ? oid_of(TypeId::single_char) : 0},
-                  {"typinput", input_function_of(type.id)}});
+                  {"typelem", type.is(TypeId::name) ? oid_of(TypeId::single_char) : 0}});
     add_type(writer, type.array(), "_" + name);
-    writer.amend({{"typelem", oid_of(type)}, {"typinput", "array_in"}});
+    writer.amend({{"typelem", oid_of(type)}});
   }
   for (const Type type : {int2_vector, oid_vector}) {
     add_type(writer, type, to_string(type));
-    writer.amend({{"typelem", oid_of(type.element())}, {"typinput", to_string(type) + "in"}});
+    writer.amend({{"typelem", oid_of(type.element())}});
   }
 }
 

@@ -3,20 +3,29 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "sql/catalog/table.h"
+#include "sql/executor/execution.h"
+#include "sql/settings/user.h"
 
 namespace spillway::sql::system {
 
 class RowWriter;
 
+inline constexpr int64_t utf8_encoding = 6;
+
 // What adbin and conbin hold. As in PostgreSQL, it means something only to pg_get_expr.
-std::string expression_handle(const Table& table, std::string_view part);
 std::string expression_handle(const Table& table, const Column& column);
 std::string expression_handle(const Table& table, const Check& check);
+// Zero if the text is no handle.
+ObjectId table_of_handle(std::string_view handle);
 
 // Any type in pg_type, including those that no statement may name.
 std::optional<Type> described_type(int64_t oid);
+
+// The administrator comes first.
+std::vector<User> all_roles(Execution& execution);
 
 // From the schema.
 void fill_classes(RowWriter& writer);

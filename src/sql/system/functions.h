@@ -1,14 +1,11 @@
 // The functions that describe the catalog, such as format_type and pg_get_indexdef.
 #pragma once
 
-#include "sql/system/compiler.h"
+#include "sql/expression/binding/routine.h"
 
 namespace spillway::sql::system {
 
-// Whether a call of it makes a query a catalog query.
-bool is_catalog_function(std::string_view name);
-
-// Null if there is no such function here.
-const Expression* call_catalog_function(Compiler& compiler, std::string_view name, Expressions arguments);
+Routines description_routines();
+Routines information_schema_routines();
 
 }  // namespace spillway::sql::system

@@ -1,142 +1,151 @@
 #include "sql/system/object_names.h"
 
 #include <algorithm>
+#include <array>
 
-#include "sql/expression/tree.h"
+#include "sql/catalog/counter.h"
+#include "sql/expression/binding/builtin_names.h"
 #include "sql/parser/identifiers.h"
-#include "sql/settings/settings.h"
+#include "sql/parser/parser.h"
 #include "sql/system/contents.h"
 #include "sql/system/relations.h"
-#include "sql/types/array.h"
 
 namespace spillway::sql::system {
 namespace {
 
-using Arguments = std::span<const Value>;
+struct KnownFunction {
+  uint32_t oid;
+  std::string_view name;
+};
 
-constexpr Type regclass{TypeId::oid, oids::pg_class};
-constexpr Type regtype{TypeId::oid, 1247};
-constexpr Type regnamespace{TypeId::oid, 2615};
+// There is no pg_proc. These are the functions to which pg_type refers, with PostgreSQL's numbers.
+constexpr auto known_functions = std::to_array<KnownFunction>({
+    {34, "namein"},    {38, "int2in"},           {40, "int2vectorin"},   {42, "int4in"},
+    {44, "regprocin"}, {46, "textin"},           {54, "oidvectorin"},    {214, "float8in"},
+    {460, "int8in"},   {750, "array_in"},        {1044, "bpcharin"},     {1046, "varcharin"},
+    {1084, "date_in"}, {1150, "timestamptz_in"}, {1160, "interval_in"},  {1242, "boolin"},
+    {1244, "byteain"}, {1245, "charin"},         {1312, "timestamp_in"}, {1701, "numeric_in"},
+    {1798, "oidin"},   {2218, "regclassin"},     {2220, "regtypein"},    {2290, "record_in"},
+    {2952, "uuid_in"}, {4084, "regnamespacein"},
+});
 
-std::string_view relation_of(Type reference) { return reference == regclass ? "pg_class" : "pg_namespace"; }
-
-// The grammar knows best how to read a name: it is parsed as the type of a cast.
-template <typename Use>
-auto with_parsed_name(std::string_view name, Use use) {
-  const ParseTree tree(fmt::format("SELECT CAST(NULL AS {})", name));
-  if (const auto* refused = tree.statements().front().node->as<ast::RefusedStmt>()) refused->raise();
-  const Node& statement = raw_of(tree.statements().front().node->raw);
-  const bool plain =
-      tree.statements().size() == 1 && statement.select_stmt->n_target_list == 1 &&
-      statement.select_stmt->target_list[0]->res_target->val->node_case == PG_QUERY__NODE__NODE_TYPE_CAST;
-  if (!plain) fail(sqlstate::invalid_name, "invalid name syntax");
-  return use(*statement.select_stmt->target_list[0]->res_target->val->type_cast->type_name);
+std::optional<uint32_t> find_function(std::string_view name) {
+  const auto* found = std::ranges::find(known_functions, name, &KnownFunction::name);
+  return found == known_functions.end() ? std::nullopt : std::optional(found->oid);
 }
 
-Namespace namespace_of_class(const Row& relation) {
-  return relation[2].integer() == oids::public_schema ? Namespace::public_schema : Namespace::pg_catalog;
-}
+struct ClassName {
+  Namespace space;
+  std::string_view name;
+};
 
-Value oid_named(Evaluation& evaluation, std::string_view relation, std::string_view name) {
-  for (const Row& row : *find_relation("", relation)->rows(evaluation)) {
-    if (row[1].bytes() == name) return row[0];
+std::optional<ClassName> name_of_class(const SessionState& session, uint32_t oid) {
+  const auto id = static_cast<ObjectId>(oid);
+  const Table* table = session.catalog.schema()->owner_of(id);
+  if (table == nullptr) {
+    const auto found = std::ranges::find(all_relations(), oid, &SystemRelation::oid);
+    return found == all_relations().end() ? std::nullopt
+                                          : std::optional<ClassName>({found->space, found->name});
   }
-  return Value::null();
+  const auto in_public = [](std::string_view name) { return ClassName{Namespace::public_schema, name}; };
+  if (table->id == id) return in_public(table->name);
+  for (const Index& index : table->indexes) {
+    if (index.id == id) return in_public(index.name);
+  }
+  for (const Column& column : table->columns) {
+    if (column.sequence && column.sequence->counter->id() == id) return in_public(column.sequence->name);
+  }
+  return std::nullopt;
 }
 
-Value look_up(Evaluation& evaluation, Type reference, std::string_view name) {
-  if (reference == regtype) return Value::of_integer(oid_of(with_parsed_name(name, resolve_type)));
-  const Value oid = reference == regclass
-                        ? find_class(evaluation, name)
-                        : oid_named(evaluation, "pg_namespace", read_qualified_name(name).name);
-  if (!oid.is_null()) return oid;
-  if (reference == regclass) fail(sqlstate::undefined_table, R"(relation "{}" does not exist)", name);
+std::optional<Namespace> namespace_of(const SessionState& session, std::string_view qualifier,
+                                      std::string_view name) {
+  return session.system_catalog.namespace_of(qualifier, name, session.settings.search_path(),
+                                             *session.catalog.schema());
+}
+
+std::optional<uint32_t> find_class(const SessionState& session, const QualifiedName& wanted) {
+  const std::optional<Namespace> space = namespace_of(session, wanted.schema, wanted.name);
+  if (!space) return std::nullopt;
+  if (space != Namespace::public_schema)
+    return session.system_catalog.find_relation(*space, wanted.name)->oid;
+  const Table& table = *session.catalog.schema()->owner_of(wanted.name);
+  if (const Index* index = table.find_index(wanted.name)) return static_cast<uint32_t>(index->id);
+  const Sequence* sequence = table.find_sequence(wanted.name);
+  return static_cast<uint32_t>(sequence != nullptr ? sequence->counter->id() : table.id);
+}
+
+// The grammar knows best how to read the name of a type, so it is parsed as that of a cast.
+Type read_type_name(std::string_view text) {
+  const ParseTree tree(fmt::format("SELECT CAST(NULL AS {})", text));
+  const ast::Stmt& statement = *tree.statements().front().node;
+  if (const auto* refused = statement.as<ast::RefusedStmt>()) refused->raise();
+  const auto* select = statement.as<ast::SelectStmt>();
+  const bool is_plain = tree.statements().size() == 1 && select != nullptr && select->targets.size() == 1 &&
+                        select->targets[0].value->is<ast::TypeCast>();
+  if (!is_plain) fail(sqlstate::invalid_name, "invalid name syntax");
+  return resolve_type(select->targets[0].value->as<ast::TypeCast>()->type);
+}
+
+Namespace require_namespace(std::string_view name) {
+  if (const std::optional<Namespace> space = namespace_named(name)) return *space;
   fail(sqlstate::invalid_schema_name, R"(schema "{}" does not exist)", name);
-}
-
-std::string spelling_of(Evaluation& evaluation, Type reference, Value oid) {
-  if (oid.integer() == 0) return "-";
-  if (reference == regtype) {
-    if (const std::optional<Type> type = described_type(oid.integer())) return to_string(*type);
-  } else if (const Row* row = find_row(evaluation, relation_of(reference), oid)) {
-    const bool is_hidden = reference == regclass && !is_visible(evaluation, *row);
-    return (is_hidden ? std::string(name_of(namespace_of_class(*row))) + "." : "") +
-           quote_identifier((*row)[1].bytes());
-  }
-  return std::to_string(oid.integer());
 }
 
 }  // namespace
 
-std::optional<Type> reference_type_named(std::string_view name) {
-  if (name == "regclass") return regclass;
-  if (name == "regtype") return regtype;
-  if (name == "regnamespace") return regnamespace;
-  return std::nullopt;
-}
-
-const Expression* as_reference(Compiler& compiler, const Expression* value, Type type) {
-  const bool by_number = category_of(value->type) == TypeCategory::number;
-  const Expression* argument = compiler.coerced(value, by_number ? TypeId::oid : TypeId::text);
-  return compiler.computed(type, {&argument, 1}, [=](Evaluation& evaluation, Arguments values) {
-    return by_number || values[0].is_null() ? values[0] : look_up(evaluation, type, values[0].bytes());
-  });
-}
-
-const Expression* spelt_out(Compiler& compiler, const Expression* value) {
-  const Type type = value->type;
-  if (!is_reference(type)) return value;
-  const Type result(TypeId::text, Type::no_modifier, type.is_array);
-  return compiler.computed(result, {&value, 1}, [=](Evaluation& evaluation, Arguments values) {
-    const auto spell = [&](Value oid) {
-      evaluation.poll();
-      return oid.is_null() ? oid : evaluation.text(spelling_of(evaluation, type.element(), oid));
-    };
-    if (!type.is_array || values[0].is_null()) return spell(values[0]);
-    const Array oids(values[0]);
-    Row names;
-    for (size_t i = 0; i < oids.size(); ++i) names.push_back(spell(oids[i]));
-    return Array::pack(names, evaluation.arena());
-  });
-}
-
-bool is_reference(Type type) {
-  return type.element() == regclass || type.element() == regtype || type.element() == regnamespace;
-}
-
-void check_references_keep_their_names(const Expression& expression) {
-  sql::visit(expression, [](const Expression& part) {
-    if (part.kind == ExpressionKind::external) return true;
-    const Type result = part.type.element();
-    const bool shows_number = category_of(result) == TypeCategory::string ||
-                              (result == Type(TypeId::oid) && part.kind != ExpressionKind::cast);
-    const auto is_named = [](const Expression* argument) { return is_reference(argument->type); };
-    if (shows_number && std::ranges::any_of(part.arguments, is_named)) {
-      unsupported("this use of a regclass, regtype or regnamespace without a cast to text or oid");
-    }
-    return true;
-  });
-}
-
-Value find_class(Evaluation& evaluation, std::string_view name) {
-  const QualifiedName wanted = read_qualified_name(name);
-  const std::optional<Namespace> space = namespace_of(
-      wanted.schema, wanted.name, evaluation.execution().settings().search_path(), evaluation.schema());
-  for (const Row& row : *find_relation("", "pg_class")->rows(evaluation)) {
-    if (row[1].bytes() == wanted.name && namespace_of_class(row) == space) return row[0];
+uint32_t oid_of_object(const SessionState& session, TypeId kind, std::string_view text) {
+  if (kind == TypeId::regtype) return oid_of(read_type_name(text));
+  const QualifiedName wanted = read_qualified_name(text);
+  if (kind == TypeId::regnamespace) {
+    if (!wanted.schema.empty()) fail(sqlstate::invalid_name, "invalid name syntax");
+    return oid_of_namespace(require_namespace(wanted.name));
   }
-  return Value::null();
+  const Namespace space = wanted.schema.empty() ? Namespace::pg_catalog : require_namespace(wanted.schema);
+  if (kind == TypeId::regproc) {
+    if (const auto oid = find_function(wanted.name); oid && space == Namespace::pg_catalog) return *oid;
+    unsupported(fmt::format("a reference to the function {}", text));
+  }
+  if (const std::optional<uint32_t> oid = find_class(session, wanted)) return *oid;
+  fail(sqlstate::undefined_table, R"(relation "{}{}{}" does not exist)", wanted.schema,
+       wanted.schema.empty() ? "" : ".", wanted.name);
 }
 
-const Row* find_row(Evaluation& evaluation, std::string_view relation, Value oid) {
-  const Rows& rows = *find_relation("", relation)->rows(evaluation);
-  const auto found = std::ranges::find(rows, oid.integer(), [](const Row& row) { return row[0].integer(); });
-  return found == rows.end() ? nullptr : &*found;
+std::string name_of_object(const SessionState& session, TypeId kind, uint32_t oid) {
+  if (oid == 0) return "-";
+  if (kind == TypeId::regtype) {
+    if (const std::optional<Type> type = described_type(oid)) return to_string(*type);
+  } else if (kind == TypeId::regproc) {
+    const auto* found = std::ranges::find(known_functions, oid, &KnownFunction::oid);
+    if (found != known_functions.end()) return std::string(found->name);
+  } else if (kind == TypeId::regnamespace) {
+    for (const Namespace space :
+         {Namespace::public_schema, Namespace::pg_catalog, Namespace::information_schema}) {
+      if (oid_of_namespace(space) == oid) return std::string(name_of(space));
+    }
+  } else if (const std::optional<ClassName> relation = name_of_class(session, oid)) {
+    const bool is_visible = namespace_of(session, "", relation->name) == relation->space;
+    return (is_visible ? "" : fmt::format("{}.", name_of(relation->space))) +
+           quote_identifier(relation->name);
+  }
+  return std::to_string(oid);
 }
 
-bool is_visible(Evaluation& evaluation, const Row& relation) {
-  return namespace_of("", relation[1].bytes(), evaluation.execution().settings().search_path(),
-                      evaluation.schema()) == namespace_of_class(relation);
+std::optional<uint32_t> find_class(const SessionState& session, std::string_view text) {
+  return find_class(session, read_qualified_name(text));
+}
+
+std::optional<bool> is_class_visible(const SessionState& session, uint32_t oid) {
+  const std::optional<ClassName> relation = name_of_class(session, oid);
+  if (!relation) return std::nullopt;
+  return namespace_of(session, "", relation->name) == relation->space;
+}
+
+uint32_t input_function_of(Type type) {
+  const std::string name = is_vector(type) ? to_string(type)
+                           : type.is_array ? "array"
+                                           : std::string(internal_name(type.id));
+  return find_function(name + "in").value_or(find_function(name + "_in").value_or(0));
 }
 
 }  // namespace spillway::sql::system

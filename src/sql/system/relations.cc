@@ -1,13 +1,20 @@
 #include "sql/system/relations.h"
 
-#include <algorithm>
-
 #include "sql/system/contents.h"
+#include "sql/system/row_writer.h"
 
 namespace spillway::sql::system {
 namespace {
 
-constexpr Relation relations[] = {
+// All are in pg_catalog.
+struct ComputedRelation {
+  std::string_view name;
+  uint32_t oid;
+  std::string_view layout;                    // See RowLayout.
+  void (*fill)(RowWriter& writer) = nullptr;  // Null if it has no rows.
+};
+
+constexpr ComputedRelation relations[] = {
     {"pg_am", 2601, "oid oid, amname name, amtype char", fill_access_methods},
     {"pg_attrdef", 2604, "adrelid oid, adnum int2, adbin text", fill_defaults},
     {"pg_attribute", 1249,
@@ -71,7 +78,7 @@ constexpr Relation relations[] = {
      "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int4, stxkind text[]"},
     {"pg_type", 1247,
      "oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typtype char, typisdefined bool, "
-     "typdelim char, typrelid oid, typelem oid, typarray oid, typinput text, typnotnull bool, "
+     "typdelim char, typrelid oid, typelem oid, typarray oid, typinput regproc, typnotnull bool, "
      "typbasetype oid, typtypmod int4, typndims int4, typcollation oid, typdefault text?",
      fill_types},
 };
@@ -106,36 +113,38 @@ constexpr View views[] = {
       WHERE relkind = 'r')"},
 };
 
+constexpr uint32_t first_view_oid = 12100;  // PostgreSQL has no fixed ones.
+
+SystemRelation declare(const ComputedRelation& relation) {
+  const RowLayout layout(relation.layout);
+  return {.space = Namespace::pg_catalog,
+          .name = relation.name,
+          .oid = relation.oid,
+          .columns = layout.columns,
+          .fill = [layout, fill = relation.fill](Execution& execution, RowSink& sink) {
+            RowWriter writer(layout, execution, sink);
+            if (fill != nullptr) fill(writer);
+            writer.flush();
+          }};
+}
+
 }  // namespace
 
-std::span<const Relation> all_relations() { return relations; }
-
-const Relation* find_relation(std::string_view schema, std::string_view name) {
-  if (!schema.empty() && schema != "pg_catalog") return nullptr;
-  const Relation* found = std::ranges::find(relations, name, &Relation::name);
-  return found == std::end(relations) ? nullptr : found;
+int64_t oid_of_namespace(Namespace space) {
+  if (space == Namespace::public_schema) return oids::public_schema;
+  return space == Namespace::pg_catalog ? oids::catalog_schema : oids::information_schema;
 }
 
-std::string_view find_view(std::string_view schema, std::string_view name) {
-  for (const View& view : views) {
-    if (view.name == name && view.schema == (schema.empty() ? "pg_catalog" : schema)) return view.text;
-  }
-  return {};
-}
-
-std::optional<Namespace> namespace_of(std::string_view qualifier, std::string_view name,
-                                      const SearchPath& path, const Schema& tables) {
-  return path.resolve(qualifier, [&](Namespace space) {
-    if (space == Namespace::public_schema) return tables.owner_of(name) != nullptr;
-    return find_relation(name_of(space), name) != nullptr || !find_view(name_of(space), name).empty();
-  });
-}
-
-std::string_view catalog_schema_of(const PgQuery__RangeVar& name, const Plan& plan) {
-  const std::optional<Namespace> space = *name.schemaname != '\0'
-                                             ? namespace_named(name.schemaname)
-                                             : namespace_of("", name.relname, plan.search_path, *plan.schema);
-  return space && space != Namespace::public_schema ? name_of(*space) : "";
+std::span<const SystemRelation> all_relations() {
+  static const std::vector<SystemRelation> all = [] {
+    std::vector<SystemRelation> declared;
+    for (const ComputedRelation& relation : relations) declared.push_back(declare(relation));
+    uint32_t oid = first_view_oid;
+    for (const View& view : views)
+      declared.push_back({namespace_named(view.schema).value(), view.name, oid++, view.text});
+    return declared;
+  }();
+  return all;
 }
 
 }  // namespace spillway::sql::system

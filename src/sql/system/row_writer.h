@@ -3,10 +3,10 @@
 
 #include <initializer_list>
 #include <string_view>
-#include <variant>
+#include <vector>
 
 #include "sql/catalog/table.h"
-#include "sql/system/relations.h"
+#include "sql/executor/execution.h"
 
 namespace spillway::sql::system {
 
@@ -22,25 +22,39 @@ struct Field {
   Value value;
 };
 
+// The columns of a relation, read from "name type" pairs. A column that a row leaves out is zero, false or
+// empty. It is NULL if it is an array or an object reference, or if its type ends in a question mark.
+struct RowLayout {
+  explicit RowLayout(std::string_view declaration);
+
+  std::vector<ResultColumn> columns;
+  std::vector<Value> defaults;
+};
+
 class RowWriter {
  public:
-  RowWriter(const Relation& relation, Evaluation& evaluation);
+  RowWriter(const RowLayout& layout, Execution& execution, RowSink& sink)
+      : layout_(layout), execution_(execution), sink_(sink) {}
 
-  Evaluation& evaluation() const { return evaluation_; }
+  Execution& execution() const { return execution_; }
   std::vector<const Table*> tables() const;
+  // For making values, such as arrays. They last until the end of the next add().
+  Arena& arena() { return scratch_; }
 
-  // Copies the values.
+  // Copies the values. A column of regclass or its kin takes an OID.
   void add(std::initializer_list<Field> fields);
   // Says more about the row that was added last.
   void amend(std::initializer_list<Field> fields);
-
-  Rows take_rows() { return std::move(rows_); }
+  // Passes that row on.
+  void flush();
 
  private:
-  Evaluation& evaluation_;
-  std::vector<ResultColumn> columns_;
-  Row defaults_;
-  Rows rows_;
+  const RowLayout& layout_;
+  Execution& execution_;
+  RowSink& sink_;
+  Arena scratch_;
+  std::vector<Value> row_;
+  Arena row_bytes_;
 };
 
 }  // namespace spillway::sql::system

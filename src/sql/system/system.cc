@@ -1,55 +1,58 @@
 #include "sql/system/system.h"
 
-#include "sql/system/compiler.h"
+#include "base/memory_account.h"
 #include "sql/system/functions.h"
 #include "sql/system/object_names.h"
 #include "sql/system/relations.h"
+#include "sql/types/hash_table.h"
 
 namespace spillway::sql::system {
 namespace {
 
-class CatalogQuery final : public Command {
+class DeclaredCatalog final : public SystemCatalog {
  public:
-  CatalogQuery(Query query, size_t slots) : Command(query.columns), query_(std::move(query)), slots_(slots) {}
+  DeclaredCatalog() {
+    for (const SystemRelation& relation : all_relations())
+      relations_[{relation.space, relation.name}] = &relation;
+    add(Namespace::pg_catalog, description_routines());
+    add(Namespace::information_schema, information_schema_routines());
+  }
 
-  Completion run(Execution& execution, RowSink& sink) const override {
-    Evaluation evaluation(execution, slots_);
-    const SharedRows rows = query_.run(evaluation);
-    for (const Row& row : *rows) sink.row(row);
-    return {"SELECT", rows->size()};
+  const SystemRelation* find_relation(Namespace space, std::string_view name) const override {
+    const auto found = relations_.find({space, name});
+    return found == relations_.end() ? nullptr : found->second;
+  }
+
+  std::span<const Routine> routines_named(Namespace space, std::string_view name) const override {
+    const auto found = routines_.find({space, name});
+    return found == routines_.end() ? std::span<const Routine>() : found->second;
+  }
+
+  uint32_t find_object(const SessionState& session, TypeId kind, std::string_view name) const override {
+    return oid_of_object(session, kind, name);
+  }
+
+  std::string object_name(const SessionState& session, TypeId kind, uint32_t oid) const override {
+    return name_of_object(session, kind, oid);
   }
 
  private:
-  Query query_;
-  size_t slots_;
+  using FullName = std::pair<Namespace, std::string_view>;
+
+  void add(Namespace space, const Routines& routines) {
+    for (const Routine& routine : routines) routines_[{space, routine.name}].push_back(routine);
+  }
+
+  HashMap<FullName, const SystemRelation*> relations_;
+  HashMap<FullName, Routines> routines_;
 };
 
 }  // namespace
 
-bool is_catalog_query(const ast::Stmt& statement, const Plan& plan) {
-  if (!statement.is<ast::SelectStmt>()) return false;
-  bool found = false;
-  walk(raw_of(statement.raw), [&](const Node& node) {
-    if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR) {
-      found |= !catalog_schema_of(*node.range_var, plan).empty();
-    } else if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
-      found |= is_catalog_function(last_name(nodes(node.func_call->funcname, node.func_call->n_funcname)));
-    } else if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
-      const PgQuery__TypeName& type = *node.type_cast->type_name;
-      found |= reference_type_named(last_name(nodes(type.names, type.n_names))).has_value();
-    }
-    return !found;
-  });
-  return found;
-}
-
-std::unique_ptr<Command> plan_catalog_query(const ast::Stmt& statement, Planner& planner) {
-  // The view is never read. Taking it makes the answer wait for a confirmation like any other (R6).
-  planner.plan().needs_view = true;
-  planner.plan().is_query = true;
-  Compiler compiler(planner);
-  Query query = compiler.statement(*raw_of(statement.raw).select_stmt);
-  return std::make_unique<CatalogQuery>(std::move(query), compiler.slots());
+const SystemCatalog& catalog() {
+  const ChargedTo nobody(nullptr);  // It outlives the connection that happens to need it first.
+  static const DeclaredCatalog only;
+  return only;
 }
 
 }  // namespace spillway::sql::system

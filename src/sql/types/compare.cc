@@ -3,7 +3,10 @@
 #include <cmath>
 
 #include "sql/types/array.h"
+#include "sql/types/composite.h"
+#include "sql/types/error.h"
 #include "sql/types/interrupts.h"
+#include "sql/types/object_reference.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
@@ -26,6 +29,16 @@ int compare_arrays(Type element, Array left, Array right) {
   for (size_t index = 0; index < std::min(left.size(), right.size()); ++index) {
     if (const int result = compare(element, left[index], right[index]); result != 0) return result;
   }
+  if (left.size() != right.size() || left.size() == 0) return order(left.size(), right.size());
+  return order(left.lower_bound(), right.lower_bound());
+}
+
+int compare_composites(Composite left, Composite right) {
+  for (size_t field = 0; field < std::min(left.size(), right.size()); ++field) {
+    const Type type = left.type_of(field);
+    if (type != right.type_of(field)) fail(sqlstate::datatype_mismatch, "cannot compare dissimilar records");
+    if (const int result = compare(type, left[field], right[field]); result != 0) return result;
+  }
   return order(left.size(), right.size());
 }
 
@@ -45,6 +58,13 @@ int compare(Type type, Value left, Value right) {
       return order(left.interval().span_micros(), right.interval().span_micros());
     case bpchar:
       return order(without_padding(left.bytes()).compare(without_padding(right.bytes())), 0);
+    case regclass:
+    case regtype:
+    case regnamespace:
+    case regproc:
+      return order(ObjectReference(left).oid(), ObjectReference(right).oid());
+    case record:
+      return compare_composites(Composite(left), Composite(right));
     default:
       return order(left.bytes().compare(right.bytes()), 0);
   }

@@ -19,6 +19,7 @@ enum class TypeId : uint16_t {
   int8 = 20,
   int2 = 21,
   int4 = 23,
+  regproc = 24,
   text = 25,
   oid = 26,
   float8 = 701,
@@ -30,7 +31,11 @@ enum class TypeId : uint16_t {
   timestamp_tz = 1184,
   interval = 1186,
   numeric = 1700,
+  regclass = 2205,
+  regtype = 2206,
+  record = 2249,
   uuid = 2950,
+  regnamespace = 4089,
 };
 
 // Overloads and common types are chosen within a category.
@@ -60,6 +65,7 @@ struct Type {
 inline constexpr Type int2_vector{TypeId::int2, 0, true};
 inline constexpr Type oid_vector{TypeId::oid, 0, true};
 constexpr bool is_vector(Type type) { return type == int2_vector || type == oid_vector; }
+constexpr Type element_type(Type array) { return is_vector(array) ? array.id : array.element(); }
 
 std::vector<TypeId> all_type_ids();
 
@@ -67,7 +73,8 @@ uint32_t oid_of(Type type);
 std::optional<Type> type_with_oid(uint32_t oid);
 
 constexpr int32_t reported_modifier(Type type) {
-  return type.id == TypeId::int2 || type.id == TypeId::oid ? Type::no_modifier : type.modifier;
+  const bool is_private = type.id == TypeId::int2 || type.id == TypeId::oid || type.id == TypeId::record;
+  return is_private ? Type::no_modifier : type.modifier;
 }
 // What RowDescription reports as the type's size: its bytes, or -1 if they vary.
 int16_t declared_size(Type type);

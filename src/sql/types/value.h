@@ -9,6 +9,8 @@
 //   text, varchar, char, name       bytes(): valid UTF-8; char(n) includes its padding
 //   bytea, uuid                     bytes()
 //   numeric, interval               numeric(), interval()
+//   regclass and its kin            see object_reference.h
+//   record                          see composite.h
 //   arrays                          see array.h
 #pragma once
 

@@ -26,7 +26,7 @@ SELECT (SELECT name FROM account WHERE id = target) FROM transfer GROUP BY sourc
 SELECT (SELECT a.amount FROM account a LIMIT 1) FROM transfer a
 SELECT (SELECT a.nothing FROM transfer) FROM account a
 SELECT (SELECT max(a.id) FROM transfer) FROM account a -- 0A000
-SELECT * FROM account a, generate_series(1, a.id) -- 0A000
+SELECT * FROM account a, generate_series(1, a.id)
 UPDATE account SET balance = balance + coalesce((SELECT sum(amount) FROM transfer WHERE target = account.id), 0) RETURNING *
 INSERT INTO account SELECT n, 0 FROM generate_series(5, 8) AS n WHERE NOT EXISTS (SELECT FROM account WHERE id = n) RETURNING id
 
@@ -71,8 +71,8 @@ WITH u AS (UPDATE account SET balance = balance + 1 WHERE id = 1 RETURNING id) U
 WITH next AS (SELECT id FROM transfer WHERE state = 'new' ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) UPDATE transfer SET state = 'sent' FROM next WHERE transfer.id = next.id RETURNING transfer.id
 WITH gone AS (DELETE FROM transfer WHERE state = 'sent' RETURNING amount) SELECT count(*), sum(amount) FROM gone
 WITH broke AS (UPDATE account SET balance = -1) SELECT 1
-WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r -- 0A000
-SELECT * FROM (WITH a AS (SELECT 1) SELECT * FROM a) AS s -- 0A000
+WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r
+SELECT * FROM (WITH a AS (SELECT 1) SELECT * FROM a) AS s
 BEGIN READ ONLY
 WITH gone AS (DELETE FROM transfer) SELECT 1
 ROLLBACK

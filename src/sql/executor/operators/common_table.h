@@ -1,6 +1,8 @@
-// The entries of a WITH clause, and the statement that they belong to.
-//   W1. An entry runs at most once, to its end, and its rows are kept until the statement ends.
-//   W2. Those that write run first, in the order in which they stand. The others run when they are needed.
+// The entries of a WITH clause, and the query or statement that they belong to.
+//   W1. An entry runs at most once for each start of that query, and all its readers share its rows.
+//   W2. Those that write run first, to their end, in the order in which they stand. The others run only as
+//   far
+//       as they are read, so a LIMIT ends an endless recursion.
 //   W3. All read through the statement's one view, so none sees what another has written, unless it
 //       locks that row.
 #pragma once
@@ -15,21 +17,39 @@
 namespace spillway::sql {
 
 struct CommonTable {
-  // An array of all the values of all its rows.
-  Value values(Execution& execution) const;
-
   std::string name;
-  ResultColumns columns;
-  std::unique_ptr<Command> command;
-  // They run first, lest the depths of all entries add up on the stack.
-  std::vector<const CommonTable*> inputs;
+  std::unique_ptr<Command> command;  // A Query, unless it writes.
+  Slot handle = 0;                   // While it runs, this slot leads to its rows.
   bool writes = false;
+  // Then it runs to its end when it is first read. Otherwise it could meet rows that the statement has
+  // changed.
+  bool may_lock = false;
+  // Then its rows must fit in memory. A cycle in the data makes a recursion endless, and that should fail in
+  // a moment, and not when it has filled the disk.
+  bool is_recursive = false;
 };
 
-// Leaves each row in consecutive slots.
-OperatorPointer scan_common_table(const CommonTable& table, Slot first);
+using CommonTables = std::vector<CommonTable>;
 
-std::unique_ptr<Command> with_common_tables(std::vector<std::unique_ptr<CommonTable>> tables,
-                                            std::unique_ptr<Command> main);
+// Leaves each row in consecutive slots. `handle` is that of a CommonTable or a RecursiveUnion.
+OperatorPointer scan_common_table(std::string name, Slot handle, Slot first);
+
+// For a query whose entries do not write.
+OperatorPointer with_common_tables(CommonTables tables, OperatorPointer main);
+std::unique_ptr<Command> with_common_tables(CommonTables tables, std::unique_ptr<Command> main);
+
+// The rows of `seed`, and then those of `step` for as long as it yields any. In each round, `handle` leads to
+// the rows of the round before. Both inputs leave their rows in the slots from `first` on.
+struct RecursiveUnion final : Operator {
+  std::unique_ptr<Rows> open(Execution& execution) const override;
+  void explain(Explanation& explanation) const override;
+
+  OperatorPointer seed;
+  OperatorPointer step;
+  Slot handle = 0;
+  Slot first = 0;
+  std::vector<Type> types;
+  bool is_distinct = false;
+};
 
 }  // namespace spillway::sql

@@ -1,8 +1,9 @@
 #include "sql/executor/operators/sources.h"
 
+#include <algorithm>
+
 #include "sql/executor/explanation.h"
-#include "sql/types/array.h"
-#include "sql/types/error.h"
+#include "sql/executor/operators/tuple_store.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
@@ -28,69 +29,84 @@ class ValuesRows final : public Rows {
   size_t position_ = 0;
 };
 
-class SeriesRows final : public Rows {
+class FunctionRows final : public Rows {
  public:
-  SeriesRows(const Series& series, Execution& execution) : series_(series), execution_(execution) {}
-
-  void start() override {
-    Evaluation evaluate(execution_);
-    const Value first = evaluate(*series_.first);
-    const Value last = evaluate(*series_.last);
-    const Value step = evaluate(*series_.step);
-    is_empty_ = first.is_null() || last.is_null() || step.is_null();
-    next_ = first.integer();
-    last_ = last.integer();
-    step_ = step.integer();
-    if (!is_empty_ && step_ == 0) fail(sqlstate::invalid_parameter_value, "step size cannot equal zero");
-  }
-
-  bool next() override {
-    if (is_empty_ || (step_ > 0 ? next_ > last_ : next_ < last_)) return false;
-    check_for_interrupts();
-    execution_.frame()[series_.slot] = Value::of_integer(static_cast<int64_t>(next_));
-    next_ += step_;
-    return true;
-  }
-
- private:
-  const Series& series_;
-  Execution& execution_;
-  bool is_empty_ = true;
-  Int128 next_ = 0;
-  int64_t last_ = 0;
-  int64_t step_ = 0;
-};
-
-class UnnestRows final : public Rows {
- public:
-  UnnestRows(const Unnest& unnest, Execution& execution)
-      : unnest_(unnest), execution_(execution), evaluate_(execution) {}
+  FunctionRows(const FunctionScan& scan, Execution& execution)
+      : scan_(scan), frame_(execution.frame()), evaluate_(execution), calls_(scan.outputs.size()) {}
 
   void start() override {
     evaluate_.reset();
-    arrays_.clear();
-    for (const Assignment& array : unnest_.arrays) arrays_.push_back(evaluate_(*array.value));
+    for (size_t i = 0; i < calls_.size(); ++i) {
+      auto& [arguments, has_ended] = calls_[i];
+      arguments.clear();
+      for (const Expression* argument : scan_.outputs[i].set.call->arguments)
+        arguments.push_back(evaluate_(*argument));
+      has_ended = std::ranges::any_of(arguments, &Value::is_null);
+    }
     position_ = 0;
   }
 
   bool next() override {
     check_for_interrupts();
+    results_.reset();
     bool has_row = false;
-    for (size_t i = 0; i < arrays_.size(); ++i) {
-      const bool has_element = !arrays_[i].is_null() && position_ < Array(arrays_[i]).size();
-      execution_.frame()[unnest_.arrays[i].slot] = has_element ? Array(arrays_[i])[position_] : Value::null();
-      has_row |= has_element;
+    for (size_t i = 0; i < calls_.size(); ++i) {
+      const auto& [set, slot] = scan_.outputs[i];
+      auto& [arguments, has_ended] = calls_[i];
+      const std::optional<Value> value =
+          has_ended ? std::nullopt : set.generator(*set.call, arguments, position_, results_);
+      frame_[slot] = value.value_or(Value::null());
+      has_ended = !value;
+      has_row |= !has_ended;
     }
     ++position_;
+    if (scan_.ordinality) frame_[*scan_.ordinality] = Value::of_integer(static_cast<int64_t>(position_));
     return has_row;
   }
 
  private:
-  const Unnest& unnest_;
-  Execution& execution_;
+  struct RunningCall {
+    std::vector<Value> arguments;
+    bool has_ended = false;
+  };
+
+  const FunctionScan& scan_;
+  Value* frame_;
   Evaluation evaluate_;
-  std::vector<Value> arrays_;
-  size_t position_ = 0;
+  Arena results_;
+  std::vector<RunningCall> calls_;
+  uint64_t position_ = 0;
+};
+
+class SystemRows final : public Rows {
+ public:
+  SystemRows(const SystemScan& scan, Execution& execution) : scan_(scan), execution_(execution) {}
+
+  void start() override { reader_.reset(); }
+
+  bool next() override {
+    if (!reader_) reader_.emplace(contents());
+    if (reader_->is_at_end()) return false;
+    reader_->read(execution_.frame() + scan_.first);
+    return true;
+  }
+
+ private:
+  const TupleStore& contents() {
+    const SystemRelation& relation = scan_.relation;
+    rows_ = std::static_pointer_cast<TupleStore>(execution_.cache().object_of(&relation));
+    if (!rows_) {
+      rows_ = std::make_shared<TupleStore>(execution_, relation.columns.size());
+      relation.fill(execution_, *rows_);
+      execution_.cache().object_of(&relation) = rows_;
+    }
+    return *rows_;
+  }
+
+  const SystemScan& scan_;
+  Execution& execution_;
+  std::shared_ptr<TupleStore> rows_;
+  std::optional<TupleStore::Reader> reader_;
 };
 
 }  // namespace
@@ -99,20 +115,30 @@ std::unique_ptr<Rows> Values::open(Execution& execution) const {
   return std::make_unique<ValuesRows>(*this, execution);
 }
 
+OperatorPointer one_empty_row() {
+  auto values = std::make_unique<Values>();
+  values->rows.resize(1);
+  return values;
+}
+
 void Values::explain(Explanation& explanation) const {
   explanation.step(rows.size() == 1 ? "Result" : "Values Scan");
 }
 
-std::unique_ptr<Rows> Series::open(Execution& execution) const {
-  return std::make_unique<SeriesRows>(*this, execution);
+std::unique_ptr<Rows> FunctionScan::open(Execution& execution) const {
+  return std::make_unique<FunctionRows>(*this, execution);
 }
 
-void Series::explain(Explanation& explanation) const { explanation.step("Function Scan on generate_series"); }
-
-std::unique_ptr<Rows> Unnest::open(Execution& execution) const {
-  return std::make_unique<UnnestRows>(*this, execution);
+void FunctionScan::explain(Explanation& explanation) const {
+  explanation.step(fmt::format("Function Scan on {}", outputs.front().set.call->name));
 }
 
-void Unnest::explain(Explanation& explanation) const { explanation.step("Function Scan on unnest"); }
+std::unique_ptr<Rows> SystemScan::open(Execution& execution) const {
+  return std::make_unique<SystemRows>(*this, execution);
+}
+
+void SystemScan::explain(Explanation& explanation) const {
+  explanation.step(fmt::format("Seq Scan on {}", relation.name));
+}
 
 }  // namespace spillway::sql

@@ -1,9 +1,12 @@
 // Operators that make rows without reading a table.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "sql/executor/operator.h"
+#include "sql/executor/system_catalog.h"
+#include "sql/expression/set_call.h"
 
 namespace spillway::sql {
 
@@ -15,23 +18,32 @@ struct Values final : Operator {
   std::vector<std::vector<Assignment>> rows;
 };
 
-// generate_series over integers.
-struct Series final : Operator {
+OperatorPointer one_empty_row();
+
+// The results of functions that return sets, side by side. The shorter ones end in NULLs.
+struct FunctionScan final : Operator {
+  struct Output {
+    SetCall set;
+    Slot slot;
+  };
+
   std::unique_ptr<Rows> open(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
-  Slot slot = 0;
-  const Expression* first = nullptr;
-  const Expression* last = nullptr;
-  const Expression* step = nullptr;
+  std::vector<Output> outputs;
+  std::optional<Slot> ordinality;  // Gets the number of each row.
 };
 
-// The elements of some arrays, side by side. The shorter ones end in NULLs.
-struct Unnest final : Operator {
+// A relation of the catalog, in consecutive slots. Its rows are computed once for a statement, so all scans
+// in that statement agree even if they show what other sessions are doing.
+struct SystemScan final : Operator {
+  SystemScan(const SystemRelation& scanned, Slot first_slot) : relation(scanned), first(first_slot) {}
+
   std::unique_ptr<Rows> open(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
-  std::vector<Assignment> arrays;
+  const SystemRelation& relation;
+  Slot first;
 };
 
 }  // namespace spillway::sql

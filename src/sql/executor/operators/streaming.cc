@@ -65,6 +65,39 @@ struct Projection final : Operator {
   std::vector<Assignment> assignments;
 };
 
+struct Lateral final : Operator {
+  struct Running final : Rows {
+    Running(const Lateral& plan, Execution& running)
+        : lateral(plan), execution(running), evaluation(running) {}
+
+    // The input is opened anew, since a hash table in it may have been built for other arguments.
+    void start() override {
+      input.reset();
+      evaluation.reset();
+      // Copies, since a Lookahead above the join moves the rows to the left while this one is under way.
+      for (const auto& [slot, value] : lateral.arguments) {
+        execution.frame()[slot] = evaluation(*value).copy_to(evaluation.arena());
+      }
+      input = lateral.input->open(execution);
+      input->start();
+    }
+    bool next() override { return input->next(); }
+
+    const Lateral& lateral;
+    Execution& execution;
+    Evaluation evaluation;
+    std::unique_ptr<Rows> input;
+  };
+
+  std::unique_ptr<Rows> open(Execution& execution) const override {
+    return std::make_unique<Running>(*this, execution);
+  }
+  void explain(Explanation& explanation) const override { input->explain(explanation); }
+
+  OperatorPointer input;
+  std::vector<Assignment> arguments;
+};
+
 struct Concatenation final : Operator {
   struct Running final : Rows {
     void start() override {
@@ -146,6 +179,14 @@ OperatorPointer with_projection(OperatorPointer input, std::vector<Assignment> a
   projection->input = std::move(input);
   projection->assignments = std::move(assignments);
   return projection;
+}
+
+OperatorPointer with_arguments(OperatorPointer input, std::vector<Assignment> arguments) {
+  if (arguments.empty()) return input;
+  auto lateral = std::make_unique<Lateral>();
+  lateral->input = std::move(input);
+  lateral->arguments = std::move(arguments);
+  return lateral;
 }
 
 OperatorPointer concatenate(std::vector<OperatorPointer> inputs) {

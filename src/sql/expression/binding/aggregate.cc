@@ -183,8 +183,8 @@ AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Bi
     return call;
   }
   const Routines overloads = overloads_of(name);
-  const Routine* chosen = choose_routine(ExpressionKind::function, name, overloads, arguments);
-  if (chosen == nullptr) no_such_routine(ExpressionKind::function, name, arguments);
+  const std::optional<Routine> chosen = choose_routine(ExpressionKind::function, name, overloads, arguments);
+  if (!chosen) no_such_routine(ExpressionKind::function, name, arguments);
   call.type = chosen->result;
   call.argument = pass_as(arguments[0], chosen->parameters[0], binder);
   if (name == "sum" || name == "avg") {

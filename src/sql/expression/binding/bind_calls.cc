@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "sql/expression/binding/collecting_aggregates.h"
 #include "sql/expression/binding/concat.h"
 #include "sql/expression/binding/node_binder.h"
 #include "sql/expression/binding/routine.h"
@@ -8,7 +9,15 @@
 #include "sql/types/error.h"
 
 namespace spillway::sql {
+namespace {
+
 using enum TypeId;
+
+bool is_ranking_function(std::string_view name) {
+  return name == "row_number" || name == "rank" || name == "dense_rank";
+}
+
+}  // namespace
 
 std::optional<Type> conversion_named(std::string_view name) {
   for (const TypeId id : {date, text, int2, int4, int8, float8, boolean, timestamp_tz}) {
@@ -18,10 +27,18 @@ std::optional<Type> conversion_named(std::string_view name) {
 }
 
 const Expression* NodeBinder::bind(const ast::FunctionCall& call) {
-  const std::string_view name = builtin_name(call.name);
-  if (call.over != nullptr) unsupported("a window function");
-  if (is_aggregate_name(name)) return bind_aggregate(name, call);
-  const Expression* result = call_function(name, bind_all(call.arguments));
+  const std::span<const Routine> of_system = scope_.system_routines(call.name);
+  const std::string_view name = of_system.empty() ? builtin_name(call.name) : call.name.name;
+  if (call.over != nullptr || is_ranking_function(name)) return bind_window_call(name, call);
+  if (is_aggregate_name(name) || is_collecting_aggregate(name)) return bind_aggregate(name, call);
+  const size_t earlier_set_calls = set_calls_;
+  const Operands arguments = bind_all(call.arguments);
+  const size_t set_calls_in_arguments = set_calls_ - earlier_set_calls;
+  const Expression* result =
+      of_system.empty() ? call_function(name, arguments) : call_routine(name, of_system, arguments);
+  if (set_calls_in_arguments > 0 && set_calls_ > earlier_set_calls + set_calls_in_arguments) {
+    unsupported("a set as the argument of a function that returns a set");
+  }
   if (call.star || call.distinct || call.filter != nullptr || !call.order_by.empty()) {
     fail(sqlstate::wrong_object_type, "{} is not an aggregate function", name);
   }
@@ -39,27 +56,74 @@ const Expression* NodeBinder::call_function(std::string_view name, Expressions a
   }
   const std::span<const Routine> candidates = routines_named(name);
   if (candidates.empty() && is_postgres_function(name)) unsupported(fmt::format("function {}", name));
-  const Routine* chosen = choose_routine(ExpressionKind::function, name, candidates, arguments);
-  if (chosen == nullptr) no_such_routine(ExpressionKind::function, name, arguments);
-  return make_call(ExpressionKind::function, *chosen, arguments, binder_);
+  return call_routine(name, candidates, arguments);
+}
+
+const Expression* NodeBinder::call_routine(std::string_view name, std::span<const Routine> candidates,
+                                           Expressions arguments) {
+  const std::optional<Routine> chosen = choose_routine(ExpressionKind::function, name, candidates, arguments);
+  if (!chosen) no_such_routine(ExpressionKind::function, name, arguments);
+  const Expression* call = make_call(ExpressionKind::function, *chosen, arguments, binder_);
+  if (chosen->generator == nullptr) return call;
+  ++set_calls_;
+  return scope_.set_call({call, chosen->generator});
+}
+
+void NodeBinder::forbid_sets_since(size_t earlier_set_calls, std::string_view construct) const {
+  if (set_calls_ == earlier_set_calls) return;
+  fail(sqlstate::feature_not_supported, "set-returning functions are not allowed in {}", construct);
+}
+
+std::vector<OrderKey> NodeBinder::bind_order(ast::List<ast::SortItem> items) {
+  std::vector<OrderKey> keys;
+  for (const ast::SortItem& item : items) {
+    keys.push_back({binder_.resolve(bind(*item.value)), item.descending, item.nulls_first});
+  }
+  return keys;
 }
 
 const Expression* NodeBinder::bind_aggregate(std::string_view name, const ast::FunctionCall& call) {
-  if (!call.order_by.empty()) unsupported("ORDER BY in an aggregate");
+  const bool collects = is_collecting_aggregate(name);
+  if (!call.order_by.empty() && !collects) unsupported(fmt::format("ORDER BY in {}", name));
   NodeBinder inner(binder_, scope_);
   inner.inside_aggregate_ = true;
   const Operands arguments = inner.bind_all(call.arguments);
   const Expression* filter =
       call.filter == nullptr ? nullptr : binder_.require(inner.bind(*call.filter), boolean, "FILTER");
-  AggregateCall aggregate = resolve_aggregate(name, arguments, binder_);
+  AggregateCall aggregate =
+      collects ? resolve_collecting_aggregate(name, arguments, inner.bind_order(call.order_by), call.distinct,
+                                              binder_)
+               : resolve_aggregate(name, arguments, binder_);
   if (arguments.empty() && !call.star) {
     fail(sqlstate::wrong_object_type, "{}(*) must be used to call a parameterless aggregate function", name);
   }
   if (inside_aggregate_) fail(sqlstate::grouping_error, "aggregate function calls cannot be nested");
+  if (inner.window_calls_ > 0) {
+    fail(sqlstate::grouping_error, "aggregate function calls cannot contain window function calls");
+  }
+  inner.forbid_sets_since(0, "aggregate function calls");
   aggregate.filter = filter;
   aggregate.distinct = call.distinct;
   if (aggregate.distinct) aggregate.argument = binder_.resolve(aggregate.argument);
   return scope_.aggregate(aggregate);
+}
+
+const Expression* NodeBinder::bind_window_call(std::string_view name, const ast::FunctionCall& call) {
+  if (!is_ranking_function(name) || !call.arguments.empty() || call.distinct || call.filter != nullptr ||
+      !call.order_by.empty()) {
+    unsupported(fmt::format("this call of {} as a window function", name));
+  }
+  if (call.over == nullptr)
+    fail(sqlstate::wrong_object_type, "window function {} requires an OVER clause", name);
+  NodeBinder inner(binder_, scope_);
+  WindowCall window{.name = name, .order = inner.bind_order(call.over->order_by)};
+  for (const Expression* key : inner.bind_all(call.over->partition_by))
+    window.partition.push_back({binder_.resolve(key)});
+  if (inner.window_calls_ > 0)
+    fail(sqlstate::windowing_error, "window functions are not allowed in window definitions");
+  inner.forbid_sets_since(0, "window definitions");
+  ++window_calls_;
+  return scope_.window_call(window);
 }
 
 const Expression* NodeBinder::bind(const ast::KeywordFunction& function) {

@@ -22,7 +22,7 @@ const Expression* call_operator(std::string_view symbol, Expressions operands, B
   const std::span<const Routine> candidates = routines_named(symbol);
   const auto has_arity = [&](const Routine& routine) { return routine.parameters.size() == operands.size(); };
   if (std::ranges::none_of(candidates, has_arity)) unsupported(fmt::format("operator {}", symbol));
-  if (const Routine* chosen = choose_routine(operation, symbol, candidates, operands)) {
+  if (const std::optional<Routine> chosen = choose_routine(operation, symbol, candidates, operands)) {
     return make_call(operation, *chosen, operands, binder);
   }
   // PostgreSQL would take the literal for JSON, and the string for a key to remove.
@@ -30,9 +30,10 @@ const Expression* call_operator(std::string_view symbol, Expressions operands, B
       category_of(operands.back()->type) == TypeCategory::string) {
     unsupported("type jsonb");
   }
-  if (symbol != "||") no_such_routine(operation, symbol, operands);
+  if (symbol != "||" || operands[0]->type.is_array || operands[1]->type.is_array) {
+    no_such_routine(operation, symbol, operands);
+  }
 
-  if (operands[0]->type.is_array || operands[1]->type.is_array) unsupported("concatenating arrays");
   const auto is_text = [](const Expression* operand) {
     return can_cast(operand->type, text, Coercion::implicit);
   };
@@ -41,6 +42,15 @@ const Expression* call_operator(std::string_view symbol, Expressions operands, B
     return binder.coerce(operand, text, Coercion::explicit_cast);
   };
   return call_operator(symbol, std::array{as_text(operands[0]), as_text(operands[1])}, binder);
+}
+
+// PostgreSQL converts neither of two arrays that it compares.
+Type array_comparison_type(std::string_view symbol, const Expression* left, const Expression* right) {
+  const Type type = left->type.is_array ? left->type : right->type;
+  const auto fits = [&](Type side) { return side.is(unknown) || side.unmodified() == type.unmodified(); };
+  if (!fits(left->type) || !fits(right->type)) no_such_routine(operation, symbol, std::array{left, right});
+  // A literal beside one of the catalog's vectors is read as a vector.
+  return is_vector(type) && (left->type.is(unknown) || right->type.is(unknown)) ? type : type.unmodified();
 }
 
 }  // namespace
@@ -55,9 +65,11 @@ Type comparison_type(std::string_view symbol, const Expression* left, const Expr
     return all;
   }();
   if (!comparison_with_symbol(symbol)) unsupported(fmt::format("operator {} with ANY or ALL", symbol));
-  if (left->type.is_array || right->type.is_array) unsupported("comparing arrays");
-  const Routine* chosen = choose_routine(operation, symbol, comparisons, std::array{left, right});
-  if (chosen == nullptr) no_such_routine(operation, symbol, std::array{left, right});
+  if (left->type.is_array || right->type.is_array) return array_comparison_type(symbol, left, right);
+  if (left->type.is(record) || right->type.is(record)) unsupported("comparing records");
+  const std::optional<Routine> chosen =
+      choose_routine(operation, symbol, comparisons, std::array{left, right});
+  if (!chosen) no_such_routine(operation, symbol, std::array{left, right});
   return chosen->parameters[0];
 }
 
@@ -178,6 +190,8 @@ const Expression* NodeBinder::quantify(ExpressionKind kind, std::string_view sym
     fail(sqlstate::wrong_object_type, "op ANY/ALL (array) requires array on right side");
   }
   const Type type = comparison_type(symbol, left, make_column(0, array->type.element(), "", arena_));
+  if (type.is_array)
+    fail(sqlstate::undefined_object, "could not find array type for data type {}", to_string(type));
   left = pass_as(left, type, binder_);
   return make_quantified(kind, *comparison_with_symbol(symbol), left, pass_as(array, type.array(), binder_),
                          arena_);
@@ -211,11 +225,11 @@ const Expression* NodeBinder::bind(const ast::NullIf& call) {
 
 const Expression* NodeBinder::bind(const ast::SubqueryExpr& link) {
   using Kind = ast::SubqueryExpr::Kind;
-  if (link.kind == Kind::array) unsupported("ARRAY(subquery)");
   const PlannedSubquery planned = scope_.subquery(*link.select);
   if (link.kind == Kind::exists) return make_exists(planned, arena_);
   const Expression* left = link.left == nullptr ? nullptr : bind(*link.left);
   if (planned.column_types.size() != 1) fail(sqlstate::syntax_error, "subquery must return only one column");
+  if (link.kind == Kind::array) return make_array_subquery(planned, arena_);
   if (left == nullptr) return make_scalar_subquery(planned, arena_);
 
   const std::string_view symbol = link.symbol;

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <charconv>
 
 #include "base/check.h"
@@ -30,7 +31,6 @@ const Expression* Binder::bind(const ast::Expr& node, Scope& scope) {
 }
 
 const Expression* NodeBinder::bind(const ast::Expr& node) {
-  if (const Expression* intercepted = scope_.intercept(node)) return intercepted;
   return node.visit([this](const auto& content) { return bind(content); });
 }
 
@@ -78,10 +78,28 @@ const Expression* NodeBinder::bind(const ast::RowExpr& /*row*/) {
   unsupported("a row constructor outside a comparison");
 }
 
-const Expression* NodeBinder::bind(const ast::Subscript& /*subscript*/) { unsupported("a subscript"); }
+const Expression* NodeBinder::bind(const ast::Subscript& subscript) {
+  if (subscript.is_slice) unsupported("a slice of an array");
+  if (subscript.array->is<ast::Subscript>()) unsupported("an array with several dimensions");
+  const Expression* array = bind(*subscript.array);
+  if (array->type.is(TypeId::name)) unsupported("a subscript of a name");
+  if (!array->type.is_array) {
+    fail(sqlstate::datatype_mismatch, "cannot subscript type {} because it does not support subscripting",
+         to_string(array->type.unmodified()));
+  }
+  return make_subscript(array, binder_.require(bind(*subscript.index), int4, "a subscript"), arena_);
+}
 
-const Expression* NodeBinder::bind(const ast::FieldSelect& /*selection*/) {
-  unsupported("a field selection");
+const Expression* NodeBinder::bind(const ast::FieldSelect& selection) {
+  const Expression* row = bind(*selection.row);
+  if (!row->type.is(record)) unsupported("a field selection from anything but the result of a function");
+  const std::span<const CompositeField> fields = fields_of(row->type);
+  const auto field = std::ranges::find(fields, selection.field, &CompositeField::name);
+  if (field == fields.end()) {
+    fail(sqlstate::undefined_column, R"(could not identify column "{}" in record data type)",
+         selection.field);
+  }
+  return make_field(row, field - fields.begin(), arena_);
 }
 
 const Expression* NodeBinder::bind(const ast::TypeCast& cast) {
@@ -141,6 +159,7 @@ const Expression* NodeBinder::bind(const ast::IsTest& test) {
 }
 
 const Expression* NodeBinder::bind(const ast::CaseExpr& choice) {
+  const size_t earlier_set_calls = set_calls_;
   const Expression* subject = choice.subject == nullptr ? nullptr : binder_.resolve(bind(*choice.subject));
   // Each branch evaluates the subject anew.
   if (subject != nullptr && subject->depends_on.is_volatile) unsupported("CASE on a volatile value");
@@ -154,6 +173,7 @@ const Expression* NodeBinder::bind(const ast::CaseExpr& choice) {
   }
   results[0] =
       choice.otherwise != nullptr ? bind(*choice.otherwise) : make_constant(unknown, Value::null(), arena_);
+  forbid_sets_since(earlier_set_calls, "CASE");
   const Type type = binder_.unify(results, "CASE");
 
   Operands branches;
@@ -166,9 +186,13 @@ const Expression* NodeBinder::bind(const ast::CaseExpr& choice) {
 
 const Expression* NodeBinder::bind(const ast::FirstOf& first) {
   using Kind = ast::FirstOf::Kind;
+  const size_t earlier_set_calls = set_calls_;
   Operands choices = bind_all(first.arguments);
   const Type type = binder_.unify(choices, first.keyword());
-  if (first.kind == Kind::coalesce) return make_coalesce(type, choices, arena_);
+  if (first.kind == Kind::coalesce) {
+    forbid_sets_since(earlier_set_calls, "COALESCE");
+    return make_coalesce(type, choices, arena_);
+  }
   return make_extreme(first.kind == Kind::greatest ? Extreme::greatest : Extreme::least, type, choices,
                       arena_);
 }

@@ -4,6 +4,7 @@
 
 #include "sql/expression/tree.h"
 #include "sql/types/error.h"
+#include "sql/types/object_reference.h"
 
 namespace spillway::sql {
 namespace {
@@ -14,6 +15,14 @@ constexpr int32_t max_parameters = 65535;
 std::string name_of(Type type) { return to_string(type.unmodified()); }
 
 }  // namespace
+
+const Expression* Scope::set_call(const SetCall& /*call*/) {
+  fail(sqlstate::feature_not_supported, "set-returning functions are not allowed here");
+}
+
+const Expression* Scope::window_call(const WindowCall& /*call*/) {
+  fail(sqlstate::windowing_error, "window functions are not allowed here");
+}
 
 void ParameterTypes::check_all_known() const {
   const auto unknown = std::ranges::find(types, TypeId::unknown, &Type::id);
@@ -33,6 +42,11 @@ const Expression* Binder::parameter(int32_t number) {
 }
 
 const Expression* Binder::coerce_unknown(const Expression& expression, Type type) {
+  // Only the running statement can look a name up, so a name stays text until then.
+  if (is_object_reference(type.element())) {
+    const Expression* name = coerce_unknown(expression, {TypeId::text, Type::no_modifier, type.is_array});
+    return make_cast(name, type, Coercion::explicit_cast, arena_);
+  }
   if (expression.kind == ExpressionKind::constant) return make_literal(expression, type, arena_);
   if (expression.kind != ExpressionKind::parameter) unsupported("a value of type unknown in this place");
   Type& inferred = parameters_.types[expression.index];
@@ -45,7 +59,10 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
 
 const Expression* Binder::coerce(const Expression* expression, Type type, Coercion coercion) {
   if (!can_cast(expression->type, type, coercion)) return nullptr;
-  if (expression->type.is(TypeId::unknown)) expression = coerce_unknown(*expression, type.unmodified());
+  looks_up_objects_ |= is_object_reference(type.element());
+  if (expression->type.is(TypeId::unknown)) {
+    expression = coerce_unknown(*expression, is_vector(type) ? type : type.unmodified());
+  }
   return make_cast(expression, type, coercion, arena_);
 }
 

@@ -10,12 +10,21 @@
 
 #include "sql/expression/binding/aggregate.h"
 #include "sql/expression/binding/builtin_names.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/expression/casts.h"
 #include "sql/expression/expression.h"
+#include "sql/expression/order_key.h"
 #include "sql/expression/subquery.h"
 #include "sql/parser/ast/queries.h"
 
 namespace spillway::sql {
+
+// One of the window functions that number rows.
+struct WindowCall {
+  std::string_view name;
+  std::vector<OrderKey> partition;
+  std::vector<OrderKey> order;
+};
 
 // What the names in an expression mean. Each method throws if its construct is not allowed here.
 class Scope {
@@ -27,8 +36,10 @@ class Scope {
   // The arguments were bound in this same scope, and hold no aggregate.
   virtual const Expression* aggregate(const AggregateCall& call) = 0;
   virtual PlannedSubquery subquery(const ast::SelectStmt& select) = 0;
-  // Asked first for every node, so that a scope can add constructs; null leaves it to the binder.
-  virtual const Expression* intercept(const ast::Expr& /*node*/) { return nullptr; }
+  virtual const Expression* set_call(const SetCall& call);
+  virtual const Expression* window_call(const WindowCall& call);
+  // The functions of this name that read the catalog or the server's state.
+  virtual std::span<const Routine> system_routines(const ast::ObjectName& /*name*/) { return {}; }
   // Asked before the built-in functions; null leaves the call to them.
   virtual const Expression* function(std::string_view /*name*/, Expressions /*arguments*/) { return nullptr; }
 };
@@ -66,12 +77,15 @@ class Binder {
   const Expression* parameter(int32_t number);
 
   Arena& arena() { return arena_; }
+  // Whether it has made a cast that reads the catalog, as one to regclass does.
+  bool looks_up_objects() const { return looks_up_objects_; }
 
  private:
   const Expression* coerce_unknown(const Expression& expression, Type type);
 
   Arena& arena_;
   ParameterTypes& parameters_;
+  bool looks_up_objects_ = false;
 };
 
 }  // namespace spillway::sql

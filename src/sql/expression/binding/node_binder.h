@@ -54,12 +54,20 @@ class NodeBinder {
   const Expression* bind(const ast::FunctionCall& call);
   const Expression* bind(const ast::KeywordFunction& function);
   const Expression* bind_aggregate(std::string_view name, const ast::FunctionCall& call);
+  const Expression* bind_window_call(std::string_view name, const ast::FunctionCall& call);
+  std::vector<OrderKey> bind_order(ast::List<ast::SortItem> items);
   const Expression* call_function(std::string_view name, Expressions arguments);
+  const Expression* call_routine(std::string_view name, std::span<const Routine> candidates,
+                                 Expressions arguments);
+  // A set is expanded for every row, so it cannot stand where only some rows would reach it.
+  void forbid_sets_since(size_t earlier_set_calls, std::string_view construct) const;
 
   Binder& binder_;
   Scope& scope_;
   Arena& arena_;
   bool inside_aggregate_ = false;
+  size_t set_calls_ = 0;  // These two count the calls that it has bound so far.
+  size_t window_calls_ = 0;
 };
 
 }  // namespace spillway::sql

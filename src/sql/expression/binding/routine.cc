@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/memory_account.h"
 #include "sql/expression/binding/binder.h"
 #include "sql/expression/tree.h"
 #include "sql/types/error.h"
@@ -28,7 +29,7 @@ void keep_best(Candidates& candidates, Expressions arguments, Test test) {
   const auto score = [&](const Routine* routine) {
     size_t passed = 0;
     for (size_t position = 0; position < arguments.size(); ++position) {
-      passed += test(arguments[position]->type, Type(routine->parameters[position])) ? 1 : 0;
+      passed += test(arguments[position]->type, routine->parameters[position]) ? 1 : 0;
     }
     return passed;
   };
@@ -73,18 +74,58 @@ std::optional<Type> only_known_type(Expressions arguments) {
 }
 
 bool accepts(const Routine& routine, Expressions arguments) {
-  return std::ranges::equal(arguments, routine.parameters, [](const Expression* argument, TypeId parameter) {
+  return std::ranges::equal(arguments, routine.parameters, [](const Expression* argument, Type parameter) {
     return can_cast(argument->type, parameter, Coercion::implicit);
   });
+}
+
+bool is_polymorphic(Type type) { return type == any_element || type == any_array; }
+
+// What any_element stands for in this call, if the arguments agree on anything.
+std::optional<Type> deduce_element(ExpressionKind kind, const Routine& routine, Expressions arguments) {
+  Arena arena;
+  std::vector<const Expression*> elements;
+  bool has_array = false;
+  for (size_t position = 0; position < arguments.size(); ++position) {
+    const Type parameter = routine.parameters[position];
+    const Type given = arguments[position]->type;
+    if (!is_polymorphic(parameter) || is_unknown(arguments[position])) continue;
+    if (given.is_array != parameter.is_array) return std::nullopt;
+    has_array |= given.is_array;
+    elements.push_back(make_column(0, given.element(), "", arena));
+  }
+  // The literal in 1 || 'a' is text, and not an array of integers.
+  if (elements.empty() || (kind == ExpressionKind::operation && !has_array)) return std::nullopt;
+  return common_type(elements);
+}
+
+std::optional<Routine> instantiate(ExpressionKind kind, const Routine& declared, Expressions arguments) {
+  if (declared.parameters.size() != arguments.size()) return std::nullopt;
+  Routine routine = declared;
+  if (std::ranges::any_of(declared.parameters, is_polymorphic)) {
+    const std::optional<Type> element = deduce_element(kind, declared, arguments);
+    if (!element) return std::nullopt;
+    const auto settle = [&](Type& type) {
+      if (is_polymorphic(type)) type = type.is_array ? element->array() : *element;
+    };
+    std::ranges::for_each(routine.parameters, settle);
+    std::ranges::for_each(routine.outputs, settle, &CompositeField::type);
+    settle(routine.result);
+  }
+  if (!accepts(routine, arguments)) return std::nullopt;
+  if (!routine.outputs.empty()) routine.result = composite_type(routine.outputs);
+  return routine;
 }
 
 }  // namespace
 
 std::span<const Routine> routines_named(std::string_view name) {
   static const auto by_name = [] {
+    const ChargedTo nobody(nullptr);  // It outlives the connection that happens to need it first.
     HashMap<std::string_view, Routines> all;
-    for (const Routines& group : {number_routines(), string_routines(), pattern_routines(),
-                                  datetime_routines(), calendar_routines(), session_routines()}) {
+    for (const Routines& group :
+         {number_routines(), string_routines(), pattern_routines(), datetime_routines(), calendar_routines(),
+          session_routines(), array_routines(), regular_expression_routines(), set_routines()}) {
       for (const Routine& routine : group) all[routine.name].push_back(routine);
     }
     return all;
@@ -93,30 +134,33 @@ std::span<const Routine> routines_named(std::string_view name) {
   return found == by_name.end() ? std::span<const Routine>() : found->second;
 }
 
-const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::span<const Routine> candidates,
-                              Expressions arguments) {
+std::optional<Routine> choose_routine(ExpressionKind kind, std::string_view name,
+                                      std::span<const Routine> candidates, Expressions arguments) {
   const std::optional<Type> known = only_known_type(arguments);
-  Candidates remaining;
-  for (const Routine& routine : candidates) {
-    if (!accepts(routine, arguments)) continue;
+  Routines fitting;
+  for (const Routine& declared : candidates) {
+    std::optional<Routine> routine = instantiate(kind, declared, arguments);
+    if (!routine) continue;
     // Beside an operator, a literal is first taken to have the type of the other side.
-    const auto is_known = [&](TypeId parameter) { return known == parameter; };
-    if (kind == ExpressionKind::operation && std::ranges::all_of(routine.parameters, is_known)) {
-      return &routine;
-    }
-    remaining.push_back(&routine);
+    const auto is_known = [&](Type parameter) { return known == parameter; };
+    if (kind == ExpressionKind::operation && std::ranges::all_of(routine->parameters, is_known))
+      return routine;
+    fitting.push_back(std::move(*routine));
   }
-  if (remaining.empty()) return nullptr;
+  if (fitting.empty()) return std::nullopt;
 
-  keep_best(remaining, arguments, [](Type argument, Type parameter) { return argument.is(parameter.id); });
+  Candidates remaining;
+  for (const Routine& routine : fitting) remaining.push_back(&routine);
+  keep_best(remaining, arguments,
+            [](Type argument, Type parameter) { return argument.unmodified() == parameter; });
   keep_best(remaining, arguments, [](Type argument, Type parameter) {
-    return argument.is(parameter.id) ||
+    return argument.unmodified() == parameter ||
            (is_preferred(parameter) && category_of(parameter) == category_of(argument));
   });
   guess_categories(remaining, arguments);
   if (remaining.size() > 1 && known && std::ranges::any_of(arguments, is_unknown)) {
     std::erase_if(remaining, [&](const Routine* routine) {
-      return !std::ranges::all_of(routine->parameters, [&](TypeId parameter) {
+      return !std::ranges::all_of(routine->parameters, [&](Type parameter) {
         return can_cast(*known, parameter, Coercion::implicit);
       });
     });
@@ -124,7 +168,7 @@ const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::s
   if (remaining.size() != 1) {
     fail(sqlstate::ambiguous_function, "{} is not unique", describe(kind, name, arguments));
   }
-  return remaining[0];
+  return *remaining[0];
 }
 
 void no_such_routine(ExpressionKind kind, std::string_view name, Expressions arguments) {
@@ -140,14 +184,15 @@ const Expression* pass_as(const Expression* argument, Type parameter, Binder& bi
 
 const Expression* make_call(ExpressionKind kind, const Routine& routine, Expressions arguments,
                             Binder& binder) {
-  if (routine.evaluator == nullptr) unsupported(describe(kind, routine.name, arguments));
+  if (routine.evaluator == nullptr && routine.generator == nullptr)
+    unsupported(describe(kind, routine.name, arguments));
   std::vector<const Expression*> passed;
   for (const Expression* argument : arguments) {
     passed.push_back(pass_as(argument, routine.parameters[passed.size()], binder));
   }
   return make_node({.kind = kind,
                     .stability = routine.stability,
-                    .is_strict = routine.stability != Stability::volatile_call,
+                    .is_strict = routine.stability != Stability::volatile_call && !routine.accepts_nulls,
                     .type = routine.result,
                     .evaluator = routine.evaluator,
                     .name = routine.name},

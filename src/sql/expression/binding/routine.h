@@ -7,19 +7,29 @@
 #include <vector>
 
 #include "sql/expression/expression.h"
+#include "sql/expression/set_call.h"
+#include "sql/types/composite.h"
 
 namespace spillway::sql {
 
 class Binder;
 
+// A routine that names these takes arrays of any type. All stand for one type of element, which is the common
+// type of the arguments in their places.
+inline constexpr Type any_element = TypeId::unknown;
+inline constexpr Type any_array = any_element.array();
+
 struct Routine {
   std::string_view name;
-  std::vector<TypeId> parameters;
-  TypeId result;
-  // Strict, unless volatile. Null for an overload that PostgreSQL has and we lack: it must still take part
-  // in the choice, or a call would quietly mean something else.
+  std::vector<Type> parameters;
+  Type result;
+  // If it has neither this nor a generator, it is an overload that PostgreSQL has and we lack. That must
+  // still take part in the choice, or a call would quietly mean something else.
   Evaluator evaluator;
   Stability stability = Stability::immutable;
+  bool accepts_nulls = false;                // Otherwise the result is NULL if any argument is.
+  RowGenerator generator = nullptr;          // In place of the evaluator, if it returns a set.
+  std::vector<CompositeField> outputs = {};  // If its result is a record.
 };
 
 using Routines = std::vector<Routine>;
@@ -30,15 +40,19 @@ Routines pattern_routines();
 Routines datetime_routines();
 Routines calendar_routines();
 Routines session_routines();
+Routines array_routines();
+Routines regular_expression_routines();
+Routines set_routines();
 
 std::span<const Routine> routines_named(std::string_view name);
 
 // Whether PostgreSQL 15 has a function of this name that is meant to be called from SQL.
 bool is_postgres_function(std::string_view name);
 
-// `kind` is operation or function. Null if no candidate fits; 42725 if no single one fits best.
-const Routine* choose_routine(ExpressionKind kind, std::string_view name, std::span<const Routine> candidates,
-                              Expressions arguments);
+// `kind` is operation or function. Nothing if no candidate fits; 42725 if no single one fits best. The result
+// has real types in place of any_element and any_array.
+std::optional<Routine> choose_routine(ExpressionKind kind, std::string_view name,
+                                      std::span<const Routine> candidates, Expressions arguments);
 [[noreturn]] void no_such_routine(ExpressionKind kind, std::string_view name, Expressions arguments);
 
 // The type in which two values are compared.

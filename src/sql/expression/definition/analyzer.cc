@@ -12,6 +12,7 @@
 #include "sql/types/codecs/codec.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
+#include "sql/types/object_reference.h"
 
 namespace spillway::sql {
 namespace {
@@ -60,7 +61,7 @@ bool casts_by_function(Type from, Type to) {
   const bool from_string = category_of(from) == TypeCategory::string;
   const bool to_string = category_of(to) == TypeCategory::string;
   if (from_string && to_string) return !(from.is(text) || from.is(varchar)) || declared_size(to) > 0;
-  if (from_string || to_string) return from.is(boolean) && !to.is(name);
+  if (from_string || to_string) return (from.is(boolean) && !to.is(name)) || to.is(regclass);
   return !(from.is(int4) && to.is(oid)) && !(from.is(oid) && to.is(int4));
 }
 
@@ -262,6 +263,11 @@ TermPointer Analyzer::analyze(const ast::InList& written) {
                .nests_to_the_left = true});
 }
 
+TermPointer Analyzer::analyze(const ast::Subscript& written) {
+  const TermPointer array = analyze(*written.array);
+  return make({subscript, array->type.element(), "", {array, converted(analyze(*written.index), int4)}});
+}
+
 TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
   const std::string_view function = written.name.name;
   Terms arguments = analyze_all(written.arguments);
@@ -283,7 +289,7 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
     term.arguments[0] = converted(term.arguments[0], text);
   } else if (function == "pg_get_serial_sequence" || function == "pg_sleep") {
     for (TermPointer& each : term.arguments) each = converted(each, function == "pg_sleep" ? float8 : text);
-  } else if (const Routine* routine =
+  } else if (const std::optional<Routine> routine =
                  choose_routine(ExpressionKind::function, function, routines_named(function),
                                 stand_ins(term.arguments, arena_))) {
     term.type = routine->result;
@@ -294,17 +300,9 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
   return make(std::move(term));
 }
 
-// PostgreSQL names a sequence by a regclass, a type that we lack.
 TermPointer Analyzer::sequence_call(std::string_view function, Terms arguments) {
-  constexpr std::array parameters = {text, int8, boolean};
-  for (size_t i = 1; i < arguments.size(); ++i) arguments[i] = converted(arguments[i], parameters.at(i));
-  if (!arguments.empty()) {
-    const Term& sequence = *arguments[0];
-    arguments[0] =
-        sequence.kind == literal && sequence.type.is(unknown)
-            ? make({word, oid, quote_literal(context_.name_of_sequence(sequence.text)) + "::regclass"})
-            : make({function_cast, oid, "regclass", {arguments[0]}, true});
-  }
+  constexpr std::array parameters = {regclass, int8, boolean};
+  for (size_t i = 0; i < arguments.size(); ++i) arguments[i] = converted(arguments[i], parameters.at(i));
   return make({call, int8, std::string(function), std::move(arguments)});
 }
 
@@ -319,7 +317,7 @@ TermPointer Analyzer::apply_operator(std::string_view symbol, Terms operands) {
     const auto is_other_string = [](Type type) { return type.is(text) || type.is(varchar); };
     if (left.is(name) && is_other_string(right)) parameters = {name, text};
     if (is_other_string(left) && right.is(name)) parameters = {text, name};
-  } else if (const Routine* routine =
+  } else if (const std::optional<Routine> routine =
                  choose_routine(ExpressionKind::operation, symbol, routines_named(symbol), types)) {
     parameters.assign(routine->parameters.begin(), routine->parameters.end());
     result = routine->result;
@@ -362,7 +360,9 @@ TermPointer Analyzer::converted(TermPointer term, Type type, bool is_implicit) {
   }
   if (term->type.is(unknown) && term->is_literal()) {
     Term typed{term->kind, type};
-    if (term->kind == literal) {
+    if (term->kind == literal && is_object_reference(type.element())) {
+      typed.text = type.is(regclass) ? context_.name_of_sequence(term->text) : term->text;
+    } else if (term->kind == literal) {
       append_text(type, parse_text(type, term->text, context_.time, arena_), context_.time.zone, typed.text);
     }
     return make(std::move(typed));

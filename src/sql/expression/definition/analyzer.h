@@ -44,6 +44,7 @@ class Analyzer {
   TermPointer analyze(const ast::IsDistinct& written);
   TermPointer analyze(const ast::Between& between);
   TermPointer analyze(const ast::InList& written);
+  TermPointer analyze(const ast::Subscript& written);
   TermPointer analyze(const ast::FunctionCall& written);
   static TermPointer analyze(const ast::Literal& constant);
   static TermPointer analyze(const ast::KeywordFunction& function);

@@ -84,6 +84,11 @@ class Printer {
         print_list("ARRAY[", term.arguments, "]");
         if (term.arguments.empty()) out_ += "::" + to_string_as_cast(term.type);
         return;
+      case subscript:
+        print_list("(", std::span(term.arguments).first(1), ")[");
+        print(*term.arguments[1], hidden);
+        out_ += ']';
+        return;
       case row_order: {
         const std::span<const TermPointer> fields = term.arguments;
         print_list("(ROW(", fields.first(fields.size() / 2), ") " + term.text);

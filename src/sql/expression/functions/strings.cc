@@ -3,6 +3,7 @@
 
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
+#include "sql/parser/identifiers.h"
 #include "sql/types/codecs/byte_string.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
@@ -231,6 +232,7 @@ Routines string_routines() {
       {"ltrim", {bytea, bytea}, bytea, nullptr},
       {"md5", {TypeId::text}, TypeId::text, strict<md5>},
       {"md5", {bytea}, TypeId::text, strict<md5>},
+      {"quote_ident", {TypeId::text}, TypeId::text, strict<quote_identifier>},
       {"octet_length", {TypeId::text}, int4, strict<byte_length>},
       {"octet_length", {bpchar}, int4, strict<byte_length>},
       {"octet_length", {bytea}, int4, strict<byte_length>},

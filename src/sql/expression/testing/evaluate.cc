@@ -18,6 +18,8 @@ class FixedHost : public FunctionHost {
   std::string database_name() override { return "test"; }
   std::optional<std::string_view> current_schema() override { return "public"; }
   int32_t backend_id() override { return 1; }
+  uint32_t find_object(TypeId, std::string_view) override { return 1; }
+  std::string object_name(TypeId, uint32_t oid) override { return std::to_string(oid); }
 };
 
 std::string evaluate_or_throw(std::string_view sql, const EvaluationOptions& options) {

@@ -2,8 +2,10 @@
 #include "sql/types/codecs/big_endian.h"
 #include "sql/types/codecs/byte_string.h"
 #include "sql/types/codecs/codec.h"
+#include "sql/types/codecs/composite_codec.h"
 #include "sql/types/datetime.h"
 #include "sql/types/modifier.h"
+#include "sql/types/object_reference.h"
 
 namespace spillway::sql {
 namespace {
@@ -34,6 +36,12 @@ Value read_fixed_size(TypeId id, NetworkReader& reader, Arena& arena) {
                                 arena);
     case uuid:
       return Value::of_bytes(reader.take(uuid_bytes));
+    case regclass:
+    case regtype:
+    case regnamespace:
+    case regproc:
+    case record:
+      unsupported(fmt::format("input of type {}", to_string(id)));
     default:  // A bigint, or the bits of a double.
       return Value::of_integer(reader.read<int64_t>());
   }
@@ -85,6 +93,13 @@ void append_binary(Type type, Value value, std::string& out) {
       append_big_endian<int64_t>(out, value.interval().micros);
       append_big_endian<int32_t>(out, value.interval().days);
       return append_big_endian<int32_t>(out, value.interval().months);
+    case regclass:
+    case regtype:
+    case regnamespace:
+    case regproc:
+      return append_big_endian<uint32_t>(out, ObjectReference(value).oid());
+    case record:
+      return append_binary_composite(Composite(value), out);
     default:
       out += value.bytes();
   }

@@ -5,10 +5,12 @@
 #include "sql/types/codecs/array_codec.h"
 #include "sql/types/codecs/byte_string.h"
 #include "sql/types/codecs/codec.h"
+#include "sql/types/codecs/composite_codec.h"
 #include "sql/types/datetime.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/modifier.h"
+#include "sql/types/object_reference.h"
 #include "sql/types/text_scanner.h"
 #include "sql/types/utf8.h"
 
@@ -110,6 +112,12 @@ Value parse_unmodified(Type type, std::string_view text, const TimeContext& time
       return Value::of_bytes(text.substr(0, 1));
     case name:
       return Value::of_bytes(clip_name(text));
+    case regclass:
+    case regtype:
+    case regnamespace:
+    case regproc:
+    case record:
+      unsupported(fmt::format("input of type {}", to_string(type)));
     default:
       return Value::of_bytes(text);
   }
@@ -171,6 +179,14 @@ void append_text(Type type, Value value, const TimeZone& zone, std::string& out)
       return append_hex(value.bytes(), out);
     case uuid:
       return append_uuid(value.bytes(), out);
+    case regclass:
+    case regtype:
+    case regnamespace:
+    case regproc:
+      out += ObjectReference(value).name();
+      return;
+    case record:
+      return append_text_composite(Composite(value), zone, out);
     default:
       out += value.bytes();
   }

@@ -1,0 +1,162 @@
+#include "sql/expression/binding/collecting_aggregates.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/codec.h"
+#include "sql/expression/binding/binder.h"
+#include "sql/expression/binding/routine.h"
+#include "sql/expression/tree.h"
+#include "sql/rows/key_format.h"
+#include "sql/types/array.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+namespace {
+
+using enum TypeId;
+
+// It is followed by the bytes of the key, of the delimiter and of the value.
+struct InputHeader {
+  Value value;
+  uint32_t key_bytes;
+  uint32_t delimiter_bytes;
+};
+
+struct Input {
+  std::string_view key;
+  std::string_view delimiter;
+  Value value;
+};
+
+// The arguments are the value, the delimiter, and for each sort key its value and two constants for its
+// order.
+Value pack_input(const Expression& node, EvaluationContext& context) {
+  const Value value = node.argument(0).evaluate(context);
+  const Value delimiter = node.argument(1).evaluate(context);
+  std::string packed(sizeof(InputHeader), 0);
+  for (Expressions key = node.arguments.subspan(2); !key.empty(); key = key.subspan(3)) {
+    append_key({key[0]->type, true, key[1]->constant.boolean(), key[2]->constant.boolean()},
+               key[0] == node.arguments[0] ? value : key[0]->evaluate(context), packed);
+    check_value_size(packed.size());
+  }
+  // Without its address, so that DISTINCT finds equal bytes for equal rows.
+  const InputHeader header{value.has_bytes() ? value.relocated(nullptr) : value,
+                           static_cast<uint32_t>(packed.size() - sizeof(InputHeader)),
+                           static_cast<uint32_t>(delimiter.bytes().size())};
+  store(packed.data(), header);
+  packed += delimiter.bytes();
+  if (value.has_bytes()) packed += value.bytes();
+  return Value::of_bytes(context.arena->copy(packed));
+}
+
+void collect(const AggregateCall& call, Accumulator& accumulator, Value input) {
+  // The state of one group cannot spill, and is larger than the value that it becomes.
+  constexpr size_t max_state_bytes = 2 * max_value_bytes;
+  if (accumulator.value_bytes.size() + input.bytes().size() > max_state_bytes) {
+    fail(sqlstate::out_of_memory, "the inputs of {} exceed {} bytes", call.name, max_state_bytes);
+  }
+  accumulator.value_bytes += input.bytes();
+}
+
+void combine(const AggregateCall& call, Accumulator& accumulator, const Accumulator& later) {
+  collect(call, accumulator, Value::of_bytes(later.value_bytes));
+}
+
+std::vector<Input> inputs_in_order(const AggregateCall& call, std::string_view packed) {
+  const auto take = [&](size_t bytes) {
+    return std::exchange(packed, packed.substr(bytes)).substr(0, bytes);
+  };
+  std::vector<Input> inputs;
+  while (!packed.empty()) {
+    check_for_interrupts();
+    const auto header = load<InputHeader>(take(sizeof(InputHeader)).data());
+    Input input{take(header.key_bytes), take(header.delimiter_bytes), header.value};
+    if (input.value.has_bytes()) input.value = input.value.relocated(take(input.value.bytes().size()).data());
+    inputs.push_back(input);
+  }
+  if (inputs.front().key.empty()) return inputs;
+  // Rows with equal keys stay in the order in which they came, which is that of their addresses.
+  std::ranges::sort(inputs, [](const Input& left, const Input& right) {
+    check_for_interrupts();
+    const int order = left.key.compare(right.key);
+    return order != 0 ? order < 0 : left.key.data() < right.key.data();
+  });
+  if (call.distinct) inputs.erase(std::ranges::unique(inputs, {}, &Input::key).begin(), inputs.end());
+  return inputs;
+}
+
+Value finish_array(const AggregateCall& call, const Accumulator& accumulator, Arena& arena) {
+  if (accumulator.count == 0) return Value::null();
+  std::vector<Value> elements;
+  for (const Input& input : inputs_in_order(call, accumulator.value_bytes)) elements.push_back(input.value);
+  return Array::pack(elements, arena);
+}
+
+Value finish_string(const AggregateCall& call, const Accumulator& accumulator, Arena& arena) {
+  if (accumulator.count == 0) return Value::null();
+  std::optional<std::string> joined;
+  for (const Input& input : inputs_in_order(call, accumulator.value_bytes)) {
+    if (input.value.is_null()) continue;
+    (joined ? joined->append(input.delimiter) : joined.emplace()).append(input.value.bytes());
+    check_value_size(joined->size());
+  }
+  return joined ? Value::of_bytes(arena.copy(*joined)) : Value::null();
+}
+
+// Leaves the value and the delimiter in `arguments`, and returns the type of the result.
+Type settle_arguments(std::string_view name, std::vector<const Expression*>& arguments, Binder& binder) {
+  if (name == "array_agg") {
+    if (arguments.size() != 1) no_such_routine(ExpressionKind::function, name, arguments);
+    const Type element = arguments[0]->type;
+    if (element.is(unknown)) fail(sqlstate::ambiguous_function, "function array_agg(unknown) is not unique");
+    if (element.is_array) unsupported("an array with several dimensions");
+    arguments.push_back(make_constant(text, Value::null(), binder.arena()));
+    return element.unmodified().array();
+  }
+  static const Routines overloads = {{"string_agg", {text, text}, text, nullptr},
+                                     {"string_agg", {bytea, bytea}, bytea, nullptr}};
+  const std::optional<Routine> chosen = choose_routine(ExpressionKind::function, name, overloads, arguments);
+  if (!chosen) no_such_routine(ExpressionKind::function, name, arguments);
+  for (const Expression*& argument : arguments) argument = pass_as(argument, chosen->result, binder);
+  return chosen->result;
+}
+
+}  // namespace
+
+bool is_collecting_aggregate(std::string_view name) { return name == "array_agg" || name == "string_agg"; }
+
+AggregateCall resolve_collecting_aggregate(std::string_view name, Expressions arguments,
+                                           std::span<const OrderKey> order, bool distinct, Binder& binder) {
+  Arena& arena = binder.arena();
+  std::vector<const Expression*> parts(arguments.begin(), arguments.end());
+  const Type type = settle_arguments(name, parts, binder);
+
+  std::vector<OrderKey> keys(order.begin(), order.end());
+  for (OrderKey& key : keys) {
+    const auto is_key = [&](const Expression* argument) { return equivalent(*argument, *key.value); };
+    if (const auto same = std::ranges::find_if(parts, is_key); same != parts.end()) {
+      key.value = *same;
+    } else if (distinct) {
+      fail(sqlstate::invalid_column_reference,
+           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+  }
+  // Sorting by all the arguments as well brings duplicates together, and gives PostgreSQL's order.
+  for (size_t i = 0; distinct && i < arguments.size(); ++i) keys.push_back({parts[i]});
+  const auto flag = [&](bool truth) { return make_constant(boolean, Value::of_bool(truth), arena); };
+  for (const OrderKey& key : keys)
+    parts.insert(parts.end(), {key.value, flag(key.descending), flag(key.nulls_first)});
+
+  return {.name = arena.copy(name),
+          .type = type,
+          .argument = make_node(
+              {.kind = ExpressionKind::function, .type = bytea, .evaluator = pack_input, .name = "ROW"},
+              parts, arena),
+          .step = collect,
+          .combine = combine,
+          .finish = type.is_array ? finish_array : finish_string};
+}
+
+}  // namespace spillway::sql

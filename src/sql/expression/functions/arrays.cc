@@ -1,0 +1,103 @@
+// The functions and operators of arrays, which have one dimension.
+#include "sql/expression/arrays.h"
+
+#include "sql/expression/binding/routine.h"
+#include "sql/expression/strict.h"
+#include "sql/types/codecs/codec.h"
+#include "sql/types/compare.h"
+
+namespace spillway::sql {
+namespace {
+
+using enum TypeId;
+
+// NULL for an empty array, and for any dimension but the first.
+Value of_dimension(Value array, int64_t dimension, int64_t number) {
+  return Array(array).size() > 0 && dimension == 1 ? Value::of_integer(number) : Value::null();
+}
+
+int64_t cardinality(Value array) { return std::ssize(Array(array)); }
+Value array_length(Value array, int64_t dimension) {
+  return of_dimension(array, dimension, cardinality(array));
+}
+Value array_lower(Value array, int64_t dimension) {
+  return of_dimension(array, dimension, Array(array).lower_bound());
+}
+Value array_upper(Value array, int64_t dimension) {
+  return of_dimension(array, dimension, Array(array).lower_bound() + cardinality(array) - 1);
+}
+
+// It finds a NULL as well.
+Value array_position(const Expression& node, EvaluationContext& context) {
+  const Value array = node.argument(0).evaluate(context);
+  const Value wanted = node.argument(1).evaluate(context);
+  if (array.is_null()) return array;
+  const Array elements(array);
+  for (size_t index = 0; index < elements.size(); ++index) {
+    if (compare(node.argument(0).type.element(), elements[index], wanted) != 0) continue;
+    return Value::of_integer(static_cast<int64_t>(index) + elements.lower_bound());
+  }
+  return Value::null();
+}
+
+// NULL elements are left out, unless a third argument says how to write them.
+Value array_to_string(const Expression& node, EvaluationContext& context) {
+  const Value array = node.argument(0).evaluate(context);
+  const Value delimiter = node.argument(1).evaluate(context);
+  const Value for_null = node.arguments.size() > 2 ? node.argument(2).evaluate(context) : Value::null();
+  if (array.is_null() || delimiter.is_null()) return Value::null();
+  std::string joined;
+  std::string_view separator;
+  for (const Value element : elements_of(Array(array))) {
+    if (element.is_null() && for_null.is_null()) continue;
+    joined += std::exchange(separator, delimiter.bytes());
+    append_text(element.is_null() ? text : node.argument(0).type.element(),
+                element.is_null() ? for_null : element, context.time->zone, joined);
+    check_value_size(joined.size());
+  }
+  return Value::of_bytes(context.arena->copy(joined));
+}
+
+// Each side is an array or one element. A NULL array counts as empty, and the first array that is not empty
+// gives the lower bound.
+Value array_cat(const Expression& node, EvaluationContext& context) {
+  std::vector<Value> elements;
+  std::optional<int32_t> lower_bound;
+  bool is_null = true;
+  for (const Expression* side : node.arguments) {
+    const Value value = side->evaluate(context);
+    is_null &= side->type.is_array && value.is_null();
+    if (!side->type.is_array) {
+      elements.push_back(value);
+    } else if (!value.is_null() && Array(value).size() > 0) {
+      if (!lower_bound) lower_bound = Array(value).lower_bound();
+      std::ranges::copy(elements_of(Array(value)), std::back_inserter(elements));
+    }
+  }
+  return is_null ? Value::null() : Array::pack(elements, *context.arena, lower_bound.value_or(1));
+}
+
+}  // namespace
+
+Routines array_routines() {
+  constexpr Stability immutable = Stability::immutable;
+  constexpr bool accepts_nulls = true;
+  return {
+      {"||", {any_array, any_array}, any_array, array_cat, immutable, accepts_nulls},
+      {"||", {any_array, any_element}, any_array, array_cat, immutable, accepts_nulls},
+      {"||", {any_element, any_array}, any_array, array_cat, immutable, accepts_nulls},
+      {"array_append", {any_array, any_element}, any_array, array_cat, immutable, accepts_nulls},
+      {"array_cat", {any_array, any_array}, any_array, array_cat, immutable, accepts_nulls},
+      {"array_length", {any_array, int4}, int4, strict<array_length>},
+      {"array_lower", {any_array, int4}, int4, strict<array_lower>},
+      {"array_position", {any_array, any_element}, int4, array_position, immutable, accepts_nulls},
+      {"array_position", {any_array, any_element, int4}, int4, nullptr},
+      {"array_prepend", {any_element, any_array}, any_array, array_cat, immutable, accepts_nulls},
+      {"array_to_string", {any_array, text}, text, array_to_string, Stability::stable},
+      {"array_to_string", {any_array, text, text}, text, array_to_string, Stability::stable, accepts_nulls},
+      {"array_upper", {any_array, int4}, int4, strict<array_upper>},
+      {"cardinality", {any_array}, int4, strict<cardinality>},
+  };
+}
+
+}  // namespace spillway::sql

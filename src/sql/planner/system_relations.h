@@ -1,0 +1,14 @@
+// Planning the relations and views of pg_catalog and information_schema.
+#pragma once
+
+#include "sql/executor/system_catalog.h"
+#include "sql/planner/select.h"
+
+namespace spillway::sql {
+
+PlannedQuery plan_system_relation(const SystemRelation& relation, Planner& planner);
+
+// The columns of a view, which are known only once it has been planned.
+std::vector<ResultColumn> describe_view(const SystemRelation& view, const SessionState& session);
+
+}  // namespace spillway::sql

@@ -1,0 +1,35 @@
+// Windows plans the window functions of one query. Each distinct OVER clause takes one sort.
+#pragma once
+
+#include <vector>
+
+#include "sql/executor/operators/ranking.h"
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+class Windows {
+ public:
+  explicit Windows(Planner& planner) : planner_(planner) {}
+
+  // Returns the column in which its result appears.
+  const Expression* add(const WindowCall& call);
+  bool empty() const { return windows_.empty(); }
+  bool is_read_by(const Expression& expression) const;
+
+  void rewrite_keys(absl::FunctionRef<const Expression*(const Expression&)> replacement);
+  // `slots` are those of the input that must come through the sorts.
+  OperatorPointer plan(OperatorPointer input, std::vector<Slot> slots);
+
+ private:
+  struct Window {
+    std::vector<OrderKey> partition;
+    std::vector<OrderKey> order;
+    std::vector<Ranking::Output> outputs = {};
+  };
+
+  Planner& planner_;
+  std::vector<Window> windows_;
+};
+
+}  // namespace spillway::sql
