@@ -83,6 +83,8 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [What is a value, and how is the parser guarded?](sql-expressions.md) | 16 bytes without a type; by a bound on nesting |
 | [Who answers queries on pg_catalog?](catalog-queries.md) | A second, naive evaluator |
 | [Why does SQL have a syntax tree of its own?](syntax-tree.md) | So that one place knows libpg_query, and refuses what we lack |
+| [What does it take to add a type?](type-descriptors.md) | One descriptor, of which no part can be left out |
+| [How long may a numeric be?](long-numerics.md) | As long as in PostgreSQL; GMP takes over beyond 38 digits |
 | [How does the catalog print a default or a check?](text-of-definitions.md) | From a tree in PostgreSQL's shape, by its rules |
 | [What does logging in cost?](login-cost.md) | Little, if the password is a random key |
 | [What happens to a dropped user's sessions?](ending-sessions.md) | They are closed as the change commits |

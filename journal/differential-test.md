@@ -57,7 +57,7 @@ by message.
   We do so too, except for the parameters of a prepared statement, which fail only if a row reaches them. The other way
   round, a CASE whose condition holds a zone-dependent literal does not shield a failing constant. The test accepts such
   a difference only if that operand, run alone, fails alike on both servers.
-- A numeric that needs more than 38 digits is 22003, also as a quotient. What we lack is 0A000. All allowances together
+- What we lack is 0A000. All allowances together
   must stay under 3% of the expressions.
 - The type modifier reported for a CASE or COALESCE that PostgreSQL's planner has decided.
 - A waiting UPDATE whose row got a new primary key fails with 40001; PostgreSQL follows the row.

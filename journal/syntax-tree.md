@@ -17,7 +17,7 @@ library's name for it, as in "the statement CreateTrigStmt is not supported".
 - **Plain structs in an arena, joined by a variant of pointers.** We chose this. A visitor that forgets a kind does not
   compile, so a new kind of expression is shown its places in the binder, the deparser and the walker.
 
-Only the last was built. `src/sql/parser/transformer/` makes the tree, and either keeps or refuses each part (TR1).
+Only the last was built. `src/sql/parser/transformer/` makes the tree, and either keeps or refuses each part (XF1).
 `tools/check-layers` fails if a file outside the parser names the library.
 
 The tree also holds some syntax that the planner cannot run yet, such as `INTERSECT`, `FULL JOIN` and most forms of

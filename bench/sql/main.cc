@@ -130,6 +130,10 @@ void register_all(Driver* sql) {
       "SELECT balance, (SELECT sum(amount) FROM history WHERE wallet = $1) FROM wallet WHERE id = $1");
   RegisterBenchmark("report/count", report, sql, "SELECT count(*) FROM history");
   RegisterBenchmark("report/sums", report, sql, "SELECT sum(amount), sum(wallet * amount) FROM history");
+  RegisterBenchmark("report/numerics", report, sql,
+                    "SELECT sum(round((amount * 1.25 + 0.05) * 0.015, 2)) FROM history");
+  RegisterBenchmark("report/group_by_numeric", report, sql,
+                    "SELECT count(*) FROM history GROUP BY amount * 0.01");
   RegisterBenchmark("report/group", report, sql, "SELECT merchant, sum(amount) FROM history GROUP BY 1");
   RegisterBenchmark("report/group_spilling", report, sql, "SELECT id, sum(amount) FROM history GROUP BY 1");
   RegisterBenchmark("report/top_ten", report, sql, "SELECT * FROM history ORDER BY merchant LIMIT 10");

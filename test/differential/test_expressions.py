@@ -13,8 +13,8 @@ COLUMNS_PER_TYPE = 8
 
 
 def declined(ours):
-    """What we lack is refused by name, and so is a numeric of more than 38 digits."""
-    return ours.sqlstate == "0A000" or "holds 38 digits" in ours.message
+    """What we lack is refused by name."""
+    return ours.sqlstate == "0A000"
 
 
 def judge(twins, statement_of, expression, operands):

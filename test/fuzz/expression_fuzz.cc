@@ -29,7 +29,7 @@ void check_deparsed(const std::string& select, const std::string& expected) try 
   const ParseTree tree(select);
   CHECK(evaluate_sql(deparse_expression(*first_output(tree))) == expected);
 } catch (const SqlError& error) {
-  CHECK(error.state == sqlstate::feature_not_supported);
+  CHECK(error.state == sqlstate::feature_not_supported || error.state == sqlstate::statement_too_complex);
 }
 
 }  // namespace

@@ -7,7 +7,18 @@
 namespace spillway::sql {
 namespace {
 
-constexpr uint8_t format_version = 1;
+constexpr uint8_t newest_format = 2;
+
+// Format 2 differs only in how numerics are laid out in keys. So a table without such a key keeps format 1,
+// and programs from before and after the change can both use it.
+uint8_t format_of(const Table& table) {
+  for (const Index& index : table.indexes) {
+    for (const IndexColumn& key : index.columns) {
+      if (table.columns.at(key.column).type.is(TypeId::numeric)) return 2;
+    }
+  }
+  return 1;
+}
 
 void finish(const Decoder& decoder) {
   if (!decoder.ok() || !decoder.at_end()) fail(sqlstate::data_corrupted, "a catalog record is malformed");
@@ -117,7 +128,7 @@ Int128 decode_counter(Bytes record) {
 std::string encode_table(const Table& table) {
   std::string record;
   Encoder out(record);
-  out.put(format_version).put(table.id).put_sized(table.name).put(table.tree);
+  out.put(format_of(table)).put(table.id).put_sized(table.name).put(table.tree);
   put_list(out, table.columns, put_column);
   put_list(out, table.indexes, put_index);
   put_list(out, table.checks, put_check);
@@ -127,9 +138,10 @@ std::string encode_table(const Table& table) {
 
 Table decode_table(Bytes record, CounterSource counters) {
   Decoder in(record);
-  if (const auto version = in.get<uint8_t>(); version != format_version) {
+  const auto version = in.get<uint8_t>();
+  if (version == 0 || version > newest_format) {
     fail(sqlstate::data_corrupted, "the catalog has format {}, and this program reads {}", version,
-         format_version);
+         newest_format);
   }
   Table table{.id = in.get<ObjectId>(),
               .name = get_string(in),
@@ -139,6 +151,11 @@ Table decode_table(Bytes record, CounterSource counters) {
               .checks = get_list(in, get_check)};
   if (table.primary_key() == nullptr) table.row_ids = counters(in.get<ObjectId>(), 1);
   finish(in);
+  if (version != format_of(table)) {
+    fail(sqlstate::data_corrupted,
+         R"(an index of table "{}" holds numerics in an older format; drop it with the program that made it)",
+         table.name);
+  }
   return table;
 }
 

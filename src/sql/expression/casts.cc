@@ -44,7 +44,7 @@ int64_t integer_to_oid(Call call, int64_t number) {
   return oid;
 }
 
-Value numeric_to_integer(Call call, Numeric number) {
+Value numeric_to_integer(Call call, const Numeric& number) {
   const std::optional<int64_t> whole = round_to_int64(number);
   if (!whole) integer_out_of_range(call.result_type());
   return checked_integer(call.result_type(), *whole);

@@ -63,7 +63,7 @@ template <typename Result, typename... Parameters>
 
 template <typename Result, typename... Parameters>
 [[gnu::always_inline]] inline Value invoke(Result (*function)(Call, Parameters...), Call call) {
-  return apply<Parameters...>([&](auto... arguments) { return function(call, arguments...); }, call,
+  return apply<Parameters...>([&](const auto&... arguments) { return function(call, arguments...); }, call,
                               std::index_sequence_for<Parameters...>());
 }
 

@@ -17,7 +17,7 @@ constexpr uint32_t max_weight = 10'000'000;
 // Stricter than equality: 1.0 and 1.00 print differently.
 bool identical(Type type, Value left, Value right) {
   if (left.is_null() || right.is_null()) return left.is_null() == right.is_null();
-  if (type.is(TypeId::numeric) && left.numeric().scale != right.numeric().scale) return false;
+  if (type.is(TypeId::numeric) && left.scale() != right.scale()) return false;
   if (left.has_bytes() != right.has_bytes()) return false;
   return left.has_bytes() ? left.bytes() == right.bytes() : left.integer() == right.integer();
 }

@@ -1,6 +1,5 @@
 // Values as bytes whose order is that of the values (docs/sql-storage.md).
-//   K1. Equal values have the same bytes, whatever their width, scale or padding.
-//   K2. No value's bytes are a prefix of another's, so fields can follow one another.
+// Each type makes its own key (TD1, TD2). This adds what a field needs for NULL and for a descending order.
 #pragma once
 
 #include <string>
@@ -29,21 +28,5 @@ void append_text_prefix(const KeyField& field, std::string_view beginning, std::
 
 // Removes one field from the front of `key`.
 void skip_key(const KeyField& field, Bytes& key);
-
-// Whether a value can be had back from its ascending key, without copying.
-bool is_recoverable_from_key(Type type);
-
-inline constexpr uint8_t key_zero_tag = 0x80;
-
-// An integer is a tag that gives its sign and length, then its significant bytes.
-inline int64_t take_integer_key(const char*& at) {
-  const auto tag = static_cast<uint8_t>(*at++);
-  const bool negative = tag < key_zero_tag;
-  uint64_t bits = negative ? ~uint64_t{0} : 0;
-  for (const char* end = at + (negative ? key_zero_tag - 1 - tag : tag - key_zero_tag); at != end; ++at) {
-    bits = bits << 8 | static_cast<uint8_t>(*at);
-  }
-  return static_cast<int64_t>(bits);
-}
 
 }  // namespace spillway::sql

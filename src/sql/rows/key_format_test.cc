@@ -4,6 +4,8 @@
 
 #include "sql/types/codecs/codec.h"
 #include "sql/types/compare.h"
+#include "sql/types/integer_key.h"
+#include "sql/types/object_reference.h"
 
 namespace spillway::sql {
 namespace {
@@ -22,12 +24,41 @@ const Samples samples[] = {
     {TypeId::bytea,
      {"\\x", "\\x00", "\\x0000", "\\x0001", "\\x00ff", "\\x01", "\\xff", "\\xff00", "\\xffff"}},
     {TypeId::numeric,
-     {"-99999999999999999999999999999999999999", "-10", "-1.50", "-1.5", "-0.001", "0", "0.00", "0.001",
-      "0.01", "1", "1.0", "1.05", "10", "99999999999999999999999999999999999999"}},
+     {"-1e131071",
+      "-1.0000000000000000000000000000000000000001",
+      "1.0000000000000000000000000000000000000000",
+      "1.0000000000000000000000000000000000000001",
+      "-1e-16383",
+      "1e-16383",
+      "1e131071",
+      "-99999999999999999999999999999999999999",
+      "-10",
+      "-1.50",
+      "-1.5",
+      "-0.001",
+      "0",
+      "0.00",
+      "0.001",
+      "0.01",
+      "1",
+      "1.0",
+      "1.05",
+      "10",
+      "99999999999999999999999999999999999999"}},
     {TypeId::float8, {"-Infinity", "-1", "-5e-324", "-0", "0", "1", "Infinity", "NaN"}},
     {TypeId::interval,
      {"-178000000 years", "-1 day", "0", "24 hours", "1 day", "30 days", "1 mon", "178000000 years"}},
     {TypeId::date, {"-infinity", "1999-12-31", "2000-01-01", "infinity"}},
+    {TypeId::boolean, {"f", "t"}},
+    {TypeId::int2, {"-32768", "0", "32767"}},
+    {TypeId::int4, {"-2147483648", "0", "2147483647"}},
+    {TypeId::oid, {"0", "256", "4294967295"}},
+    {TypeId::varchar, {"", "a", "a ", "é"}},
+    {TypeId::name, {"", "a", "a ", "é"}},
+    {TypeId::single_char, {"", "a", "b"}},
+    {TypeId::timestamp, {"-infinity", "1999-12-31 23:59:59.999999", "2000-01-01", "infinity"}},
+    {TypeId::timestamp_tz, {"-infinity", "2000-01-01 01:00+01", "2000-01-01 00:00+00", "infinity"}},
+    {Type(TypeId::numeric).array(), {"{}", "{-1}", "{0}", "{0,0}", "{0.0,NULL}", "{NULL}"}},
     {TypeId::uuid, {"00000000-0000-0000-0000-000000000000", "ff000000-0000-0000-0000-000000000000"}},
 };
 
@@ -61,6 +92,13 @@ TEST(KeyFormat, BytesCompareAsValuesDoInBothDirectionsAndNoneIsAPrefix) {
     for (const std::string_view text : texts) values.push_back(parse_text(type, text, {}, arena));
     check_field({.type = type}, values);
     check_field({.type = type, .descending = true, .nulls_first = true}, values);
+  }
+}
+
+TEST(KeyFormat, EveryTypeThatCanBeAColumnHasSamples) {
+  for (const Type type : all_type_ids()) {
+    if (type.is(TypeId::unknown) || type.is(TypeId::record) || is_object_reference(type)) continue;
+    EXPECT_EQ(std::ranges::count(samples, type, &Samples::type), 1) << to_string(type);
   }
 }
 

@@ -5,39 +5,16 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "sql/types/compare.h"
+#include "sql/types/integer_key.h"
 
 namespace spillway::sql {
 namespace {
 
 constexpr size_t wide_bytes = 16;
 constexpr uint16_t wide_numeric = 0x8000;  // Set in the scale if the coefficient has 128 bits.
+constexpr uint16_t long_numeric = 0x4000;  // Set in the scale if it is text, after its size.
+static_assert(Numeric::max_scale < long_numeric);
 constexpr uint8_t more_size_bytes = 0x80;
-
-Storage storage_of(Type type) {
-  switch (type.id) {
-    case TypeId::boolean:
-      return Storage::one_byte;
-    case TypeId::int2:
-      return Storage::two_bytes;
-    case TypeId::int4:
-    case TypeId::date:
-      return Storage::four_bytes;
-    case TypeId::int8:
-    case TypeId::oid:
-    case TypeId::float8:
-    case TypeId::timestamp:
-    case TypeId::timestamp_tz:
-      return Storage::eight_bytes;
-    case TypeId::uuid:
-    case TypeId::interval:
-      return Storage::sixteen_bytes;
-    case TypeId::numeric:
-      return Storage::numeric;
-    default:
-      return Storage::sized;
-  }
-}
 
 std::span<const IndexColumn> key_columns(const Table& table) {
   const Index* primary_key = table.primary_key();
@@ -49,7 +26,7 @@ std::vector<StoredField> stored_fields(const Table& table) {
   for (size_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];
     const bool in_key = std::ranges::count(key_columns(table), position, &IndexColumn::column) > 0;
-    if (in_key && is_recoverable_from_key(column.type)) continue;
+    if (in_key && order_of(column.type).recovery.value != KeyRecovery::impossible) continue;
     fields.push_back({static_cast<uint16_t>(position), storage_of(column.type), !column.not_null});
   }
   return fields;
@@ -92,17 +69,22 @@ Value take_sized(const char*& at) {
 }
 
 void put_numeric(char*& at, Value value) {
-  put(at, static_cast<uint16_t>(value.numeric().scale | (value.has_bytes() ? wide_numeric : 0)));
-  if (value.has_bytes()) {
-    at = copy_bytes(at, value.bytes());
-  } else {
+  if (!value.has_bytes()) {
+    put(at, value.scale());
     put(at, value.integer());
+  } else if (value.is_long_numeric()) {
+    put<uint16_t>(at, value.scale() | long_numeric);
+    put_sized(at, value.bytes());
+  } else {
+    put<uint16_t>(at, value.scale() | wide_numeric);
+    at = copy_bytes(at, value.bytes());
   }
 }
 
 Value take_numeric(const char*& at) {
   const auto scale = take<uint16_t>(at);
-  if (scale < wide_numeric) return Value::of_scaled(Value::of_integer(take<int64_t>(at)), scale);
+  if (scale < long_numeric) return Value::of_scaled(Value::of_integer(take<int64_t>(at)), scale);
+  if (scale < wide_numeric) return Value::of_scaled(take_sized(at), scale - long_numeric);
   return Value::of_scaled(take_bytes(at, wide_bytes), scale - wide_numeric);
 }
 
@@ -174,12 +156,7 @@ void RowFormat::encode_value(const Value* row, std::string& value) const {
 RowReader::RowReader(const Table& table, const std::vector<bool>& wanted)
     : table_(&table), fields_(stored_fields(table)) {
   for (const IndexColumn& column : key_columns(table)) {
-    const Type type = table.columns[column.column].type;
-    KeyPart part = KeyPart::text;
-    if (is_ordered_as_integer(type)) part = KeyPart::integer;
-    if (type.is(TypeId::uuid)) part = KeyPart::uuid;
-    if (!is_recoverable_from_key(type)) part = KeyPart::skipped;
-    key_steps_.push_back({column.column, part});
+    key_steps_.push_back({column.column, order_of(table.columns[column.column].type).recovery.value});
   }
   while (!key_steps_.empty() && !wanted[key_steps_.back().column]) key_steps_.pop_back();
   while (!fields_.empty() && !wanted[fields_.back().column]) fields_.pop_back();
@@ -200,12 +177,12 @@ void RowReader::read(Bytes key, Bytes value, Value* row) const {
 void RowReader::read_key(Bytes key, Value* row) const {
   const char* at = key.data();
   for (const auto [column, part] : key_steps_) {
-    if (part == KeyPart::integer) {
+    if (part == KeyRecovery::integer) {
       row[column] = Value::of_integer(take_integer_key(at));
-    } else if (part == KeyPart::text) {
+    } else if (part == KeyRecovery::text) {
       row[column] = take_bytes(at, std::strlen(at));
       ++at;
-    } else if (part == KeyPart::uuid) {
+    } else if (part == KeyRecovery::sixteen_bytes) {
       row[column] = take_bytes(at, wide_bytes);
     } else {
       Bytes rest = key.substr(at - key.data());

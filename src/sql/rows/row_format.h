@@ -11,11 +11,10 @@
 #include "spillway/keys.h"
 #include "sql/catalog/table.h"
 #include "sql/rows/key_format.h"
+#include "sql/types/descriptor.h"
 #include "sql/types/value.h"
 
 namespace spillway::sql {
-
-enum class Storage : uint8_t { one_byte, two_bytes, four_bytes, eight_bytes, sixteen_bytes, sized, numeric };
 
 struct StoredField {
   uint16_t column;
@@ -47,10 +46,9 @@ class RowReader {
   void read(Bytes key, Bytes value, Value* row) const;
 
  private:
-  enum class KeyPart : uint8_t { integer, text, uuid, skipped };
   struct KeyStep {
     uint16_t column;
-    KeyPart part;
+    KeyRecovery part;
   };
 
   void read_key(Bytes key, Value* row) const;

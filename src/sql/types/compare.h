@@ -14,9 +14,6 @@ namespace spillway::sql {
 int compare(Type type, Value left, Value right);
 
 // Whether the order of the type's values is that of Value::integer().
-constexpr bool is_ordered_as_integer(Type type) {
-  return is_integer(type) || type.is(TypeId::boolean) || type.is(TypeId::oid) || type.is(TypeId::date) ||
-         type.is(TypeId::timestamp) || type.is(TypeId::timestamp_tz);
-}
+bool is_ordered_as_integer(Type type);
 
 }  // namespace spillway::sql

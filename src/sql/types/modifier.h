@@ -2,15 +2,16 @@
 #pragma once
 
 #include "sql/types/arena.h"
+#include "sql/types/descriptor.h"
 #include "sql/types/type.h"
 #include "sql/types/value.h"
 
 namespace spillway::sql {
 
-// A string that is too long is cut by an explicit cast, and refused anywhere else.
-enum class Excess : uint8_t { refuse, cut };
-
-Value apply_modifier(Type type, Value value, Excess excess, Arena& arena);
+inline Value apply_modifier(Type type, Value value, Excess excess, Arena& arena) {
+  if (type.modifier == Type::no_modifier) return value;
+  return descriptor_of(type.id).modifier.apply(type, value, excess, arena);
+}
 
 constexpr bool is_in_range(TypeId integer_type, int64_t number) {
   if (integer_type == TypeId::int2) return number == static_cast<int16_t>(number);

@@ -1,6 +1,8 @@
 // Exact decimal arithmetic.
 //   N1. Every result has the value and the scale that PostgreSQL would give it.
-//   N2. A result that needs more than 38 digits fails with 22003. It is never rounded to fit.
+//   N2. Its range is PostgreSQL's too. A result beyond that fails with 22003.
+//   NL1. A number is long exactly if its coefficient has more than 38 digits. Arithmetic on the others
+//       allocates nothing, unless a step on the way needs more than 128 bits.
 #pragma once
 
 #include <cstdint>
@@ -14,11 +16,23 @@ __extension__ using Int128 = __int128;
 
 // The number coefficient / 10^scale. The scale shows in the output: 1.5 and 1.50 differ in it.
 struct Numeric {
-  static constexpr int max_digits = 38;
-  static constexpr int max_scale = 1000;
+  static constexpr int max_short_digits = 38;
+  static constexpr int max_whole_digits = 131'072;
+  static constexpr int max_scale = 16'383;
+  static constexpr int max_precision = 1000;  // Of a column. It also bounds the scale of a quotient.
 
-  Int128 coefficient = 0;
+  // `digits` has no leading zero. Fails if the number is out of range.
+  static Numeric of_digits(bool negative, std::string digits, int scale);
+
+  bool is_long() const { return !long_digits.empty(); }
+  // Of the coefficient, without its sign.
+  std::string digits() const;
+  // Zero has none.
+  int digit_count() const;
+
+  Int128 coefficient = 0;  // Of a long number, only its sign: 1 or -1.
   int scale = 0;
+  std::string long_digits = {};
 };
 
 enum class Rounding : uint8_t { half_away_from_zero, toward_zero, down, up };
@@ -29,6 +43,7 @@ Numeric parse_binary_numeric(std::string_view bytes, std::optional<int> scale);
 void append_numeric(const Numeric& number, std::string& out);
 void append_binary_numeric(const Numeric& number, std::string& out);
 
+Numeric negate(Numeric number);
 Numeric add(const Numeric& left, const Numeric& right);
 Numeric subtract(const Numeric& left, const Numeric& right);
 Numeric multiply(const Numeric& left, const Numeric& right);
@@ -47,7 +62,6 @@ Numeric trim_scale(Numeric number);
 [[noreturn]] void numeric_overflow();
 
 std::optional<int64_t> round_to_int64(const Numeric& number);
-int digit_count(Int128 coefficient);
-Int128 power_of_ten(int exponent);  // From 0 to max_digits.
+Int128 power_of_ten(int exponent);  // From 0 to max_short_digits.
 
 }  // namespace spillway::sql

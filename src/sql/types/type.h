@@ -67,7 +67,8 @@ inline constexpr Type oid_vector{TypeId::oid, 0, true};
 constexpr bool is_vector(Type type) { return type == int2_vector || type == oid_vector; }
 constexpr Type element_type(Type array) { return is_vector(array) ? array.id : array.element(); }
 
-std::vector<TypeId> all_type_ids();
+// In the order of their OIDs.
+std::span<const TypeId> all_type_ids();
 
 uint32_t oid_of(Type type);
 std::optional<Type> type_with_oid(uint32_t oid);

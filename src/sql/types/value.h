@@ -39,13 +39,16 @@ class Value {
   static Value of_interval(const Interval& interval, Arena& arena) { return of_object(interval, arena); }
   // Touches the arena only for a coefficient beyond 64 bits.
   static Value of_numeric(const Numeric& number, Arena& arena) {
+    if (number.is_long()) [[unlikely]] {
+      return of_long_numeric(number, arena);
+    }
     const auto narrow = static_cast<int64_t>(number.coefficient);
     Value value = narrow == number.coefficient ? of_integer(narrow) : of_object(number.coefficient, arena);
     value.tag_ |= static_cast<uint64_t>(number.scale) << scale_shift;
     return value;
   }
 
-  // `coefficient` is an integer, or the bytes of an Int128.
+  // `coefficient` is an integer, the bytes of an Int128, or the sign and digits of a long number as text.
   static constexpr Value of_scaled(Value coefficient, uint16_t scale) {
     return {coefficient.word_, coefficient.tag_ | uint64_t{scale} << scale_shift};
   }
@@ -59,8 +62,14 @@ class Value {
   std::string_view bytes() const { return {std::bit_cast<const char*>(word_), tag_ >> size_shift}; }
   Interval interval() const { return object<Interval>(); }
   Numeric numeric() const {
-    return {has_bytes() ? object<Int128>() : word_, static_cast<uint16_t>(tag_ >> scale_shift)};
+    if (is_long_numeric()) [[unlikely]] {
+      return long_numeric();
+    }
+    return {has_bytes() ? object<Int128>() : word_, scale()};
   }
+  // These two are for a numeric.
+  constexpr uint16_t scale() const { return static_cast<uint16_t>(tag_ >> scale_shift); }
+  constexpr bool is_long_numeric() const { return tag_ >> size_shift > sizeof(Int128); }
 
   // Whatever the type, bytes() is all that the value points at.
   constexpr bool has_bytes() const { return (tag_ & bytes_flag) != 0; }
@@ -77,6 +86,9 @@ class Value {
   static constexpr int size_shift = 32;
 
   constexpr Value(int64_t word, uint64_t tag) : word_(word), tag_(tag) {}
+
+  static Value of_long_numeric(const Numeric& number, Arena& arena);
+  Numeric long_numeric() const;
 
   template <typename T>
   static Value of_object(const T& object, Arena& arena) {

@@ -41,10 +41,26 @@ void add_integer(const AggregateCall&, Accumulator& accumulator, Value input) {
   accumulator.sum += input.integer();
 }
 
-void add_numeric(const AggregateCall&, Accumulator& accumulator, Value input) {
-  const Numeric sum = add({accumulator.sum, accumulator.scale}, input.numeric());
+Numeric sum_of(const Accumulator& accumulator) {
+  return {accumulator.sum, accumulator.scale, accumulator.value_bytes};
+}
+
+void add_to_sum(Accumulator& accumulator, const Numeric& number) {
+  Numeric sum = add(sum_of(accumulator), number);
   accumulator.sum = sum.coefficient;
   accumulator.scale = sum.scale;
+  accumulator.value_bytes = std::move(sum.long_digits);
+}
+
+void add_numeric(const AggregateCall&, Accumulator& accumulator, Value input) {
+  // The usual case: an amount of 64 bits and the sum's own scale, added to a sum that is far from long.
+  const bool has_room =
+      (accumulator.sum >> 120) == (accumulator.sum >> 127) && accumulator.value_bytes.empty();
+  if (has_room && !input.has_bytes() && input.scale() == accumulator.scale) {
+    accumulator.sum += input.integer();
+  } else {
+    add_to_sum(accumulator, input.numeric());
+  }
 }
 
 void add_floating(const AggregateCall&, Accumulator& accumulator, Value input) {
@@ -70,9 +86,7 @@ void add_extreme(const AggregateCall& call, Accumulator& accumulator, Value inpu
 }
 
 void combine_sums(const AggregateCall&, Accumulator& accumulator, const Accumulator& later) {
-  const Numeric sum = add({accumulator.sum, accumulator.scale}, Numeric{later.sum, later.scale});
-  accumulator.sum = sum.coefficient;
-  accumulator.scale = sum.scale;
+  add_to_sum(accumulator, sum_of(later));
 }
 
 // For an aggregate whose state is a value like its inputs.
@@ -90,7 +104,7 @@ Value finish_kept(const AggregateCall&, const Accumulator& accumulator, Arena& a
 
 Value finish_sum(const AggregateCall& call, const Accumulator& accumulator, Arena& arena) {
   if (accumulator.count == 0) return Value::null();
-  if (call.type.is(numeric)) return Value::of_numeric({accumulator.sum, accumulator.scale}, arena);
+  if (call.type.is(numeric)) return Value::of_numeric(sum_of(accumulator), arena);
   if (!call.type.is(int8)) return finish_kept(call, accumulator, arena);
   if (accumulator.sum != static_cast<int64_t>(accumulator.sum)) integer_out_of_range(int8);
   return Value::of_integer(static_cast<int64_t>(accumulator.sum));
@@ -102,8 +116,7 @@ Value finish_average(const AggregateCall& call, const Accumulator& accumulator, 
   // PostgreSQL's average starts from 0, and so loses the sign of -0.
   if (call.type.is(float8)) return Value::of_floating((0.0 + accumulator.value.floating()) / count);
   if (call.type.is(interval)) return Value::of_interval(divide(kept(accumulator).interval(), count), arena);
-  return Value::of_numeric(divide(Numeric{accumulator.sum, accumulator.scale}, Numeric{accumulator.count}),
-                           arena);
+  return Value::of_numeric(divide(sum_of(accumulator), Numeric{accumulator.count}), arena);
 }
 
 auto summing_step(Type input) {

@@ -19,6 +19,7 @@ struct Accumulator {
   int scale = 0;
   Value value;
   std::string value_bytes;  // Keeps what `value` points at; the accumulator may be moved.
+  // A sum of numerics keeps its long digits here.
 };
 
 // For a spill. The bytes never leave the process.

@@ -69,20 +69,22 @@ Routines integer_routines() {
 template <Numeric (*operation)(const Numeric&, const Numeric&)>
 constexpr Evaluator on_numerics = strict<operation>;
 
-Numeric negate_numeric(Numeric number) { return {-number.coefficient, number.scale}; }
-Numeric absolute_numeric(Numeric number) { return number.coefficient < 0 ? negate_numeric(number) : number; }
-Numeric sign_of_numeric(Numeric number) { return {compare(number, Numeric())}; }
-int64_t scale_of(Numeric number) { return number.scale; }
+Numeric negate_numeric(Numeric number) { return negate(std::move(number)); }
+Numeric absolute_numeric(const Numeric& number) {
+  return number.coefficient < 0 ? negate_numeric(number) : number;
+}
+Numeric sign_of_numeric(const Numeric& number) { return {compare(number, Numeric())}; }
+int64_t scale_of(Value number) { return number.scale(); }
 
 template <Rounding rounding>
-Numeric to_whole(Numeric number) {
+Numeric to_whole(const Numeric& number) {
   return rescale(number, 0, rounding);
 }
 
 template <Rounding rounding>
-Numeric to_decimals(Numeric number, int64_t decimals) {
-  constexpr int64_t farthest = int64_t{2} * Numeric::max_scale;
-  return rescale(number, static_cast<int>(std::clamp(decimals, -farthest, farthest)), rounding);
+Numeric to_decimals(const Numeric& number, int64_t decimals) {
+  const int64_t scale = std::clamp<int64_t>(decimals, -Numeric::max_whole_digits - 1, Numeric::max_scale);
+  return rescale(number, static_cast<int>(scale), rounding);
 }
 
 Routines numeric_routines() {

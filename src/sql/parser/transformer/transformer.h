@@ -1,8 +1,8 @@
 // Transformer turns libpg_query's tree into ours, and is the one place that refuses what ours has no place
 // for, with 0A000 and the feature's name. To add a feature, give it a member or a kind in sql/parser/ast, and
 // replace its refusal here.
-//   TR1. It drops nothing that could change what a statement does: each part is either kept or refused.
-//   TR2. What it makes lies in its arena, and refers to nothing in the library's tree.
+//   XF1. It drops nothing that could change what a statement does: each part is either kept or refused.
+//   XF2. What it makes lies in its arena, and refers to nothing in the library's tree.
 #pragma once
 
 #include <memory>

@@ -66,9 +66,14 @@ TEST(Codec, ModifierPadsRoundsOrRefuses) {
   EXPECT_EQ(from_text(type_named("numeric", std::array{4, 2}), "99.995"), "22003");
 }
 
-TEST(Codec, NumericBeyond38DigitsIsRefusedNotRounded) {
-  EXPECT_EQ(from_text(numeric, "0." + std::string(39, '3')), "22003");
-  EXPECT_EQ(from_text(numeric, "1e38"), "22003");
+TEST(Codec, NumericKeepsEveryDigitWithinPostgresRangeAndIsRefusedBeyond) {
+  const std::string third = "-0." + std::string(39, '3');
+  EXPECT_EQ(from_text(numeric, third), third);
+  EXPECT_EQ(from_text(numeric, "1e38"), "1" + std::string(38, '0'));
+  EXPECT_EQ(from_text(type_named("numeric", std::array{50}), std::string(38, '9') + ".5"),
+            "1" + std::string(38, '0'));
+  EXPECT_EQ(from_text(numeric, "1e1000000000"), "22003");
+  EXPECT_EQ(from_text(numeric, "1e-16384"), "22003");
   EXPECT_EQ(from_text(numeric, "0e1000000000"), "0");
 }
 

@@ -2,6 +2,7 @@
 
 #include "sql/types/codecs/big_endian.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text_scanner.h"
 
@@ -37,20 +38,32 @@ Numeric assemble(int sign, std::string_view whole, std::string_view decimals, in
     return (index < whole.size() ? whole[index] : decimals[index - whole.size()]) - '0';
   };
   const int64_t kept = static_cast<int64_t>(whole.size()) + exponent + scale;
-  const Int128 largest_to_extend = power_of_ten(Numeric::max_digits - 1) - 1;
-  Int128 coefficient = 0;
-  for (int64_t position = 0; position < kept && (position < written || coefficient != 0); ++position) {
-    if (coefficient > largest_to_extend) numeric_overflow();
-    coefficient = coefficient * 10 + digit_at(position);
+  int64_t first = 0;
+  while (first < written && digit_at(first) == 0) ++first;
+  if (first == written) return {0, static_cast<int>(scale)};
+  if (kept - first - scale > Numeric::max_whole_digits) numeric_overflow();
+
+  Numeric size{0, static_cast<int>(scale)};
+  if (kept - first <= Numeric::max_short_digits) {
+    for (int64_t position = first; position < kept; ++position)
+      size.coefficient = size.coefficient * 10 + digit_at(position);
+  } else {
+    size.coefficient = 1;
+    for (int64_t position = first; position < kept; ++position) {
+      check_for_interrupts();
+      size.long_digits += static_cast<char>('0' + digit_at(position));
+    }
   }
-  if (digit_at(kept) >= 5 && ++coefficient == power_of_ten(Numeric::max_digits)) numeric_overflow();
-  return {sign * coefficient, static_cast<int>(scale)};
+  if (digit_at(kept) >= 5) size = add(size, {1, size.scale});
+  size.coefficient *= sign;
+  return size;
 }
 
 // All the digits, with at least one before the decimal point.
 std::string padded_digits(const Numeric& number) {
-  const Int128 size = number.coefficient < 0 ? -number.coefficient : number.coefficient;
-  return fmt::format("{:0{}}", size, number.scale + 1);
+  std::string digits = number.digits();
+  if (std::ssize(digits) <= number.scale) digits.insert(0, number.scale + 1 - digits.size(), '0');
+  return digits;
 }
 
 }  // namespace

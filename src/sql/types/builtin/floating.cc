@@ -1,0 +1,70 @@
+#include <array>
+#include <charconv>
+#include <cmath>
+
+#include "sql/types/builtin/common.h"
+#include "sql/types/builtin/registry.h"
+
+namespace spillway::sql {
+namespace {
+
+Value floating_from_text(Type type, std::string_view text, const TimeContext& /*time*/, Arena& /*arena*/) {
+  const std::string_view digits = bare_number(text);
+  double number = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
+  if (error == std::errc::result_out_of_range) fail_text_out_of_range(type.id, text);
+  if (error != std::errc() || end != digits.end()) fail_invalid_text(type.id, text);
+  return Value::of_floating(number);
+}
+
+// The shortest digits that read back exactly, with an exponent outside 0.0001 to 10^15.
+void floating_as_text(Value value, const TimeZone& /*zone*/, std::string& out) {
+  const double number = value.floating();
+  if (!std::isfinite(number)) {
+    out += std::isnan(number) ? "NaN" : number < 0 ? "-Infinity" : "Infinity";
+    return;
+  }
+  const bool plain = number == 0 || (std::abs(number) >= 1e-4 && std::abs(number) < 1e15);
+  std::array<char, 40> text;
+  const auto format = plain ? std::chars_format::fixed : std::chars_format::scientific;
+  out.append(text.data(), std::to_chars(text.begin(), text.end(), number, format).ptr);
+}
+
+// NaN equals itself and follows every number.
+int compare_floating(Type /*type*/, Value left, Value right) {
+  const bool left_is_nan = std::isnan(left.floating());
+  const bool right_is_nan = std::isnan(right.floating());
+  if (left_is_nan || right_is_nan) return sign_of_difference(left_is_nan, right_is_nan);
+  return sign_of_difference(left.floating(), right.floating());
+}
+
+void append_floating_key(Type /*type*/, Value value, std::string& key) {
+  const double number = value.floating();
+  constexpr uint64_t sign = uint64_t{1} << 63;
+  const auto bits = std::bit_cast<uint64_t>(number == 0 ? 0.0 : number);
+  const uint64_t ordered = number < 0 ? ~bits : bits | sign;
+  append_low_bytes(std::isnan(number) ? UINT64_MAX : ordered, sizeof bits, key);
+}
+
+constexpr TypeOrder floating_order{compare_floating, append_floating_key, fixed_key_size<sizeof(double)>,
+                                   KeyRecovery::impossible};
+
+}  // namespace
+
+constexpr TypeDescriptor float8_descriptor{
+    .internal_name = "float8",
+    .sql_name = "double precision",
+    .array_oid = 1022,
+    .declared_size = 8,
+    .category = TypeCategory::number,
+    .is_preferred = true,
+    .parse_text = floating_from_text,
+    .append_text = floating_as_text,
+    .parse_binary = parse_binary_integer<int64_t>,
+    .append_binary = append_binary_integer<int64_t>,
+    .modifier = without_modifier,
+    .order = floating_order,
+    .storage = Storage::eight_bytes,
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,33 @@
+// The descriptors that the files of this folder define. Others find them through descriptor_of().
+#pragma once
+
+#include "sql/types/descriptor.h"
+
+namespace spillway::sql {
+
+extern const TypeDescriptor boolean_descriptor;
+extern const TypeDescriptor bpchar_descriptor;
+extern const TypeDescriptor bytea_descriptor;
+extern const TypeDescriptor date_descriptor;
+extern const TypeDescriptor float8_descriptor;
+extern const TypeDescriptor int2_descriptor;
+extern const TypeDescriptor int4_descriptor;
+extern const TypeDescriptor int8_descriptor;
+extern const TypeDescriptor interval_descriptor;
+extern const TypeDescriptor name_descriptor;
+extern const TypeDescriptor numeric_descriptor;
+extern const TypeDescriptor oid_descriptor;
+extern const TypeDescriptor record_descriptor;
+extern const TypeDescriptor regclass_descriptor;
+extern const TypeDescriptor regnamespace_descriptor;
+extern const TypeDescriptor regproc_descriptor;
+extern const TypeDescriptor regtype_descriptor;
+extern const TypeDescriptor single_char_descriptor;
+extern const TypeDescriptor text_descriptor;
+extern const TypeDescriptor timestamp_descriptor;
+extern const TypeDescriptor timestamp_tz_descriptor;
+extern const TypeDescriptor unknown_descriptor;
+extern const TypeDescriptor uuid_descriptor;
+extern const TypeDescriptor varchar_descriptor;
+
+}  // namespace spillway::sql
