@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -38,7 +39,7 @@ class TestEngine {
   EngineOptions options_;
   txn::TestDatabase database_;
   std::unique_ptr<Engine> engine_;
-  int32_t last_backend_id_ = 0;
+  std::atomic<int32_t> last_backend_id_ = 0;
 };
 
 void with_engine(const std::function<void(TestEngine&)>& story, const EngineOptions& options = {},
