@@ -17,7 +17,7 @@ using namespace std::string_view_literals;
 CopyFormat format_of(std::string_view options, std::string_view direction = "FROM STDIN") {
   const ParseTree tree(fmt::format("COPY t {} {}", direction, options));
   const std::string names[] = {"a", "b"};
-  return copy_format_of(*tree.statements()[0].node->as<ast::CopyStmt>(), names);
+  return copy_format_of(*tree.statements()[0].as<ast::CopyStmt>(), names);
 }
 
 Rows decode_in_pieces(const CopyFormat& format, Bytes data, size_t piece_bytes) {

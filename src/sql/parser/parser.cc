@@ -14,7 +14,6 @@
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
-#include "sql/types/text_scanner.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
@@ -190,29 +189,27 @@ ParseTree::ParseTree(std::string_view text) {
   const bool is_long = cost.time > longest_parse_on_task;
   if (cost.time > longest_short_parse && !is_long) give_way_before_long_step();
   MemoryReservation library_memory = charge_for_library(text, cost);
-  char* terminated = arena_.allocate(text.size() + 1);
+  Arena raw_arena;  // Of the library's tree, which is needed only until ours is made.
+  char* terminated = raw_arena.allocate(text.size() + 1);
   *std::ranges::copy(text, terminated).out = '\0';
   const PgQuery__ParseResult* tree = nullptr;
   if (nesting <= nesting_for_task && !is_long) {
-    tree = &parse(terminated, arena_, library_memory);
+    tree = &parse(terminated, raw_arena, library_memory);
   } else {
     const auto job =
-        std::make_shared<ParseJob>(ParseJob{std::move(arena_), std::move(library_memory), terminated});
+        std::make_shared<ParseJob>(ParseJob{std::move(raw_arena), std::move(library_memory), terminated});
     auto parsed = parse_on_thread(job);
     if (is_long && io::in_task()) let_others_run_until_ready(parsed);
     parsed.wait();
     // The thread may hold the job a moment longer, and the next statement may need the memory.
-    arena_ = std::move(job->arena);
+    raw_arena = std::move(job->arena);
     library_memory = std::move(job->library_memory);
     if (job->failure) std::rethrow_exception(std::exchange(job->failure, nullptr));
     tree = job->tree;
   }
 
   for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
-    const size_t bytes = statement->stmt_len > 0 ? statement->stmt_len : std::string_view::npos;
-    statements_.push_back(
-        {arena_.make(Transformer(arena_).statement_or_refusal(*statement->stmt)),
-         trimmed(std::string_view(terminated, text.size()).substr(statement->stmt_location, bytes))});
+    statements_.push_back(Transformer(arena_).statement_or_refusal(*statement->stmt));
   }
 }
 

@@ -15,20 +15,15 @@ namespace spillway::sql {
 
 inline constexpr int max_tree_depth = 150;
 
-struct ParsedStatement {
-  const ast::Stmt* node;
-  std::string_view text;  // Without its semicolon.
-};
-
 class ParseTree {
  public:
   explicit ParseTree(std::string_view text);
 
-  std::span<const ParsedStatement> statements() const { return statements_; }
+  std::span<const ast::Stmt> statements() const { return statements_; }
 
  private:
   Arena arena_;
-  std::vector<ParsedStatement> statements_;
+  std::vector<ast::Stmt> statements_;
 };
 
 }  // namespace spillway::sql

@@ -72,15 +72,15 @@ TEST(Parser, LongListsAreNotNesting) {
 TEST(Parser, SplitsStatementsAndLocatesErrors) {
   const ParseTree tree("SELECT ';' ;; COMMIT ");
   ASSERT_EQ(tree.statements().size(), 2U);
-  EXPECT_EQ(tree.statements()[0].text, "SELECT ';'");
-  EXPECT_EQ(tree.statements()[1].text, "COMMIT");
+  EXPECT_EQ(first_output(tree)->as<ast::Literal>()->text, ";");
+  EXPECT_TRUE(tree.statements()[1].is<ast::TransactionStmt>());
   EXPECT_THAT([] { ParseTree("SELECT 1 FRM t"); },
               testing::Throws<SqlError>(testing::Field(&SqlError::position, 14)));
 }
 
 std::string refusal_of(std::string_view text) {
   const ParseTree tree(text);
-  const auto* refused = tree.statements().back().node->as<ast::RefusedStmt>();
+  const auto* refused = tree.statements().back().as<ast::RefusedStmt>();
   return refused == nullptr ? "accepted" : fmt::format("{} {}", refused->state.code, refused->message);
 }
 

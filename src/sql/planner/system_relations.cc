@@ -19,7 +19,7 @@ PlannedQuery plan_view(std::string_view text, Planner& planner) {
     planner.plan().search_path = path;
   };
   const ParseTree tree(text);
-  return plan_query(*tree.statements().front().node->as<ast::SelectStmt>(), planner);
+  return plan_query(*tree.statements().front().as<ast::SelectStmt>(), planner);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ class StoredExpression {
   explicit StoredExpression(const std::string& text) : tree_("SELECT " + text) {}
 
   const ast::Expr& node() const {
-    return *tree_.statements().front().node->as<ast::SelectStmt>()->targets.front().value;
+    return *tree_.statements().front().as<ast::SelectStmt>()->targets.front().value;
   }
 
  private:

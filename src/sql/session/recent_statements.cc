@@ -103,12 +103,12 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
                                                         ParameterTypes parameters) {
   const size_t bytes_before = bytes_of_connection();
   const auto tree = std::make_shared<const ParseTree>(text);
-  const std::span<const ParsedStatement> parsed = tree->statements();
+  const std::span<const ast::Stmt> parsed = tree->statements();
   if (parsed.size() > 1) {
     fail(sqlstate::syntax_error, "cannot insert multiple commands into a prepared statement");
   }
   std::shared_ptr<Plan> plan =
-      make_plan(session_, tree, parsed.empty() ? nullptr : parsed[0].node, std::move(parameters));
+      make_plan(session_, tree, parsed.empty() ? nullptr : &parsed.front(), std::move(parameters));
   plan->fingerprint = Fingerprint::of(text);
   plan->bytes = plan_bytes(bytes_before);
   newest_ = std::make_shared<Statement>(text, plan);

@@ -78,7 +78,7 @@ std::optional<uint32_t> find_class(const SessionState& session, const QualifiedN
 // The grammar knows best how to read the name of a type, so it is parsed as that of a cast.
 Type read_type_name(std::string_view text) {
   const ParseTree tree(fmt::format("SELECT CAST(NULL AS {})", text));
-  const ast::Stmt& statement = *tree.statements().front().node;
+  const ast::Stmt& statement = tree.statements().front();
   if (const auto* refused = statement.as<ast::RefusedStmt>()) refused->raise();
   const auto* select = statement.as<ast::SelectStmt>();
   const bool is_plain = tree.statements().size() == 1 && select != nullptr && select->targets.size() == 1 &&

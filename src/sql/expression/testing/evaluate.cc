@@ -62,7 +62,7 @@ PlannedSubquery EmptyScope::subquery(const ast::SelectStmt&) { unsupported("a su
 
 const ast::Expr* first_output(const ParseTree& tree) {
   if (tree.statements().empty()) return nullptr;
-  const ast::Stmt& statement = *tree.statements()[0].node;
+  const ast::Stmt& statement = tree.statements()[0];
   if (const auto* refused = statement.as<ast::RefusedStmt>()) refused->raise();
   const auto* select = statement.as<ast::SelectStmt>();
   return select == nullptr || select->targets.empty() ? nullptr : select->targets.front().value;

@@ -31,7 +31,6 @@ struct OneOf {
   }
 
   std::variant<const Kinds*...> content;
-  const void* raw = nullptr;  // For sql/system's evaluator alone. It goes when that does.
 };
 
 template <typename Item>

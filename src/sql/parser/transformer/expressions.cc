@@ -6,12 +6,6 @@ namespace spillway::sql {
 using ast::Expr;
 
 Expr Transformer::expression(const RawNode& node) {
-  Expr made = unmarked_expression(node);
-  made.raw = &node;
-  return made;
-}
-
-Expr Transformer::unmarked_expression(const RawNode& node) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_A_CONST:
       return literal(*node.a_const);

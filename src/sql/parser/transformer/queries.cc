@@ -49,7 +49,7 @@ std::string_view conflict_column(const PgQuery__IndexElem& element) {
 ast::Stmt Transformer::data_statement(const RawNode& node, std::string_view refusal) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_SELECT_STMT:
-      return {{select(*node.select_stmt), &node}};
+      return {{select(*node.select_stmt)}};
     case PG_QUERY__NODE__NODE_INSERT_STMT:
       return make<ast::Stmt>(insert(*node.insert_stmt));
     case PG_QUERY__NODE__NODE_UPDATE_STMT: {

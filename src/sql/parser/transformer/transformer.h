@@ -21,22 +21,20 @@ class Transformer {
   // A RefusedStmt if any part of it is refused.
   ast::Stmt statement_or_refusal(const RawNode& node);
 
-  ast::Expr expression(const RawNode& node);
-  ast::TypeName type_name(const PgQuery__TypeName& type);
-  ast::ObjectName table_name(const PgQuery__RangeVar& table);
-
  private:
   // transformer.cc
   std::string_view text(std::string_view raw) { return raw.empty() ? "" : arena_.copy(raw); }
   ast::Identifiers identifiers(RawNodes list);
   ast::ObjectName object_name(RawNodes parts);
+  ast::ObjectName table_name(const PgQuery__RangeVar& table);
+  ast::TypeName type_name(const PgQuery__TypeName& type);
   ast::List<ast::ObjectName> table_names(RawNodes list);
   ast::List<ast::Option> options(RawNodes list);
   std::string_view constant_text(const RawNode& node);
   std::string_view role_name(const PgQuery__RoleSpec& role);
 
   // expressions.cc
-  ast::Expr unmarked_expression(const RawNode& node);
+  ast::Expr expression(const RawNode& node);
   const ast::Expr* child(const RawNode* node);  // Null stays null.
   ast::Exprs expressions(RawNodes list);
   ast::Expr literal(const PgQuery__AConst& constant);
