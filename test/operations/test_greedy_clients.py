@@ -53,7 +53,8 @@ ATTACKS = {
     "settings": (30, lambda: query("SELECT count(set_config('search_path', repeat('x', 1000), true)) FROM generate_series(1, 9000)")),
     "parse trees": (16, lambda: query(f"SELECT 1 IN ({listed('1', 200_000)})")),
     "many statements": (30, lambda: query("END;" * 500_000)),
-    "hash tables": (16, lambda: query("SELECT count(DISTINCT n::text) FROM generate_series(1, 100000000) n")),
+    "hash tables": (16, lambda: query("SELECT count(*) FROM generate_series(1, 100000000) m "
+                                      "JOIN generate_series(1, 100000000) n ON m::text = n::text")),
     "large values": (30, lambda: query("SELECT " + listed("length(upper(repeat('x', 30000000 + n)))", 9) + " FROM generate_series(1, 1) n")),
     "wide results": (30, lambda: query(f"SELECT {listed('body', 1000)} FROM document")),
     "wide sort keys": (30, lambda: query(f"SELECT 1 FROM {listed('document d{}', 24)} ORDER BY {listed('d{}.body', 24)}")),
@@ -146,6 +147,18 @@ def test_only_the_greedy_user_is_refused(bank, name):
     assert states and all(state.startswith("53") for state in states), states
     # What stays is the cache of plans, and the engine's spare buffers.
     eventually(lambda: bank.metrics(primary["name"])["spillway_memory_budget_used_bytes"] < 24 * MIB)
+
+
+def test_groupings_that_together_exceed_the_memory_spill_and_are_answered(bank):
+    def count_distinct(_):
+        with psycopg.connect(dsn_of(bank, "analyst")) as connection:
+            return connection.execute("SELECT count(DISTINCT repeat('x', 200) || n) FROM generate_series(1, 200000) n").fetchone()
+
+    pid = bank.primary()["pid"]
+    Path(f"/proc/{pid}/clear_refs").write_text("5")
+    with ThreadPoolExecutor(8) as pool:  # Each would take 100 MB.
+        assert set(pool.map(count_distinct, range(8))) == {(200_000,)}
+    assert peak_resident_bytes(pid) < (CACHE_MIB + 512) * MIB
 
 
 def test_a_greedy_reader_that_has_gone_leaves_little_in_the_cache_of_plans(bank):
