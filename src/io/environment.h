@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "base/status.h"
@@ -30,6 +31,10 @@ class Environment : public WorkerSet {
 
   // Unpredictable on a real machine, at the price of a system call. Hot paths seed an io::Random.
   virtual uint64_t random() = 0;
+
+  // Has another thread take the faults of the first touch of this memory, which begins at one of the system's
+  // pages, and waits for that. The content stays as it is, and may be in use meanwhile. It is only advice.
+  virtual void populate(std::span<char> memory) = 0;
 
   // For people to read. Zeros on a simulated machine, so that its messages are the same in every run.
   virtual ProcessFigures process() const = 0;

@@ -44,6 +44,7 @@ Node::Node(io::Environment& environment, const NodeOptions& options,
       page::transfer_channel_limits);
   sender_.serve(*server_, io::Service::transfer_from_memory, /*worker=*/0);
   tasks_.spawn([this] { release_empty_slots(); });
+  tasks_.spawn([this, &environment] { populate_ahead_of_deliveries(environment); });
 }
 
 void Node::serve_primary(io::Channel& channel) {
@@ -98,6 +99,7 @@ Status Node::take_deliveries(io::Channel& source) {
       const std::lock_guard lock(latch_);
       service_.take_delivery(ticket, message.attachment);
     }
+    has_delivery_.wake();
     give_way_to_fetches(count);
   }
 }
@@ -120,6 +122,21 @@ void Node::release_empty_slots() {
   while (io::sleep_for(1s).ok()) {
     for (size_t count = 1; !io::is_cancelled() && release_one(); ++count) {
       give_way_to_fetches(count);
+    }
+  }
+}
+
+// In a virtual machine, the first touch of its slot was over half of what a delivered page cost the one
+// worker, which also serves the fetches (journal/repair-at-full-speed.md).
+void Node::populate_ahead_of_deliveries(io::Environment& environment) {
+  const auto next_piece = [this] {
+    const std::lock_guard lock(latch_);
+    return service_.take_memory_to_populate();
+  };
+  while (has_delivery_.wait(io::no_deadline).ok()) {
+    has_delivery_.reset();
+    for (std::span<char> piece; !io::is_cancelled() && !(piece = next_piece()).empty();) {
+      environment.populate(piece);
     }
   }
 }

@@ -35,12 +35,14 @@ class Node {
   Status take_deliveries(io::Channel& source);
   Status read_images(std::span<const page::WantedPage> pages, std::vector<std::string>& images);
   void release_empty_slots();
+  void populate_ahead_of_deliveries(io::Environment& environment);
   void give_way_to_fetches(size_t pages_done);
 
   mutable Latch latch_;
   Service service_;
   io::Instant last_served_;  // A primary, of the newest epoch.
   io::Mutex background_turn_;
+  io::Wakeup has_delivery_;
   page::PageSender sender_;
   const std::unique_ptr<io::ChannelServer> server_;
   io::TaskGroup tasks_;

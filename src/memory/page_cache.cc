@@ -4,11 +4,15 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/units.h"
 
 namespace spillway::memory {
 namespace {
 
 constexpr size_t slots_kept_for_reuse = 64;
+constexpr size_t bytes_populated_ahead = 8 * MiB;
+// Any change to the process's mappings waits for the piece that is under way.
+constexpr size_t bytes_populated_at_once = 512 * KiB;
 
 }  // namespace
 
@@ -60,6 +64,15 @@ bool PageCache::release_a_slot() {
   const size_t after = index + 1 == touched_slots() || !is_in_use_[index + 1] ? reach : 0;
   memory_.release(index * sizeof(Slot) - before, (index + 1) * sizeof(Slot) + after);
   return true;
+}
+
+std::span<char> PageCache::take_memory_to_populate() {
+  const size_t touched_bytes = touched_slots() * sizeof(Slot);
+  const size_t first = std::max(populated_bytes_, round_up(touched_bytes, LazyMemory::system_page_bytes()));
+  const size_t end = first + bytes_populated_at_once;
+  if (end > std::min(touched_bytes + bytes_populated_ahead, capacity_ * sizeof(Slot))) return {};
+  populated_bytes_ = end;
+  return {memory_.data() + first, bytes_populated_at_once};
 }
 
 const CheckedPage* PageCache::prefetch_page(PageId id) const {

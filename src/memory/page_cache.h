@@ -1,6 +1,6 @@
 // PageCache is a memory node's memory: a fixed number of slots, each with one page. It is not
 // thread-safe.
-//   C1. It touches a slot only when it first needs it. A slot is 2% larger than its page.
+//   C1. It touches a slot only when it first needs it, or 8 MiB sooner. A slot is 2% larger than its page.
 //   C2. When it is full, a new page takes the slot of one that has not been used lately.
 //   C3. The memory of empty slots goes back to the system, but for a few that are kept for reuse.
 #pragma once
@@ -10,6 +10,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <span>
 #include <vector>
 
 #include "base/lazy_memory.h"
@@ -32,6 +33,10 @@ class PageCache {
 
   // C3, for one slot: a system call. False if there was none to release.
   bool release_a_slot();
+
+  // The next piece of the memory that new pages will soon need, and that nothing has touched. It may be
+  // empty.
+  std::span<char> take_memory_to_populate();
 
   // Two steps that hide the two cache misses of a later find(). The second gives the page, if any.
   void prefetch_index(PageId id) const { index_.prefetch(id); }
@@ -59,6 +64,7 @@ class PageCache {
   std::vector<bool> is_in_use_;  // Of each slot that has ever been touched.
   std::deque<Slot*> free_slots_;
   std::deque<Slot*> released_slots_;
+  size_t populated_bytes_ = 0;
   size_t hand_ = 0;
   uint64_t evictions_ = 0;
 };

@@ -37,6 +37,7 @@ class Service {
   std::optional<std::string> image_of(PageId id);
 
   bool release_a_slot() { return cache_.release_a_slot(); }
+  std::span<char> take_memory_to_populate() { return cache_.take_memory_to_populate(); }
 
   Occupancy occupancy() const { return {cache_.size(), cache_.capacity(), cache_.touched_slots()}; }
   void report(MetricsVisitor& visitor) const;

@@ -35,7 +35,7 @@ struct PoolOptions {
   uint64_t cache_bytes = 256 * MiB;
   // The most that the refill has any one node send or receive: a memory node of 8 million pages in a little
   // over four minutes. Zero leaves lost copies to misses.
-  uint64_t refill_pages_per_second = 32'000;
+  uint64_t refill_pages_per_second = 40'000;
 };
 
 // The counters of `spillway status`.

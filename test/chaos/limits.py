@@ -30,8 +30,9 @@ def _cores_for(role, number):
     """As src/cli/local/core_plan.cc has it."""
     if len(_CORES) < 16:
         return None
-    memory = _CORES[_WORKERS:_WORKERS + len(_CORES) // 4]
-    return {"database": _CORES[:_WORKERS], "memory": [memory[number % len(memory)]], "storage": _CORES[_WORKERS + len(memory):]}[role]
+    database = _CORES[:_WORKERS + 1]  # With the log's writer.
+    memory = _CORES[len(database):len(database) + len(_CORES) * 3 // 16]
+    return {"database": database, "memory": [memory[number % len(memory)]], "storage": _CORES[len(database) + len(memory):]}[role]
 
 
 @dataclasses.dataclass

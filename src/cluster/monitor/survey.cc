@@ -179,26 +179,31 @@ ClusterHealth Survey::health() const {
   return is_well ? ClusterHealth::healthy : ClusterHealth::degraded;
 }
 
+Survey survey_of(std::vector<Finding> answers) {
+  Survey survey{std::move(answers)};
+  mark_primary(survey.nodes);
+  drop_removed_nodes(survey);
+  add_what_the_primary_sees(survey);
+  return survey;
+}
+
 Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes,
                    io::Deadline deadline) {
-  Survey survey;
+  std::vector<Finding> answers;
   for (const NodeKind kind : {NodeKind::database, NodeKind::storage, NodeKind::memory, NodeKind::etcd}) {
     for (const NodeRecord& node : nodes) {
-      if (node.kind == kind) survey.nodes.push_back({.record = node});
+      if (node.kind == kind) answers.push_back({.record = node});
     }
   }
   io::TaskGroup questions(environment);
-  for (Finding& node : survey.nodes) {
+  for (Finding& node : answers) {
     questions.spawn([&] {
       const Result<NodeStatus> status = ask(environment, node.record, deadline);
       if (status.ok() && status->name == node.record.name) node.status = *status;
     });
   }
   questions.join();
-  mark_primary(survey.nodes);
-  drop_removed_nodes(survey);
-  add_what_the_primary_sees(survey);
-  return survey;
+  return survey_of(std::move(answers));
 }
 
 Json describe(const Survey& survey) {

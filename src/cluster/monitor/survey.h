@@ -41,6 +41,8 @@ struct Survey {
   ClusterHealth health() const;
 };
 
+// Weighs what the nodes say of themselves against what the primary sees of them.
+Survey survey_of(std::vector<Finding> answers);
 Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes, io::Deadline deadline);
 
 // As `spillway status --json` prints it, except for what only that command knows.

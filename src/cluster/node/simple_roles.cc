@@ -25,22 +25,7 @@ class MemoryRole final : public Role {
 std::string trouble_of(const storage::Node& node) {
   if (const std::string archive = node.archive_trouble(); !archive.empty())
     return "holds the log back, since " + archive;
-  const storage::StoreFigures store = node.store_figures();
-  if (store.quarantined_pages != 0) {
-    return fmt::format(
-        "has quarantined page {}{}, since the log holds redo that does not apply; see `spillway "
-        "release-page`",
-        store.first_quarantined_page,
-        store.quarantined_pages == 1 ? "" : fmt::format(" and {} more", store.quarantined_pages - 1));
-  }
-  if (store.damaged_pages != 0) return fmt::format("has {} damaged pages to repair", store.damaged_pages);
-  if (store.unsound_shards == 0) return "";
-  if (store.copied_extents == 0 || store.missing_extents == 0)
-    return "is still copying pages from the others";
-  return fmt::format(
-      "is still copying pages from the others: {} of {} extents are done, and about {} is left",
-      store.copied_extents, store.copied_extents + store.missing_extents,
-      format_seconds(store.copy_seconds_left));
+  return trouble_of_store(node.store_figures());
 }
 
 class StorageRole final : public Role {
@@ -63,6 +48,24 @@ class StorageRole final : public Role {
 };
 
 }  // namespace
+
+std::string trouble_of_store(const storage::StoreFigures& store) {
+  if (store.quarantined_pages != 0) {
+    return fmt::format(
+        "has quarantined page {}{}, since the log holds redo that does not apply; see `spillway "
+        "release-page`",
+        store.first_quarantined_page,
+        store.quarantined_pages == 1 ? "" : fmt::format(" and {} more", store.quarantined_pages - 1));
+  }
+  if (store.damaged_pages != 0) return fmt::format("has {} damaged pages to repair", store.damaged_pages);
+  if (store.unsound_shards == 0) return "";
+  if (store.copied_extents == 0 || store.missing_extents == 0)
+    return "is still copying pages from the others";
+  return fmt::format(
+      "is still copying pages from the others: {} of {} extents are done, and about {} is left",
+      store.copied_extents, store.copied_extents + store.missing_extents,
+      format_seconds(store.copy_seconds_left));
+}
 
 Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, const NodeSettings& settings) {
   const memory::NodeOptions options{.listen = settings.self.address,

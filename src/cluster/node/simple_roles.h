@@ -8,6 +8,9 @@
 
 namespace spillway::cluster {
 
+// The rest of a sentence that begins with the node's name. It is empty if all is well.
+std::string trouble_of_store(const storage::StoreFigures& store);
+
 Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, const NodeSettings& settings);
 Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment,
                                                  const storage::NodeOptions& options);

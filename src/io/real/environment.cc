@@ -1,6 +1,7 @@
 #include "io/real/environment.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -11,6 +12,7 @@
 #include "base/check.h"
 #include "io/real/disk.h"
 #include "io/real/network.h"
+#include "io/real/ring.h"
 #include "io/real/watchdog.h"
 #include "io/real/worker_thread.h"
 
@@ -59,6 +61,13 @@ RealEnvironment::RealEnvironment(const RealOptions& options)
 RealEnvironment::~RealEnvironment() {
   watchdog_.reset();
   for (const auto& thread : threads_) thread->stop();
+}
+
+// The ring hands every madvise to one of the kernel's threads.
+void RealEnvironment::populate(std::span<char> memory) {
+  Ring::of_this_task().perform([&](io_uring_sqe* entry) {
+    io_uring_prep_madvise(entry, memory.data(), std::ssize(memory), MADV_POPULATE_WRITE);
+  });
 }
 
 uint64_t RealEnvironment::random() {

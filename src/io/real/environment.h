@@ -46,6 +46,7 @@ class RealEnvironment final : public Environment {
   Disk& disk() override { return *disk_; }
   const Credentials& credentials() const override { return credentials_; }
   uint64_t random() override;
+  void populate(std::span<char> memory) override;
   ProcessFigures process() const override;
   size_t worker_count() const override { return worker_count_; }
   Worker& worker(size_t index) override;

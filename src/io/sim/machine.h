@@ -59,6 +59,7 @@ class Machine final : public Environment {
   Network& network() override { return card_; }
   SimulatedDisk& disk() override { return disk_; }
   const Credentials& credentials() const override { return credentials_; }
+  void populate(std::span<char>) override {}
   uint64_t random() override { return timeline_.random().next(); }
   ProcessFigures process() const override { return {}; }
   size_t worker_count() const override { return workers_.size(); }

@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/check.h"
@@ -130,6 +131,10 @@ class Directory {
     return chunk[raw(id) % entries_per_chunk];
   }
 
+  std::span<char> memory_of_region(PageId first) {
+    CHECK(raw(first) % pages_per_region == 0);
+    return {reinterpret_cast<char*>(&(*this)[first]), pages_per_region * sizeof(Entry)};
+  }
   size_t memory_bytes() const;
 
  private:

@@ -20,7 +20,7 @@ struct HomeTally {
   uint64_t placed = 0;
   uint64_t presumed = 0;
   uint64_t strays = 0;
-  decltype(Census::has_heat) has_heat{};
+  decltype(Census::strays_by_heat) strays_by_heat{};
 };
 
 std::optional<Stray> find_stray(Entry& entry, Holder holder, Holder home) {
@@ -60,6 +60,21 @@ Status walk_directory(PageId end, absl::FunctionRef<Status(PageId, PageId)> visi
   return {};
 }
 
+std::vector<uint8_t> plan_passes(const Census& census, uint64_t worthwhile) {
+  std::vector<uint8_t> passes;
+  uint64_t pages = worthwhile;  // Of the last pass.
+  for (int heat = Residence::max_heat; heat >= 0; --heat) {
+    if (census.strays_by_heat[heat] == 0) continue;
+    if (pages >= worthwhile) {
+      passes.emplace_back();
+      pages = 0;
+    }
+    passes.back() = static_cast<uint8_t>(heat);
+    pages += census.strays_by_heat[heat];
+  }
+  return passes;
+}
+
 Result<Census> take_census(const Loader::Parts& parts, bool has_inventory) {
   std::vector<HomeTally> tallies(Holder::max_nodes + 1);
   RETURN_IF_ERROR(walk_directory(parts.versions.end(), [&](PageId first, PageId end) {
@@ -75,7 +90,7 @@ Result<Census> take_census(const Loader::Parts& parts, bool has_inventory) {
         ++tally.presumed;
       } else if (const std::optional<Stray> stray = find_stray(entry, holder, home)) {
         ++tally.strays;
-        tally.has_heat[stray->heat] = true;
+        ++tally.strays_by_heat[stray->heat];
       }
     }
     return Status();
@@ -89,8 +104,8 @@ Result<Census> take_census(const Loader::Parts& parts, bool has_inventory) {
     const uint64_t lacking = tally.strays + tally.presumed - std::min(unaccounted, tally.presumed);
     const uint64_t room = room_on(parts.remote, tally.home);
     census.pages += std::min(lacking, room);
-    for (size_t heat = 0; room > 0 && heat < census.has_heat.size(); ++heat) {
-      census.has_heat[heat] |= tally.has_heat[heat];
+    for (size_t heat = 0; room > 0 && heat < census.strays_by_heat.size(); ++heat) {
+      census.strays_by_heat[heat] += tally.strays_by_heat[heat];
     }
   }
   return census;

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "pool/misses/loader.h"
 
@@ -31,8 +32,12 @@ Status walk_directory(PageId end, absl::FunctionRef<Status(PageId first, PageId 
 
 struct Census {
   uint64_t pages = 0;  // That are to be moved: the strays, as far as their homes have room.
-  std::array<bool, Residence::max_heat + 1> has_heat{};
+  std::array<uint64_t, Residence::max_heat + 1> strays_by_heat{};  // Of the homes that have any room.
 };
+
+// The least heat of each pass of a sweep, falling. A pass takes the time of a walk even if it finds next to
+// nothing. So a heat with fewer pages than `worthwhile` has no pass of its own, and goes with the next.
+std::vector<uint8_t> plan_passes(const Census& census, uint64_t worthwhile);
 
 // Without the inventory, pages whose holder is presumed count as lost only as far as their homes hold too
 // few pages to have them.

@@ -25,6 +25,7 @@ class Inventory {
 
  private:
   Status learn_directory();
+  Result<bool> is_in_use(PageId region);
   bool list_new_connections();
   Status list_pages_of(memory::Holder node);
 

@@ -75,12 +75,19 @@ Status Refill::do_round() {
   const bool has_inventory = inventory_.is_complete(layout);
   ASSIGN_OR_RETURN(const Census census, count_pages(has_inventory));
   if (census.pages > 0) RETURN_IF_ERROR(sweep(census, has_inventory));
-  if (!has_inventory) return io::sleep_for(census_time_ * census_times_between_recounts);
+  if (!has_inventory) return wait_for_inventory(io::after(census_time_ * census_times_between_recounts));
 
   if (census.pages == 0) tidy_at_ = disturbances_before;
   if (census.pages == 0 || ++complete_sweeps_ >= complete_sweeps_that_end_a_refill) {
     pages_to_go_ = 0;
     balanced_at_ = layout;
+  }
+  return {};
+}
+
+Status Refill::wait_for_inventory(io::Deadline deadline) {
+  while (!inventory_.is_complete(parts_.remote.layout_changes()) && io::now() < deadline) {
+    RETURN_IF_ERROR(io::sleep_for(polling_interval));
   }
   return {};
 }
@@ -120,11 +127,13 @@ Status Refill::sweep(const Census& census, bool has_inventory) {
   // must not leave us counting and never moving.
   const io::Deadline earliest_restart = io::after(census_time_ * census_times_between_recounts * 2);
   const auto is_outdated = [&] {
+    if (!has_inventory && inventory_.is_complete(layout_)) return true;  // Most pages can move only now.
     return parts_.remote.layout_changes() != layout_ && io::now() >= earliest_restart;
   };
   Transfers transfers(context_);
-  for (int heat = Residence::max_heat; heat >= 0; --heat) {
-    if (!census.has_heat[heat]) continue;
+  const auto pages_in_the_time_of_a_walk =
+      static_cast<uint64_t>(io::to_seconds(census_time_) * static_cast<double>(context_.pages_per_second));
+  for (const uint8_t heat : plan_passes(census, pages_in_the_time_of_a_walk)) {
     const Status walked = walk_directory(parts_.versions.end(), [&](PageId first, PageId end) {
       for (PageId id = first; id < end; id = id + 1) {
         const std::optional<Stray> stray = find_stray(parts_, id);

@@ -33,6 +33,7 @@ class Refill {
   uint64_t disturbances() const { return parts_.remote.changes() + parts_.counters.lost_copies.value(); }
   void keep_balanced();
   Status do_round();
+  Status wait_for_inventory(io::Deadline deadline);
   Result<Census> count_pages(bool has_inventory);
   Status sweep(const Census& census, bool has_inventory);
   void cool_pages();

@@ -6,6 +6,7 @@
 
 #include "io/log_throttle.h"
 #include "storage/files/run_writer.h"
+#include "storage/repair/copy_order.h"
 #include "storage/repair/holders.h"
 
 namespace spillway::storage {
@@ -14,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // A peer reads an extent one block after another, so one alone keeps neither its disk nor ours busy.
-constexpr size_t extents_at_once = 6;
+constexpr size_t extents_at_once = 8;
 // That is 750 GB in 37 minutes.
 constexpr double most_copied_bytes_per_second = 320 * MiB;
 constexpr io::Duration rest_after_failed_copy = 100ms;
@@ -39,51 +40,50 @@ ExtentCopier::ExtentCopier(io::Environment& environment, const StoreOptions& opt
       table_(table),
       file_(file),
       source_(source),
-      pacer_(most_copied_bytes_per_second) {
-  while (lanes_.size() < extents_at_once) lanes_.emplace_back(environment, options.cluster, lanes_.size());
-}
+      peers_(environment, options.cluster),
+      pacer_(most_copied_bytes_per_second),
+      copy_pace_(options.layout) {}
 
 void ExtentCopier::run() {
   io::LogThrottle complaints(time_between_complaints);
   while (!io::is_cancelled()) {
     if (std::deque<ExtentId> missing = missing_extents(); !missing.empty()) {
       if (!began_at_) began_at_ = io::now();
+      copy_pace_.expect_extents(missing.size() + progress().copied_extents);
       const Status status = copy_all(std::move(missing));
       if (status.ok() || io::is_cancelled()) continue;
       if (complaints.allows()) spdlog::warn("cannot copy pages from another storage node yet: {}", status);
       io::sleep_for(std::max(rest_after_failed_copy, table_.rest_between_surveys())).ignore();
     } else if (std::exchange(began_at_, std::nullopt)) {
       copied_before_ = copied_extents_.value();
-      for (Peers& lane : lanes_) lane.hang_up();  // It suspends, so we look once more before we wait.
+      peers_.hang_up();  // It suspends, so we look once more before we wait.
     } else {
       table_.repair_needed.wait(io::no_deadline).ignore();
     }
   }
-  for (Peers& lane : lanes_) lane.hang_up();
+  peers_.hang_up();
 }
 
-// Shard by shard, since only a whole one counts.
 std::deque<ExtentId> ExtentCopier::missing_extents() const {
-  std::deque<ExtentId> ids;
-  if (!table_.placement()) return ids;  // It may have to drop them, and does not know whom to ask.
+  if (!table_.placement()) return {};  // It may have to drop them, and does not know whom to ask.
+  std::vector<ExtentId> ids;
   for (const auto& [id, extent] : table_.extents()) {
     if (extent->state() == Extent::State::missing) ids.push_back(id);
   }
-  std::ranges::sort(ids, {}, [](ExtentId id) { return std::pair(shard_of(id), id); });
-  return ids;
+  return in_copy_order(std::move(ids), extents_at_once);
 }
 
 // What cannot be had does not hold up the rest: a peer may be waiting for that.
 Status ExtentCopier::copy_all(std::deque<ExtentId> waiting) {
   Status failure;
   io::TaskGroup copies(environment_);
-  for (Peers& lane : lanes_) {
-    copies.spawn([&, peers = &lane] {
+  for (size_t lane = 0; lane < extents_at_once; ++lane) {
+    copies.spawn([&] {
       while (!waiting.empty() && !io::is_cancelled()) {
         const ExtentId id = waiting.front();
         waiting.pop_front();
         if (!table_.extents().contains(id)) continue;  // Its move has been given up.
-        const Status status = peers->ask_any(
+        const Status status = peers_.ask_any(
             other_holders(table_.placement(), source_, options_.self.address, only_shard_of(id)),
             [&](PeerLink& link) { return copy(link, id); });
         if (!status.ok()) failure = status;
@@ -171,6 +171,7 @@ Result<Run::WithVersions> ExtentCopier::write_run(PeerLink& link, const Extent& 
 
 // All lanes rest together, so that between them they take no more of the disk than one would.
 Status ExtentCopier::rest_after(io::Duration write) {
+  if (options_.self.role != StoreRole::beside_keeper) return {};  // No commit waits for this disk.
   const io::Instant now = io::now();
   const io::Duration rest = copy_pace_.rest_after(write, table_.applied(), now - table_.last_applied_at());
   if (rest <= io::Duration::zero()) return {};

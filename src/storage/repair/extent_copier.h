@@ -1,7 +1,7 @@
 // ExtentCopier gets the extents that a page store is missing from the other holders: after a wipe, after an
 // absence that outlasted the log, or when it is given a shard. It works on several at once, each with the
-// next peer in turn. The peers keep running, and hold nothing for us between requests. It runs on the store's
-// worker.
+// least busy of its holders. The peers keep running, and hold nothing for us between requests. It runs on the
+// store's worker.
 //   XC1. An extent's redo is buffered from before its copy is asked for, and the copy is at least that
 //        recent. So copy and redo overlap, and never leave a gap.
 //   XC2. It compares the versions of the pages first, and copies only those that are newer at the peer. They
@@ -62,7 +62,7 @@ class ExtentCopier {
   BlockFile& file_;
   const RedoSource& source_;
 
-  std::deque<Peers> lanes_;  // One for each extent that may be under way.
+  Peers peers_;
   Pacer pacer_;
   CopyPace copy_pace_;
   io::Instant resting_until_;

@@ -1,6 +1,7 @@
 #include "storage/repair/peers.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace spillway::storage {
 namespace {
@@ -13,30 +14,42 @@ constexpr io::Duration grudge = std::chrono::seconds(30);
 Status Peers::ask_any(std::vector<io::Address> addresses, Request request) {
   if (addresses.empty()) return error(Code::unavailable, "no other storage node is known");
   std::ranges::rotate(addresses, addresses.begin() + static_cast<ptrdiff_t>(++turn_ % addresses.size()));
-  std::ranges::partition(
-      addresses, [&](const io::Address& address) { return io::now() >= peers_[address].asked_last_until; });
-  Status status;
-  for (const io::Address& address : addresses) {
-    status = ask(address, request);
-    if (status.ok() || status.is(Code::cancelled)) break;
+  while (true) {
+    const auto best = std::ranges::min_element(addresses, {}, [this](const io::Address& address) {
+      const Peer& peer = peers_[address];
+      return std::pair(io::now() < peer.asked_last_until, peer.requests);
+    });
+    Status status = ask(*best, request);
+    addresses.erase(best);
+    if (status.ok() || status.is(Code::cancelled) || addresses.empty()) return status;
   }
-  return status;
 }
 
 Status Peers::ask(const io::Address& address, Request request) {
-  const Status status = try_request(address, request);
+  Peer& peer = peers_[address];
+  ++peer.requests;
+  const Status status = try_request(address, peer, request);
+  --peer.requests;
   if (!status.ok()) {
-    peers_[address] = {.asked_last_until = io::after(status.is(Code::timed_out) ? grudge : io::Duration())};
+    peer.asked_last_until = io::after(status.is(Code::timed_out) ? grudge : io::Duration());
+    // If the node has restarted, each of its other links would fail a request too. Closing one suspends.
+    std::exchange(peer.idle_links, {}).clear();
   }
   return status.with_context(address.to_string());
 }
 
-Status Peers::try_request(const io::Address& address, Request request) {
-  std::optional<PeerLink>& link = peers_[address].link;
-  if (!link) {
-    ASSIGN_OR_RETURN(link, PeerLink::connect(environment_, address, cluster_));
-  }
-  return request(*link);
+Status Peers::try_request(const io::Address& address, Peer& peer, Request request) {
+  ASSIGN_OR_RETURN(PeerLink link, take_link(address, peer));
+  RETURN_IF_ERROR(request(link));
+  peer.idle_links.push_back(std::move(link));
+  return {};
+}
+
+Result<PeerLink> Peers::take_link(const io::Address& address, Peer& peer) {
+  if (peer.idle_links.empty()) return PeerLink::connect(environment_, address, cluster_);
+  PeerLink link = std::move(peer.idle_links.back());
+  peer.idle_links.pop_back();
+  return link;
 }
 
 }  // namespace spillway::storage

@@ -1,12 +1,12 @@
-// Peers holds a page store's links to the others, for one task.
-//   E1. The peers take turns, so that they share the load.
+// Peers holds a page store's links to the others. The tasks that call it share one worker.
+//   E1. A request goes to the peer that has the fewest of ours under way, and equals take turns. So the peers
+//       share the load, and a slow one gets less of it.
 //   E2. A peer that hangs costs one timeout, and is asked last for a while.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "storage/client/peer_link.h"
@@ -17,26 +17,28 @@ class Peers {
  public:
   using Request = absl::FunctionRef<Status(PeerLink&)>;
 
-  Peers(io::Environment& environment, ClusterId cluster, size_t first_turn = 0)
-      : environment_(environment), cluster_(cluster), turn_(first_turn) {}
+  Peers(io::Environment& environment, ClusterId cluster) : environment_(environment), cluster_(cluster) {}
 
   // Tries one after the other, until the request succeeds.
   Status ask_any(std::vector<io::Address> addresses, Request request);
   Status ask(const io::Address& address, Request request);
+  // No request may be under way.
   void hang_up() { peers_.clear(); }
 
  private:
   struct Peer {
-    std::optional<PeerLink> link;
+    std::vector<PeerLink> idle_links;
+    size_t requests = 0;
     io::Instant asked_last_until;
   };
 
-  Status try_request(const io::Address& address, Request request);
+  Status try_request(const io::Address& address, Peer& peer, Request request);
+  Result<PeerLink> take_link(const io::Address& address, Peer& peer);
 
   io::Environment& environment_;
   const ClusterId cluster_;
   std::map<io::Address, Peer> peers_;
-  size_t turn_;
+  size_t turn_ = 0;
 };
 
 }  // namespace spillway::storage

@@ -194,10 +194,11 @@ Status PageService::copy_extent(const Request& request) {
   ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
   size_t unpaced_bytes = 0;
   const auto send = [&](Bytes image) -> Status {
-    io::yield();
     unpaced_bytes += image.size();
-    if (wanted.haste != Haste::urgent && unpaced_bytes >= paced_piece_bytes) {
-      RETURN_IF_ERROR(unhurried_copies_.pace(std::exchange(unpaced_bytes, 0)));
+    if (unpaced_bytes >= paced_piece_bytes) {
+      io::yield();
+      const size_t piece_bytes = std::exchange(unpaced_bytes, 0);
+      if (wanted.haste != Haste::urgent) RETURN_IF_ERROR(unhurried_copies_.pace(piece_bytes));
     }
     return send_page(request.channel, request.id, image, io::after(longest_send));
   };

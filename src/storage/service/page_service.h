@@ -26,7 +26,8 @@ class PageService {
         source_(source),
         slow_storage_(options.slow_pages_per_second),
         transfer_reader_(environment, reader, slow_storage_),
-        sender_(environment, options.cluster, std::bind_front(&PageService::read_for_transfer, this)) {}
+        sender_(environment, options.cluster, std::bind_front(&PageService::read_for_transfer, this)),
+        unhurried_copies_(options.self.role == StoreRole::beside_keeper ? 64 * MiB : 128 * MiB) {}
 
   // Each until the channel fails.
   void serve_primary(io::Channel& channel) { serve(channel, &PageService::answer_primary); }
@@ -72,8 +73,9 @@ class PageService {
   SlowStorage slow_storage_;
   TransferReader transfer_reader_;
   page::PageSender sender_;
-  // One for all who copy from this store, since its link and its disk also carry commits.
-  Pacer unhurried_copies_{64 * MiB};
+  // One for all who copy from this store, since its link and its disk also serve misses, and a keeper's
+  // commits.
+  Pacer unhurried_copies_;
   // Likewise for backups and checks. Three stores together must give a backup 400 MiB a second.
   Pacer backups_and_checks_{160 * MiB};
 

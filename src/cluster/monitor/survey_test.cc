@@ -1,0 +1,70 @@
+// What `status` says about the repair of storage nodes, from what the nodes have answered.
+#include "cluster/monitor/survey.h"
+
+#include <gmock/gmock.h>
+
+namespace spillway::cluster {
+namespace {
+
+using testing::ElementsAre;
+
+class RepairInStatus : public testing::Test {
+ protected:
+  // A primary, three keepers and a store without a log. All of them feel well.
+  RepairInStatus() {
+    NodeStatus primary{.state = NodeState::up, .epoch = Epoch{1}, .counters = {.is_balanced = true}};
+    for (size_t index = 0; index < 4; ++index) {
+      const NodeRecord record{.name = fmt::format("storage-{}", index),
+                              .kind = NodeKind::storage,
+                              .address = {fmt::format("host-{}", index), 7100},
+                              .keeps_log = index < 3};
+      answers_.push_back({record, {.state = NodeState::up}});
+      if (record.keeps_log) primary.log_links.push_back({.address = record.address, .votes = true});
+      primary.store_links.push_back({.address = record.address, .shards = 192});
+    }
+    answers_.push_back({{.name = "database-0", .kind = NodeKind::database}, primary});
+  }
+
+  NodeStatus& primary() { return answers_.back().status; }
+  Survey survey() const { return survey_of(answers_); }
+
+ private:
+  std::vector<Finding> answers_;
+};
+
+TEST_F(RepairInStatus, TheLagOfAnOrdinaryLoadIsNoTrouble) {
+  primary().log_links[1].lag_bytes = 32 * MiB;
+  primary().store_links[3].lag_bytes = 100 * MiB;
+  EXPECT_EQ(survey().health(), ClusterHealth::healthy);
+}
+
+TEST_F(RepairInStatus, AKeeperThatLagsIsNamed) {
+  primary().log_links[1].lag_bytes = 812 * MiB;
+  EXPECT_EQ(survey().health(), ClusterHealth::degraded);
+  EXPECT_EQ(survey().find("storage-1")->status.trouble,
+            "lags the log by 812.0 MiB, so the latest commits are on one disk fewer");
+  EXPECT_TRUE(survey().find("storage-2")->is_well());
+}
+
+TEST_F(RepairInStatus, AStoreThatLagsIsNamed) {
+  primary().store_links[3].lag_bytes = 2 * GiB;
+  EXPECT_EQ(survey().health(), ClusterHealth::degraded);
+  EXPECT_EQ(survey().find("storage-3")->status.trouble,
+            "has 2.0 GiB of log to apply before its pages are up to date");
+}
+
+TEST_F(RepairInStatus, AStoreThatTheKeepersDoNotHearIsNamedAlthoughItFeelsWell) {
+  primary().store_links[3].answers = false;
+  EXPECT_EQ(survey().health(), ClusterHealth::degraded);
+  EXPECT_EQ(survey().find("storage-3")->status.trouble, "is not in touch with the keepers");
+}
+
+TEST_F(RepairInStatus, CopiesThatAreBeingMadeAreOutstandingWork) {
+  primary().store_links[0].incoming_shards = 20;
+  primary().store_links[2].incoming_shards = 22;
+  EXPECT_EQ(survey().health(), ClusterHealth::degraded);
+  EXPECT_THAT(survey().outstanding_work(), ElementsAre("42 copies of shards are being made"));
+}
+
+}  // namespace
+}  // namespace spillway::cluster
