@@ -31,6 +31,10 @@ bool MadeUpLog::is_right(const page::Page& page) const {
 }
 
 Status MadeUpLog::read(Lsn from, const storage::ShardSet&, storage::RedoBatch& batch, io::Deadline deadline) {
+  if (!kept_.empty() && from < kept_.back().end) {
+    replay(from, batch);
+    return {};
+  }
   maker_.join();
   if (next_.bytes.empty()) {
     next_batch_due_ = io::now();
@@ -45,9 +49,15 @@ Status MadeUpLog::read(Lsn from, const storage::ShardSet&, storage::RedoBatch& b
                       std::chrono::duration_cast<io::Duration>(time);
   }
   CHECK(from == next_.start);
-  batch = std::exchange(next_, {});
+  batch = kept_.emplace_back(std::exchange(next_, {}));
   begin_batch();
   return {};
+}
+
+void MadeUpLog::replay(Lsn from, storage::RedoBatch& batch) const {
+  const auto kept = std::ranges::upper_bound(kept_, from, {}, &storage::RedoBatch::end);
+  CHECK(kept->start <= from);
+  batch = {.start = from, .end = kept->end, .bytes = kept->bytes.substr(from - kept->start)};
 }
 
 // On another worker, while the store applies the batch before.
@@ -65,6 +75,8 @@ void MadeUpLog::begin_batch() {
 
 void MadeUpLog::report(const storage::StoreReport& report, const storage::SharedPlacement&) {
   checkpoint_ = report.replay_from;
+  applied_ = report.applied;
+  while (!kept_.empty() && kept_.front().end <= report.replay_from) kept_.pop_front();
   free_buffer_bytes_ =
       std::max(report.can_apply_until - report.applied, page::max_group_bytes) - page::max_group_bytes;
   reported_.notify();

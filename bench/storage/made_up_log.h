@@ -1,9 +1,10 @@
 // MadeUpLog is a page store's source of redo, made as it is asked for: first a format for every page, and
 // then changes to one balance in each of three random pages, at a fixed rate. A balance follows from its
-// page's version, so any page can be checked. It keeps no redo, and so cannot replay any.
+// page's version, so any page can be checked. It keeps the redo since the store's checkpoint, for a replay.
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <vector>
 
 #include "io/environment.h"
@@ -25,7 +26,8 @@ class MadeUpLog final : public storage::RedoSource {
   bool is_loaded() const { return formatted_pages_ == versions_.size(); }
   Lsn end() const { return end_; }
   Lsn checkpoint() const { return checkpoint_; }
-  uint64_t memory_bytes() const { return versions_.size() * sizeof(Lsn); }
+  Lsn applied() const { return applied_; }
+  uint64_t memory_bytes() const { return versions_.size() * sizeof(Lsn) + (end() - checkpoint()); }
 
   // While there are no changes.
   Lsn version(PageId page) const { return versions_[raw(page)]; }
@@ -39,6 +41,7 @@ class MadeUpLog final : public storage::RedoSource {
   std::vector<io::Address> keepers() const override { return {}; }
 
  private:
+  void replay(Lsn from, storage::RedoBatch& batch) const;
   bool has_room() const;
   void begin_batch();
   void add_format(std::string& groups);
@@ -56,11 +59,13 @@ class MadeUpLog final : public storage::RedoSource {
   uint64_t free_buffer_bytes_ = 0;
   io::Signal reported_;
   storage::RedoBatch next_;
+  std::deque<storage::RedoBatch> kept_;
 
   std::atomic<double> bytes_per_second_ = 0;
   std::atomic<uint64_t> formatted_pages_ = 0;
   std::atomic<Lsn> end_{};
   std::atomic<Lsn> checkpoint_{};
+  std::atomic<Lsn> applied_{};
   io::TaskGroup maker_;
 };
 

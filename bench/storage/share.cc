@@ -1,9 +1,9 @@
 // Measures one page store that holds its share of a 15 TB ledger: 56,000 extents, all of them busy, and
 // 40 MB of log a second. No disk here holds that, so there are two runs, and journal/large-page-store.md has
-// both. With --rows 1 the pages are tiny and all else is real, which shows the rate and the memory. With
-// fewer
-// --extents the pages are full, and the buffer, the log's limit and the rate are cut in proportion, which
-// shows the writes, the disk and the reads. That takes 30 hours, so either speed it up or simulate the clock.
+// both. With --rows 1 the pages are tiny and all else is real, which shows the rate, the memory and the time
+// of a recovery. With fewer --extents the pages are full, and the buffer, the log's limit and the rate are
+// cut in proportion, which shows the writes, the disk and the reads. That takes 30 hours, so either speed it
+// up or simulate the clock.
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -66,15 +66,7 @@ class Benchmark {
     open();
     while (!log_.is_loaded() || log_.checkpoint() < log_.end()) io::sleep_for(100ms).ignore();
     change_pages();
-    while (log_.checkpoint() < log_.end()) io::sleep_for(100ms).ignore();
-    check_pages();
-
-    store_.reset();
-    const io::Instant start = io::now();
-    open();
-    fmt::print("opened again in {:.2f} s", io::to_seconds(io::now() - start));
-    while (Readings(*store_).level("store_unloaded_extents") > 0) io::sleep_for(100ms).ignore();
-    fmt::print(", and had read all indexes after {:.1f} s\n", io::to_seconds(io::now() - start));
+    crash_and_recover();
     check_pages();
   }
 
@@ -94,6 +86,28 @@ class Benchmark {
     auto store = storage::PageStore::open(environment_, options_, log_);
     CHECK_OK(store.status());
     store_ = *std::move(store);
+  }
+
+  // A store writes nothing when it stops, so that is as good as a crash, but for the kernel's cache.
+  void crash_and_recover() {
+    io::sleep_for(300ms).ignore();  // For the last batch. The store flushes all only after 2 s of quiet.
+    store_.reset();
+    const uint64_t lag_bytes = log_.end() - log_.checkpoint();
+    const io::Instant start = io::now();
+    const auto seconds_until = [&](absl::FunctionRef<bool()> is_over) {
+      while (!is_over()) io::sleep_for(20ms).ignore();
+      return io::to_seconds(io::now() - start);
+    };
+    open();
+    const double opened = io::to_seconds(io::now() - start);
+    const double replayed = seconds_until([&] { return log_.applied() == log_.end(); });
+    const double loaded =
+        seconds_until([&] { return Readings(*store_).level("store_unloaded_extents") == 0; });
+    fmt::print(
+        "after a crash it was open in {:.2f} s, had replayed {} of log after {:.1f} s, and had read all "
+        "indexes "
+        "after {:.1f} s\n",
+        opened, format_size(lag_bytes), replayed, loaded);
   }
 
   void change_pages() {

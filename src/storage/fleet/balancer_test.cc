@@ -61,6 +61,24 @@ TEST(Spreading, TheCopiesOfALostNodeAreMadeAgainSoThatTwoMoreMayFail) {
   });
 }
 
+TEST(Spreading, OnlyANodeWithALogOnItsDiskRestsWhileItCopies) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    for (const size_t node : {2, 3}) {
+      ASSERT_OK(fleet.write(5000));  // So that the start of the log has been freed.
+      fleet.crash(node);
+      fleet.machine(node).disk().wipe();
+      ASSERT_OK(fleet.start(node));
+      ASSERT_TRUE(fleet.write_until([&] {
+        return metric_of(fleet.node(node), "store_copied_bytes_total") > 0 &&
+               metric_of(fleet.node(node), "store_unsound_shards") == 0;
+      }));
+      EXPECT_EQ(metric_of(fleet.node(node), "store_copy_rests_total") > 0,
+                node < SimulatedFleet::keeper_count);
+    }
+  });
+}
+
 TEST(Spreading, ANodeThatRestartsInTimeKeepsItsPages) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);

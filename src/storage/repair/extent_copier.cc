@@ -175,6 +175,7 @@ Status ExtentCopier::rest_after(io::Duration write) {
   const io::Instant now = io::now();
   const io::Duration rest = copy_pace_.rest_after(write, table_.applied(), now - table_.last_applied_at());
   if (rest <= io::Duration::zero()) return {};
+  rests_.add();
   resting_until_ = std::max(resting_until_, now) + rest;
   return io::sleep_until(resting_until_);
 }
@@ -196,6 +197,8 @@ void ExtentCopier::report(MetricsVisitor& visitor) const {
   visitor.counter("store_copied_bytes_total", "Pages copied from other nodes.", copied_bytes_.value());
   visitor.counter("store_kept_pages_total", "Old pages that a comparison has spared from being copied.",
                   kept_pages_.value());
+  visitor.counter("store_copy_rests_total", "Times that a copy has left the disk to the log.",
+                  rests_.value());
 }
 
 }  // namespace spillway::storage

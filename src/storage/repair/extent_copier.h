@@ -73,6 +73,7 @@ class ExtentCopier {
   Counter copied_extents_;
   Counter copied_bytes_;
   Counter kept_pages_;
+  Counter rests_;
 };
 
 }  // namespace spillway::storage
