@@ -35,6 +35,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [What if durable redo does not apply to its page?](redo-that-does-not-apply.md) | That page alone is quarantined, by a mark in its image |
 | [How is a wiped node rebuilt without holding up commits?](catching-up-beside-commits.md) | In small pieces, with rests that follow the disk |
 | [What does a store that was away have to copy?](repair.md) | Nothing while the log fits, and then the pages that differ |
+| [Why were repairs and refills slower than the machines?](repair-at-full-speed.md) | Rests that no commit needed, two sources at a time, and the first touch of memory |
 | [How are pages spread over many nodes?](placement.md) | In 256 shards, whose holders are a record in the log |
 | [When does a standby take over?](election-and-failover.md) | When the storage nodes no longer hear a writer |
 | [How is a backup taken?](backups.md) | As page images from any time, with the redo meanwhile; a restore sorts that redo and builds each page once |

@@ -5,6 +5,7 @@ pieces, and its copy of the pages rests after each write, the longer the more th
 takes half as long again.
 
 [repair.md](repair.md) has since changed two things: several extents and several pieces of log may be under way at once.
+[repair-at-full-speed.md](repair-at-full-speed.md) has bounded the rests, and spared them to nodes without a log.
 
 ## Problem
 

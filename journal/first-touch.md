@@ -3,6 +3,8 @@
 **In short.** The first touch of a huge page of memory stopped a memory node for milliseconds, and all clients with it.
 Memory that grows while transactions wait for it now has small pages (`524fbe4`).
 
+Touching ahead on another thread has [since been built](repair-at-full-speed.md#the-refill), for the pages of a refill.
+
 ## Problem
 
 At 90% of the flat-out rate, all clients stalled for 15 to 45 ms about every 1.8 s, and the p99 was 33 ms around a

@@ -68,7 +68,7 @@ trusted, but the rates are lower bounds, and the payments' latencies were of no 
 | Lost, twelve nodes | The same | 150, 252 and 300 MiB a second |
 | Wiped, twelve nodes | The same | 58, 114 and 115 MiB a second |
 
-**Still open.** The hour for a wiped node and the payments' p99 have not been measured on a quiet machine.
+[repair-at-full-speed.md](repair-at-full-speed.md) found why the wiped node was slow, and has the rates on separate machines.
 
 ## One audit that failed
 
