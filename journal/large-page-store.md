@@ -114,6 +114,20 @@ On a real disk, sped up about 90 times (`--extents 64 --speed-up 300`, of which 
 bytes until the second fold and 4.01 after the first. The disk was again 1.38, and the dearest page took 16 reads. That run
 is older than the last two changes to how runs are written.
 
+**As many extents as a disk holds.** On a separate machine of four cores with 24 GiB free, `--extents 480 --speed-up 130` managed 30.7 MB/s,
+which is 90 times its share of the rate. It took 25 minutes and 46 GB of log until each extent had been folded twice. The kernel counted the bytes.
+
+| | Wanted | 480 full extents |
+|---|---|---|
+| Written for each byte of log, until the second fold | at most 6, better 4 | 4.45 |
+| The same between the first fold and the second | | 4.00 |
+| Disk, over the pages | under 1.5 | 1.35 |
+| Disk reads for a page, on average | | 8.0 |
+| The same at most, of 2,000 pages | 16 | 15 |
+
+The first minute wrote 15 bytes for each, which is about the size of all pages once. We take that for the merging of the many small runs that
+a load leaves behind a buffer of 5 MiB, but did not look.
+
 **Rate and memory.** `--rows 1` has all 56,000 extents and 115 million pages, the default settings and a real disk, but the
 pages are tiny.
 
@@ -124,12 +138,15 @@ whose cache of the log comes on top.
 
 Such a run ends long before the deep merges and the folds, so it writes a third of what a store does in the long run. With
 1,000 extents at the same 40 MB/s (`--extents 1000 --rows 1 --speed-up 56`), extents reach 16 runs within a minute. That held
-the rate too, on 0.9 cores, writing 2.1 bytes for each. **No run has had both the full rate and the full 4 bytes.**
+the rate too, on 0.9 cores, writing 2.1 bytes for each. **No run has had both the full rate and the full 4 bytes**; the one with 480 extents had three quarters of the rate.
 
 **Restart.** `store_restart_bench` has the manifest of 56,000 full extents with 13 runs each, 77 MiB, not in the kernel's
 cache. The keeper answered after 0.004 s, with an empty log, and the store was open after 0.75 s. With tiny
-pages and two or three runs each, all indexes had been read after 9 to 14 s. After a crash the store then still has to
-replay its lag, about 1 GiB of log, before it can answer for pages that changed lately.
+pages and two or three runs each, all indexes had been read after 9 to 14 s.
+
+**A crash.** `store_share_bench --rows 1 --seconds 80` ends by stopping the store with its buffers full. On a separate machine of four cores, with 56,000 extents
+of up to seven runs, the store was open after 0.55 s. It had replayed its lag of 1.0 GiB after 5.5 s, and read all indexes after 11.4 s.
+Until the replay ends, the other holders answer for pages that changed lately. The log came from memory, and the manifest from the kernel's cache.
 
 **Freeing.** On the standard rig, dropping `wallet` and `payment` took each store's files from 5,376 MiB to 1,618 in 12 s,
 and to 38 in 18 s.
