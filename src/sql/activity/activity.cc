@@ -57,8 +57,15 @@ Activity::~Activity() { registry_.remove(*this); }
 
 void Activity::show_query(std::string_view text) {
   text = clip_text(text, max_query_bytes);
+  std::shared_ptr<const std::string> replaced;  // Freed after the latch is released.
   const std::lock_guard guard(latch_);
   query_.assign(text);
+  replaced.swap(lent_query_);
+}
+
+void Activity::lend_query(std::shared_ptr<const std::string> text) {
+  const std::lock_guard guard(latch_);
+  lent_query_.swap(text);
 }
 
 void Activity::show_settings() {
@@ -70,7 +77,9 @@ void Activity::show_settings() {
   application_name_.swap(name);
 }
 
-void Activity::begin_statement(io::WallTime now) {
+io::WallTime Activity::begin_statement() {
+  if (pipeline_time_ == io::WallTime()) pipeline_time_ = io::wall_time();
+  const io::WallTime now = pipeline_time_;
   is_in_statement_ = true;
   reads_before_statement_ = PageReads::current();
   show_settings();
@@ -79,12 +88,14 @@ void Activity::begin_statement(io::WallTime now) {
   statement_start_.store(now, std::memory_order_relaxed);
   state_change_.store(now, std::memory_order_relaxed);
   state_.store(ActivityState::active, std::memory_order_release);
+  return now;
 }
 
 void Activity::end_statement(const Fingerprint& fingerprint, uint64_t rows, bool is_first_part) {
   is_in_statement_ = false;
+  pipeline_time_ = io::wall_time();
   if (fingerprint.id == QueryId{}) return;
-  const io::Duration time = elapsed(statement_start_.load(std::memory_order_relaxed), io::wall_time());
+  const io::Duration time = elapsed(statement_start_.load(std::memory_order_relaxed), pipeline_time_);
   auto counts = StatementCounts::of_one_call(time, rows, PageReads::current().since(reads_before_statement_));
   counts.calls = is_first_part ? 1 : 0;
   registry_.statements().record(user_id_, fingerprint, counts);
@@ -94,6 +105,7 @@ void Activity::end_statement(const Fingerprint& fingerprint, uint64_t rows, bool
 }
 
 void Activity::fail_statement(SqlState state) {
+  note_pause();
   if (!std::exchange(is_in_statement_, false)) return;
   const io::Duration time = elapsed(statement_start_.load(std::memory_order_relaxed), io::wall_time());
   // Only the code of the error, since its message may quote a value.
@@ -114,6 +126,7 @@ void Activity::log_as_slow(io::Duration time, std::string_view outcome, std::str
 void Activity::become_idle(ActivityState state) {
   is_in_statement_ = false;
   show_wait(WaitEvent::client_read);
+  note_pause();
   if (state_.load(std::memory_order_relaxed) == state) return;
   show_settings();
   // A block that has failed after a savepoint still holds its earlier locks.
@@ -137,7 +150,7 @@ ActivityReport Activity::report() const {
                         .query_id = query_id_.load(std::memory_order_relaxed),
                         .locks = locks()};
   const std::lock_guard guard(latch_);
-  report.query = query_;
+  report.query = lent_query_ ? clip_text(*lent_query_, max_query_bytes) : query_;
   report.application_name = application_name_;
   return report;
 }

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -65,10 +66,16 @@ class Activity {
 
   ActivityRegistry& registry() const { return registry_; }
   void show_query(std::string_view text);
+  // The same without reading the text, which for a prepared statement is seldom in the processor's cache.
+  // Whatever owns the text is kept alive until the next statement.
+  void lend_query(std::shared_ptr<const std::string> text);
   void show_query_id(QueryId id) { query_id_.store(id, std::memory_order_relaxed); }
   void show_wait(WaitEvent wait) { wait_.store(wait, std::memory_order_relaxed); }
   void begin_transaction(io::WallTime now) { transaction_start_.store(now, std::memory_order_relaxed); }
-  void begin_statement(io::WallTime now);
+  // Gives the time. Within a pipeline, a statement begins when the one before it ended, which halves the
+  // readings of the clock. Whatever else may take time between two statements calls note_pause().
+  io::WallTime begin_statement();
+  void note_pause() { pipeline_time_ = {}; }
   // Both log the statement if it was slow. One that is fetched in parts ends once for each.
   void end_statement(const Fingerprint& fingerprint, uint64_t rows, bool is_first_part = true);
   void fail_statement(SqlState state);
@@ -106,6 +113,7 @@ class Activity {
 
   bool is_in_statement_ = false;
   uint64_t shown_settings_version_ = 0;
+  io::WallTime pipeline_time_;  // Zero if the clock must be read.
   PageReads reads_before_statement_;
 
   std::atomic<ActivityState> state_ = ActivityState::idle;
@@ -116,7 +124,8 @@ class Activity {
   std::atomic<io::WallTime> state_change_;
   std::atomic<io::Instant> terminated_at_ = io::no_deadline;
 
-  mutable Latch latch_;  // Guards the next two.
+  mutable Latch latch_;                            // Guards the next three.
+  std::shared_ptr<const std::string> lent_query_;  // If it is there, it counts instead of the next.
   std::string query_;
   std::string application_name_;
 

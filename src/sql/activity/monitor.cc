@@ -120,17 +120,11 @@ std::optional<io::WallTime> ActivityMonitor::transaction_start_of(int32_t backen
   return start;
 }
 
-std::optional<ActivityReport> ActivityMonitor::report_of(int32_t backend_id) {
-  std::optional<ActivityReport> report;
-  sessions_.visit(backend_id, [&](const Activity& session) { report = session.report(); });
-  return report;
-}
-
 // It also logs the episode, at ever longer intervals.
 Blocker ActivityMonitor::describe_episode(Episode& episode) {
   const WaitGraph::Root& root = episode.root;
   const io::Duration lasted = episode.last_seen - episode.began;
-  const std::optional<ActivityReport> holder = report_of(root.backend_id);
+  const std::optional<ActivityReport> holder = sessions_.report_of(root.backend_id);
   Blocker blocker{.pid = root.backend_id,
                   .blocking_s = io::to_seconds(lasted),
                   .waiters = root.waiters,
@@ -144,7 +138,7 @@ Blocker ActivityMonitor::describe_episode(Episode& episode) {
     episode.log_after = lasted + std::min(lasted, longest_log_interval);
     log_.write([&] {
       return fmt::format("lock wait: {}. The blocker is {}. The longest waiter is {}", describe(blocker),
-                         statement_in(holder), statement_in(report_of(root.longest.backend_id)));
+                         statement_in(holder), statement_in(sessions_.report_of(root.longest.backend_id)));
     });
   }
   return blocker;

@@ -48,7 +48,6 @@ class ActivityMonitor {
   WaitGraph sweep(LockFindings& findings);
   void follow_episodes(const WaitGraph& graph);
   std::optional<io::WallTime> transaction_start_of(int32_t backend_id);
-  std::optional<ActivityReport> report_of(int32_t backend_id);
   Blocker describe_episode(Episode& episode);
   std::string name_of(const LockTarget& target) const;
 

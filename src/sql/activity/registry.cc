@@ -38,6 +38,18 @@ Status ActivityRegistry::for_each(Visitor visitor) {
   }
 }
 
+std::optional<ActivityReport> ActivityRegistry::report_of(int32_t backend_id) {
+  std::optional<ActivityReport> report;
+  visit(backend_id, [&](const Activity& session) { report = session.report(); });
+  return report;
+}
+
+std::vector<int32_t> ActivityRegistry::blockers_of(int32_t backend_id) {
+  std::vector<int32_t> blockers;
+  visit(backend_id, [&](const Activity& session) { blockers = session.blockers(); });
+  return blockers;
+}
+
 void ActivityRegistry::add(Activity& activity) {
   const std::lock_guard guard(latch_);
   const bool is_new = sessions_.emplace(activity.backend_id(), &activity).second;

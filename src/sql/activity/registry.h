@@ -28,6 +28,9 @@ class ActivityRegistry {
   bool visit(int32_t backend_id, Visitor visitor);
   // In the order of their ids. Sessions may come and go meanwhile. It passes preemption points.
   Status for_each(Visitor visitor);
+  std::optional<ActivityReport> report_of(int32_t backend_id);
+  // Empty if it is not waiting, or there is no such session.
+  std::vector<int32_t> blockers_of(int32_t backend_id);
 
  private:
   friend class Activity;

@@ -1,5 +1,7 @@
 #include "sql/catalog/setting_defaults.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/memory_account.h"
 #include "sql/catalog/records.h"
@@ -10,6 +12,8 @@ namespace {
 
 // A record holds all the defaults of one user, or of all users, or of the server. So a login reads two rows.
 using Record = std::vector<ScopedDefault>;
+
+constexpr size_t max_record_bytes = 64 * KiB;
 
 std::string key_of(const DefaultsScope& scope) {
   const RecordKind kind = scope.is_server ? RecordKind::server_defaults : RecordKind::user_defaults;
@@ -56,23 +60,37 @@ Result<SettingDefaults> read_defaults(Database& database, std::initializer_list<
   return defaults;
 }
 
-}  // namespace
-
-Status change_default(Transaction& transaction, const DefaultsScope& scope,
-                      std::optional<std::string_view> name, std::optional<std::string_view> value) {
+Status change_record(Transaction& transaction, const DefaultsScope& scope,
+                     absl::FunctionRef<void(Record&)> change) {
   const std::string key = key_of(scope);
   RETURN_IF_ERROR(transaction.lock_key(first_tree, key));
   std::string bytes;
   ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, key, bytes));
   ASSIGN_OR_RETURN(Record record, decode(scope.user, found ? Bytes(bytes) : Bytes()));
-  std::erase_if(record, [&](const ScopedDefault& old) {
-    return old.scope.database == scope.database && (!name || old.setting.name == *name);
-  });
-  if (name && value) record.push_back({scope, {std::string(*name), std::string(*value)}});
+  change(record);
   bytes = encode(record);
-  // Every login reads it.
-  if (bytes.size() > 64 * KiB) return error(Code::too_large, "there are too many defaults for this user");
+  if (bytes.size() > max_record_bytes) return error(Code::too_large, "there are too many defaults");
   return record.empty() ? transaction.erase(first_tree, key) : transaction.put(first_tree, key, bytes);
+}
+
+}  // namespace
+
+Status put_default(Transaction& transaction, const DefaultsScope& scope, const SettingDefault& setting) {
+  return change_record(transaction, scope, [&](Record& record) {
+    const auto old = std::ranges::find_if(record, [&](const ScopedDefault& each) {
+      return each.scope.database == scope.database && each.setting.name == setting.name;
+    });
+    (old == record.end() ? record.emplace_back() : *old) = {scope, setting};
+  });
+}
+
+Status erase_defaults(Transaction& transaction, const DefaultsScope& scope,
+                      absl::FunctionRef<bool(std::string_view)> is_meant) {
+  return change_record(transaction, scope, [&](Record& record) {
+    std::erase_if(record, [&](const ScopedDefault& old) {
+      return old.scope.database == scope.database && is_meant(old.setting.name);
+    });
+  });
 }
 
 Status erase_defaults_of_user(Transaction& transaction, std::string_view user) {

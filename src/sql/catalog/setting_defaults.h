@@ -3,9 +3,10 @@
 // row.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <mutex>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -24,9 +25,9 @@ struct DefaultsScope {
   bool is_server = false;
 };
 
-// Without a value it removes the default, and without a name all those of the scope.
-Status change_default(Transaction& transaction, const DefaultsScope& scope,
-                      std::optional<std::string_view> name, std::optional<std::string_view> value);
+Status put_default(Transaction& transaction, const DefaultsScope& scope, const SettingDefault& setting);
+Status erase_defaults(Transaction& transaction, const DefaultsScope& scope,
+                      absl::FunctionRef<bool(std::string_view name)> is_meant);
 Status erase_defaults_of_user(Transaction& transaction, std::string_view user);
 
 struct ScopedDefault {

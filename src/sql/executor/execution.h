@@ -16,6 +16,7 @@
 
 namespace spillway::sql {
 
+class Profile;
 class Schema;
 class SessionState;
 class Settings;
@@ -65,6 +66,9 @@ class Execution {
   RowBuffers& buffers() { return buffers_; }
   StatementCache& cache() { return cache_; }
   WrittenRows& written_rows();
+  // Null except under EXPLAIN ANALYZE.
+  Profile* profile() const { return profile_; }
+  void set_profile(Profile* profile) { profile_ = profile; }
 
   // For evaluating expressions over the frame, with their results in `arena`.
   EvaluationContext context(Arena& arena) {
@@ -77,6 +81,7 @@ class Execution {
   Transaction& transaction_;
   FunctionHost* host_;
   const Plan* plan_ = nullptr;
+  Profile* profile_ = nullptr;
   std::span<const Value> parameters_;
   std::optional<View> view_;
   std::vector<Value> frame_;

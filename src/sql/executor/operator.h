@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "sql/executor/execution.h"
+#include "sql/executor/profile.h"
 #include "sql/expression/expression.h"
 
 namespace spillway::sql {
@@ -32,8 +33,14 @@ class Operator {
  public:
   virtual ~Operator() = default;
 
-  virtual std::unique_ptr<Rows> open(Execution& execution) const = 0;
+  std::unique_ptr<Rows> open(Execution& execution) const {
+    Profile* const profile = execution.profile();
+    return profile == nullptr ? make_rows(execution) : profile->measure(*this, make_rows(execution));
+  }
   virtual void explain(Explanation& explanation) const = 0;
+
+ private:
+  virtual std::unique_ptr<Rows> make_rows(Execution& execution) const = 0;
 };
 
 using OperatorPointer = std::unique_ptr<Operator>;

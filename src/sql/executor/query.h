@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sql/executor/command.h"
+#include "sql/executor/explanation.h"
 #include "sql/executor/operator.h"
 
 namespace spillway::sql {
@@ -26,7 +27,7 @@ class Query final : public Command {
     return completion(count);
   }
 
-  void explain(Explanation& explanation) const override { root_->explain(explanation); }
+  void explain(Explanation& explanation) const override { explanation.root(*root_); }
 
  private:
   OperatorPointer root_;

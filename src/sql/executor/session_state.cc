@@ -55,14 +55,13 @@ void SessionState::fail_if_cancelled() const {
 }
 
 void SessionState::begin_statement() {
-  const io::WallTime now = io::wall_time();
+  const io::WallTime now = activity.begin_statement();
   statement_start_ = timestamp_of(now);
   const bool begins_transaction = !block.is_open();
   if (begins_transaction) {
     follow_server_defaults();
     activity.begin_transaction(now);
   }
-  activity.begin_statement(now);
   start_timer();
   if (activity.is_terminated()) [[unlikely]] {
     throw termination_error();

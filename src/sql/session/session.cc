@@ -13,6 +13,9 @@
 namespace spillway::sql {
 namespace {
 
+// A client that closes a larger one must get its memory back at once.
+constexpr size_t max_lent_statement_bytes = 32 * KiB;
+
 Value read_parameter(Type type, const RawParameter& parameter, const TimeContext& time, Arena& arena) {
   if (!parameter.bytes) return Value::null();
   return parameter.binary ? parse_binary(type, *parameter.bytes, arena)
@@ -75,6 +78,7 @@ Failure Session::guarded(Action action) {
 
 Failure Session::query(std::string_view text) {
   state_->reset_timer();
+  state_->activity.note_pause();
   state_->activity.show_query(text);
   Failure failure = guarded([&] { simple_query_.run(text); });
   statements_.forget_newest();
@@ -85,12 +89,13 @@ Failure Session::prepare(std::string_view text, std::span<const Type> parameter_
                          std::shared_ptr<Statement>& statement) {
   return guarded([&] {
     state_->activity.show_query(text);
-    state_->activity.begin_statement(io::wall_time());
+    state_->activity.begin_statement();
     state_->start_timer();
     state_->catalog.refresh();
     statement = statements_.prepare(text, parameter_types);
     state_->require_runnable(statement->plan());
     state_->pause_timer();
+    state_->activity.note_pause();
   });
 }
 
@@ -138,7 +143,11 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
     Run& run = portal.member_->run;
     state_->require_runnable(statement.plan());
     Activity& activity = state_->activity;
-    activity.show_query(statement.text());
+    if (statement.text().size() + statement.plan().bytes <= max_lent_statement_bytes) [[likely]] {
+      activity.lend_query({portal.statement_, &statement.text()});
+    } else {
+      activity.show_query(statement.text());
+    }
     state_->begin_statement();
     activity.show_query_id(statement.plan().fingerprint.id);
 
@@ -160,6 +169,7 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
 }
 
 Failure Session::sync() {
+  state_->activity.note_pause();
   state_->reset_timer();
   if (!state_->block.is_open() || state_->block.is_explicit()) return nullptr;
   return guarded([&] {
@@ -209,6 +219,7 @@ void Session::prefetch(std::string_view text, std::span<const Type> parameter_ty
 
 Failure Session::confirm() {
   state_->activity.show_wait(WaitEvent::log);
+  state_->activity.note_pause();
   const Status confirmed = state_->transaction.confirm();
   state_->activity.show_wait(WaitEvent::none);
   return confirmed.ok() ? nullptr : std::make_unique<SqlError>(to_sql_error(confirmed));

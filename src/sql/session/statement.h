@@ -18,7 +18,7 @@ class Statement {
  public:
   Statement(std::string_view text, std::shared_ptr<const Plan> plan) : text_(text), plan_(std::move(plan)) {}
 
-  std::string_view text() const { return text_; }
+  const std::string& text() const { return text_; }
   const Plan& plan() const { return *plan_; }
   std::span<const Type> parameter_types() const { return plan_->parameter_types; }
   const ResultColumns& columns() const { return plan_->command->columns(); }

@@ -56,4 +56,11 @@ std::unique_ptr<Command> plan_discard(const ast::DiscardStmt& statement) {
   UNREACHABLE();
 }
 
+std::unique_ptr<Command> plan_create_extension(const ast::CreateExtensionStmt& statement, Planner& planner) {
+  if (statement.name != "pg_stat_statements")
+    unsupported(fmt::format(R"(the extension "{}")", statement.name));
+  planner.plan().writes_as = "CREATE EXTENSION";
+  return make_action("CREATE EXTENSION", do_nothing);
+}
+
 }  // namespace spillway::sql

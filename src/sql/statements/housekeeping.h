@@ -11,5 +11,7 @@ namespace spillway::sql {
 std::unique_ptr<Command> plan_vacuum(const ast::VacuumStmt& statement, Planner& planner);
 std::unique_ptr<Command> plan_deallocate(const ast::DeallocateStmt& statement);
 std::unique_ptr<Command> plan_discard(const ast::DiscardStmt& statement);
+// Only pg_stat_statements, which is built in.
+std::unique_ptr<Command> plan_create_extension(const ast::CreateExtensionStmt& statement, Planner& planner);
 
 }  // namespace spillway::sql

@@ -9,18 +9,6 @@
 namespace spillway::sql {
 namespace {
 
-std::string value_of(const ast::SetStmt& statement) {
-  const std::string_view name = statement.name;
-  if (statement.values.size() > 1 && name != "search_path" && name != "datestyle") {
-    fail(sqlstate::invalid_parameter_value, "SET {} takes only one argument", name);
-  }
-  std::vector<std::string> parts;
-  for (const std::string_view value : statement.values) {
-    parts.push_back(name == "search_path" ? quote_identifier(value) : std::string(value));
-  }
-  return fmt::format("{}", fmt::join(parts, ", "));
-}
-
 void warn_outside_block(SessionState& session, std::string_view statement) {
   if (session.block.is_block()) return;
   session.notice(NoticeLevel::warning, sqlstate::no_active_sql_transaction,
@@ -62,6 +50,18 @@ class Show final : public Command {
 };
 
 }  // namespace
+
+std::string value_of(const ast::SetStmt& statement) {
+  const std::string_view name = statement.name;
+  if (statement.values.size() > 1 && name != "search_path" && name != "datestyle") {
+    fail(sqlstate::invalid_parameter_value, "SET {} takes only one argument", name);
+  }
+  std::vector<std::string> parts;
+  for (const std::string_view value : statement.values) {
+    parts.push_back(name == "search_path" ? quote_identifier(value) : std::string(value));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
 
 std::unique_ptr<Command> plan_set(const ast::SetStmt& statement) {
   const bool resets =

@@ -5,6 +5,7 @@
 #include "sql/executor/action.h"
 #include "sql/planner/with.h"
 #include "sql/statements/cursors.h"
+#include "sql/statements/defaults.h"
 #include "sql/statements/explain.h"
 #include "sql/statements/housekeeping.h"
 #include "sql/statements/set_and_show.h"
@@ -55,6 +56,9 @@ class StatementPlanner {
   CommandPointer operator()(const ast::VacuumStmt& node) { return plan_vacuum(node, planner_); }
   CommandPointer operator()(const ast::DeallocateStmt& node) { return plan_deallocate(node); }
   CommandPointer operator()(const ast::DiscardStmt& node) { return plan_discard(node); }
+  CommandPointer operator()(const ast::CreateExtensionStmt& node) {
+    return plan_create_extension(node, planner_);
+  }
   // Nothing can be listened to. Connection pools send it.
   CommandPointer operator()(const ast::UnlistenStmt&) {
     return make_action("UNLISTEN", [](Execution&) {});
@@ -62,7 +66,7 @@ class StatementPlanner {
 
   CommandPointer operator()(const ast::CreateRoleStmt& node) { return plan_user_statement(node, planner_); }
   CommandPointer operator()(const ast::AlterRoleStmt& node) { return plan_user_statement(node, planner_); }
-  CommandPointer operator()(const ast::AlterRoleSetStmt&) { unsupported("ALTER ROLE ... SET"); }
+  CommandPointer operator()(const ast::SetDefaultStmt& node) { return plan_set_default(node, planner_); }
   CommandPointer operator()(const ast::GrantRoleStmt& node) { return plan_user_statement(node, planner_); }
   CommandPointer operator()(const ast::DropRoleStmt& node) { return plan_user_statement(node, planner_); }
 

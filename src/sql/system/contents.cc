@@ -103,6 +103,17 @@ void add_type(RowWriter& writer, Type type, std::string_view name) {
               {"typcollation", collation_of(type)}});
 }
 
+// As "name=value", by user and database.
+std::map<std::pair<std::string, std::string>, std::vector<Value>> stored_defaults(Execution& execution,
+                                                                                  Arena& texts) {
+  std::map<std::pair<std::string, std::string>, std::vector<Value>> configs;
+  for (const auto& [scope, setting] : or_fail(list_defaults(execution.transaction()))) {
+    configs[{scope.user, scope.database}].push_back(
+        Value::of_bytes(texts.copy(setting.name + "=" + setting.value)));
+  }
+  return configs;
+}
+
 }  // namespace
 
 std::string expression_handle(const Table& table, const Column& column) {
@@ -268,6 +279,8 @@ std::vector<User> all_roles(Execution& execution) {
 }
 
 void fill_roles(RowWriter& writer) {
+  Arena texts;
+  auto configs = stored_defaults(writer.execution(), texts);
   for (const User& role : all_roles(writer.execution())) {
     writer.add({{"oid", role.id()},
                 {"rolname", role.name},
@@ -276,9 +289,21 @@ void fill_roles(RowWriter& writer) {
                 {"rolcanlogin", true},
                 {"rolinherit", true},
                 {"rolconnlimit", -1}});
-    const Value setting = Value::of_bytes("transaction_read_only=on");
-    if (role.access == Access::read_only)
-      writer.amend({{"rolconfig", Array::pack({&setting, 1}, writer.arena())}});
+    std::vector<Value> config = configs[{role.name, ""}];
+    if (role.access == Access::read_only) config.push_back(Value::of_bytes("transaction_read_only=on"));
+    if (!config.empty()) writer.amend({{"rolconfig", Array::pack(config, writer.arena())}});
+  }
+}
+
+void fill_role_settings(RowWriter& writer) {
+  Arena texts;
+  for (const auto& [scope, config] : stored_defaults(writer.execution(), texts)) {
+    const auto& [user, database] = scope;
+    // pg_database has only the name by which this session came.
+    if (!database.empty() && database != writer.execution().settings().database()) continue;
+    writer.add({{"setdatabase", database.empty() ? 0 : oids::database},
+                {"setrole", user.empty() ? UserId{} : User{user}.id()},
+                {"setconfig", Array::pack(config, writer.arena())}});
   }
 }
 
@@ -287,20 +312,27 @@ void fill_settings(RowWriter& writer) {
   for (const Parameter& parameter : all_parameters()) {
     std::string value(settings.value_of(parameter));
     // SHOW says "5min", and this view the number of milliseconds.
-    if (parameter.name.ends_with("_timeout")) value = std::to_string(duration_setting(value).count());
+    if (parameter.name.ends_with("_timeout") || parameter.name == "log_min_duration_statement")
+      value = std::to_string(duration_setting(value).count());
     writer.add({{"name", parameter.name}, {"setting", value}});
   }
 }
 
 void fill_databases(RowWriter& writer) {
-  writer.add({{"oid", 1},
+  writer.add({{"oid", oids::database},
               {"datname", writer.execution().settings().database()},
               {"datdba", oids::administrator},
               {"encoding", utf8_encoding},
               {"datlocprovider", "c"},
               {"datallowconn", true},
+              {"dattablespace", oids::default_tablespace},
               {"datcollate", "C"},
               {"datctype", "C"}});
+}
+
+void fill_tablespaces(RowWriter& writer) {
+  writer.add(
+      {{"oid", oids::default_tablespace}, {"spcname", "pg_default"}, {"spcowner", oids::administrator}});
 }
 
 void fill_types(RowWriter& writer) {

@@ -38,12 +38,14 @@ void fill_dependencies(RowWriter& writer);
 
 // From the session and its database.
 void fill_roles(RowWriter& writer);
+void fill_role_settings(RowWriter& writer);
 void fill_settings(RowWriter& writer);
 void fill_databases(RowWriter& writer);
 
 // Always the same.
 void fill_types(RowWriter& writer);
 void fill_namespaces(RowWriter& writer);
+void fill_tablespaces(RowWriter& writer);
 void fill_access_methods(RowWriter& writer);
 void fill_collations(RowWriter& writer);
 

@@ -11,6 +11,7 @@
 #include "sql/system/relations.h"
 #include "sql/types/array.h"
 #include "sql/types/object_reference.h"
+#include "sql/types/text_scanner.h"
 
 namespace spillway::sql::system {
 namespace {
@@ -124,9 +125,27 @@ Text encoding_name(int64_t encoding) {
   return "UTF8";
 }
 
+// Every name leads to the one database, and every user may connect to it.
+bool has_database_privilege(Text /*database*/, Text privilege) {
+  if (!equals_ignoring_case(privilege, "connect"))
+    unsupported("a privilege on a database other than CONNECT");
+  return true;
+}
+
+bool has_role(Call call, Text role, Text privilege) {
+  if (!equals_ignoring_case(privilege, "usage") && !equals_ignoring_case(privilege, "member")) {
+    unsupported("a privilege on a role other than USAGE and MEMBER");
+  }
+  const User& user = execution_of(call).settings().user();
+  if (user.is_administrator() || role == user.name || role == "pg_read_all_data") return true;
+  if (role == "pg_write_all_data") return user.access == Access::read_write;
+  if (role == "pg_signal_backend") return user.has(Privilege::pg_signal_backend);
+  if (role == "pg_read_all_stats" && user.has(Privilege::pg_read_all_stats)) return true;
+  return (role == "pg_read_all_stats" || role == "pg_monitor") && user.has(Privilege::pg_monitor);
+}
+
 bool is_publishable(Value /*relation*/) { return false; }
 Value nothing(const Expression&, EvaluationContext&) { return Value::null(); }
-Text size_in_words(int64_t /*bytes*/) { unsupported("pg_size_pretty"); }
 
 // Each element x of an array, with its position n.
 std::optional<Value> numbered_elements(const Expression& call, std::span<const Value> arguments,
@@ -144,6 +163,7 @@ Routines description_routines() {
   return {
       {"current_schemas", {boolean}, Type(name).array(), strict<current_schemas>, stable},
       {"format_type", {oid, int4}, text, format_type, stable, /*accepts_nulls=*/true},
+      {"has_database_privilege", {text, text}, boolean, strict<has_database_privilege>, stable},
       {"pg_encoding_to_char", {int4}, name, strict<encoding_name>, stable},
       {"pg_get_constraintdef", {oid}, text, strict<plain_constraint_definition>, stable},
       {"pg_get_constraintdef", {oid, boolean}, text, strict<constraint_definition>, stable},
@@ -152,18 +172,17 @@ Routines description_routines() {
       {"pg_get_indexdef", {oid}, text, strict<plain_index_definition>, stable},
       {"pg_get_indexdef", {oid, int4, boolean}, text, strict<index_definition>, stable},
       {"pg_get_userbyid", {oid}, name, strict<user_name>, stable},
+      {"pg_has_role", {name, text}, boolean, strict<has_role>, stable},
       {"pg_relation_is_publishable", {regclass}, boolean, strict<is_publishable>, stable},
       {"pg_table_is_visible", {oid}, boolean, strict<table_is_visible>, stable},
       {"pg_type_is_visible", {oid}, boolean, strict<type_is_visible>, stable},
       {"to_regclass", {text}, regclass, strict<class_named>, stable},
-      // There are no comments and no extended statistics, and the size of a table is not known.
+      // There are no comments and no extended statistics.
       {"col_description", {oid, int4}, text, nothing, stable},
       {"obj_description", {oid}, text, nothing, stable},
       {"obj_description", {oid, name}, text, nothing, stable},
       {"shobj_description", {oid, name}, text, nothing, stable},
       {"pg_get_statisticsobjdef_columns", {oid}, text, nothing, stable},
-      {"pg_table_size", {regclass}, int8, nothing, stable},
-      {"pg_size_pretty", {int8}, text, strict<size_in_words>, stable},
   };
 }
 

@@ -2,6 +2,8 @@
 
 #include "sql/system/contents.h"
 #include "sql/system/row_writer.h"
+#include "sql/system/sessions.h"
+#include "sql/system/statement_views.h"
 
 namespace spillway::sql::system {
 namespace {
@@ -40,14 +42,16 @@ constexpr ComputedRelation relations[] = {
      fill_constraints},
     {"pg_database", 1262,
      "oid oid, datname name, datdba oid, encoding int4, datlocprovider char, datistemplate bool, "
-     "datallowconn bool, datcollate text, datctype text, daticulocale text?, datacl text[]",
+     "datallowconn bool, datcollate text, datctype text, daticulocale text?, datacl text[], "
+     "dattablespace oid",
      fill_databases},
+    {"pg_db_role_setting", 2964, "setdatabase oid, setrole oid, setconfig text[]", fill_role_settings},
     {"pg_depend", 2608,
      "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char",
      fill_dependencies},
     {"pg_description", 2609, "objoid oid, classoid oid, objsubid int4, description text"},
     {"pg_enum", 3501, "oid oid, enumtypid oid, enumsortorder float8, enumlabel name"},
-    {"pg_extension", 3079, "oid oid, extname name, extnamespace oid, extversion text"},
+    {"pg_extension", 3079, "oid oid, extname name, extnamespace oid, extversion text", fill_extensions},
     {"pg_index", 2610,
      "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, "
      "indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, indimmediate bool, "
@@ -55,6 +59,11 @@ constexpr ComputedRelation relations[] = {
      "indkey int2vector, indcollation oidvector, indoption int2vector, indexprs text?, indpred text?",
      fill_indexes},
     {"pg_inherits", 2611, "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
+    {"pg_locks", 12010,
+     "locktype text, database oid?, relation oid?, page int4?, tuple int2?, virtualxid text?, "
+     "transactionid oid?, classid oid?, objid oid?, objsubid int2?, virtualtransaction text, pid int4, "
+     "mode text, granted bool, fastpath bool, waitstart timestamptz?",
+     fill_locks},
     {"pg_namespace", 2615, "oid oid, nspname name, nspowner oid, nspacl text[]", fill_namespaces},
     {"pg_partitioned_table", 3350, "partrelid oid, partstrat char"},
     {"pg_policy", 3256,
@@ -74,8 +83,30 @@ constexpr ComputedRelation relations[] = {
      "seqcache int8, seqcycle bool",
      fill_sequences},
     {"pg_settings", 12001, "name text, setting text", fill_settings},
+    {"pg_stat_activity", 12011,
+     "datid oid, datname name, pid int4, leader_pid int4?, usesysid oid, usename name, "
+     "application_name text, client_addr text?, client_hostname text?, client_port int4?, "
+     "backend_start timestamptz?, xact_start timestamptz?, query_start timestamptz?, "
+     "state_change timestamptz?, wait_event_type text?, wait_event text?, state text?, backend_xid oid?, "
+     "backend_xmin oid?, query_id int8?, query text, backend_type text?",
+     fill_activity},
+    {"pg_stat_statements", 12012,
+     "userid oid, dbid oid, toplevel bool, queryid int8?, query text, plans int8, total_plan_time float8, "
+     "min_plan_time float8, max_plan_time float8, mean_plan_time float8, stddev_plan_time float8, "
+     "calls int8, total_exec_time float8, min_exec_time float8, max_exec_time float8, "
+     "mean_exec_time float8, stddev_exec_time float8, rows int8, shared_blks_hit int8, "
+     "shared_blks_read int8, shared_blks_dirtied int8, shared_blks_written int8, local_blks_hit int8, "
+     "local_blks_read int8, local_blks_dirtied int8, local_blks_written int8, temp_blks_read int8, "
+     "temp_blks_written int8, blk_read_time float8, blk_write_time float8, temp_blk_read_time float8, "
+     "temp_blk_write_time float8, wal_records int8, wal_fpi int8, wal_bytes numeric, jit_functions int8, "
+     "jit_generation_time float8, jit_inlining_count int8, jit_inlining_time float8, "
+     "jit_optimization_count int8, jit_optimization_time float8, jit_emission_count int8, "
+     "jit_emission_time float8, remote_blks_read int8, storage_blks_read int8",
+     fill_statement_statistics},
+    {"pg_stat_statements_info", 12013, "dealloc int8, stats_reset timestamptz", fill_statement_history},
     {"pg_statistic_ext", 3381,
      "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int4, stxkind text[]"},
+    {"pg_tablespace", 1213, "oid oid, spcname name, spcowner oid", fill_tablespaces},
     {"pg_type", 1247,
      "oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typtype char, typisdefined bool, "
      "typdelim char, typrelid oid, typelem oid, typarray oid, typinput regproc, typnotnull bool, "

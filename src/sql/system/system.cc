@@ -4,6 +4,9 @@
 #include "sql/system/functions.h"
 #include "sql/system/object_names.h"
 #include "sql/system/relations.h"
+#include "sql/system/sessions.h"
+#include "sql/system/sizes.h"
+#include "sql/system/statement_views.h"
 #include "sql/types/hash_table.h"
 
 namespace spillway::sql::system {
@@ -15,6 +18,9 @@ class DeclaredCatalog final : public SystemCatalog {
     for (const SystemRelation& relation : all_relations())
       relations_[{relation.space, relation.name}] = &relation;
     add(Namespace::pg_catalog, description_routines());
+    add(Namespace::pg_catalog, session_control_routines());
+    add(Namespace::pg_catalog, size_routines());
+    add(Namespace::pg_catalog, statement_statistics_routines());
     add(Namespace::information_schema, information_schema_routines());
   }
 

@@ -19,6 +19,7 @@ struct SqlState {
 
 namespace sqlstate {
 inline constexpr SqlState successful_completion{"00000"};
+inline constexpr SqlState warning{"01000"};
 inline constexpr SqlState connection_failure{"08006"};
 inline constexpr SqlState transaction_resolution_unknown{"08007"};
 inline constexpr SqlState protocol_violation{"08P01"};

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Bytes first_key = "u";
 constexpr Bytes end_key = "v";
+constexpr int access_bits = 4;  // The privileges have the rest of the first byte.
 
 // A longer name can come only from a startup message. Cut here, it still matches no account.
 std::string key_of(std::string_view name) {
@@ -16,12 +17,13 @@ std::string key_of(std::string_view name) {
 
 Result<std::optional<Account>> decode(std::string_view name, Bytes value) {
   Decoder decoder(value);
-  const auto access = decoder.get<Access>();
+  const auto rights = decoder.get<uint8_t>();
+  const auto access = static_cast<Access>(rights & ((1 << access_bits) - 1));
   const auto password = PasswordVerifier::parse(decoder.rest());
   if (!password || access >= Access::administrator) {
     return error(Code::corrupt, "the record of a user is damaged");
   }
-  return Account{{std::string(name), access}, *password};
+  return Account{{std::string(name), access, static_cast<uint8_t>(rights >> access_bits)}, *password};
 }
 
 }  // namespace
@@ -42,8 +44,10 @@ Result<std::optional<Account>> lock_account(Transaction& transaction, std::strin
 }
 
 Status put_account(Transaction& transaction, const Account& account) {
+  const auto rights = static_cast<uint8_t>(account.user.privileges << access_bits |
+                                           static_cast<uint8_t>(account.user.access));
   std::string value;
-  Encoder(value).put(account.user.access).put_raw(account.password.to_string());
+  Encoder(value).put(rights).put_raw(account.password.to_string());
   return transaction.put(first_tree, key_of(account.user.name), value);
 }
 

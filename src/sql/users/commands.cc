@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/setting_defaults.h"
 #include "sql/executor/session_state.h"
 #include "sql/settings/settings.h"
 #include "sql/users/accounts.h"
@@ -32,8 +33,22 @@ class UserCommand final : public Command {
 
 struct Options {
   std::optional<PasswordVerifier> password;
-  std::optional<Access> access;
+  std::vector<std::string> roles;
 };
+
+void change_membership(User& user, std::string_view role, bool is_member) {
+  if (role == writers) {
+    user.access = is_member ? Access::read_write : Access::read_only;
+  } else if (role == "pg_read_all_stats") {
+    user.set(Privilege::pg_read_all_stats, is_member);
+  } else if (role == "pg_monitor") {
+    user.set(Privilege::pg_monitor, is_member);
+  } else if (role == "pg_signal_backend") {
+    user.set(Privilege::pg_signal_backend, is_member);
+  } else if (role != readers || !is_member) {  // Every user may read.
+    unsupported(fmt::format(R"({} the role "{}")", is_member ? "granting" : "revoking", role));
+  }
+}
 
 PasswordVerifier verifier_of(std::string_view text) {
   if (text.empty()) unsupported("a user without a password");
@@ -53,12 +68,7 @@ Options options_of(ast::List<ast::Option> list) {
     if (name == "password") {
       options.password = verifier_of(option.value.value_or(""));
     } else if (name == "addroleto") {
-      for (const std::string_view role : option.names) {
-        if (role != readers && role != writers) {
-          unsupported(fmt::format("a role other than {} and {}", readers, writers));
-        }
-        if (role == writers) options.access = Access::read_write;
-      }
+      options.roles.assign(option.names.begin(), option.names.end());
     } else if (name != "canlogin" || option.value != "true") {
       unsupported(fmt::format("the role option {}", name));
     }
@@ -99,8 +109,8 @@ std::unique_ptr<Command> plan_user_statement(const ast::CreateRoleStmt& statemen
   }
   const Options options = options_of(statement.options);
   if (!options.password) unsupported("a user without a password");
-  const Account account{{std::string(statement.role), options.access.value_or(Access::read_only)},
-                        *options.password};
+  Account account{{std::string(statement.role)}, *options.password};
+  for (const std::string& role : options.roles) change_membership(account.user, role, true);
   if (account.user.name.starts_with("pg_")) {
     fail(sqlstate::reserved_name, R"(role name "{}" is reserved)", account.user.name);
   }
@@ -126,17 +136,17 @@ std::unique_ptr<Command> plan_user_statement(const ast::AlterRoleStmt& statement
 }
 
 std::unique_ptr<Command> plan_user_statement(const ast::GrantRoleStmt& statement, Planner& planner) {
-  if (statement.roles.size() != 1 || statement.roles.front() != writers) {
-    unsupported(fmt::format("granting or revoking anything but {}", writers));
-  }
+  const std::vector<std::string> roles(statement.roles.begin(), statement.roles.end());
   const std::vector<std::string> names(statement.grantees.begin(), statement.grantees.end());
-  const Access access = statement.is_grant ? Access::read_write : Access::read_only;
+  const bool is_grant = statement.is_grant;
   const std::string_view verb = statement.is_grant ? "GRANT ROLE" : "REVOKE ROLE";
   return change_users(verb, planner, [=](Execution& execution) {
     require_administrator(execution);
     for (const std::string& name : names) {
       Account account = existing(execution, name);
-      if (std::exchange(account.user.access, access) == access) continue;
+      const User before = account.user;
+      for (const std::string& role : roles) change_membership(account.user, role, is_grant);
+      if (account.user == before) continue;
       or_fail(put_account(execution.transaction(), account));
       execution.session().block.note_revocation(name);
     }
@@ -151,6 +161,7 @@ std::unique_ptr<Command> plan_user_statement(const ast::DropRoleStmt& statement,
     for (const std::string& name : names) {
       if (may_be_missing && !locked(execution, name)) continue;
       or_fail(erase_account(execution.transaction(), existing(execution, name).user.name));
+      or_fail(erase_defaults_of_user(execution.transaction(), name));
       execution.session().block.note_revocation(name);
     }
   });

@@ -2,7 +2,7 @@
 // their own password. Dropping a user, or changing its rights, ends its sessions.
 //   CREATE USER name PASSWORD '...' [IN ROLE pg_write_all_data]     Otherwise it may only read.
 //   ALTER USER name PASSWORD '...'
-//   GRANT pg_write_all_data TO name, and REVOKE ... FROM name
+//   GRANT pg_write_all_data TO name, and REVOKE ... FROM name      Also the roles of settings/user.h.
 //   DROP USER [IF EXISTS] name
 #pragma once
 

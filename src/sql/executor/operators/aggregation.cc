@@ -140,7 +140,7 @@ class GroupedRows final : public Rows {
 
 }  // namespace
 
-std::unique_ptr<Rows> Aggregation::open(Execution& execution) const {
+std::unique_ptr<Rows> Aggregation::make_rows(Execution& execution) const {
   const auto is_distinct = [](const Aggregate& aggregate) { return aggregate.call.distinct; };
   if (is_grouped || std::ranges::any_of(aggregates, is_distinct))
     return std::make_unique<GroupedRows>(*this, execution);

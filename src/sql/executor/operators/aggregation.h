@@ -16,7 +16,7 @@ struct Aggregate {
 };
 
 struct Aggregation final : Operator {
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
   OperatorPointer input;

@@ -46,7 +46,7 @@ class AlternativeRows final : public Rows {
 
 }  // namespace
 
-std::unique_ptr<Rows> Alternatives::open(Execution& execution) const {
+std::unique_ptr<Rows> Alternatives::make_rows(Execution& execution) const {
   return std::make_unique<AlternativeRows>(*this, execution);
 }
 

@@ -9,7 +9,7 @@
 namespace spillway::sql {
 
 struct Alternatives final : Operator {
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
   Expressions parts;  // None is volatile.

@@ -121,7 +121,7 @@ struct CommonTableScan final : Operator {
     std::optional<TupleStore::Reader> reader;
   };
 
-  std::unique_ptr<Rows> open(Execution& execution) const override {
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override {
     return std::make_unique<Running>(*this, execution);
   }
   void explain(Explanation& explanation) const override { explanation.step("CTE Scan on " + name); }
@@ -149,7 +149,7 @@ struct QueryWithTables final : Operator {
     std::unique_ptr<Rows> main;
   };
 
-  std::unique_ptr<Rows> open(Execution& execution) const override {
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override {
     return std::make_unique<Running>(*this, execution);
   }
   void explain(Explanation& explanation) const override {
@@ -253,7 +253,7 @@ std::unique_ptr<Command> with_common_tables(CommonTables tables, std::unique_ptr
   return std::make_unique<CommandWithTables>(std::move(tables), std::move(main));
 }
 
-std::unique_ptr<Rows> RecursiveUnion::open(Execution& execution) const {
+std::unique_ptr<Rows> RecursiveUnion::make_rows(Execution& execution) const {
   return std::make_unique<RecursiveRows>(*this, execution);
 }
 

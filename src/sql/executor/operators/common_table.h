@@ -41,7 +41,7 @@ std::unique_ptr<Command> with_common_tables(CommonTables tables, std::unique_ptr
 // The rows of `seed`, and then those of `step` for as long as it yields any. In each round, `handle` leads to
 // the rows of the round before. Both inputs leave their rows in the slots from `first` on.
 struct RecursiveUnion final : Operator {
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
   OperatorPointer seed;

@@ -108,7 +108,7 @@ class HashLookupRows final : public Rows {
 
 }  // namespace
 
-std::unique_ptr<Rows> NestedLoop::open(Execution& execution) const {
+std::unique_ptr<Rows> NestedLoop::make_rows(Execution& execution) const {
   return std::make_unique<NestedLoopRows>(*this, execution);
 }
 
@@ -118,7 +118,7 @@ void NestedLoop::explain(Explanation& explanation) const {
   explanation.input(*inner);
 }
 
-std::unique_ptr<Rows> HashLookup::open(Execution& execution) const {
+std::unique_ptr<Rows> HashLookup::make_rows(Execution& execution) const {
   return std::make_unique<HashLookupRows>(*this, execution);
 }
 

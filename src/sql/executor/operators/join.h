@@ -10,7 +10,7 @@
 namespace spillway::sql {
 
 struct NestedLoop final : Operator {
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
   OperatorPointer outer;
@@ -21,7 +21,7 @@ struct NestedLoop final : Operator {
 
 // Reads its input once, and at each start gives the rows whose key equals the probe's.
 struct HashLookup final : Operator {
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
   OperatorPointer input;

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t max_batch_bytes = 64 * KiB;
 
 struct Lookahead final : Operator {
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override { input->explain(explanation); }
 
   OperatorPointer input;
@@ -77,7 +77,7 @@ class LookaheadRows final : public Rows {
   std::string buffer_;
 };
 
-std::unique_ptr<Rows> Lookahead::open(Execution& execution) const {
+std::unique_ptr<Rows> Lookahead::make_rows(Execution& execution) const {
   return std::make_unique<LookaheadRows>(*this, execution);
 }
 

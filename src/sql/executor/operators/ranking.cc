@@ -55,7 +55,7 @@ class RankingRows final : public Rows {
 
 }  // namespace
 
-std::unique_ptr<Rows> Ranking::open(Execution& execution) const {
+std::unique_ptr<Rows> Ranking::make_rows(Execution& execution) const {
   return std::make_unique<RankingRows>(*this, execution);
 }
 

@@ -17,7 +17,7 @@ struct Ranking final : Operator {
     Slot slot;
   };
 
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
   OperatorPointer input;

@@ -66,7 +66,7 @@ RowLock::Outcome RowLock::acquire_scanned(Execution& execution, std::string& buf
   return buffer == frame[slots_.value()].bytes() ? Outcome::unchanged : Outcome::changed;
 }
 
-std::unique_ptr<Rows> LockRows::open(Execution& execution) const {
+std::unique_ptr<Rows> LockRows::make_rows(Execution& execution) const {
   return std::make_unique<LockedRows>(*this, execution);
 }
 

@@ -44,7 +44,7 @@ class RowLock {
 
 // FOR UPDATE.
 struct LockRows final : Operator {
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
   OperatorPointer input;

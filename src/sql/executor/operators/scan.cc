@@ -178,7 +178,7 @@ class ScanRows final : public Rows {
 
 }  // namespace
 
-std::unique_ptr<Rows> Scan::open(Execution& execution) const {
+std::unique_ptr<Rows> Scan::make_rows(Execution& execution) const {
   if (is_secondary()) return std::make_unique<ScanRows<IndexedRows>>(*this, execution);
   return std::make_unique<ScanRows<Entries>>(*this, execution);
 }

@@ -23,7 +23,7 @@ struct TableSlots {
 struct Scan final : Operator {
   Scan(TableSlots row_slots, RowReader row_reader) : slots(row_slots), reader(std::move(row_reader)) {}
 
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
   TreeId tree() const { return index == nullptr ? slots.table->tree : index->tree; }

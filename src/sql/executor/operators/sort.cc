@@ -54,7 +54,7 @@ std::string describe(const KeyPart& part) {
 
 }  // namespace
 
-std::unique_ptr<Rows> Sort::open(Execution& execution) const {
+std::unique_ptr<Rows> Sort::make_rows(Execution& execution) const {
   return std::make_unique<SortRows>(*this, execution);
 }
 

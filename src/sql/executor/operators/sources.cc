@@ -111,7 +111,7 @@ class SystemRows final : public Rows {
 
 }  // namespace
 
-std::unique_ptr<Rows> Values::open(Execution& execution) const {
+std::unique_ptr<Rows> Values::make_rows(Execution& execution) const {
   return std::make_unique<ValuesRows>(*this, execution);
 }
 
@@ -125,7 +125,7 @@ void Values::explain(Explanation& explanation) const {
   explanation.step(rows.size() == 1 ? "Result" : "Values Scan");
 }
 
-std::unique_ptr<Rows> FunctionScan::open(Execution& execution) const {
+std::unique_ptr<Rows> FunctionScan::make_rows(Execution& execution) const {
   return std::make_unique<FunctionRows>(*this, execution);
 }
 
@@ -133,7 +133,7 @@ void FunctionScan::explain(Explanation& explanation) const {
   explanation.step(fmt::format("Function Scan on {}", outputs.front().set.call->name));
 }
 
-std::unique_ptr<Rows> SystemScan::open(Execution& execution) const {
+std::unique_ptr<Rows> SystemScan::make_rows(Execution& execution) const {
   return std::make_unique<SystemRows>(*this, execution);
 }
 

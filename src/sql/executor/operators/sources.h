@@ -12,7 +12,7 @@ namespace spillway::sql {
 
 // VALUES. A SELECT without FROM has one row of no columns.
 struct Values final : Operator {
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
   std::vector<std::vector<Assignment>> rows;
@@ -27,7 +27,7 @@ struct FunctionScan final : Operator {
     Slot slot;
   };
 
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
   std::vector<Output> outputs;
@@ -39,7 +39,7 @@ struct FunctionScan final : Operator {
 struct SystemScan final : Operator {
   SystemScan(const SystemRelation& scanned, Slot first_slot) : relation(scanned), first(first_slot) {}
 
-  std::unique_ptr<Rows> open(Execution& execution) const override;
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
 
   const SystemRelation& relation;

@@ -25,7 +25,7 @@ struct Filter final : Operator {
     Evaluation evaluation;
   };
 
-  std::unique_ptr<Rows> open(Execution& execution) const override {
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override {
     return std::make_unique<Running>(*this, execution);
   }
   void explain(Explanation& explanation) const override {
@@ -56,7 +56,7 @@ struct Projection final : Operator {
     Evaluation evaluation;
   };
 
-  std::unique_ptr<Rows> open(Execution& execution) const override {
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override {
     return std::make_unique<Running>(*this, execution);
   }
   void explain(Explanation& explanation) const override { input->explain(explanation); }
@@ -89,7 +89,7 @@ struct Lateral final : Operator {
     std::unique_ptr<Rows> input;
   };
 
-  std::unique_ptr<Rows> open(Execution& execution) const override {
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override {
     return std::make_unique<Running>(*this, execution);
   }
   void explain(Explanation& explanation) const override { input->explain(explanation); }
@@ -113,7 +113,7 @@ struct Concatenation final : Operator {
     size_t position = 0;
   };
 
-  std::unique_ptr<Rows> open(Execution& execution) const override {
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override {
     auto running = std::make_unique<Running>();
     for (const OperatorPointer& input : inputs) running->inputs.push_back(input->open(execution));
     return running;
@@ -151,7 +151,7 @@ struct Limit final : Operator {
     uint64_t taken = 0;
   };
 
-  std::unique_ptr<Rows> open(Execution& execution) const override {
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override {
     return std::make_unique<Running>(*this, execution);
   }
   void explain(Explanation& explanation) const override {

@@ -38,7 +38,9 @@ uint64_t Modification::modify_by_key(EntryQueue& entries, RowSink& sink) const {
   if (!append_key_parts(parts_.primary_key, evaluation.context(), key) || key.size() > max_key_bytes) {
     return 0;
   }
-  if (!parts_.lock.acquire(execution, key, execution.buffers().locked_value)) return 0;
+  const auto lock_row = [&] { return parts_.lock.acquire(execution, key, execution.buffers().locked_value); };
+  Profile* const profile = execution.profile();
+  if (!(profile == nullptr ? lock_row() : profile->measure_lookup(*parts_.scan, lock_row))) return 0;
   modify_locked(entries, evaluation, key, sink);
   // A client that heard of this only when the row's last change was durable would hold its lock that
   // long, and a hot row would take one transaction for each write to the log

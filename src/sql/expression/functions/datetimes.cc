@@ -25,6 +25,35 @@ int64_t days_between(int64_t later, int64_t earlier) {
   return later - earlier;
 }
 
+// In months, days and time as the calendar and the clock show them. A borrowed month is as long as the
+// earlier date's.
+Interval calendar_difference(int64_t later, int64_t earlier) {
+  if (!is_finite_timestamp(later) || !is_finite_timestamp(earlier)) {
+    fail(sqlstate::datetime_field_overflow, "timestamp out of range");
+  }
+  if (later < earlier) return subtract(Interval(), calendar_difference(earlier, later));
+  const absl::CivilDay to = calendar_day(floor_divide(later, micros_per_day));
+  const absl::CivilDay from = calendar_day(floor_divide(earlier, micros_per_day));
+  const absl::CivilMonth first_month(from);
+  Interval age{.micros = floor_modulo(later, micros_per_day) - floor_modulo(earlier, micros_per_day),
+               .days = to.day() - from.day(),
+               .months = static_cast<int32_t>(absl::CivilMonth(to) - first_month)};
+  if (age.micros < 0) {
+    age.micros += micros_per_day;
+    --age.days;
+  }
+  if (age.days < 0) {
+    age.days += static_cast<int32_t>(absl::CivilDay(first_month + 1) - absl::CivilDay(first_month));
+    --age.months;
+  }
+  return age;
+}
+
+Interval age_in_zone(Call call, int64_t later, int64_t earlier) {
+  return calendar_difference(local_timestamp(later, call.time().zone),
+                             local_timestamp(earlier, call.time().zone));
+}
+
 Interval add_intervals(Interval left, Interval right) { return add(left, right); }
 Interval subtract_intervals(Interval left, Interval right) { return subtract(left, right); }
 Interval negate_interval(Interval interval) { return subtract(Interval(), interval); }
@@ -111,6 +140,10 @@ Routines datetime_routines() {
       {"*", {TypeId::interval, float8}, TypeId::interval, strict<multiply_interval>},
       {"*", {float8, TypeId::interval}, TypeId::interval, strict<multiply_by_interval>},
       {"/", {TypeId::interval, float8}, TypeId::interval, strict<divide_interval>},
+      {"age", {timestamp, timestamp}, TypeId::interval, strict<calendar_difference>},
+      {"age", {timestamp_tz, timestamp_tz}, TypeId::interval, strict<age_in_zone>, stable},
+      {"age", {timestamp}, TypeId::interval, nullptr},
+      {"age", {timestamp_tz}, TypeId::interval, nullptr},
       {"isfinite", {TypeId::date}, boolean, strict<is_finite_date>},
       {"isfinite", {timestamp}, boolean, strict<is_finite_timestamp>},
       {"isfinite", {timestamp_tz}, boolean, strict<is_finite_timestamp>},

@@ -7,13 +7,13 @@
 
 namespace spillway::sql::ast {
 
-struct Stmt : OneOf<SelectStmt, InsertStmt, UpdateStmt, DeleteStmt, CreateTableStmt, CreateIndexStmt,
-                    AlterTableStmt, DropStmt, TruncateStmt, struct CopyStmt, struct ExplainStmt,
-                    struct TransactionStmt, struct DeclareStmt, struct FetchStmt, struct CloseStmt,
-                    struct SetStmt, struct ShowStmt, struct VacuumStmt, struct DeallocateStmt,
-                    struct DiscardStmt, struct UnlistenStmt, struct CreateRoleStmt, struct AlterRoleStmt,
-                    struct AlterRoleSetStmt, struct GrantRoleStmt, struct DropRoleStmt, struct RefusedStmt> {
-};
+struct Stmt
+    : OneOf<SelectStmt, InsertStmt, UpdateStmt, DeleteStmt, CreateTableStmt, CreateIndexStmt, AlterTableStmt,
+            DropStmt, TruncateStmt, struct CopyStmt, struct ExplainStmt, struct TransactionStmt,
+            struct DeclareStmt, struct FetchStmt, struct CloseStmt, struct SetStmt, struct ShowStmt,
+            struct VacuumStmt, struct DeallocateStmt, struct DiscardStmt, struct UnlistenStmt,
+            struct CreateRoleStmt, struct AlterRoleStmt, struct SetDefaultStmt, struct CreateExtensionStmt,
+            struct GrantRoleStmt, struct DropRoleStmt, struct RefusedStmt> {};
 
 // From STDIN or to STDOUT.
 struct CopyStmt {
@@ -112,10 +112,18 @@ struct AlterRoleStmt {
   List<Option> options;
 };
 
-struct AlterRoleSetStmt {
-  std::string_view role;  // Empty for ALL.
+// ALTER SYSTEM, ALTER DATABASE or ALTER ROLE, with SET or RESET.
+struct SetDefaultStmt {
+  enum class Target : uint8_t { system, database, role };
+
+  Target target;
+  std::string_view role;  // These two are empty for all.
   std::string_view database;
   SetStmt setting;
+};
+
+struct CreateExtensionStmt {
+  std::string_view name;
 };
 
 // GRANT or REVOKE.

@@ -118,9 +118,20 @@ Stmt Transformer::statement(const RawNode& node) {
     }
     case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT: {
       const PgQuery__AlterRoleSetStmt& raw = *node.alter_role_set_stmt;
-      return make<Stmt>(ast::AlterRoleSetStmt{raw.role == nullptr ? "" : role_name(*raw.role),
-                                              text(raw.database), set(*raw.setstmt)});
+      return make<Stmt>(ast::SetDefaultStmt{ast::SetDefaultStmt::Target::role,
+                                            raw.role == nullptr ? "" : role_name(*raw.role),
+                                            text(raw.database), set(*raw.setstmt)});
     }
+    case PG_QUERY__NODE__NODE_ALTER_DATABASE_SET_STMT: {
+      const PgQuery__AlterDatabaseSetStmt& raw = *node.alter_database_set_stmt;
+      return make<Stmt>(ast::SetDefaultStmt{ast::SetDefaultStmt::Target::database, "", text(raw.dbname),
+                                            set(*raw.setstmt)});
+    }
+    case PG_QUERY__NODE__NODE_ALTER_SYSTEM_STMT:
+      return make<Stmt>(ast::SetDefaultStmt{ast::SetDefaultStmt::Target::system, "", "",
+                                            set(*node.alter_system_stmt->setstmt)});
+    case PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT:
+      return make<Stmt>(ast::CreateExtensionStmt{text(node.create_extension_stmt->extname)});
     case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
       return make<Stmt>(grant_role(*node.grant_role_stmt));
     case PG_QUERY__NODE__NODE_DROP_ROLE_STMT: {

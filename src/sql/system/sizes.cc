@@ -1,0 +1,96 @@
+#include "sql/system/sizes.h"
+
+#include <algorithm>
+#include <array>
+
+#include "spillway/database.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/executor/session_state.h"
+#include "sql/expression/strict.h"
+#include "sql/system/object_names.h"
+#include "sql/system/relations.h"
+#include "sql/types/object_reference.h"
+
+namespace spillway::sql::system {
+namespace {
+
+enum class SizeOf : uint8_t { relation, its_indexes, both };
+
+// NULL if there is no such relation, as when it was dropped while a query went through pg_class.
+template <SizeOf part>
+Value size_of(Call call, Value relation) {
+  Execution& execution = Execution::of(call.context);
+  const uint32_t oid = ObjectReference(relation).oid();
+  const ObjectId id{oid};
+  const Table* table = execution.schema().owner_of(id);
+  if (table == nullptr)
+    return is_class_visible(execution.session(), oid) ? Value::of_integer(0) : Value::null();
+
+  std::vector<TreeId> trees;
+  if (table->id == id && part != SizeOf::its_indexes) trees.push_back(table->tree);
+  for (const Index& index : table->indexes) {
+    const bool counts =
+        table->id == id ? part != SizeOf::relation : index.id == id && part != SizeOf::its_indexes;
+    if (counts && index.tree != table->tree) trees.push_back(index.tree);
+  }
+  uint64_t bytes = 0;
+  for (const TreeId tree : trees) bytes += or_fail(execution.transaction().tree_bytes(tree));
+  return Value::of_integer(static_cast<int64_t>(bytes));
+}
+
+Value size_of_fork(Call call, Value relation, std::string_view fork) {
+  if (fork == "main") return size_of<SizeOf::relation>(call, relation);
+  if (fork != "fsm" && fork != "vm" && fork != "init")
+    fail(sqlstate::invalid_parameter_value, "invalid fork name");
+  return Value::of_integer(0);
+}
+
+// Every name leads to the one database, at login as here.
+int64_t size_of_database(Call call, Value /*name*/) {
+  return static_cast<int64_t>(
+      Execution::of(call.context).session().catalog.catalog().database().statistics().data_bytes);
+}
+
+Value size_of_database_by_oid(Call call, int64_t oid) {
+  return oid == oids::database ? Value::of_integer(size_of_database(call, {})) : Value::null();
+}
+
+// It takes the first unit in which the size rounds to less than 10240, and rounds halves away from zero.
+std::string pretty_numeric_size(const Numeric& bytes) {
+  constexpr Int128 limit = 10240;
+  constexpr std::array units{"kB", "MB", "GB", "TB", "PB"};
+  std::string text;
+  const Int128 whole = rescale(bytes, 0, Rounding::toward_zero).coefficient;
+  const Int128 magnitude = whole < 0 ? -whole : whole;
+  if (magnitude < limit) {
+    append_numeric(bytes, text);
+    return text + " bytes";
+  }
+  size_t unit = 0;
+  Int128 halves = magnitude / 512;
+  for (; (halves + 1) / 2 >= limit && unit + 1 < units.size(); ++unit) halves /= 1024;
+  append_numeric({(whole < 0 ? -1 : 1) * ((halves + 1) / 2)}, text);
+  return fmt::format("{} {}", text, units.at(unit));
+}
+
+std::string pretty_size(int64_t bytes) { return pretty_numeric_size({bytes}); }
+
+}  // namespace
+
+Routines size_routines() {
+  using enum TypeId;
+  constexpr Stability each_time = Stability::volatile_call;
+  return {
+      {"pg_database_size", {name}, int8, strict<size_of_database>, each_time},
+      {"pg_database_size", {oid}, int8, strict<size_of_database_by_oid>, each_time},
+      {"pg_indexes_size", {regclass}, int8, strict<size_of<SizeOf::its_indexes>>, each_time},
+      {"pg_relation_size", {regclass}, int8, strict<size_of<SizeOf::relation>>, each_time},
+      {"pg_relation_size", {regclass, text}, int8, strict<size_of_fork>, each_time},
+      {"pg_size_pretty", {int8}, text, strict<pretty_size>},
+      {"pg_size_pretty", {numeric}, text, strict<pretty_numeric_size>},
+      {"pg_table_size", {regclass}, int8, strict<size_of<SizeOf::relation>>, each_time},
+      {"pg_total_relation_size", {regclass}, int8, strict<size_of<SizeOf::both>>, each_time},
+  };
+}
+
+}  // namespace spillway::sql::system
