@@ -18,7 +18,9 @@ to get ahead of a payment. The figures are from `src/txn/bulk_pace_test.cc`, in 
 | A bulk UPDATE's snapshot needs the log saved to a file, and every writer stopped when that fell behind | all at 3/8 of the tail | large writes at 3/8, small ones at 5/8 |
 
 The same reading showed that nothing was fetched ahead in a tree while one of its overlays was being folded, so that the
-misses of a payment came one after another for as long as that took. Now the base is fetched ahead as ever.
+misses of a payment came one after another for as long as that took. Now the base is fetched ahead as ever. And the
+fold waits so often that the scheduler took it for short work: it pushed all 26 hot leaves of a test out of the cache.
+As long work it displaces 3.
 
 The committer and the bulk writer also each had their own rule for a slow keeper, with limits of 2 s and 0.25 s.
 

@@ -36,6 +36,20 @@ Only the last was built.
 - **A payment's check.** With no large writer on the tree it is one load. Otherwise it is a Bloom filter of 16 bits a key,
   and a look into the layer only on a match. The same filter spares it the look into the overlay during the fold.
 
+## Measured
+
+One statement on a table of 7 million rows, beside two clients that insert between those rows every 2 ms. The machine had
+a load of about 90 on 32 cores, so only the large differences mean something.
+
+| Statement | Locks | It took, s | Longest insert, ms | Most memory of the budget, MiB |
+|---|---|---|---|---|
+| DELETE | escalation | 15.7 | 10,937 | 37 |
+| DELETE | spilled | 11.0 | 32 | 63 |
+| SELECT FOR UPDATE | escalation | 4.1 | 3,834 | 9 |
+| SELECT FOR UPDATE | spilled | 8.7 | 38 | 63 |
+
+Locking rows without writing them has thus become dearer: each key now goes into a layer, and so into the log.
+
 ## What went wrong on the way
 
 A draft that replaces its tree takes no row locks, so it gets no filter. But it becomes an overlay if it has erasures, and

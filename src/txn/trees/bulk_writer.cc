@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "io/tasks/preemption.h"
 #include "txn/common/stored_format.h"
 
 namespace spillway::txn {
@@ -53,7 +54,7 @@ void BulkWriter::keep_pace_with_the_log(Lsn end_before, Lsn group_end) {
   // more than a group of our own.
   const uint64_t bytes = std::min<uint64_t>(std::max(group_end, end_before) - end_before, 2 * group_bytes);
   store_.tail().bulk_pace().after_bulk_group(bytes, group_end, interrupt_.deadline());
-  io::yield();
+  io::preemption_point_before_long_step().ignore();  // The next group asks `interrupt_`.
 }
 
 Status BulkWriter::copy_from(RootId source, page::KeySpan keys) {

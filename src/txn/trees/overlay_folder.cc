@@ -5,6 +5,8 @@
 #include <optional>
 
 #include "base/check.h"
+#include "io/tasks/preemption.h"
+#include "io/tasks/priority.h"
 #include "txn/common/stored_format.h"
 #include "txn/trees/bulk_writer.h"
 
@@ -134,6 +136,8 @@ void OverlayFolder::start(Overlay overlay) {
     folds_.push_back(fold);
   }
   tasks_.spawn([this, fold = std::move(fold)] {
+    const io::UnitOfWork work;  // However often it waits, it gives way to payments, in the cache too.
+    io::preemption_point_before_long_step().ignore();
     // It gives up only when the database closes.
     if (!retry_until_done("finish a large commit", [&] { return fold->attempt(); }).ok()) return;
     folded_.add();

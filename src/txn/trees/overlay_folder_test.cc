@@ -64,6 +64,24 @@ TEST_F(Folding, LeavesOfTheBaseAreStillFetchedAhead) {
   });
 }
 
+TEST_F(Folding, DoesNotDisplaceTheHotPages) {
+  tell(options_, [&] {
+    const TreeId hot = commit_new_tree();
+    const Rows hot_rows = numbered_rows(0, 200, 2000);
+    commit_rows(hot_rows, hot);
+    commit_with_a_stuck_fold();
+    const auto misses_of_hot_rows = [&] {
+      const uint64_t before = database()->statistics().storage_reads;
+      for (const auto& [key, value] : hot_rows) client().start().value(key, hot);
+      return database()->statistics().storage_reads - before;
+    };
+    for (int round = 0; round < 5; ++round) misses_of_hot_rows();
+    finish_fold();
+    // Of 26 leaves. A few give way while the pages of the fold wait for their redo.
+    EXPECT_LT(misses_of_hot_rows(), 13);
+  });
+}
+
 TEST_F(Folding, RowsThatChangeBeforeTheFoldComesToThemStayChanged) {
   tell(options_, [&] {
     commit_with_a_stuck_fold();
