@@ -105,8 +105,12 @@ Result<pool::SharedPage> BatchWriter::find_leaf(std::span<const Mutation> rest) 
 Status BatchWriter::pin_leaves(PageGroup& group) {
   const size_t window = workshop_.prefetcher.window();
   size_t prefetched = runs_.size() > window ? 0 : runs_.size();
+  // As the pinned leaves fill the pool's room for new pages, those that have come early would be the first to
+  // go.
+  std::vector<pool::KeptPage> kept(prefetched == 0 ? std::min(window, runs_.size()) : 0);
   for (size_t pinned = 0; pinned < runs_.size(); ++pinned) {
     for (; prefetched < std::min(pinned + window, runs_.size()); ++prefetched) {
+      kept[prefetched % window] = workshop_.pool.keep(runs_[prefetched].leaf);
       workshop_.pool.prefetch(runs_[prefetched].leaf, need_of(runs_[prefetched].mutations));
     }
     RETURN_IF_ERROR(group.pin(runs_[pinned].leaf, need_of(runs_[pinned].mutations)));
