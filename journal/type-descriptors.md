@@ -2,14 +2,14 @@
 
 ## The problem
 
-What a type does was spread over nine switches in six files: for text in and out, binary in and out, modifiers, comparing,
+What a type does was spread over nine switches in seven files: for text in and out, binary in and out, modifiers, comparing,
 keys and rows. Most ended in a `default:` that treated the value as a string. A new type would therefore have compiled,
 and been stored in an index in the order of its bytes. That mistake shows only when a range scan misses rows, and by then
 it is on disk.
 
 ## The options
 
-- **List every type in every switch.** The compiler would then complain, but a type would still lie in six files.
+- **List every type in every switch.** The compiler would then complain, but a type would still lie in seven files.
 - **An abstract class with pure virtual methods.** Types share their parts in several ways: `date` orders like an integer
   and prints like no other type, and `varchar` prints like `text` and has a modifier like `char`. That is a poor fit for
   one line of inheritance.
