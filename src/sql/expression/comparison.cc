@@ -1,5 +1,7 @@
 #include "sql/expression/comparison.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <functional>
 
@@ -68,6 +70,27 @@ Value quantify_by_scan(const Expression& node, EvaluationContext& context) {
       result = Value::null();
     } else if (facts_of(node.comparison).holds(compare(node.argument(0).type, left, element)) == deciding) {
       return Value::of_bool(deciding);
+    }
+  }
+  return result;
+}
+
+template <bool deciding>
+Value quantify_by_test(const Expression& node, EvaluationContext& context) {
+  std::array sides{node.argument(0).evaluate(context), Value::null()};
+  const Value right = node.argument(1).evaluate(context);
+  if (right.is_null()) return right;
+  EvaluationContext testing = context;
+  testing.row = sides.data();
+  const Array array(right);
+  Value result = Value::of_bool(!deciding);
+  for (size_t index = 0; index < array.size(); ++index) {
+    sides[1] = array[index];
+    const Value outcome = node.element->evaluate(testing);
+    if (outcome.is_null()) {
+      result = outcome;
+    } else if (outcome.boolean() == deciding) {
+      return outcome;
     }
   }
   return result;
@@ -144,6 +167,17 @@ const Expression* make_quantified(ExpressionKind kind, Comparison comparison, co
                     .type = TypeId::boolean,
                     .evaluator = is_membership && is_sorted ? quantify_by_search : quantify_by_scan,
                     .name = symbol_of(comparison)},
+                   std::array{left, array}, arena);
+}
+
+const Expression* make_quantified_test(ExpressionKind kind, const Expression* test, const Expression* left,
+                                       const Expression* array, Arena& arena) {
+  return make_node({.kind = operation,
+                    .stability = test->stability,
+                    .type = TypeId::boolean,
+                    .evaluator = kind == any ? quantify_by_test<true> : quantify_by_test<false>,
+                    .name = arena.copy(fmt::format("{} {}", test->name, kind == any ? "ANY" : "ALL")),
+                    .element = test},
                    std::array{left, array}, arena);
 }
 

@@ -15,6 +15,9 @@ const Expression* make_comparison(Comparison comparison, const Expression* left,
 // any or all.
 const Expression* make_quantified(ExpressionKind kind, Comparison comparison, const Expression* left,
                                   const Expression* array, Arena& arena);
+// The same for an operator such as LIKE. `test` reads the left side as column 0, and an element as column 1.
+const Expression* make_quantified_test(ExpressionKind kind, const Expression* test, const Expression* left,
+                                       const Expression* array, Arena& arena);
 const Expression* make_is_distinct(const Expression* left, const Expression* right, Arena& arena);
 
 enum class Extreme : uint8_t { least, greatest };

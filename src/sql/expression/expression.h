@@ -97,7 +97,7 @@ struct Expression {
   Expressions arguments = {};
   Value constant = {};
   std::string_view name = {};           // Of a column, operator or function.
-  const Expression* element = nullptr;  // Converts each element of an array, which it reads as column 0.
+  const Expression* element = nullptr;  // Converts or tests each element of an array, in a row of its own.
   const Subquery* subquery = nullptr;
   const External* external = nullptr;
   uint32_t weight = 1;  // The nodes that one evaluation may visit; subtrees can be shared.

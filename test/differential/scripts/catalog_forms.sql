@@ -60,6 +60,15 @@ UPDATE node SET weight = weight WHERE name ~ '\d' RETURNING id
 SELECT 'a' ~ '('
 SELECT 'a' ~ 'a{1001}'
 SELECT 1 ~ 'a'
+SELECT id, name ~ ANY ('{^r,5$}'), name LIKE ALL (ARRAY['r%', NULL]), name NOT ILIKE ALL (ARRAY['l%', tag]), name ~ ALL ('{}'), name ~ ANY (NULL), 'leaf' ~ ANY (ARRAY[name]) FROM node
+SELECT id, name ~ ANY (SELECT tag::text FROM node), name !~ ALL (SELECT name FROM node o WHERE o.id > node.id) FROM node
+SELECT 'a' LIKE ANY (ARRAY['b', 'a']), 'a' ~ ANY (ARRAY[NULL, 'b'])
+SELECT 1 + ANY (ARRAY[1])
+SELECT 1 ~ ANY (ARRAY['a'])
+SELECT ARRAY[1] || ANY (ARRAY[1])
+CREATE TABLE prefixed (code varchar(9) CHECK (code LIKE ANY (ARRAY['a%', 'b%'])))
+INSERT INTO prefixed VALUES ('c')
+SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'prefixed'::regclass
 
 -- Arrays.
 SELECT id, (ARRAY[10, 20, 30])[id], (ARRAY[name, 'x'])[parent], (ARRAY[1])[1.4], (ARRAY[weight])[1] FROM node

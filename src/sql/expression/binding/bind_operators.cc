@@ -44,6 +44,26 @@ const Expression* call_operator(std::string_view symbol, Expressions operands, B
   return call_operator(symbol, std::array{as_text(operands[0]), as_text(operands[1])}, binder);
 }
 
+// ANY or ALL with an operator that is no comparison.
+const Expression* quantify_operator(ExpressionKind kind, std::string_view symbol, const Expression* left,
+                                    const Expression* array, Binder& binder) {
+  Arena& arena = binder.arena();
+  const std::span<const Routine> candidates = routines_named(symbol);
+  if (candidates.empty()) unsupported(fmt::format("operator {}", symbol));
+  const std::array operands{left, make_column(1, array->type.element(), "", arena)};
+  const std::optional<Routine> chosen = choose_routine(operation, symbol, candidates, operands);
+  if (!chosen) no_such_routine(operation, symbol, operands);
+  if (!chosen->result.is(boolean)) {
+    fail(sqlstate::wrong_object_type, "op ANY/ALL (array) requires operator to yield boolean");
+  }
+  const std::vector<Type>& types = chosen->parameters;
+  const Expression* test =
+      make_call(operation, *chosen,
+                std::array{make_column(0, types[0], "", arena), make_column(1, types[1], "", arena)}, binder);
+  left = pass_as(left, types[0], binder);
+  return make_quantified_test(kind, test, left, pass_as(array, types[1].array(), binder), arena);
+}
+
 // PostgreSQL converts neither of two arrays that it compares.
 Type array_comparison_type(std::string_view symbol, const Expression* left, const Expression* right) {
   const Type type = left->type.is_array ? left->type : right->type;
@@ -64,7 +84,6 @@ Type comparison_type(std::string_view symbol, const Expression* left, const Expr
     }
     return all;
   }();
-  if (!comparison_with_symbol(symbol)) unsupported(fmt::format("operator {} with ANY or ALL", symbol));
   if (left->type.is_array || right->type.is_array) return array_comparison_type(symbol, left, right);
   if (left->type.is(record) || right->type.is(record)) unsupported("comparing records");
   const std::optional<Routine> chosen =
@@ -189,6 +208,7 @@ const Expression* NodeBinder::quantify(ExpressionKind kind, std::string_view sym
   if (!array->type.is_array && !array->type.is(unknown)) {
     fail(sqlstate::wrong_object_type, "op ANY/ALL (array) requires array on right side");
   }
+  if (!comparison_with_symbol(symbol)) return quantify_operator(kind, symbol, left, array, binder_);
   const Type type = comparison_type(symbol, left, make_column(0, array->type.element(), "", arena_));
   if (type.is_array)
     fail(sqlstate::undefined_object, "could not find array type for data type {}", to_string(type));
@@ -233,11 +253,14 @@ const Expression* NodeBinder::bind(const ast::SubqueryExpr& link) {
   if (left == nullptr) return make_scalar_subquery(planned, arena_);
 
   const std::string_view symbol = link.symbol;
+  const ExpressionKind kind = link.kind == Kind::all ? ExpressionKind::all : any;
+  if (!comparison_with_symbol(symbol)) {
+    return quantify_operator(kind, symbol, left, make_array_subquery(planned, arena_), binder_);
+  }
   const Expression* column = make_column(0, planned.column_types[0], "", arena_);
   const Type type = comparison_type(symbol, left, column);
   const Expression* set = make_subquery_set(planned, pass_as(column, type, binder_), arena_);
-  return make_quantified(link.kind == Kind::all ? ExpressionKind::all : any, *comparison_with_symbol(symbol),
-                         pass_as(left, type, binder_), set, arena_);
+  return make_quantified(kind, *comparison_with_symbol(symbol), pass_as(left, type, binder_), set, arena_);
 }
 
 }  // namespace spillway::sql
