@@ -77,9 +77,15 @@ class StatementCache {
     return result;
   }
 
-  // Room for what is no Value, such as a compiled pattern. It is null until its owner fills it, always with
-  // the same type. The reference holds until the next call.
-  std::shared_ptr<void>& object_of(const void* owner) { return objects_[owner]; }
+  // The same for what is no Value, such as a hash table. An owner always asks for the same type.
+  template <typename Object>
+  std::shared_ptr<Object> object_of(const void* owner, absl::FunctionRef<std::shared_ptr<Object>()> make) {
+    if (const auto found = objects_.find(owner); found != objects_.end())
+      return std::static_pointer_cast<Object>(found->second);
+    std::shared_ptr<Object> object = make();
+    objects_.emplace(owner, object);
+    return object;
+  }
 
  private:
   HashMap<const void*, Value> results_;

@@ -115,7 +115,9 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
     return add_query(std::move(*rows), std::string(name.name), alias);
   }
   if (const SystemRelation* relation = planner_.find_system_relation(name)) {
-    return add_query(plan_system_relation(*relation, planner_), std::string(name.name), alias);
+    Part part = add_query(plan_system_relation(*relation, planner_), std::string(name.name), alias);
+    relations_.back().is_fixed = true;
+    return part;
   }
   const Table& table = planner_.use_table(name);
   planner_.plan().needs_view = true;

@@ -25,6 +25,7 @@ struct Relation {
   size_t width = 0;
   const Table* table = nullptr;
   OperatorPointer rows;   // If it is not a table.
+  bool is_fixed = false;  // Its rows are the same throughout the statement, as those of the catalog are.
   RelationSet needs = 0;  // Those to its left whose values it reads, if it is LATERAL.
 };
 

@@ -8,6 +8,7 @@
 #include "sql/executor/operators/lookahead.h"
 #include "sql/executor/operators/sources.h"
 #include "sql/executor/operators/streaming.h"
+#include "sql/expression/tree.h"
 
 namespace spillway::sql {
 namespace {
@@ -26,6 +27,11 @@ Conditions extract(Conditions& conditions, Predicate is_taken) {
     (is_taken(condition) ? taken : conditions).push_back(condition);
   }
   return taken;
+}
+
+// Not even a column of an outer query, which belongs to no relation here.
+bool reads_only(const Expression& expression, const Relation& relation) {
+  return !reads_column(expression, [&](Slot slot) { return !relation.holds(slot); });
 }
 
 // The outer side's order holds, or the inner side's if there is only one outer row.
@@ -107,8 +113,8 @@ class JoinPlanner {
       }
       return best;
     }
-    if (item.relation->table == nullptr) return 0;
     const Conditions usable = extract_within(conditions, available | item.members);
+    if (item.relation->table == nullptr) return item.relation->is_fixed && can_hash(item, usable) ? 1 : 0;
     return choose_access_path(item.relation->table_slots(), usable, order).rank();
   }
 
@@ -131,15 +137,15 @@ class JoinPlanner {
     const Relation& relation = *item.relation;
     if (relation.table != nullptr) {
       const AccessPath path = choose_access_path(relation.table_slots(), conditions, outer.order);
-      const bool can_hash = std::ranges::any_of(
-          conditions, [&](const Expression* condition) { return hashed_side(*condition, item).has_value(); });
-      if (outer.starts_once || path.depends_on_outer_row || path.finds_one_row() || !can_hash) {
+      if (outer.starts_once || path.depends_on_outer_row || path.finds_one_row() ||
+          !can_hash(item, conditions)) {
         return {make_scan(relation.table_slots(), relation.alias, path, planner_), path.finds_one_row(),
                 path.finds_one_row() || path.gives_order,
                 path.depends_on_outer_row ? path.hint() : KeyHint()};
       }
     }
-    const bool is_read_anew = outer.starts_once || relation.needs != 0;
+    const bool is_read_anew =
+        relation.needs != 0 || (outer.starts_once && !(relation.is_fixed && can_hash(item, conditions)));
     return {is_read_anew ? read_alone(item, conditions) : read_through_hash(item, std::move(conditions)),
             false, false};
   }
@@ -174,18 +180,34 @@ class JoinPlanner {
       return std::nullopt;
     }
     for (const size_t side : {0, 1}) {
-      const RelationSet others = from_.relations_in(condition.argument(1 - side));
-      if (from_.relations_in(condition.argument(side)) == item.members && others != 0 &&
-          (others & item.members) == 0 && !condition.depends_on.is_volatile) {
+      const Expression& own = condition.argument(side);
+      const Expression& other = condition.argument(1 - side);
+      if (from_.relations_in(own) != item.members || (from_.relations_in(other) & item.members) != 0 ||
+          condition.depends_on.is_volatile)
+        continue;
+      // The table of a fixed relation outlasts the row of an outer query, so that row may give the probe, but
+      // no part of the key.
+      if (item.relation->is_fixed ? other.depends_on.columns && reads_only(own, *item.relation)
+                                  : from_.relations_in(other) != 0)
         return side;
-      }
     }
     return std::nullopt;
   }
 
+  bool can_hash(const JoinItem& item, const Conditions& conditions) const {
+    return std::ranges::any_of(
+        conditions, [&](const Expression* condition) { return hashed_side(*condition, item).has_value(); });
+  }
+
   OperatorPointer read_through_hash(const JoinItem& item, Conditions conditions) {
     auto lookup = std::make_unique<HashLookup>();
-    lookup->input = read_alone(item, extract_within(conditions, item.members));
+    const Relation& relation = *item.relation;
+    lookup->lasts_for_statement = relation.is_fixed;
+    lookup->input = read_alone(item, extract(conditions, [&](const Expression* condition) {
+                                 return relation.is_fixed ? reads_only(*condition, relation) &&
+                                                                !condition->depends_on.is_volatile
+                                                          : is_within(*condition, item.members);
+                               }));
     lookup->slots = from_.used_slots(item.members);
     const Conditions hashed = extract(
         conditions, [&](const Expression* condition) { return hashed_side(*condition, item).has_value(); });

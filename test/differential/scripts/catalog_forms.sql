@@ -17,6 +17,10 @@ WITH pg_class AS (SELECT 1 AS mine) SELECT mine, tablename FROM pg_class, pg_tab
 SELECT (SELECT count(*) FROM pg_tables WHERE tablename = n.relname) FROM (SELECT 'node' AS relname, 'x' AS relkind) n
 SELECT relkind, relnamespace::regnamespace FROM pg_class WHERE oid IN ('pg_tables'::regclass, 'information_schema.columns'::regclass)
 SELECT attname, atttypid::regtype FROM pg_attribute WHERE attrelid = 'pg_indexes'::regclass AND attname IN ('tablename', 'indexdef')
+SELECT id, (SELECT string_agg(attname, ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = 'node'::regclass AND attnum = id % 3 + 1 AND attlen < id + 1) FROM node
+SELECT id, (SELECT attname FROM pg_attribute WHERE attrelid = 'node'::regclass AND attnum + parent = id AND attnum > 0) FROM node
+SELECT w.name, n.id, l.* FROM wanted w, node n, LATERAL (SELECT attname FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid WHERE relname = w.name AND attnum BETWEEN 1 AND n.id) l
+SELECT name, (SELECT count(*) FROM pg_indexes WHERE tablename = name) FROM wanted
 BEGIN
 DECLARE names CURSOR FOR SELECT attname FROM pg_attribute WHERE attrelid = 'node'::regclass AND attnum > 0 ORDER BY attnum
 FETCH 2 FROM names

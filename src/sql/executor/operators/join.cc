@@ -46,12 +46,13 @@ class NestedLoopRows final : public Rows {
 class HashLookupRows final : public Rows {
  public:
   HashLookupRows(const HashLookup& lookup, Execution& execution)
-      : lookup_(lookup), execution_(execution), evaluation_(execution), memory_(execution.workspace()) {}
+      : lookup_(lookup), execution_(execution), evaluation_(execution) {}
 
   void start() override {
-    if (!std::exchange(is_built_, true)) build();
-    const auto found = encode(lookup_.probe) ? chains_.find(key_) : chains_.end();
-    next_ = found == chains_.end() ? nullptr : found->second.first;
+    if (!table_) table_ = lookup_.lasts_for_statement ? shared_table() : build();
+    const HashMap<Bytes, Chain>& chains = table_->chains;
+    const auto found = encode(lookup_.probe) ? chains.find(key_) : chains.end();
+    next_ = found == chains.end() ? nullptr : found->second.first;
   }
 
   bool next() override {
@@ -71,6 +72,13 @@ class HashLookupRows final : public Rows {
     Entry* first;
     Entry* last;
   };
+  struct Table {
+    explicit Table(Workspace& workspace) : memory(workspace) {}
+
+    MemoryGrant memory;
+    Arena arena;
+    HashMap<Bytes, Chain> chains;
+  };
 
   bool encode(std::span<const KeyPart> parts) {
     key_.clear();
@@ -78,30 +86,34 @@ class HashLookupRows final : public Rows {
     return append_key_parts(parts, evaluation_.context(), key_);
   }
 
-  void build() {
-    constexpr size_t overhead_bytes = sizeof(Entry) + 2 * sizeof(decltype(chains_)::value_type);
+  std::shared_ptr<Table> shared_table() {
+    return execution_.cache().object_of<Table>(&lookup_, [&] { return build(); });
+  }
+
+  std::shared_ptr<Table> build() {
+    auto table = std::make_shared<Table>(execution_.workspace());
+    auto& [memory, arena, chains] = *table;
+    constexpr size_t overhead_bytes = sizeof(Entry) + 2 * sizeof(decltype(Table::chains)::value_type);
     const std::unique_ptr<Rows> input = lookup_.input->open(execution_);
     std::string packed;
     for (input->start(); input->next();) {
       if (!encode(lookup_.key)) continue;
       pack_slots(execution_.frame(), lookup_.slots, packed);
-      memory_.use(key_.size() + packed.size() + overhead_bytes, "a join without an index");
-      Entry* entry = arena_.make(Entry{arena_.copy(packed), nullptr});
-      if (const auto chain = chains_.find(key_); chain != chains_.end()) {
+      memory.use(key_.size() + packed.size() + overhead_bytes, "a join without an index");
+      Entry* entry = arena.make(Entry{arena.copy(packed), nullptr});
+      if (const auto chain = chains.find(key_); chain != chains.end()) {
         std::exchange(chain->second.last, entry)->next = entry;
       } else {
-        chains_.emplace(arena_.copy(key_), Chain{entry, entry});
+        chains.emplace(arena.copy(key_), Chain{entry, entry});
       }
     }
+    return table;
   }
 
   const HashLookup& lookup_;
   Execution& execution_;
   Evaluation evaluation_;
-  MemoryGrant memory_;
-  Arena arena_;
-  HashMap<Bytes, Chain> chains_;
-  bool is_built_ = false;
+  std::shared_ptr<Table> table_;
   std::string key_;
   const Entry* next_ = nullptr;
 };

@@ -28,6 +28,8 @@ struct HashLookup final : Operator {
   std::vector<Slot> slots;
   std::vector<KeyPart> key;
   std::vector<KeyPart> probe;
+  // Then all runs of a correlated subquery share one table. The input must not depend on the outer query.
+  bool lasts_for_statement = false;
   const Expression* condition = nullptr;  // What the two stand for, for EXPLAIN.
 };
 

@@ -94,12 +94,11 @@ class SystemRows final : public Rows {
  private:
   const TupleStore& contents() {
     const SystemRelation& relation = scan_.relation;
-    rows_ = std::static_pointer_cast<TupleStore>(execution_.cache().object_of(&relation));
-    if (!rows_) {
-      rows_ = std::make_shared<TupleStore>(execution_, relation.columns.size());
-      relation.fill(execution_, *rows_);
-      execution_.cache().object_of(&relation) = rows_;
-    }
+    rows_ = execution_.cache().object_of<TupleStore>(&relation, [&] {
+      auto rows = std::make_shared<TupleStore>(execution_, relation.columns.size());
+      relation.fill(execution_, *rows);
+      return rows;
+    });
     return *rows_;
   }
 

@@ -177,11 +177,10 @@ std::shared_ptr<CompiledPattern> compile(Text pattern, bool is_case_sensitive) {
 std::shared_ptr<CompiledPattern> compile_once(Call call, Text pattern, bool is_case_sensitive) {
   StatementCache* cache = call.context.cache;
   if (cache == nullptr) return compile(pattern, is_case_sensitive);
-  auto compiled = std::static_pointer_cast<CompiledPattern>(cache->object_of(&call.node));
-  if (compiled && compiled->written == pattern) return compiled;
-  compiled = compile(pattern, is_case_sensitive);
-  cache->object_of(&call.node) = compiled;
-  return compiled;
+  using Latest = std::shared_ptr<CompiledPattern>;
+  Latest& latest = *cache->object_of<Latest>(&call.node, [] { return std::make_shared<Latest>(); });
+  if (!latest || latest->written != pattern) latest = compile(pattern, is_case_sensitive);
+  return latest;
 }
 
 // In the C collation only ASCII has case, but RE2 takes the Kelvin sign for a k and the long s for an s. So
