@@ -82,7 +82,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [Why is a repeated statement cheap?](sql-execution.md) | All sessions share its plan |
 | [How are rows stored?](row-format.md) | By primary key, in declared order, with no header |
 | [What is a value, and how is the parser guarded?](sql-expressions.md) | 16 bytes without a type; by a bound on nesting |
-| [Who answers queries on pg_catalog?](catalog-queries.md) | A second, naive evaluator |
+| [Who answers queries on pg_catalog?](catalog-queries.md) | The ordinary planner, over relations that are computed when they are read |
 | [Why does SQL have a syntax tree of its own?](syntax-tree.md) | So that one place knows libpg_query, and refuses what we lack |
 | [What does it take to add a type?](type-descriptors.md) | One descriptor, of which no part can be left out |
 | [How long may a numeric be?](long-numerics.md) | As long as in PostgreSQL; GMP takes over beyond 38 digits |

@@ -79,6 +79,31 @@ TEST(Select, NoDepthOfUnionsSubqueriesOrWithOverflowsTheStack) {
   });
 }
 
+TEST(Select, NoDepthOfWindowsLateralsOrInnerWithOverflowsTheStack) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    std::string windows = "n";
+    std::string laterals;
+    for (int i = 1; i < 32; ++i) {
+      windows += fmt::format(" * rank() OVER (ORDER BY n + {})", i);
+      laterals += fmt::format(", abs(n) l{}", i);
+    }
+    const std::pair<std::string, std::string> levels[] = {
+        {"SELECT " + windows + " AS n FROM (", ") s"},
+        {"SELECT n FROM LATERAL (", ") s" + laterals},
+        {"WITH RECURSIVE w AS ((", ") UNION TABLE w) TABLE w"}};
+    for (const auto& [before, after] : levels) {
+      std::string query = "SELECT 1 AS n";
+      std::string answer;
+      do {
+        query = before + query + after;
+        answer = sql(query);
+      } while (answer == "1");
+      EXPECT_EQ(answer, "54001") << before;
+    }
+  });
+}
+
 TEST(Select, MistakesGetPostgresCodesAndMissingFeaturesGet0A000) {
   const std::pair<std::string_view, std::string_view> cases[] = {
       {"SELECT * FROM nobody", "42P01"},

@@ -24,7 +24,9 @@ using Text = std::string_view;
 // instruction of the pattern's program, so what could take it more than a moment is refused.
 constexpr size_t max_pattern_bytes = 4 * KiB;
 constexpr size_t max_steps = 10'000'000;
-constexpr size_t steps_between_checks = 10'000;
+// Short work must not wait behind the long, as it would if it gave way before a CHECK such as '^[A-Z]{3}$'.
+constexpr size_t short_program_size = 256;
+constexpr size_t short_match_steps = 50'000;
 
 [[noreturn]] void fail_invalid(Text reason) {
   fail(sqlstate::invalid_regular_expression, "invalid regular expression: {}", reason);
@@ -47,6 +49,9 @@ class Translator {
     }
     return std::move(out_);
   }
+
+  // How often the program may repeat a part of the pattern.
+  size_t repetitions() const { return repetitions_; }
 
  private:
   void translate_quantifier(char first) {
@@ -72,6 +77,7 @@ class Translator {
       if (count > max_count) fail_invalid("invalid repetition count(s)");
     }
     out_ += std::to_string(count);
+    repetitions_ = std::min<size_t>(repetitions_ * std::max(count, 1), max_count);
   }
 
   void translate_other(char character) {
@@ -139,11 +145,12 @@ class Translator {
   TextScanner scanner_;
   std::string out_;
   bool follows_atom_ = false;
+  size_t repetitions_ = 1;
 };
 
 struct CompiledPattern {
-  CompiledPattern(Text pattern, const RE2::Options& options)
-      : written(pattern), expression(Translator(pattern).translate(), options) {}
+  CompiledPattern(Text pattern, const std::string& translated, const RE2::Options& options)
+      : written(pattern), expression(translated, options) {}
 
   std::string written;
   RE2 expression;
@@ -156,14 +163,16 @@ std::shared_ptr<CompiledPattern> compile(Text pattern, bool is_case_sensitive) {
   if (!is_case_sensitive && !std::ranges::all_of(pattern, absl::ascii_isascii)) {
     unsupported("ignoring case in a regular expression that is not plain ASCII");
   }
-  give_way_before_long_step();
+  Translator translator(pattern);
+  const std::string translated = translator.translate();
+  if (pattern.size() * translator.repetitions() > short_program_size) give_way_before_long_step();
   RE2::Options options(RE2::Quiet);
   options.set_case_sensitive(is_case_sensitive);
   options.set_dot_nl(true);
   options.set_never_capture(true);
   options.set_max_mem(1 * MiB);
   const auto refusal = MemoryRefusal::forbidden();  // RE2 is not written for exceptions.
-  auto compiled = std::make_shared<CompiledPattern>(pattern, options);
+  auto compiled = std::make_shared<CompiledPattern>(pattern, translated, options);
   const RE2& expression = compiled->expression;
   // RE2 refuses nested counts whose product is over 1,000 with the error that it gives for {2,1}.
   const bool is_beyond_re2 =
@@ -198,7 +207,8 @@ bool matches(Call call, Text text, Text pattern) {
     fail(sqlstate::program_limit_exceeded, "regular expression is too complex for a text of {} bytes",
          text.size());
   }
-  if (steps > steps_between_checks) give_way_before_long_step();
+  if (steps > short_match_steps) give_way_before_long_step();
+  check_for_interrupts(static_cast<int32_t>(steps / 5));
   if (!is_case_sensitive) text = without_foreign_cases(text, call.arena());
   const auto refusal = MemoryRefusal::forbidden();
   return RE2::PartialMatch({text.data(), text.size()}, compiled->expression) != is_negated;
