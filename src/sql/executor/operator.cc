@@ -2,7 +2,17 @@
 
 #include <cstring>
 
+#include "io/tasks/task.h"
+#include "sql/types/error.h"
+
 namespace spillway::sql {
+
+void check_stack_depth() {
+  // For the deepest query without either, one of whose expressions may parse a name or a definition.
+  constexpr size_t reserve_bytes = 512 * KiB;
+  if (io::stack_bytes_left() < reserve_bytes)
+    fail(sqlstate::statement_too_complex, "stack depth limit exceeded");
+}
 
 void pack_slots(const Value* frame, std::span<const Slot> slots, std::string& packed) {
   packed.clear();

@@ -75,6 +75,11 @@ class Evaluation {
   EvaluationContext context_;
 };
 
+// The parser bounds how deeply queries nest. But an entry of WITH runs inside the next that reads it, and a
+// window inside the sort of the next, so their depths add up. They call this, which fails with 54001 in good
+// time.
+void check_stack_depth();
+
 // Copy slots into bytes that need no other memory, and back. The bytes never leave the process.
 void pack_slots(const Value* frame, std::span<const Slot> slots, std::string& packed);
 void unpack_slots(Bytes packed, std::span<const Slot> slots, Value* frame);

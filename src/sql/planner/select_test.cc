@@ -96,7 +96,7 @@ TEST(Select, NoDepthOfWindowsLateralsOrInnerWithOverflowsTheStack) {
       std::string query = "SELECT 1 AS n";
       std::string answer;
       do {
-        query = before + query + after;
+        for (int level = 0; level < 4; ++level) query = before + query + after;
         answer = sql(query);
       } while (answer == "1");
       EXPECT_EQ(answer, "54001") << before;

@@ -4,7 +4,6 @@
 #include <exception>
 #include <list>
 
-#include "io/tasks/task.h"
 #include "sql/executor/explanation.h"
 #include "sql/executor/operators/tuple_store.h"
 #include "sql/executor/query.h"
@@ -13,14 +12,6 @@
 
 namespace spillway::sql {
 namespace {
-
-// The parser bounds the depth of each entry, but one entry runs inside the next that reads it. The reserve is
-// for the deepest single entry, one of whose expressions may parse a name or a definition.
-void check_stack_depth() {
-  constexpr size_t reserve_bytes = 512 * KiB;
-  if (io::stack_bytes_left() < reserve_bytes)
-    fail(sqlstate::statement_too_complex, "stack depth limit exceeded");
-}
 
 // The rows that an entry has yielded so far, or those of one round of a recursion.
 class CommonRows {
