@@ -1,17 +1,13 @@
 """A stock PostgreSQL 15 of one's own, to compare with or to exchange data with."""
 import os
 import shutil
-import socket
 import subprocess
 import tempfile
 from pathlib import Path
 
+from harness.ports import PortBlock
+
 PROGRAMS = Path("/usr/lib/postgresql/15/bin")
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
 
 
 class Postgres:
@@ -20,7 +16,9 @@ class Postgres:
 
     def __init__(self, parent=None, port=None):
         self._parent = parent
-        self._port = port or free_port()
+        # A port that the kernel had picked could go to an outgoing connection while initdb runs.
+        self._ports = None if port else PortBlock()
+        self._port = port or self._ports.first
         self._user = "postgres" if os.geteuid() == 0 else None  # It refuses to run as root.
         self.dsn = f"host=127.0.0.1 port={self._port} user=postgres dbname=postgres"
 
@@ -37,6 +35,8 @@ class Postgres:
     def __exit__(self, *_):
         self._run("pg_ctl", "stop", "--wait", "--mode=immediate")
         shutil.rmtree(self.directory)
+        if self._ports:
+            self._ports.release()
 
     def _run(self, program, *arguments):
         subprocess.run([PROGRAMS / program, f"--pgdata={self.directory}/data", *arguments], check=True,
