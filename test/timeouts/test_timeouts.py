@@ -35,6 +35,10 @@ ENDLESS = {
     "one row": "SELECT " + ", ".join(["md5(x)"] * 1500) + " FROM (SELECT repeat('a', 30000000 + (random() * 0)::int) x) t",
     "array": "SELECT ('a' || repeat(' ', 4000000))::bpchar = ANY (('{' || repeat('1,', 100000) || '1}')::bpchar[])",
     "planner": "SELECT coalesce(" + ",".join(f"sum(i + {n})" for n in range(60000)) + ") FROM generate_series(1, 9000000) i",
+    "recursion": "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT (SELECT max(i) FROM generate_series(n, 90000) i) / 90000 "
+                 "FROM r) SELECT count(*) FROM r",
+    "sets and windows": "SELECT count(*) FROM (SELECT rank() OVER (), generate_series(1, i) FROM generate_series(1, 9000000) i) s",
+    "patterns": "SELECT count(*) FROM generate_series(1, 900000000) i WHERE 'a' ~ ANY (ARRAY[i::text, 'b'])",
     "catalog": "SELECT 1 FROM " + ", ".join(f"pg_type {name}" for name in "abcdefg") +
                " WHERE " + " + ".join(f"{name}.typlen" for name in "abcdefg") + " = 9999",
 }
