@@ -6,9 +6,10 @@ namespace {
 // All that an expression can need if it depends only on parameters.
 struct ParameterEvaluation {
   explicit ParameterEvaluation(std::span<const Value> parameters)
-      : context{.parameters = parameters.data(), .arena = &results, .cache = &cache} {}
+      : context{.parameters = parameters.data(), .arena = &results, .time = &unused_time, .cache = &cache} {}
 
   Arena results;
+  TimeContext unused_time;  // A cast through text passes it on, even for an integer.
   StatementCache cache;
   EvaluationContext context;
 };
