@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "sql/catalog/counter.h"
+#include "sql/catalog/progress.h"
 #include "sql/catalog/revocations.h"
 #include "sql/catalog/schema.h"
 #include "sql/catalog/setting_defaults.h"
@@ -32,6 +33,7 @@ class Catalog {
   ObjectId new_id();
   std::shared_ptr<Counter> new_counter(int64_t first);
 
+  BuildRegistry& builds() { return builds_; }
   Revocations& revocations() { return revocations_; }
   ServerDefaults& server_defaults() { return server_defaults_; }
   Database& database() { return database_; }
@@ -42,6 +44,7 @@ class Catalog {
   Database& database_;
   std::shared_ptr<Counter> ids_;
   std::atomic<uint64_t> schemas_made_ = 0;
+  BuildRegistry builds_;
   Revocations revocations_;
   ServerDefaults server_defaults_;
 

@@ -1,5 +1,7 @@
 #include "sql/catalog/catalog_view.h"
 
+#include <algorithm>
+
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
 
@@ -15,10 +17,10 @@ std::shared_ptr<const Table> CatalogView::lock_name(std::string_view name) {
   return owner_of(name);
 }
 
-std::shared_ptr<const Table> CatalogView::lock_owner(std::string_view name, LockWait wait) {
+std::shared_ptr<const Table> CatalogView::lock_owner(std::string_view name, LockMode mode) {
   std::shared_ptr<const Table> table = owner_of(name);
   while (table) {
-    const Status locked = transaction_.lock_tree(table->tree, LockMode::exclusive, wait);
+    const Status locked = transaction_.lock_tree(table->tree, mode);
     if (!locked.is(Code::not_found)) or_fail(locked);
     // While we waited, the name may have come to mean another table, or none.
     std::shared_ptr<const Table> latest = owner_of(name);
@@ -33,6 +35,7 @@ std::shared_ptr<const Table> CatalogView::lock_owner(std::string_view name, Lock
 
 void CatalogView::store(Table table) {
   const ObjectId id = table.id;
+  for (Index& index : table.indexes) index.is_hidden = false;
   or_fail(transaction_.put(first_tree, record_key(RecordKind::table, id), encode_table(table)));
   changes_[id] = std::make_shared<Table>(std::move(table));
   rebuild();
@@ -61,7 +64,29 @@ void CatalogView::rebuild() {
   schema_ = catalog_.current();
   committed_version_ = schema_->version();
   if (!changes_.empty()) schema_ = catalog_.derive(*schema_, changes_);
+  hide_indexes_newer_than_snapshot();
   version_ = schema_->version();
+}
+
+// A snapshot that is taken later includes all that is in the schema now, so this need not be asked again
+// then.
+void CatalogView::hide_indexes_newer_than_snapshot() {
+  const auto is_too_new = [&](const Index& index) {
+    return !index.is_primary() && transaction_.is_newer_than_snapshot(index.tree);
+  };
+  TableChanges without;
+  for (const auto& [id, table] : schema_->tables()) {
+    // If the table itself is too new, then it is either the transaction's own or cannot be read at all.
+    if (std::ranges::none_of(table->indexes, is_too_new) ||
+        transaction_.is_newer_than_snapshot(table->tree)) {
+      continue;
+    }
+    const auto copy = std::make_shared<Table>(*table);
+    for (Index& index : copy->indexes) index.is_hidden = is_too_new(index);
+    without[id] = copy;
+  }
+  hides_indexes_ = !without.empty();
+  if (hides_indexes_) schema_ = catalog_.derive(*schema_, without);
 }
 
 std::shared_ptr<const Table> CatalogView::owner_of(std::string_view name) {

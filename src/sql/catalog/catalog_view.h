@@ -2,6 +2,8 @@
 // session's open transaction.
 //   V1. It changes only when the session calls it, so a statement sees one schema.
 //   V2. DDL is an ordinary write of the transaction, so it is atomic and durable with the rest.
+//   V3. An index that is newer than the transaction's snapshot is hidden from the planner. So a report that
+//       began before CREATE INDEX goes on as if that had not happened.
 #pragma once
 
 #include <memory>
@@ -30,7 +32,7 @@ class CatalogView {
   // These two keep others from changing what they return until the transaction ends. They find a
   // table by any of its relation names, and give null if there is none.
   std::shared_ptr<const Table> lock_name(std::string_view name);
-  std::shared_ptr<const Table> lock_owner(std::string_view name, LockWait wait = LockWait::wait);
+  std::shared_ptr<const Table> lock_owner(std::string_view name, LockMode mode);
 
   // The caller has locked the table and any new names.
   void store(Table table);
@@ -40,15 +42,23 @@ class CatalogView {
   void roll_back_to(TableChanges changes);
   // Commits the transaction, and with it the changes.
   Status commit();
+  // Once the transaction has ended, either way.
+  void forget_snapshot() {
+    if (hides_indexes_) [[unlikely]] {
+      rebuild();
+    }
+  }
 
  private:
   void rebuild();
+  void hide_indexes_newer_than_snapshot();
   std::shared_ptr<const Table> owner_of(std::string_view name);
 
   Catalog& catalog_;
   Transaction& transaction_;
   SchemaVersion committed_version_{};
   SchemaVersion version_{};
+  bool hides_indexes_ = false;
   TableChanges changes_;
   std::shared_ptr<const Schema> schema_;
 };

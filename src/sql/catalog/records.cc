@@ -1,5 +1,7 @@
 #include "sql/catalog/records.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "sql/catalog/counter.h"
 #include "sql/types/error.h"
@@ -7,11 +9,37 @@
 namespace spillway::sql {
 namespace {
 
-constexpr uint8_t newest_format = 2;
+constexpr uint8_t newest_format = 3;
+
+// The layout that formats 1 and 2 imply. They keep each backfill with its column.
+void give_plain_layout(Table& table, std::span<const std::string> backfills) {
+  table.fields = fresh_fields(table);
+  for (Field& field : table.fields) field.backfill = backfills[field.column];
+  for (Index& index : table.indexes) {
+    for (IndexColumn& key : index.columns) key.is_nullable = !table.columns.at(key.column).not_null;
+  }
+}
+
+std::vector<std::string> backfills_by_column(const Table& table) {
+  std::vector<std::string> backfills(table.columns.size());
+  for (const Field& field : table.fields) {
+    if (!field.is_retired) backfills[field.column] = field.backfill;
+  }
+  return backfills;
+}
+
+bool has_plain_layout(const Table& table) {
+  Table plain = table;
+  give_plain_layout(plain, backfills_by_column(table));
+  return plain.fields == table.fields && std::ranges::all_of(table.checks, &Check::is_valid) &&
+         std::ranges::equal(plain.indexes, table.indexes, {}, &Index::columns, &Index::columns);
+}
 
 // Format 2 differs only in how numerics are laid out in keys. So a table without such a key keeps format 1,
-// and programs from before and after the change can both use it.
+// and programs from before and after the change can both use it. Likewise, format 3 only adds a part for what
+// ALTER TABLE has made of the layout.
 uint8_t format_of(const Table& table) {
+  if (!has_plain_layout(table)) return 3;
   for (const Index& index : table.indexes) {
     for (const IndexColumn& key : index.columns) {
       if (table.columns.at(key.column).type.is(TypeId::numeric)) return 2;
@@ -52,20 +80,20 @@ Sequence get_sequence(Decoder& in, CounterSource counters) {
   return sequence;
 }
 
-void put_column(Encoder& out, const Column& column) {
+void put_column(Encoder& out, const Column& column, Bytes backfill) {
   out.put_sized(column.name).put(column.type.id).put(column.type.modifier).put<uint8_t>(column.not_null);
-  out.put_sized(column.default_text).put(column.identity).put_sized(column.backfill);
+  out.put_sized(column.default_text).put(column.identity).put_sized(backfill);
   out.put<uint8_t>(column.sequence.has_value());
   if (column.sequence) put_sequence(out, *column.sequence);
 }
 
-Column get_column(Decoder& in, CounterSource counters) {
+Column get_column(Decoder& in, CounterSource counters, std::string& backfill) {
   Column column{.name = get_string(in),
                 .type = {in.get<TypeId>(), in.get<int32_t>()},
                 .not_null = get_flag(in),
                 .default_text = get_string(in),
-                .identity = in.get<Identity>(),
-                .backfill = get_string(in)};
+                .identity = in.get<Identity>()};
+  backfill = get_string(in);
   if (get_flag(in)) column.sequence = get_sequence(in, counters);
   return column;
 }
@@ -91,6 +119,32 @@ void put_check(Encoder& out, const Check& check) {
 }
 
 Check get_check(Decoder& in) { return {in.get<ObjectId>(), get_string(in), get_string(in)}; }
+
+void put_field(Encoder& out, const Field& field) {
+  out.put(field.column).put(field.type.id).put(field.type.modifier).put<uint8_t>(field.is_nullable);
+  out.put<uint8_t>(field.is_retired).put_sized(field.backfill);
+}
+
+Field get_field(Decoder& in) {
+  return {
+      in.get<uint16_t>(), {in.get<TypeId>(), in.get<int32_t>()}, get_flag(in), get_flag(in), get_string(in)};
+}
+
+void put_layout(Encoder& out, const Table& table) {
+  put_list(out, table.fields, put_field);
+  for (const Index& index : table.indexes) {
+    for (const IndexColumn& key : index.columns) out.put<uint8_t>(key.is_nullable);
+  }
+  for (const Check& check : table.checks) out.put<uint8_t>(check.is_valid);
+}
+
+void get_layout(Decoder& in, Table& table) {
+  table.fields = get_list(in, get_field);
+  for (Index& index : table.indexes) {
+    for (IndexColumn& key : index.columns) key.is_nullable = get_flag(in);
+  }
+  for (Check& check : table.checks) check.is_valid = get_flag(in);
+}
 
 }  // namespace
 
@@ -128,11 +182,16 @@ Int128 decode_counter(Bytes record) {
 std::string encode_table(const Table& table) {
   std::string record;
   Encoder out(record);
-  out.put(format_of(table)).put(table.id).put_sized(table.name).put(table.tree);
-  put_list(out, table.columns, put_column);
+  const uint8_t format = format_of(table);
+  out.put(format).put(table.id).put_sized(table.name).put(table.tree);
+  const std::vector<std::string> backfills = backfills_by_column(table);
+  auto backfill = backfills.begin();
+  put_list(out, table.columns,
+           [&](Encoder& rest, const Column& column) { put_column(rest, column, *backfill++); });
   put_list(out, table.indexes, put_index);
   put_list(out, table.checks, put_check);
   if (table.primary_key() == nullptr) out.put(table.row_ids->id());
+  if (format == 3) put_layout(out, table);
   return record;
 }
 
@@ -143,14 +202,18 @@ Table decode_table(Bytes record, CounterSource counters) {
     fail(sqlstate::data_corrupted, "the catalog has format {}, and this program reads {}", version,
          newest_format);
   }
+  std::vector<std::string> backfills;
   Table table{.id = in.get<ObjectId>(),
               .name = get_string(in),
               .tree = in.get<TreeId>(),
-              .columns = get_list(in, [&](Decoder& rest) { return get_column(rest, counters); }),
+              .columns = get_list(
+                  in, [&](Decoder& rest) { return get_column(rest, counters, backfills.emplace_back()); }),
               .indexes = get_list(in, get_index),
               .checks = get_list(in, get_check)};
   if (table.primary_key() == nullptr) table.row_ids = counters(in.get<ObjectId>(), 1);
+  if (version == 3) get_layout(in, table);
   finish(in);
+  if (version < 3) give_plain_layout(table, backfills);
   if (version != format_of(table)) {
     fail(sqlstate::data_corrupted,
          R"(an index of table "{}" holds numerics in an older format; drop it with the program that made it)",

@@ -11,6 +11,7 @@ namespace {
 std::string record_of_table_keyed_by(Type type) {
   Table table{.name = "t", .columns = {{.name = "k", .type = type, .not_null = true}}};
   table.indexes.push_back({.name = "t_pkey", .kind = IndexKind::primary_key, .columns = {{0}}});
+  table.fields = fresh_fields(table);
   return encode_table(table);
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/types/descriptor.h"
+
 namespace spillway::sql {
 
 std::optional<size_t> Table::find_column(std::string_view column_name) const {
@@ -29,6 +31,25 @@ std::vector<std::string_view> Table::relation_names() const {
     if (column.sequence) names.emplace_back(column.sequence->name);
   }
   return names;
+}
+
+std::vector<Field> fresh_fields(const Table& table) {
+  const Index* const primary_key = table.primary_key();
+  std::vector<Field> fields;
+  for (uint16_t position = 0; const Column& column : table.columns) {
+    const bool is_in_key = primary_key != nullptr &&
+                           std::ranges::count(primary_key->columns, position, &IndexColumn::column) > 0;
+    if (!is_in_key || order_of(column.type).recovery.value == KeyRecovery::impossible) {
+      fields.push_back(fresh_field(table, position));
+    }
+    ++position;
+  }
+  return fields;
+}
+
+Field fresh_field(const Table& table, uint16_t column) {
+  return {
+      .column = column, .type = table.columns[column].type, .is_nullable = !table.columns[column].not_null};
 }
 
 }  // namespace spillway::sql

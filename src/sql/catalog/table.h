@@ -42,14 +42,30 @@ struct Column {
   std::string default_text;  // SQL; empty if there is no default, and for an identity column.
   Identity identity = Identity::none;
   std::optional<Sequence> sequence;
-  // For a column that ADD COLUMN made: its stored form in the rows that were already there.
+};
+
+// A place in the value of a stored row (sql/rows/row_format.h).
+struct Field {
+  static constexpr uint16_t no_column = UINT16_MAX;
+
+  bool operator==(const Field&) const = default;
+
+  uint16_t column = no_column;  // A position in Table::columns, unless that column was dropped.
+  Type type;                    // The column's when the field was made.
+  bool is_nullable = false;
+  bool is_retired = false;  // New rows leave it blank: its column was dropped, or has a later field.
+  // What it holds in rows that end before it. Empty if there are none, or if they have an earlier field for
+  // it.
   std::string backfill;
 };
 
 struct IndexColumn {
+  bool operator==(const IndexColumn&) const = default;
+
   uint16_t column = 0;  // A position in Table::columns.
   bool descending = false;
   bool nulls_first = false;
+  bool is_nullable = false;  // The keys have room for NULL. That stays so if the column becomes NOT NULL.
 };
 
 enum class IndexKind : uint8_t { primary_key, unique_constraint, unique, plain };
@@ -64,12 +80,14 @@ struct Index {
   IndexKind kind = IndexKind::plain;
   TreeId tree{};  // For the primary key, the table's own.
   std::vector<IndexColumn> columns;
+  bool is_hidden = false;  // From a transaction whose snapshot is older than it (V3 in catalog_view.h).
 };
 
 struct Check {
   ObjectId id{};
   std::string name;
-  std::string text;  // SQL.
+  std::string text;      // SQL.
+  bool is_valid = true;  // Otherwise it was added as NOT VALID, and older rows may break it.
 };
 
 struct Table {
@@ -86,11 +104,16 @@ struct Table {
   std::string name;
   TreeId tree{};
   std::vector<Column> columns;
+  std::vector<Field> fields;
   std::vector<Index> indexes;        // The primary key, if there is one, comes first.
   std::vector<Check> checks;         // By name, the order in which they are tried.
   std::shared_ptr<Counter> row_ids;  // Gives the keys of a table without a primary key.
   // Whether this process has changed the primary key of any row (operators/row_lock.h).
   std::shared_ptr<std::atomic<bool>> has_moved_rows = std::make_shared<std::atomic<bool>>(false);
 };
+
+// As a new table has them: one for each column that cannot be read back from the row's key.
+std::vector<Field> fresh_fields(const Table& table);
+Field fresh_field(const Table& table, uint16_t column);
 
 }  // namespace spillway::sql

@@ -74,18 +74,25 @@ void add_sequence(const ast::ColumnDef& definition, ast::List<ast::Option> optio
 
 }  // namespace
 
+void check_column_name(std::string_view name) {
+  if (std::ranges::count(system_columns, name) == 0) return;
+  fail(sqlstate::duplicate_column, R"(column name "{}" conflicts with a system column name)", name);
+}
+
+Type read_column_type(const ast::TypeName& name) {
+  const Type type = resolve_type(name);
+  reject(type.is_array, "a column of arrays");
+  reject(is_object_reference(type), "a column that refers to the catalog");
+  reject(type.is(TypeId::unknown) || type.is(TypeId::single_char), "a column of this type");
+  return type;
+}
+
 Column read_column(const ast::ColumnDef& definition) {
-  if (std::ranges::count(system_columns, definition.name) > 0) {
-    fail(sqlstate::duplicate_column, R"(column name "{}" conflicts with a system column name)",
-         definition.name);
-  }
   Column column;
   column.name = definition.name;
   const std::optional<TypeId> serial = serial_type(definition.type);
-  column.type = serial ? *serial : resolve_type(definition.type);
-  reject(definition.type.is_array || column.type.is_array, "a column of arrays");
-  reject(is_object_reference(column.type), "a column that refers to the catalog");
-  reject(column.type.is(TypeId::unknown) || column.type.is(TypeId::single_char), "a column of this type");
+  column.type = serial ? *serial : read_column_type(definition.type);
+  reject(definition.type.is_array, "a column of arrays");
   column.not_null = definition.not_null.value_or(false);
   if (serial) add_sequence(definition, {}, column);
   if (const ast::IdentityDef* identity = definition.identity) {

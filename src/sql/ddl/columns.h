@@ -6,6 +6,9 @@
 
 namespace spillway::sql {
 
+void check_column_name(std::string_view name);
+Type read_column_type(const ast::TypeName& name);
+
 // Without its default, keys and checks. Its sequence, if it has one, still lacks a name and a counter.
 Column read_column(const ast::ColumnDef& definition);
 

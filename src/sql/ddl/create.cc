@@ -1,4 +1,4 @@
-// CREATE TABLE, CREATE INDEX and ALTER TABLE.
+// CREATE TABLE and CREATE INDEX.
 
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/statements.h"
@@ -23,17 +23,6 @@ void check_new_name(const ast::ObjectName& name, const Settings& settings) {
   fail(sqlstate::invalid_schema_name, R"(schema "{}" does not exist)", name.schema);
 }
 
-void alter(const ast::AlterAction& action, TableDraft& draft, SessionState& session) {
-  if (const auto* addition = action.as<ast::AddConstraint>())
-    return draft.add_constraint(addition->constraint);
-  reject(!action.is<ast::AddColumn>(), "ALTER TABLE other than ADD COLUMN and ADD CONSTRAINT");
-  const auto& [column, if_not_exists] = *action.as<ast::AddColumn>();
-  if (!if_not_exists || !draft.table().find_column(column.name)) return draft.add_column(column);
-  session.notice(NoticeLevel::notice, sqlstate::duplicate_column,
-                 fmt::format(R"(column "{}" of relation "{}" already exists, skipping)", column.name,
-                             draft.table().name));
-}
-
 }  // namespace
 
 void create_table(const ast::CreateTableStmt& statement, Execution& execution) {
@@ -49,14 +38,15 @@ void create_table(const ast::CreateTableStmt& statement, Execution& execution) {
       draft.add_column(*element.as<ast::ColumnDef>());
     }
   }
-  draft.finish();
+  draft.create();
 }
 
 void create_index(const ast::CreateIndexStmt& statement, Execution& execution) {
-  reject(statement.concurrently, "CONCURRENTLY");
+  // Every build is concurrent. The word only brings PostgreSQL's restriction with it.
+  if (statement.concurrently) execution.session().block.forbid_block("CREATE INDEX CONCURRENTLY");
   check_storage_options(statement.storage_options);
 
-  TableDraft draft(execution, lock_table(execution.session(), statement.table));
+  TableDraft draft(execution, lock_table(execution.session(), statement.table, LockMode::alter));
   std::vector<IndexColumn> columns;
   for (const ast::IndexItem& item : statement.columns) {
     columns.push_back({static_cast<uint16_t>(target_column(draft.table(), item.column)), item.descending,
@@ -65,19 +55,8 @@ void create_index(const ast::CreateIndexStmt& statement, Execution& execution) {
   if (statement.if_not_exists && !claim_or_skip(execution.session(), statement.name)) return;
   draft.add_index(statement.name, statement.unique ? IndexKind::unique : IndexKind::plain,
                   std::move(columns));
-  draft.finish();
-}
-
-void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
-  SessionState& session = execution.session();
-  std::shared_ptr<const Table> table = lock_table(session, statement.table, statement.if_exists);
-  if (!table) {
-    return session.notice(NoticeLevel::notice, sqlstate::successful_completion,
-                          fmt::format(R"(relation "{}" does not exist, skipping)", statement.table.name));
-  }
-  TableDraft draft(execution, std::move(table));
-  for (const ast::AlterAction& action : statement.actions) alter(action, draft, session);
-  draft.finish();
+  // Readers need not leave, since their plans stay right.
+  draft.alter(statement.concurrently ? "CREATE INDEX CONCURRENTLY" : "CREATE INDEX", LockMode::sole_writer);
 }
 
 }  // namespace spillway::sql

@@ -80,9 +80,11 @@ TEST(Ddl, AnIndexIsNotReadUnderASnapshotOlderThanItsRows) {
       return answer;
     };
     EXPECT_EQ(after_indexing("SELECT 1", "SELECT v FROM t WHERE v = 5"), "5");
-    EXPECT_EQ(after_indexing("UPDATE t SET v = 6", "SELECT v FROM t WHERE v = 6"), "40001");
-    EXPECT_EQ(after_indexing("INSERT INTO t VALUES (2, 7)", "SELECT v FROM t WHERE v = 7"), "40001");
-    EXPECT_EQ(after_indexing("DELETE FROM t WHERE id = 2", "SELECT v FROM t WHERE v = 7"), "40001");
+    EXPECT_EQ(after_indexing("UPDATE t SET v = 6", "SELECT v FROM t WHERE v = 6"), "");
+    EXPECT_EQ(after_indexing("INSERT INTO t VALUES (2, 7)", "SELECT v FROM t WHERE v = 7"), "");
+    EXPECT_EQ(after_indexing("DELETE FROM t WHERE id = 2", "SELECT v FROM t WHERE v = 7"), "7");
+    EXPECT_EQ(after_indexing("SELECT 1", "INSERT INTO t VALUES (4, 6) ON CONFLICT (v) DO UPDATE SET id = 4"),
+              "INSERT 0 1");
     EXPECT_EQ(after_indexing("INSERT INTO t VALUES (3, 8)",
                              "INSERT INTO t VALUES (4, 8) ON CONFLICT (v) DO UPDATE SET id = 4"),
               "40001");

@@ -14,10 +14,9 @@ using Dropper = absl::FunctionRef<void(const Table& owner, std::string_view name
 
 void drop_each(const ast::DropStmt& statement, SessionState& session, std::string_view kind,
                SqlState if_missing, Dropper drop) {
-  reject(statement.concurrently, "CONCURRENTLY");
   std::set<std::string_view> dropped;
   for (const auto& [schema, name, position] : statement.objects) {
-    if (const std::shared_ptr<const Table> owner = lock_owner(session, schema, name)) {
+    if (const std::shared_ptr<const Table> owner = lock_owner(session, schema, name, LockMode::exclusive)) {
       drop(*owner, name);
       dropped.insert(name);
     } else if (statement.if_exists) {
@@ -55,6 +54,7 @@ void drop_tables(const ast::DropStmt& statement, Execution& execution) {
 
 void drop_indexes(const ast::DropStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
+  if (statement.concurrently) session.block.forbid_block("DROP INDEX CONCURRENTLY");
   drop_each(statement, session, "index", sqlstate::undefined_object,
             [&](const Table& table, std::string_view name) {
               const Index* index = table.find_index(name);
@@ -74,7 +74,7 @@ void drop_indexes(const ast::DropStmt& statement, Execution& execution) {
 void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
   for (const ast::ObjectName& name : statement.tables) {
-    const std::shared_ptr<const Table> table = lock_table(session, name);
+    const std::shared_ptr<const Table> table = lock_table(session, name, LockMode::exclusive);
     or_fail(session.transaction.truncate_tree(table->tree));
     for (const Index& index : table->indexes) {
       if (!index.is_primary()) or_fail(session.transaction.truncate_tree(index.tree));

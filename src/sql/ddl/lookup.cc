@@ -4,10 +4,10 @@
 
 namespace spillway::sql {
 
-std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view schema,
-                                        std::string_view name) {
+std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view schema, std::string_view name,
+                                        LockMode mode) {
   if (!session.settings.search_path().reaches_public(schema)) return nullptr;
-  std::shared_ptr<const Table> table = session.catalog.lock_owner(name);
+  std::shared_ptr<const Table> table = session.catalog.lock_owner(name, mode);
   if (table && (session.cursors.any_reads(table->tree) || session.block.portals().any_reads(table->tree))) {
     fail(sqlstate::object_in_use, R"(table "{}" is being used by active queries in this session)",
          table->name);
@@ -15,9 +15,9 @@ std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view 
   return table;
 }
 
-std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name,
+std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name, LockMode mode,
                                         bool may_be_missing) {
-  std::shared_ptr<const Table> table = lock_owner(session, name.schema, name.name);
+  std::shared_ptr<const Table> table = lock_owner(session, name.schema, name.name, mode);
   if (table && table->name != name.name) fail_not_a_table(name.name);
   if (!table && !may_be_missing) fail_undefined_table(name);
   return table;

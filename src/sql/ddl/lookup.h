@@ -9,12 +9,12 @@
 
 namespace spillway::sql {
 
-// The table to which the name belongs, locked exclusively. Null if there is none.
-std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view schema,
-                                        std::string_view name);
+// The table to which the name belongs, locked in mode `alter` at least. Null if there is none.
+std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view schema, std::string_view name,
+                                        LockMode mode);
 
 // Fails unless the name is that of a table. Null if it is missing and `may_be_missing`.
-std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name,
+std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name, LockMode mode,
                                         bool may_be_missing = false);
 
 // For IF NOT EXISTS: claims the name, or tells the client that it is taken.

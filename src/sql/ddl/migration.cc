@@ -3,158 +3,164 @@
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
-#include "sql/executor/operators/sorter.h"
+#include "sql/ddl/online/online_build.h"
 #include "sql/executor/session_state.h"
-#include "sql/planner/table_rules.h"
-#include "sql/rows/index_format.h"
-#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
 
-using RowVisitor = absl::FunctionRef<void(Bytes key, Value* row)>;
+// Fields that are no longer used take a little room in every row, until a rewrite drops them.
+constexpr size_t most_fields = 2 * max_columns;
 
-// The row has room for `width` columns.
-void for_each_row(Execution& execution, const Table& table, size_t width, RowVisitor visit_row) {
-  const RowReader reader(table);
-  std::vector<Value> row(width);
-  Cursor cursor = or_fail(execution.transaction().scan_for_update(table.tree));
-  while (or_fail(cursor.next())) {
-    check_for_interrupts();
-    reader.read(cursor.key(), cursor.value(), row.data());
-    visit_row(cursor.key(), row.data());
-  }
+ObjectId primary_key_id(const Table& table) {
+  return table.primary_key() == nullptr ? ObjectId{} : table.primary_key()->id;
 }
 
-// `index` is what two records with one key would violate.
-void fill_tree(Execution& execution, TreeId tree, Sorter& sorter, const Table& table, const Index* index) {
-  std::string previous;
-  for (sorter.finish(); sorter.next();) {
-    const auto& [key, value] = sorter.record();
-    if (key == previous) {
-      SqlError error(sqlstate::unique_violation,
-                     fmt::format(R"(could not create unique index "{}")", index->name));
-      error.table = table.name;
-      error.constraint = index->name;
-      throw error;
-    }
-    or_fail(execution.transaction().put(tree, key, value));
-    previous = key;
-  }
-}
-
-bool snapshot_shows_latest_rows(Execution& execution, const Table& table) {
-  if (execution.session().block.options().isolation == Isolation::read_committed) return true;
-  Cursor latest = or_fail(execution.transaction().scan_for_update(table.tree));
-  Cursor seen = or_fail(execution.transaction().scan(table.tree));
-  while (true) {
-    check_for_interrupts();
-    const bool has_row = or_fail(latest.next());
-    Result<bool> sees_row = seen.next();
-    if (sees_row.status().is(Code::conflict) || or_fail(std::move(sees_row)) != has_row) return false;
-    if (!has_row) return true;
-    if (seen.key() != latest.key() || seen.value() != latest.value()) return false;
-  }
-}
-
-void build_index(Execution& execution, const Table& table, Index& index) {
-  index.tree = or_fail(execution.transaction().create_tree());
-  Sorter sorter(execution);
-  std::string index_key;
-  for_each_row(execution, table, table.columns.size(), [&](Bytes key, const Value* row) {
-    encode_index_key(table, index, row, key, index_key);
-    sorter.add(index_key, index_value(index, key));
-  });
-  fill_tree(execution, index.tree, sorter, table, &index);
-  if (!snapshot_shows_latest_rows(execution, table)) {
-    execution.session().block.note_index_ahead_of_snapshot(index.tree);
-  }
-}
-
-class Migration {
- public:
-  Migration(Execution& execution, const Table& old, Table& table, Planner& planner)
-      : execution_(execution), old_(old), table_(table), writer_(plan_writer(table, planner)) {
-    for (const Column& column : added_columns()) defaults_.push_back(plan_default(column, planner));
-  }
-
-  void run() {
-    const bool gains_key = old_.primary_key() == nullptr && table_.primary_key() != nullptr;
-    if (gains_key || std::ranges::any_of(
-                         defaults_, [](const Expression* value) { return value->depends_on.is_volatile; })) {
-      return rewrite();
-    }
-    const bool lacks_values = !set_backfills();
-    if (lacks_values || table_.checks.size() > old_.checks.size()) {
-      for_each_extended_row(
-          [&](Bytes /*key*/, const Value* row) { writer_.check_constraints(execution_, row); });
-    }
-  }
-
- private:
-  std::span<Column> added_columns() { return std::span(table_.columns).subspan(old_.columns.size()); }
-
-  // False if a column that must not be NULL gets none, which only an empty table can bear.
-  bool set_backfills() {
-    Evaluation evaluate(execution_);
-    bool all_set = true;
-    auto value = defaults_.begin();
-    for (Column& column : added_columns()) {
-      const Value backfill = evaluate(**value++);
-      all_set &= !backfill.is_null() || !column.not_null;
-      column.backfill = stored_form(column, backfill);
-    }
-    return all_set;
-  }
-
-  void for_each_extended_row(RowVisitor visit_row) {
-    Evaluation evaluate(execution_);
-    for_each_row(execution_, old_, table_.columns.size(), [&](Bytes key, Value* row) {
-      evaluate.reset();
-      for (size_t i = 0; i < defaults_.size(); ++i) row[old_.columns.size() + i] = evaluate(*defaults_[i]);
-      visit_row(key, row);
-    });
-  }
-
-  void rewrite() {
-    Sorter sorter(execution_);
-    const RowBuffers& encoded = execution_.buffers();
-    for_each_extended_row([&](Bytes /*key*/, const Value* row) {
-      writer_.encode_new(execution_, row);
-      if (table_.primary_key() != nullptr) check_key_size(*table_.primary_key(), encoded.key);
-      sorter.add(encoded.key, encoded.value);
-    });
-    table_.tree = or_fail(execution_.transaction().create_tree());
-    fill_tree(execution_, table_.tree, sorter, table_, table_.primary_key());
-    drop_trees(execution_.transaction(), old_);
-    for (Index& index : table_.indexes) index.tree = {};
-    for (Column& column : table_.columns) column.backfill.clear();
-  }
-
-  Execution& execution_;
-  const Table& old_;
-  Table& table_;
-  TableWriter writer_;
-  std::vector<const Expression*> defaults_;
-};
-
-}  // namespace
-
-void migrate(Execution& execution, const Table* old, Table& table, Planner& planner) {
+void settle_row_ids(Execution& execution, Table& table) {
   if (table.primary_key() != nullptr) {
     table.row_ids = nullptr;
   } else if (!table.row_ids) {
     table.row_ids = execution.session().catalog.catalog().new_counter(1);
   }
-  if (old == nullptr) {
-    table.tree = or_fail(execution.transaction().create_tree());
-  } else {
-    Migration(execution, *old, table, planner).run();
-  }
+}
+
+// An index whose keys have no room for a NULL that is now allowed has to be built anew.
+void settle_index_formats(Table& table) {
   for (Index& index : table.indexes) {
-    if (index.is_primary()) index.tree = table.tree;
-    if (index.tree == TreeId{}) build_index(execution, table, index);
+    const auto may_be_null = [&](const IndexColumn& part) { return !table.columns[part.column].not_null; };
+    for (const IndexColumn& part : index.columns) {
+      if (may_be_null(part) && !part.is_nullable) index.tree = {};
+    }
+    if (index.tree != TreeId{}) continue;
+    for (IndexColumn& part : index.columns) part.is_nullable = may_be_null(part);
   }
+}
+
+class Migration {
+ public:
+  Migration(Execution& execution, const Alteration& alteration, Table& table)
+      : execution_(execution),
+        transaction_(execution.transaction()),
+        alteration_(alteration),
+        table_(table) {}
+
+  void run(Planner& planner) {
+    settle_row_ids(execution_, table_);
+    if (needs_rewrite()) {
+      forget_storage();
+    } else {
+      adapt_fields();
+    }
+    settle_index_formats(table_);
+    // Such a value is drawn once for each row (RC1), so no row may change afterwards.
+    if (any_origin([](const Dependencies& uses) { return uses.is_volatile && uses.columns; })) lock();
+
+    RowConversion conversion(execution_, old(), table_, alteration_.origins, planner);
+    if (conversion.has_work()) {
+      BuildRegistry::Progress progress(execution_.session().catalog.catalog().builds(), subject());
+      assign(build_online(execution_, old().tree, conversion, alteration_.final_mode, progress));
+    }
+    lock();
+    drop_unused_trees();
+  }
+
+ private:
+  const Table& old() const { return alteration_.old; }
+  void lock() { or_fail(transaction_.lock_tree(old().tree, alteration_.final_mode)); }
+
+  bool any_origin(absl::FunctionRef<bool(const Dependencies&)> test) const {
+    return std::ranges::any_of(alteration_.origins, [&](const ColumnOrigin& origin) {
+      return origin.value != nullptr && test(origin.value->depends_on);
+    });
+  }
+
+  bool needs_rewrite() const {
+    const auto is_converted = [](const ColumnOrigin& origin) {
+      return origin.column && origin.value != nullptr;
+    };
+    return primary_key_id(old()) != primary_key_id(table_) ||
+           std::ranges::any_of(alteration_.origins, is_converted) ||
+           any_origin([](const Dependencies& uses) { return uses.is_volatile; }) ||
+           old().fields.size() > most_fields;
+  }
+
+  void forget_storage() {
+    table_.tree = {};
+    for (Index& index : table_.indexes) index.tree = {};
+    table_.fields = fresh_fields(table_);
+  }
+
+  // The rows stay as they are, so fields may only be retired and appended (W2 in sql/rows/row_format.h).
+  void adapt_fields() {
+    const std::span<const ColumnOrigin> origins = alteration_.origins;
+    std::vector<Field> appended;
+    table_.fields = old().fields;
+    for (Field& field : table_.fields) {
+      const auto origin = std::ranges::find(origins, field.column, &ColumnOrigin::column);
+      if (origin == origins.end()) {
+        field = {.type = field.type, .is_nullable = field.is_nullable, .is_retired = true};
+        continue;
+      }
+      field.column = static_cast<uint16_t>(origin - origins.begin());
+      if (field.is_retired || can_hold(field, table_.columns[field.column])) continue;
+      field.is_retired = true;
+      appended.push_back(fresh_field(table_, field.column));
+    }
+    Evaluation evaluate(execution_);
+    for (uint16_t position = 0; position < origins.size(); ++position) {
+      if (origins[position].column) continue;
+      Field& field = appended.emplace_back(fresh_field(table_, position));
+      // A column that must not be NULL, and has no default, gets no backfill. Only an empty table can bear
+      // that.
+      field.backfill = stored_form(field, evaluate(*origins[position].value));
+    }
+    table_.fields.insert(table_.fields.end(), appended.begin(), appended.end());
+  }
+
+  BuildSubject subject() const {
+    const auto built = std::ranges::find(table_.indexes, TreeId{}, &Index::tree);
+    return {execution_.session().backend_id(), std::string(alteration_.command), table_.id,
+            built == table_.indexes.end() ? ObjectId{} : built->id};
+  }
+
+  // In the order of RowConversion's targets.
+  void assign(std::span<const TreeId> trees) {
+    auto next = trees.begin();
+    if (table_.tree == TreeId{}) table_.tree = *next++;
+    for (Index& index : table_.indexes) {
+      if (index.tree == TreeId{}) index.tree = index.is_primary() ? table_.tree : *next++;
+    }
+  }
+
+  void drop_unused_trees() {
+    if (table_.tree != old().tree) return drop_trees(transaction_, old());
+    for (const Index& index : old().indexes) {
+      if (std::ranges::count(table_.indexes, index.tree, &Index::tree) == 0) {
+        or_fail(transaction_.drop_tree(index.tree));
+      }
+    }
+  }
+
+  Execution& execution_;
+  Transaction& transaction_;
+  const Alteration& alteration_;
+  Table& table_;
+};
+
+}  // namespace
+
+void create_storage(Execution& execution, Table& table) {
+  settle_row_ids(execution, table);
+  settle_index_formats(table);
+  table.fields = fresh_fields(table);
+  table.tree = or_fail(execution.transaction().create_tree());
+  for (Index& index : table.indexes) {
+    index.tree = index.is_primary() ? table.tree : or_fail(execution.transaction().create_tree());
+  }
+}
+
+void migrate(Execution& execution, const Alteration& alteration, Table& table, Planner& planner) {
+  Migration(execution, alteration, table).run(planner);
 }
 
 void drop_trees(Transaction& transaction, const Table& table) {

@@ -1,15 +1,27 @@
-// Making a table's stored rows and indexes agree with its new definition.
-//   M1. It reads the latest rows under the table's exclusive lock, whatever the isolation level.
-//   M2. Its memory is bounded: what it writes goes through a Sorter, and so arrives in key order.
-//   M3. Adding a column touches no row, unless each row needs a value of its own.
+// Making a table's stored rows and indexes agree with its new definition (docs/schema-changes.md).
+//   MG1. It goes by the latest rows, whatever the isolation level.
+//   MG2. It reads no row unless there is an index to build or a constraint to check, and rewrites none unless
+//   the
+//        primary key changes or each row needs a value of its own. Whatever it does with rows, it does
+//        online.
 #pragma once
 
-#include "sql/planner/planner.h"
+#include "sql/ddl/row_conversion.h"
 
 namespace spillway::sql {
 
-// `old` is null for a new table. Gives `table` the trees, backfills and row ids that it lacks.
-void migrate(Execution& execution, const Table* old, Table& table, Planner& planner);
+// How a statement changes a table that exists.
+struct Alteration {
+  std::string_view command;
+  const Table& old;
+  std::span<const ColumnOrigin> origins;  // One for each column of the new table.
+  LockMode final_mode;                    // In which the table is locked afterwards, at the least.
+};
+
+// These give `table` the trees, the fields and the row ids that it lacks.
+void create_storage(Execution& execution, Table& table);
+// The caller has locked the table in mode `alter`. An index without a tree is built.
+void migrate(Execution& execution, const Alteration& alteration, Table& table, Planner& planner);
 
 // Destroys the trees of a table and of its indexes.
 void drop_trees(Transaction& transaction, const Table& table);

@@ -7,7 +7,6 @@
 #include "sql/ddl/migration.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/tree.h"
-#include "sql/parser/identifiers.h"
 #include "sql/planner/table_rules.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/name.h"
@@ -42,13 +41,14 @@ TableDraft::TableDraft(Execution& execution, std::string_view new_name) : execut
 }
 
 TableDraft::TableDraft(Execution& execution, std::shared_ptr<const Table> old)
-    : execution_(execution), old_(std::move(old)), table_(*old_) {}
+    : execution_(execution), old_(std::move(old)), table_(*old_) {
+  for (size_t position = 0; position < table_.columns.size(); ++position) {
+    origins_.push_back({.column = static_cast<uint16_t>(position)});
+  }
+}
 
 void TableDraft::add_column(const ast::ColumnDef& definition) {
-  if (table_.find_column(definition.name)) {
-    fail(sqlstate::duplicate_column, R"(column "{}" of relation "{}" already exists)", definition.name,
-         table_.name);
-  }
+  require_unused_column_name(definition.name);
   if (table_.columns.size() == max_columns) {
     fail(sqlstate::too_many_columns, "tables can have at most {} columns", max_columns);
   }
@@ -60,12 +60,17 @@ void TableDraft::add_column(const ast::ColumnDef& definition) {
   if (column.sequence) {
     column.sequence->name = choose_name(column.name, "seq", true);
     column.sequence->counter = execution_.session().catalog.catalog().new_counter(column.sequence->start);
-    if (column.identity == Identity::none) {
-      column.default_text = fmt::format("nextval('{}'::regclass)", quote_identifier(column.sequence->name));
-    }
+    if (column.identity == Identity::none) column.default_text = next_value_text(*column.sequence);
   }
   for (const ast::ConstraintDef& constraint : definition.constraints) add_constraint(constraint);
+  if (old_) origins_.push_back({.value = plan_default(column, planner_)});
   table_.columns.push_back(std::move(column));
+}
+
+void TableDraft::require_unused_column_name(std::string_view name) const {
+  check_column_name(name);
+  if (!table_.find_column(name)) return;
+  fail(sqlstate::duplicate_column, R"(column "{}" of relation "{}" already exists)", name, table_.name);
 }
 
 void TableDraft::add_index(std::string_view name, IndexKind kind, std::vector<IndexColumn> columns) {
@@ -99,9 +104,21 @@ void TableDraft::add_index(std::string_view name, IndexKind kind, std::vector<In
   table_.indexes.insert(place, std::move(index));
 }
 
-void TableDraft::finish() {
+void TableDraft::create() {
+  add_constraints();
+  create_storage(execution_, table_);
+  execution_.session().catalog.store(std::move(table_));
+}
+
+void TableDraft::alter(std::string_view command, LockMode final_mode) {
+  add_constraints();
+  validate_constraints();
+  migrate(execution_, {command, *old_, origins_, final_mode}, table_, planner_);
+  execution_.session().catalog.store(std::move(table_));
+}
+
+void TableDraft::add_constraints() {
   using Kind = ast::ConstraintDef::Kind;
-  for (const ast::ConstraintDef* constraint : constraints_) reject(constraint->not_valid, "NOT VALID");
   for (const Kind kind : {Kind::check, Kind::primary_key, Kind::unique}) {
     for (const ast::ConstraintDef* constraint : constraints_) {
       if (constraint->kind != kind) continue;
@@ -113,8 +130,6 @@ void TableDraft::finish() {
     }
   }
   std::ranges::sort(table_.checks, {}, &Check::name);
-  migrate(execution_, old_.get(), table_, planner_);
-  execution_.session().catalog.store(std::move(table_));
 }
 
 void TableDraft::add_check(const ast::ConstraintDef& constraint) {
@@ -128,7 +143,8 @@ void TableDraft::add_check(const ast::ConstraintDef& constraint) {
   if (name.empty()) name = choose_name(columns.size() == 1 ? *columns.begin() : "", "check", false);
   if (has_constraint(name)) fail_duplicate_constraint(name);
   table_.checks.push_back({execution_.session().catalog.catalog().new_id(), name,
-                           stored_text(*constraint.condition, bound, execution_.time())});
+                           stored_text(*constraint.condition, bound, execution_.time()),
+                           !constraint.not_valid || !old_});
 }
 
 void TableDraft::add_key(const ast::ConstraintDef& constraint) {

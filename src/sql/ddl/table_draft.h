@@ -1,5 +1,5 @@
-// TableDraft is a table's definition while CREATE or ALTER is changing it. It checks each addition
-// and names what has no name, as PostgreSQL does. Nothing is stored until finish().
+// TableDraft is a table's definition while CREATE or ALTER is changing it. It checks each change
+// and names what has no name, as PostgreSQL does. Nothing is stored until create() or alter().
 #pragma once
 
 #include <memory>
@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/catalog/table.h"
+#include "sql/ddl/row_conversion.h"
 #include "sql/executor/execution.h"
 #include "sql/planner/planner.h"
 
@@ -21,19 +22,40 @@ class TableDraft {
   const Table& table() const { return table_; }
 
   void add_column(const ast::ColumnDef& definition);
-  // It takes effect in finish(), since it may name columns that come later.
+  // It takes effect at the end, since it may name columns that come later.
   void add_constraint(const ast::ConstraintDef& constraint) { constraints_.push_back(&constraint); }
   void add_index(std::string_view name, IndexKind kind, std::vector<IndexColumn> columns);
 
-  // Brings the table's rows and indexes into line, and stores the definition.
-  void finish();
+  // ---- For a table that exists (table_draft_changes.cc)
+
+  void drop_column(std::string_view name);
+  void rename_column(std::string_view old_name, std::string_view new_name);
+  void set_type(const ast::SetColumnType& change);
+  void set_default(const ast::SetColumnDefault& change);
+  void set_not_null(const ast::SetColumnNotNull& change);
+  bool has_constraint(std::string_view name) const;
+  void drop_constraint(std::string_view name);
+  void rename_constraint(std::string_view old_name, std::string_view new_name);
+  // It takes effect at the end, since it may name a constraint of the same statement.
+  void validate_constraint(std::string_view name) { validations_.push_back(name); }
+  void rename_table(std::string_view name);
+
+  // ---- These bring the rows and indexes into line, and store the definition
+
+  void create();
+  void alter(std::string_view command, LockMode final_mode);
 
  private:
+  void add_constraints();
+  void validate_constraints();
   void add_check(const ast::ConstraintDef& constraint);
   void add_key(const ast::ConstraintDef& constraint);
   std::vector<IndexColumn> key_columns(const ast::ConstraintDef& constraint) const;
 
-  bool has_constraint(std::string_view name) const;
+  void rename_in_checks(std::string_view old_name, std::string_view new_name);
+  bool mentions(const Check& check, size_t column);
+  [[noreturn]] void fail_undefined_constraint(std::string_view name) const;
+  void require_unused_column_name(std::string_view name) const;
   [[noreturn]] void fail_duplicate_constraint(std::string_view name) const;
   bool try_claim(std::string_view name);
   void claim(std::string_view name);
@@ -43,6 +65,8 @@ class TableDraft {
   std::shared_ptr<const Table> old_;
   Table table_;
   std::vector<const ast::ConstraintDef*> constraints_;
+  std::vector<std::string_view> validations_;
+  std::vector<ColumnOrigin> origins_;  // One for each column, if the table exists.
 
   // Defaults and checks are bound once here, to find their mistakes.
   Plan scratch_;

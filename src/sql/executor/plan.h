@@ -37,7 +37,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::unique_ptr<Command> command;
   std::vector<Type> parameter_types;
   size_t slots = 0;
-  std::vector<TreeId> tables;  // To be locked before it runs.
+  std::vector<TreeId> tables;          // To be locked before it runs.
+  std::vector<TreeId> written_tables;  // Those of them that it may change.
   std::vector<const Expression*> foldable;
   std::vector<KeyHint> hints;               // Known from the parameters alone.
   std::vector<uint32_t> hinted_parameters;  // Those that the hints use.

@@ -83,7 +83,10 @@ void SessionState::require_runnable(const Plan& plan) const {
 bool SessionState::lock_tables(const Plan& plan) {
   Status locked;
   for (auto table = plan.tables.begin(); table != plan.tables.end() && locked.ok(); ++table) {
-    locked = transaction.lock_tree(*table, LockMode::shared);
+    // An index build ends while there are readers, so a writer must be known as one before it trusts its
+    // plan.
+    const bool writes = std::ranges::count(plan.written_tables, *table) > 0;
+    locked = transaction.lock_tree(*table, writes ? LockMode::write : LockMode::shared);
   }
   if (!locked.is(Code::not_found)) or_fail(locked);
   catalog.refresh();

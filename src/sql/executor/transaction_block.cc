@@ -85,11 +85,6 @@ void TransactionBlock::adopt_settings() {
   options_ = wanted;
 }
 
-void TransactionBlock::require_readable(TreeId index) const {
-  if (std::ranges::count(indexes_ahead_of_snapshot_, index) == 0) return;
-  sql::fail(Status(Code::conflict, "the index was built from rows that are newer than the snapshot"));
-}
-
 void TransactionBlock::require_writable(std::string_view statement) const {
   if (!options_.read_only) return;
   sql::fail(sqlstate::read_only_sql_transaction, "cannot execute {} in a read-only transaction", statement);
@@ -138,7 +133,7 @@ void TransactionBlock::end() {
   state_ = State::none;
   has_queried_ = false;
   marks_.clear();
-  indexes_ahead_of_snapshot_.clear();
+  catalog_.forget_snapshot();
   revoked_users_.clear();
   portals_.end_all();
 }

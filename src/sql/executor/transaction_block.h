@@ -49,11 +49,8 @@ class TransactionBlock {
   // After a setting has changed, which may have been a mode of this transaction.
   void adopt_settings();
   void note_query() { has_queried_ = true; }
-  // An index that this transaction builds holds the latest rows, which its snapshot may not.
-  void note_index_ahead_of_snapshot(TreeId index) { indexes_ahead_of_snapshot_.push_back(index); }
   // That user's sessions end if this commits.
   void note_revocation(std::string user) { revoked_users_.push_back(std::move(user)); }
-  void require_readable(TreeId index) const;
   void require_writable(std::string_view statement) const;
   void require_block(std::string_view statement) const;
   void forbid_block(std::string_view statement) const;
@@ -88,7 +85,6 @@ class TransactionBlock {
   int64_t start_time_ = 0;
   Portals portals_;
   std::vector<Mark> marks_;
-  std::vector<TreeId> indexes_ahead_of_snapshot_;
   std::vector<std::string> revoked_users_;
 };
 

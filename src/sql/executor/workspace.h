@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "base/memory_budget.h"
-#include "io/disk.h"
+#include "io/environment.h"
 #include "sql/executor/scan_queue.h"
 #include "sql/executor/temporary_space.h"
 
@@ -17,15 +17,19 @@ namespace spillway::sql {
 
 class Workspace {
  public:
-  Workspace(io::Disk& disk, std::string directory, uint64_t file_bytes, size_t total_bytes)
-      : temporary_space_(disk, std::move(directory), file_bytes), memory_(total_bytes) {}
+  Workspace(io::Environment& environment, std::string directory, uint64_t file_bytes, size_t total_bytes)
+      : workers_(environment),
+        temporary_space_(environment.disk(), std::move(directory), file_bytes),
+        memory_(total_bytes) {}
 
+  io::WorkerSet& workers() { return workers_; }  // For a statement that works in parallel.
   TemporarySpace& temporary_space() { return temporary_space_; }
   ScanQueue& scan_queue() { return scan_queue_; }
 
  private:
   friend class MemoryGrant;
 
+  io::WorkerSet& workers_;
   TemporarySpace temporary_space_;
   ScanQueue scan_queue_;
   MemoryBudget memory_;

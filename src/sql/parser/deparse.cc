@@ -43,7 +43,10 @@ constexpr SqlSyntax sql_syntaxes[] = {
 
 class Deparser {
  public:
-  explicit Deparser(const Respellings& respellings) : respellings_(respellings) {}
+  using Renaming = std::pair<std::string_view, std::string_view>;
+
+  explicit Deparser(const Respellings& respellings, std::optional<Renaming> renaming = {})
+      : respellings_(respellings), renaming_(std::move(renaming)) {}
 
   std::string text_of(const ast::Expr& expression) && {
     put(&expression);
@@ -66,7 +69,10 @@ class Deparser {
     }
   }
 
-  void operator()(const ast::ColumnRef& node) { put_name({node.schema, node.table, node.column}); }
+  void operator()(const ast::ColumnRef& node) {
+    if (!renaming_) return put_name({node.schema, node.table, node.column});
+    put_name({node.column == renaming_->first ? renaming_->second : node.column});
+  }
 
   void operator()(const ast::TypeCast& node) {
     write("CAST(", node.operand, " AS ", node.type.name);
@@ -197,6 +203,7 @@ class Deparser {
   }
 
   const Respellings& respellings_;
+  const std::optional<Renaming> renaming_;
   std::string text_;
   size_t parts_ = 0;
 };
@@ -208,6 +215,11 @@ std::string deparse_expression(const ast::Expr& expression, const Respellings& r
   // The brackets may make it too deep for the parser, and then nothing could ever be written to the table.
   const ParseTree readable("SELECT " + text);
   return text;
+}
+
+std::string deparse_renaming_column(const ast::Expr& expression, std::string_view old_name,
+                                    std::string_view new_name) {
+  return Deparser({}, Deparser::Renaming(old_name, new_name)).text_of(expression);
 }
 
 }  // namespace spillway::sql

@@ -205,6 +205,7 @@ AccessPath best_index(const TableSlots& slots, Expressions conditions, std::span
   const PathBuilder builder(slots, conditions);
   AccessPath best{.remaining = {conditions.begin(), conditions.end()}};
   for (const Index& index : slots.table->indexes) {
+    if (index.is_hidden) continue;
     AccessPath path = builder.through(index, order);
     if (path.rank() > best.rank()) best = std::move(path);
   }

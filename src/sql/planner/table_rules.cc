@@ -3,6 +3,7 @@
 #include "sql/executor/sequences.h"
 #include "sql/expression/tree.h"
 #include "sql/parser/deparse.h"
+#include "sql/parser/identifiers.h"
 #include "sql/planner/clause.h"
 #include "sql/types/codecs/codec.h"
 
@@ -42,6 +43,13 @@ const Expression* bind_check(const ast::Expr& expression, const Table& table, Pl
   return CheckClause(planner, names, "CHECK").bind_condition(&expression);
 }
 
+const Expression* bind_conversion(const ast::Expr& expression, const Table& old, const Column& column,
+                                  Planner& planner) {
+  const Names names(old.name, columns_of(old, 0, planner.arena()));
+  const Expression* value = CheckClause(planner, names, "transform expressions").bind(expression);
+  return planner.binder().assign(value, column.type, column.name);
+}
+
 std::string stored_text(const ast::Expr& written, const Expression& bound, const TimeContext& time) {
   Respellings respellings;
   sql::visit(bound, [&](const Expression& node) {
@@ -57,7 +65,8 @@ std::string stored_text(const ast::Expr& written, const Expression& bound, const
 }
 
 const Expression* plan_default(const Column& column, Planner& planner) {
-  if (column.sequence) {
+  if (column.sequence &&
+      (column.identity != Identity::none || column.default_text == next_value_text(*column.sequence))) {
     const auto& next = planner.plan().externals.emplace_back(std::make_unique<NextValue>(*column.sequence));
     return make_external(*next, "nextval", column.type, {}, planner.arena());
   }
@@ -65,11 +74,19 @@ const Expression* plan_default(const Column& column, Planner& planner) {
   return planner.fold(bind_default(StoredExpression(column.default_text).node(), column, planner));
 }
 
+std::string next_value_text(const Sequence& sequence) {
+  return fmt::format("nextval('{}'::regclass)", quote_identifier(sequence.name));
+}
+
+const Expression* plan_check(const Check& check, const Table& table, Planner& planner) {
+  return planner.fold(bind_check(StoredExpression(check.text).node(), table, planner));
+}
+
 TableWriter plan_writer(const Table& table, Planner& planner) {
+  planner.plan().written_tables.push_back(table.tree);
   std::vector<const Expression*> checks;
-  for (const Check& check : table.checks) {
-    checks.push_back(planner.fold(bind_check(StoredExpression(check.text).node(), table, planner)));
-  }
+  checks.reserve(table.checks.size());
+  for (const Check& check : table.checks) checks.push_back(plan_check(check, table, planner));
   return {table, std::move(checks)};
 }
 

@@ -25,12 +25,19 @@ const Expression* bind_default(const ast::Expr& expression, const Column& column
 // Over a frame that is just the table's row.
 const Expression* bind_check(const ast::Expr& expression, const Table& table, Planner& planner);
 
+// What ALTER COLUMN ... TYPE gives `column`, over a frame that is just the old table's row.
+const Expression* bind_conversion(const ast::Expr& expression, const Table& old, const Column& column,
+                                  Planner& planner);
+
 // The text to keep in the catalog. A literal such as '2024-01-01' or 'now' is read once, here, so that
 // it means the same to sessions in other time zones and at later times.
 std::string stored_text(const ast::Expr& written, const Expression& bound, const TimeContext& time);
 
 // What the column gets when a statement gives it no value.
 const Expression* plan_default(const Column& column, Planner& planner);
+// The default that makes a column serial.
+std::string next_value_text(const Sequence& sequence);
+const Expression* plan_check(const Check& check, const Table& table, Planner& planner);
 TableWriter plan_writer(const Table& table, Planner& planner);
 
 // The position of a column that a statement names. Fails with 42703.

@@ -19,7 +19,7 @@ void invert_from(size_t start, std::string& key) {
 
 KeyField key_field(const Table& table, const IndexColumn& column) {
   const Column& definition = table.columns[column.column];
-  return {definition.type, !definition.not_null, column.descending, column.nulls_first};
+  return {definition.type, column.is_nullable, column.descending, column.nulls_first};
 }
 
 void append_key(const KeyField& field, Value value, std::string& key) {

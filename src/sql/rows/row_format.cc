@@ -21,14 +21,35 @@ std::span<const IndexColumn> key_columns(const Table& table) {
   return primary_key == nullptr ? std::span<const IndexColumn>() : primary_key->columns;
 }
 
-std::vector<StoredField> stored_fields(const Table& table) {
-  std::vector<StoredField> fields;
-  for (size_t position = 0; position < table.columns.size(); ++position) {
-    const Column& column = table.columns[position];
-    const bool in_key = std::ranges::count(key_columns(table), position, &IndexColumn::column) > 0;
-    if (in_key && order_of(column.type).recovery.value != KeyRecovery::impossible) continue;
-    fields.push_back({static_cast<uint16_t>(position), storage_of(column.type), !column.not_null});
+// So many zeros read as a NULL, a zero or an empty string.
+uint8_t blank_bytes_of(const Field& field) {
+  if (field.is_nullable) return 1;
+  switch (storage_of(field.type)) {
+    case Storage::one_byte:
+    case Storage::sized:
+      return 1;
+    case Storage::two_bytes:
+      return sizeof(int16_t);
+    case Storage::four_bytes:
+      return sizeof(int32_t);
+    case Storage::eight_bytes:
+      return sizeof(int64_t);
+    case Storage::sixteen_bytes:
+      return wide_bytes;
+    case Storage::numeric:
+      return sizeof(uint16_t) + sizeof(int64_t);
   }
+  __builtin_unreachable();
+}
+
+StoredField stored_field(const Field& field) {
+  return {field.column, storage_of(field.type), field.is_nullable,
+          field.is_retired ? blank_bytes_of(field) : uint8_t{0}};
+}
+
+std::vector<StoredField> stored_fields(const Table& table) {
+  std::vector<StoredField> fields(table.fields.size());
+  std::ranges::transform(table.fields, fields.begin(), stored_field);
   return fields;
 }
 
@@ -146,10 +167,18 @@ void RowFormat::encode_key(const Value* row, std::string& key) const {
 
 void RowFormat::encode_value(const Value* row, std::string& value) const {
   size_t most_bytes = 0;
-  for (const StoredField field : fields_) most_bytes += most_stored_bytes(row[field.column]);
+  for (const StoredField field : fields_) {
+    most_bytes += field.blank_bytes > 0 ? field.blank_bytes : most_stored_bytes(row[field.column]);
+  }
   value.resize(most_bytes);
   char* at = value.data();
-  for (const StoredField field : fields_) put_field(at, field, row[field.column]);
+  for (const StoredField field : fields_) {
+    if (field.blank_bytes > 0) [[unlikely]] {
+      at = std::fill_n(at, field.blank_bytes, '\0');
+    } else {
+      put_field(at, field, row[field.column]);
+    }
+  }
   value.resize(at - value.data());
 }
 
@@ -159,7 +188,10 @@ RowReader::RowReader(const Table& table, const std::vector<bool>& wanted)
     key_steps_.push_back({column.column, order_of(table.columns[column.column].type).recovery.value});
   }
   while (!key_steps_.empty() && !wanted[key_steps_.back().column]) key_steps_.pop_back();
-  while (!fields_.empty() && !wanted[fields_.back().column]) fields_.pop_back();
+  const auto is_wanted = [&](StoredField field) {
+    return field.column != Field::no_column && wanted[field.column];
+  };
+  while (!fields_.empty() && !is_wanted(fields_.back())) fields_.pop_back();
 }
 
 void RowReader::read(Bytes key, Bytes value, Value* row) const {
@@ -167,10 +199,16 @@ void RowReader::read(Bytes key, Bytes value, Value* row) const {
   const char* at = value.data();
   const char* const end = at + value.size();
   auto field = fields_.begin();
-  for (; field != fields_.end() && at != end; ++field) row[field->column] = take_field(at, *field);
+  for (; field != fields_.end() && at != end; ++field) {
+    const Value taken = take_field(at, *field);
+    if (field->column != Field::no_column) [[likely]] {
+      row[field->column] = taken;
+    }
+  }
   for (; field != fields_.end(); ++field) {
-    at = table_->columns[field->column].backfill.data();
-    row[field->column] = take_field(at, *field);
+    const std::string& backfill = table_->fields[field - fields_.begin()].backfill;
+    at = backfill.data();
+    if (!backfill.empty()) row[field->column] = take_field(at, *field);
   }
 }
 
@@ -197,12 +235,16 @@ void encode_row_id(int64_t row_id, std::string& key) {
   append_key({.type = TypeId::int8, .nullable = false}, Value::of_integer(row_id), key);
 }
 
-std::string stored_form(const Column& column, Value value) {
+std::string stored_form(const Field& field, Value value) {
   std::string bytes(most_stored_bytes(value), 0);
   char* at = bytes.data();
-  put_field(at, {0, storage_of(column.type), !column.not_null}, value);
+  put_field(at, stored_field(field), value);
   bytes.resize(at - bytes.data());
   return bytes;
+}
+
+bool can_hold(const Field& field, const Column& column) {
+  return storage_of(field.type) == storage_of(column.type) && (field.is_nullable || column.not_null);
 }
 
 }  // namespace spillway::sql

@@ -1,7 +1,12 @@
 // A row as the engine stores it (docs/sql-storage.md): its primary key, and a value that holds the
-// other columns in their declared order.
+// other columns, in the table's fields.
 //   W1. Changing a number or a time moves no other byte, so its redo is a small patch.
-//   W2. A value may end early. The columns that it lacks were added later, and have their backfill.
+//   W2. A value may end early. The fields that it lacks were added later, and have their backfill. No field
+//   ever
+//       moves or changes its form. One that is no longer wanted is retired, and new rows fill it with zeros.
+//   W3. A column that outgrows its field, as from int to bigint, gets a second one at the end. Fields are
+//   read
+//       in order, so the later one counts in the rows that have it.
 #pragma once
 
 #include <cstdint>
@@ -20,6 +25,7 @@ struct StoredField {
   uint16_t column;
   Storage storage;
   bool nullable;
+  uint8_t blank_bytes = 0;  // Zero unless it is retired.
 };
 
 class RowFormat {
@@ -61,7 +67,9 @@ class RowReader {
 // The key of a row in a table without a primary key.
 void encode_row_id(int64_t row_id, std::string& key);
 
-// For Column::backfill.
-std::string stored_form(const Column& column, Value value);
+// For Field::backfill. Empty for a NULL that the field cannot hold.
+std::string stored_form(const Field& field, Value value);
+// Whether each value of the column fits the field. Its type must be the field's, or have the same Values.
+bool can_hold(const Field& field, const Column& column);
 
 }  // namespace spillway::sql

@@ -34,8 +34,8 @@ TEST(RowFormat, EveryTypeComesBackExactlyFromAKeyAndFromAValue) {
 }
 
 TEST(RowFormat, ChangingANumberMovesNoOtherByte) {
-  const Table table{
-      .columns = {{"name", TypeId::text}, {"balance", TypeId::int8}, {"profile", TypeId::text}}};
+  Table table{.columns = {{"name", TypeId::text}, {"balance", TypeId::int8}, {"profile", TypeId::text}}};
+  table.fields = fresh_fields(table);
   const auto encoded = [&](int64_t balance) {
     const Value row[] = {Value::of_bytes("alice"), Value::of_integer(balance),
                          Value::of_bytes("a long profile")};

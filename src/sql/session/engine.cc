@@ -23,7 +23,7 @@ Engine::Engine(io::Environment& environment, Database& database, const EngineOpt
     : database_(database),
       catalog_(std::make_unique<Catalog>(database)),
       plans_(std::make_unique<PlanCache>()),
-      workspace_(std::make_unique<Workspace>(environment.disk(), options.temporary_directory,
+      workspace_(std::make_unique<Workspace>(environment, options.temporary_directory,
                                              options.temporary_file_bytes, options.total_memory_bytes)),
       sessions_(std::make_unique<ActivityRegistry>(environment.worker_count())),
       monitor_(std::make_unique<ActivityMonitor>(environment, *sessions_, *catalog_)) {

@@ -76,8 +76,11 @@ class StatementPlanner {
   template <typename Parsed>
   CommandPointer ddl(std::string_view tag, void (*run)(const Parsed&, Execution&), const Parsed& node) {
     planner_.plan().writes_as = tag;
-    planner_.plan().is_query = true;
-    return make_action(tag, [run, &node](Execution& execution) { run(node, execution); });
+    // It takes no snapshot before it needs one. That of a build of hours would grow too old.
+    return make_action(tag, [run, &node](Execution& execution) {
+      execution.session().block.note_query();
+      run(node, execution);
+    });
   }
 
   const ast::Stmt& statement_;

@@ -36,7 +36,10 @@ Status SqlClients::open() {
   if (setup_.wallets == 0) return {};
   Session session{io::Random(machine_.random())};
   RETURN_IF_ERROR(machine_.run([&] { return create_table(session); }));
+  RETURN_IF_ERROR(machine_.run([&] { return create_entries(session); }));
   for (size_t count = 0; count < client_count; ++count) machine_.start([this] { work(); });
+  machine_.start([this] { migrate_now_and_then(); });
+  for (size_t count = 0; count < 2; ++count) machine_.start([this] { write_during_migrations(); });
   return {};
 }
 
@@ -44,6 +47,7 @@ Status SqlClients::close_and_audit() {
   if (setup_.wallets == 0) return {};
   is_closed_ = true;
   Session session{io::Random(machine_.random())};
+  RETURN_IF_ERROR(machine_.run([&] { return audit_entries(session); }));
   return machine_.run([&] { return audit(session); });
 }
 
@@ -73,7 +77,8 @@ Status SqlClients::connect(Session& session) {
 }
 
 // Fails as outcome_unknown unless the server has said what became of the statements.
-Result<std::string> SqlClients::run(Session& session, const std::string& statements, bool only_reads) {
+Result<std::string> SqlClients::run(Session& session, const std::string& statements, bool only_reads,
+                                    std::string_view fair_error) {
   if (!session.connection) RETURN_IF_ERROR(connect(session));
   const bool must_be_served = bank_.must_keep_serving() && session.was_answered;
   session.connection->send(pgwire::query_message(statements));
@@ -82,6 +87,9 @@ Result<std::string> SqlClients::run(Session& session, const std::string& stateme
   const bool is_connected = has(replies, "Z(");
   session.was_answered = is_connected && (session.was_answered || bank_.must_keep_serving());
   if (is_connected && !has(replies, "E(")) return replies;
+
+  if (is_connected && has(replies, fmt::format("E(ERROR {}", fair_error)))
+    return Status(Code::unavailable, replies);
 
   const bool is_due_to_rival =
       has(replies, "E(ERROR 40") || (has(replies, "E(ERROR 72000") && setup_.has_short_history());

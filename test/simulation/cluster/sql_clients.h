@@ -1,12 +1,13 @@
 // SqlClients work on a table of wallets from a machine of their own, through PostgreSQL's protocol. They find
 // the primary as libpq does, by trying each node. The Model judges what they are told, as it does for
-// tellers.
+// tellers. In a second table, of entries, they change the schema beside their writes (migrations.cc).
 #pragma once
 
 #include <map>
 #include <optional>
 
 #include "cluster.h"
+#include "io/tasks/sync.h"
 #include "pgwire/testing/test_client.h"
 
 namespace spillway::simulation {
@@ -32,7 +33,8 @@ class SqlClients {
 
   void work();
   Status connect(Session& session);
-  Result<std::string> run(Session& session, const std::string& statements, bool only_reads = false);
+  Result<std::string> run(Session& session, const std::string& statements, bool only_reads = false,
+                          std::string_view fair_error = "none");
   // The query gives the id, the writer and the balance of `count` wallets. `reader` is nobody if it only
   // reads.
   Result<Balances> read(Session& session, TransactionNumber reader, const std::string& query, size_t count);
@@ -44,6 +46,13 @@ class SqlClients {
   Status look_up(Session& session);
   Status audit(Session& session);
 
+  Status create_entries(Session& session);
+  void migrate_now_and_then();
+  void write_during_migrations();
+  Status migrate(Session& session);
+  Status write_entries(Session& session);
+  Status audit_entries(Session& session);
+
   const Setup& setup_;
   Cluster& cluster_;
   Bank& bank_;
@@ -51,6 +60,7 @@ class SqlClients {
   Tally& tally_;
   io::Machine& machine_;
   bool is_closed_ = false;
+  io::Event is_migrating_;
 };
 
 }  // namespace spillway::simulation

@@ -93,9 +93,7 @@ class Entries {
 class IndexedRows {
  public:
   IndexedRows(const Scan& scan, Execution& execution)
-      : scan_(scan), execution_(execution), entries_(scan, execution) {
-    execution.session().block.require_readable(scan.tree());
-  }
+      : scan_(scan), execution_(execution), entries_(scan, execution) {}
 
   void start(EvaluationContext& context) {
     entries_.start(context);

@@ -46,7 +46,13 @@ class Upserter {
       key = buffers_.key;
       return update_.lock.acquire(execution_, key, buffers_.locked_value);
     }
-    execution_.session().block.require_readable(index.tree);
+    if (lock_row_of_entry(index, key)) return true;
+    // Trying again would not help: the index has a row that the snapshot will never show.
+    if (index.is_hidden) fail(Status(Code::conflict, "the index is newer than the transaction's snapshot"));
+    return false;
+  }
+
+  bool lock_row_of_entry(const Index& index, std::string& key) {
     if (!or_fail(execution_.transaction().get(index.tree, buffers_.index_key, key))) return false;
     if (!update_.lock.acquire(execution_, key, buffers_.locked_value)) return false;
     encode_index_key(table_, index, execution_.frame() + update_.change.old_row, key, buffers_.old_index_key);

@@ -1,0 +1,96 @@
+// ALTER TABLE.
+
+#include "sql/ddl/lookup.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/table_draft.h"
+
+namespace spillway::sql {
+namespace {
+
+// As in PostgreSQL, the actions of one statement are not carried out in the order in which they are written.
+enum class Pass : uint8_t { drops, types, columns, others };
+
+Pass pass_of(const ast::AlterAction& action) {
+  const auto* const new_default = action.as<ast::SetColumnDefault>();
+  const auto* const nullability = action.as<ast::SetColumnNotNull>();
+  if (action.is<ast::DropColumn>() || action.is<ast::DropConstraint>() ||
+      (new_default != nullptr && new_default->value == nullptr) ||
+      (nullability != nullptr && !nullability->not_null)) {
+    return Pass::drops;
+  }
+  if (action.is<ast::SetColumnType>()) return Pass::types;
+  return action.is<ast::AddColumn>() ? Pass::columns : Pass::others;
+}
+
+// One method for each kind of action.
+class Alterer {
+ public:
+  Alterer(TableDraft& draft, SessionState& session) : draft_(draft), session_(session) {}
+
+  void operator()(const ast::AddColumn& action) {
+    if (!action.if_not_exists || !has_column(action.column.name)) return draft_.add_column(action.column);
+    skip(sqlstate::duplicate_column, "column", action.column.name, "already exists");
+  }
+
+  void operator()(const ast::DropColumn& action) {
+    if (!action.if_exists || has_column(action.column)) return draft_.drop_column(action.column);
+    skip(sqlstate::successful_completion, "column", action.column, "does not exist");
+  }
+
+  void operator()(const ast::DropConstraint& action) {
+    if (!action.if_exists || draft_.has_constraint(action.constraint)) {
+      return draft_.drop_constraint(action.constraint);
+    }
+    skip(sqlstate::successful_completion, "constraint", action.constraint, "does not exist");
+  }
+
+  void operator()(const ast::AddConstraint& action) { draft_.add_constraint(action.constraint); }
+  void operator()(const ast::ValidateConstraint& action) { draft_.validate_constraint(action.constraint); }
+  void operator()(const ast::SetColumnType& action) { draft_.set_type(action); }
+  void operator()(const ast::SetColumnDefault& action) { draft_.set_default(action); }
+  void operator()(const ast::SetColumnNotNull& action) { draft_.set_not_null(action); }
+
+  void operator()(const ast::Rename& action) {
+    switch (action.kind) {
+      case ast::Rename::Kind::table:
+        return draft_.rename_table(action.new_name);
+      case ast::Rename::Kind::column:
+        return draft_.rename_column(action.old_name, action.new_name);
+      case ast::Rename::Kind::constraint:
+        return draft_.rename_constraint(action.old_name, action.new_name);
+    }
+  }
+
+ private:
+  bool has_column(std::string_view name) const { return draft_.table().find_column(name).has_value(); }
+
+  void skip(SqlState state, std::string_view kind, std::string_view name, std::string_view reason) {
+    session_.notice(
+        NoticeLevel::notice, state,
+        fmt::format(R"({} "{}" of relation "{}" {}, skipping)", kind, name, draft_.table().name, reason));
+  }
+
+  TableDraft& draft_;
+  SessionState& session_;
+};
+
+}  // namespace
+
+void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  std::shared_ptr<const Table> table =
+      lock_table(session, statement.table, LockMode::alter, statement.if_exists);
+  if (!table) {
+    return session.notice(NoticeLevel::notice, sqlstate::successful_completion,
+                          fmt::format(R"(relation "{}" does not exist, skipping)", statement.table.name));
+  }
+  TableDraft draft(execution, std::move(table));
+  for (const Pass pass : {Pass::drops, Pass::types, Pass::columns, Pass::others}) {
+    for (const ast::AlterAction& action : statement.actions) {
+      if (pass_of(action) == pass) action.visit(Alterer(draft, session));
+    }
+  }
+  draft.alter("ALTER TABLE", LockMode::exclusive);
+}
+
+}  // namespace spillway::sql

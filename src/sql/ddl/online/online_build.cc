@@ -1,0 +1,281 @@
+#include "sql/ddl/online/online_build.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/check.h"
+#include "io/tasks/sync.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/ddl/online/entry_batch.h"
+#include "sql/ddl/online/helper_tasks.h"
+
+namespace spillway::sql {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t wanted_ranges = 256;
+constexpr size_t ranges_for_a_helper = 4;
+constexpr size_t most_helpers = 4;
+constexpr size_t samples_of_a_range = 8;
+constexpr uint64_t entries_worth_helpers = 256;
+constexpr io::Duration pause_between_steps = 5ms;
+
+// How long the last round may take (OB1). If the changes come about as fast as they can be written, the
+// rounds never get that short. So that the statement ends all the same, each setback makes it a little more
+// lenient.
+class Patience {
+ public:
+  io::Duration for_last_round() const { return limit_; }
+  void note_setback() { limit_ = limit_.load() + limit_.load() / 16; }
+
+ private:
+  std::atomic<io::Duration> limit_{60ms};
+};
+
+class OnlineBuild {
+ public:
+  OnlineBuild(Execution& execution, TreeId table, Derivation& derivation, BuildRegistry::Progress& progress)
+      : execution_(execution),
+        transaction_(execution.transaction()),
+        table_(table),
+        derivation_(derivation),
+        progress_(progress),
+        feed_(or_fail(transaction_.follow_tree(table))),
+        helpers_(execution) {}
+
+  std::vector<TreeId> run(LockMode final_mode) {
+    while (trees_.size() < derivation_.targets().size()) trees_.push_back(or_fail(transaction_.load_tree()));
+    plan_work();
+    const Savepoint unlocked = or_fail(transaction_.savepoint());
+    const auto wake_session = [this] {
+      is_ready_.set();
+      is_over_.set();
+    };
+    helpers_.start([this] { follow(); }, wake_session);
+    helpers_.start([this] { build(); }, wake_session);
+    while (!try_to_finish(final_mode)) or_fail(transaction_.rollback_to(unlocked));
+    helpers_.join();
+    helpers_.rethrow_failure();
+    or_fail(transaction_.release(unlocked));
+
+    std::vector<TreeId> adopted;
+    adopted.reserve(trees_.size());
+    for (TreeLoader& tree : trees_) adopted.push_back(or_fail(transaction_.adopt_tree(std::move(tree))));
+    return adopted;
+  }
+
+ private:
+  using Entries = std::vector<Derivation::Entry>;
+
+  // The session's task numbers the times that it holds the table.
+  static constexpr uint64_t not_held = 0;
+  static constexpr uint64_t finished = UINT64_MAX;
+
+  // ---- The session's task
+
+  void plan_work() {
+    split_keys_ = or_fail(feed_.split_keys(wanted_ranges));
+    progress_.ranges_total = range_count();
+    if (derivation_.is_parallel()) {
+      const size_t affordable = std::clamp<size_t>(helpers_.worker_count() / 2, 2, most_helpers);
+      scanners_ = std::clamp<size_t>(range_count() / ranges_for_a_helper, 1, affordable);
+    }
+    if (scanners_ > 1 && !trees_.empty()) choose_boundaries();
+    batch_ = new_batch();
+  }
+
+  void choose_boundaries() {
+    const std::unique_ptr<Derivation::Mapper> mapper = derivation_.new_mapper();
+    Entries entries(trees_.size());
+    // Of each target as many, with the first bytes of their keys. That is enough to order most of them.
+    constexpr size_t kept_bytes = 64;
+    std::vector<std::string> places;
+    const size_t stride = 1 + trees_.size() / samples_of_a_range;
+    for (size_t index = 0; index < range_count(); index += stride) {
+      ChangeFeed::Scan scan = feed_.scan(range(index));
+      const std::span<const Cursor::Row> rows = or_fail(scan.next_batch());
+      for (const Cursor::Row& row : rows.first(std::min(rows.size(), samples_of_a_range))) {
+        mapper->map(row.key, row.value, entries);
+        for (size_t target = 0; target < entries.size(); ++target) {
+          if (!entries[target].exists) continue;
+          places.push_back(EntryBatch::place_of(target, Bytes(entries[target].key).substr(0, kept_bytes)));
+        }
+      }
+    }
+    std::ranges::sort(places);
+    for (size_t part = 1; part < scanners_ && !places.empty(); ++part) {
+      boundaries_.push_back(places[places.size() * part / scanners_]);
+    }
+  }
+
+  // On failure the table may be locked, and must be let go.
+  bool try_to_finish(LockMode mode) {
+    CHECK(mode >= LockMode::sole_writer);  // OB2.
+    require(is_ready_.wait(io::no_deadline));
+    progress_.phase = BuildPhase::waiting_for_lock;
+    require(transaction_.lock_tree(table_, mode));
+
+    uint64_t hold = ++holds_;
+    hold_ = hold;
+    next_round_.wake();
+    const Status waited = is_over_.wait(io::after(patience_.for_last_round()));
+    require(waited.is(Code::timed_out) ? Status() : waited);
+    is_ready_.reset();
+    if (!hold_.compare_exchange_strong(hold, not_held)) return true;
+    helpers_.rethrow_failure();  // It may have set the event that has just been reset.
+    patience_.note_setback();
+    progress_.phase = BuildPhase::catching_up;
+    return false;
+  }
+
+  // A helper's failure shows here as a cancellation (HT1).
+  void require(const Status& status) {
+    helpers_.rethrow_failure();
+    or_fail(status);
+  }
+
+  // ---- The task that follows the log
+
+  void follow() {
+    while (is_over_.wait(io::after(pause_between_steps)).is(Code::timed_out)) {
+      const std::lock_guard held(feed_mutex_);
+      take_in_changes();
+    }
+  }
+
+  // Up to the present. The caller holds the mutex.
+  void take_in_changes() {
+    EntryBatch::Inlet inlet(*batch_);
+    for (bool is_present = false; !is_present;) {
+      is_present = or_fail(feed_.begin_step());
+      ++step_;
+      while (const ChangeFeed::Change* change = or_fail(feed_.next_change())) note_change(*change, inlet);
+    }
+    inlet.flush();
+  }
+
+  void note_change(const ChangeFeed::Change& change, EntryBatch::Inlet& inlet) {
+    if (change.before) change_mapper_->map(change.key, *change.before, before_);
+    if (change.after) change_mapper_->map(change.key, *change.after, after_);
+    for (size_t target = 0; target < trees_.size(); ++target) {
+      const bool had_entry = change.before && before_[target].exists;
+      const bool has_entry = change.after && after_[target].exists;
+      if (had_entry && has_entry && before_[target] == after_[target]) continue;
+      if (had_entry) inlet.remove(step_, target, change.key, before_[target].key);
+      if (has_entry) inlet.add(step_, target, change.key, after_[target]);
+    }
+  }
+
+  // ---- The task that builds, and its helpers
+
+  void build() {
+    progress_.phase = BuildPhase::scanning;
+    helpers_.run_all(scanners_, [this](size_t /*scanner*/) { scan(); });
+    progress_.phase = BuildPhase::loading;
+    io::Duration previous = run_round(EntryBatch::Trees::empty);
+    progress_.phase = BuildPhase::catching_up;
+    while (true) {
+      next_round_.reset();
+      uint64_t hold = hold_;
+      const io::Duration time = run_round(EntryBatch::Trees::filled);
+      // The end of a fold would be waited for with the table locked, if the table is then dropped.
+      const bool is_busy = feed_.is_busy();
+      if (hold != not_held && !is_busy && hold_.compare_exchange_strong(hold, finished))
+        return is_over_.set();
+
+      const bool is_short = time <= patience_.for_last_round() / 2;
+      if (is_short && !is_busy) is_ready_.set();
+      if (!is_short && !is_busy && time >= previous) patience_.note_setback();
+      previous = time;
+      if (is_short) next_round_.wait(io::after(pause_between_steps)).ignore();
+    }
+  }
+
+  void scan() {
+    const std::unique_ptr<Derivation::Mapper> mapper = derivation_.new_mapper();
+    Entries entries(trees_.size());
+    EntryBatch::Inlet inlet(*batch_);
+    for (size_t index = next_range_++; index < range_count(); index = next_range_++) {
+      ChangeFeed::Scan scan = feed_.scan(range(index));
+      for (auto rows = or_fail(scan.next_batch()); !rows.empty(); rows = or_fail(scan.next_batch())) {
+        for (const Cursor::Row& row : rows) {
+          mapper->map(row.key, row.value, entries);
+          for (size_t target = 0; target < entries.size(); ++target) {
+            if (entries[target].exists) inlet.add(EntryBatch::scanned, target, row.key, entries[target]);
+          }
+        }
+      }
+      ++progress_.ranges_done;
+    }
+    inlet.flush();
+  }
+
+  // Brings the trees up to the moment of the call. Returns how long that took.
+  io::Duration run_round(EntryBatch::Trees state) {
+    const io::Instant start = io::now();
+    std::unique_lock held(feed_mutex_);
+    take_in_changes();
+    const std::unique_ptr<EntryBatch> batch = std::exchange(batch_, new_batch());
+    held.unlock();
+
+    progress_.entries_total += batch->size();
+    const auto write = [&](size_t partition) {
+      batch->write(partition, trees_, state, progress_.entries_done);
+    };
+    if (batch->size() >= entries_worth_helpers) {
+      helpers_.run_all(batch->partition_count(), write);
+    } else {
+      for (size_t partition = 0; partition < batch->partition_count(); ++partition) write(partition);
+    }
+    return io::now() - start;
+  }
+
+  size_t range_count() const { return split_keys_.size() + 1; }
+  KeyRange range(size_t index) const {
+    return {index == 0 ? Bytes() : split_keys_[index - 1],
+            index == split_keys_.size() ? std::nullopt : std::optional<Bytes>(split_keys_[index])};
+  }
+  std::unique_ptr<EntryBatch> new_batch() const {
+    return std::make_unique<EntryBatch>(execution_, derivation_, boundaries_);
+  }
+
+  Execution& execution_;
+  Transaction& transaction_;
+  const TreeId table_;
+  Derivation& derivation_;
+  BuildRegistry::Progress& progress_;
+
+  ChangeFeed feed_;
+  std::vector<TreeLoader> trees_;
+  std::vector<std::string> split_keys_;
+  std::atomic<size_t> next_range_ = 0;
+  size_t scanners_ = 1;
+  EntryBatch::Boundaries boundaries_;
+
+  io::Mutex feed_mutex_;               // Guards the steps of the feed, and the next five.
+  std::unique_ptr<EntryBatch> batch_;  // It is not replaced before the scan has ended.
+  EntryBatch::Step step_ = EntryBatch::scanned;
+  const std::unique_ptr<Derivation::Mapper> change_mapper_ = derivation_.new_mapper();
+  Entries before_ = Entries(derivation_.targets().size());
+  Entries after_ = Entries(derivation_.targets().size());
+
+  Patience patience_;
+  uint64_t holds_ = 0;
+  // A round is the last if this had the same number before it and after it (OB2).
+  std::atomic<uint64_t> hold_ = not_held;
+  io::Event is_ready_;  // The rounds have become short.
+  io::Event is_over_;
+  io::Wakeup next_round_;
+
+  HelperTasks helpers_;
+};
+
+}  // namespace
+
+std::vector<TreeId> build_online(Execution& execution, TreeId table, Derivation& derivation,
+                                 LockMode final_mode, BuildRegistry::Progress& progress) {
+  return OnlineBuild(execution, table, derivation, progress).run(final_mode);
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,27 @@
+// The long part of a schema change, beside the traffic (docs/schema-changes.md). Helpers scan the table and
+// sort what it gives, while one task follows the log for what others commit meanwhile. All of that is written
+// in a first round. Each later round writes what was committed during the one before, until they are short.
+//   OB1. Nobody waits for it, except during the last round. That is given a few dozen milliseconds. If it
+//   takes
+//        longer, the table is let go, and the round was not the last after all.
+//   OB2. The last round begins once no other transaction is writing to the table, and none can begin to. So
+//   the
+//        trees agree with the table as the transaction will commit it.
+//   OB3. Until it returns, the trees belong to nothing. A failure or a crash leaves none of their pages in
+//   use.
+#pragma once
+
+#include <vector>
+
+#include "sql/catalog/progress.h"
+#include "sql/ddl/online/derivation.h"
+#include "sql/executor/execution.h"
+
+namespace spillway::sql {
+
+// Returns the transaction's new trees, one for each target, with the table locked in `final_mode`. That must
+// exclude other writers.
+std::vector<TreeId> build_online(Execution& execution, TreeId table, Derivation& derivation,
+                                 LockMode final_mode, BuildRegistry::Progress& progress);
+
+}  // namespace spillway::sql

@@ -1,0 +1,179 @@
+// The methods of TableDraft that change or remove what a table has.
+
+#include <algorithm>
+
+#include "sql/ddl/columns.h"
+#include "sql/ddl/table_draft.h"
+#include "sql/expression/tree.h"
+#include "sql/parser/deparse.h"
+#include "sql/planner/table_rules.h"
+
+namespace spillway::sql {
+namespace {
+
+bool has_part(const Index& index, size_t column) {
+  return std::ranges::count(index.columns, column, &IndexColumn::column) > 0;
+}
+
+// Whether each value of the one type is the same Value of the other, and has the same key.
+bool is_widening(Type from, Type to) {
+  if (is_integer(from) && is_integer(to)) return declared_size(from) <= declared_size(to);
+  const auto is_text = [](Type type) { return type.is(TypeId::text) || type.is(TypeId::varchar); };
+  if (from.id != to.id && !(is_text(from) && is_text(to))) return false;
+  if (from == to) return true;
+  if (to.modifier == Type::no_modifier) return true;
+  if (from.modifier == Type::no_modifier) return false;
+  if (to.is(TypeId::numeric)) {
+    return numeric_scale(from) == numeric_scale(to) && numeric_precision(from) <= numeric_precision(to);
+  }
+  const bool is_time = to.is(TypeId::timestamp) || to.is(TypeId::timestamp_tz);
+  return (to.is(TypeId::varchar) || is_time) && from.modifier <= to.modifier;
+}
+
+// A sequence that ended where its column's type did ends where the new type does.
+void fit_sequence(Sequence& sequence, Type from, Type to) {
+  reject(!is_integer(to), "giving a serial or identity column a type other than an integer");
+  const auto largest = [](Type type) { return INT64_MAX >> (64 - 8 * declared_size(type)); };
+  if (sequence.maximum == largest(from) || sequence.maximum > largest(to)) sequence.maximum = largest(to);
+  if (sequence.minimum == -largest(from) - 1 || sequence.minimum < -largest(to) - 1) {
+    sequence.minimum = -largest(to) - 1;
+  }
+}
+
+void refuse_identity(const Column& column, const Table& table) {
+  if (column.identity == Identity::none) return;
+  fail(sqlstate::syntax_error, R"(column "{}" of relation "{}" is an identity column)", column.name,
+       table.name);
+}
+
+}  // namespace
+
+void TableDraft::drop_column(std::string_view name) {
+  const size_t position = target_column(table_, name);
+  std::erase_if(table_.checks, [&](const Check& check) { return mentions(check, position); });
+  std::erase_if(table_.indexes, [&](const Index& index) { return has_part(index, position); });
+  for (Index& index : table_.indexes) {
+    for (IndexColumn& part : index.columns) part.column -= part.column > position ? 1 : 0;
+  }
+  table_.columns.erase(table_.columns.begin() + static_cast<ptrdiff_t>(position));
+  origins_.erase(origins_.begin() + static_cast<ptrdiff_t>(position));
+}
+
+bool TableDraft::mentions(const Check& check, size_t column) {
+  bool is_found = false;
+  sql::visit(*bind_check(StoredExpression(check.text).node(), table_, planner_), [&](const Expression& node) {
+    is_found |= node.kind == ExpressionKind::column && node.index == column;
+    return true;
+  });
+  return is_found;
+}
+
+void TableDraft::rename_column(std::string_view old_name, std::string_view new_name) {
+  const size_t position = target_column(table_, old_name);
+  require_unused_column_name(new_name);
+  rename_in_checks(old_name, new_name);
+  table_.columns[position].name = new_name;
+}
+
+void TableDraft::rename_in_checks(std::string_view old_name, std::string_view new_name) {
+  for (Check& check : table_.checks) {
+    check.text = deparse_renaming_column(StoredExpression(check.text).node(), old_name, new_name);
+  }
+}
+
+void TableDraft::set_type(const ast::SetColumnType& change) {
+  const size_t position = target_column(table_, change.column);
+  Column& column = table_.columns[position];
+  ColumnOrigin& origin = origins_[position];
+  const Type from = old_->columns[*origin.column].type;
+  if (origin.value != nullptr || column.type != from) {
+    fail(sqlstate::feature_not_supported, R"(cannot alter type of column "{}" twice)", column.name);
+  }
+  column.type = read_column_type(change.type);
+  if (column.sequence) fit_sequence(*column.sequence, from, column.type);
+
+  const Expression* const kept = make_column(*origin.column, from, column.name, planner_.arena());
+  const Expression* const value = change.using_value != nullptr
+                                      ? bind_conversion(*change.using_value, *old_, column, planner_)
+                                      : planner_.binder().coerce(kept, column.type, Coercion::assignment);
+  if (value == nullptr) {
+    fail(sqlstate::datatype_mismatch, R"(column "{}" cannot be cast automatically to type {})", column.name,
+         to_string(column.type.unmodified()));
+  }
+  // Migration tools write USING c::type even where it says nothing.
+  const Expression* operand = value;
+  while (operand->kind == ExpressionKind::cast && is_widening(operand->argument(0).type, operand->type)) {
+    operand = &operand->argument(0);
+  }
+  const bool is_kept = operand->kind == ExpressionKind::column && operand->index == *origin.column;
+  if (!is_kept || !is_widening(from, column.type)) origin.value = planner_.fold(value);
+
+  // The default must still make sense.
+  if (!column.sequence && !column.default_text.empty()) {
+    const StoredExpression written(column.default_text);
+    bind_default(written.node(), column, planner_);
+  }
+}
+
+void TableDraft::set_default(const ast::SetColumnDefault& change) {
+  Column& column = table_.columns[target_column(table_, change.column)];
+  refuse_identity(column, table_);
+  column.default_text.clear();
+  if (const ast::Expr* written = change.value) {
+    column.default_text = stored_text(*written, *bind_default(*written, column, planner_), execution_.time());
+  }
+}
+
+void TableDraft::set_not_null(const ast::SetColumnNotNull& change) {
+  const size_t position = target_column(table_, change.column);
+  Column& column = table_.columns[position];
+  if (!change.not_null) {
+    refuse_identity(column, table_);
+    if (table_.primary_key() != nullptr && has_part(*table_.primary_key(), position)) {
+      fail(sqlstate::invalid_table_definition, R"(column "{}" is in a primary key)", column.name);
+    }
+  }
+  column.not_null = change.not_null;
+}
+
+void TableDraft::drop_constraint(std::string_view name) {
+  if (!has_constraint(name)) fail_undefined_constraint(name);
+  std::erase_if(table_.checks, [&](const Check& check) { return check.name == name; });
+  std::erase_if(table_.indexes,
+                [&](const Index& index) { return index.is_constraint() && index.name == name; });
+}
+
+void TableDraft::rename_constraint(std::string_view old_name, std::string_view new_name) {
+  if (!has_constraint(old_name)) fail_undefined_constraint(old_name);
+  const auto check = std::ranges::find(table_.checks, old_name, &Check::name);
+  if (check == table_.checks.end()) claim(new_name);
+  if (has_constraint(new_name)) fail_duplicate_constraint(new_name);
+  (check != table_.checks.end() ? check->name
+                                : std::ranges::find(table_.indexes, old_name, &Index::name)->name) = new_name;
+}
+
+void TableDraft::validate_constraints() {
+  for (const std::string_view name : validations_) {
+    if (!has_constraint(name)) fail_undefined_constraint(name);
+    const auto check = std::ranges::find(table_.checks, name, &Check::name);
+    if (check == table_.checks.end()) {
+      fail(sqlstate::wrong_object_type,
+           R"(constraint "{}" of relation "{}" is not a foreign key or check constraint)", name, table_.name);
+    }
+    check->is_valid = true;
+  }
+  // A new type may have left one without an operator.
+  for (const Check& check : table_.checks) bind_check(StoredExpression(check.text).node(), table_, planner_);
+}
+
+void TableDraft::rename_table(std::string_view name) {
+  claim(name);
+  rename_in_checks({}, {});
+  table_.name = name;
+}
+
+void TableDraft::fail_undefined_constraint(std::string_view name) const {
+  fail(sqlstate::undefined_object, R"(constraint "{}" of relation "{}" does not exist)", name, table_.name);
+}
+
+}  // namespace spillway::sql
