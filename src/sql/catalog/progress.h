@@ -16,6 +16,7 @@ enum class BuildPhase : uint8_t { initializing, scanning, loading, catching_up, 
 // What is being done. It does not change while it is.
 struct BuildSubject {
   int32_t backend_id = 0;
+  std::string user;
   std::string command;
   ObjectId table{};
   ObjectId index{};  // The first that is built, if any.

@@ -14,7 +14,7 @@ constexpr uint8_t newest_format = 3;
 // The layout that formats 1 and 2 imply. They keep each backfill with its column.
 void give_plain_layout(Table& table, std::span<const std::string> backfills) {
   table.fields = fresh_fields(table);
-  for (Field& field : table.fields) field.backfill = backfills[field.column];
+  for (RowField& field : table.fields) field.backfill = backfills[field.column];
   for (Index& index : table.indexes) {
     for (IndexColumn& key : index.columns) key.is_nullable = !table.columns.at(key.column).not_null;
   }
@@ -22,7 +22,7 @@ void give_plain_layout(Table& table, std::span<const std::string> backfills) {
 
 std::vector<std::string> backfills_by_column(const Table& table) {
   std::vector<std::string> backfills(table.columns.size());
-  for (const Field& field : table.fields) {
+  for (const RowField& field : table.fields) {
     if (!field.is_retired) backfills[field.column] = field.backfill;
   }
   return backfills;
@@ -120,12 +120,12 @@ void put_check(Encoder& out, const Check& check) {
 
 Check get_check(Decoder& in) { return {in.get<ObjectId>(), get_string(in), get_string(in)}; }
 
-void put_field(Encoder& out, const Field& field) {
+void put_field(Encoder& out, const RowField& field) {
   out.put(field.column).put(field.type.id).put(field.type.modifier).put<uint8_t>(field.is_nullable);
   out.put<uint8_t>(field.is_retired).put_sized(field.backfill);
 }
 
-Field get_field(Decoder& in) {
+RowField get_field(Decoder& in) {
   return {
       in.get<uint16_t>(), {in.get<TypeId>(), in.get<int32_t>()}, get_flag(in), get_flag(in), get_string(in)};
 }

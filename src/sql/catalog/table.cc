@@ -33,9 +33,9 @@ std::vector<std::string_view> Table::relation_names() const {
   return names;
 }
 
-std::vector<Field> fresh_fields(const Table& table) {
+std::vector<RowField> fresh_fields(const Table& table) {
   const Index* const primary_key = table.primary_key();
-  std::vector<Field> fields;
+  std::vector<RowField> fields;
   for (uint16_t position = 0; const Column& column : table.columns) {
     const bool is_in_key = primary_key != nullptr &&
                            std::ranges::count(primary_key->columns, position, &IndexColumn::column) > 0;
@@ -47,7 +47,7 @@ std::vector<Field> fresh_fields(const Table& table) {
   return fields;
 }
 
-Field fresh_field(const Table& table, uint16_t column) {
+RowField fresh_field(const Table& table, uint16_t column) {
   return {
       .column = column, .type = table.columns[column].type, .is_nullable = !table.columns[column].not_null};
 }

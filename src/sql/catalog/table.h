@@ -45,10 +45,10 @@ struct Column {
 };
 
 // A place in the value of a stored row (sql/rows/row_format.h).
-struct Field {
+struct RowField {
   static constexpr uint16_t no_column = UINT16_MAX;
 
-  bool operator==(const Field&) const = default;
+  bool operator==(const RowField&) const = default;
 
   uint16_t column = no_column;  // A position in Table::columns, unless that column was dropped.
   Type type;                    // The column's when the field was made.
@@ -104,7 +104,7 @@ struct Table {
   std::string name;
   TreeId tree{};
   std::vector<Column> columns;
-  std::vector<Field> fields;
+  std::vector<RowField> fields;
   std::vector<Index> indexes;        // The primary key, if there is one, comes first.
   std::vector<Check> checks;         // By name, the order in which they are tried.
   std::shared_ptr<Counter> row_ids;  // Gives the keys of a table without a primary key.
@@ -113,7 +113,7 @@ struct Table {
 };
 
 // As a new table has them: one for each column that cannot be read back from the row's key.
-std::vector<Field> fresh_fields(const Table& table);
-Field fresh_field(const Table& table, uint16_t column);
+std::vector<RowField> fresh_fields(const Table& table);
+RowField fresh_field(const Table& table, uint16_t column);
 
 }  // namespace spillway::sql

@@ -93,9 +93,9 @@ class Migration {
   // The rows stay as they are, so fields may only be retired and appended (W2 in sql/rows/row_format.h).
   void adapt_fields() {
     const std::span<const ColumnOrigin> origins = alteration_.origins;
-    std::vector<Field> appended;
+    std::vector<RowField> appended;
     table_.fields = old().fields;
-    for (Field& field : table_.fields) {
+    for (RowField& field : table_.fields) {
       const auto origin = std::ranges::find(origins, field.column, &ColumnOrigin::column);
       if (origin == origins.end()) {
         field = {.type = field.type, .is_nullable = field.is_nullable, .is_retired = true};
@@ -109,7 +109,7 @@ class Migration {
     Evaluation evaluate(execution_);
     for (uint16_t position = 0; position < origins.size(); ++position) {
       if (origins[position].column) continue;
-      Field& field = appended.emplace_back(fresh_field(table_, position));
+      RowField& field = appended.emplace_back(fresh_field(table_, position));
       // A column that must not be NULL, and has no default, gets no backfill. Only an empty table can bear
       // that.
       field.backfill = stored_form(field, evaluate(*origins[position].value));
@@ -119,7 +119,8 @@ class Migration {
 
   BuildSubject subject() const {
     const auto built = std::ranges::find(table_.indexes, TreeId{}, &Index::tree);
-    return {execution_.session().backend_id(), std::string(alteration_.command), table_.id,
+    return {execution_.session().backend_id(), execution_.settings().user().name,
+            std::string(alteration_.command), table_.id,
             built == table_.indexes.end() ? ObjectId{} : built->id};
   }
 

@@ -69,7 +69,7 @@ class RowConversion::RowMapper final : public Mapper {
   }
 
   void draw(std::string& encoded) {
-    for (const Field& field : conversion_.drawn_layout_.fields) {
+    for (const RowField& field : conversion_.drawn_layout_.fields) {
       row_[field.column] = field.column < table_.columns.size()
                                ? conversion_.origins_[field.column].value->evaluate(context_)
                                : Value::of_integer(static_cast<int64_t>(table_.row_ids->take()));
@@ -185,7 +185,7 @@ void RowConversion::find_new_constraints(Planner& planner) {
   bool converts = false;
   for (uint16_t position = 0; const ColumnOrigin& origin : origins_) {
     converts |= origin.column && origin.value != nullptr;
-    const auto is_filled_in = [&](const Field& field) {
+    const auto is_filled_in = [&](const RowField& field) {
       return field.column == position && !field.is_nullable && !field.backfill.empty();
     };
     const bool is_known = origin.value == nullptr ? old_.columns[*origin.column].not_null

@@ -111,6 +111,12 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
   // The default must still make sense.
   if (!column.sequence && !column.default_text.empty()) {
     const StoredExpression written(column.default_text);
+    const Expression* const as_it_was = bind_default(written.node(), old_->columns[*origin.column], planner_);
+    const bool is_null = as_it_was->kind == ExpressionKind::constant && as_it_was->constant.is_null();
+    if (!is_null && planner_.binder().coerce(as_it_was, column.type, Coercion::assignment) == nullptr) {
+      fail(sqlstate::datatype_mismatch, R"(default for column "{}" cannot be cast automatically to type {})",
+           column.name, to_string(column.type.unmodified()));
+    }
     bind_default(written.node(), column, planner_);
   }
 }

@@ -43,7 +43,7 @@ std::vector<size_t> DefinitionWriter::columns_of(const Check& check) const {
 }
 
 std::string DefinitionWriter::constraint(const Check& check) const {
-  return fmt::format("CHECK ({})", condition_of(check));
+  return fmt::format("CHECK ({}){}", condition_of(check), check.is_valid ? "" : " NOT VALID");
 }
 
 std::string DefinitionWriter::constraint(const Index& index) const {

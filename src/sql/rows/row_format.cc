@@ -22,7 +22,7 @@ std::span<const IndexColumn> key_columns(const Table& table) {
 }
 
 // So many zeros read as a NULL, a zero or an empty string.
-uint8_t blank_bytes_of(const Field& field) {
+uint8_t blank_bytes_of(const RowField& field) {
   if (field.is_nullable) return 1;
   switch (storage_of(field.type)) {
     case Storage::one_byte:
@@ -42,7 +42,7 @@ uint8_t blank_bytes_of(const Field& field) {
   __builtin_unreachable();
 }
 
-StoredField stored_field(const Field& field) {
+StoredField stored_field(const RowField& field) {
   return {field.column, storage_of(field.type), field.is_nullable,
           field.is_retired ? blank_bytes_of(field) : uint8_t{0}};
 }
@@ -189,7 +189,7 @@ RowReader::RowReader(const Table& table, const std::vector<bool>& wanted)
   }
   while (!key_steps_.empty() && !wanted[key_steps_.back().column]) key_steps_.pop_back();
   const auto is_wanted = [&](StoredField field) {
-    return field.column != Field::no_column && wanted[field.column];
+    return field.column != RowField::no_column && wanted[field.column];
   };
   while (!fields_.empty() && !is_wanted(fields_.back())) fields_.pop_back();
 }
@@ -201,7 +201,7 @@ void RowReader::read(Bytes key, Bytes value, Value* row) const {
   auto field = fields_.begin();
   for (; field != fields_.end() && at != end; ++field) {
     const Value taken = take_field(at, *field);
-    if (field->column != Field::no_column) [[likely]] {
+    if (field->column != RowField::no_column) [[likely]] {
       row[field->column] = taken;
     }
   }
@@ -235,7 +235,7 @@ void encode_row_id(int64_t row_id, std::string& key) {
   append_key({.type = TypeId::int8, .nullable = false}, Value::of_integer(row_id), key);
 }
 
-std::string stored_form(const Field& field, Value value) {
+std::string stored_form(const RowField& field, Value value) {
   std::string bytes(most_stored_bytes(value), 0);
   char* at = bytes.data();
   put_field(at, stored_field(field), value);
@@ -243,7 +243,7 @@ std::string stored_form(const Field& field, Value value) {
   return bytes;
 }
 
-bool can_hold(const Field& field, const Column& column) {
+bool can_hold(const RowField& field, const Column& column) {
   return storage_of(field.type) == storage_of(column.type) && (field.is_nullable || column.not_null);
 }
 

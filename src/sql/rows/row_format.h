@@ -67,9 +67,9 @@ class RowReader {
 // The key of a row in a table without a primary key.
 void encode_row_id(int64_t row_id, std::string& key);
 
-// For Field::backfill. Empty for a NULL that the field cannot hold.
-std::string stored_form(const Field& field, Value value);
+// For RowField::backfill. Empty for a NULL that the field cannot hold.
+std::string stored_form(const RowField& field, Value value);
 // Whether each value of the column fits the field. Its type must be the field's, or have the same Values.
-bool can_hold(const Field& field, const Column& column);
+bool can_hold(const RowField& field, const Column& column);
 
 }  // namespace spillway::sql

@@ -239,7 +239,8 @@ void fill_constraints(RowWriter& writer) {
       for (const size_t position : definitions_of(*table, writer).columns_of(check)) {
         numbers.push_back(Value::of_integer(static_cast<int64_t>(position) + 1));
       }
-      writer.amend({{"conbin", expression_handle(*table, check)},
+      writer.amend({{"convalidated", check.is_valid},
+                    {"conbin", expression_handle(*table, check)},
                     {"conkey", numbers.empty() ? Value::null() : Array::pack(numbers, writer.arena())}});
     }
   }

@@ -1,5 +1,6 @@
 #include "sql/system/relations.h"
 
+#include "sql/system/build_progress.h"
 #include "sql/system/contents.h"
 #include "sql/system/row_writer.h"
 #include "sql/system/sessions.h"
@@ -90,6 +91,12 @@ constexpr ComputedRelation relations[] = {
      "state_change timestamptz?, wait_event_type text?, wait_event text?, state text?, backend_xid oid?, "
      "backend_xmin oid?, query_id int8?, query text, backend_type text?",
      fill_activity},
+    {"pg_stat_progress_create_index", 12030,
+     "pid int4, datid oid, datname name, relid oid?, index_relid oid?, command text?, phase text?, "
+     "lockers_total int8?, lockers_done int8?, current_locker_pid int8?, blocks_total int8?, "
+     "blocks_done int8?, tuples_total int8?, tuples_done int8?, partitions_total int8?, "
+     "partitions_done int8?",
+     fill_build_progress},
     {"pg_stat_statements", 12012,
      "userid oid, dbid oid, toplevel bool, queryid int8?, query text, plans int8, total_plan_time float8, "
      "min_plan_time float8, max_plan_time float8, mean_plan_time float8, stddev_plan_time float8, "

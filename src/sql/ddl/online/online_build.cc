@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "io/tasks/priority.h"
 #include "io/tasks/sync.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/online/entry_batch.h"
@@ -193,6 +194,7 @@ class OnlineBuild {
   }
 
   void scan() {
+    const io::UnitOfWork gives_way;
     const std::unique_ptr<Derivation::Mapper> mapper = derivation_.new_mapper();
     Entries entries(trees_.size());
     EntryBatch::Inlet inlet(*batch_);
@@ -221,6 +223,10 @@ class OnlineBuild {
 
     progress_.entries_total += batch->size();
     const auto write = [&](size_t partition) {
+      // The later rounds grow with the payments, and would never end if they gave way to those.
+      std::optional<io::UnitOfWork> gives_way;
+      if (state == EntryBatch::Trees::empty) gives_way.emplace();
+
       batch->write(partition, trees_, state, progress_.entries_done);
     };
     if (batch->size() >= entries_worth_helpers) {

@@ -181,6 +181,17 @@ TEST_F(HeldBuild, ARowThatIsWrittenMeanwhileMustKeepTheNewConstraintToo) {
   }
 }
 
+TEST_F(HeldBuild, ItShowsHowFarItHasCome) {
+  during("CREATE INDEX ON t (v)", [](TestEngine&, TestSession& ddl, TestSession& holder, TestSession& other) {
+    EXPECT_EQ(other("SELECT pid, relid::regclass, command, phase, blocks_done = blocks_total, tuples_done, "
+                    "tuples_total FROM pg_stat_progress_create_index"),
+              "1|t|CREATE INDEX|waiting for writers before validation|t|3000|3000");
+    holder.must("COMMIT");
+    ddl.finish();
+    EXPECT_EQ(other("SELECT pid FROM pg_stat_progress_create_index"), "");
+  });
+}
+
 TEST_F(HeldBuild, RowsThatSwapTheirKeysAreNoDuplicates) {
   during("CREATE UNIQUE INDEX ON t (code)",
          [](TestEngine&, TestSession& ddl, TestSession& holder, TestSession& other) {
