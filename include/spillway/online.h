@@ -21,6 +21,7 @@ class FeedScan;
 class LoadWriter;
 class LoadedTree;
 class LogFollower;
+class StepReader;
 }  // namespace txn
 
 // The rows of a tree and all that others commit to it afterwards, read from the log. Writers do nothing for
@@ -53,6 +54,29 @@ class ChangeFeed {
     std::unique_ptr<txn::FeedScan> scan_;
   };
 
+  // The changes of one part of a step.
+  class Changes {
+   public:
+    Changes(Changes&&) noexcept;
+    ~Changes();
+
+    // Valid until the next call. Null at the end.
+    Result<const Change*> next();
+
+   private:
+    friend class ChangeFeed;
+    explicit Changes(std::unique_ptr<txn::StepReader> reader);
+
+    std::unique_ptr<txn::StepReader> reader_;
+  };
+
+  struct Step {
+    size_t parts;  // Ranges of keys, which different tasks may read.
+    // It takes in all that was committed before it began. If the feed has fallen far behind, that takes
+    // several.
+    bool reaches_present;
+  };
+
   ChangeFeed(ChangeFeed&&) noexcept;
   ~ChangeFeed();
 
@@ -63,14 +87,14 @@ class ChangeFeed {
   Result<std::vector<std::string>> split_keys(size_t ranges);
   // Whether a large commit to the tree is still being finished. Dropping the tree would wait for that.
   bool is_busy() const;
+  // Between begin_step() and end_step().
+  Changes changes(size_t part);
 
   // ---- For one task at a time
 
-  // Returns whether the step will take in all that was committed before this call. If the feed has fallen
-  // far behind, that takes several.
-  Result<bool> begin_step();
-  // Valid until the next call. Null when the step is complete.
-  Result<const Change*> next_change();
+  // A small step has one part, and no step has more than twice as many as are wanted.
+  Result<Step> begin_step(size_t wanted_parts = 1);
+  void end_step();
 
  private:
   friend class Transaction;

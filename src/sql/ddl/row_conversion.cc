@@ -39,9 +39,11 @@ class RowConversion::RowMapper final : public Mapper {
     context_.cache = &cache_;
   }
 
+  void prefetch(Bytes key) override {
+    if (conversion_.drawn_) conversion_.drawn_->prefetch(key);
+  }
+
   void map(Bytes key, Bytes value, std::span<Entry> entries) override {
-    std::unique_lock held(conversion_.mutex_, std::defer_lock);
-    if (conversion_.is_volatile_) held.lock();
     check_for_interrupts(steps_for_a_row);
     arena_.reset();
     reader_.read(key, value, old_row_.data());
@@ -85,6 +87,8 @@ class RowConversion::RowMapper final : public Mapper {
                    fmt::format(R"(column "{}" of relation "{}" contains null values)", name, table_.name),
                    table_, {}, name);
     }
+    std::unique_lock held(conversion_.mutex_, std::defer_lock);
+    if (conversion_.has_volatile_check_) held.lock();
     context_.row = row_.data();
     for (const auto& [check, condition] : conversion_.checks_) {
       const Value verdict = condition->evaluate(context_);
@@ -154,9 +158,8 @@ RowConversion::RowConversion(Execution& execution, const Table& old, const Table
   find_new_constraints(planner);
 
   find_drawn_columns();
-  is_volatile_ = drawn_ || std::ranges::any_of(checks_, [](const NewCheck& check) {
-                   return check.condition->depends_on.is_volatile;
-                 });
+  has_volatile_check_ = std::ranges::any_of(
+      checks_, [](const NewCheck& check) { return check.condition->depends_on.is_volatile; });
 }
 
 bool RowConversion::changes_primary_key() const {
@@ -214,16 +217,29 @@ std::vector<bool> RowConversion::needed_old_columns() const {
 
 void RowConversion::recall_or_draw(Bytes key, absl::FunctionRef<void(std::string&)> draw,
                                    std::string& drawn) {
-  if (const auto recent = recently_drawn_.find(key); recent != recently_drawn_.end()) {
-    drawn = recent->second;
-    return;
+  std::unique_lock held(mutex_);
+  // The tree is read without the mutex, since that may take a fetch. A flush meanwhile may have put the key
+  // there.
+  for (uint64_t flushes_seen = UINT64_MAX; true; held.lock()) {
+    if (recall_recent(key, drawn)) return;
+    if (std::exchange(flushes_seen, flushes_) == flushes_) break;
+    held.unlock();
+    if (or_fail(drawn_->get(key, drawn))) return;
   }
-  if (or_fail(drawn_->get(key, drawn))) return;
   draw(drawn);
   recently_drawn_.emplace(key, drawn);
   recently_drawn_bytes_ += key.size() + drawn.size();
-  if (recently_drawn_bytes_ < most_recently_drawn_bytes) return;
+  if (recently_drawn_bytes_ >= most_recently_drawn_bytes) flush_recently_drawn();
+}
 
+bool RowConversion::recall_recent(Bytes key, std::string& drawn) const {
+  const auto recent = recently_drawn_.find(key);
+  if (recent != recently_drawn_.end()) drawn = recent->second;
+  return recent != recently_drawn_.end();
+}
+
+void RowConversion::flush_recently_drawn() {
+  ++flushes_;
   TreeLoader::Writer writer = drawn_->writer();
   for (const auto& [row_key, values] : recently_drawn_) or_fail(writer.add(row_key, values));
   or_fail(writer.flush());

@@ -32,7 +32,7 @@ class RowConversion final : public Derivation {
   bool has_work() const { return !targets_.empty() || !required_columns_.empty() || !checks_.empty(); }
 
   std::span<const Target> targets() const override { return targets_; }
-  bool is_parallel() const override { return !is_volatile_; }
+  bool wants_key_order() const override { return drawn_.has_value(); }
   std::unique_ptr<Mapper> new_mapper() override;
   [[noreturn]] void fail_duplicate(size_t target) const override;
 
@@ -49,6 +49,8 @@ class RowConversion final : public Derivation {
   void find_drawn_columns();
   void find_new_constraints(Planner& planner);
   std::vector<bool> needed_old_columns() const;
+  bool recall_recent(Bytes key, std::string& drawn) const;
+  void flush_recently_drawn();
   void recall_or_draw(Bytes key, absl::FunctionRef<void(std::string&)> draw, std::string& drawn);
 
   Execution& execution_;
@@ -61,13 +63,15 @@ class RowConversion final : public Derivation {
   std::vector<uint16_t> required_columns_;
   std::vector<NewCheck> checks_;
   Table drawn_layout_;  // Of what RC1 remembers. The row id counts as one more column.
-  bool is_volatile_ = false;
+  bool has_volatile_check_ = false;
 
-  io::Mutex
-      mutex_;  // Volatile functions use the session, so one task at a time calls them. It guards these too.
   std::optional<TreeLoader> drawn_;
+
+  // Volatile functions use the session, so one task at a time calls them. It guards the rest too.
+  io::Mutex mutex_;
   std::map<std::string, std::string, std::less<>> recently_drawn_;  // Not in the tree yet.
   size_t recently_drawn_bytes_ = 0;
+  uint64_t flushes_ = 0;
 };
 
 }  // namespace spillway::sql

@@ -5,6 +5,7 @@
 #include "txn/online/feed_scan.h"
 #include "txn/online/loaded_tree.h"
 #include "txn/online/log_follower.h"
+#include "txn/online/step_reader.h"
 
 namespace spillway {
 
@@ -15,6 +16,15 @@ ChangeFeed::Scan::~Scan() = default;
 Result<std::span<const Cursor::Row>> ChangeFeed::Scan::next_batch() {
   const auto refusal = MemoryRefusal::forbidden();
   return scan_->next_batch();
+}
+
+ChangeFeed::Changes::Changes(std::unique_ptr<txn::StepReader> reader) : reader_(std::move(reader)) {}
+ChangeFeed::Changes::Changes(Changes&&) noexcept = default;
+ChangeFeed::Changes::~Changes() = default;
+
+Result<const ChangeFeed::Change*> ChangeFeed::Changes::next() {
+  const auto refusal = MemoryRefusal::forbidden();
+  return reader_->next();
 }
 
 ChangeFeed::ChangeFeed(std::unique_ptr<txn::LogFollower> follower) : follower_(std::move(follower)) {}
@@ -32,15 +42,17 @@ Result<std::vector<std::string>> ChangeFeed::split_keys(size_t ranges) {
 
 bool ChangeFeed::is_busy() const { return !follower_->tree().is_settled(); }
 
-Result<bool> ChangeFeed::begin_step() {
+ChangeFeed::Changes ChangeFeed::changes(size_t part) {
   const auto refusal = MemoryRefusal::forbidden();
-  return follower_->begin_step();
+  return Changes(std::make_unique<txn::StepReader>(*follower_, part));
 }
 
-Result<const ChangeFeed::Change*> ChangeFeed::next_change() {
+Result<ChangeFeed::Step> ChangeFeed::begin_step(size_t wanted_parts) {
   const auto refusal = MemoryRefusal::forbidden();
-  return follower_->next_change();
+  return follower_->begin_step(wanted_parts);
 }
+
+void ChangeFeed::end_step() { follower_->end_step(); }
 
 TreeLoader::Writer::Writer(std::unique_ptr<txn::LoadWriter> writer) : writer_(std::move(writer)) {}
 TreeLoader::Writer::Writer(Writer&&) noexcept = default;

@@ -1,5 +1,5 @@
 // LogFollower is the inside of a ChangeFeed. A step reads the log since the last one, and picks out the edits
-// of the tree's base. They say what a row was and what it became, so an insert costs no read of any page.
+// of the tree's base. StepReaders turn those into changes.
 //   LF1. The transaction holds the tree in mode `alter` at least, so the base stays the same physical tree.
 //   LF2. A large commit edits no row of the base, but adds an overlay. The step in which that appears goes
 //        through all of its rows. The fold's later edits change no row, and so are not reported.
@@ -19,6 +19,23 @@ namespace spillway::txn {
 
 class LogFollower {
  public:
+  struct Edit : page::Edit {
+    size_t number;  // In the order of the log.
+  };
+
+  struct End {
+    Lsn position = no_lsn;
+    Layout layout;
+  };
+
+  struct Step {
+    End before;
+    End after;
+    std::vector<Edit> edits;  // By key, and then by number.
+    std::vector<RootId> new_overlays;
+    std::vector<std::string> bounds;  // Of the parts, in stored keys.
+  };
+
   LogFollower(Context& context, Tree& tree);
   LogFollower(const LogFollower&) = delete;
   LogFollower& operator=(const LogFollower&) = delete;
@@ -27,8 +44,9 @@ class LogFollower {
   Context& context() const { return context_; }
   const Tree& tree() const { return tree_; }
 
-  Result<bool> begin_step();
-  Result<const ChangeFeed::Change*> next_change();
+  Result<ChangeFeed::Step> begin_step(size_t wanted_parts);
+  const Step& step() const { return step_; }
+  void end_step();
 
   // The end of the last completed step. pin() keeps it readable until unpin().
   Lsn position() const { return position_.load(); }
@@ -39,28 +57,10 @@ class LogFollower {
   Result<std::vector<std::string>> split_keys(size_t ranges);
 
  private:
-  // One end of the step, and the row in hand as it was there.
-  struct End {
-    Lsn position = no_lsn;
-    Layout layout;
-    bool exists = false;
-    std::string value;
-  };
-
-  struct Edit : page::Edit {
-    size_t number;  // In the order of the log.
-  };
-
   Status collect_edits(Lsn until);
-  void complete_step();
+  Status compare_layouts();
+  Status cut_into_parts(size_t wanted_parts);
   void update_slot();
-
-  Result<std::optional<Bytes>> read_next_edited_row();
-  Result<std::optional<Bytes>> read_next_row_of_overlay();
-  void prefetch_edited_rows();
-  Status look_into_overlays(End& end, Bytes stored_key);
-  Result<bool> make_change(Bytes stored_key);
-  Stack committed_stack(const End& end) const;
 
   Context& context_;
   Engine& engine_;
@@ -72,19 +72,9 @@ class LogFollower {
   std::atomic<Lsn> position_;
   std::multiset<Lsn> pins_;
 
-  End before_;
-  End after_;
+  Step step_;
   std::string groups_;
   BumpAllocator copies_;
-  std::vector<Edit> edits_;  // By key, and then by number.
-  size_t next_edit_ = 0;
-  size_t prefetched_edits_ = 0;
-  std::vector<RootId> new_overlays_;
-  btree::RangeReader overlay_reader_;
-  std::span<const page::Entry> overlay_rows_;
-  PastRows past_;
-  std::string scratch_;
-  ChangeFeed::Change change_;
 };
 
 }  // namespace spillway::txn

@@ -10,21 +10,23 @@ using namespace std::chrono_literals;
 
 class Online : public Story {
  protected:
-  // Applies one step to `rows`, and checks what it says was there before if the rows are known to be exact.
-  static void take_step(ChangeFeed& feed, Rows& rows, bool is_exact) {
-    for (bool is_last = false; !is_last;) {
-      is_last = must(feed.begin_step());
-      while (const ChangeFeed::Change* change = must(feed.next_change())) {
-        const std::string key(change->key);
-        const auto old = rows.find(key);
-        if (is_exact) {
-          ASSERT_EQ(change->before, old == rows.end() ? std::nullopt : std::optional<Bytes>(old->second));
-        }
-        if (change->after) {
-          rows[key] = *change->after;
-        } else {
-          rows.erase(key);
-        }
+  // Applies the steps up to the present to `rows`, and checks what they say was there before.
+  static void take_step(ChangeFeed& feed, Rows& rows) {
+    for (ChangeFeed::Step step{}; !step.reaches_present; feed.end_step()) {
+      step = must(feed.begin_step(3));
+      for (size_t part = 0; part < step.parts; ++part) apply(feed.changes(part), rows);
+    }
+  }
+
+  static void apply(ChangeFeed::Changes changes, Rows& rows) {
+    while (const ChangeFeed::Change* change = must(changes.next())) {
+      const std::string key(change->key);
+      const auto old = rows.find(key);
+      ASSERT_EQ(change->before, old == rows.end() ? std::nullopt : std::optional<Bytes>(old->second));
+      if (change->after) {
+        rows[key] = *change->after;
+      } else {
+        rows.erase(key);
       }
     }
   }
@@ -72,13 +74,13 @@ TEST_F(Online, StepsTellExactlyWhatSmallAndLargeCommitsHaveChanged) {
       writers.spawn([&, seed] { write_at_random(tree, seed, is_over); }, io::StackSize::large);
     }
     for (int step = 0; step < 300; ++step) {
-      take_step(feed, rows, true);
+      take_step(feed, rows);
       if (step % 20 == 0) ASSERT_TRUE(scan(feed) == rows);
       ASSERT_OK(io::sleep_for(step % 7 * 100us));
     }
     is_over = true;
     writers.join();
-    take_step(feed, rows, true);
+    take_step(feed, rows);
     EXPECT_TRUE(rows == owner.rows(tree));
     EXPECT_GT(database().metric("overlays_folded_total"), 10);
   });

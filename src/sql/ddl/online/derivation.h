@@ -31,6 +31,8 @@ class Derivation {
   class Mapper {
    public:
     virtual ~Mapper() = default;
+    // A hint that this row will be mapped soon.
+    virtual void prefetch(Bytes key) = 0;
     // Sets one entry for each target, or throws.
     virtual void map(Bytes key, Bytes value, std::span<Entry> entries) = 0;
   };
@@ -38,8 +40,8 @@ class Derivation {
   virtual ~Derivation() = default;
 
   virtual std::span<const Target> targets() const = 0;
-  // False if mappers would only wait for each other.
-  virtual bool is_parallel() const = 0;
+  // Whether the rows should be mapped for the first time in the order of their keys, as for numbering them.
+  virtual bool wants_key_order() const = 0;
   virtual std::unique_ptr<Mapper> new_mapper() = 0;
   [[noreturn]] virtual void fail_duplicate(size_t target) const = 0;
 };

@@ -192,9 +192,9 @@ void EntryBatch::Inlet::flush(size_t partition) {
   buffers_[partition].clear();
 }
 
-EntryBatch::EntryBatch(Execution& execution, const Derivation& derivation, const Boundaries& boundaries)
-    : derivation_(derivation), boundaries_(boundaries) {
-  while (partitions_.size() <= boundaries.size()) partitions_.emplace_back(execution);
+EntryBatch::EntryBatch(Execution& execution, const Derivation& derivation, Boundaries boundaries)
+    : derivation_(derivation), boundaries_(std::move(boundaries)) {
+  while (partitions_.size() <= boundaries_.size()) partitions_.emplace_back(execution);
 }
 
 void EntryBatch::write(size_t partition, std::span<TreeLoader> trees, Trees state,

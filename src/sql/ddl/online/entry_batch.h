@@ -49,7 +49,7 @@ class EntryBatch {
     std::string payload_;
   };
 
-  EntryBatch(Execution& execution, const Derivation& derivation, const Boundaries& boundaries);
+  EntryBatch(Execution& execution, const Derivation& derivation, Boundaries boundaries);
 
   size_t partition_count() const { return partitions_.size(); }
   uint64_t size() const { return size_; }
@@ -67,7 +67,7 @@ class EntryBatch {
   };
 
   const Derivation& derivation_;
-  const Boundaries& boundaries_;
+  const Boundaries boundaries_;
   std::deque<Partition> partitions_;
   std::atomic<uint64_t> size_ = 0;
 };

@@ -7,7 +7,7 @@
 #include "io/tasks/priority.h"
 #include "io/tasks/sync.h"
 #include "sql/catalog/engine_errors.h"
-#include "sql/ddl/online/entry_batch.h"
+#include "sql/ddl/online/change_recorder.h"
 #include "sql/ddl/online/helper_tasks.h"
 
 namespace spillway::sql {
@@ -78,15 +78,18 @@ class OnlineBuild {
   void plan_work() {
     split_keys_ = or_fail(feed_.split_keys(wanted_ranges));
     progress_.ranges_total = range_count();
-    if (derivation_.is_parallel()) {
-      const size_t affordable = std::clamp<size_t>(helpers_.worker_count() / 2, 2, most_helpers);
-      scanners_ = std::clamp<size_t>(range_count() / ranges_for_a_helper, 1, affordable);
-    }
-    if (scanners_ > 1 && !trees_.empty()) choose_boundaries();
+    helper_count_ = std::clamp<size_t>(helpers_.worker_count() / 2, 2, most_helpers);
+    if (!derivation_.wants_key_order()) choose_boundaries();
     batch_ = new_batch();
   }
 
+  // A small table is not worth sharing.
+  size_t share_count() const {
+    return std::clamp<size_t>(range_count() / ranges_for_a_helper, 1, helper_count_);
+  }
+
   void choose_boundaries() {
+    if (share_count() == 1 || trees_.empty()) return;
     const std::unique_ptr<Derivation::Mapper> mapper = derivation_.new_mapper();
     Entries entries(trees_.size());
     // Of each target as many, with the first bytes of their keys. That is enough to order most of them.
@@ -105,8 +108,8 @@ class OnlineBuild {
       }
     }
     std::ranges::sort(places);
-    for (size_t part = 1; part < scanners_ && !places.empty(); ++part) {
-      boundaries_.push_back(places[places.size() * part / scanners_]);
+    for (size_t part = 1; part < share_count() && !places.empty(); ++part) {
+      boundaries_.push_back(places[places.size() * part / share_count()]);
     }
   }
 
@@ -147,24 +150,14 @@ class OnlineBuild {
 
   // Up to the present. The caller holds the mutex.
   void take_in_changes() {
-    EntryBatch::Inlet inlet(*batch_);
-    for (bool is_present = false; !is_present;) {
-      is_present = or_fail(feed_.begin_step());
+    for (ChangeFeed::Step step{}; !step.reaches_present; feed_.end_step()) {
+      step = or_fail(feed_.begin_step(helper_count_));
       ++step_;
-      while (const ChangeFeed::Change* change = or_fail(feed_.next_change())) note_change(*change, inlet);
-    }
-    inlet.flush();
-  }
-
-  void note_change(const ChangeFeed::Change& change, EntryBatch::Inlet& inlet) {
-    if (change.before) change_mapper_->map(change.key, *change.before, before_);
-    if (change.after) change_mapper_->map(change.key, *change.after, after_);
-    for (size_t target = 0; target < trees_.size(); ++target) {
-      const bool had_entry = change.before && before_[target].exists;
-      const bool has_entry = change.after && after_[target].exists;
-      if (had_entry && has_entry && before_[target] == after_[target]) continue;
-      if (had_entry) inlet.remove(step_, target, change.key, before_[target].key);
-      if (has_entry) inlet.add(step_, target, change.key, after_[target]);
+      while (recorders_.size() < step.parts) recorders_.emplace_back(derivation_);
+      const auto record = [this](size_t part) {
+        recorders_[part].record(feed_.changes(part), step_, *batch_);
+      };
+      step.parts == 1 ? record(0) : helpers_.run_all(step.parts, record);
     }
   }
 
@@ -172,7 +165,9 @@ class OnlineBuild {
 
   void build() {
     progress_.phase = BuildPhase::scanning;
-    helpers_.run_all(scanners_, [this](size_t /*scanner*/) { scan(); });
+    const bool is_ordered = derivation_.wants_key_order();
+    helpers_.run_all(is_ordered ? 1 : share_count(), [this](size_t /*scanner*/) { scan(); });
+    if (is_ordered) choose_boundaries();  // Samples would have come out of order.
     progress_.phase = BuildPhase::loading;
     io::Duration previous = run_round(EntryBatch::Trees::empty);
     progress_.phase = BuildPhase::catching_up;
@@ -256,15 +251,13 @@ class OnlineBuild {
   std::vector<TreeLoader> trees_;
   std::vector<std::string> split_keys_;
   std::atomic<size_t> next_range_ = 0;
-  size_t scanners_ = 1;
+  size_t helper_count_ = 1;
   EntryBatch::Boundaries boundaries_;
 
-  io::Mutex feed_mutex_;               // Guards the steps of the feed, and the next five.
+  io::Mutex feed_mutex_;               // Guards the steps of the feed, and the next three.
   std::unique_ptr<EntryBatch> batch_;  // It is not replaced before the scan has ended.
   EntryBatch::Step step_ = EntryBatch::scanned;
-  const std::unique_ptr<Derivation::Mapper> change_mapper_ = derivation_.new_mapper();
-  Entries before_ = Entries(derivation_.targets().size());
-  Entries after_ = Entries(derivation_.targets().size());
+  std::vector<ChangeRecorder> recorders_;
 
   Patience patience_;
   uint64_t holds_ = 0;
