@@ -101,6 +101,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
   [the bugs that this found](bugs-found-by-faults.md)
 - [Bugs found by reading](bugs-found-in-review.md)
 - [What an operator and an attacker found](operations.md)
+- [Schema changes beside the traffic](online-schema-changes.md)
 - [A fresh start](fresh-start.md)
 - [What comparing with PostgreSQL found](differential-test.md)
 - [What `make test` costs](build-time.md)

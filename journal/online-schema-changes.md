@@ -1,0 +1,48 @@
+# Schema changes beside the traffic
+
+CREATE INDEX held its table exclusively from start to end. Beside 50,000 payments a second that gave a p99 of 11 s, and for ten billion
+rows it would have been hours of outage. A change that waited for an idle transaction made every payment queue behind it.
+[docs/schema-changes.md](../docs/schema-changes.md) describes what replaced that.
+
+## How a build learns what others write
+
+None of the rejected options was built. They were ruled out by argument.
+
+| Option | Why not |
+|---|---|
+| Writers maintain the index from an intermediate state on, as in PostgreSQL and F1 | The states must be committed, so the statement cannot be part of a transaction, and a failure leaves an invalid index. Each payment would miss on a cold index. A rewrite needs a second mechanism |
+| Each commit copies its changes to the build, as in InnoDB | A write set does not hold the old values, a large one is not in memory, and the payment's path gets a branch and a shared queue |
+| One snapshot for the scan, and the difference afterwards | A snapshot lives for 8 GiB of log, and the build itself writes far more |
+| **Follow the log** | Chosen. The log already holds every old value, and an insert needs no page at all |
+
+The scan has no single snapshot. A first design, on paper, replayed the changes over the loaded tree, and would have had to look at the table
+again for every apparent duplicate. Sorting the changes into the scan instead gives an exact state, so a duplicate is always a real
+one. That needs one rule: a scan reads only at the ends of the feed's steps. A step reports net changes, so a version from the middle of
+one would never be removed.
+
+Everything that goes through rows is the same operation, a function from a row to entries in zero or more trees. Validation has
+none, a rewrite has the table and all its indexes, and a partial or expression index will only change that function. Serial numbers and
+random defaults are no function of the row, so they are remembered in a scratch tree under the old key.
+
+A build does not survive a failover. It would have to outlive its client's transaction, which a failover ends.
+
+## The lock at the end
+
+CREATE INDEX excludes only writers. Overlapping reports would otherwise keep it from ever ending. The price is that a statement which
+writes must say so when it locks its tables, before it trusts its plan, and that an older snapshot must be kept from the new index.
+That replaced a comparison of the whole table with the snapshot, under the lock.
+
+ALTER TABLE could often do the same, since old plans can read new rows. It waits for readers all the same, so that a transaction sees one
+definition of a table that it has used, as in PostgreSQL.
+
+The old queue kept all waiters in one vector, and each wake searched it under one spinning latch. For 9,000 waiters that is quadratic.
+Now weak requests wait in a list of their own, and whoever opens the table grants them all in one pass.
+
+Holding back readers longer than writers was considered against starvation, and dropped: a payment may begin with a read, and a batch is
+a writer. Holding back the sessions that have proved slow needs no guess.
+
+## Rows that need not be rewritten
+
+A row has no header, so the catalog now lists its fields apart from its columns. A dropped column leaves a field of zeros. A column that
+comes to allow NULL, or a wider integer, gets a second field at the end, which old rows lack. So `int` to `bigint` is instant, which it is
+not in PostgreSQL, at four wasted bytes a row. The alternative, a version in each row, would cost every table a byte and a lookup.
