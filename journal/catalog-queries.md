@@ -23,7 +23,7 @@ window function and a set-returning function in the select list (JDBC), regular 
 
 Option 3 gave us two dialects, and a mere name chose between them. `SELECT 'abc' ~ 'b'` was refused, and worked once
 `quote_ident('x')` was added. No query could read both the catalog and a table. And applications want the very features
-that we had fenced off, so each would have been built twice. The fear was overdone, too: the executor needed five new
+that we had fenced off, so each would have been built twice. The fear was overdone, too: the executor needed six new
 operators, because most of the features are made of parts that it had.
 
 The times below are in milliseconds, with 1,000 tables of ten columns. Each is the best of three on a busy machine.
