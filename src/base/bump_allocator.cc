@@ -54,6 +54,14 @@ void BumpAllocator::add_block(size_t bytes) {
   reserved_bytes_ += bytes;
 }
 
+void BumpAllocator::reset(absl::FunctionRef<void()> after_each_block) {
+  while (!blocks_.empty() && size_of(blocks_.back()) > largest_kept_block_bytes) {
+    blocks_.pop_back();
+    after_each_block();
+  }
+  reset();
+}
+
 void BumpAllocator::reset() {
   if (blocks_.size() > 1 || reserved_bytes_ > largest_kept_block_bytes) [[unlikely]] {
     // The latest small block is the likeliest to hold all that the next use needs.

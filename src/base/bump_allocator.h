@@ -3,6 +3,8 @@
 //   U2. reset() keeps one small block, so reusing it for each row or transaction allocates nothing.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <memory>
 #include <utility>
@@ -42,6 +44,8 @@ class BumpAllocator {
   }
 
   void reset();
+  // The same, with a call after each block that is given back. Many megabytes take milliseconds.
+  void reset(absl::FunctionRef<void()> after_each_block);
 
   // Without a block it has no room even for nothing, so that no piece has a null address.
   bool has_room(size_t bytes) const { return bytes < free_bytes_; }

@@ -25,6 +25,16 @@ TEST(BumpAllocator, PiecesOfAnySizeStayInPlaceWhileItGrowsAndMoves) {
   }
 }
 
+TEST(BumpAllocator, ManyMegabytesCanBeGivenBackOneAtATime) {
+  BumpAllocator memory(1 * MiB);
+  while (memory.reserved_bytes() < 24 * MiB) memory.allocate(100);
+  size_t pauses = 0;
+  memory.reset([&] { ++pauses; });
+  EXPECT_GE(pauses, 24);
+  EXPECT_EQ(memory.used_bytes(), 0);
+  EXPECT_LE(memory.reserved_bytes(), BumpAllocator::largest_kept_block_bytes);
+}
+
 TEST(BumpAllocator, AResetKeepsOneSmallBlockAndNoLargeOne) {
   BumpAllocator memory;
   const char* const start = memory.allocate(100);

@@ -4,9 +4,15 @@
 #include <memory>
 
 #include "base/check.h"
+#include "io/tasks/preemption.h"
 #include "txn/context/staging.h"
 
 namespace spillway::txn {
+namespace {
+
+constexpr int32_t steps_to_free_a_block = 2000;
+
+}  // namespace
 
 const Draft* WriteSet::draft_of(const Tree& tree, Step step) const {
   for (auto draft = drafts_.rbegin(); draft != drafts_.rend(); ++draft) {
@@ -115,7 +121,7 @@ void WriteSet::free_memory() {
     for (Draft& draft : *drafts) forget_rows(draft);
   }
   undo_ = std::vector<DraftRow*>();
-  memory_.reset();
+  memory_.reset([] { io::preemption_point(steps_to_free_a_block).ignore(); });
   share_.resize(0);
 }
 
