@@ -50,6 +50,9 @@ a load of about 90 on 32 cores, so only the large differences mean something.
 
 Locking rows without writing them has thus become dearer: each key now goes into a layer, and so into the log.
 
+A build that logged every turn of a task over 1 ms of processor time found one more stall: 4 to 6 ms at each spill, for
+unmapping 24 MiB. That memory now goes back a block at a time, and those turns are gone.
+
 ## What went wrong on the way
 
 A draft that replaces its tree takes no row locks, so it gets no filter. But it becomes an overlay if it has erasures, and
