@@ -6,6 +6,7 @@
 
 #include "btree/access/node.h"
 #include "io/tasks/preemption.h"
+#include "io/tasks/priority.h"
 #include "page/page_source.h"
 
 namespace spillway::btree {
@@ -266,6 +267,7 @@ class Verifier {
 }  // namespace
 
 Result<TreeSummary> verify_all_trees(Workshop& workshop, VerifyProgress& progress, io::Deadline deadline) {
+  const io::BackgroundScope background;
   return Verifier(workshop, progress, deadline).run();
 }
 

@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -179,3 +180,31 @@ def test_each_role_may_do_only_its_own_part_on_a_server(machines):
                           "--secret-file", machines.key("memory"), check=False)
     assert "no right to read backups" in stolen.stderr
     assert "is sound" in machines.operate("check-backup", "--from", backup).stdout
+
+
+def test_two_copies_outlive_a_server_and_the_next_backup_is_whole_again(machines):
+    create_cluster(machines)
+    add_rows(machines, 0, 100)
+    daily = f"{machines.servers}/daily"
+    machines.operate("backup", "--to", f"{daily}/monday", "--copies", 2)
+
+    def lose_disk(number):
+        machines.kill(number)
+        shutil.rmtree(machines.disk(number))
+        machines.start("backup-server", number)
+
+    lose_disk(SERVERS[0])
+    check = machines.operate("check-backup", "--from", f"{daily}/monday", check=False)
+    assert check.returncode == 1 and "can still be restored" in check.stderr
+    add_rows(machines, 100, 200)
+    assert "on top of monday" in machines.operate("backup", "--to", f"{daily}/tuesday", "--incremental").stdout
+    assert "is sound" in machines.operate("check-backup", "--from", f"{daily}/tuesday").stdout
+    assert "lost on 1 of the servers" in machines.operate("expire-backups", "--in", daily, "--keep", 1).stdout
+
+    lose_disk(SERVERS[1])
+    machines.kill(DATABASE, *KEEPERS)
+    machines.choose_cluster_id()
+    for number in KEEPERS:
+        machines.run_on(number, "storage", "--create", machines.addresses(KEEPERS), "--restore", f"{daily}/tuesday")
+    machines.start_cluster(())
+    assert machines.sql("SELECT count(*) FROM entry") == [(200,)]

@@ -37,9 +37,9 @@ std::string_view describe(storage::BackupFate fate, bool is_dry_run) {
     case storage::BackupFate::kept_as_base:
       return "kept, as the base of a later one";
     case storage::BackupFate::unfinished:
-      return "kept, with its base and the log since it began; finish it or delete it";
+      return "kept, with its base and the log since it began; finish it, or it expires after a later one";
     case storage::BackupFate::broken:
-      return "kept, but it CANNOT BE RESTORED: a base is missing";
+      return "kept, but it CANNOT BE RESTORED: a base or a server's part is missing";
     case storage::BackupFate::expired:
       return is_dry_run ? "would be removed" : "removed";
   }
@@ -48,8 +48,10 @@ std::string_view describe(storage::BackupFate fate, bool is_dry_run) {
 
 std::string describe(const storage::CatalogEntry& backup) {
   if (!backup.is_complete) return "unfinished";
-  return fmt::format("{}, {}, {}", storage::format_time(backup.taken_at), format_size(backup.size_bytes),
-                     backup.plan.is_incremental() ? "on top of " + backup.plan.base_name : "full");
+  return fmt::format(
+      "{}, {}, {}{}", storage::format_time(backup.taken_at), format_size(backup.size_bytes),
+      backup.plan.is_incremental() ? "on top of " + backup.plan.base_name : "full",
+      backup.lost_parts.empty() ? "" : fmt::format(", lost on {} of the servers", backup.lost_parts.size()));
 }
 
 }  // namespace
@@ -57,7 +59,8 @@ std::string describe(const storage::CatalogEntry& backup) {
 Status back_up(Target& target, const BackupRequest& request) {
   storage::BackupOptions options{.cluster = target.cluster_id(),
                                  .location = request.location,
-                                 .is_incremental = request.is_incremental || !request.base.empty()};
+                                 .is_incremental = request.is_incremental || !request.base.empty(),
+                                 .copies = request.copies};
   options.shares_disk_with_log = shares_disk_with_cluster(target, request.location);
   ASSIGN_OR_RETURN(options.base, name_of_base(request));
   ASSIGN_OR_RETURN(options.keepers, target.keepers());
@@ -73,6 +76,12 @@ Status check_backup(const Access& access, const storage::RestoreSource& source) 
   return run_bulk_work(access, [&](io::Environment& environment) -> Status {
     ASSIGN_OR_RETURN(const storage::BackupCheck check,
                      storage::check_backup(environment, source, show_progress));
+    if (!check.loss.ok()) {
+      return error(Code::corrupt,
+                   "{}. It can still be restored from the other copies, which are sound. The next backup "
+                   "will be whole again",
+                   check.loss.message());
+    }
     fmt::print("{} is sound{}. It restores {} of pages, as of {}.\n", source.backup,
                check.bases == 0 ? "" : ", and so is what it needs of its bases",
                format_size(check.page_bytes), storage::format_time(check.end_of_backup.as_of));

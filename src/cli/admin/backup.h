@@ -12,7 +12,8 @@ namespace spillway::cli {
 struct BackupRequest {
   std::string location;
   bool is_incremental = false;
-  std::string base;  // A name, or the location of a backup beside the new one.
+  size_t copies = 0;  // See BackupOptions.
+  std::string base;   // A name, or the location of a backup beside the new one.
 };
 
 Status back_up(Target& target, const BackupRequest& request);

@@ -30,7 +30,8 @@ void add_backup(Commands& commands) {
        "Take a consistent, checksummed backup while the cluster runs, or go on with an unfinished one",
        {"spillway backup --dir /var/tmp/ledger --to /backups/monday",
         "spillway backup --dir /var/tmp/ledger --to /backups/tuesday --incremental",
-        "spillway backup --config admin.toml --to spillway://10.0.5.1:7300,10.0.5.2:7300/daily/monday"}},
+        "spillway backup --config admin.toml --to spillway://10.0.5.1:7300,10.0.5.2:7300/daily/monday "
+        "--copies 2"}},
       [request](Target& target) { return back_up_alone(target, *request); });
   command.add_option("--to", request->location, "A new or empty directory, here or on backup servers")
       ->required()
@@ -39,6 +40,8 @@ void add_backup(Commands& commands) {
                    "Copy only what has changed since the newest backup beside it, if there is one");
   command.add_option("--base", request->base, "Copy only what has changed since this backup beside it")
       ->type_name("NAME");
+  add_count(command, "--copies", request->copies, 1, 3,
+            "Keep each page on so many backup servers; by default as the base does, or on one");
 }
 
 void add_check_backup(Commands& commands) {

@@ -26,20 +26,22 @@ Result<std::optional<BackupPlan>> find_unfinished(const Destination& destination
                                                   const BackupOptions& options) {
   const Status labels = read_labels(destination, destination.path).status();
   if (!labels.is(Code::not_found)) return labels.ok() ? refuse_complete(destination) : labels;
+  std::optional<BackupPlan> found;
   for (const auto& repository : destination.repositories) {
     Result<BackupPlan> plan = read_plan(*repository, destination.path);
     if (plan.status().is(Code::not_found)) continue;
     RETURN_IF_ERROR(plan.status());
-    if (plan->cluster != options.cluster || plan->part_count != destination.repositories.size() ||
-        (!options.base.empty() && plan->base_name != options.base)) {
-      return error(
-          Code::already_exists,
-          "{} holds an unfinished backup of another cluster, base or number of servers, so it is left alone",
-          repository->describe(destination.path));
-    }
-    return std::optional(*std::move(plan));
+    if (!found || plan->is_incremental()) found = *std::move(plan);
   }
-  return std::optional<BackupPlan>();
+  if (found && (found->cluster != options.cluster || found->part_count != destination.repositories.size() ||
+                (!options.base.empty() && found->is_incremental() && found->base_name != options.base) ||
+                (options.copies != 0 && options.copies != found->extra_copies + 1U))) {
+    return error(Code::already_exists,
+                 "{} holds an unfinished backup of another cluster, base, number of servers or of copies, so "
+                 "it is left alone",
+                 destination.repositories.front()->describe(destination.path));
+  }
+  return found;
 }
 
 Result<std::string> choose_base(const Destination& destination, const BackupOptions& options) {
@@ -58,25 +60,27 @@ Result<BackupPlan> make_plan(io::Environment& environment, const Destination& de
   BackupPlan plan{.id = BackupId{environment.random() | 1U},
                   .cluster = options.cluster,
                   .layout = options.layout,
-                  .part_count = static_cast<uint32_t>(destination.repositories.size()),
+                  .part_count = static_cast<uint16_t>(destination.repositories.size()),
+                  .extra_copies = static_cast<uint16_t>(std::max<size_t>(options.copies, 1) - 1),
                   .began_at = end.durable};
   ASSIGN_OR_RETURN(plan.base_name, choose_base(destination, options));
   if (plan.base_name.empty()) return plan;
 
-  ASSIGN_OR_RETURN(const std::vector<BackupPart> base,
-                   open_backup(destination, path_in(parent_of_path(destination.path), plan.base_name)));
-  const BackupLabel& label = base.front().label();
+  ASSIGN_OR_RETURN(const std::vector<BackupLabel> base,
+                   read_labels(destination, path_in(parent_of_path(destination.path), plan.base_name)));
+  const BackupLabel& label = base.front();
   if (label.plan.cluster != plan.cluster) {
     return error(Code::invalid_argument,
                  "{} is a backup of another cluster; the first after a restore must be full", plan.base_name);
   }
-  for (const auto& repository : destination.repositories) {
+  for (const BackupLabel& part : base) {
     ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                     repository->list(parent_of_path(destination.path)));
+                     destination.repositories[part.plan.part]->list(parent_of_path(destination.path)));
     if (std::ranges::count(names, plan.base_name) != 0) continue;
     return error(Code::invalid_argument, "{} is only a link, which may be moved; name the base itself",
                  plan.base_name);
   }
+  if (options.copies == 0) plan.extra_copies = label.plan.extra_copies;
   plan.base = label.plan.id;
   plan.began_at = std::max(plan.began_at, label.position);
   return plan;
@@ -205,8 +209,11 @@ class BackupCoordinator {
 
   Result<BackupSummary> summarize() const {
     ASSIGN_OR_RETURN(const std::vector<BackupLabel> labels, read_labels(destination_, destination_.path));
-    BackupSummary summary{labels.front().position, labels.front().taken_at, 0, plan_.base_name};
-    for (const BackupLabel& label : labels) summary.size_bytes += label.size_bytes;
+    BackupSummary summary{labels.front().position, labels.front().taken_at};
+    for (const BackupLabel& label : labels) {
+      summary.size_bytes += label.size_bytes;
+      if (label.plan.is_incremental()) summary.base = label.plan.base_name;
+    }
     return summary;
   }
 
@@ -247,6 +254,9 @@ Result<BackupSummary> take_backup(io::Environment& environment, const BackupOpti
                                   const ShowProgress& show) {
   ASSIGN_OR_RETURN(const Destination destination,
                    open_destination(environment, options.location, patience_with_server));
+  if (options.copies > destination.repositories.size()) {
+    return error(Code::invalid_argument, "{} copies need as many backup servers", options.copies);
+  }
   Result<BackupSummary> summary = begin_or_resume(environment, options, destination, show);
   // The first part may have taken another plan since we looked. If it is of this cluster, we go on with that.
   if (summary.status().is(Code::already_exists))

@@ -23,6 +23,8 @@ struct BackupOptions {
   // Without a name, it is the cluster's newest there; and if there is none, the backup is a full one.
   bool is_incremental = false;
   std::string base;
+  // On how many servers each shard is kept. Zero is as many as in the base, or else one.
+  size_t copies = 0;
   // Whether the location is on a disk that a keeper uses. See SharedDiskPace.
   bool shares_disk_with_log = false;
   // It gives up when nothing has been copied for so long.

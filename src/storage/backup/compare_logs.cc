@@ -1,20 +1,30 @@
 #include "storage/backup/compare_logs.h"
 
 #include <algorithm>
+#include <map>
 #include <memory>
 
 #include "log/vacancy.h"
 #include "log/wire.h"
+#include "storage/files/pacer.h"
 
 namespace spillway::storage {
 namespace {
 
 constexpr io::Duration patience_with_keeper = std::chrono::seconds(10);
+// A keeper reads a piece on the thread that also syncs commits, so the pieces are small, and paced. Several
+// are under way at once, or the round trips between machines would set the rate.
+constexpr uint64_t compared_piece_bytes = 256 * KiB;
+constexpr size_t pieces_compared_at_once = 8;
+constexpr double compared_bytes_per_second = 160 * MiB;
+
+// The first problem with each keeper, which is then asked no more.
+using LogProblems = std::map<io::Address, std::string>;
 
 // One keeper's log, a piece at a time.
 struct LogCopy {
   io::Address keeper;
-  std::unique_ptr<io::Channel> channel;  // Null once it has failed.
+  std::unique_ptr<io::Channel> channel;
   Lsn start{};
   Lsn durable{};
 
@@ -22,13 +32,11 @@ struct LogCopy {
   std::string piece;
 };
 
-Result<LogCopy> open_copy(io::Environment& environment, ClusterId cluster, const io::Address& keeper) {
-  const io::Deadline deadline = io::after(patience_with_keeper);
-  ASSIGN_OR_RETURN(const log::Ballot ballot, log::survey(environment, cluster, keeper, deadline));
-  ASSIGN_OR_RETURN(auto channel, io::Channel::connect(environment, keeper, cluster, io::Service::log_peer,
-                                                      deadline, log::channel_limits));
-  return LogCopy{keeper, std::move(channel), ballot.report.start,
-                 std::min(ballot.report.durable, ballot.report.synced)};
+// It has no channel yet.
+Result<LogCopy> survey_copy(io::Environment& environment, ClusterId cluster, const io::Address& keeper) {
+  ASSIGN_OR_RETURN(const log::Ballot ballot,
+                   log::survey(environment, cluster, keeper, io::after(patience_with_keeper)));
+  return LogCopy{keeper, nullptr, ballot.report.start, std::min(ballot.report.durable, ballot.report.synced)};
 }
 
 // Of these bytes, those that it has.
@@ -56,19 +64,17 @@ bool pieces_agree(const LogCopy& one, const LogCopy& other) {
   return until <= from || overlap(one) == overlap(other);
 }
 
-void compare_pieces(std::vector<LogCopy>& copies, Lsn from, std::vector<std::string>& problems) {
+void compare_pieces(std::vector<LogCopy>& copies, Lsn from, LogProblems& problems) {
   for (auto copy = copies.begin(); copy != copies.end(); ++copy) {
     copy->piece.clear();
-    if (copy->channel == nullptr) continue;
-    Status status = read_piece(*copy, from, from + log::batch_bytes);
+    if (problems.contains(copy->keeper)) continue;
+    Status status = read_piece(*copy, from, from + compared_piece_bytes);
     const auto differing =
         std::find_if(copies.begin(), copy, [&](const LogCopy& other) { return !pieces_agree(*copy, other); });
     if (differing != copy) {
       status = error(Code::corrupt, "it differs from that of {} after position {}", differing->keeper, from);
     }
-    if (status.ok()) continue;
-    problems.push_back(fmt::format("the log of {}: {}", copy->keeper, status.message()));
-    copy->channel.reset();
+    if (!status.ok()) problems.try_emplace(copy->keeper, status.message());
   }
 }
 
@@ -81,17 +87,36 @@ uint64_t compare_logs(io::Environment& environment, ClusterId cluster,
   Lsn start = max_lsn;
   Lsn end = no_lsn;
   for (const io::Address& keeper : keepers) {
-    Result<LogCopy> copy = open_copy(environment, cluster, keeper);
+    Result<LogCopy> copy = survey_copy(environment, cluster, keeper);
     if (!copy.ok()) continue;
     start = std::min(start, copy->start);
     end = std::max(end, copy->durable);
     copies.push_back(*std::move(copy));
   }
   ProgressMeter meter(show, "comparing logs", std::max(start, end) - start);
-  for (Lsn from = start; from < end; from = from + log::batch_bytes) {
-    compare_pieces(copies, from, problems);
-    meter.add(log::batch_bytes, log::batch_bytes);
-  }
+  Pacer pacer(compared_bytes_per_second);
+  LogProblems found;
+  Lsn next = start;
+  const auto compare_next_pieces = [&] {
+    std::vector<LogCopy> own;
+    for (const LogCopy& copy : copies) {
+      auto channel = io::Channel::connect(environment, copy.keeper, cluster, io::Service::log_peer,
+                                          io::after(patience_with_keeper), log::channel_limits);
+      if (channel.ok()) own.push_back({copy.keeper, *std::move(channel), copy.start, copy.durable});
+      if (!channel.ok()) found.try_emplace(copy.keeper, channel.status().message());
+    }
+    while (pacer.pace(compared_piece_bytes).ok() && next < end) {
+      compare_pieces(own, std::exchange(next, next + compared_piece_bytes), found);
+      meter.add(compared_piece_bytes, compared_piece_bytes);
+    }
+  };
+  io::TaskGroup readers(environment);
+  for (size_t reader = 0; reader < pieces_compared_at_once && start + reader * compared_piece_bytes < end;
+       ++reader)
+    readers.spawn(compare_next_pieces);
+  readers.join();
+  for (const auto& [keeper, problem] : found)
+    problems.push_back(fmt::format("the log of {}: {}", keeper, problem));
   return start < end ? end - start : 0;
 }
 

@@ -12,19 +12,46 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration patience_of_expiry = std::chrono::seconds(10);
+constexpr io::Duration time_to_settle = std::chrono::minutes(1);
 // A day of a busy ledger is 90,000 files.
 constexpr size_t files_removed_at_once = 16;
 
-// Whether the backup and all its bases are complete, and lie under the names that a restore will look for.
-bool can_be_restored(const std::vector<CatalogEntry>& backups, const CatalogEntry& first) {
+// Whether one machine has its part of the backup and of all its bases, complete, and under the names that a
+// restore will look for.
+bool has_chain(const std::vector<CatalogEntry>& backups, const CatalogEntry& first, size_t part) {
   const CatalogEntry* backup = &first;
-  for (size_t links = 0; links < backups.size() && backup->is_complete; ++links) {
-    if (!backup->plan.is_incremental()) return true;
+  for (size_t links = 0; links < backups.size() && backup->is_complete && !backup->lost_parts.contains(part);
+       ++links) {
+    if (!backup->plan.is_incremental() || backup->parts_without_base.contains(part)) return true;
     const auto base = std::ranges::find(backups, backup->plan.base_name, &CatalogEntry::name);
     if (base == backups.end() || base->plan.id != backup->plan.base) break;
     backup = &*base;
   }
   return false;
+}
+
+bool can_be_restored(const std::vector<CatalogEntry>& backups, const CatalogEntry& backup) {
+  ShardSet found;
+  for (size_t part = 0; part < backup.plan.part_count; ++part) {
+    if (has_chain(backups, backup, part)) found = found | backup.plan.for_part(part).shards();
+  }
+  return found == ShardSet::all();
+}
+
+// BE4.
+void expire_overtaken(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy,
+                      std::vector<BackupFate>& fates) {
+  std::map<ClusterId, Lsn> latest_start;
+  for (size_t index = 0; index < backups.size(); ++index) {
+    if (fates[index] != BackupFate::kept || backups[index].taken_at >= policy.settled_before) continue;
+    Lsn& start = latest_start[backups[index].plan.cluster];
+    start = std::max(start, backups[index].plan.began_at);
+  }
+  for (size_t index = 0; index < backups.size(); ++index) {
+    const CatalogEntry& backup = backups[index];
+    if (fates[index] == BackupFate::unfinished && backup.recorded < latest_start[backup.plan.cluster])
+      fates[index] = BackupFate::expired;
+  }
 }
 
 // Bases are found by their ids, since one that has been renamed need only be given its name back.
@@ -55,10 +82,12 @@ Status set_marks(const Destination& where, const std::string& name, bool is_mark
 
 // BE2. It ends when a listing shows that all that is to go was marked before the listing began.
 Result<ExpiryReport> mark_expired(const Destination& where, const ExpiryOptions& options) {
+  ExpiryPolicy policy = options.policy;
+  policy.settled_before = io::wall_time() - time_to_settle;
   for (std::set<std::string> marked;;) {
     ExpiryReport report;
     ASSIGN_OR_RETURN(report.backups, list_backups(where, where.path));
-    report.fates = decide_fates(report.backups, options.policy);
+    report.fates = decide_fates(report.backups, policy);
     bool is_settled = true;
     for (size_t index = 0; index < report.backups.size() && !options.is_dry_run; ++index) {
       const CatalogEntry& backup = report.backups[index];
@@ -132,6 +161,7 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
       fates[index] = BackupFate::broken;  // It does not count, or it could push out the last that works.
     }
   }
+  expire_overtaken(backups, policy, fates);
   keep_bases(backups, fates);
   return fates;
 }

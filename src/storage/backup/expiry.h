@@ -1,10 +1,13 @@
 // Removes the backups in one directory that a policy no longer wants, and the log that only they needed.
 // Only tasks may call it.
 //   BE1. What is kept can be restored as before: the bases of a kept backup are kept, and so is the archive
-//        from the end of the oldest. An unfinished backup counts as kept.
+//        from the end of the oldest.
 //   BE2. A backup is marked before it is removed, and spared if another has begun to rest on it meanwhile.
 //        A new backup writes its plan first and then looks for the mark, so one of the two sees the other.
 //   BE3. After a crash at any point, each backup is whole or plainly incomplete, and the next run goes on.
+//   BE4. An unfinished backup counts as kept until it is overtaken: one that is kept began after it last
+//        followed the log. Should it be taken up again just then, it looks for the mark after writing its
+//        label. So either it fails, or it is seen to be complete.
 #pragma once
 
 #include <string>
@@ -21,6 +24,8 @@ struct ExpiryPolicy {
   size_t keep_newest = 1;
   // Enough is kept to restore to any time since, which includes the last backup before it.
   io::WallTime keep_since = io::WallTime::max();
+  // Only a backup that ended before this overtakes others. One that is running saves its redo seconds late.
+  io::WallTime settled_before = io::WallTime::min();
 };
 
 enum class BackupFate : uint8_t { kept, kept_as_base, unfinished, broken, expired };

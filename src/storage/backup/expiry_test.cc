@@ -89,6 +89,35 @@ TEST(Expiry, FreesSpaceOnEveryServerAndWhatIsKeptRestoresToTheEnd) {
       BackupStory::archiving_to(archive));
 }
 
+TEST(Expiry, AnUnfinishedBackupGoesOnceALaterOneHasOvertakenIt) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(100);
+    must(story.back_up_at_rest({.location = "/backups/1"}));
+    must(story.back_up_at_rest({.location = "/backups/2", .is_incremental = true}));
+    ASSERT_OK(story.tool().disk().remove("/backups/2/label"));
+    pass(2min);
+    EXPECT_THAT(must(expire(story, {"/backups"})).fates, ElementsAre(unfinished, kept));
+    story.write(100);
+    must(story.back_up_at_rest({.location = "/backups/3"}));
+    EXPECT_THAT(must(expire(story, {"/backups"})).fates, ElementsAre(unfinished, kept_as_base, kept));
+    pass(2min);
+    EXPECT_THAT(must(expire(story, {"/backups"})).fates, ElementsAre(expired, expired, kept));
+    EXPECT_THAT(must(story.tool().disk().list("/backups")), ElementsAre("3"));
+  });
+}
+
+TEST(Expiry, ABackupThatIsMarkedWhileItRunsIsNotReportedComplete) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(100);
+    story.tool().disk().set_delay({20ms, 40ms});
+    story.begin_backup({.location = "/backups/1"});
+    while (BackupStory::paths_on(story.tool(), "/pages-").empty()) pass(1ms);
+    ASSERT_OK(story.tool().disk().replace_file("/backups/1/expired", ""));
+    while (!story.outcome()) pass(1ms);
+    EXPECT_CODE(story.outcome().value(), Code::not_found);
+  });
+}
+
 TEST(Expiry, ItLeavesAloneWhatIsNoBackup) {
   BackupStory::tell([](BackupStory& story) {
     for (const char* name : {"/backups/1", "/backups/2"}) must(story.back_up_at_rest({.location = name}));

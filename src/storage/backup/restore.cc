@@ -38,6 +38,30 @@ Status load_extent(const std::vector<LoadedStore>& stores, ExtentId extent,
   return {};
 }
 
+// Returns what one copy of each shard has.
+Result<std::vector<ShardCheck>> check_every_copy(io::Environment& environment,
+                                                 const std::vector<BackupPart>& parts,
+                                                 const ShowProgress& show) {
+  std::vector<std::pair<Shard, const BackupPart*>> copies;
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    for (const BackupPart& part : parts) {
+      if (part.label().plan.shards().contains(shard)) copies.emplace_back(shard, &part);
+    }
+  }
+  std::vector<ShardCheck> checks(copies.size());
+  ProgressMeter meter(show, "building pages", copies.size());
+  RETURN_IF_ERROR(for_each_in_parallel(
+      environment, copies.size(), shards_checked_at_once * parts.size(), [&](size_t index) -> Status {
+        const auto [shard, part] = copies[index];
+        ASSIGN_OR_RETURN(checks[index], part->repository->check_shard(part->chain.front().directory, shard));
+        meter.add(1, checks[index].page_bytes);
+        return {};
+      }));
+  std::vector<ShardCheck> shards(shard_count);
+  for (size_t index = 0; index < copies.size(); ++index) shards[copies[index].first] = checks[index];
+  return shards;
+}
+
 }  // namespace
 
 Result<RestorePoint> restore_pages(io::Environment& environment, const RestoreOptions& options,
@@ -45,7 +69,9 @@ Result<RestorePoint> restore_pages(io::Environment& environment, const RestoreOp
   ASSIGN_OR_RETURN(const Destination backup,
                    open_destination(environment, options.source.backup, patience_of_restore));
   ASSIGN_OR_RETURN(const std::optional<Destination> archive, open_archive(environment, options.source));
-  ASSIGN_OR_RETURN(const std::vector<BackupPart> parts, open_backup(backup, backup.path));
+  ASSIGN_OR_RETURN(const OpenedBackup opened, open_backup(backup, backup.path));
+  if (!opened.loss.ok()) show(fmt::format("restoring from the other copies: {}", opened.loss.message()));
+  const std::vector<BackupPart>& parts = opened.parts;
   const BackupPlan& plan = parts.front().label().plan;
   if (options.new_cluster == plan.cluster) {
     return error(Code::invalid_argument,
@@ -86,24 +112,16 @@ Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSour
   ASSIGN_OR_RETURN(const Destination backup,
                    open_destination(environment, source.backup, patience_of_restore));
   ASSIGN_OR_RETURN(const std::optional<Destination> archive, open_archive(environment, source));
-  ASSIGN_OR_RETURN(const std::vector<BackupPart> parts, open_backup(backup, backup.path));
-  const BackupLabel& label = parts.front().label();
+  ASSIGN_OR_RETURN(const OpenedBackup opened, open_backup(backup, backup.path));
+  const BackupLabel& label = opened.parts.front().label();
 
-  std::vector<ShardCheck> shards(shard_count);
-  ProgressMeter meter(show, "building pages", shard_count);
-  RETURN_IF_ERROR(for_each_in_parallel(
-      environment, shard_count, shards_checked_at_once * parts.size(), [&](Shard shard) -> Status {
-        ASSIGN_OR_RETURN(shards[shard],
-                         parts[shard % parts.size()].repository->check_shard(backup.path, shard));
-        meter.add(1, shards[shard].page_bytes);
-        return {};
-      }));
-  BackupCheck check{.end_of_backup = {label.position, label.taken_at},
-                    .bases = parts.front().chain.size() - 1};
+  BackupCheck check{.end_of_backup = {label.position, label.taken_at}, .loss = opened.loss};
+  ASSIGN_OR_RETURN(const std::vector<ShardCheck> shards, check_every_copy(environment, opened.parts, show));
   for (const ShardCheck& shard : shards) {
     check.page_bytes += shard.page_bytes;
     check.quarantined_pages += shard.quarantined_pages;
   }
+  for (const BackupPart& part : opened.parts) check.bases = std::max(check.bases, part.chain.size() - 1);
   if (!archive) return check;
 
   const ArchiveQuery query{label.plan.cluster, label.position, source.until, label.plan.layout};

@@ -49,6 +49,12 @@ void BackupStory::start_server(size_t index) {
   });
 }
 
+void BackupStory::wipe_server(size_t index) {
+  server(index).crash();
+  server(index).disk().wipe();
+  start_server(index);
+}
+
 void BackupStory::append(absl::FunctionRef<std::string(PageModel&)> make_group) {
   log::Tail& tail = fleet_.writer().tail();
   // This log holds about a second of writes, so it is full before an archiver has given up on a frozen
@@ -150,7 +156,7 @@ Result<RestorePoint> BackupStory::rebuild(const RestoreSource& source) {
     ASSIGN_OR_RETURN(const Destination backup, open_destination(tool_, source.backup, 10s));
     ASSIGN_OR_RETURN(const Destination archive,
                      open_destination(tool_, source.archive.empty() ? "/" : source.archive, 10s));
-    ASSIGN_OR_RETURN(const std::vector<BackupPart> parts, open_backup(backup, backup.path));
+    ASSIGN_OR_RETURN(const OpenedBackup opened, open_backup(backup, backup.path));
     // With so little memory, redo is spilled again and again.
     const RebuildOptions options{
         ShardSet::all(), source.archive.empty() ? nullptr : &archive, source.until, "/", 16 * KiB, 3};
@@ -161,7 +167,7 @@ Result<RestorePoint> BackupStory::rebuild(const RestoreSource& source) {
       }
       return Status();
     };
-    ASSIGN_OR_RETURN(const RestorePoint point, rebuild_pages(tool_, parts, options, take, quietly));
+    ASSIGN_OR_RETURN(const RestorePoint point, rebuild_pages(tool_, opened.parts, options, take, quietly));
 
     std::map<PageId, std::string> expected;
     const PageModel model = model_at(point.position);

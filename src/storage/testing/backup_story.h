@@ -50,6 +50,8 @@ class BackupStory {
   io::Machine& tool() { return tool_; }
   io::Machine& server(size_t index) { return *servers_[index]; }
   void start_server(size_t index);
+  // It comes back with an empty disk.
+  void wipe_server(size_t index);
 
  private:
   BackupStory(io::Simulation& simulation, const NodeOptions& options);

@@ -4,7 +4,6 @@
 
 #include "cli/admin/target.h"
 #include "storage/backup/backup.h"
-#include "storage/backup/restore.h"
 
 namespace spillway::simulation {
 namespace {
@@ -32,7 +31,10 @@ void Backups::begin() {
   begun_at_ = bank_.model().now();
   is_incremental_ = random_.chance(0.7);
   // There is so little to copy that it would be over before the next fault.
-  machine_.disk().set_delay({20us, random_.chance(0.7) ? 30ms : 1ms});
+  const io::Duration longest_delay = random_.chance(0.7) ? 30ms : 1ms;
+  machine_.disk().set_delay({20us, longest_delay});
+  for (io::Machine* server : cluster_.backup_servers().machines())
+    server->disk().set_delay({20us, longest_delay});
   go_on();
 }
 
@@ -56,7 +58,8 @@ Status Backups::take() {
     storage::BackupOptions options{.cluster = target.cluster_id(),
                                    .location = location(),
                                    .layout = cluster_.layout(),
-                                   .is_incremental = is_incremental_};
+                                   .is_incremental = is_incremental_,
+                                   .copies = cluster_.backup_servers().exist() ? 2U : 1U};
     ASSIGN_OR_RETURN(options.keepers, target.keepers());
     return storage::take_backup(machine_, options, show).status();
   });
@@ -76,8 +79,33 @@ Status Backups::check_is_idle() const {
 Status Backups::restore_and_audit() {
   if (count_ == 0) return {};
   machine_.disk().set_delay({20us, 300us});
-  machine_.set_credentials({});
   return machine_.run([this] { return run_restored_cluster(); }).with_context("the restored backup");
+}
+
+Result<storage::RestorePoint> Backups::restore(const storage::NodeOptions& node) {
+  storage::RestoreOptions options{
+      .source = {location()},
+      .new_cluster = restored_cluster,
+      .stores = {{{.address = node.listen}, storage::Node::pages_directory(node.directory)}},
+      .redo_memory_bytes = random_.chance(0.5) ? 64 * KiB : 64 * MiB};
+  const BackupServers& servers = cluster_.backup_servers();
+  // While one server was failing, the keepers may have put all their copies of some log on the one that was
+  // lost.
+  if (servers.has_lost_a_disk()) ++tally_["restores without one server"];
+  if (servers.exist() && !servers.has_lost_a_disk()) {
+    options.source.archive = cluster_.archive();
+    begun_at_ = bank_.model().now();
+    io::sleep_for(1s).ignore();  // The archive is written five times a second.
+    ++tally_["restores with the archive"];
+  }
+  io::TaskGroup fault(machine_);
+  if (servers.exist()) {
+    fault.spawn([&] {
+      if (io::sleep_for(random_.between(0ms, 100ms)).ok())
+        BackupServers::restart(*servers.machines()[random_.below(servers.machines().size())]);
+    });
+  }
+  return storage::restore_pages(machine_, options, show);
 }
 
 // One storage node and the primary, both on this machine.
@@ -87,12 +115,8 @@ Status Backups::run_restored_cluster() {
                                      .directory = "/restored",
                                      .log_limit_bytes = 1 * MiB,
                                      .layout = cluster_.layout()};
-  const storage::RestoreOptions restore{
-      .source = {location()},
-      .new_cluster = restored_cluster,
-      .stores = {{{.address = options.listen}, storage::Node::pages_directory(options.directory)}},
-      .redo_memory_bytes = random_.chance(0.5) ? 64 * KiB : 64 * MiB};
-  ASSIGN_OR_RETURN(const storage::RestorePoint point, storage::restore_pages(machine_, restore, show));
+  ASSIGN_OR_RETURN(const storage::RestorePoint point, restore(options));
+  machine_.set_credentials({});
   RETURN_IF_ERROR(storage::Node::create(machine_, options, {options.listen}, point.position));
   ASSIGN_OR_RETURN(const std::unique_ptr<storage::Node> node, storage::Node::start(machine_, options));
   const DatabaseOptions database_options{.cluster = restored_cluster,

@@ -1,8 +1,10 @@
 // Backups takes backups while the faults strike, on a machine that may crash too, and repeats each until it
-// has succeeded. In the end it restores the last one as a new cluster, where the bank is audited.
+// has succeeded. In the end it restores the last one as a new cluster, where the bank is audited. If the run
+// has backup servers, each backup has two copies there, and the archive is applied as well.
 #pragma once
 
 #include "cluster.h"
+#include "storage/backup/restore.h"
 
 namespace spillway::simulation {
 
@@ -20,9 +22,10 @@ class Backups {
   Status restore_and_audit();
 
  private:
-  std::string location() const { return fmt::format("/backups/{}", count_); }
+  std::string location() const { return cluster_.backup_servers().place(fmt::format("/backups/{}", count_)); }
   void go_on();
   Status take();
+  Result<storage::RestorePoint> restore(const storage::NodeOptions& node);
   Status run_restored_cluster();
 
   Cluster& cluster_;
@@ -31,7 +34,7 @@ class Backups {
   io::Machine& machine_;
   io::Random random_;
   size_t count_ = 0;
-  Moment begun_at_ = 0;
+  Moment begun_at_ = 0;  // The restored cluster must have all that was shown before this.
   bool is_incremental_ = false;
   bool is_running_ = false;
   Status last_failure_;

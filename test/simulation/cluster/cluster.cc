@@ -15,7 +15,15 @@ constexpr const char* directory = "/data";
 }  // namespace
 
 Cluster::Cluster(io::Simulation& simulation, const Setup& setup, Bank& bank)
-    : simulation_(simulation), setup_(setup), bank_(bank), etcd_(simulation.add_machine("etcd")) {
+    : simulation_(simulation),
+      setup_(setup),
+      bank_(bank),
+      etcd_(simulation.add_machine("etcd")),
+      backup_servers_(simulation, setup.has_backup_servers) {
+  for (io::Machine* server : backup_servers_.machines()) {
+    give_credentials(*server, io::Principal::backup);
+    BackupServers::restart(*server);
+  }
   etcd_.start_if_down();
   for (size_t count = 0; count < setup.keepers; ++count) add_storage_node({});
   for (NodeMachine* keeper : keepers()) {
@@ -99,6 +107,7 @@ NodeMachine& Cluster::add_storage_node(const std::vector<io::Address>& keepers_t
   const auto start = [this, keepers_to_follow](io::Machine& machine, const NodeSettings& settings) {
     storage::NodeOptions options = storage_options(settings.self.address);
     options.keepers = keepers_to_follow;
+    if (keepers_to_follow.empty()) options.archive = archive();
     return cluster::start_storage_role(machine, options);
   };
   return add_node({.kind = NodeKind::storage, .keeps_log = keepers_to_follow.empty()},

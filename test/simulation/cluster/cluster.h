@@ -5,6 +5,7 @@
 #include <functional>
 #include <vector>
 
+#include "backup_servers.h"
 #include "bank.h"
 #include "cli/node/access.h"
 #include "fake_etcd.h"
@@ -25,6 +26,8 @@ class Cluster {
   void give_credentials(io::Machine& machine, io::Principal principal) const;
   storage::Layout layout() const;
   FakeEtcd& etcd() { return etcd_; }
+  BackupServers& backup_servers() { return backup_servers_; }
+  std::string archive() const { return backup_servers_.exist() ? backup_servers_.place("/archive") : ""; }
 
   // None of these lists a node that has been removed.
   const Nodes& nodes() const { return in_service_; }
@@ -52,6 +55,7 @@ class Cluster {
   const Setup& setup_;
   Bank& bank_;
   FakeEtcd etcd_;
+  BackupServers backup_servers_;
   std::deque<NodeMachine> all_;
   Nodes in_service_;
   Nodes removed_;

@@ -165,6 +165,31 @@ std::vector<Scenario::Fault> Scenario::faults_of_etcd() {
   };
 }
 
+std::vector<Scenario::Fault> Scenario::faults_of_backup_servers() {
+  return {
+      {"restart a backup server", 2,
+       strike_a_backup_server<[](Scenario&, io::Machine& server) { BackupServers::restart(server); }>},
+      {"crash a backup server", 1, strike_a_backup_server<[](Scenario&, io::Machine& server) {
+         server.resume();
+         server.crash();
+       }>},
+      {"freeze a backup server", 1,
+       strike_a_backup_server<[](Scenario&, io::Machine& server) { server.pause(); }>},
+      {"wipe a backup server", 1, strike_a_backup_server<[](Scenario& run, io::Machine& server) {
+         run.cluster_.backup_servers().wipe(server);
+       }>},
+      {"fill a backup server's disk", 1, strike_a_backup_server<[](Scenario&, io::Machine& server) {
+         server.disk().set_capacity(server.disk().used_bytes());
+       }>},
+      {"fail a backup server's sync", 1,
+       strike_a_backup_server<[](Scenario&, io::Machine& server) { server.disk().fail_next_sync(); }>},
+      {"keep a backup server from a storage node", 1,
+       strike_a_backup_server<[](Scenario& run, io::Machine& server) {
+         run.network_.cut(server.name(), run.any_storage_node().name());
+       }>},
+  };
+}
+
 std::vector<Scenario::Fault> Scenario::commands() {
   return {
       {"switch over", 3, [](Scenario& run) { run.operator_.switch_over(); }},
@@ -203,8 +228,9 @@ std::vector<Scenario::Fault> Scenario::commands() {
 const std::vector<Scenario::Fault>& Scenario::faults() {
   static const std::vector<Fault> all = [] {
     std::vector<Fault> joined;
-    for (const auto& table : {respites(), faults_of_machines(), faults_of_the_network(), faults_of_disks(),
-                              faults_of_memory_nodes(), faults_of_etcd(), commands()})
+    for (const auto& table :
+         {respites(), faults_of_machines(), faults_of_the_network(), faults_of_disks(),
+          faults_of_memory_nodes(), faults_of_etcd(), faults_of_backup_servers(), commands()})
       joined.insert(joined.end(), table.begin(), table.end());
     return joined;
   }();
@@ -273,6 +299,17 @@ void Scenario::strike_in_mid_transfer(NodeMachine& home) {
   blows[random_.below(blows.size())]();
 }
 
+io::Machine* Scenario::any_busy_backup_server() {
+  const std::vector<io::Machine*>& servers = cluster_.backup_servers().machines();
+  if (servers.empty()) return nullptr;
+  if (random_.chance(0.7)) backups_.begin();
+  io::sleep_for(random_.between(0ms, 800ms)).ignore();
+  if (!backups_.check_is_idle().ok()) ++tally_["faults of a backup server during a backup"];
+  io::Machine* server = servers[random_.below(servers.size())];
+  spdlog::info("   {}", server->name());
+  return server;
+}
+
 // Into two sides. Sometimes only the database nodes are cut off from the other side.
 void Scenario::split() {
   network_.heal();
@@ -332,6 +369,7 @@ void Scenario::heal() {
   network_.set_delay({20us, setup_.longest_network_delay});
   cluster_.etcd().machine().resume();
   cluster_.etcd().start_if_down();
+  cluster_.backup_servers().heal();
   set_flushers_paused(false);
   for (NodeMachine* node : cluster_.nodes()) {
     io::Machine& machine = node->machine();

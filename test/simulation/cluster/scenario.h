@@ -49,6 +49,7 @@ class Scenario {
   static std::vector<Fault> faults_of_disks();
   static std::vector<Fault> faults_of_memory_nodes();
   static std::vector<Fault> faults_of_etcd();
+  static std::vector<Fault> faults_of_backup_servers();
   static std::vector<Fault> commands();
   static const std::vector<Fault>& faults();
   std::vector<const Fault*> choose_faults();
@@ -60,6 +61,12 @@ class Scenario {
   NodeMachine& primary() { return cluster_.primary() != nullptr ? *cluster_.primary() : any_database_node(); }
   void with_a_memory_node(const std::function<void(NodeMachine&)>& act);
   void strike_in_mid_transfer(NodeMachine& home);
+  // Null if the run has none. Mostly it is in the middle of a backup.
+  io::Machine* any_busy_backup_server();
+  template <auto Strike>
+  static void strike_a_backup_server(Scenario& run) {
+    if (io::Machine* server = run.any_busy_backup_server()) Strike(run, *server);
+  }
   void split();
   void hold_up_workers();
   void disturb_a_return();

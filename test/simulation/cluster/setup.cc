@@ -44,6 +44,7 @@ Setup Setup::draw(io::Random& random) {
 
   setup.faults = 8 + random.below(20);
   setup.outage = static_cast<Outage>(one_of({0, 0, 0, 0, 0, 1, 1, 2, 3, 4}));
+  setup.has_backup_servers = random.chance(0.15);
   return setup;
 }
 

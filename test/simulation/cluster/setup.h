@@ -23,6 +23,7 @@ struct Setup {
   bool may_spread_pages = false;
   size_t memory_nodes = 0;
   size_t database_nodes = 0;
+  bool has_backup_servers = false;  // Then the log is archived, too.
   bool has_secret = false;  // Then each role has only its own rights, and links are encrypted. That is slow.
 
   io::Duration longest_network_delay{};

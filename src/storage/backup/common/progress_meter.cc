@@ -28,11 +28,17 @@ ProgressMeter::ProgressMeter(ShowProgress show, std::string stage, uint64_t tota
       done_(done),
       next_line_at_(io::after(1s)) {}
 
+ProgressMeter::~ProgressMeter() {
+  if (has_spoken_) show_(fmt::format("{}: took {:.1f} s", stage_, io::to_seconds(moved_at_ - began_at_)));
+}
+
 void ProgressMeter::add(uint64_t done, uint64_t bytes) {
   std::unique_lock lock(latch_);
   done_ += done;
   bytes_ += bytes;
-  if (io::now() < next_line_at_) return;
+  moved_at_ = io::now();
+  if (moved_at_ < next_line_at_) return;
+  has_spoken_ = true;
   next_line_at_ = io::after(io::now() - began_at_ < 10s ? 1s : 5s);
   const std::string line = describe();
   lock.unlock();

@@ -119,7 +119,19 @@ Status PartWriter::seal(const PartEnd& end) {
   ASSIGN_OR_RETURN(label.size_bytes, tidy_and_measure());
   // Names are not saved in order, so without this a power cut could keep the label and lose a piece.
   RETURN_IF_ERROR(environment_.disk().sync_directory(directory_));
-  return save_backup_file(environment_.disk(), directory_, label_file_name, encode_fields(label));
+  RETURN_IF_ERROR(check_has_not_expired());
+  RETURN_IF_ERROR(save_backup_file(environment_.disk(), directory_, label_file_name, encode_fields(label)));
+  return check_has_not_expired();  // An expiry that marks it later will see the label (BE4).
+}
+
+// An expiry removes the mark last, and so after the plan.
+Status PartWriter::check_has_not_expired() const {
+  io::Disk& disk = environment_.disk();
+  const Status mark = disk.read_file(path_in(directory_, expiry_mark_name)).status();
+  if (!mark.ok() && !mark.is(Code::not_found)) return mark;
+  const Status plan = disk.read_file(path_in(directory_, plan_file_name)).status();
+  if (!mark.ok() && !plan.is(Code::not_found)) return plan;
+  return error(Code::not_found, "{} has expired, since a later backup had overtaken it", directory_);
 }
 
 // Removes the drafts of the downloads that failed, and returns the size of what is left.

@@ -30,6 +30,7 @@ class PartWriter {
 
   Status prepare_directory();
   Result<BackupLabel> read_base() const;
+  Status check_has_not_expired() const;
   void run();
   void fail(Status reason);
   Result<uint64_t> tidy_and_measure() const;

@@ -28,19 +28,28 @@ bool is_consistent(const BackupLabel& label) {
 }  // namespace
 
 bool BackupPlan::is_valid() const {
-  return part < part_count && part_count <= shard_count && layout.extent_pages > 0 &&
-         layout.extent_pages <= max_extent_pages && is_plain_name(base_name);
+  return part < part_count && part_count <= shard_count && extra_copies < part_count &&
+         layout.extent_pages > 0 && layout.extent_pages <= max_extent_pages && is_plain_name(base_name);
 }
 
 ShardSet BackupPlan::shards() const {
   ShardSet shards;
-  for (Shard shard = part; shard < shard_count; shard += part_count) shards.insert(shard);
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    if (rank_for(shard) <= extra_copies) shards.insert(shard);
+  }
   return shards;
 }
 
 BackupPlan BackupPlan::for_part(size_t index) const {
   BackupPlan plan = *this;
   plan.part = static_cast<uint32_t>(index);
+  return plan;
+}
+
+BackupPlan BackupPlan::without_base() const {
+  BackupPlan plan = *this;
+  plan.base = {};
+  plan.base_name.clear();
   return plan;
 }
 

@@ -1,6 +1,7 @@
 // A backup has one part on each machine that holds it, and each part is a directory with some of the shards.
 // Its plan is written first and its label last. docs/backup-format.md describes the files.
 //   BL1. A backup is complete when all its parts have labels, and those name the same position and time.
+//        It stays so when a machine loses its part, and can be restored while each shard is in some other.
 //   BL2. The redo of a part has no gap from the `as_of` of each of its pieces up to that position, and no
 //        piece shows a change at or after that position.
 #pragma once
@@ -29,20 +30,26 @@ struct BackupPlan {
   ClusterId cluster{};
   Layout layout;
   uint32_t part = 0;
-  uint32_t part_count = 1;
+  uint16_t part_count = 1;
+  uint16_t extra_copies = 0;  // Each shard is also in so many of the parts that follow its own.
   Lsn began_at{};
-  // An incremental backup has only the pages that have changed since its base, which lies beside it.
+  // An incremental backup has only the pages that have changed since its base, which lies beside it. A part
+  // whose machine has lost the base has none, and so has all its pages.
   BackupId base{};
   std::string base_name;
 
   bool is_valid() const;
   bool is_incremental() const { return base != BackupId{}; }
+  // Zero for the part whose own shard it is, one for the part that follows that, and so on.
+  size_t rank_for(Shard shard) const { return (part + part_count - shard % part_count) % part_count; }
   ShardSet shards() const;
   BackupPlan for_part(size_t index) const;
+  BackupPlan without_base() const;
 
   static Result<BackupPlan> decode(Bytes file);
   static auto fields(auto& p) {
-    return std::tie(p.id, p.cluster, p.layout, p.part, p.part_count, p.began_at, p.base, p.base_name);
+    return std::tie(p.id, p.cluster, p.layout, p.part, p.part_count, p.extra_copies, p.began_at, p.base,
+                    p.base_name);
   }
   bool operator==(const BackupPlan&) const = default;
 };

@@ -82,6 +82,32 @@ class ArchiveReader {
   bool goes_on_later_ = false;
 };
 
+Status list_archive_on(Repository& repository, const std::string& directory,
+                       std::vector<ArchiveFile>& files) {
+  const Result<std::vector<std::string>> nodes = repository.list(directory);
+  if (nodes.status().is(Code::not_found)) return {};
+  RETURN_IF_ERROR(nodes.status());
+  for (const std::string& node : *nodes)
+    RETURN_IF_ERROR(list_archive_of_node(repository, directory, node, files));
+  return {};
+}
+
+// AR5.
+Result<std::vector<ArchiveFile>> list_reachable_archive(const Destination& archive, ClusterId cluster,
+                                                        const ShowProgress& show) {
+  std::vector<ArchiveFile> files;
+  bool can_spare_one = archive.repositories.size() >= 3;
+  for (const auto& repository : archive.repositories) {
+    const Status listed = list_archive_on(*repository, archive_directory_of(archive.path, cluster), files);
+    if (listed.ok()) continue;
+    if (!may_pass(listed) || !std::exchange(can_spare_one, false)) return listed;
+    std::erase_if(files, [&](const ArchiveFile& file) { return file.repository == repository.get(); });
+    show(fmt::format("reading the archive from the other servers: {}", listed.message()));
+  }
+  std::ranges::sort(files, {}, &ArchiveFile::name);
+  return files;
+}
+
 }  // namespace
 
 Status list_archive_of_node(Repository& repository, const std::string& cluster_directory,
@@ -97,15 +123,9 @@ Status list_archive_of_node(Repository& repository, const std::string& cluster_d
 }
 
 Result<std::vector<ArchiveFile>> list_archive(const Destination& archive, ClusterId cluster) {
-  const std::string directory = archive_directory_of(archive.path, cluster);
   std::vector<ArchiveFile> files;
-  for (const auto& repository : archive.repositories) {
-    const Result<std::vector<std::string>> nodes = repository->list(directory);
-    if (nodes.status().is(Code::not_found)) continue;
-    RETURN_IF_ERROR(nodes.status());
-    for (const std::string& node : *nodes)
-      RETURN_IF_ERROR(list_archive_of_node(*repository, directory, node, files));
-  }
+  for (const auto& repository : archive.repositories)
+    RETURN_IF_ERROR(list_archive_on(*repository, archive_directory_of(archive.path, cluster), files));
   std::ranges::sort(files, {}, &ArchiveFile::name);
   return files;
 }
@@ -114,7 +134,7 @@ Result<ArchiveEnd> read_archive(io::Environment& environment, const Destination&
                                 const ArchiveQuery& query, TakeRedo take, const ShowProgress& show) {
   const std::string name =
       archive.repositories.front()->describe(archive_directory_of(archive.path, query.cluster));
-  ASSIGN_OR_RETURN(std::vector<ArchiveFile> files, list_archive(archive, query.cluster));
+  ASSIGN_OR_RETURN(std::vector<ArchiveFile> files, list_reachable_archive(archive, query.cluster, show));
   if (files.empty()) return error(Code::not_found, "there is no archive of the backup's cluster in {}", name);
 
   ArchiveReader reader(environment, std::move(files), query, take, show);

@@ -4,6 +4,8 @@
 //        no node has anything intact after it.
 //   AR3. Damage costs only the chunks that it touches, and any node's copy of those will do.
 //   AR4. Where it ends depends on the files alone, so nodes that are restored one by one end alike.
+//   AR5. Of three servers or more, it does without one that does not answer, and says so. The keepers put
+//        their copies of a stretch on different ones.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -18,8 +18,14 @@ ExtentBuilder::ExtentBuilder(const BackupPart& part, ExtentId extent, OnBadRedo 
     : part_(part),
       layout_(part.label().plan.layout),
       extent_(extent),
+      redo_from_(needs_redo_from(part, extent)),
       on_bad_redo_(on_bad_redo),
       pages_(layout_.extent_pages) {}
+
+Lsn ExtentBuilder::needs_redo_from(const BackupPart& part, ExtentId extent) {
+  const PieceName* piece = part.label().find_piece(extent);
+  return piece != nullptr ? piece->as_of : part.label().segments.front().start;
+}
 
 Status ExtentBuilder::read_pieces() {
   PieceChain chain;
@@ -43,7 +49,7 @@ Status ExtentBuilder::read_pieces() {
 Status ExtentBuilder::apply(const page::Record& record) {
   RETURN_IF_ERROR(io::preemption_point(steps_per_record));
   PageState& page = pages_[layout_.slot_of(record.page)];
-  if (record.lsn <= page.version) return {};
+  if (record.lsn < redo_from_ || record.lsn <= page.version) return {};
   // The page may have been freed between this record and the copy. Then the record that frees it follows.
   page.lacks_image = page.version == no_lsn && !page::replaces_page(record.kind);
   if (page.lacks_image) return {};

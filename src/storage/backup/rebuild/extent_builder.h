@@ -21,7 +21,9 @@ class ExtentBuilder {
 
   // The pieces of an incremental backup and its bases are merged where they lie, so each page travels once.
   Status read_pieces();
-  // In the order of the log.
+  // Where the redo must begin for the part's images of this extent.
+  static Lsn needs_redo_from(const BackupPart& part, ExtentId extent);
+  // In the order of the log. It passes over what is earlier than that.
   Status apply(const page::Record& record);
   // The image of each page, by its slot. It is empty for one that does not exist.
   Result<std::vector<std::string>> finish();
@@ -37,6 +39,7 @@ class ExtentBuilder {
   const BackupPart& part_;
   const Layout layout_;
   const ExtentId extent_;
+  const Lsn redo_from_;
   const OnBadRedo on_bad_redo_;
   std::vector<PageState> pages_;
 };

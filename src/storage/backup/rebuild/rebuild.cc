@@ -1,6 +1,10 @@
 #include "storage/backup/rebuild/rebuild.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <deque>
 
 #include "io/tasks/preemption.h"
@@ -27,31 +31,37 @@ class Rebuild {
         parts_(parts),
         label_(parts.front().label()),
         options_(options),
-        show_(show) {
+        show_(show),
+        is_out_of_reach_(parts.size()) {
     const size_t spool_count = std::min(options.extents_at_once, most_spools);
     while (spools_.size() < spool_count) {
       spools_.emplace_back(environment.disk(), options.temporary_directory,
                            options.redo_memory_bytes / spool_count);
     }
-    for (const BackupPart& part : parts) {
-      for (const PieceName& piece : part.label().pieces) {
-        if (options.shards.contains(shard_of(piece.extent))) as_of_[piece.extent] = piece.as_of;
-      }
-    }
   }
 
   Status sort_redo_of_backup() {
     size_t segments = 0;
-    for (const BackupPart& part : parts_) segments += part.label().segments.size();
+    std::vector<const BackupPart*> parts;
+    for (const BackupPart& part : parts_) segments += parts.emplace_back(&part)->label().segments.size();
+    std::ranges::sort(parts, {}, [](const BackupPart* part) {
+      return std::pair(part->label().segments.front().start, part->label().plan.part);
+    });
     ProgressMeter meter(show_, "reading the backup's redo", segments);
-    for (const BackupPart& part : parts_) {
-      for (const SegmentName& segment : part.label().segments) {
-        ASSIGN_OR_RETURN(const ExcerptsByShard excerpts, read_redo(part, segment));
-        RETURN_IF_ERROR(sort(excerpts, label_.position));
-        meter.add(1, total_size(excerpts));
+    for (const BackupPart* part : parts) {
+      for (const SegmentName& segment : part->label().segments) {
+        const ShardSet wanted = lacking_redo(segment.end) & part->label().plan.shards();
+        const Result<ExcerptsByShard> excerpts = read_redo(*part, segment, wanted);
+        if (!excerpts.ok()) {
+          redo_failure_ = note_failure(*part, excerpts.status());
+          break;
+        }
+        RETURN_IF_ERROR(sort(*excerpts, label_.position));
+        extend_redo(wanted, segment);
+        meter.add(1, total_size(*excerpts));
       }
     }
-    return {};
+    return lacking_redo(label_.position).empty() ? Status() : redo_failure_;
   }
 
   Result<RestorePoint> sort_redo_of_archive() {
@@ -66,7 +76,11 @@ class Rebuild {
   Status build_extents(TakeExtent take) {
     std::vector<ExtentId> extents;
     for (const RedoSpool& spool : spools_) std::ranges::copy(spool.extents(), std::back_inserter(extents));
-    for (const auto& [extent, as_of] : as_of_) extents.push_back(extent);
+    for (const BackupPart& part : parts_) {
+      for (const PieceName& piece : part.label().pieces) {
+        if (options_.shards.contains(shard_of(piece.extent))) extents.push_back(piece.extent);
+      }
+    }
     std::ranges::sort(extents);
     extents.erase(std::ranges::unique(extents).begin(), extents.end());
 
@@ -96,8 +110,33 @@ class Rebuild {
   // Roughly how much longer it takes to apply a byte of redo than to copy a byte of an image.
   static constexpr uint64_t work_of_redo_byte = 4;
 
-  Result<ExcerptsByShard> read_redo(const BackupPart& part, const SegmentName& segment) const {
-    const ShardSet wanted = options_.shards & part.label().plan.shards();
+  ShardSet lacking_redo(Lsn until) const {
+    ShardSet shards;
+    for (Shard shard = 0; shard < shard_count; ++shard) {
+      if (sorted_[shard].end < std::min(until, label_.position)) shards.insert(shard);
+    }
+    return shards & options_.shards;
+  }
+
+  void extend_redo(const ShardSet& shards, const SegmentName& segment) {
+    for (Shard shard = 0; shard < shard_count; ++shard) {
+      if (!shards.contains(shard)) continue;
+      SegmentName& sorted = sorted_[shard];
+      sorted = {segment.start > sorted.end ? segment.start : sorted.start,
+                std::min(segment.end, label_.position)};
+    }
+  }
+
+  // Each try at a server that is gone would cost a minute.
+  Status note_failure(const BackupPart& part, Status failure) {
+    const bool is_news = !may_pass(failure) || !is_out_of_reach_[&part - parts_.data()].exchange(true);
+    if (is_news && part.label().plan.extra_copies > 0 && parts_.size() > 1)
+      spdlog::warn("looking for another copy: {}", failure.message());
+    return failure;
+  }
+
+  Result<ExcerptsByShard> read_redo(const BackupPart& part, const SegmentName& segment,
+                                    const ShardSet& wanted) const {
     if (wanted.empty()) return ExcerptsByShard();
     const std::string& directory = part.chain.front().directory;
     Result<ExcerptsByShard> excerpt = part.repository->read_redo(directory, label_.plan.id, segment, wanted);
@@ -125,22 +164,43 @@ class Rebuild {
     // The placement is that of the old cluster's stores.
     if (record.lsn >= end || record.page >= Placement::page_id) return {};
     const ExtentId extent = label_.plan.layout.extent_of(record.page);
-    if (shard_of(extent) != shard)
+    if (shard_of(extent) != shard || !options_.shards.contains(shard))
       return error(Code::corrupt, "the redo of page {} came with that of shard {}", record.page, shard);
-    const auto piece = as_of_.find(extent);
-    if (piece != as_of_.end() && record.lsn < piece->second) return {};
+    if (record.lsn < sorted_[shard].end) return {};  // Another part has had it.
     return spools_[spool_of(extent)].add(extent, record);
   }
 
-  Result<std::vector<std::string>> build(ExtentId extent) const {
-    const auto part = std::ranges::find_if(parts_, [&](const BackupPart& candidate) {
-      return shard_of(extent) % label_.plan.part_count == candidate.label().plan.part;
+  // RB1.
+  std::vector<const BackupPart*> holders_of(ExtentId extent) const {
+    const Shard shard = shard_of(extent);
+    std::vector<const BackupPart*> holders;
+    for (const BackupPart& part : parts_) {
+      if (part.label().plan.shards().contains(shard) &&
+          sorted_[shard].start <= ExtentBuilder::needs_redo_from(part, extent))
+        holders.push_back(&part);
+    }
+    // The shard's own part comes first, so that each server has an equal share of the work.
+    const std::vector<bool> is_last(is_out_of_reach_.begin(), is_out_of_reach_.end());
+    std::ranges::sort(holders, {}, [&](const BackupPart* part) {
+      const BackupPlan& plan = part->label().plan;
+      return std::pair<bool, size_t>(is_last[part - parts_.data()], plan.rank_for(shard));
     });
-    if (part == parts_.end())
-      return error(Code::corrupt, "the backup has redo for extent {} in the wrong part", extent);
-    Result<std::vector<std::string>> images = build(*part, extent, ExtentBuilder::OnBadRedo::fail);
-    if (!images.status().is(Code::corrupt)) return images;
-    return build(*part, extent, ExtentBuilder::OnBadRedo::quarantine);
+    return holders;
+  }
+
+  Result<std::vector<std::string>> build(ExtentId extent) {
+    Result<std::vector<std::string>> images =
+        redo_failure_.ok()
+            ? error(Code::corrupt, "the backup has redo for extent {} in the wrong part", extent)
+            : redo_failure_;
+    for (const BackupPart* part : holders_of(extent)) {
+      images = build(*part, extent, ExtentBuilder::OnBadRedo::fail);
+      if (images.status().is(Code::corrupt))
+        images = build(*part, extent, ExtentBuilder::OnBadRedo::quarantine);
+      if (images.ok() || io::is_cancelled()) break;
+      note_failure(*part, images.status()).ignore();
+    }
+    return images;
   }
 
   Result<std::vector<std::string>> build(const BackupPart& part, ExtentId extent,
@@ -157,8 +217,10 @@ class Rebuild {
   const BackupLabel& label_;
   const RebuildOptions& options_;
   const ShowProgress& show_;
-  absl::flat_hash_map<ExtentId, Lsn> as_of_;  // Of each wanted piece.
-  std::deque<RedoSpool> spools_;              // Each has the redo of some shards.
+  std::vector<std::atomic<bool>> is_out_of_reach_;  // For each part.
+  std::array<SegmentName, shard_count> sorted_{};   // The backup's redo that the spools have without a gap.
+  Status redo_failure_;
+  std::deque<RedoSpool> spools_;  // Each has the redo of some shards.
 };
 
 }  // namespace

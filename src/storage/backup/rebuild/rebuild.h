@@ -1,6 +1,8 @@
 // Builds pages from a backup, and perhaps an archive, in two passes. The first sorts all redo by extent. The
 // second builds the extents side by side, each from its piece and its own redo. So every page is read once
 // and written once, whatever happened to it in between.
+//   RB1. If a shard is in several parts, the redo of any of them serves for the pieces of all, as far back as
+//        it goes without a gap. So what is damaged or out of reach in one is taken from another.
 #pragma once
 
 #include "storage/backup/rebuild/archive_reader.h"

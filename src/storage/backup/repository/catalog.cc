@@ -29,10 +29,47 @@ Status check_place(const Destination& where, size_t index, const std::string& di
                where.repositories[index]->describe(directory), plan.part + 1, plan.part_count);
 }
 
+// Fails as not_found if the part has not ended. Nothing if the machine has not even its plan. If other parts
+// have labels, it has then lost its disk, since no label is written before all parts have their pages.
+Result<std::optional<BackupLabel>> read_label_unless_lost(const Destination& where, size_t index,
+                                                          const std::string& directory) {
+  Repository& repository = *where.repositories[index];
+  Result<BackupLabel> label = read_label(repository, directory);
+  if (label.status().is(Code::not_found)) {
+    const Status plan = read_plan(repository, directory).status();
+    if (plan.is(Code::not_found)) return std::optional<BackupLabel>();
+    if (may_pass(plan)) return plan;
+  }
+  RETURN_IF_ERROR(label.status());
+  RETURN_IF_ERROR(check_place(where, index, directory, label->plan));
+  return std::optional(*std::move(label));
+}
+
+// BL1.
+Status check_agree(const Destination& where, const std::string& directory, const BackupLabel& first,
+                   const BackupLabel& other) {
+  const Repository& repository = *where.repositories[other.plan.part];
+  if (other.plan.for_part(0).without_base() != first.plan.for_part(0).without_base()) {
+    return error(Code::corrupt, "{} and {} are parts of different backups",
+                 where.repositories[first.plan.part]->describe(directory), repository.describe(directory));
+  }
+  const bool ends_alike = other.position == first.position && other.taken_at == first.taken_at;
+  return ends_alike ? Status() : describe_incomplete(repository, directory);
+}
+
+Lsn end_of_segments(const std::vector<std::string>& names) {
+  Lsn end{};
+  for (const std::string& name : names) {
+    if (const std::optional<SegmentName> segment = SegmentName::parse(name))
+      end = std::max(end, segment->end);
+  }
+  return end;
+}
+
 // Nothing if no machine has a backup of this format there.
 Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const std::string& directory) {
-  std::optional<BackupPlan> plan;
-  bool has_expiry_mark = false;
+  CatalogEntry entry{last_name_of_path(directory)};
+  bool has_any_plan = false;
   for (size_t index = 0; index < where.repositories.size(); ++index) {
     Repository& repository = *where.repositories[index];
     const Result<std::vector<std::string>> names = repository.list(directory);
@@ -41,21 +78,27 @@ Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const s
     // Without a plan it is what an expiry has left of a backup, or something else with a file of that name.
     const bool has_plan = std::ranges::count(*names, plan_file_name) != 0;
     if (!has_plan && !std::ranges::all_of(*names, is_file_of_backup)) continue;
-    has_expiry_mark |= std::ranges::count(*names, expiry_mark_name) != 0;
+    entry.has_expiry_mark |= std::ranges::count(*names, expiry_mark_name) != 0;
     if (!has_plan) continue;
-    ASSIGN_OR_RETURN(plan, read_plan(repository, directory));
-    RETURN_IF_ERROR(check_place(where, index, directory, *plan));
+    ASSIGN_OR_RETURN(const BackupPlan plan, read_plan(repository, directory));
+    RETURN_IF_ERROR(check_place(where, index, directory, plan));
+    if (!std::exchange(has_any_plan, true) || plan.is_incremental()) entry.plan = plan;
+    if (!plan.is_incremental()) entry.parts_without_base.insert(index);
+    entry.recorded = std::max({entry.recorded, plan.began_at, end_of_segments(*names)});
   }
-  if (!plan && !has_expiry_mark) return std::optional<CatalogEntry>();
+  if (!has_any_plan && !entry.has_expiry_mark) return std::optional<CatalogEntry>();
 
-  CatalogEntry entry{last_name_of_path(directory), plan.value_or(BackupPlan()), false, has_expiry_mark};
   const Result<std::vector<BackupLabel>> labels = read_labels(where, directory);
   if (labels.status().is(Code::not_found)) return std::optional(entry);
   RETURN_IF_ERROR(labels.status());
   entry.is_complete = true;
   entry.position = labels->front().position;
   entry.taken_at = labels->front().taken_at;
-  for (const BackupLabel& label : *labels) entry.size_bytes += label.size_bytes;
+  for (size_t index = 0; index < where.repositories.size(); ++index) entry.lost_parts.insert(index);
+  for (const BackupLabel& label : *labels) {
+    entry.size_bytes += label.size_bytes;
+    entry.lost_parts.erase(label.plan.part);
+  }
   return std::optional(entry);
 }
 
@@ -73,18 +116,13 @@ Result<BackupLabel> read_label(Repository& repository, const std::string& direct
 
 Result<std::vector<BackupLabel>> read_labels(const Destination& where, const std::string& directory) {
   std::vector<BackupLabel> labels;
-  for (const auto& repository : where.repositories) {
-    ASSIGN_OR_RETURN(BackupLabel label, read_label(*repository, directory));
-    RETURN_IF_ERROR(check_place(where, labels.size(), directory, label.plan));
-    labels.push_back(std::move(label));
-    if (labels.back().plan.id != labels.front().plan.id) {
-      return error(Code::corrupt, "{} and {} are parts of different backups",
-                   where.repositories.front()->describe(directory), repository->describe(directory));
-    }
-    if (labels.back().position != labels.front().position ||
-        labels.back().taken_at != labels.front().taken_at)
-      return describe_incomplete(*repository, directory);
+  for (size_t index = 0; index < where.repositories.size(); ++index) {
+    ASSIGN_OR_RETURN(std::optional<BackupLabel> label, read_label_unless_lost(where, index, directory));
+    if (!label) continue;
+    labels.push_back(*std::move(label));
+    RETURN_IF_ERROR(check_agree(where, directory, labels.front(), labels.back()));
   }
+  if (labels.empty()) return describe_incomplete(*where.repositories.front(), directory);
   return labels;
 }
 
@@ -107,13 +145,26 @@ Result<BackupPart> BackupPart::open(Repository& repository, const std::string& d
   return part;
 }
 
-Result<std::vector<BackupPart>> open_backup(const Destination& where, const std::string& directory) {
-  RETURN_IF_ERROR(read_labels(where, directory).status());
-  std::vector<BackupPart> parts;
-  for (const auto& repository : where.repositories) {
-    ASSIGN_OR_RETURN(parts.emplace_back(), BackupPart::open(*repository, directory));
+Result<OpenedBackup> open_backup(const Destination& where, const std::string& directory) {
+  OpenedBackup backup;
+  ShardSet found;
+  for (size_t index = 0; index < where.repositories.size(); ++index) {
+    Repository& repository = *where.repositories[index];
+    const Result<std::optional<BackupLabel>> label = read_label_unless_lost(where, index, directory);
+    if (label.status().is(Code::not_found) || label.status().is(Code::invalid_argument))
+      return label.status();
+    Result<BackupPart> part = label.ok() ? BackupPart::open(repository, directory) : label.status();
+    if (!part.ok()) {
+      if (backup.loss.ok()) backup.loss = part.status();
+      continue;
+    }
+    found = found | part->label().plan.shards();
+    backup.parts.push_back(*std::move(part));
+    RETURN_IF_ERROR(check_agree(where, directory, backup.parts.front().label(), backup.parts.back().label()));
   }
-  return parts;
+  if (found == ShardSet::all()) return backup;
+  CHECK(!backup.loss.ok());
+  return backup.loss;
 }
 
 Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const std::string& directory) {

@@ -1,6 +1,8 @@
 // Finds backups in repositories, and the bases on which they rest.
 #pragma once
 
+#include <set>
+
 #include "storage/backup/repository/repository.h"
 
 namespace spillway::storage {
@@ -9,7 +11,7 @@ namespace spillway::storage {
 Result<BackupPlan> read_plan(Repository& repository, const std::string& directory);
 Result<BackupLabel> read_label(Repository& repository, const std::string& directory);
 
-// The label of each part. It fails as not_found unless the backup is complete (BL1).
+// The labels of the parts that have not been lost. It fails as not_found unless the backup is complete (BL1).
 Result<std::vector<BackupLabel>> read_labels(const Destination& where, const std::string& directory);
 
 // One part of a complete backup, with all that it takes to build its pages.
@@ -26,15 +28,24 @@ struct BackupPart {
   static Result<BackupPart> open(Repository& repository, const std::string& directory);
 };
 
-Result<std::vector<BackupPart>> open_backup(const Destination& where, const std::string& directory);
+struct OpenedBackup {
+  std::vector<BackupPart> parts;  // Together they have every shard.
+  Status loss;                    // Why some other part is not among them, if one is not.
+};
+
+// It does without a machine that does not answer, or that has lost its part or a base of it, if it can.
+Result<OpenedBackup> open_backup(const Destination& where, const std::string& directory);
 
 // One of the backups in a directory.
 struct CatalogEntry {
   std::string name;
-  BackupPlan plan;
+  BackupPlan plan;  // It names a base if that of any part does.
   bool is_complete = false;
   bool has_expiry_mark = false;
-  // These three only if it is complete.
+  std::set<size_t> parts_without_base;
+  Lsn recorded{};  // How far any part has followed the log.
+  // The rest only if it is complete.
+  std::set<size_t> lost_parts;
   Lsn position{};
   io::WallTime taken_at;
   uint64_t size_bytes = 0;

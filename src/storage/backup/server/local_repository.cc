@@ -95,7 +95,9 @@ Result<PartState> LocalRepository::advance_part(const std::string& directory, co
       job.writer.reset();
       const Result<BackupLabel> label = read_label(*this, directory);
       if (label.ok() && label->taken_at != order.void_label) return PartState{.label = label->taken_at};
-      ASSIGN_OR_RETURN(job.writer, PartWriter::open(environment_, directory, order));
+      PartOrder own = order;
+      own.plan = adapt_plan(directory, order.plan);
+      ASSIGN_OR_RETURN(job.writer, PartWriter::open(environment_, directory, own));
       job.backup = order.plan.id;
       if (!std::exchange(job.is_watched, true)) tasks_.spawn([this, &job] { stop_when_abandoned(job); });
     }
@@ -103,6 +105,21 @@ Result<PartState> LocalRepository::advance_part(const std::string& directory, co
     if (!state.ok()) job.writer.reset();
     return state;
   });
+}
+
+// LR2. The choice is made once, and is then in the plan on disk.
+BackupPlan LocalRepository::adapt_plan(const std::string& directory, const BackupPlan& ordered) {
+  if (!ordered.is_valid()) return ordered;
+  if (const Result<BackupPlan> found = read_plan(*this, directory); found.ok())
+    return found->without_base() == ordered.without_base() ? *found : ordered;
+  if (!ordered.is_incremental()) return ordered;
+  const Result<BackupPart> base =
+      BackupPart::open(*this, path_in(parent_of_path(directory), ordered.base_name));
+  if (base.ok() && base->label().plan.shards() == ordered.shards()) return ordered;
+  spdlog::warn(
+      "{} gets all its pages, since its base {}", directory,
+      base.ok() ? "has other shards" : fmt::format("is of no use here: {}", base.status().message()));
+  return ordered.without_base();
 }
 
 void LocalRepository::stop_when_abandoned(Job& job) {

@@ -1,6 +1,8 @@
 // LocalRepository is the repository on this machine's disk. The parts that it is taking live on worker 0.
 //   LR1. A part goes on for a while without its command. So when that is killed and run again, the log has
 //        been recorded meanwhile, and nothing needs to be copied twice.
+//   LR2. If it has lost the base of an incremental backup, it takes its part in full. So the next backup
+//        after the loss of a disk is whole again, of whichever kind it is.
 #pragma once
 
 #include <map>
@@ -51,6 +53,7 @@ class LocalRepository final : public Repository {
   // Runs `function` on worker 0, with the job of that directory to itself.
   template <typename Function>
   auto with_job(const std::string& directory, Function function);
+  BackupPlan adapt_plan(const std::string& directory, const BackupPlan& ordered);
   void stop_when_abandoned(Job& job);
 
   io::Environment& environment_;

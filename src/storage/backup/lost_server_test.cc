@@ -1,0 +1,123 @@
+// What becomes of backups when one of their servers is lost.
+#include <gmock/gmock.h>
+
+#include "storage/backup/expiry.h"
+#include "storage/testing/backup_story.h"
+
+namespace spillway::storage {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string daily(const std::string& name) { return BackupStory::on_servers("/daily/" + name); }
+
+Result<BackupCheck> check(BackupStory& story, const std::string& name) {
+  return story.tool().run([&] { return check_backup(story.tool(), {daily(name)}, quietly); });
+}
+
+std::vector<BackupFate> expire_all_but_one(BackupStory& story) {
+  if (!story.tool().is_up()) story.tool().restart();
+  return must(story.tool().run([&] { return expire_backups(story.tool(), {daily("")}, quietly); })).fates;
+}
+
+TEST(LostServer, TwoCopiesAndTheArchiveOutliveAnyOneThatIsGoneOrEmpty) {
+  const std::string archive = BackupStory::on_servers("/archive");
+  for (size_t lost = 0; lost < BackupStory::server_count; ++lost) {
+    BackupStory::tell(
+        [&](BackupStory& story) {
+          story.write(500);
+          must(story.back_up_under_load({.location = daily("1"), .copies = 2}));
+          must(story.back_up_under_load({.location = daily("2"), .is_incremental = true}));
+          story.write(100);
+          pass(1s);
+          story.server(lost).crash();
+          EXPECT_EQ(must(story.rebuild({daily("2"), archive})).position, story.fleet().model().end());
+          story.wipe_server(lost);
+          EXPECT_EQ(must(story.rebuild({daily("2"), archive})).position, story.fleet().model().end());
+          EXPECT_FALSE(must(check(story, "2")).loss.ok());
+
+          // To end it anew would change the pages on which the next one rests.
+          EXPECT_CODE(story.back_up_at_rest({.location = daily("1")}), Code::already_exists);
+          story.wipe_server((lost + 1) % BackupStory::server_count);
+          EXPECT_CODE(story.rebuild({daily("2")}), Code::not_found);
+        },
+        BackupStory::archiving_to(archive));
+  }
+}
+
+TEST(LostServer, TheNextIncrementalBackupIsWholeAgain) {
+  for (const size_t copies : {1, 2}) {
+    BackupStory::tell([&](BackupStory& story) {
+      story.write(2000);
+      must(story.back_up_at_rest({.location = daily("1"), .copies = copies}));
+      story.wipe_server(0);
+      story.write(10);
+      EXPECT_EQ(must(story.back_up_at_rest({.location = daily("2"), .is_incremental = true})).base, "1");
+      EXPECT_GT(BackupStory::bytes_on(story.server(0), "/2/"), BackupStory::bytes_on(story.server(1), "/2/"));
+      EXPECT_OK(must(check(story, "2")).loss);
+      EXPECT_THAT(expire_all_but_one(story), ElementsAre(BackupFate::kept_as_base, BackupFate::kept));
+      if (copies == 2) story.wipe_server(1);
+      EXPECT_OK(story.rebuild({daily("2")}));
+
+      must(story.back_up_at_rest({.location = daily("3")}));
+      EXPECT_THAT(expire_all_but_one(story),
+                  ElementsAre(BackupFate::expired, BackupFate::expired, BackupFate::kept));
+      EXPECT_THAT(must(story.server(2).disk().list("/srv/daily")), ElementsAre("3"));
+    });
+  }
+}
+
+TEST(LostServer, ABackupThatItHasBrokenPushesOutNoOther) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(100);
+    must(story.back_up_at_rest({.location = daily("1"), .copies = 2}));
+    must(story.back_up_at_rest({.location = daily("2")}));
+    story.wipe_server(1);
+    EXPECT_THAT(expire_all_but_one(story), ElementsAre(BackupFate::kept, BackupFate::broken));
+  });
+}
+
+TEST(LostServer, ADamagedFileIsTakenFromTheOtherCopyAndNamedByTheCheck) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(500);
+    for (size_t server = 0; server < BackupStory::server_count; ++server)
+      story.server(server).disk().set_delay({100ms, 300ms * (server + 1)});
+    must(story.back_up_under_load({.location = daily("1"), .copies = 2}));
+    for (size_t server = 0; server < BackupStory::server_count; ++server)
+      story.server(server).disk().set_delay({10us, 20us});
+    io::SimulatedDisk& disk = story.server(0).disk();
+    std::vector<std::string> files = BackupStory::paths_on(story.server(0), "/redo-");
+    ASSERT_GT(files.size(), 2);
+    files.push_back(BackupStory::paths_on(story.server(0), "/pages-").front());
+    for (const std::string& file : files) {
+      disk.flip_bits(file, 30);
+      EXPECT_OK(story.rebuild({daily("1")})) << file;
+      EXPECT_THAT(check(story, "1").status().to_string(), HasSubstr(file));
+      disk.flip_bits(file, 30);
+    }
+  });
+}
+
+TEST(LostServer, OneThatDiesInTheMiddleOfARestoreIsNotMissed) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(500);
+    must(story.back_up_under_load({.location = daily("1"), .copies = 2}));
+    const io::Instant began = io::now();
+    ASSERT_OK(story.rebuild({daily("1")}));
+    const io::Duration whole = io::now() - began;
+    for (int tenths = 0; tenths < 10; ++tenths) {
+      io::TaskGroup killer(story.simulation().environment());
+      killer.spawn([&] {
+        pass(whole * tenths / 10);
+        story.server(0).crash();
+      });
+      EXPECT_OK(story.rebuild({daily("1")}));
+      killer.join();
+      story.start_server(0);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace spillway::storage
