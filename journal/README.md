@@ -39,6 +39,8 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [How are pages spread over many nodes?](placement.md) | In 256 shards, whose holders are a record in the log |
 | [When does a standby take over?](election-and-failover.md) | When the storage nodes no longer hear a writer |
 | [How is a backup taken?](backups.md) | As page images from any time, with the redo meanwhile; a restore sorts that redo and builds each page once |
+| [What do payments feel beside a backup?](backups-beside-payments.md) | Slower syncs, if it shares the log's disk; so it slows down as the log gets busier |
+| [What if a backup server is lost?](losing-a-backup-server.md) | Each shard can be on two, and the next backup is whole again |
 
 ## The pool and the memory nodes
 
@@ -92,6 +94,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [How do nodes prove their roles and hide their traffic?](roles-and-encryption.md) | By Noise KK, with keys derived for each role |
 | [Where do operators' orders live?](orders.md) | In a row of the database, never in etcd |
 | [How does `verify` walk trees that change?](verifying-online.md) | Without a lock |
+| [How does `verify` finish at 1.5 TB?](checking-leaves-on-the-stores.md) | The stores check the leaves, and send 8 bytes about each |
 
 ## Checking, and what it found
 

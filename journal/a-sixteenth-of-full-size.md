@@ -52,9 +52,9 @@ started three database machines, and let the quietest lead. After the power cut 
 | With all memory nodes empty, payments fell to 6,700 a second | Each miss brings a whole page from storage, which is then sent on to its home. The thread of the primary's tunnel was 86% busy | Open. Stores could send slices |
 | In that refill the count stood still for up to 7 s, and the time left was 3 to 5 minutes for the first 15 s of 74 | The count takes a walk over the directory | Open |
 | During the audit, `status` was Degraded with up to 840,000 pages to refill, though no memory node had failed | 32 scans filled the primary's link. The nodes' health changed 13,000 times, and over a million reads went to storage. We did not look further | Open |
-| One backup server disappeared, and both backups with it | A backup is not replicated | Open. The guide now says what to do, since such a backup is listed as unfinished and never expires |
+| One backup server disappeared, and both backups with it | A backup is not replicated | [Mended](losing-a-backup-server.md) |
 | A store on an empty disk copied 77 MiB a second, of the 320 that it may | Not established. It had two cores | Open: half an hour at full size |
-| `verify` would take 3.7 hours | [The primary walks every tree](backups.md#what-is-left) | Open |
+| `verify` would take 3.7 hours | The primary fetched every page | [Mended](checking-leaves-on-the-stores.md) |
 
 We had expected the stores' copying and the backups to show in the payments' p99, as they do on one machine. They did not. With
 the data spread over 30 stores and none of it passing the primary, only the two refills stood out. While a store was filling an empty

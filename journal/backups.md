@@ -58,7 +58,7 @@ not an old page.
 
 The server's calls are whole operations, such as "the pages of this extent" and "these shards of this file of the
 archive", and not reads of bytes. So the bases of an incremental backup are merged, and the archive is filtered, before
-anything travels. A backup is not replicated among the servers.
+anything travels. A backup was at first not replicated among the servers; [now it can be](losing-a-backup-server.md).
 
 ## Restoring
 
@@ -93,7 +93,7 @@ payments a second from 512 clients. Everything shared one disk. Each store read 
 | The same with 895 MiB of archive | 28.5 | | | | |
 
 Payments kept their rate throughout, but **the aim of a p99 within 10 ms was missed**, even with nothing beside them. We
-did not find what caused the waits of half a second. The two backups did the same work, since these payments had touched
+did not find what caused the waits of half a second [until later](backups-beside-payments.md). The two backups did the same work, since these payments had touched
 nearly every page in between, and only one of them had such a wait. Since the rate had room to spare, a store now reads
 160 MiB a second, or 480 for the rig at most. That has not been measured on an idle machine with payments. The
 figures for `verify` cover only its first 16 s, and the run was ended by a time limit before its last audit.
@@ -103,7 +103,16 @@ with six stores, 364 MiB added 3.4 s, which is 107. With 325 MiB of pages, 512 M
 3.5 s in all. A short archive pays for opening every page that it touches, and a long one does not pay that again. But that
 explains only a few of the 13 seconds, and we have not separated the rest from the noise of the disk.
 
-That run at scale 1024 sent its backups to three servers on the same machine, at 672 and 633 MiB a second, and both its
+A later profile showed more time in the kernel than in our code, much of it spent faulting in buffers that had just been given back. The
+commands now keep freed memory for 5 s. A file of the archive is also cut up by shard as it is read, so that the tasks which sort it no
+longer each read all of it. On a busy machine, 891 MiB then added 2.4 s to a restore at scale 1024, where they had added 4.6 s. On the
+standard rig, 779 MiB were sorted in 1.3 s, and applying them vanished behind the writing of the pages: 15.5 s in all, and 15.9 s without an archive.
+
+By reading, replay would have been the slower the more stores there were, since a server read and parsed the whole archive once for each.
+It now does so once for all that ask within seconds of each other. Keeping the archive by shard on disk would need no cache, but
+would put that work on the keepers.
+
+The earlier run at scale 1024 sent its backups to three servers on the same machine, at 672 and 633 MiB a second, and both its
 books balanced. The machine was short of CPU: p99 was 40 ms with nothing beside the payments, and during the two seconds of
 each backup they fell to 28,600 a second and waited up to 2 s. Backup servers belong on other machines.
 
@@ -142,10 +151,9 @@ each time. Of eight other bugs that were planted, three went unnoticed by the un
 early, an expiry that did not look again after marking, and chunks that were left in a file after a failed sync. Each
 has a test now.
 
-## What is left
+## What was left
 
-The primary's walk of the trees in `verify` brings every page over its own link. At 30,000 pages a second that is an hour
-for 1.5 TB, whatever the number of stores. The stores could check the leaves, which they build anyway.
+The primary's walk of the trees in `verify` brought every page over its own link. [The stores now check the leaves](checking-leaves-on-the-stores.md).
 
 ## Bugs of the first design
 

@@ -7,7 +7,7 @@ namespace spillway::cli {
 void return_freed_memory_promptly();
 
 // The opposite, for work that goes through one large buffer after the other. Faulting each of them in anew
-// took a third of a restore's time.
+// took a third of the time of a restore with an archive.
 void keep_freed_memory_for_reuse();
 
 }  // namespace spillway::cli

@@ -241,6 +241,8 @@ Result<BackupSummary> begin_or_resume(io::Environment& environment, const Backup
                                       const Destination& destination, const ShowProgress& show) {
   ASSIGN_OR_RETURN(std::optional<BackupPlan> plan, find_unfinished(destination, options));
   if (plan) {
+    // Just after etcd has lost its data, we may know of no keeper. A part would then wait for one for ever.
+    RETURN_IF_ERROR(find_end_of_log(environment, options.cluster, options.keepers).status());
     show("going on with the unfinished backup");
   } else {
     ASSIGN_OR_RETURN(plan, make_plan(environment, destination, options));

@@ -25,7 +25,7 @@ struct BackupOptions {
   std::string base;
   // On how many servers each shard is kept. Zero is as many as in the base, or else one.
   size_t copies = 0;
-  // Whether the location is on a disk that a keeper uses. See SharedDiskPace.
+  // Whether the location is on a disk that a keeper uses. See LogAwarePacer.
   bool shares_disk_with_log = false;
   // It gives up when nothing has been copied for so long.
   io::Duration patience = std::chrono::minutes(2);

@@ -247,6 +247,18 @@ TEST(Backup, ACommandThatFindsNoPlanYetGoesOnWithThatOfOneThatWasKilled) {
   });
 }
 
+TEST(Backup, ACommandThatKnowsOfNoKeeperDoesNotSpoilTheNext) {
+  BackupStory::tell([](BackupStory& story) {
+    const std::string location = BackupStory::on_servers("/monday");
+    must(story.back_up_under_load({.location = location}));
+    ASSERT_OK(story.server(1).disk().remove("/srv/monday/label"));
+    const BackupOptions ignorant{.cluster = story.fleet().options(0).cluster, .location = location};
+    EXPECT_CODE(story.tool().run([&] { return take_backup(story.tool(), ignorant, quietly); }),
+                Code::unavailable);
+    EXPECT_OK(story.back_up_at_rest({.location = location}));
+  });
+}
+
 TEST(Backup, AFullDiskStopsItAndLosesNothing) {
   BackupStory::tell([](BackupStory& story) {
     story.write(2000);

@@ -102,8 +102,11 @@ uint64_t compare_logs(io::Environment& environment, ClusterId cluster,
     for (const LogCopy& copy : copies) {
       auto channel = io::Channel::connect(environment, copy.keeper, cluster, io::Service::log_peer,
                                           io::after(patience_with_keeper), log::channel_limits);
-      if (channel.ok()) own.push_back({copy.keeper, *std::move(channel), copy.start, copy.durable});
-      if (!channel.ok()) found.try_emplace(copy.keeper, channel.status().message());
+      if (channel.ok()) {
+        own.push_back({copy.keeper, *std::move(channel), copy.start, copy.durable});
+      } else {
+        found.try_emplace(copy.keeper, channel.status().message());
+      }
     }
     while (pacer.pace(compared_piece_bytes).ok() && next < end) {
       compare_pieces(own, std::exchange(next, next + compared_piece_bytes), found);

@@ -245,7 +245,8 @@ Status PageService::scan_beside_commits(ExtentId extent, Lsn position, Lsn since
     if (unpaced_bytes >= paced_piece_bytes) {
       // With a yield for each page, a busy worker would send only a few pages in each of its turns.
       io::yield();
-      RETURN_IF_ERROR(backups_and_checks_.pace(std::exchange(unpaced_bytes, 0)));
+      backups_and_checks_.note_end_of_log(table_.applied());
+      RETURN_IF_ERROR(backups_and_checks_.pacer().pace(std::exchange(unpaced_bytes, 0)));
     }
     return take(image);
   });

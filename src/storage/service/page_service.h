@@ -9,7 +9,7 @@
 #include "storage/common/redo_source.h"
 #include "storage/common/store_options.h"
 #include "storage/extents/page_reader.h"
-#include "storage/files/pacer.h"
+#include "storage/files/log_aware_pacer.h"
 #include "storage/service/protocol.h"
 #include "storage/service/slow_storage.h"
 #include "storage/service/transfer_reader.h"
@@ -27,7 +27,9 @@ class PageService {
         slow_storage_(options.slow_pages_per_second),
         transfer_reader_(environment, reader, slow_storage_),
         sender_(environment, options.cluster, std::bind_front(&PageService::read_for_transfer, this)),
-        unhurried_copies_(options.self.role == StoreRole::beside_keeper ? 64 * MiB : 128 * MiB) {}
+        unhurried_copies_(options.self.role == StoreRole::beside_keeper ? 64 * MiB : 128 * MiB),
+        backups_and_checks_(160 * MiB, options.self.role == StoreRole::beside_keeper ? 80 * MiB : 160 * MiB) {
+  }
 
   // Each until the channel fails.
   void serve_primary(io::Channel& channel) { serve(channel, &PageService::answer_primary); }
@@ -77,7 +79,7 @@ class PageService {
   // commits.
   Pacer unhurried_copies_;
   // Likewise for backups and checks. Three stores together must give a backup 400 MiB a second.
-  Pacer backups_and_checks_{160 * MiB};
+  LogAwarePacer backups_and_checks_;
 
   Counter pages_sent_;
   Counter backup_bytes_;

@@ -31,6 +31,8 @@ class NodeMachine {
   void crash();
   // As SIGTERM does. It returns at once.
   void stop_cleanly();
+  // A primary takes up to 10 s to stop if its successor hangs, and may lead again meanwhile.
+  bool is_stopping() const { return is_stopping_; }
 
   // From its next start on. For a memory node.
   void set_lie(std::optional<memory::Lie> lie) { lie_ = lie; }

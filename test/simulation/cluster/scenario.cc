@@ -132,7 +132,8 @@ Status Scenario::check_every_node_is_up() {
   operator_.tidy_up();
   for (NodeMachine* node : cluster_.nodes()) {
     RETURN_IF_ERROR(node->failure_to_start().with_context(node->name()));
-    if (node->role() == nullptr || node->role()->status().state != cluster::NodeState::up) {
+    if (node->role() == nullptr || node->is_stopping() ||
+        node->role()->status().state != cluster::NodeState::up) {
       return error(Code::timed_out, "{} is not up", node->name());
     }
   }

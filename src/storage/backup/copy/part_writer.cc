@@ -9,6 +9,10 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration longest_wait_for_end = std::chrono::seconds(3);
+// In bytes a second. The first is what three stores send. A busy log may make a backup last under three times
+// as long.
+constexpr double most_on_shared_disk = 480 * MiB;
+constexpr double least_on_shared_disk = 180 * MiB;
 
 }  // namespace
 
@@ -24,7 +28,7 @@ Result<std::unique_ptr<PartWriter>> PartWriter::open(io::Environment& environmen
                    RedoRecorder::open(environment, directory, order.plan, order.keepers, files));
   ASSIGN_OR_RETURN(writer->copier_,
                    PageCopier::open(environment, directory, order.plan, std::move(base), files));
-  if (order.shares_disk_with_log) writer->pace_.emplace();
+  if (order.shares_disk_with_log) writer->pace_.emplace(most_on_shared_disk, least_on_shared_disk);
   writer->task_.spawn([&writer = *writer] { writer.run(); });
   return writer;
 }

@@ -5,8 +5,8 @@
 
 #include "storage/backup/copy/page_copier.h"
 #include "storage/backup/copy/redo_recorder.h"
-#include "storage/backup/copy/shared_disk_pace.h"
 #include "storage/backup/repository/repository.h"
+#include "storage/files/log_aware_pacer.h"
 
 namespace spillway::storage {
 
@@ -40,7 +40,7 @@ class PartWriter {
   const BackupPlan plan_;
   std::unique_ptr<RedoRecorder> recorder_;
   std::unique_ptr<PageCopier> copier_;
-  std::optional<SharedDiskPace> pace_;
+  std::optional<LogAwarePacer> pace_;
   uint64_t copy_ = 0;  // See PartState.
   Lsn copied_for_{};   // The start of the redo on which that copy rests.
   Status failure_;

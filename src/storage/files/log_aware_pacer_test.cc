@@ -1,4 +1,4 @@
-#include "storage/backup/copy/shared_disk_pace.h"
+#include "storage/files/log_aware_pacer.h"
 
 #include <gtest/gtest.h>
 
@@ -8,10 +8,10 @@
 namespace spillway::storage {
 namespace {
 
-TEST(SharedDiskPace, ABackupGivesWayToABusyLogAndComesBack) {
+TEST(LogAwarePacer, GivesWayToABusyLogAndComesBack) {
   io::Simulation simulation(1);
   simulation.run([] {
-    SharedDiskPace pace;
+    LogAwarePacer pace(480 * MiB, 180 * MiB);
     Lsn end{1};
     const auto mib_beside = [&](uint64_t payments_per_second) {
       for (int step = 0; step < 10; ++step) {
@@ -20,10 +20,10 @@ TEST(SharedDiskPace, ABackupGivesWayToABusyLogAndComesBack) {
       }
       return pace.pacer().rate() / MiB;
     };
-    EXPECT_GT(mib_beside(50'000), 400);
-    EXPECT_NEAR(mib_beside(110'000), 180, 10);
-    EXPECT_GT(mib_beside(1'000'000), 160);
-    EXPECT_GT(mib_beside(0), 480);
+    EXPECT_NEAR(mib_beside(50'000), 440, 10);
+    EXPECT_EQ(mib_beside(110'000), 180);
+    EXPECT_EQ(mib_beside(1'000'000), 180);
+    EXPECT_EQ(mib_beside(0), 480);
   });
 }
 
