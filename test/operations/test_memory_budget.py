@@ -1,5 +1,6 @@
 """The primary stays within its cache plus 512 MiB, whatever its clients ask for at once (docs/memory.md)."""
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import psycopg
 
@@ -37,17 +38,16 @@ def test_loads_and_audits_go_on_beside_5000_connections_and_greedy_statements_ar
 
     audit = "SELECT count(*) FROM (SELECT owner, count(*) FROM wallet GROUP BY owner ORDER BY 2, 1) owners"
     greedy = ["SELECT " + ", ".join(["length(repeat('x', 20000000))"] * 30),
-              "SELECT count(DISTINCT memo || memo || id) FROM wallet"]
+              "SELECT count(*) FROM wallet a JOIN wallet b ON a.memo || a.memo || a.id = b.memo || b.memo || b.id"]
     busy = [cluster.connect() for _ in range(LOADS)]  # First, since psycopg cannot wait on a descriptor over 1023.
-    with ThreadPoolExecutor(LOADS) as pool:
-        idle = list(pool.map(connect_and_read, range(5000)))
+    with ThreadPoolExecutor(LOADS) as pool, ExitStack() as idle:  # Left open, they would fail all later tests.
+        for client in pool.map(connect_and_read, range(5000)):
+            idle.callback(client.finish)
         list(pool.map(load, busy, range(LOADS)))
         assert list(pool.map(outcome_of, busy, [audit] * 6)) == [[(ROWS,)]] * 6
         assert list(pool.map(outcome_of, busy, greedy * 8)) == ["refused"] * 16
 
     assert peak_resident_bytes(primary["pid"]) < (CACHE_MIB + 512) * MIB
-    for client in idle:
-        client.finish()
     for connection in busy:
         connection.close()
 
