@@ -86,7 +86,8 @@ class ChangeFeed {
   // Ascending keys that cut the tree into about so many ranges of similar size, or fewer if it is small.
   Result<std::vector<std::string>> split_keys(size_t ranges);
   // Whether a large commit to the tree is still being finished. Dropping the tree would wait for that.
-  bool is_busy() const;
+  // It fails with the reason if storage is refusing that work, which may then never end.
+  Result<bool> is_busy() const;
   // Between begin_step() and end_step().
   Changes changes(size_t part);
 

@@ -40,7 +40,11 @@ Result<std::vector<std::string>> ChangeFeed::split_keys(size_t ranges) {
   return follower_->split_keys(ranges);
 }
 
-bool ChangeFeed::is_busy() const { return !follower_->tree().is_settled(); }
+Result<bool> ChangeFeed::is_busy() const {
+  const auto refusal = MemoryRefusal::forbidden();
+  RETURN_IF_ERROR(follower_->context().engine().folder().obstacle(follower_->tree()));
+  return !follower_->tree().is_settled();
+}
 
 ChangeFeed::Changes ChangeFeed::changes(size_t part) {
   const auto refusal = MemoryRefusal::forbidden();

@@ -174,6 +174,11 @@ Status OverlayFolder::await(const Tree& tree, const Interrupt& interrupt) {
   return {};
 }
 
+Status OverlayFolder::obstacle(const Tree& tree) const {
+  for (const auto& fold : folds_of(tree)) RETURN_IF_ERROR(fold->outcome().value_or(Status()));
+  return {};
+}
+
 Result<RootId> OverlayFolder::move_row(const Tree& tree, Bytes stored_key, const Interrupt& interrupt) {
   for (const auto& fold : folds_of(tree)) {
     ASSIGN_OR_RETURN(const bool was_there, fold->move_row(stored_key, interrupt));

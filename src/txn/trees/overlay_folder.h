@@ -29,6 +29,8 @@ class OverlayFolder {
   // Waits for the tree's present overlays to be folded. If storage is refusing that, it fails with the
   // reason, and the folds are tried again later.
   Status await(const Tree& tree, const Interrupt& interrupt);
+  // That reason, if there is one now.
+  Status obstacle(const Tree& tree) const;
 
   // OF3. The caller has locked the row. Returns the overlay that it was in, or no_root.
   Result<RootId> move_row(const Tree& tree, Bytes stored_key, const Interrupt& interrupt);

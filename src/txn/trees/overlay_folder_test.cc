@@ -1,3 +1,4 @@
+#include "spillway/online.h"
 #include "txn/testing/story.h"
 
 namespace spillway::txn {
@@ -79,6 +80,17 @@ TEST_F(Folding, DoesNotDisplaceTheHotPages) {
     finish_fold();
     // Of 26 leaves. A few give way while the pages of the fold wait for their redo.
     EXPECT_LT(misses_of_hot_rows(), 13);
+  });
+}
+
+TEST_F(Folding, ABuildThatWaitsForItIsToldWhenItIsRefused) {
+  tell(options_, [&] {
+    commit_with_a_stuck_fold();
+    Client builder = client();
+    const ChangeFeed feed = must(builder.start().follow_tree(first_tree));
+    EXPECT_CODE(feed.is_busy(), Code::overloaded);
+    finish_fold();
+    EXPECT_FALSE(must(feed.is_busy()));
   });
 }
 

@@ -176,7 +176,7 @@ class OnlineBuild {
       uint64_t hold = hold_;
       const io::Duration time = run_round(EntryBatch::Trees::filled);
       // The end of a fold would be waited for with the table locked, if the table is then dropped.
-      const bool is_busy = feed_.is_busy();
+      const bool is_busy = or_fail(feed_.is_busy());
       if (hold != not_held && !is_busy && hold_.compare_exchange_strong(hold, finished))
         return is_over_.set();
 
