@@ -48,7 +48,7 @@ def test_a_build_that_a_failover_cuts_short_leaves_nothing_and_can_be_repeated(s
         # It keeps the build from ending, however fast that is.
         holder.execute("BEGIN; UPDATE cold SET filler = '' WHERE id = 0")
         build = pool.submit(cluster.sql, BUILD)
-        eventually(lambda: cluster.sql("SELECT FROM pg_stat_progress_create_index WHERE tuples_done > %s", (ROWS * 3 // 4,)))
+        eventually(lambda: cluster.sql("SELECT 1 FROM pg_stat_progress_create_index WHERE tuples_done > %s", (ROWS * 3 // 4,)))
         updates.make_progress()
         eventually(lambda: data_bytes(cluster) > 1.5 * table_bytes)
 
@@ -56,7 +56,7 @@ def test_a_build_that_a_failover_cuts_short_leaves_nothing_and_can_be_repeated(s
         with pytest.raises(psycopg.OperationalError):
             build.result()
         updates.make_progress()
-        assert cluster.sql("SELECT FROM pg_class WHERE relname = 'by_filler'") == []
+        assert cluster.sql("SELECT 1 FROM pg_class WHERE relname = 'by_filler'") == []
         eventually(lambda: 0 < data_bytes(cluster) < 1.2 * table_bytes)
 
         cluster.sql(BUILD)

@@ -5,8 +5,8 @@
 namespace spillway::sql {
 namespace {
 
-constexpr size_t most_changes_ahead = 64;
-constexpr size_t most_bytes_ahead = 128 * KiB;
+constexpr size_t most_changes_ahead = 256;
+constexpr size_t most_bytes_ahead = 512 * KiB;
 
 }  // namespace
 

@@ -1,4 +1,6 @@
 #include "io/random.h"
+#include "io/real/environment.h"
+#include "io/testing/temporary_directory.h"
 #include "sql/testing/test_engine.h"
 #include "txn/testing/story.h"
 
@@ -40,8 +42,8 @@ class Traffic {
     tasks_.join();
   }
 
-  int64_t rows_added = 0;
-  int64_t commits = 0;
+  std::atomic<int64_t> rows_added = 0;
+  std::atomic<int64_t> commits = 0;
 
  private:
   static constexpr int writers = 3;
@@ -88,11 +90,12 @@ class Traffic {
     }
   }
 
-  bool is_over_ = false;
+  std::atomic<bool> is_over_ = false;
   io::TaskGroup tasks_;
 };
 
-TEST(OnlineBuild, IndexesAndRewritesAgreeWithTheTableWhateverIsWrittenMeanwhile) {
+// Returns how many of the changes had commits of others beside them.
+int change_beside_traffic(TestEngine& engine, uint64_t seed) {
   const std::pair<std::string_view, std::string_view> changes[] = {
       {"CREATE INDEX ON t (v)", "v"},
       {"BEGIN; UPDATE t SET code = code + 5000000 WHERE id < 5; CREATE UNIQUE INDEX ON t (code); "
@@ -103,27 +106,40 @@ TEST(OnlineBuild, IndexesAndRewritesAgreeWithTheTableWhateverIsWrittenMeanwhile)
       {"ALTER TABLE t DROP CONSTRAINT t_pkey, ADD UNIQUE (id)", "number"},
       {"ALTER TABLE t ADD PRIMARY KEY (number)", "code"},
   };
-  for (uint64_t seed = 0; seed < txn::seed_count(1); ++seed) {
-    with_engine(
-        [&](TestEngine& engine) {
-          TestSession sql(engine);
-          sql.must(create_table);
-          sql.must("SET work_mem = '64kB'");
-          Traffic traffic(engine, seed);
-          for (const auto& [change, column] : changes) {
-            const int64_t commits_before = traffic.commits;
-            sql.must(change);
-            EXPECT_GT(traffic.commits, commits_before) << change;
-            sql.must("BEGIN ISOLATION LEVEL REPEATABLE READ");
-            expect_index_agrees(sql, column);
-            sql.must("COMMIT");
-          }
-          traffic.stop();
-          EXPECT_EQ(sql("SELECT count(*) FROM t"), std::to_string(3000 + traffic.rows_added));
-          for (const char* column : {"v", "code", "number", "id"}) expect_index_agrees(sql, column);
-        },
-        {}, {.limits = txn::tiny_limits});
+  TestSession sql(engine);
+  sql.must(create_table);
+  sql.must("SET work_mem = '64kB'");
+  Traffic traffic(engine, seed);
+  int overlaps = 0;
+  for (const auto& [change, column] : changes) {
+    const int64_t commits_before = traffic.commits;
+    sql.must(change);
+    overlaps += traffic.commits > commits_before ? 1 : 0;
+    sql.must("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    expect_index_agrees(sql, column);
+    sql.must("COMMIT");
   }
+  traffic.stop();
+  EXPECT_EQ(sql("SELECT count(*) FROM t"), std::to_string(3000 + traffic.rows_added));
+  for (const char* column : {"v", "code", "number", "id"}) expect_index_agrees(sql, column);
+  return overlaps;
+}
+
+TEST(OnlineBuild, IndexesAndRewritesAgreeWithTheTableWhateverIsWrittenMeanwhile) {
+  for (uint64_t seed = 0; seed < txn::seed_count(3); ++seed) {
+    with_engine([&](TestEngine& engine) { EXPECT_EQ(change_beside_traffic(engine, seed), 6); }, {},
+                {.limits = txn::tiny_limits});
+  }
+}
+
+// For the thread sanitizer's sake.
+TEST(OnlineBuild, TheyAgreeOnRealThreadsToo) {
+  const io::TemporaryDirectory directory;
+  io::RealEnvironment environment({.workers = 4});
+  environment.run([&] {
+    TestEngine engine(environment, {.temporary_directory = directory.path()}, {.limits = txn::tiny_limits});
+    change_beside_traffic(engine, 0);
+  });
 }
 
 // An open transaction that has written to the table keeps a change from ending, so it can do things
