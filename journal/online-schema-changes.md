@@ -41,6 +41,29 @@ Now weak requests wait in a list of their own, and whoever opens the table grant
 Holding back readers longer than writers was considered against starvation, and dropped: a payment may begin with a read, and a batch is
 a writer. Holding back the sessions that have proved slow needs no guess.
 
+## What it costs, and a wrong guess
+
+These are from `bench/working_day/run` at scale 2048, with 10,000 payments a second, on a machine with a load of 65 on 32 cores. They
+show that nothing waits for the whole change, and say little about the target of 10 ms at 50,000 a second.
+
+| Beside | Alone (s) | Beside payments (s) | Payments' p99 (ms) | Longest wait (ms) |
+|---|---|---|---|---|
+| Nothing | | | 19 | 29 |
+| CREATE INDEX on the payments | 3.7 | 5.2 | 15 | 30 |
+| Five ALTERs of wallets and merchants | 0.7 | 1.1 | 29 | 38 |
+| A rewrite of the wallets | 7.4 | 33 | 430 | 509 |
+
+In a traced run of that rewrite, the table was closed for 10 ms in all, while commits took up to 200 ms in the log. So its tail comes
+from writing the table again on a busy disk, and not from the lock.
+
+One task seemed enough to follow the log, since it only has to keep up with one table. But an update is a patch, so its row must be read,
+and a rewrite must look up the remembered values too. One miss after another, that rewrite had not ended after five minutes. Now helpers
+share a step, and fetch ahead.
+
+The simulation finds two planted bugs in this: a build that misses a large commit (seed 43), and a writer that checks its plan under a
+reader's lock (seed 87). It did not find a third in three minutes, in which a round that began before the lock was taken for the last.
+A round in the simulation rarely has to wait, so the lock rarely falls into one.
+
 ## Rows that need not be rewritten
 
 A row has no header, so the catalog now lists its fields apart from its columns. A dropped column leaves a field of zeros. A column that
