@@ -1,5 +1,5 @@
-// Where the pages came from that one task has used. The scheduler swaps the counts with the task's stack, so
-// a statement's share is the difference between two looks at current().
+// Where the pages came from that one task has used. A task finds the counts as it left them when it wakes,
+// but does not begin at zero: what some work has used is the difference between two looks at current().
 #pragma once
 
 #include <cstdint>

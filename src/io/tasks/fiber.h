@@ -9,7 +9,6 @@
 #include <boost/context/detail/fcontext.hpp>
 
 #include "base/memory_account.h"
-#include "base/page_reads.h"
 #include "io/tasks/stack.h"
 #include "io/tasks/task.h"
 
@@ -60,7 +59,6 @@ class Fiber {
   bool finished_ = false;
   ExceptionState exceptions_;
   MemoryContext memory_;
-  PageReads page_reads_;
   MemoryReservation deep_stack_;
   Stack stack_;
   TaskFunction function_;

@@ -86,6 +86,7 @@ void Responder::send_ready() {
 }
 
 void Responder::report_settings() {
+  session_->activity().show_settings();
   size_t index = 0;
   for (const sql::Parameter& parameter : sql::all_parameters()) {
     if (!parameter.reported) continue;

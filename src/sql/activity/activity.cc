@@ -38,13 +38,13 @@ std::string_view name_of(ActivityState state) {
 
 Activity::Activity(ActivityRegistry& registry, int32_t backend_id, const Settings& settings,
                    Transaction& transaction, io::Socket* socket)
-    : registry_(registry),
+    : state_change_(io::wall_time()),
+      registry_(registry),
       settings_(settings),
+      user_id_(settings.user().id()),
+      backend_id_(backend_id),
       transaction_(transaction),
       socket_(socket),
-      backend_id_(backend_id),
-      user_id_(settings.user().id()),
-      state_change_(io::wall_time()),
       user_(settings.user()),
       database_(settings.database()),
       session_start_(state_change_) {
@@ -72,6 +72,7 @@ void Activity::show_settings() {
   if (std::exchange(shown_settings_version_, settings_.version()) == settings_.version()) [[likely]] {
     return;
   }
+  slow_statement_time_ = settings_.slow_statement_time();
   std::string name = settings_.show("application_name");
   const std::lock_guard guard(latch_);
   application_name_.swap(name);
@@ -99,7 +100,7 @@ void Activity::end_statement(const Fingerprint& fingerprint, uint64_t rows, bool
   auto counts = StatementCounts::of_one_call(time, rows, PageReads::current().since(reads_before_statement_));
   counts.calls = is_first_part ? 1 : 0;
   registry_.statements().record(user_id_, fingerprint, counts);
-  if (time >= settings_.slow_statement_time()) [[unlikely]] {
+  if (time >= slow_statement_time_) [[unlikely]] {
     log_as_slow(time, fmt::format("{} rows", rows), fingerprint.text);
   }
 }
@@ -109,7 +110,7 @@ void Activity::fail_statement(SqlState state) {
   if (!std::exchange(is_in_statement_, false)) return;
   const io::Duration time = elapsed(statement_start_.load(std::memory_order_relaxed), io::wall_time());
   // Only the code of the error, since its message may quote a value.
-  if (time >= settings_.slow_statement_time()) log_as_slow(time, fmt::format("error {}", state.code), {});
+  if (time >= slow_statement_time_) log_as_slow(time, fmt::format("error {}", state.code), {});
 }
 
 void Activity::log_as_slow(io::Duration time, std::string_view outcome, std::string_view text) {
@@ -128,9 +129,9 @@ void Activity::become_idle(ActivityState state) {
   show_wait(WaitEvent::client_read);
   note_pause();
   if (state_.load(std::memory_order_relaxed) == state) return;
-  show_settings();
   // A block that has failed after a savepoint still holds its earlier locks.
-  if (!transaction_.is_open()) transaction_start_.store({}, std::memory_order_relaxed);
+  if (state == ActivityState::idle || !transaction_.is_open())
+    transaction_start_.store({}, std::memory_order_relaxed);
   state_change_.store(io::wall_time(), std::memory_order_relaxed);
   state_.store(state, std::memory_order_release);
 }
@@ -171,6 +172,7 @@ std::vector<int32_t> Activity::blockers() const {
 void Activity::terminate() {
   io::Instant never = io::no_deadline;
   terminated_at_.compare_exchange_strong(never, io::now());
+  is_terminated_ = true;
   cancel();
   if (socket_ != nullptr) socket_->stop_reading();
 }

@@ -69,6 +69,7 @@ class Activity {
   // The same without reading the text, which for a prepared statement is seldom in the processor's cache.
   // Whatever owns the text is kept alive until the next statement.
   void lend_query(std::shared_ptr<const std::string> text);
+  void show_settings();
   void show_query_id(QueryId id) { query_id_.store(id, std::memory_order_relaxed); }
   void show_wait(WaitEvent wait) { wait_.store(wait, std::memory_order_relaxed); }
   void begin_transaction(io::WallTime now) { transaction_start_.store(now, std::memory_order_relaxed); }
@@ -96,39 +97,39 @@ class Activity {
   void cancel() { transaction_.cancel(); }
   // Fails the running statement and every later one, and wakes the session if it waits for its client.
   void terminate();
-  bool is_terminated() const { return terminated_at_.load() != io::no_deadline; }
+  bool is_terminated() const { return is_terminated_.load(); }
   // Terminates a session whose client has gone, and cuts off one that was terminated a while ago.
   void end_if_abandoned();
 
  private:
-  void show_settings();
   void log_as_slow(io::Duration time, std::string_view outcome, std::string_view text);
 
-  ActivityRegistry& registry_;
-  const Settings& settings_;
-  Transaction& transaction_;
-  io::Socket* const socket_;
-  const int32_t backend_id_;
-  const UserId user_id_;
-
-  bool is_in_statement_ = false;
-  uint64_t shown_settings_version_ = 0;
-  io::WallTime pipeline_time_;  // Zero if the clock must be read.
-  PageReads reads_before_statement_;
-
-  std::atomic<ActivityState> state_ = ActivityState::idle;
+  // A payment touches only these two cache lines, and after a wait only the first.
+  alignas(cache_line_bytes) std::atomic<ActivityState> state_ = ActivityState::idle;
   std::atomic<WaitEvent> wait_ = WaitEvent::client_read;
+  std::atomic<bool> is_terminated_ = false;
+  bool is_in_statement_ = false;
+  mutable Latch latch_;  // Guards lent_query_, query_ and application_name_.
   std::atomic<QueryId> query_id_{};
   std::atomic<io::WallTime> transaction_start_{};
   std::atomic<io::WallTime> statement_start_{};
   std::atomic<io::WallTime> state_change_;
-  std::atomic<io::Instant> terminated_at_ = io::no_deadline;
+  io::WallTime pipeline_time_;  // Zero if the clock must be read.
+  ActivityRegistry& registry_;
+  const Settings& settings_;
 
-  mutable Latch latch_;                            // Guards the next three.
-  std::shared_ptr<const std::string> lent_query_;  // If it is there, it counts instead of the next.
+  PageReads reads_before_statement_;
+  std::shared_ptr<const std::string> lent_query_;  // If it is there, it counts instead of query_.
+  uint64_t shown_settings_version_ = 0;
+  io::Duration slow_statement_time_{};
+  const UserId user_id_;
+  const int32_t backend_id_;
+
+  Transaction& transaction_;
+  io::Socket* const socket_;
+  std::atomic<io::Instant> terminated_at_ = io::no_deadline;
   std::string query_;
   std::string application_name_;
-
   const User user_;
   const std::string database_;
   const io::WallTime session_start_;

@@ -1,0 +1,63 @@
+#include "base/page_reads.h"
+#include "io/real/environment.h"
+#include "io/testing/temporary_directory.h"
+#include "sql/testing/test_engine.h"
+
+namespace spillway::sql {
+namespace {
+
+TEST(Activity, PagesCountForTheTaskThatUsedThem) {
+  with_engine([](TestEngine& engine) {
+    TestSession holder(engine);
+    TestSession waiter(engine);
+    holder.must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)");
+    holder.must("BEGIN; DELETE FROM t WHERE id = 1");
+    waiter.start_blocked("SELECT FROM t WHERE id = 1 FOR UPDATE");
+    const PageReads before = PageReads::current();
+    holder.must("SELECT count(*) FROM generate_series(1, 1000) n JOIN t ON id = n; ROLLBACK");
+    EXPECT_GE(PageReads::current().since(before).local_hits, 1000);
+    waiter.finish();
+    EXPECT_EQ(
+        holder(
+            "SELECT shared_blks_hit BETWEEN 1 AND 20 FROM pg_stat_statements WHERE query LIKE '%FOR UPDATE'"),
+        "t");
+  });
+}
+
+// Real threads, for the thread sanitizer's sake.
+TEST(Activity, SessionsCanBeWatchedAndStoppedWhileTheyComeWaitAndGo) {
+  constexpr int writers = 3;
+  const io::TemporaryDirectory directory;
+  io::RealEnvironment environment({.workers = writers + 1});
+  environment.run([&] {
+    TestEngine engine(environment, {.temporary_directory = directory.path()});
+    TestSession watcher(engine);
+    watcher.must("CREATE TABLE total (id int PRIMARY KEY, n int); INSERT INTO total VALUES (1, 0)");
+    std::atomic<int> commits = 0;
+    std::atomic<bool> is_over = false;
+    io::TaskGroup tasks(environment);
+    const auto write = [&] {
+      while (!is_over) {
+        TestSession sql(engine);
+        const auto update = sql.prepare("UPDATE total SET n = n + 1 WHERE id = 1 RETURNING pg_sleep(0.007)");
+        for (int round = 0; round < 3; ++round) commits += sql.call(update).empty() ? 1 : 0;
+      }
+    };
+    for (int worker = 1; worker <= writers; ++worker) tasks.spawn_on(worker, write, io::StackSize::large);
+    for (int stopped = 0; stopped < 20 || commits < 20;) {
+      watcher.must(
+          "SELECT count(query), count(pg_blocking_pids(pid)) FROM pg_stat_activity JOIN pg_locks USING "
+          "(pid)");
+      watcher.must("SELECT sum(calls) FROM pg_stat_statements");
+      if (stopped >= 20) continue;
+      stopped +=
+          watcher("SELECT pg_terminate_backend(min(pid)) FROM pg_locks WHERE NOT granted") == "t" ? 1 : 0;
+    }
+    is_over = true;
+    tasks.join();
+    EXPECT_EQ(watcher("SELECT n FROM total"), std::to_string(commits));
+  });
+}
+
+}  // namespace
+}  // namespace spillway::sql
