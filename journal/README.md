@@ -93,6 +93,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [What happens to a dropped user's sessions?](ending-sessions.md) | They are closed as the change commits |
 | [How do nodes prove their roles and hide their traffic?](roles-and-encryption.md) | By Noise KK, with keys derived for each role |
 | [Where do operators' orders live?](orders.md) | In a row of the database, never in etcd |
+| [How does anyone see who blocks, at little cost to payments?](seeing-sessions.md) | Sessions publish their state, and one task samples them all |
 | [How does `verify` walk trees that change?](verifying-online.md) | Without a lock |
 | [How does `verify` finish at 1.5 TB?](checking-leaves-on-the-stores.md) | The stores check the leaves, and send 8 bytes about each |
 
