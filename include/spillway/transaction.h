@@ -157,6 +157,10 @@ class Transaction {
   // The same for the first rows of a scan.
   bool prefetch_scan(TreeId tree, const KeyRange& range, Direction direction = Direction::forward);
 
+  // Starts to load this object's own state into the processor's cache. A server that takes turns among many
+  // of them calls it when a request arrives.
+  void preload() const;
+
   // ---- Writing. Except under read_committed, a key changed since the snapshot is a conflict.
 
   // Writes only if the key is absent, after waiting for any transaction that is writing it.

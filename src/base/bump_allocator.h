@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/memory_account.h"
+#include "base/preload.h"
 #include "base/units.h"
 
 namespace spillway {
@@ -46,6 +47,11 @@ class BumpAllocator {
   void reset();
   // The same, with a call after each block that is given back. Many megabytes take milliseconds.
   void reset(absl::FunctionRef<void()> after_each_block);
+  // The room that comes next.
+  void preload(size_t bytes) const {
+    spillway::preload(next_, std::min(bytes, free_bytes_));
+    preload_buffer(blocks_);
+  }
 
   // Without a block it has no room even for nothing, so that no piece has a null address.
   bool has_room(size_t bytes) const { return bytes < free_bytes_; }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/preload.h"
+
 namespace spillway::txn {
 namespace {
 
@@ -25,6 +27,14 @@ TreeMode tree_mode_for(LockMode mode) {
 
 Session::Session(Engine& engine, Confirmation confirmation)
     : context_(engine, confirmation), reader_(context_), writer_(context_, reader_), committer_(context_) {}
+
+void Session::preload() const {
+  preload_object(*this);
+  context_.preload();
+  reader_.preload();
+  writer_.preload();
+  committer_.preload();
+}
 
 Status Session::begin(const TransactionOptions& options) {
   if (context_.is_open()) return error(Code::invalid_argument, "a transaction is open already");

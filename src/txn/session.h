@@ -22,6 +22,8 @@ class Session {
   Reader& reader() { return reader_; }
   Writer& writer() { return writer_; }
 
+  void preload() const;
+
   Status begin(const TransactionOptions& options);
   Status set_options(const TransactionOptions& options);
   Status commit(const std::function<void()>& on_placed);

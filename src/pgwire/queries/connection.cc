@@ -1,5 +1,6 @@
 #include "pgwire/queries/connection.h"
 
+#include "base/preload.h"
 #include "pgwire/wire/failures.h"
 #include "sql/types/memory_charge.h"
 
@@ -50,6 +51,7 @@ void Connection::receive() {
   const auto patience =
       may_hold_locks ? settings_.idle_in_transaction_timeout() : settings_.idle_session_timeout();
   const Status received = link_.receive(patience.count() == 0 ? io::no_deadline : io::after(patience));
+  preload();
   if (session_.activity().is_terminated()) [[unlikely]] {
     responder_.end(std::make_unique<sql::SqlError>(sql::termination_error()));
   } else if (received.ok()) {
@@ -66,6 +68,19 @@ void Connection::receive() {
     responder_.end(
         failure(sqlstate::idle_session_timeout, "terminating connection due to idle-session timeout"));
   }
+}
+
+void Connection::preload() const {
+  constexpr size_t stack_bytes_of_a_statement = 3 * KiB;
+  preload_object(*this);
+  spillway::preload(MemoryContext::current().account, cache_line_bytes);
+  session_.preload();
+  prepared_.preload();
+  scout_.preload();
+  extended_.preload();
+  link_.replies().preload();
+  spillway::preload(static_cast<const char*>(__builtin_frame_address(0)) - stack_bytes_of_a_statement,
+                    stack_bytes_of_a_statement);
 }
 
 void Connection::handle(const Message& message) {

@@ -29,6 +29,7 @@ class Connection {
   static constexpr size_t idle_query_capacity = 4 * KiB;
 
   void receive();
+  void preload() const;
   void handle(const Message& message);
   sql::Failure step_of_extended_query(const Message& message);
   void simple_query(Bytes body);

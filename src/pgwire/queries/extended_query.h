@@ -3,6 +3,7 @@
 // Running a named statement through the unnamed portal allocates nothing.
 #pragma once
 
+#include "base/preload.h"
 #include "pgwire/queries/prepared.h"
 #include "pgwire/queries/responder.h"
 
@@ -12,6 +13,8 @@ class ExtendedQuery {
  public:
   ExtendedQuery(sql::Session& session, Prepared& prepared, Responder& responder, Replies& replies)
       : session_(session), prepared_(prepared), responder_(responder), replies_(replies) {}
+
+  void preload() const { preload_buffer(bind_.parameters); }
 
   [[nodiscard]] sql::Failure parse(Bytes body);
   [[nodiscard]] sql::Failure bind(Bytes body);

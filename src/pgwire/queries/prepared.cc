@@ -1,6 +1,18 @@
 #include "pgwire/queries/prepared.h"
 
+#include "base/preload.h"
+
 namespace spillway::pgwire {
+
+void Prepared::preload() const {
+  // Of hundreds of statements, most will not be wanted.
+  constexpr size_t most_preloaded_statements = 16;
+  if (unnamed_portal_) preload_object(*unnamed_portal_);
+  if (statements_.size() <= most_preloaded_statements) {
+    for (const auto& [name, statement] : statements_) preload_object(*statement);
+  }
+  if (unnamed_portal_) unnamed_portal_->portal.preload();
+}
 
 const std::shared_ptr<sql::Statement>* Prepared::statement(std::string_view name) const {
   const auto found = statements_.find(name);

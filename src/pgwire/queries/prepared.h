@@ -23,6 +23,8 @@ class Prepared {
 
   bool is_full() const { return statements_.size() + portals_.size() >= max_names; }
 
+  void preload() const;
+
   // Null if there is none.
   const std::shared_ptr<sql::Statement>* statement(std::string_view name) const;
   void add_statement(std::string_view name, std::shared_ptr<sql::Statement> statement);

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "base/preload.h"
 #include "pgwire/queries/prepared.h"
 
 namespace spillway::pgwire {
@@ -13,6 +14,7 @@ class Scout {
  public:
   Scout(sql::Session& session, const Prepared& prepared) : session_(session), prepared_(prepared) {}
 
+  void preload() const { preload_buffer(bind_.parameters); }
   void note_arrival() { unseen_bytes_ = SIZE_MAX; }
   // Call it before each message is taken. It goes on when those that it has seen have been handled.
   void keep_ahead(Bytes unread) {

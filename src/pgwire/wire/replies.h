@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/preload.h"
 #include "pgwire/wire/requests.h"
 #include "sql/executor/client.h"
 #include "sql/types/time_zone.h"
@@ -36,6 +37,7 @@ struct CancelKey {
 class Replies {
  public:
   Bytes bytes() const { return buffer_; }
+  void preload() const { preload_buffer(buffer_); }
   void clear() { buffer_.clear(); }
   void cut_back_to(size_t bytes) { buffer_.resize(bytes); }
   // For a client that may now be idle for long.

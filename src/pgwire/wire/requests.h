@@ -2,6 +2,8 @@
 // they are malformed, and points into them. A request that is decoded again allocates nothing.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <string_view>
 #include <utility>
@@ -17,7 +19,7 @@ struct Formats {
   bool is_binary(size_t index) const { return !codes.empty() && codes[codes.size() == 1 ? 0 : index] == 1; }
   bool suit(size_t values) const { return codes.size() <= 1 || codes.size() == values; }
 
-  std::vector<uint8_t> codes;
+  absl::InlinedVector<uint8_t, 16> codes;
 };
 
 struct StartupRequest {

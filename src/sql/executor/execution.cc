@@ -1,5 +1,6 @@
 #include "sql/executor/execution.h"
 
+#include "base/preload.h"
 #include "base/units.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
@@ -41,6 +42,13 @@ void Execution::finish() {
   cache_.clear();
   written_rows_.reset();
   buffers_.shrink();
+}
+
+void Execution::preload() const {
+  preload_buffer(frame_);
+  for (const std::string* buffer : {&buffers_.key, &buffers_.value, &buffers_.locked_value}) {
+    preload_buffer(*buffer);
+  }
 }
 
 WrittenRows& Execution::written_rows() {

@@ -49,6 +49,7 @@ class Execution {
   // The plan and the parameters must last until finish().
   void start(const Plan& plan, std::span<const Value> parameters);
   void finish();
+  void preload() const;
 
   SessionState& session() const { return session_; }
   Transaction& transaction() const { return transaction_; }

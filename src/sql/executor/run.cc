@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/preload.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/query.h"
 #include "sql/executor/workspace.h"
@@ -38,6 +39,13 @@ class KeptRows final : public Rows, public RowSink {
 };
 
 }  // namespace
+
+void Run::preload() const {
+  preload_object(*this);
+  preload_buffer(parameters_);
+  arena_.preload(2 * cache_line_bytes);
+  execution_.preload();
+}
 
 void Run::reset() {
   if (plan_) close();

@@ -22,6 +22,8 @@ class Run {
 
   State state() const { return state_; }
 
+  void preload() const;
+
   // Makes it ready, without parameters.
   void reset();
   // Its bytes must last until the next reset(), as those in parameter_arena() do.

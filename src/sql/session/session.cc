@@ -2,6 +2,7 @@
 
 #include <new>
 
+#include "base/preload.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/run.h"
 #include "sql/executor/session_state.h"
@@ -31,6 +32,10 @@ void Portal::close() {
   if (!member_) return;
   member_->end();
   member_->run.reset();
+}
+
+void Portal::preload() const {
+  if (member_) member_->run.preload();
 }
 
 Session::Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id, io::Socket* socket)
@@ -179,6 +184,14 @@ Failure Session::sync() {
 }
 
 void Session::fail() { state_->block.fail(); }
+
+void Session::preload() const {
+  preload_object(*state_);
+  preload_object(state_->settings);
+  preload_buffer(prefetch_values_);
+  preload_buffer(prefetch_key_);
+  state_->transaction.preload();
+}
 
 void Session::prefetch(const Statement& statement, std::span<const RawParameter> parameters) {
   const Plan& plan = statement.plan();

@@ -50,6 +50,7 @@ class Portal {
 
   // Frees what a suspended run holds, such as the memory of a sort.
   void close();
+  void preload() const;
   // False once it has been closed, or has ended with its transaction or savepoint.
   bool is_live() const { return member_ && member_->is_live(); }
 
@@ -89,6 +90,8 @@ class Session {
   // For an error that arose outside the session, such as a malformed message.
   void fail();
 
+  // Call it when a request has arrived (base/preload.h).
+  void preload() const;
   // Starts to fetch the pages that the statement will need when it runs with these parameters.
   // Only a hint: it ignores bad input, and changes no state.
   void prefetch(const Statement& statement, std::span<const RawParameter> parameters);

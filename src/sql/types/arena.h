@@ -49,6 +49,7 @@ class Arena {
     if (memory_.used_bytes() > 0) memory_.reset();
   }
 
+  void preload(size_t bytes) const { memory_.preload(bytes); }
   size_t reserved_bytes() const { return memory_.reserved_bytes(); }
 
  private:

@@ -131,6 +131,8 @@ bool Transaction::prefetch_scan(TreeId tree, const KeyRange& range, Direction di
   return session_->reader().prefetch_scan(tree, range, direction);
 }
 
+void Transaction::preload() const { session_->preload(); }
+
 Result<InsertOutcome> Transaction::insert(TreeId tree, Bytes key, Bytes value) {
   const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(tree, key, value.size()));

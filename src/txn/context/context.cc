@@ -1,5 +1,6 @@
 #include "txn/context/context.h"
 
+#include "base/preload.h"
 #include "io/tasks/preemption.h"
 
 namespace spillway::txn {
@@ -20,6 +21,13 @@ Context::Context(Engine& engine, Confirmation confirmation)
       row_locker_(engine, *locker_, writes_, interrupt_),
       reads_(engine.memory()) {}
 
+void Context::preload() const {
+  preload_object(*locker_);
+  writes_.preload();
+  preload_buffer(locker_->trees);
+  spillway::preload(std::to_address(locker_->rows.end()), 4 * sizeof(RowHold));
+}
+
 void Context::open(const TransactionOptions& options) {
   options_ = options;
   is_open_ = true;
@@ -31,7 +39,10 @@ void Context::close() {
   engine_.locks().release_since(*locker_, {});
   writes_.clear();
   reads_.clear();
-  if (trees_.size() > trees_kept_between_transactions) trees_.clear();
+  if (trees_.size() > trees_kept_between_transactions) {
+    trees_.clear();
+    recent_trees_ = {};
+  }
   is_open_ = false;
 }
 
@@ -46,7 +57,7 @@ void Context::cancel() {
   locker_->wakeup.wake();
 }
 
-Tree* Context::find_tree(TreeId id) {
+Tree* Context::look_up_tree(TreeId id) {
   if (const auto known = trees_.find(id); known != trees_.end()) [[likely]] {
     return known->second.get();
   }

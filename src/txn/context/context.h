@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
+
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
 #include "txn/context/read_set.h"
@@ -28,6 +30,8 @@ class Context {
   const TransactionOptions& options() const { return options_; }
   void set_options(const TransactionOptions& options) { options_ = options; }
 
+  void preload() const;
+
   // ---- The transaction
 
   bool is_open() const { return is_open_; }
@@ -47,7 +51,13 @@ class Context {
   Result<Tree*> use_tree(TreeId id, TreeMode mode, LockWait wait = LockWait::wait);
   Result<Tree*> use_new_tree();
   // Without a lock. Null if it is unknown.
-  Tree* find_tree(TreeId id);
+  Tree* find_tree(TreeId id) {
+    Tree*& recent = recent_trees_[raw(id) % recent_trees_.size()];
+    if (recent == nullptr || recent->id() != id) [[unlikely]] {
+      recent = look_up_tree(id);
+    }
+    return recent;
+  }
   const TreeHandle& handle_of(const Tree& tree) const { return trees_.at(tree.id()); }
 
   // ---- Other transactions
@@ -60,6 +70,8 @@ class Context {
   Status conflict(std::string_view reason);
 
  private:
+  Tree* look_up_tree(TreeId id);
+
   Engine& engine_;
   TransactionOptions options_;
   bool is_open_ = false;
@@ -67,6 +79,7 @@ class Context {
   Gate gate_;
   Interrupt interrupt_;
   absl::flat_hash_map<TreeId, TreeHandle> trees_;  // Spares the hot path the catalog's latch.
+  std::array<Tree*, 8> recent_trees_{};            // In front of that, by the low bits of their ids.
   const LockerLoan locker_;
   WriteSet writes_;
   RowLocker row_locker_;

@@ -11,6 +11,7 @@
 
 #include "base/bump_allocator.h"
 #include "base/memory_budget.h"
+#include "base/preload.h"
 #include "txn/common/interrupt.h"
 #include "txn/common/stored_format.h"
 #include "txn/context/draft.h"
@@ -29,6 +30,11 @@ class WriteSet {
   size_t memory_bytes() const { return memory_.used_bytes() + undo_.size() * sizeof(undo_[0]); }
   // Changes whenever writes move, which outdates a list of layers.
   uint64_t spill_count() const { return spill_count_; }
+
+  void preload() const {
+    preload_buffer(drafts_, 3 * sizeof(Draft));
+    memory_.preload(1 * KiB);
+  }
 
   // Pointers to drafts last until the next one is begun.
   std::span<Draft> drafts() { return drafts_; }

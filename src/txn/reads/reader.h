@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/preload.h"
 #include "txn/context/context.h"
 #include "txn/reads/stack.h"
 
@@ -39,6 +40,10 @@ class Reader {
   ~Reader();
 
   Context& context() { return context_; }
+  void preload() const {
+    preload_object(*slot_);
+    preload_buffer(stored_key_);
+  }
 
   // The one snapshot of a transaction that is not read committed, taken by the first call.
   Lsn transaction_snapshot();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bump_allocator.h"
+#include "base/preload.h"
 #include "txn/context/context.h"
 
 namespace spillway::txn {
@@ -16,6 +17,8 @@ namespace spillway::txn {
 class Committer {
  public:
   explicit Committer(Context& context) : context_(context) {}
+
+  void preload() const { preload_buffer(mutations_); }
 
   // On success, returns the position after the commit, or no_lsn if it was empty. On failure, nothing is
   // committed. With a snapshot, it is a conflict if anything in the read set has changed since.

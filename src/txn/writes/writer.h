@@ -13,6 +13,7 @@
 
 #include <string>
 
+#include "base/preload.h"
 #include "txn/context/context.h"
 #include "txn/reads/reader.h"
 
@@ -21,6 +22,8 @@ namespace spillway::txn {
 class Writer {
  public:
   Writer(Context& context, Reader& reader) : context_(context), reader_(reader) {}
+
+  void preload() const { preload_buffer(row_.stored_key); }
 
   Result<bool> get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait);
   Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value);
