@@ -1,6 +1,9 @@
 #include "page/page.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
+#include "base/latch.h"
 
 namespace spillway::page {
 
@@ -9,11 +12,29 @@ uint16_t Page::head_of(Bytes key) const {
   return static_cast<uint16_t>(byte_at(header_.prefix_size) << 8 | byte_at(header_.prefix_size + 1));
 }
 
-// The slots are seldom in the processor's cache. So both places where the next step may look are
-// asked for before this one is decided, and the decision is no branch.
+// The slots are seldom in the processor's cache, and a binary search would wait for five of their lines in
+// turn. Keys such as ids lie evenly between the fences, so the head says nearly where to look.
+Page::Indexes Page::slots_around(uint32_t head) const {
+  constexpr size_t reach = cache_line_bytes / slot_bytes;
+  const Indexes all{0, size()};
+  if (size() <= 4 * reach) return all;
+  const uint32_t lowest = slots_[0].head;
+  const uint32_t highest = header_.upper_size > 0 ? head_of(fences().upper) : slots_[size() - 1].head;
+  if (head <= lowest || head > highest) return all;
+  const size_t guess =
+      std::clamp<size_t>((head - lowest) * header_.count / (highest - lowest), reach, size() - reach);
+  const Indexes near{guess - reach, guess + reach};
+  __builtin_prefetch(&slots_[guess]);
+  const bool is_earlier = slots_[near.first].head >= head;
+  const bool is_later = slots_[near.end - 1].head < head;
+  return is_earlier ? Indexes{0, near.first} : is_later ? Indexes{near.end, size()} : near;
+}
+
+// Both places where the next step may look are asked for before this one is decided, and the decision is no
+// branch.
 size_t Page::count_heads_below(uint32_t head) const {
-  size_t first = 0;
-  size_t count = size();
+  auto [first, end] = slots_around(head);
+  size_t count = end - first;
   for (; count > 1; count -= count / 2) {
     __builtin_prefetch(&slots_[first + count / 4]);
     __builtin_prefetch(&slots_[first + count / 2 + count / 4]);
@@ -24,7 +45,7 @@ size_t Page::count_heads_below(uint32_t head) const {
 
 Page::Indexes Page::candidates_for(Bytes key) const {
   const Bytes prefix = fences().lower.substr(0, header_.prefix_size);
-  const int order = key.substr(0, prefix.size()).compare(prefix);
+  const int order = compare_keys(key.substr(0, prefix.size()), prefix);
   if (order != 0) return order < 0 ? Indexes{0, 0} : Indexes{size(), size()};
   const uint16_t head = head_of(key);
   const size_t first = count_heads_below(head);
@@ -37,7 +58,7 @@ Page::Position Page::search(Bytes sought) const {
   auto [low, high] = candidates_for(sought);
   while (low < high) {
     const size_t middle = (low + high) / 2;
-    const int order = key(middle).compare(sought);
+    const int order = compare_keys(key(middle), sought);
     if (order == 0) return {middle, true};
     if (order < 0) {
       low = middle + 1;

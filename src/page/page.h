@@ -176,6 +176,7 @@ class alignas(8) Page {
   static constexpr uint8_t current_format_version = 1;
 
   uint16_t head_of(Bytes key) const;
+  Indexes slots_around(uint32_t head) const;
   size_t count_heads_below(uint32_t head) const;
   uint32_t compute_checksum() const;
   bool is_well_formed() const;

@@ -116,7 +116,7 @@ Status Session::rollback_to(Savepoint savepoint) {
   reader_.end_views_after(mark->step);
   writer_.forget_rows();
   if (context_.writes().roll_back_to(mark->step)) context_.row_locker().release_dropped_layers();
-  context_.engine().locks().release_since(context_.locker(), mark->locks);
+  context_.locks().release_since(context_.locker(), mark->locks);
   savepoints_.erase(std::next(mark), savepoints_.end());
   return {};
 }

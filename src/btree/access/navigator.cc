@@ -20,6 +20,11 @@ size_t child_toward(const page::Page& inner, const Destination& destination) {
                                      : child_index(inner, destination.key);
 }
 
+// Otherwise the next page would fare no better.
+bool is_about_the_page(const Status& failure) {
+  return failure.is(Code::not_found) || failure.is(Code::corrupt);
+}
+
 using PageList = absl::InlinedVector<PageId, 8>;
 
 PageList siblings_to_read_ahead(const page::Page& parent, size_t index, bool backward,
@@ -91,7 +96,13 @@ pool::SharedPage Navigator::follow_hint(const Destination& destination) {
 }
 
 Result<pool::SharedPage> Navigator::find(const Destination& destination, io::Deadline deadline) {
-  if (pool::SharedPage page = follow_hint(destination)) return page;
+  // A hint is a pointer like the one in a parent, only older. Its leaf is often still on its way here.
+  if (destination.hint != no_hint) {
+    Result<pool::SharedPage> page = latch(destination.hint, destination.need, deadline);
+    if (page.ok() ? leads_to(**page, destination.level, destination) : !is_about_the_page(page.status())) {
+      return page;
+    }
+  }
   while (true) {
     ASSIGN_OR_RETURN(pool::SharedPage page, descend(destination, deadline));
     if (page) return page;

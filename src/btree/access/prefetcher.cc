@@ -8,16 +8,17 @@ namespace spillway::btree {
 Prefetcher::Prefetcher(pool::BufferPool& pool, Navigator& navigator)
     : pool_(pool), navigator_(navigator), window_(std::clamp<size_t>(pool.reservable_frames() / 4, 1, 64)) {}
 
-bool Prefetcher::fetch(Glimpse found, const pool::Need& need_of_leaf) {
-  return pool_.prefetch(found.page, found.is_leaf ? need_of_leaf : pool::Need::whole());
+Prefetcher::Outcome Prefetcher::fetch(Glimpse found, const pool::Need& need_of_leaf) {
+  if (!found.is_leaf) return {no_hint, pool_.prefetch(found.page, pool::Need::whole())};
+  return {found.page, pool_.prefetch(found.page, need_of_leaf)};
 }
 
-bool Prefetcher::fetch_key(RootId root, Bytes key) {
+Prefetcher::Outcome Prefetcher::fetch_key(RootId root, Bytes key) {
   return fetch(navigator_.peek(root, key, Order::ascending), pool::Need::key(key));
 }
 
-bool Prefetcher::fetch_start(RootId root, page::KeySpan keys, Order order) {
-  if (keys.is_empty()) return false;
+Prefetcher::Outcome Prefetcher::fetch_start(RootId root, page::KeySpan keys, Order order) {
+  if (keys.is_empty()) return {};
   if (order == Order::ascending) {
     return fetch(navigator_.peek(root, keys.lower, order), pool::Need::span(keys));
   }
@@ -44,7 +45,7 @@ void Prefetcher::fetch_batch(std::span<const Mutation> batch) {
     next = std::find_if(first + 1, batch.end(), [&](const Mutation& mutation) {
       return mutation.root != first->root || !page::KeySpan{{}, upper}.is_below_upper(mutation.key);
     });
-    if (!fetch(found, need_of({first, next})) && leaves == 0) return;
+    if (!fetch(found, need_of({first, next})).is_missing && leaves == 0) return;
   }
 }
 

@@ -23,9 +23,12 @@ class Prefetcher {
   // How many leaves one task should ask for before it uses them.
   size_t window() const { return window_; }
 
-  // These two return whether reading would have to wait.
-  bool fetch_key(RootId root, Bytes key);
-  bool fetch_start(RootId root, page::KeySpan keys, Order order);
+  struct Outcome {
+    PageId leaf = no_hint;    // If the way to it could be seen.
+    bool is_missing = false;  // Reading would have to wait.
+  };
+  Outcome fetch_key(RootId root, Bytes key);
+  Outcome fetch_start(RootId root, page::KeySpan keys, Order order);
 
   // A window of leaves at most. With `once` they come whole, as for a scan.
   void fetch_all(RootId root, page::KeySpan keys, bool once);
@@ -33,7 +36,7 @@ class Prefetcher {
   void fetch_batch(std::span<const Mutation> batch);
 
  private:
-  bool fetch(Glimpse found, const pool::Need& need_of_leaf);
+  Outcome fetch(Glimpse found, const pool::Need& need_of_leaf);
 
   pool::BufferPool& pool_;
   Navigator& navigator_;

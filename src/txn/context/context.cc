@@ -24,6 +24,7 @@ Context::Context(Engine& engine, Confirmation confirmation)
 void Context::preload() const {
   preload_object(*locker_);
   writes_.preload();
+  leaf_hints_.preload();
   preload_buffer(locker_->trees);
   spillway::preload(std::to_address(locker_->rows.end()), 4 * sizeof(RowHold));
 }
@@ -39,6 +40,7 @@ void Context::close() {
   engine_.locks().release_since(*locker_, {});
   writes_.clear();
   reads_.clear();
+  leaf_hints_.clear();
   if (trees_.size() > trees_kept_between_transactions) {
     trees_.clear();
     recent_trees_ = {};

@@ -7,6 +7,7 @@
 
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
+#include "txn/context/leaf_hints.h"
 #include "txn/context/read_set.h"
 #include "txn/context/row_locker.h"
 #include "txn/context/write_set.h"
@@ -20,6 +21,10 @@ class Context {
   Context(Engine& engine, Confirmation confirmation);
 
   Engine& engine() { return engine_; }
+  log::Tail& tail() { return engine_.tail(); }
+  LockManager& locks() { return engine_.locks(); }
+  btree::Forest& forest() { return engine_.forest(); }
+  btree::Prefetcher& prefetcher() { return engine_.forest().prefetcher(); }
   Gate& gate() { return gate_; }
   Interrupt& interrupt() { return interrupt_; }
   io::Deadline deadline() const { return interrupt_.deadline(); }
@@ -27,6 +32,7 @@ class Context {
   RowLocker& row_locker() { return row_locker_; }
   WriteSet& writes() { return writes_; }
   ReadSet& reads() { return reads_; }
+  LeafHints& leaf_hints() { return leaf_hints_; }
   const TransactionOptions& options() const { return options_; }
   void set_options(const TransactionOptions& options) { options_ = options; }
 
@@ -84,6 +90,7 @@ class Context {
   WriteSet writes_;
   RowLocker row_locker_;
   ReadSet reads_;
+  LeafHints leaf_hints_;
 };
 
 }  // namespace spillway::txn

@@ -32,8 +32,7 @@ class RowLocker {
       : engine_(engine), locker_(locker), writes_(writes), interrupt_(interrupt) {}
 
   // For these the transaction must hold the tree in mode `write` at least.
-  RowWatch watch(Tree& tree, Bytes stored_key) {
-    const RowName name = engine_.locks().name_of(tree.id(), key_of_row(stored_key));
+  RowWatch watch(Tree& tree, RowName name) {
     return {name, engine_.locks().releases(name), tree.spilled_locks().version()};
   }
   // On failure, the caller releases what the locker has gained.

@@ -39,6 +39,7 @@ class LockManager {
   }
 
   RowName name_of(TreeId tree, Bytes key) const { return rows_.name_of(tree, key); }
+  void preload(RowName name) { rows_.preload(name); }
   // Changes whenever that lock is released.
   uint32_t releases(RowName name) { return rows_.releases(name); }
   // The locker must hold the tree in mode `write` at least.

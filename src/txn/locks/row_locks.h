@@ -16,6 +16,7 @@
 #include "base/ids.h"
 #include "base/latch.h"
 #include "base/lazy_memory.h"
+#include "base/preload.h"
 #include "io/tasks/intrusive_list.h"
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
@@ -34,6 +35,8 @@ class RowLocks {
   RowLocks(LockWaits& waits, size_t expected_locks, uint64_t seed);
 
   RowName name_of(TreeId tree, Bytes key) const;
+  // The table is far larger than the processor's cache.
+  void preload(RowName name) { preload_object(bucket_of(name)); }
 
   // Changes whenever this lock, or one of its few neighbours, is released.
   uint32_t releases(RowName name) { return bucket_of(name).releases.load(std::memory_order_acquire); }

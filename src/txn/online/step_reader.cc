@@ -95,8 +95,9 @@ Result<std::optional<Bytes>> StepReader::read_next_row_of_overlay() {
       const auto [key, value] = overlay_rows_.front();
       overlay_rows_ = overlay_rows_.subspan(1);
       if (std::ranges::binary_search(edits_, key, {}, &page::Edit::key)) continue;  // It has had its turn.
-      ASSIGN_OR_RETURN(const Found found,
-                       committed_stack(before_).find(key, before_.value, context_.deadline(), &past_));
+      ASSIGN_OR_RETURN(
+          const Found found,
+          committed_stack(before_).find(key, before_.value, context_.deadline(), btree::no_hint, &past_));
       before_.exists = found.exists;
       after_.exists = tag_of(value) != Tag::erased;
       after_.value = value;

@@ -19,13 +19,13 @@ constexpr size_t bytes_around_a_block = 224;
 }  // namespace
 
 Result<btree::Lookup> PastRows::get(RootId root, Bytes key, Lsn position, std::string& value,
-                                    io::Deadline deadline) {
+                                    io::Deadline deadline, PageId leaf_hint) {
   if (const Block* block = position == position_ ? find(root, key) : nullptr) {
     if (Result<btree::Lookup> lookup = look_up(*block, key, value); lookup.ok()) return lookup;
     clear();
   }
   ASSIGN_OR_RETURN(const btree::Lookup lookup,
-                   forest_.get(root, key, position, value, deadline, btree::no_hint, &gaps_));
+                   forest_.get(root, key, position, value, deadline, leaf_hint, &gaps_));
   if (lookup.edits_passed < edits_worth_remembering) [[likely]] {
     return lookup;
   }

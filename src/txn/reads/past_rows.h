@@ -20,7 +20,8 @@ class PastRows {
       : forest_(forest), share_(budget), file_(space) {}
 
   // As Forest::get().
-  Result<btree::Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline);
+  Result<btree::Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
+                            PageId leaf_hint = btree::no_hint);
   void clear();
 
  private:

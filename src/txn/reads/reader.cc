@@ -23,12 +23,11 @@ Reader::Reader(Context& context)
 Reader::~Reader() = default;
 
 Lsn Reader::new_snapshot(Lsn durable) const {
-  return context_.has_locked() || context_.gate().dependency() > durable ? context_.engine().tail().end()
-                                                                         : durable;
+  return context_.has_locked() || context_.gate().dependency() > durable ? context_.tail().end() : durable;
 }
 
 Lsn Reader::transaction_snapshot() {
-  if (!snapshot_) snapshot_ = new_snapshot(slot_->pin(context_.engine().tail()));
+  if (!snapshot_) snapshot_ = new_snapshot(slot_->pin(context_.tail()));
   has_begun_reading_ = true;
   return *snapshot_;
 }
@@ -39,7 +38,7 @@ Result<ReadView*> Reader::open_view(Freshness freshness) {
   ReadView* view = idle_views_.back().release();
   idle_views_.pop_back();
 
-  const log::Tail& tail = context_.engine().tail();
+  const log::Tail& tail = context_.tail();
   view->pinned_ = slot_->pin(tail);
   const bool is_read_committed = context_.options().isolation == Isolation::read_committed;
   view->position_ = is_read_committed ? new_snapshot(view->pinned_) : transaction_snapshot();
@@ -133,7 +132,8 @@ Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::s
   if (key.size() > max_key_bytes) return false;
   ASSIGN_OR_RETURN(const Stack stack, stack_of(view, *tree));
   const Bytes stored_key = make_row_key(key, stored_key_);
-  ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline(), &past_));
+  const PageId leaf = context_.leaf_hints().take(context_.locks().name_of(tree_id, key));
+  ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline(), leaf, &past_));
   context_.gate().depend_on(found.depends_on);
   if (ReadSet* reads = found.is_own ? nullptr : read_set_for(*tree, stack)) {
     reads->add_key(stack.base(), stored_key);
@@ -160,36 +160,39 @@ void Reader::release(Scan* scan) {
   }
 }
 
+template <typename Fetch>
+btree::Prefetcher::Outcome Reader::prefetch_in_each_part(TreeId tree_id, Fetch fetch) {
+  const Tree* tree = context_.find_tree(tree_id);
+  if (tree == nullptr) return {};
+  const Stack own(context_.forest(), context_.writes().draft_of(*tree), latest_step);
+  bool is_missing = false;
+  for (const Stack::Part& layer : own.parts()) is_missing |= fetch(layer.root).is_missing;
+  if (!own.needs_committed()) return {.is_missing = is_missing};
+
+  // No lock is held, so it takes a snapshot to keep the base from being destroyed meanwhile.
+  const RootId base = tree->lasting_base_at(slot_->pin(context_.tail())).value_or(no_root);
+  const btree::Prefetcher::Outcome in_base = base == no_root ? btree::Prefetcher::Outcome() : fetch(base);
+  update_pin();
+  return {in_base.leaf, in_base.is_missing || is_missing};
+}
+
 bool Reader::prefetch(TreeId tree, Bytes key) {
   if (key.size() > max_key_bytes) return false;
+  const RowName name = context_.locks().name_of(tree, key);
+  context_.locks().preload(name);
   make_row_key(key, stored_key_);
-  return prefetch_in_each_part(tree, [&](btree::Prefetcher& prefetcher, RootId root) {
-    return prefetcher.fetch_key(root, stored_key_);
-  });
+  const auto [leaf, is_missing] = prefetch_in_each_part(
+      tree, [&](RootId root) { return context_.prefetcher().fetch_key(root, stored_key_); });
+  if (leaf != btree::no_hint) context_.leaf_hints().add(name, leaf);
+  return is_missing;
 }
 
 bool Reader::prefetch_scan(TreeId tree, const KeyRange& range, Direction direction) {
   const page::KeySpan keys = make_row_span(range, stored_key_, stored_end_);
-  return prefetch_in_each_part(tree, [&](btree::Prefetcher& prefetcher, RootId root) {
-    return prefetcher.fetch_start(root, keys, order_of(direction));
-  });
-}
-
-bool Reader::prefetch_in_each_part(TreeId tree_id,
-                                   absl::FunctionRef<bool(btree::Prefetcher&, RootId)> fetch) {
-  const Tree* tree = context_.find_tree(tree_id);
-  if (tree == nullptr) return false;
-  Engine& engine = context_.engine();
-  const Stack own(engine.forest(), context_.writes().draft_of(*tree), latest_step);
-  bool is_missing = false;
-  for (const Stack::Part& layer : own.parts()) is_missing |= fetch(engine.forest().prefetcher(), layer.root);
-  if (!own.needs_committed()) return is_missing;
-
-  // No lock is held, so it takes a snapshot to keep the base from being destroyed meanwhile.
-  const RootId base = tree->lasting_base_at(slot_->pin(engine.tail())).value_or(no_root);
-  if (base != no_root) is_missing |= fetch(engine.forest().prefetcher(), base);
-  update_pin();
-  return is_missing;
+  const auto fetch = [&](RootId root) {
+    return context_.prefetcher().fetch_start(root, keys, order_of(direction));
+  };
+  return prefetch_in_each_part(tree, fetch).is_missing;
 }
 
 void Reader::list_steps_of_views(std::vector<Step>& steps) const {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/preload.h"
+#include "btree/access/prefetcher.h"
 #include "txn/context/context.h"
 #include "txn/reads/stack.h"
 
@@ -85,7 +86,9 @@ class Reader {
   Result<Layout> layout_at(const Tree& tree, Lsn position);
   Lsn new_snapshot(Lsn durable) const;
   void update_pin();
-  bool prefetch_in_each_part(TreeId tree, absl::FunctionRef<bool(btree::Prefetcher&, RootId)> fetch);
+  // The leaf that it gives is the base's.
+  template <typename Fetch>
+  btree::Prefetcher::Outcome prefetch_in_each_part(TreeId tree, Fetch fetch);
 
   Context& context_;
   Snapshots::Loan slot_;

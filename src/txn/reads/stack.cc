@@ -21,7 +21,7 @@ void Stack::add_committed(const Layout& layout, Lsn position) {
 }
 
 Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadline deadline,
-                          PastRows* past) const {
+                          PageId leaf_hint, PastRows* past) const {
   if (draft_ != nullptr && !draft_->ends_before(stored_key)) {
     const auto row = draft_->rows.find(stored_key);
     if (const Version* version = row == draft_->rows.end() ? nullptr : row->second.as_of(step_)) {
@@ -32,10 +32,12 @@ Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadl
   Found found;
   for (const Part& part : parts_) {
     if (part.is_own && !draft_->may_have_spilled(stored_key)) continue;
-    ASSIGN_OR_RETURN(const btree::Lookup lookup,
-                     past != nullptr && !part.is_own
-                         ? past->get(part.root, stored_key, position_, stored_value, deadline)
-                         : forest_->get(part.root, stored_key, position_of(part), stored_value, deadline));
+    const PageId hint = part.root == base_ ? leaf_hint : btree::no_hint;
+    ASSIGN_OR_RETURN(
+        const btree::Lookup lookup,
+        past != nullptr && !part.is_own
+            ? past->get(part.root, stored_key, position_, stored_value, deadline, hint)
+            : forest_->get(part.root, stored_key, position_of(part), stored_value, deadline, hint));
     if (!part.is_own) {
       found.depends_on = std::max(found.depends_on, std::min(lookup.leaf_version, position_));
       found.leaf = lookup.leaf;

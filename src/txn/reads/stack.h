@@ -43,9 +43,9 @@ class Stack {
   // no_root unless committed rows were added.
   RootId base() const { return base_; }
 
-  // With `past`, the committed rows are read through that.
+  // The hint is about the base. With `past`, the committed rows are read through that.
   Result<Found> find(Bytes stored_key, std::string& stored_value, io::Deadline deadline,
-                     PastRows* past = nullptr) const;
+                     PageId leaf_hint = btree::no_hint, PastRows* past = nullptr) const;
 
   // Turns a row's stored value into its value, in place. Chunks change only with their row, so they
   // depend on no more of the log than it does.

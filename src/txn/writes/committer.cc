@@ -89,14 +89,14 @@ Result<bool> Committer::may_become_base(const Draft& draft) {
   ASSIGN_OR_RETURN(const bool was_empty, is_empty(*draft.tree));
   if (!was_empty) return false;
   // Only if no other writer is there, and only until the commit has its place, which is the next step.
-  const Status locked = context_.engine().locks().lock_tree(
-      context_.locker(), draft.tree->lock(), TreeMode::all_rows, LockWait::no_wait, context_.interrupt());
+  const Status locked = context_.locks().lock_tree(context_.locker(), draft.tree->lock(), TreeMode::all_rows,
+                                                   LockWait::no_wait, context_.interrupt());
   return locked.ok() ? is_empty(*draft.tree) : false;
 }
 
 Result<bool> Committer::is_empty(const Tree& tree) {
   if (!tree.is_settled()) return false;  // An overlay is still being folded into the base.
-  btree::RangeReader reader = context_.engine().forest().range_reader();
+  btree::RangeReader reader = context_.forest().range_reader();
   reader.start(tree.base(), {}, btree::Order::ascending, max_lsn);
   while (!reader.is_finished()) {
     ASSIGN_OR_RETURN(const std::span<const page::Entry> entries, reader.next(1, io::no_deadline));

@@ -16,7 +16,7 @@ class LockScope {
   LockScope& operator=(const LockScope&) = delete;
   ~LockScope() {
     if (is_kept_) return;
-    context_.engine().locks().release_since(context_.locker(), mark_);
+    context_.locks().release_since(context_.locker(), mark_);
     writer_.forget_rows();
   }
 
@@ -48,6 +48,8 @@ Status Writer::choose_row(TreeId tree, Bytes key, LockWait wait) {
   row_.is_locked = false;
   ASSIGN_OR_RETURN(row_.tree, context_.use_tree(tree, TreeMode::write, wait));
   make_row_key(key, row_.stored_key);
+  row_.name = context_.locks().name_of(tree, key);
+  row_.found = {.leaf = context_.leaf_hints().take(row_.name)};
   row_.former_overlay = no_root;
   row_.changed_since_snapshot = false;
   if (uses_one_snapshot()) reader_.transaction_snapshot();
@@ -55,13 +57,14 @@ Status Writer::choose_row(TreeId tree, Bytes key, LockWait wait) {
 }
 
 Stack Writer::latest_stack() const {
-  Stack stack(context_.engine().forest(), context_.writes().draft_of(*row_.tree), latest_step);
+  Stack stack(context_.forest(), context_.writes().draft_of(*row_.tree), latest_step);
   if (stack.needs_committed()) stack.add_committed({.base = row_.tree->base()}, max_lsn);
   return stack;
 }
 
 Status Writer::read_row(const Stack& stack, std::string& stored_value) {
-  ASSIGN_OR_RETURN(row_.found, stack.find(row_.stored_key, stored_value, context_.deadline()));
+  ASSIGN_OR_RETURN(row_.found,
+                   stack.find(row_.stored_key, stored_value, context_.deadline(), row_.found.leaf));
   row_.chunks = row_.found.exists ? chunks_of(stored_value) : ChunkedValue{};
   return {};
 }
@@ -72,7 +75,7 @@ Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, IfAb
   if (!stack.needs_committed()) return read_row(stack, stored_value);
 
   RowLocker& locks = context_.row_locker();
-  const RowWatch watch = locks.watch(*row_.tree, row_.stored_key);
+  const RowWatch watch = locks.watch(*row_.tree, row_.name);
   const bool may_be_in_overlay = !row_.tree->is_settled();
   RETURN_IF_ERROR(read_row(stack, stored_value));
   const bool needs_lock = row_.found.exists || if_absent == IfAbsent::lock || may_be_in_overlay;
@@ -108,7 +111,7 @@ Writer::KeptLeaves Writer::keep_leaves() {
   const auto keep = [&](const Tree& tree, Bytes key, PageId leaf) {
     if (leaf == btree::no_hint) return;
     kept.push_back(context_.engine().pool().keep(leaf));
-    context_.engine().forest().prefetcher().fetch_key(tree.base(), key);
+    context_.prefetcher().fetch_key(tree.base(), key);
   };
   keep(*row_.tree, row_.stored_key, row_.found.leaf);
   size_t rows = 0;
@@ -129,7 +132,7 @@ Status Writer::split_crowded_leaf() {
   if (row == rows.end()) return {};  // It has been spilled.
   const btree::Mutation mutation{tree.base(), crowded_key_, row->second.newest->stored_value(),
                                  row->second.leaf_hint};
-  return context_.engine().forest().make_room({&mutation, 1}, context_.deadline());
+  return context_.forest().make_room({&mutation, 1}, context_.deadline());
 }
 
 Result<bool> Writer::has_changed_since_snapshot() {
@@ -151,7 +154,9 @@ Result<bool> Writer::has_changed_since_snapshot() {
 Result<bool> Writer::exists_in_snapshot(std::string& scratch) {
   ASSIGN_OR_RETURN(const Stack stack,
                    reader_.stack_at(*row_.tree, reader_.transaction_snapshot(), latest_step));
-  ASSIGN_OR_RETURN(const Found found, stack.find(row_.stored_key, scratch, context_.deadline()));
+  ASSIGN_OR_RETURN(const Found found,
+                   stack.find(row_.stored_key, scratch, context_.deadline(), row_.found.leaf));
+  row_.found.leaf = found.leaf;
   context_.gate().depend_on(found.depends_on);
   if (!found.is_own) note_read(stack);
   return found.exists;
@@ -281,8 +286,9 @@ Status Writer::lock_key(TreeId tree_id, Bytes key, LockWait wait) {
   ASSIGN_OR_RETURN(Tree* const tree, context_.use_tree(tree_id, TreeMode::write, wait));
   // Names that are too long for a layer share the lock of their beginning.
   const Bytes stored_key = make_row_key(key.substr(0, max_key_bytes), scratch_);
+  const RowName name = context_.locks().name_of(tree_id, key_of_row(stored_key));
   RowLocker& locks = context_.row_locker();
-  RETURN_IF_ERROR(locks.lock(*tree, stored_key, locks.watch(*tree, stored_key), wait));
+  RETURN_IF_ERROR(locks.lock(*tree, stored_key, locks.watch(*tree, name), wait));
   if (locks.needs_entry()) context_.writes().note_lock(*tree, stored_key);
   context_.note_lock();
   scope.keep();
@@ -304,7 +310,7 @@ Result<TreeId> Writer::create_tree(RootId loaded) {
   RETURN_IF_ERROR(enter_tree_change());
   ASSIGN_OR_RETURN(Tree* const tree, context_.use_new_tree());
   context_.writes().begin_draft(*tree, Draft::Kind::replacement).loaded = loaded;
-  if (loaded != no_root) tree->set_creation(context_.engine().tail().end());
+  if (loaded != no_root) tree->set_creation(context_.tail().end());
   return tree->id();
 }
 

@@ -57,6 +57,7 @@ class Writer {
   struct Row {
     Tree* tree = nullptr;
     std::string stored_key;
+    RowName name{};
     Found found;
     ChunkedValue chunks;
     RootId former_overlay = no_root;  // That it was moved out of, when it was locked.
