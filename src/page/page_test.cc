@@ -1,3 +1,4 @@
+#include <functional>
 #include <map>
 
 #include "base/testing/status_matchers.h"
@@ -37,6 +38,37 @@ TEST_F(PageTest, AFreedPageKeepsNothingButItsVersion) {
   EXPECT_EQ(page.kind(), Kind::free);
   EXPECT_EQ(page.size(), 0);
   EXPECT_GT(page.lsn(), before);
+}
+
+TEST(KeyOrder, KeysOfAnyLengthCompareAsTheirBytesDo) {
+  io::Random random(1);
+  for (int round = 0; round < 100'000; ++round) {
+    std::string left(random.below(40), 'a');
+    std::string right(random.below(2) == 0 ? left.size() : random.below(40), 'a');
+    for (std::string* key : {&left, &right}) {
+      if (!key->empty()) (*key)[random.below(key->size())] = "\0a\xff"[random.below(3)];
+    }
+    ASSERT_EQ(compare_keys(left, right) <=> 0, left <=> right) << to_hex(left) << " " << to_hex(right);
+  }
+}
+
+TEST_F(PageTest, ASearchIsRightHoweverUnevenlyTheKeysLie) {
+  const auto key_of = [](uint32_t number) { return std::string(bytes_of(big_endian(number))); };
+  const std::vector<std::function<uint32_t(uint32_t)>> spreads{
+      [](uint32_t n) { return n << 22; }, [](uint32_t n) { return n * n * n * 16; },
+      [](uint32_t n) { return UINT32_MAX - 1 - (499 - n) * (499 - n) * (499 - n) * 16; },
+      [](uint32_t n) { return (n / 100 << 28) + 2 * n; }};
+  for (const auto& spread : spreads) {
+    for (const std::string& upper : {std::string(), key_of(UINT32_MAX) + "z"}) {
+      redo.begin_format(id, {.root = RootId{2}, .fences = {"", upper}});
+      for (uint32_t n = 0; n < 500; ++n) redo.add_entry({key_of(spread(n)), ""});
+      story.apply_to(page);
+      for (uint32_t n = 0; n < 500; ++n) {
+        ASSERT_EQ(page.search(key_of(spread(n))).index, n);
+        ASSERT_EQ(page.search(key_of(spread(n) + 1)).index, n + 1);
+      }
+    }
+  }
 }
 
 TEST_F(PageTest, RandomEditsAgreeWithAMap) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/preload.h"
 #include "io/tasks/preemption.h"
 #include "io/tasks/virtual_clock.h"
 
@@ -175,6 +176,7 @@ void Worker::cancel(Task& task) {
 }
 
 void Worker::enqueue(Task& task) {
+  preload_object(task);
   if (task.is_in_background && !task.has_lent_priority()) [[unlikely]] {
     very_long_work_.push_back(task);  // TP2.
   } else if (task.urgency == Urgency::urgent) {

@@ -146,9 +146,10 @@ void Connection::simple_query(Bytes body) {
 void Connection::finish_round_trip(sql::Failure failed) {
   if (failed) responder_.send_error(std::move(failed));
   if (responder_.has_ended()) return;
-  responder_.send_ready();
+  // These two come before the wait for the log, while their memory is still in the processor's cache.
   prepared_.close_ended_portals();
   link_.inbox().shrink();
+  responder_.send_ready();
 }
 
 }  // namespace spillway::pgwire

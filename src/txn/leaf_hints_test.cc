@@ -1,0 +1,70 @@
+#include <gtest/gtest.h>
+
+#include "base/page_reads.h"
+#include "base/testing/status_matchers.h"
+#include "io/sim/simulation.h"
+#include "txn/testing/test_database.h"
+
+namespace spillway::txn {
+namespace {
+
+std::string key_of(int row) { return fmt::format("{:06}", row); }
+
+// Three rows fill a leaf.
+void put_rows(Database& database, int first, int end, int step) {
+  Transaction loader(database);
+  ASSERT_OK(loader.begin());
+  for (int row = first; row < end; row += step) {
+    ASSERT_OK(loader.put(first_tree, key_of(row), key_of(row) + std::string(4000, 'v')));
+  }
+  ASSERT_OK(loader.commit());
+}
+
+TEST(LeafHints, ARowThatWasPrefetchedIsReadWithoutAnotherDescent) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    TestDatabase database(simulation.environment());
+    put_rows(*database, 0, 100, 1);
+    Transaction transaction(*database);
+    transaction.prefetch(first_tree, key_of(20));
+    transaction.prefetch(first_tree, key_of(70));
+    ASSERT_OK(transaction.begin({.isolation = Isolation::read_committed}));
+
+    std::string value;
+    const PageReads before = PageReads::current();
+    EXPECT_TRUE(must(transaction.get(first_tree, key_of(20), value)));
+    EXPECT_TRUE(must(transaction.get_for_update(first_tree, key_of(70), value)));
+    EXPECT_EQ(PageReads::current().since(before).local_hits, 2);
+  });
+}
+
+TEST(LeafHints, ARowIsFoundAfterASplitHasMovedItOrItsTreeHasBeenReplaced) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    TestDatabase database(simulation.environment());
+    put_rows(*database, 0, 1000, 50);
+    Transaction transaction(*database);
+    std::string value;
+    for (const bool replaces_tree : {false, true}) {
+      for (int row = 0; row < 1000; row += 25) transaction.prefetch(first_tree, key_of(row));
+      if (replaces_tree) {
+        Transaction truncation(*database);
+        ASSERT_OK(truncation.begin());
+        ASSERT_OK(truncation.truncate_tree(first_tree));
+        ASSERT_OK(truncation.commit());
+      }
+      put_rows(*database, 0, 1000, replaces_tree ? 50 : 5);
+
+      ASSERT_OK(transaction.begin({.isolation = Isolation::read_committed}));
+      for (int row = 0; row < 1000; row += 25) {
+        const bool exists = !replaces_tree || row % 50 == 0;
+        ASSERT_EQ(must(transaction.get_for_update(first_tree, key_of(row), value)), exists) << row;
+        EXPECT_TRUE(!exists || value.starts_with(key_of(row))) << row;
+      }
+      transaction.rollback();
+    }
+  });
+}
+
+}  // namespace
+}  // namespace spillway::txn
