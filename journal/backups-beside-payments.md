@@ -56,4 +56,5 @@ The standard rig without an archive, one run each. Only the backup's own pace wa
 | 110,000 | `verify` | 74.5 | | 2,963 | 3,019 | 2.6 |
 
 During the last two, other guests took up to 9 cores at the worst moments. Minutes later, with 4.8 taken, payments fell as far behind with nothing
-beside them. So **a p99 of 10 ms beside `verify` has not been shown**.
+beside them. A last run, with the stores' pace in place, lost 9 cores throughout, and fell seconds behind with and without `verify`.
+So **a p99 of 10 ms beside `verify` has not been shown**.
