@@ -1,6 +1,7 @@
 """The work that runs beside payments. A job is a context manager that prepares, yields the work that is to be timed,
 and cleans up, so that it can be done again and again. None of them changes the books."""
 import contextlib
+import functools
 import itertools
 import multiprocessing
 import os
@@ -70,10 +71,16 @@ class Jobs:
 
     def scans(self):
         """The yardstick's audit reads both large tables in this way, and two sorts of all wallets spill beside it."""
-        return self._statements("SELECT sum(balance), sum(id * balance) FROM wallet", "SELECT sum(amount), sum(wallet * amount) FROM payment",
-                                "SELECT merchant, sum(amount) FROM payment GROUP BY merchant ORDER BY merchant",
-                                f"SELECT id FROM wallet ORDER BY balance OFFSET {self._wallets - 1}",
-                                f"SELECT substr(profile, 1, 100) FROM wallet ORDER BY balance DESC OFFSET {self._wallets - 1}")
+        scans = ["SELECT sum(balance), sum(id * balance) FROM wallet", "SELECT sum(amount), sum(wallet * amount) FROM payment",
+                 "SELECT merchant, sum(amount) FROM payment GROUP BY merchant ORDER BY merchant"]
+        sorts = [f"SELECT id FROM wallet ORDER BY balance OFFSET {self._wallets - 1}",
+                 f"SELECT substr(profile, 1, 100) FROM wallet ORDER BY balance DESC OFFSET {self._wallets - 1}"]
+
+        def scan(place, text):
+            time.sleep(place / 50)  # Or they would go in step, and share their fetches.
+            self._sql(text)
+
+        return contextlib.nullcontext(lambda: at_once([functools.partial(scan, *job) for job in enumerate(sorts + scans * self._args.audits)]))
 
     def update(self):
         """These rows share their leaves with the payments that are posted meanwhile."""
