@@ -60,6 +60,19 @@ TEST(MemoryNodeFailure, TheFetchesOfAScanThatWereStillHeldBackGoToStorage) {
   }
 }
 
+TEST(MemoryNodeFailure, NoNodeIsTakenForLateBecauseOfAllThatScansHaveAskedOfIt) {
+  SimulatedPool::run(
+      {.frames = 256, .pages = 2000, .memory_nodes = 2, .node_pages = 2048}, [](SimulatedPool& rig) {
+        rig.simulation().network().set_delay({4ms, 4ms});  // A link then carries some 200 MB a second.
+        ASSERT_OK(io::sleep_for(1s));
+        const double changes = rig.metric("remote_health_changes_total");
+        for (uint64_t id = 0; id < 1700; ++id) rig.pool().prefetch(PageId{id}, Need::scan());
+        ASSERT_OK(io::sleep_for(1s));
+        EXPECT_EQ(rig.metric("remote_health_changes_total"), changes);
+        EXPECT_EQ(rig.statistics().storage_reads, 0);
+      });
+}
+
 TEST(MemoryNodeFailure, ASlowNodeIsAvoidedWithoutFlapping) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
     rig.simulation().network().slow_down("memory-0", {7ms, 8ms});
