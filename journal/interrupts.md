@@ -61,8 +61,8 @@ and nothing noticed, since no single call was long. Now the scanner's steps coun
 gets a thread. A parse of over 2 ms, and a large regular expression, are put aside before they begin, and a slice that runs
 over earns short work a longer turn. With all three, the UPDATE took 0.5 s.
 
-A task that waits often, such as a scan that misses, still counts as short work. Fetches, log bandwidth and the cache know
-no priorities yet.
+A task that waited often, such as a scan that misses, still counted as short work, and fetches and the cache knew no
+priorities. [That has since changed](short-work-first.md), and the slice of long work is now 100 us.
 
 ## The log's thread
 

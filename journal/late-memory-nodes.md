@@ -28,4 +28,5 @@ Under the main job at 199,200 a second, the longest wait was 0.08 s with a node 
 [docs/fault-results.md](../docs/fault-results.md) has all runs.
 
 The rule is not perfect. With whole pages on a full link, round trips were uneven as well as long, nodes turned late and
-back 188 times in 8 s, and a fifth of the misses went to storage. With slices the link is not full.
+back 188 times in 8 s, and a fifth of the misses went to storage. With slices the link is not full, and
+scans are [no longer allowed to fill it](short-work-first.md#why-an-audit-made-memory-nodes-late).

@@ -46,6 +46,9 @@ first, the order of size that 2Q's authors suggest. But here a false promotion c
 | a hot set of 33 MiB in 48 | 0.40, 272 | 0.39, 237 |
 | a hot set of 33 MiB in 20 | 1.25, 5,516 | 1.24, 3,833 |
 
+Later, long statements lost the right to protect leaves, and pages that are read ahead got leave to stay until they are
+read ([short-work-first.md](short-work-first.md#the-cache)).
+
 ## Eviction is not done ahead
 
 The plan was a background evictor and free lists. But an eviction never waits: it is a version stored in the directory,
