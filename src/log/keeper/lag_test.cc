@@ -67,6 +67,24 @@ TEST_F(Lag, AKeeperOnALongLinkFetchesSeveralPiecesAtOnce) {
   });
 }
 
+TEST_F(Lag, AKeeperWhoseDiskHasStalledCatchesUpInSmallStepsBesideTheCommits) {
+  run({.limit_bytes = 128 * MiB, .tail_bytes = 32 * MiB}, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    const auto commit = [&] { CHECK_OK(primary.commit(std::string(16 * KiB, 'x'))); };
+    const auto received = [&] { return keepers.survey(2).report.received; };
+    keepers.node(2).machine.disk().set_delay({1s, 1s});
+    while (primary.writer().tail().end() < Lsn{12 * MiB}) commit();
+    keepers.node(2).machine.disk().set_delay({20us, 300us});
+
+    for (Lsn before = received(); before < primary.writer().tail().end();) {
+      commit();
+      const Lsn after = received();
+      ASSERT_LT(after - std::exchange(before, after), 300 * KiB);
+    }
+    EXPECT_EQ(keepers.metric(2, "log_fetched_bytes_total"), 0);
+  });
+}
+
 TEST_F(Lag, BulkWorkWaitsForTheSlowestKeeper) {
   run(roomy, [&](SimulatedKeepers& keepers) {
     SimulatedPrimary& primary = keepers.elect();

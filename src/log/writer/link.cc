@@ -66,10 +66,22 @@ void Link::ship() {
   if (const auto due = tracker.admission_due(keeper_); due && *due != connection_.admitted) {
     if (try_send(*connection_.channel, Admit{context_.mandate.epoch(), *due})) connection_.admitted = *due;
   }
-  for (Bytes groups = next_groups(); !groups.empty(); groups = next_groups()) {
-    if (!send_append(groups)) return;
+  if (send_log() && connection_.round != tracker.round()) send_append({});
+}
+
+// False if the channel has no room.
+bool Link::send_log() {
+  const io::Instant now = io::now();
+  const Lsn durable = context_.tracker.durable();
+  backlog_pace_.on_durable(durable, now);
+  for (;;) {
+    const bool is_backlog = connection_.next < durable;
+    if (is_backlog && !backlog_pace_.allows_piece(now)) return true;
+    const Bytes groups = next_groups(is_backlog ? BacklogPace::piece_bytes : batch_bytes);
+    if (groups.empty()) return true;
+    if (!send_append(groups)) return false;
+    if (is_backlog) backlog_pace_.count(groups.size());
   }
-  if (connection_.round != tracker.round()) send_append({});
 }
 
 void Link::announce_durable() {
@@ -96,7 +108,7 @@ Lsn Link::fetch_until() const {
   return std::max(inherited_end, context_.tracker.durable());
 }
 
-Bytes Link::next_groups() {
+Bytes Link::next_groups(size_t most_bytes) {
   const Lsn from = connection_.next;
   const Lsn released = context_.tracker.released();
   if (from == released) return {};
@@ -115,7 +127,7 @@ Bytes Link::next_groups() {
     if (buffer.size() < size) buffer.resize(size);
     return context_.tail.read(from, std::span(buffer).first(size)) ? Bytes(buffer).substr(0, size) : Bytes();
   };
-  const Bytes bytes = read(std::min(allowed, batch_bytes));
+  const Bytes bytes = read(std::min(allowed, most_bytes));
   if (from + bytes.size() == released) return bytes;
   if (const size_t whole = whole_groups_size(bytes); whole > 0) return bytes.substr(0, whole);
   const size_t large_group = first_group_size(bytes);

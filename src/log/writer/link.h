@@ -1,6 +1,7 @@
 // Link is the writer's connection to one keeper. It makes itself again whenever it breaks.
 //   L1. Sending never waits. What a keeper cannot take now it is sent later, or fetches from its peers.
 //   L2. It sends whole groups, without a gap, and no further than the keeper has room for.
+//   L3. Log that is durable already is sent at the pace of BacklogPace.
 #pragma once
 
 #include <functional>
@@ -9,6 +10,7 @@
 
 #include "io/channel/channel.h"
 #include "log/protocol/commit_tracker.h"
+#include "log/writer/backlog_pace.h"
 #include "log/writer/writer.h"
 
 namespace spillway::log {
@@ -51,13 +53,15 @@ class Link {
   void run();
   Status converse();
   void send_elected();
+  bool send_log();
   bool send_append(Bytes groups);
-  Bytes next_groups();
+  Bytes next_groups(size_t most_bytes);
   Lsn fetch_until() const;
 
   const Context& context_;
   const io::Address keeper_;
   Connection connection_;
+  BacklogPace backlog_pace_;
   bool is_lost_ = false;
   io::TaskGroup task_;
 };
