@@ -37,6 +37,7 @@ struct BufferPool::Parts {
         probation_sizer(environment, frames, counters),
         budget(frames.count() / 2),
         keeping_budget(frames.count() / 8),
+        read_ahead_budget(frames.count() / 16),
         versions(directory, storage, tail.start()),
         forwarder(environment, directory, tail, remote, counters),
         evictor(directory, frames, tail, forwarder, remote, counters),
@@ -62,6 +63,7 @@ struct BufferPool::Parts {
   ProbationSizer probation_sizer;
   FrameBudget budget;
   FrameBudget keeping_budget;
+  ReadAheadBudget read_ahead_budget;
   Versions versions;
   Forwarder forwarder;
   Evictor evictor;
@@ -129,6 +131,8 @@ void BufferPool::prefetch(std::span<const PageId> ids) {
     prefetch(id, Need::scan());
   }
 }
+
+ReadAheadBudget& BufferPool::read_ahead_budget() { return parts_->read_ahead_budget; }
 
 Result<FrameReservation> BufferPool::reserve_frames(size_t frames, io::Deadline deadline) {
   return parts_->budget.reserve(frames, deadline);

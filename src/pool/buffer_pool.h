@@ -16,6 +16,7 @@
 #include "memory/member.h"
 #include "pool/local/frame_budget.h"
 #include "pool/local/guards.h"
+#include "pool/local/read_ahead_budget.h"
 #include "pool/misses/need.h"
 
 namespace spillway::log {
@@ -85,6 +86,7 @@ class BufferPool {
   // Returns whether pin() would have to wait.
   bool prefetch(PageId id, const Need& need);
   void prefetch(std::span<const PageId> ids);  // For a scan.
+  ReadAheadBudget& read_ahead_budget();
 
   // Whoever waits for a page while holding other pins reserves them all first (R10), so that such
   // callers cannot fill the pool and then wait for each other. too_large beyond the limit.

@@ -38,6 +38,8 @@ class Navigator {
  public:
   explicit Navigator(pool::BufferPool& pool) : pool_(pool) {}
 
+  pool::ReadAheadBudget& read_ahead_budget() { return pool_.read_ahead_budget(); }
+
   // Fails as not_found if the tree is not that tall.
   Result<pool::SharedPage> find(const Destination& destination, io::Deadline deadline);
   Result<PageId> find_id(const Destination& destination, io::Deadline deadline);

@@ -54,13 +54,14 @@ Result<std::span<const page::Entry>> RangeReader::next(size_t wanted, io::Deadli
 Status RangeReader::copy_next_leaf(size_t wanted, io::Deadline deadline) {
   const bool ascending = order_ == Order::ascending;
   Destination destination{.root = root_, .key = ascending ? lower_ : upper_, .just_before_key = !ascending};
-  // Topping up only when half is used keeps the fetches in batches.
-  const size_t window = std::min(2 * leaves_read_, max_leaves_ahead);
   ReadAhead ahead{.keys = remaining(), .skipped = leaves_ahead_ - std::min<size_t>(leaves_ahead_, 1)};
   if (leaves_read_ >= leaves_of_a_lookup) {
     destination.need = pool::Need::scan();
-    ahead.wanted = window - ahead.skipped;
-    if (ahead.skipped <= window / 2) destination.read_ahead = &ahead;
+    // Topping up only when half is used keeps the fetches in batches.
+    if (const size_t window = leaves_to_read_ahead(); ahead.skipped <= window / 2) {
+      ahead.wanted = window - ahead.skipped;
+      destination.read_ahead = &ahead;
+    }
   } else {
     destination.need = ascending ? pool::Need::span(remaining()) : pool::Need::span_from_end(remaining());
   }
@@ -75,6 +76,12 @@ Status RangeReader::copy_next_leaf(size_t wanted, io::Deadline deadline) {
   leaf_version_ = leaf->lsn();
   copy_entries(*leaf, wanted);
   return {};
+}
+
+size_t RangeReader::leaves_to_read_ahead() {
+  const size_t wanted = std::min(2 * leaves_read_, max_leaves_ahead);
+  if (wanted <= pool::ReadAheadBudget::least_pages) return wanted;
+  return std::min(wanted, navigator_.read_ahead_budget().pages_for(read_ahead_ticket_));
 }
 
 void RangeReader::copy_entries(const page::Page& leaf, size_t wanted) {

@@ -12,6 +12,7 @@
 #include "btree/access/mutation.h"
 #include "io/tasks/clock.h"
 #include "page/page.h"
+#include "pool/local/read_ahead_budget.h"
 
 namespace spillway::btree {
 
@@ -37,6 +38,7 @@ class RangeReader {
 
  private:
   Status copy_next_leaf(size_t wanted, io::Deadline deadline);
+  size_t leaves_to_read_ahead();
   void copy_entries(const page::Page& leaf, size_t wanted);
   Status rewind(page::KeySpan covered);
   void undo_edit(const page::Edit& edit);
@@ -57,6 +59,7 @@ class RangeReader {
   Lsn leaf_version_ = no_lsn;
   size_t leaves_read_ = 0;
   size_t leaves_ahead_ = 0;  // Asked for, and not yet read.
+  pool::ReadAheadBudget::Ticket read_ahead_ticket_;
 
   std::string stop_key_;  // The far edge of what was last copied.
   std::string copied_;
