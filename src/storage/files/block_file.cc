@@ -4,8 +4,6 @@
 #include <bit>
 #include <mutex>
 
-#include "base/units.h"
-
 namespace spillway::storage {
 namespace {
 
@@ -135,8 +133,16 @@ Status BlockFile::read(std::span<const io::ReadRequest> requests) {
 
 Status BlockFile::write(uint64_t offset, Bytes bytes) {
   CHECK(offset % block_bytes_ + bytes.size() <= block_bytes_);
+  if (room_for_writes_) RETURN_IF_ERROR(room_for_writes_->acquire(bytes.size(), io::no_deadline));
   written_bytes_.add(bytes.size());
-  return file_->write(offset, bytes);
+  Status written = file_->write(offset, bytes);
+  if (room_for_writes_) room_for_writes_->release(bytes.size());
+  return written;
+}
+
+void BlockFile::share_disk_with_log() {
+  CHECK(block_bytes_ <= max_bytes_being_written);
+  room_for_writes_.emplace(max_bytes_being_written);
 }
 
 Status BlockFile::sync() { return environment_.halt_unless_synced("the pages", file_->sync()); }

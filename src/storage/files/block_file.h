@@ -4,6 +4,8 @@
 //   BF1. A sector has one owner, and is free again only when that owner is gone.
 //   BF2. It takes more of the disk only when it has no room, and leaves the last of the disk to the log.
 //   BF3. Only blocks that have no owner are given back to the file system.
+//   BF4. On a disk that also has the log, at most max_bytes_being_written are under way at once, however many
+//        flushes and copies there are. That is all that a commit can find ahead of it at the disk.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -18,6 +20,7 @@
 #include "base/ids.h"
 #include "base/latch.h"
 #include "base/metrics.h"
+#include "base/units.h"
 #include "io/environment.h"
 #include "io/tasks/sync.h"
 
@@ -61,8 +64,12 @@ class BlockFile {
     Allocation allocation_;
   };
 
+  static constexpr size_t max_bytes_being_written = 512 * KiB;
+
   static Result<std::unique_ptr<BlockFile>> open(io::Environment& environment, const std::string& directory,
                                                  size_t block_bytes);
+  // Before the first write.
+  void share_disk_with_log();
 
   size_t block_bytes() const { return block_bytes_; }
 
@@ -106,6 +113,8 @@ class BlockFile {
   const std::unique_ptr<io::File> file_;
   const size_t block_bytes_;
   const size_t sectors_per_block_;
+
+  std::optional<io::Semaphore> room_for_writes_;  // In bytes.
 
   io::Mutex resizing_;
   BlockSet holes_;  // Under resizing_.

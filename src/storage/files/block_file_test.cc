@@ -37,6 +37,23 @@ TEST(BlockFile, SmallRunsShareBlocksAndNeverOverlap) {
   });
 }
 
+TEST(BlockFile, BesideTheLogOnlyTwoBlocksAreBeingWrittenAtOnce) {
+  with_file([](io::Simulation& simulation, BlockFile& file) {
+    file.share_disk_with_log();
+    BlockFile::Lease lease(file);
+    const uint64_t offset = must(lease.extend(block_bytes));
+    const io::AlignedBuffer block(block_bytes);
+    const io::Duration one_write = std::chrono::milliseconds(10);
+    simulation.environment().disk().set_delay({one_write, one_write});
+    const io::Instant start = io::now();
+    io::TaskGroup flushes(simulation.environment());
+    for (int flush = 0; flush < 16; ++flush)
+      flushes.spawn([&] { EXPECT_OK(file.write(offset, block.bytes())); });
+    flushes.join();
+    EXPECT_EQ((io::now() - start) / one_write, 8);
+  });
+}
+
 TEST(BlockFile, AClaimThatFailsTakesNothing) {
   with_file([](io::Simulation&, BlockFile& file) {
     BlockFile::Lease owner(file);

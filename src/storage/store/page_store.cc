@@ -54,6 +54,7 @@ Result<std::unique_ptr<PageStore>> PageStore::open_here(io::Environment& environ
   RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
   ASSIGN_OR_RETURN(ManifestFiles manifests, ManifestFiles::open(environment, options));
   ASSIGN_OR_RETURN(auto file, BlockFile::open(environment, options.directory, options.layout.block_bytes));
+  if (options.self.role == StoreRole::beside_keeper) file->share_disk_with_log();
   RETURN_IF_ERROR(environment.disk().sync_directory(options.directory));
   auto table =
       std::make_unique<ExtentTable>(manifests.found(), manifests.take_found_extents(), options.self, *file);
