@@ -1,9 +1,16 @@
-"""Where payments waited during a run, by the primary's own metrics."""
+"""Where payments waited during a run, by the primary's own metrics, and how much CPU time the host withheld."""
+import os
 import re
+from pathlib import Path
 
 WAITS = {"log": "log_batch_seconds", "remote": "remote_round_trip_seconds", "lock": "lock_wait_seconds"}
 COUNTS = {"commits": "commits_total", "remote_reads": "remote_reads_total", "storage_reads": "storage_reads_total",
           "repeated_reads": "repeated_reads_total", "health_changes": "remote_health_changes_total"}
+
+
+def sample(cluster, primary):
+    stolen_ticks = int(Path("/proc/stat").read_text().split()[8])
+    return cluster.metrics(primary) | {"stolen_s": stolen_ticks / os.sysconf("SC_CLK_TCK")}
 
 
 def quantiles_ms(growth, name):
@@ -16,4 +23,4 @@ def quantiles_ms(growth, name):
 def between(before, after):
     growth = {series: value - before.get(series, 0) for series, value in after.items()}
     return {f"{wait}_ms": quantiles_ms(growth, name) for wait, name in WAITS.items()} | {
-        count: round(growth[f"spillway_{name}"]) for count, name in COUNTS.items()}
+        count: round(growth[f"spillway_{name}"]) for count, name in COUNTS.items()} | {"stolen_s": round(growth["stolen_s"], 1)}
