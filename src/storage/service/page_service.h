@@ -25,7 +25,7 @@ class PageService {
         reader_(reader),
         source_(source),
         slow_storage_(options.slow_pages_per_second),
-        transfer_reader_(environment, reader, slow_storage_),
+        transfer_reader_(environment, reader, slow_storage_, options.self.role),
         sender_(environment, options.cluster, std::bind_front(&PageService::read_for_transfer, this)),
         unhurried_copies_(options.self.role == StoreRole::beside_keeper ? 64 * MiB : 128 * MiB),
         backups_and_checks_(160 * MiB, options.self.role == StoreRole::beside_keeper ? 80 * MiB : 160 * MiB) {

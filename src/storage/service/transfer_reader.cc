@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 // Transfers begin a read while fewer than this are under way, misses included.
 constexpr size_t busy_reads = 32;
+constexpr size_t busy_reads_beside_log = 6;
 constexpr size_t reads_that_transfers_always_get = 2;
 
 constexpr int most_turns_between_two_of_a_transfer = 20;
@@ -18,6 +19,13 @@ constexpr int most_turns_between_two_of_a_transfer = 20;
 constexpr io::Duration longest_wait_for_redo = 200ms;
 
 }  // namespace
+
+TransferReader::TransferReader(io::Environment& environment, PageReader& reader, SlowStorage& slow_storage,
+                               StoreRole role)
+    : environment_(environment),
+      reader_(reader),
+      slow_storage_(slow_storage),
+      busy_reads_(role == StoreRole::beside_keeper ? busy_reads_beside_log : busy_reads) {}
 
 Status TransferReader::give_way_to(absl::FunctionRef<Status()> miss) {
   ++misses_;
@@ -55,7 +63,7 @@ Status TransferReader::begin_reads(std::span<const page::WantedPage> pages, size
   for (const page::WantedPage& wanted : pages) {
     if (io::now() > deadline) return error(Code::timed_out, "the store is busy with misses");
     RETURN_IF_ERROR(read_ended_.wait_until(deadline, [this] {
-      return reads_ < reads_that_transfers_always_get || reads_ + misses_ < busy_reads;
+      return reads_ < reads_that_transfers_always_get || reads_ + misses_ < busy_reads_;
     }));
     if (slow_storage_.is_on()) RETURN_IF_ERROR(wait_for_a_spare_turn(store_count));
     begin(wanted, slow_storage_.is_on() ? slow_storage_.book_page(store_count) : io::Instant());

@@ -3,6 +3,8 @@
 //   TR1. While misses are being read, transfers keep few reads of their own under way.
 //   TR2. On slow storage a transfer takes only turns that are about to go unused, and a miss goes first.
 //        But it gets a small share even of a store that misses keep busy, so that a refill ends.
+//   TR3. On a disk that also has the log they keep fewer still, since each page takes several reads, and a
+//        commit's write queues behind all of them (journal/stalls-of-the-log.md).
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -15,14 +17,14 @@
 #include "io/tasks/sync.h"
 #include "page/transfer/protocol.h"
 #include "storage/extents/page_reader.h"
+#include "storage/placement/placement.h"
 #include "storage/service/slow_storage.h"
 
 namespace spillway::storage {
 
 class TransferReader {
  public:
-  TransferReader(io::Environment& environment, PageReader& reader, SlowStorage& slow_storage)
-      : environment_(environment), reader_(reader), slow_storage_(slow_storage) {}
+  TransferReader(io::Environment& environment, PageReader& reader, SlowStorage& slow_storage, StoreRole role);
 
   // As page::PageSender::ReadImages.
   Status read(std::span<const page::WantedPage> pages, size_t store_count, io::Deadline deadline,
@@ -40,6 +42,7 @@ class TransferReader {
   io::Environment& environment_;
   PageReader& reader_;
   SlowStorage& slow_storage_;
+  const size_t busy_reads_;
   io::Mutex next_batch_;  // Batches begin in order, so that each is over soon.
   io::Signal read_ended_;
   size_t misses_ = 0;
