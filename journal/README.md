@@ -20,6 +20,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [How does code wait?](io-model.md) | In tasks with their own stacks, on one io_uring for each thread |
 | [Who runs on which core?](cores.md) | Each worker of the primary has its own |
 | [How does a long computation yield and stop?](interrupts.md) | At preemption points, behind short work; the log has its own thread |
+| [What do payments feel beside reports, scans and floods?](short-work-first.md) | Little: long work gives way for the CPU, for fetches and in the cache |
 
 ## The log and the storage nodes
 
@@ -29,6 +30,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [How is a keeper replaced?](replacing-a-keeper.md) | The newcomer learns without a vote, and the old one stays until its pages have moved |
 | [How does a primary know that it may answer a read?](read-lease.md) | By a lease from the keepers |
 | [How does the log lie on disk?](log-on-disk.md) | In sectors that each have a checksum, written and synced by one request |
+| [Why do the log's syncs stall?](stalls-of-the-log.md) | They wait for what else is under way at their disk |
 | [What happens as the log fills?](back-pressure.md) | Commits are paced by the room that is left, and then refused |
 | [How are pages stored?](page-store.md) | As sorted runs of redo and images, for each 32 MiB |
 | [How does one store hold 1.75 TiB of busy pages?](large-page-store.md) | With small runs, a binomial schedule of merges, and a manifest of edits |

@@ -81,7 +81,7 @@ stood still. The cost rose with the file, and at full size would have been secon
   second run, of 270 s and with the metrics read every second, had 30. In it no miss took over 17 ms, while 8 of one
   keeper's million syncs did, and all clients stopped together for 20 to 29 ms five times. We had suspected the
   flushers' merges, but four of the five came before the first merge, and commits were no slower during merges. Why the
-  disk stops then is not known. [Two later runs](results-over-time.md) had 123 ms at that rate, and 13 at 6% less.
+  disk stops then was [found later](stalls-of-the-log.md). [Two later runs](results-over-time.md) had 123 ms at that rate, and 13 at 6% less.
 - **One disk.** Three logs share it, with one queue. Without the flush (an experiment, and unsafe) the rate rose by a
   sixth.
 - **Changes of thread.** A payment crosses threads or processes about a dozen times, and in these virtual machines
