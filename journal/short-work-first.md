@@ -24,8 +24,8 @@ mean beyond that makes the clients fall behind their schedule for as long as it 
 | **Count over all that the client sent in one piece** | Chosen. It costs nothing where no preemption point is passed |
 
 Only the last was built. Long work that wakes from a wait still gets one slice in the ordinary turn, because it may
-have been handed a mutex or a row. Its slice went from 50 to 100 us, which gives it a third of a busy worker where it
-had a fifth.
+have been handed a mutex or a row. Its slice went from 50 to 100 us, so that half as many turns, each with a system call, interrupt
+it.
 
 On four cores beside three reports, at 5,000 payments a second, the median was 1.4 to 2.2 ms and the p99 6 to 9 ms, in
 four runs on two virtual machines. The code before this change gave 1.3 to 2.1 and 7 to 11 in the runs between those. A

@@ -35,9 +35,9 @@ struct BufferPool::Parts {
       : cache_bytes(options.cache_bytes),
         frames(frames_in(options.cache_bytes)),
         probation_sizer(environment, frames, counters),
+        read_ahead_budget(frames.count() / 16),
         budget(frames.count() / 2),
         keeping_budget(frames.count() / 8),
-        read_ahead_budget(frames.count() / 16),
         versions(directory, storage, tail.start()),
         forwarder(environment, directory, tail, remote, counters),
         evictor(directory, frames, tail, forwarder, remote, counters),
@@ -61,9 +61,9 @@ struct BufferPool::Parts {
   Directory directory;
   Frames frames;
   ProbationSizer probation_sizer;
+  ReadAheadBudget read_ahead_budget;
   FrameBudget budget;
   FrameBudget keeping_budget;
-  ReadAheadBudget read_ahead_budget;
   Versions versions;
   Forwarder forwarder;
   Evictor evictor;

@@ -8,7 +8,7 @@
 //       says since when). Such tasks run one shorter slice at a time, with a turn and its I/O in between, so
 //       a task that becomes ready waits for one slice at most, however many of them there are. One that
 //       wakes from a wait gets its next slice in the ordinary turn, since others may queue behind it.
-//   K9. Tasks that are put aside get about a third of a busy worker's time, since they may hold rows that
+//   K9. Tasks that are put aside get about a quarter of a busy worker's time, since they may hold rows that
 //       the others want. Those that have computed for under 10 ms get every second slice of that.
 #pragma once
 
