@@ -60,9 +60,8 @@ One task seemed enough to follow the log, since it only has to keep up with one 
 and a rewrite must look up the remembered values too. One miss after another, that rewrite had not ended after five minutes. Now helpers
 share a step, and fetch ahead.
 
-The simulation finds two planted bugs in this: a build that misses a large commit (seed 43), and a writer that checks its plan under a
-reader's lock (seed 87). It did not find a third in three minutes, in which a round that began before the lock was taken for the last.
-A round in the simulation rarely has to wait, so the lock rarely falls into one.
+The simulation finds three bugs that were planted in this: a build that misses a large commit (seed 43), a writer that checks its plan
+under a reader's lock (seed 87), and a last round that begins before the lock is held (seed 623).
 
 ## Rows that need not be rewritten
 
