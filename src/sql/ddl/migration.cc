@@ -107,9 +107,9 @@ class Migration {
       appended.push_back(fresh_field(table_, field.column));
     }
     Evaluation evaluate(execution_);
-    for (uint16_t position = 0; position < origins.size(); ++position) {
+    for (size_t position = 0; position < origins.size(); ++position) {
       if (origins[position].column) continue;
-      RowField& field = appended.emplace_back(fresh_field(table_, position));
+      RowField& field = appended.emplace_back(fresh_field(table_, static_cast<uint16_t>(position)));
       // A column that must not be NULL, and has no default, gets no backfill. Only an empty table can bear
       // that.
       field.backfill = stored_form(field, evaluate(*origins[position].value));
