@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t log_bytes_per_read = 256 * KiB;
 constexpr size_t most_edit_bytes_per_step = 4 * MiB;
-constexpr size_t edits_for_a_part = 256;
+constexpr size_t edits_for_a_part = 128;
 
 RootId followed_base(Context& context, const Tree& tree) {
   const Draft* draft = context.writes().draft_of(tree);

@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 constexpr size_t wanted_ranges = 256;
 constexpr size_t ranges_for_a_helper = 4;
 constexpr size_t most_helpers = 4;
+// Each has only so many fetches under way. Together they need more than the clients whose updates they follow.
+constexpr size_t parts_of_a_step = 16;
 constexpr size_t samples_of_a_range = 8;
 constexpr uint64_t entries_worth_helpers = 256;
 constexpr io::Duration pause_between_steps = 5ms;
@@ -151,7 +153,7 @@ class OnlineBuild {
   // Up to the present. The caller holds the mutex.
   void take_in_changes() {
     for (ChangeFeed::Step step{}; !step.reaches_present; feed_.end_step()) {
-      step = or_fail(feed_.begin_step(helper_count_));
+      step = or_fail(feed_.begin_step(parts_of_a_step));
       ++step_;
       while (recorders_.size() < step.parts) recorders_.emplace_back(derivation_);
       const auto record = [this](size_t part) {
