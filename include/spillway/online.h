@@ -93,6 +93,14 @@ class ChangeFeed {
 
   // ---- For one task at a time
 
+  // Says that a change is of no interest if it only replaces bytes of a value within one of these spans by as
+  // many others. Steps may then leave it out, despite CF1, which saves them reading the row.
+  struct ByteSpan {
+    size_t begin;
+    size_t end;
+  };
+  void ignore_changes_within(std::vector<ByteSpan> spans);
+
   // A small step has one part, and no step has more than twice as many as are wanted.
   Result<Step> begin_step(size_t wanted_parts = 1);
   void end_step();

@@ -5,6 +5,7 @@
 
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/expression/tree.h"
 #include "sql/planner/table_rules.h"
 #include "sql/rows/index_format.h"
 
@@ -29,7 +30,7 @@ class RowConversion::RowMapper final : public Mapper {
   explicit RowMapper(RowConversion& conversion)
       : conversion_(conversion),
         table_(conversion.table_),
-        reader_(conversion.old_, conversion.needed_old_columns()),
+        reader_(conversion.old_, conversion.needed_),
         format_(table_),
         drawn_reader_(conversion.drawn_layout_),
         drawn_format_(conversion.drawn_layout_),
@@ -158,6 +159,7 @@ RowConversion::RowConversion(Execution& execution, const Table& old, const Table
   find_new_constraints(planner);
 
   find_drawn_columns();
+  needed_ = needed_old_columns(planner);
   has_volatile_check_ = std::ranges::any_of(
       checks_, [](const NewCheck& check) { return check.condition->depends_on.is_volatile; });
 }
@@ -203,12 +205,19 @@ void RowConversion::find_new_constraints(Planner& planner) {
   }
 }
 
-std::vector<bool> RowConversion::needed_old_columns() const {
-  std::vector<bool> needed(old_.columns.size(), rewrites() || !checks_.empty());
+std::vector<bool> RowConversion::needed_old_columns(Planner& planner) const {
+  std::vector<bool> needed(old_.columns.size(), rewrites());
   const auto need = [&](uint16_t position) {
     if (const std::optional<uint16_t> column = origins_[position].column) needed[*column] = true;
   };
   std::ranges::for_each(required_columns_, need);
+  for (const NewCheck& check : checks_) {
+    sql::visit(*bind_check(StoredExpression(check.check->text).node(), table_, planner),
+               [&](const Expression& node) {
+                 if (node.kind == ExpressionKind::column) need(static_cast<uint16_t>(node.index));
+                 return true;
+               });
+  }
   for (const Index* index : indexes_) {
     if (index != nullptr) std::ranges::for_each(index->columns, need, &IndexColumn::column);
   }
@@ -245,6 +254,27 @@ void RowConversion::flush_recently_drawn() {
   or_fail(writer.flush());
   recently_drawn_.clear();
   recently_drawn_bytes_ = 0;
+}
+
+// A payment changes a balance, which an index or a check on other columns need not hear of.
+std::vector<ChangeFeed::ByteSpan> RowConversion::unused_bytes() const {
+  std::vector<ChangeFeed::ByteSpan> spans;
+  if (rewrites()) return spans;
+  const auto is_needed = [this](const RowField& field) {
+    return field.column != RowField::no_column && needed_[field.column];
+  };
+  size_t offset = 0;
+  for (auto field = old_.fields.begin(); field != old_.fields.end(); ++field) {
+    if (std::none_of(field, old_.fields.end(), is_needed)) {
+      spans.push_back({offset, SIZE_MAX});
+      break;
+    }
+    const std::optional<size_t> bytes = fixed_size_of(*field);
+    if (!bytes) break;
+    if (!is_needed(*field)) spans.push_back({offset, offset + *bytes});
+    offset += *bytes;
+  }
+  return spans;
 }
 
 std::unique_ptr<Derivation::Mapper> RowConversion::new_mapper() { return std::make_unique<RowMapper>(*this); }

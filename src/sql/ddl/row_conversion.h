@@ -33,6 +33,7 @@ class RowConversion final : public Derivation {
 
   std::span<const Target> targets() const override { return targets_; }
   bool wants_key_order() const override { return drawn_.has_value(); }
+  std::vector<ChangeFeed::ByteSpan> unused_bytes() const override;
   std::unique_ptr<Mapper> new_mapper() override;
   [[noreturn]] void fail_duplicate(size_t target) const override;
 
@@ -48,7 +49,7 @@ class RowConversion final : public Derivation {
   bool changes_primary_key() const;
   void find_drawn_columns();
   void find_new_constraints(Planner& planner);
-  std::vector<bool> needed_old_columns() const;
+  std::vector<bool> needed_old_columns(Planner& planner) const;
   bool recall_recent(Bytes key, std::string& drawn) const;
   void flush_recently_drawn();
   void recall_or_draw(Bytes key, absl::FunctionRef<void(std::string&)> draw, std::string& drawn);
@@ -62,7 +63,8 @@ class RowConversion final : public Derivation {
   std::vector<const Index*> indexes_;  // For each target. Null for a table without a primary key.
   std::vector<uint16_t> required_columns_;
   std::vector<NewCheck> checks_;
-  Table drawn_layout_;  // Of what RC1 remembers. The row id counts as one more column.
+  std::vector<bool> needed_;  // For each column of the old table.
+  Table drawn_layout_;        // Of what RC1 remembers. The row id counts as one more column.
   bool has_volatile_check_ = false;
 
   std::optional<TreeLoader> drawn_;

@@ -243,6 +243,12 @@ std::string stored_form(const RowField& field, Value value) {
   return bytes;
 }
 
+std::optional<size_t> fixed_size_of(const RowField& field) {
+  const Storage storage = storage_of(field.type);
+  if (field.is_nullable || storage == Storage::sized || storage == Storage::numeric) return std::nullopt;
+  return blank_bytes_of(field);
+}
+
 bool can_hold(const RowField& field, const Column& column) {
   return storage_of(field.type) == storage_of(column.type) && (field.is_nullable || column.not_null);
 }

@@ -69,6 +69,8 @@ void encode_row_id(int64_t row_id, std::string& key);
 
 // For RowField::backfill. Empty for a NULL that the field cannot hold.
 std::string stored_form(const RowField& field, Value value);
+// Nothing if it differs from row to row.
+std::optional<size_t> fixed_size_of(const RowField& field);
 // Whether each value of the column fits the field. Its type must be the field's, or have the same Values.
 bool can_hold(const RowField& field, const Column& column);
 

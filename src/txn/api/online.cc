@@ -56,6 +56,10 @@ Result<ChangeFeed::Step> ChangeFeed::begin_step(size_t wanted_parts) {
   return follower_->begin_step(wanted_parts);
 }
 
+void ChangeFeed::ignore_changes_within(std::vector<ByteSpan> spans) {
+  follower_->ignore_changes_within(std::move(spans));
+}
+
 void ChangeFeed::end_step() { follower_->end_step(); }
 
 TreeLoader::Writer::Writer(std::unique_ptr<txn::LoadWriter> writer) : writer_(std::move(writer)) {}

@@ -82,6 +82,7 @@ Result<ChangeFeed::Step> LogFollower::begin_step(size_t wanted_parts) {
   RETURN_IF_ERROR(context_.interrupt().check());
   copies_.reset();
   step_.edits.clear();
+  has_edited_chunks_ = false;
   step_.new_overlays.clear();
   const Lsn end = engine_.tail().end();
   step_.before.position = position();
@@ -90,6 +91,7 @@ Result<ChangeFeed::Step> LogFollower::begin_step(size_t wanted_parts) {
     RETURN_IF_ERROR(collect_edits(end));
     std::ranges::sort(step_.edits, {}, [](const Edit& edit) { return std::pair(edit.key, edit.number); });
     RETURN_IF_ERROR(compare_layouts());
+    drop_ignored_rows();
   }
   RETURN_IF_ERROR(cut_into_parts(wanted_parts));
   return ChangeFeed::Step{.parts = step_.bounds.size() - 1, .reaches_present = step_.after.position == end};
@@ -104,6 +106,26 @@ Status LogFollower::compare_layouts() {
     if (std::ranges::count(step_.before.layout.overlays, overlay) == 0) step_.new_overlays.push_back(overlay);
   }
   return {};
+}
+
+// An offset in the base says nothing about a long value, or about a row that an overlay hides.
+void LogFollower::drop_ignored_rows() {
+  if (has_edited_chunks_ || !step_.before.layout.overlays.empty() || !step_.after.layout.overlays.empty())
+    return;
+  const auto is_ignored = [this](const Edit& edit) {
+    return page::shape_of(edit.kind).is_patch() && edit.before.size() == edit.after.size() &&
+           std::ranges::any_of(ignored_, [&](ChangeFeed::ByteSpan span) {
+             return edit.offset >= span.begin && edit.offset + edit.after.size() <= span.end;
+           });
+  };
+  std::vector<Edit>& edits = step_.edits;
+  auto kept_end = edits.begin();
+  for (auto row = edits.begin(); row != edits.end();) {
+    const auto end = std::find_if(row, edits.end(), [&](const Edit& edit) { return edit.key != row->key; });
+    if (!std::all_of(row, end, is_ignored)) kept_end = kept_end == row ? end : std::copy(row, end, kept_end);
+    row = end;
+  }
+  edits.erase(kept_end, edits.end());
 }
 
 Status LogFollower::cut_into_parts(size_t wanted_parts) {
@@ -135,6 +157,7 @@ Status LogFollower::collect_edits(Lsn until) {
       if (record->root != base_ || !page::holds_edits(record->kind)) continue;
       Decoder payload(record->payload);
       while (const std::optional<page::Edit> edit = page::read_edit(payload)) {
+        has_edited_chunks_ |= edit->key.starts_with(chunk_prefix);
         if (!edit->key.starts_with(row_prefix)) continue;  // Chunks change only with their row.
         step_.edits.push_back({{edit->kind, copies_.copy(edit->key), edit->offset, copies_.copy(edit->before),
                                 copies_.copy(edit->after)},

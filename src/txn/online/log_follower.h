@@ -44,6 +44,7 @@ class LogFollower {
   Context& context() const { return context_; }
   const Tree& tree() const { return tree_; }
 
+  void ignore_changes_within(std::vector<ChangeFeed::ByteSpan> spans) { ignored_ = std::move(spans); }
   Result<ChangeFeed::Step> begin_step(size_t wanted_parts);
   const Step& step() const { return step_; }
   void end_step();
@@ -59,6 +60,7 @@ class LogFollower {
  private:
   Status collect_edits(Lsn until);
   Status compare_layouts();
+  void drop_ignored_rows();
   Status cut_into_parts(size_t wanted_parts);
   void update_slot();
 
@@ -72,7 +74,9 @@ class LogFollower {
   std::atomic<Lsn> position_;
   std::multiset<Lsn> pins_;
 
+  std::vector<ChangeFeed::ByteSpan> ignored_;
   Step step_;
+  bool has_edited_chunks_ = false;  // In this step.
   std::string groups_;
   BumpAllocator copies_;
 };

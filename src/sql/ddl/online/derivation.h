@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "spillway/keys.h"
+#include "spillway/online.h"
 
 namespace spillway::sql {
 
@@ -42,6 +42,8 @@ class Derivation {
   virtual std::span<const Target> targets() const = 0;
   // Whether the rows should be mapped for the first time in the order of their keys, as for numbering them.
   virtual bool wants_key_order() const = 0;
+  // The parts of a row's value on which nothing depends, as far as they lie at the same place in every row.
+  virtual std::vector<ChangeFeed::ByteSpan> unused_bytes() const = 0;
   virtual std::unique_ptr<Mapper> new_mapper() = 0;
   [[noreturn]] virtual void fail_duplicate(size_t target) const = 0;
 };

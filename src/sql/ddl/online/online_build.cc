@@ -18,7 +18,8 @@ using namespace std::chrono_literals;
 constexpr size_t wanted_ranges = 256;
 constexpr size_t ranges_for_a_helper = 4;
 constexpr size_t most_helpers = 4;
-// Each has only so many fetches under way. Together they need more than the clients whose updates they follow.
+// Each has only so many fetches under way. Together they need more than the clients whose updates they
+// follow.
 constexpr size_t parts_of_a_step = 16;
 constexpr size_t samples_of_a_range = 8;
 constexpr uint64_t entries_worth_helpers = 256;
@@ -78,6 +79,7 @@ class OnlineBuild {
   // ---- The session's task
 
   void plan_work() {
+    feed_.ignore_changes_within(derivation_.unused_bytes());
     split_keys_ = or_fail(feed_.split_keys(wanted_ranges));
     progress_.ranges_total = range_count();
     helper_count_ = std::clamp<size_t>(helpers_.worker_count() / 2, 2, most_helpers);

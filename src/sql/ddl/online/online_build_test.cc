@@ -208,6 +208,30 @@ TEST_F(HeldBuild, ItShowsHowFarItHasCome) {
   });
 }
 
+TEST(OnlineBuild, ItSkipsUpdatesOfOtherColumnsButNoneOfItsOwnHoweverLongTheRow) {
+  for (const int memo_bytes : {10, 9000}) {
+    with_engine([&](TestEngine& engine) {
+      TestSession ddl(engine);
+      TestSession holder(engine);
+      TestSession other(engine);
+      ddl.must(fmt::format(
+          "CREATE TABLE t (id int PRIMARY KEY, balance bigint NOT NULL, v int NOT NULL, memo text); "
+          "INSERT INTO t SELECT n, 0, n, repeat('m', {}) FROM generate_series(1, 20) n",
+          memo_bytes));
+      holder.must("BEGIN; UPDATE t SET balance = 1 WHERE id = 1");
+      ddl.start_blocked("CREATE INDEX ON t (v)");
+      for (const char* change :
+           {"balance = 5", "v = v + 1", "balance = -1, v = v + 1", "memo = upper(memo)"}) {
+        other.must(fmt::format("UPDATE t SET {} WHERE id > 1", change));
+        CHECK_OK(io::sleep_for(50ms));
+      }
+      holder.must("COMMIT");
+      EXPECT_EQ(ddl.finish(), "CREATE INDEX");
+      expect_index_agrees(ddl, "v");
+    });
+  }
+}
+
 TEST_F(HeldBuild, RowsThatSwapTheirKeysAreNoDuplicates) {
   during("CREATE UNIQUE INDEX ON t (code)",
          [](TestEngine&, TestSession& ddl, TestSession& holder, TestSession& other) {
