@@ -60,6 +60,11 @@ One task seemed enough to follow the log, since it only has to keep up with one 
 and a rewrite must look up the remembered values too. One miss after another, that rewrite had not ended after five minutes. Now helpers
 share a step, and fetch ahead.
 
+That was not enough on a saturated machine, which took about 44,000 of the 50,000 payments a second that it was offered. Once the feed was
+behind by more than the cache holds, it had to fetch as many wallets as the payments did, and a check of the wallets had not ended after
+150 s. Sixteen parts instead of four did not help within 47 s. So a build now drops the patches that lie outside the columns which it reads,
+and a payment's change of a balance costs it nothing. A rewrite, or a check on the balance itself, still needs that much spare capacity.
+
 The simulation finds three bugs that were planted in this: a build that misses a large commit (seed 43), a writer that checks its plan
 under a reader's lock (seed 87), and a last round that begins before the lock is held (seed 623).
 
