@@ -43,6 +43,32 @@ fills in those between two when it gets there. So memory is bounded, and such a 
 Counting edits instead of records mends the example. The class needed more: a leaf is now learned in both directions (a
 descending order of lookups learned one row at a time), rows are packed, and what exceeds 8 MiB goes to a temporary file.
 
+### Short scans and writes
+
+That mended lookups by a whole key, and we wrongly took those for the whole class. A join through a secondary index, or
+`max(id)` in a subquery, makes a short *scan* for each outer row, and each walked its leaves again. A transaction that
+writes walked a leaf's history for each row, to see whether that row had changed.
+
+Scans now read from the same cache, and fill it from the fifth dear scan of a tree on, so that an audit's few long scans
+pay nothing. The edits of all the leaves of a scan count together, and leaves that had no rows at the snapshot are
+remembered as one span. Writers remember the changed keys of a leaf, and how far in the log that knowledge reaches
+(`txn/reads/changed_keys.h`). Remembering only the unchanged stretch around a key would have been smaller, but gains nothing
+when every other row has changed.
+
+These are single runs on a busy machine, with tables of 40,000 or 50,000 rows. Those marked "over" were cancelled. Earlier
+queries of the same transaction had filled part of the cache.
+
+| Query, and what has happened since its snapshot | New snapshot | Before | After |
+|---|---|---|---|
+| 5,000 scans of a secondary index; 300,000 ascending inserts | 36 ms | 6,784 ms | 362 ms |
+| `max(id)` 1,000 times; the same | 2 ms | over 10,000 ms | 898 ms |
+| 10,000 short ranges; all rows deleted | 28 ms | 6,031 ms | 21 ms |
+| UPDATE of 5,000 rows; 60 updates of the rows between them | 14 ms | 2,603 ms | 146 ms |
+| INSERT of 5,000 rows; 200,000 keys through a queue | 14 ms | over 10,000 ms | 32 ms |
+
+What remains is one walk over the edits that a leaf has had since the snapshot. A small table with a long history is
+therefore still a hundred times slower to scan than with a new snapshot.
+
 ## Options for the third
 
 | Option | Trouble |

@@ -64,16 +64,33 @@ Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& va
 }
 
 Result<bool> Forest::has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
-                                       PageId leaf_hint) {
+                                       PageId leaf_hint, size_t* edits_passed) {
   ASSIGN_OR_RETURN(pool::SharedPage leaf,
                    parts_->workshop.navigator.find(destination_of(root, key, leaf_hint), deadline));
   const Lsn version = leaf->lsn();
   leaf.release();
   bool changed = false;
-  RETURN_IF_ERROR(for_each_edit_of_key(parts_->history, position, version, key, [&](const page::Edit&) {
-                    changed = true;
-                  }).status());
+  const auto note_change = [&](const page::Edit&) { changed = true; };
+  ASSIGN_OR_RETURN(const size_t edits,
+                   for_each_edit_of_key(parts_->history, position, version, key, note_change));
+  if (edits_passed != nullptr) *edits_passed = edits;
   return changed;
+}
+
+Result<Lsn> Forest::for_each_edit_near(RootId root, Bytes key, std::string& lower, std::string& upper,
+                                       Lsn position, absl::FunctionRef<void(const page::Edit&)> visit,
+                                       io::Deadline deadline, EditGaps* gaps) {
+  ASSIGN_OR_RETURN(pool::SharedPage leaf,
+                   parts_->workshop.navigator.find({.root = root, .key = key}, deadline));
+  const Lsn version = leaf->lsn();
+  const page::KeySpan keys = leaf->fences().intersection({lower, upper});
+  lower = keys.lower;
+  upper = keys.upper;
+  leaf.release();
+  RETURN_IF_ERROR(
+      for_each_edit_since(parts_->history, position, version, {lower, upper}, visit, Order::ascending, gaps)
+          .status());
+  return std::max(version, position);
 }
 
 bool Forest::is_plainly_unchanged(RootId root, page::KeySpan keys, Lsn position) {

@@ -59,7 +59,12 @@ class Forest {
   Result<Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
                      PageId leaf_hint = no_hint, EditGaps* gaps = nullptr);
   Result<bool> has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
-                                 PageId leaf_hint = no_hint);
+                                 PageId leaf_hint = no_hint, size_t* edits_passed = nullptr);
+  // Narrows the bounds, which lie around `key`, to its leaf, and visits the edits between them since
+  // `position`. Any edit of theirs that it has not visited comes after the version that it returns.
+  Result<Lsn> for_each_edit_near(RootId root, Bytes key, std::string& lower, std::string& upper, Lsn position,
+                                 absl::FunctionRef<void(const page::Edit&)> visit, io::Deadline deadline,
+                                 EditGaps* gaps);
   // True if the versions of a few leaves show that none of `keys` has changed between `position` and
   // the start of this call. False says nothing. It fetches no page and never suspends.
   bool is_plainly_unchanged(RootId root, page::KeySpan keys, Lsn position);

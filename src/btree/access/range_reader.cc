@@ -34,6 +34,7 @@ void RangeReader::start(RootId root, page::KeySpan keys, Order order, Lsn positi
   leaf_version_ = no_lsn;
   leaves_read_ = 0;
   leaves_ahead_ = 0;
+  edits_passed_ = 0;
 }
 
 Result<std::span<const page::Entry>> RangeReader::next(size_t wanted, io::Deadline deadline) {
@@ -49,6 +50,13 @@ Result<std::span<const page::Entry>> RangeReader::next(size_t wanted, io::Deadli
   finished_ = stop_key_ == (ascending ? upper_ : lower_);
   (ascending ? lower_ : upper_).swap(stop_key_);
   return std::span<const page::Entry>(entries_);
+}
+
+void RangeReader::skip_to(Bytes stop_key) {
+  const bool ascending = order_ == Order::ascending;
+  finished_ = stop_key == (ascending ? upper_ : lower_);
+  (ascending ? lower_ : upper_) = stop_key;
+  leaves_ahead_ = 0;
 }
 
 Status RangeReader::copy_next_leaf(size_t wanted, io::Deadline deadline) {
@@ -126,9 +134,9 @@ Status RangeReader::rewind(page::KeySpan covered) {
           nearer_stop.emplace(drop_farthest_rewound());
     }
   };
-  RETURN_IF_ERROR(
-      for_each_edit_since(history_, position_, leaf_version_, covered, undo_within_bound, order_, &gaps_)
-          .status());
+  ASSIGN_OR_RETURN(const size_t edits, for_each_edit_since(history_, position_, leaf_version_, covered,
+                                                           undo_within_bound, order_, &gaps_));
+  edits_passed_ += edits;
   if (nearer_stop) {
     std::erase_if(entries_, [&](const page::Entry& entry) { return !covered.contains(entry.key); });
     stop_key_ = *nearer_stop;

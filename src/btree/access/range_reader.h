@@ -29,12 +29,20 @@ class RangeReader {
   // more follow. Rows that have been erased since the position come on top, 4 MiB of them at most.
   // They are valid until the next call.
   Result<std::span<const page::Entry>> next(size_t wanted, io::Deadline deadline);
+  // For whoever knows the next entries already. `stop_key` is their far edge.
+  void skip_to(Bytes stop_key);
+
+  RootId root() const { return root_; }
+  Order order() const { return order_; }
+  Lsn position() const { return position_; }
   bool is_finished() const { return finished_; }
   page::KeySpan remaining() const { return {lower_, upper_}; }
 
   // Of the leaf that next() last read. What it returned depends on no later record.
   PageId leaf() const { return leaf_; }
   Lsn leaf_version() const { return leaf_version_; }
+  // What it has taken, since start(), to go back to the position.
+  size_t edits_passed() const { return edits_passed_; }
 
  private:
   Status copy_next_leaf(size_t wanted, io::Deadline deadline);
@@ -60,6 +68,7 @@ class RangeReader {
   size_t leaves_read_ = 0;
   size_t leaves_ahead_ = 0;  // Asked for, and not yet read.
   pool::ReadAheadBudget::Ticket read_ahead_ticket_;
+  size_t edits_passed_ = 0;
 
   std::string stop_key_;  // The far edge of what was last copied.
   std::string copied_;

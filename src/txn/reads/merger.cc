@@ -18,33 +18,39 @@ void Merger::start(btree::Forest& forest, const Stack& stack, page::KeySpan keys
     lower_ = keys.lower;
     upper_ = keys.upper;
   }
-  while (readers_.size() < stack.parts().size()) readers_.push_back(forest.range_reader());
+  while (readers_.size() < stack.parts().size()) readers_.push_back({forest.range_reader()});
   for (size_t index = 0; const Stack::Part& part : stack.parts()) {
-    readers_[index++].start(part.root, keys, order, stack.position_of(part));
+    readers_[index++].range.start(part.root, keys, order, stack.position_of(part));
   }
 }
 
 bool Merger::is_finished() const { return std::ranges::none_of(sources_, &Source::is_active); }
 
-Result<std::span<const page::Entry>> Merger::next(const Stack& stack, size_t wanted, io::Deadline deadline) {
-  RETURN_IF_ERROR(refill(stack, wanted, deadline));
+Result<std::span<const page::Entry>> Merger::next(const Stack& stack, size_t wanted, io::Deadline deadline,
+                                                  PastRows* past) {
+  RETURN_IF_ERROR(refill(stack, wanted, deadline, past));
   if (std::ranges::count_if(sources_, &Source::is_active) == 1) {
     return std::exchange(std::ranges::find_if(sources_, &Source::is_active)->pending, {});
   }
   return merge();
 }
 
-Status Merger::refill(const Stack& stack, size_t wanted, io::Deadline deadline) {
+Status Merger::refill(const Stack& stack, size_t wanted, io::Deadline deadline, PastRows* past) {
   if (sources_.front().pending.empty() && sources_.front().has_more) copy_from_memory(stack, wanted);
   for (size_t index = 0; index < stack.parts().size(); ++index) {
     Source& source = sources_[1 + index];
     if (!source.pending.empty() || !source.has_more) continue;
-    btree::RangeReader& reader = readers_[index];
-    ASSIGN_OR_RETURN(source.pending, reader.next(wanted, deadline));
-    source.has_more = !reader.is_finished();
-    if (const Stack::Part& part = stack.parts()[index]; !part.is_own) {
-      depends_on_ = std::max(depends_on_, std::min(reader.leaf_version(), stack.position_of(part)));
+    auto& [reader, remembered] = readers_[index];
+    const Stack::Part& part = stack.parts()[index];
+    PastRows::Batch batch;
+    if (past != nullptr && !part.is_own) {
+      ASSIGN_OR_RETURN(batch, past->next(reader, wanted, remembered, deadline));
+    } else {
+      ASSIGN_OR_RETURN(batch.entries, reader.next(wanted, deadline));
+      batch.leaf_version = reader.leaf_version();
     }
+    source = {.pending = batch.entries, .has_more = !reader.is_finished()};
+    if (!part.is_own) depends_on_ = std::max(depends_on_, std::min(batch.leaf_version, reader.position()));
   }
   return {};
 }

@@ -18,7 +18,8 @@ class Merger {
 
   // About `wanted` entries at most, and perhaps none even though more follow. They are valid until
   // the next call. `stack` is the one given to start(), made anew; no spill may lie in between.
-  Result<std::span<const page::Entry>> next(const Stack& stack, size_t wanted, io::Deadline deadline);
+  Result<std::span<const page::Entry>> next(const Stack& stack, size_t wanted, io::Deadline deadline,
+                                            PastRows* past = nullptr);
   bool is_finished() const;
 
   // What was returned so far holds only if the log is durable this far.
@@ -32,13 +33,18 @@ class Merger {
     bool is_active() const { return has_more || !pending.empty(); }
   };
 
-  Status refill(const Stack& stack, size_t wanted, io::Deadline deadline);
+  struct PartReader {
+    btree::RangeReader range;
+    PastRows::Copy remembered;
+  };
+
+  Status refill(const Stack& stack, size_t wanted, io::Deadline deadline, PastRows* past);
   void copy_from_memory(const Stack& stack, size_t wanted);
   std::span<const page::Entry> merge();
 
   btree::Order order_ = btree::Order::ascending;
   std::vector<Source> sources_;  // Memory first, then one for each of the stack's parts.
-  std::vector<btree::RangeReader> readers_;
+  std::vector<PartReader> readers_;
   std::vector<page::Entry> merged_;
   Lsn depends_on_ = no_lsn;
 

@@ -10,18 +10,25 @@ namespace {
 
 // More than the clients that a short transaction has beside it, so that only long ones pay for learning.
 constexpr size_t edits_worth_remembering = 256;
+// An audit scans a table a few times, and seldom the same leaves. A join scans it for each of its rows.
+constexpr size_t dear_scans_before_learning = 4;
 constexpr size_t block_bytes = 8 * KiB;
 // The rest is for the blocks' bounds, which is enough for a file of half a gigabyte.
 constexpr size_t max_bytes_with_rows = 8 * MiB;
 constexpr size_t max_memory_bytes = 24 * MiB;
 constexpr size_t bytes_around_a_block = 224;
 
+page::Entry read_row(Decoder& rows) {
+  const Bytes key = rows.get_raw(rows.get<uint16_t>());
+  return {key, rows.get_raw(rows.get<uint16_t>())};
+}
+
 }  // namespace
 
 Result<btree::Lookup> PastRows::get(RootId root, Bytes key, Lsn position, std::string& value,
                                     io::Deadline deadline, PageId leaf_hint) {
-  if (const Block* block = position == position_ ? find(root, key) : nullptr) {
-    if (Result<btree::Lookup> lookup = look_up(*block, key, value); lookup.ok()) return lookup;
+  if (const auto block = position == position_ ? find(root, key) : blocks_.end(); block != blocks_.end()) {
+    if (Result<btree::Lookup> lookup = look_up(block->second, key, value); lookup.ok()) return lookup;
     clear();
   }
   ASSIGN_OR_RETURN(const btree::Lookup lookup,
@@ -30,28 +37,64 @@ Result<btree::Lookup> PastRows::get(RootId root, Bytes key, Lsn position, std::s
     return lookup;
   }
   // One dear lookup is no sign of a second.
-  if (position != position_) {
-    clear();
-    position_ = position;
-  } else if (has_room()) {
-    RETURN_IF_ERROR(learn_leaf_of(root, key, deadline));
-  }
+  if (!move_to(position) && has_room()) RETURN_IF_ERROR(learn_around(root, key, deadline));
   return lookup;
 }
 
-const PastRows::Block* PastRows::find(RootId root, Bytes key) const {
+Result<PastRows::Batch> PastRows::next(btree::RangeReader& reader, size_t wanted, Copy& copy,
+                                       io::Deadline deadline) {
+  const RootId root = reader.root();
+  const bool ascending = reader.order() == btree::Order::ascending;
+  const auto near_edge = [&] { return ascending ? reader.remaining().lower : reader.remaining().upper; };
+  const bool is_same_position = reader.position() == position_ && !reader.is_finished();
+  if (is_same_position) [[unlikely]] {
+    const auto block = ascending ? find(root, near_edge()) : find_just_before(root, near_edge());
+    if (block != blocks_.end()) {
+      if (Result<Batch> batch = recall(*block, reader, wanted, copy); batch.ok()) return batch;
+      clear();
+    }
+  }
+
+  const std::string start(is_same_position ? near_edge() : Bytes());
+  const size_t edits_before = reader.edits_passed();
+  ASSIGN_OR_RETURN(const std::span<const page::Entry> entries, reader.next(wanted, deadline));
+  // The edits of all its leaves count together: max(id) passes every leaf that has been added since.
+  if (reader.edits_passed() >= edits_worth_remembering && reader.edits_passed() > edits_before) [[unlikely]] {
+    move_to(reader.position());
+    size_t& dear_scans = dear_scans_[root];
+    if (edits_before < edits_worth_remembering) ++dear_scans;
+    if (dear_scans > dear_scans_before_learning && has_room())
+      RETURN_IF_ERROR(learn_around(root, start, deadline));
+  }
+  return Batch{entries, reader.leaf_version()};
+}
+
+// False if it is there already.
+bool PastRows::move_to(Lsn position) {
+  if (position == position_) return false;
+  clear();
+  position_ = position;
+  return true;
+}
+
+PastRows::Blocks::const_iterator PastRows::find(RootId root, Bytes key) const {
   auto found = blocks_.upper_bound({root, std::string(key)});
-  if (found == blocks_.begin() || (--found)->first.first != root) return nullptr;
-  return page::KeySpan{{}, found->second.upper}.is_below_upper(key) ? &found->second : nullptr;
+  if (found == blocks_.begin() || (--found)->first.first != root) return blocks_.end();
+  return page::KeySpan{{}, found->second.upper}.is_below_upper(key) ? found : blocks_.end();
+}
+
+PastRows::Blocks::const_iterator PastRows::find_just_before(RootId root, Bytes key) const {
+  auto found = blocks_.lower_bound({root, std::string(key)});
+  if (found == blocks_.begin() || (--found)->first.first != root) return blocks_.end();
+  return found->second.upper.empty() || found->second.upper >= key ? found : blocks_.end();
 }
 
 Result<btree::Lookup> PastRows::look_up(const Block& block, Bytes key, std::string& value) {
   buffer_.resize(block.file_bytes);
   if (block.file_bytes > 0) RETURN_IF_ERROR(file_.read(block.file_offset, buffer_));
-  btree::Lookup lookup = block.leaf;
+  btree::Lookup lookup{.leaf_version = block.leaf_version};
   for (Decoder rows(block.file_bytes > 0 ? buffer_ : block.rows); !rows.at_end() && rows.ok();) {
-    const Bytes row_key = rows.get_raw(rows.get<uint16_t>());
-    const Bytes row_value = rows.get_raw(rows.get<uint16_t>());
+    const auto [row_key, row_value] = read_row(rows);
     if (row_key < key) continue;
     lookup.found = row_key == key;
     if (lookup.found) value = row_value;
@@ -60,22 +103,48 @@ Result<btree::Lookup> PastRows::look_up(const Block& block, Bytes key, std::stri
   return lookup;
 }
 
+Result<PastRows::Batch> PastRows::recall(Blocks::const_reference block, btree::RangeReader& reader,
+                                         size_t wanted, Copy& copy) {
+  const auto& [place, content] = block;
+  copy.rows = content.rows;
+  if (content.file_bytes > 0) {
+    copy.rows.resize(content.file_bytes);
+    RETURN_IF_ERROR(file_.read(content.file_offset, copy.rows));
+  }
+  const page::KeySpan keys = reader.remaining().intersection({place.second, content.upper});
+  copy.entries.clear();
+  for (Decoder rows(copy.rows); !rows.at_end() && rows.ok();) {
+    const page::Entry row = read_row(rows);
+    if (!keys.is_below_upper(row.key)) break;
+    if (row.key >= keys.lower) copy.entries.push_back(row);
+  }
+  const bool ascending = reader.order() == btree::Order::ascending;
+  if (!ascending) std::ranges::reverse(copy.entries);
+  Bytes stop_key = ascending ? keys.upper : keys.lower;
+  if (wanted = std::max<size_t>(wanted, 1); copy.entries.size() > wanted) {
+    stop_key = copy.entries[ascending ? wanted : wanted - 1].key;
+    copy.entries.resize(wanted);
+  }
+  reader.skip_to(stop_key);
+  return Batch{copy.entries, content.leaf_version};
+}
+
 bool PastRows::has_room() const {
   return !is_file_full_ && memory_bytes_ < max_memory_bytes &&
          !share_.budget().is_exhausted(MemoryNeed::spillable);
 }
 
 // From the key in both directions, to the ends of its leaf or to the blocks that are known already.
-Status PastRows::learn_leaf_of(RootId root, Bytes key, io::Deadline deadline) {
-  const auto next = blocks_.upper_bound({root, std::string(key)});
-  page::KeySpan unknown;
-  if (next != blocks_.end() && next->first.first == root) unknown.upper = next->first.second;
-  if (next != blocks_.begin() && std::prev(next)->first.first == root) {
-    unknown.lower = std::prev(next)->second.upper;
+Status PastRows::learn_around(RootId root, Bytes key, io::Deadline deadline) {
+  if (find(root, key) == blocks_.end()) {
+    const auto next = blocks_.upper_bound({root, std::string(key)});
+    const Bytes upper = next != blocks_.end() && next->first.first == root ? next->first.second : Bytes();
+    RETURN_IF_ERROR(learn(root, {key, upper}, btree::Order::ascending, deadline));
   }
-  RETURN_IF_ERROR(learn(root, {key, unknown.upper}, btree::Order::ascending, deadline));
-  if (unknown.lower == key) return {};
-  return learn(root, {unknown.lower, key}, btree::Order::descending, deadline);
+  if (key.empty() || find_just_before(root, key) != blocks_.end()) return {};
+  auto before = blocks_.lower_bound({root, std::string(key)});
+  const bool has_before = before != blocks_.begin() && (--before)->first.first == root;
+  return learn(root, {has_before ? before->second.upper : Bytes(), key}, btree::Order::descending, deadline);
 }
 
 // As much of the keys as one leaf has.
@@ -91,21 +160,22 @@ Status PastRows::learn(RootId root, page::KeySpan keys, btree::Order order, io::
     std::ranges::reverse(entries);
   }
 
-  const btree::Lookup leaf{.leaf = reader.leaf(), .leaf_version = reader.leaf_version()};
+  const Lsn version = reader.leaf_version();
   std::string rows;
   for (const auto& [key, value] : entries) {
     // After a mass erasure, one leaf stands for megabytes of rows.
     if (rows.size() >= block_bytes) {
-      keep(root, std::exchange(keys.lower, key), {std::string(key), leaf, std::exchange(rows, {})});
+      keep(root, std::exchange(keys.lower, key), {std::string(key), version, std::exchange(rows, {})});
     }
     Encoder(rows).put(static_cast<uint16_t>(key.size())).put_raw(key);
     Encoder(rows).put(static_cast<uint16_t>(value.size())).put_raw(value);
   }
-  keep(root, keys.lower, {std::string(keys.upper), leaf, std::move(rows)});
+  keep(root, keys.lower, {std::string(keys.upper), version, std::move(rows)});
   return {};
 }
 
 void PastRows::keep(RootId root, Bytes lower, Block block) {
+  if (block.rows.empty() && widen_a_neighbour(root, lower, block)) return;
   if (memory_bytes_ + block.rows.size() > max_bytes_with_rows && !block.rows.empty()) {
     const Result<uint64_t> offset = file_.append(block.rows);
     is_file_full_ = !offset.ok();
@@ -119,6 +189,24 @@ void PastRows::keep(RootId root, Bytes lower, Block block) {
   blocks_.emplace(std::pair(root, std::string(lower)), std::move(block));
 }
 
+// Ascending ids add thousands of leaves that had no row at the snapshot. A scan passes them all in one step.
+bool PastRows::widen_a_neighbour(RootId root, Bytes lower, const Block& empty) {
+  auto neighbour = find_just_before(root, lower);
+  const bool is_below = neighbour != blocks_.end();
+  if (!is_below && !empty.upper.empty()) neighbour = blocks_.find({root, empty.upper});
+  if (neighbour == blocks_.end()) return false;
+
+  Blocks::node_type node = blocks_.extract(neighbour);
+  std::string& bound = is_below ? node.mapped().upper : node.key().second;
+  memory_bytes_ -= bound.size();
+  bound = is_below ? Bytes(empty.upper) : lower;
+  memory_bytes_ += bound.size();
+  node.mapped().leaf_version = std::max(node.mapped().leaf_version, empty.leaf_version);
+  blocks_.insert(std::move(node));
+  share_.resize(memory_bytes_);
+  return true;
+}
+
 void PastRows::clear() {
   gaps_.clear();
   if (position_ == no_lsn) [[likely]] {
@@ -126,6 +214,7 @@ void PastRows::clear() {
   }
   position_ = no_lsn;
   reader_.reset();
+  dear_scans_.clear();
   blocks_.clear();
   memory_bytes_ = 0;
   share_.resize(0);

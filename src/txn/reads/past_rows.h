@@ -1,12 +1,15 @@
 // PastRows remembers leaves as they were at one snapshot. Going back to a snapshot takes a walk over all
 // that the leaf has seen since. A scan pays that once for each leaf. A report that comes to its rows by an
-// index or a join would pay it for each row, slow down for as long as it ran, and might never end.
+// index or a join would pay it for each row, or for each short scan, slow down for as long as it ran, and
+// might never end.
 //   PR1. It is only a cache. Its first few megabytes are in memory and the rest in a file. When there is no
 //        room in either, it stays as it is.
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "base/memory_budget.h"
 #include "btree/forest.h"
@@ -16,36 +19,53 @@ namespace spillway::txn {
 
 class PastRows {
  public:
+  // Where next() puts what it remembers, since other scans may change the cache while that is in use.
+  struct Copy {
+    std::string rows;
+    std::vector<page::Entry> entries;
+  };
+  struct Batch {
+    std::span<const page::Entry> entries;
+    Lsn leaf_version = no_lsn;  // The entries depend on no later record.
+  };
+
   PastRows(btree::Forest& forest, MemoryBudget& budget, CacheSpace& space)
       : forest_(forest), share_(budget), file_(space) {}
 
-  // As Forest::get().
+  // As Forest::get(), but it may leave out where the row is now.
   Result<btree::Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
                             PageId leaf_hint = btree::no_hint);
+  // As RangeReader::next(). The range must have an upper bound.
+  Result<Batch> next(btree::RangeReader& reader, size_t wanted, Copy& copy, io::Deadline deadline);
   void clear();
 
  private:
   // All the rows of a span of keys, packed in ascending order.
   struct Block {
     std::string upper;
-    btree::Lookup leaf;
+    Lsn leaf_version = no_lsn;
     std::string rows;  // Empty if they are in the file.
     uint64_t file_offset = 0;
     size_t file_bytes = 0;
   };
   using Blocks = std::map<std::pair<RootId, std::string>, Block>;  // By their lower bounds.
 
-  const Block* find(RootId root, Bytes key) const;
+  Blocks::const_iterator find(RootId root, Bytes key) const;
+  Blocks::const_iterator find_just_before(RootId root, Bytes key) const;
   Result<btree::Lookup> look_up(const Block& block, Bytes key, std::string& value);
+  Result<Batch> recall(Blocks::const_reference block, btree::RangeReader& reader, size_t wanted, Copy& copy);
+  bool move_to(Lsn position);
   bool has_room() const;
-  Status learn_leaf_of(RootId root, Bytes key, io::Deadline deadline);
+  Status learn_around(RootId root, Bytes key, io::Deadline deadline);
   Status learn(RootId root, page::KeySpan keys, btree::Order order, io::Deadline deadline);
   void keep(RootId root, Bytes lower, Block block);
+  bool widen_a_neighbour(RootId root, Bytes lower, const Block& empty);
 
   btree::Forest& forest_;
   Lsn position_ = no_lsn;
   btree::EditGaps gaps_;
   std::optional<btree::RangeReader> reader_;
+  std::map<RootId, size_t> dear_scans_;
   Blocks blocks_;
   size_t memory_bytes_ = 0;
   MemoryShare share_;

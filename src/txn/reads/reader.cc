@@ -18,7 +18,8 @@ constexpr size_t idle_scans_kept = 2;
 Reader::Reader(Context& context)
     : context_(context),
       slot_(context.engine().snapshots().new_slot()),
-      past_(context.engine().forest(), context.engine().memory(), context.engine().cache_space()) {}
+      past_(context.engine().forest(), context.engine().memory(), context.engine().cache_space()),
+      changed_keys_(context.engine().forest(), context.engine().memory()) {}
 
 Reader::~Reader() = default;
 
@@ -211,6 +212,7 @@ void Reader::end_transaction() {
   live_views_.clear();
   trees_read_.clear();
   past_.clear();
+  changed_keys_.clear();
   past_layouts_.clear();
   snapshot_.reset();
   has_begun_reading_ = false;

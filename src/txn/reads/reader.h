@@ -11,6 +11,7 @@
 #include "base/preload.h"
 #include "btree/access/prefetcher.h"
 #include "txn/context/context.h"
+#include "txn/reads/changed_keys.h"
 #include "txn/reads/stack.h"
 
 namespace spillway::txn {
@@ -41,6 +42,8 @@ class Reader {
   ~Reader();
 
   Context& context() { return context_; }
+  PastRows& past_rows() { return past_; }
+  ChangedKeys& changed_keys() { return changed_keys_; }
   void preload() const {
     preload_object(*slot_);
     preload_buffer(stored_key_);
@@ -65,6 +68,7 @@ class Reader {
 
   // Checks that the view and the tree can still be read.
   Result<Tree*> enter(const ReadView& view, TreeId tree);
+  Result<Layout> layout_at(const Tree& tree, Lsn position);
   Result<Stack> stack_of(const ReadView& view, const Tree& tree) {
     return stack_at(tree, view.position_, view.step_);
   }
@@ -83,7 +87,6 @@ class Reader {
     Layout layout;
   };
 
-  Result<Layout> layout_at(const Tree& tree, Lsn position);
   Lsn new_snapshot(Lsn durable) const;
   void update_pin();
   // The leaf that it gives is the base's.
@@ -99,6 +102,7 @@ class Reader {
   std::vector<std::unique_ptr<ReadView>> idle_views_;
   std::vector<std::unique_ptr<Scan>> idle_scans_;
   PastRows past_;
+  ChangedKeys changed_keys_;              // Since `snapshot_`.
   std::vector<PastLayout> past_layouts_;  // At most one for each tree.
   std::string stored_key_;
   std::string stored_end_;

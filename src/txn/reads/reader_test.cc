@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/testing/status_matchers.h"
 #include "io/sim/simulation.h"
 #include "log/testing/in_process_storage.h"
@@ -66,6 +68,7 @@ TEST_F(OldSnapshot, LooksUpWhatATreeWasMadeOfOnlyOnce) {
     const io::Instant after_first_read = io::now();
     ASSERT_GE(after_first_read - start, 1s) << "the history should be on disk";
     EXPECT_EQ(auditor.rows(tree), numbered_rows(0, 10));
+    EXPECT_EQ(auditor.put(tree, key_of(0), "late").code(), Code::conflict);
     EXPECT_LT(io::now() - after_first_read, 1s);
   });
 }
@@ -99,6 +102,102 @@ TEST_F(OldSnapshot, RewindsEachLeafOnceInWhateverOrderItsRowsAreLookedUp) {
       }
       EXPECT_LT(io::now() - start, row_count * updates / 2 * 1ms);
     }
+  });
+}
+
+// A join through an index makes a short scan for each outer row, and so does max(id) in a subquery. Since
+// the snapshot, the table has been used as a queue: its oldest rows are gone, and many new ones have come.
+TEST_F(OldSnapshot, RewindsEachLeafOnceHoweverManyScansComeToIt) {
+  using namespace std::chrono_literals;
+  constexpr uint64_t row_count = 6000;
+  constexpr size_t rows_of_a_scan = 20;
+  tell({.tail_bytes = 4 * MiB}, [&] {
+    commit_rows(numbered_rows(0, row_count));
+    const Rows before = committed_rows();
+    Client auditor = client();
+    EXPECT_EQ(auditor.start(Isolation::snapshot).value("takes the snapshot"), std::nullopt);
+    for (uint64_t first = 0; first < row_count / 2; first += 100) {
+      Client consumer = client();
+      consumer.start();
+      for (uint64_t i = first; i < first + 100; ++i) ASSERT_OK(consumer.erase(first_tree, key_of(i)));
+      ASSERT_OK(consumer.commit());
+      commit_rows(numbered_rows(row_count + 10 * first, 1000));
+    }
+    // The history moves to the file, where each read takes a millisecond.
+    for (uint64_t i = 0; i < 50; ++i) commit_rows(numbered_rows(1'000'000 + 100 * i, 100, 1000));
+    machine().disk().set_delay({1ms, 1ms});
+
+    const auto expect_rows = [&](const KeyRange& range, Direction direction, auto expected, auto end) {
+      Result<Cursor> cursor = auditor.scan(first_tree, range, direction);
+      ASSERT_OK(cursor);
+      for (size_t i = 0; i < rows_of_a_scan; ++i, ++expected) {
+        const Result<bool> has_row = cursor->next();
+        ASSERT_OK(has_row);
+        ASSERT_EQ(*has_row, expected != end);
+        if (expected == end) return;
+        ASSERT_EQ(cursor->key(), expected->first);
+        ASSERT_EQ(cursor->value(), expected->second);
+      }
+    };
+    const io::Instant start = io::now();
+    EXPECT_EQ(auditor.rows(), before);
+    const auto time_of_a_whole_scan = io::now() - start;
+    ASSERT_GT(time_of_a_whole_scan, 100ms);
+    for (uint64_t i = 0; i < 500; ++i) {
+      const std::string key = key_of(i * 7919 % (2 * row_count));
+      const auto place = before.lower_bound(key);
+      expect_rows({.begin = key}, Direction::forward, place, before.end());
+      expect_rows({.end = key}, Direction::backward, std::reverse_iterator(place), before.rend());
+    }
+    EXPECT_EQ(auditor.rows(), before);
+    EXPECT_LT(io::now() - start, 20 * time_of_a_whole_scan);
+  });
+}
+
+// Others change every third row again and again, and pass keys through a queue behind the last row. An old
+// transaction then locks the rows and inserts among the queue's keys, while still more rows are changed.
+TEST_F(OldSnapshot, FindsWhatHasChangedWithoutAWalkForEachRowThatItWrites) {
+  using namespace std::chrono_literals;
+  constexpr uint64_t row_count = 3000;
+  constexpr uint64_t key_count = 15'000;
+  tell({.tail_bytes = 4 * MiB}, [&] {
+    commit_rows(numbered_rows(0, row_count, 10));
+    Client old = client();
+    EXPECT_EQ(old.start(Isolation::snapshot).value("takes the snapshot"), std::nullopt);
+    std::set<uint64_t> changed;
+    const auto change_every_third = [&](uint64_t first, uint64_t end,
+                                        const std::optional<std::string>& value) {
+      Client other = client();
+      other.start();
+      for (uint64_t i = first; i < end; i += 3) {
+        ASSERT_OK(value ? other.put(first_tree, key_of(i), *value) : other.erase(first_tree, key_of(i)));
+        changed.insert(i);
+      }
+      ASSERT_OK(other.commit());
+    };
+    for (int round = 0; round < 20; ++round) change_every_third(0, row_count, std::to_string(round));
+    for (uint64_t first = row_count; first < key_count; first += 300) {
+      change_every_third(first, first + 300, "queued");
+      change_every_third(first, first + 300, std::nullopt);
+    }
+    const TreeId elsewhere = commit_new_tree();
+    for (uint64_t i = 0; i < 50; ++i) commit_rows(numbered_rows(100 * i, 100, 1000), elsewhere);
+    machine().disk().set_delay({1ms, 1ms});
+
+    const io::Instant start = io::now();
+    std::string value;
+    for (uint64_t step = 0; step < key_count; ++step) {
+      const uint64_t i = step * 7919 % key_count;
+      if (changed.contains(i) && step % 100 > 2) continue;
+      if (step > key_count / 2 && step % 10 == 0) change_every_third(i, i + 1, "late");
+      const Result<Savepoint> savepoint = old.savepoint();
+      ASSERT_OK(savepoint);
+      const Status status = i < row_count ? old.get_for_update(first_tree, key_of(i), value).status()
+                                          : old.put(first_tree, key_of(i), "new");
+      ASSERT_EQ(status.code(), changed.contains(i) ? Code::conflict : Code::ok) << i;
+      ASSERT_OK(old.rollback_to(*savepoint));
+    }
+    EXPECT_LT(io::now() - start, key_count * 1ms);
   });
 }
 

@@ -49,7 +49,7 @@ Status Scan::advance() {
     entries_prefetched_ = 0;
   }
   if (entries_.empty()) {
-    ASSIGN_OR_RETURN(entries_, merger_.next(stack, wanted_, context.deadline()));
+    ASSIGN_OR_RETURN(entries_, merger_.next(stack, wanted_, context.deadline(), &reader.past_rows()));
     context.gate().depend_on(merger_.depends_on());
     wanted_ = std::min(wanted_ * 4, largest_batch_rows);
   }

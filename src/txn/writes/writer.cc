@@ -136,9 +136,8 @@ Status Writer::split_crowded_leaf() {
 }
 
 Result<bool> Writer::has_changed_since_snapshot() {
-  Engine& engine = context_.engine();
   const Lsn snapshot = reader_.transaction_snapshot();
-  ASSIGN_OR_RETURN(const Layout then, engine.catalog().layout_at(*row_.tree, snapshot, context_.deadline()));
+  ASSIGN_OR_RETURN(const Layout then, reader_.layout_at(*row_.tree, snapshot));
   if (then.base != row_.tree->base()) {
     return context_.conflict("the tree was replaced after the snapshot was taken");
   }
@@ -147,15 +146,15 @@ Result<bool> Writer::has_changed_since_snapshot() {
   if (std::ranges::count(then.overlays, row_.former_overlay) != 0) return false;
   // Ascending keys all go to one leaf, whose history since the snapshot is that of every other client.
   if (!row_.found.exists && !row_.tree->may_have_erased_since(snapshot)) return false;
-  return engine.forest().has_changed_since(then.base, row_.stored_key, snapshot, context_.deadline(),
-                                           row_.found.leaf);
+  return reader_.changed_keys().contains(then.base, row_.stored_key, snapshot, context_.deadline(),
+                                         row_.found.leaf);
 }
 
 Result<bool> Writer::exists_in_snapshot(std::string& scratch) {
   ASSIGN_OR_RETURN(const Stack stack,
                    reader_.stack_at(*row_.tree, reader_.transaction_snapshot(), latest_step));
-  ASSIGN_OR_RETURN(const Found found,
-                   stack.find(row_.stored_key, scratch, context_.deadline(), row_.found.leaf));
+  ASSIGN_OR_RETURN(const Found found, stack.find(row_.stored_key, scratch, context_.deadline(),
+                                                 row_.found.leaf, &reader_.past_rows()));
   row_.found.leaf = found.leaf;
   context_.gate().depend_on(found.depends_on);
   if (!found.is_own) note_read(stack);

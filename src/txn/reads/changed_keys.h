@@ -1,0 +1,52 @@
+// ChangedKeys answers whether a key has been changed since a snapshot, which a transaction asks for each row
+// that it writes. The answer takes a walk over all that the leaf has seen since. An old transaction that
+// writes many rows would walk each leaf once for each row, so this remembers what the walks have found.
+//   CK1. Of the keys of a span, exactly those in `changed` were edited between the snapshot and
+//   `known_until`. CK2. It is only a cache. When it is full it begins again, since most large writes go
+//   through their keys
+//        in order.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+#include <string>
+
+#include "base/memory_budget.h"
+#include "btree/forest.h"
+
+namespace spillway::txn {
+
+class ChangedKeys {
+ public:
+  ChangedKeys(btree::Forest& forest, MemoryBudget& budget) : forest_(forest), share_(budget) {}
+
+  // As Forest::has_changed_since(). The snapshot is the same until clear().
+  Result<bool> contains(RootId root, Bytes key, Lsn snapshot, io::Deadline deadline, PageId leaf_hint);
+  void clear();
+
+ private:
+  struct Span {
+    void note_edit(Bytes edited, Bytes centre);
+    size_t memory_bytes() const;
+
+    std::string lower;
+    std::string upper;
+    Lsn known_until = no_lsn;
+    absl::btree_set<std::string, std::less<>> changed;
+  };
+  using Spans = std::map<std::pair<RootId, std::string>, Span>;  // By their lower bounds.
+
+  Spans::iterator find(RootId root, Bytes key);
+  Span take_span_around(RootId root, Bytes key, Lsn snapshot);
+  Status learn_around(RootId root, Bytes key, Lsn snapshot, io::Deadline deadline);
+
+  btree::Forest& forest_;
+  size_t dear_walks_ = 0;
+  btree::EditGaps gaps_;
+  Spans spans_;
+  size_t memory_bytes_ = 0;
+  MemoryShare share_;
+};
+
+}  // namespace spillway::txn
