@@ -109,5 +109,11 @@ def test_regular_expressions(twins, seed):
     assert refused < 600
 
 
+def test_classes_of_characters(twins):
+    characters = ", ".join(f"U&'\\{code:04x}'" for code in range(1, 400))
+    for name in "alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit".split():
+        twins.check(f"SELECT c ~ '[[:{name}:]]', c ~* '[^[:{name}:]]', c FROM unnest(ARRAY[{characters}]) c")
+
+
 def test_names_and_records_in_binary(twins):
     twins.check(Statement("SELECT 'pg_am'::regclass, ARRAY['int'::regtype], information_schema._pg_expandarray(ARRAY['a', NULL])", binary=True))

@@ -48,7 +48,7 @@ QualifiedName read_qualified_name(std::string_view text) {
     } else if (is_quoted) {
       read.name += text[at] == '"' ? text[++at] : text[at];
     } else if (text[at] == '.') {
-      read.schema = std::exchange(read.name, {});
+      read.database = std::exchange(read.schema, std::exchange(read.name, {}));
     } else if (!is_space(text[at])) {
       read.name += absl::ascii_tolower(text[at]);
     }

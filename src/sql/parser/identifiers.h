@@ -13,6 +13,7 @@ std::string quote_literal(std::string_view text);
 struct QualifiedName {
   std::string schema;  // Empty if none was given.
   std::string name;
+  std::string database;  // Likewise.
 };
 
 // Reads a name that comes inside a string, as that of nextval('public."Order_id_seq"') does.

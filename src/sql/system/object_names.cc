@@ -97,6 +97,7 @@ Namespace require_namespace(std::string_view name) {
 uint32_t oid_of_object(const SessionState& session, TypeId kind, std::string_view text) {
   if (kind == TypeId::regtype) return oid_of(read_type_name(text));
   const QualifiedName wanted = read_qualified_name(text);
+  if (!wanted.database.empty()) unsupported("a name that includes its database");
   if (kind == TypeId::regnamespace) {
     if (!wanted.schema.empty()) fail(sqlstate::invalid_name, "invalid name syntax");
     return oid_of_namespace(require_namespace(wanted.name));

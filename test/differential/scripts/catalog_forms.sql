@@ -170,3 +170,4 @@ SELECT row_number() FROM node
 SELECT row_number() OVER () FROM node FOR UPDATE
 SELECT sum(id) OVER () FROM node -- 0A000
 SELECT row_number() OVER (ORDER BY id ROWS 1 PRECEDING) FROM node -- 0A000
+SELECT 'elsewhere.pg_catalog.pg_class'::regclass -- 0A000

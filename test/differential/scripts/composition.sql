@@ -5,6 +5,7 @@ CREATE INDEX ON transfer (source)
 CREATE INDEX ON transfer (target)
 INSERT INTO account SELECT n, 100 * n, 'a' || n FROM generate_series(1, 6) AS n
 INSERT INTO transfer (source, target, amount) VALUES (1, 2, 5), (2, 1, 6), (1, 1, 7), (3, NULL, 8), (NULL, 1, 9), (4, 5, 10)
+UPDATE transfer SET (source, target) = ROW(pair.*) FROM (VALUES (1, 2)) pair WHERE id = 0 -- 0A000
 
 SELECT id FROM transfer WHERE source = 1 OR target = 1
 SELECT id FROM transfer WHERE (source = 1 OR target = 1 OR id = 4) AND amount > 5 ORDER BY id DESC LIMIT 3

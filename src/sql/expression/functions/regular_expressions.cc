@@ -134,6 +134,8 @@ class Translator {
         unsupported("this class of characters in a regular expression");
       }
       out_ += fmt::format("[:{}:]", name);
+      // The only class that PostgreSQL extends beyond ASCII in the C collation.
+      if (name == "cntrl") out_ += R"(\x{80}-\x{9f})";
       return true;
     }
     if (absl::ascii_ispunct(character)) out_ += '\\';

@@ -28,6 +28,11 @@ const RawNode* assigned_value(const PgQuery__ResTarget& target) {
   if (target.val->node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) return target.val;
   const PgQuery__MultiAssignRef& part = *target.val->multi_assign_ref;
   reject(part.source->node_case != PG_QUERY__NODE__NODE_ROW_EXPR, "setting several columns from a subquery");
+  for (const RawNode* value : std::span(part.source->row_expr->args, part.source->row_expr->n_args)) {
+    if (value->node_case != PG_QUERY__NODE__NODE_COLUMN_REF) continue;
+    const RawNode* last = value->column_ref->fields[value->column_ref->n_fields - 1];
+    reject(last->node_case == PG_QUERY__NODE__NODE_A_STAR, "setting several columns from .*");
+  }
   if (part.source->row_expr->n_args != static_cast<size_t>(part.ncolumns)) {
     fail(sqlstate::syntax_error, "number of columns does not match number of values");
   }
