@@ -27,6 +27,11 @@ void preload_object(const T& object) {
   preload(&object, sizeof object);
 }
 
+// Where the caller's next calls will have their frames.
+inline void preload_stack(size_t bytes) {
+  preload(static_cast<const char*>(__builtin_frame_address(0)) - bytes, bytes);
+}
+
 // The beginning of the room that a string or a vector keeps between uses.
 template <typename Buffer>
 void preload_buffer(const Buffer& buffer, size_t most_bytes = 4 * cache_line_bytes) {

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "btree/access/node.h"
+#include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 
 namespace spillway::btree {
@@ -55,6 +56,7 @@ Status before_retry(io::Deadline deadline) {
 Result<pool::SharedPage> Navigator::latch(PageId id, const pool::Need& need, io::Deadline deadline) {
   if (pool::SharedPage page = pool_.try_shared(id, need)) return page;
   ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.pin(id, need, deadline));
+  io::UnitOfWork::preload_again();
   return pinned.shared();
 }
 

@@ -11,16 +11,22 @@ bool is_long_work() {
   return task != nullptr && task->is_very_long_work() && !task->has_lent_priority();
 }
 
-UnitOfWork::UnitOfWork() {
+UnitOfWork::UnitOfWork(std::function<void()> preload) : preload_(std::move(preload)) {
   Task* task = Worker::running_task();
   if (task == nullptr) return;
-  CHECK(!task->is_in_unit_of_work);
-  task->is_in_unit_of_work = true;
+  CHECK(task->unit_of_work == nullptr);
+  task->unit_of_work = this;
   task->forget_cpu_time();
 }
 
 UnitOfWork::~UnitOfWork() {
-  if (Task* task = Worker::running_task()) task->is_in_unit_of_work = false;
+  if (Task* task = Worker::running_task()) task->unit_of_work = nullptr;
+}
+
+void UnitOfWork::preload_again() {
+  const Task* task = Worker::running_task();
+  if (task != nullptr && task->unit_of_work != nullptr && task->unit_of_work->preload_)
+    task->unit_of_work->preload_();
 }
 
 BackgroundScope::BackgroundScope() {
@@ -34,7 +40,7 @@ BackgroundScope::~BackgroundScope() {
   Task* task = Worker::running_task();
   if (task == nullptr) return;
   task->is_in_background = was_in_background_;
-  if (!task->is_in_unit_of_work) task->forget_cpu_time();
+  if (task->unit_of_work == nullptr) task->forget_cpu_time();
 }
 
 std::shared_ptr<InheritedPriority> InheritedPriority::of_this_task() {

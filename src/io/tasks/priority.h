@@ -8,6 +8,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 
 #include "io/tasks/clock.h"
@@ -21,10 +22,17 @@ bool is_long_work();
 // What one request of a client takes, from its arrival to its answer. Units do not nest.
 class UnitOfWork {
  public:
-  UnitOfWork();
+  // The function preloads the state that the work keeps coming back to (base/preload.h).
+  explicit UnitOfWork(std::function<void()> preload = {});
   UnitOfWork(const UnitOfWork&) = delete;
   UnitOfWork& operator=(const UnitOfWork&) = delete;
   ~UnitOfWork();
+
+  // For a task that has waited in the middle of its work, if it has any, while many others ran.
+  static void preload_again();
+
+ private:
+  const std::function<void()> preload_;
 };
 
 // For work that is short each time, but that anyone can ask for without limit, such as a login. Each time

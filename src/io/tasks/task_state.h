@@ -50,8 +50,8 @@ struct Task : GroupMembership {
   // Belong to the worker.
   Wakeup* interruptible_wait = nullptr;
   const InterruptScope* interrupt_scope = nullptr;
+  const UnitOfWork* unit_of_work = nullptr;
   uint32_t slices_used = 0;
-  bool is_in_unit_of_work = false;
   bool is_in_background = false;
   Duration used_of_slice{};
   std::shared_ptr<InheritedPriority> inherited_priority;

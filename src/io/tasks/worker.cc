@@ -102,7 +102,7 @@ void Worker::ring_if_sleeping() {
 void Worker::wait_for(Wakeup& wakeup, Deadline deadline, bool cancellable) {
   Task& task = *running_;
   if (!wakeup.enlist(reinterpret_cast<uintptr_t>(&task))) return;
-  if (!task.is_in_unit_of_work) task.forget_cpu_time();  // TP1.
+  if (task.unit_of_work == nullptr) task.forget_cpu_time();  // TP1.
   if (cancellable) {
     task.interruptible_wait = &wakeup;
     task.deadline = deadline;

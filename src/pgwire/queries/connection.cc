@@ -52,12 +52,13 @@ void Connection::receive() {
       may_hold_locks ? settings_.idle_in_transaction_timeout() : settings_.idle_session_timeout();
   const Status received = link_.receive(patience.count() == 0 ? io::no_deadline : io::after(patience));
   preload();
+  preload_stack(3 * KiB);  // What a statement takes.
   if (session_.activity().is_terminated()) [[unlikely]] {
     responder_.end(std::make_unique<sql::SqlError>(sql::termination_error()));
   } else if (received.ok()) {
     // An open transaction may have locks for which those inside are waiting.
     if (!in_transaction) pass_.emplace(turnstile_);
-    work_.emplace();
+    work_.emplace([this] { preload(); });
     scout_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));
@@ -71,16 +72,15 @@ void Connection::receive() {
 }
 
 void Connection::preload() const {
-  constexpr size_t stack_bytes_of_a_statement = 3 * KiB;
   preload_object(*this);
+  const Bytes unread = link_.inbox().unread();
+  spillway::preload(unread.data(), std::min(unread.size(), 1 * KiB));
   spillway::preload(MemoryContext::current().account, cache_line_bytes);
   session_.preload();
   prepared_.preload();
   scout_.preload();
   extended_.preload();
   link_.replies().preload();
-  spillway::preload(static_cast<const char*>(__builtin_frame_address(0)) - stack_bytes_of_a_statement,
-                    stack_bytes_of_a_statement);
 }
 
 void Connection::handle(const Message& message) {
