@@ -74,7 +74,7 @@ with 64 clients. At scale 1024 with 128 clients: `transfer` 68,200, `one-stateme
 | The rows of an upsert | They are looked up ahead, as a join's are |
 | A commit, spill or fold whose leaves had left the cache | `btree/access/prefetcher.h` fetches 64 leaves at a time |
 | The pieces of a long value, and those of the next rows of a scan | The same |
-| A pipeline beyond its 32nd statement, or one that parses each statement again | It is looked through as it goes on (`pgwire/queries/scout.h`) |
+| A pipeline beyond its 32nd statement, or one that parses each statement again | It is looked through as it goes on (`pgwire/queries/pipeline_prefetcher.h`) |
 | Ranges, backward reads, and indexes that end in a time or a serial number had no hint | They have one |
 
 For the first row there were three options. Only the last was built.

@@ -18,7 +18,7 @@ Status too_much_redo() { return error(Code::too_large, "the batch makes more red
 
 }  // namespace
 
-Result<Lsn> BatchWriter::apply(std::span<const Mutation> batch, const Validator* validator) {
+Result<Lsn> BatchWriter::commit(std::span<const Mutation> batch, const Validator* validator) {
   RETURN_IF_ERROR(estimate_redo(batch));
   while (true) {
     RETURN_IF_ERROR(plan(batch));

@@ -16,7 +16,7 @@ class BatchWriter {
   BatchWriter(Workshop& workshop, Splitter& splitter, Merger& merger, io::Deadline deadline)
       : workshop_(workshop), splitter_(splitter), merger_(merger), deadline_(deadline) {}
 
-  Result<Lsn> apply(std::span<const Mutation> batch, const Validator* validator);
+  Result<Lsn> commit(std::span<const Mutation> batch, const Validator* validator);
   // The first half of that. It changes no key.
   Status plan(std::span<const Mutation> batch);
 

@@ -118,12 +118,12 @@ RangeReader Forest::range_reader() { return {parts_->workshop.navigator, parts_-
 Prefetcher& Forest::prefetcher() { return parts_->workshop.prefetcher; }
 
 Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline deadline) {
-  return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline).apply(mutations, nullptr);
+  return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline).commit(mutations, nullptr);
 }
 
 Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline deadline, Validator validator) {
   return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline)
-      .apply(mutations, &validator);
+      .commit(mutations, &validator);
 }
 
 Status Forest::make_room(std::span<const Mutation> mutations, io::Deadline deadline) {

@@ -67,16 +67,16 @@ const page::Page& PageGroup::operator[](PageId id) {
 
 Lsn PageGroup::commit() {
   const Bytes group = redo_.finish();
-  return apply(group, tail_.append(*log_space_, group));
+  return change_pages(group, tail_.append(*log_space_, group));
 }
 
 Result<Lsn> PageGroup::commit_if(absl::FunctionRef<Status(Lsn end)> allow) {
   const Bytes group = redo_.finish();
   ASSIGN_OR_RETURN(const Lsn start, tail_.append_if(*log_space_, group, allow));
-  return apply(group, start);
+  return change_pages(group, start);
 }
 
-size_t PageGroup::apply(Bytes group, Lsn start, Members& members) {
+size_t PageGroup::change_members(Bytes group, Lsn start, Members& members) {
   size_t others = 0;
   page::RecordReader reader(group, start);
   while (const std::optional<page::Record> record = reader.next()) {
@@ -91,13 +91,13 @@ size_t PageGroup::apply(Bytes group, Lsn start, Members& members) {
   return others;
 }
 
-Lsn PageGroup::apply(Bytes group, Lsn start) {
+Lsn PageGroup::change_pages(Bytes group, Lsn start) {
   const size_t busy_pages = busy_members_.size();
   if (busy_pages > 0) {
-    apply(group, start, busy_members_);
+    change_members(group, start, busy_members_);
     busy_members_.clear();
   }
-  const size_t other_records = apply(group, start, members_);
+  const size_t other_records = change_members(group, start, members_);
   CHECK(other_records <= busy_pages);
   return start + group.size();
 }

@@ -64,8 +64,8 @@ class PageGroup {
   static void latch(Members& members);
   static page::Page* find(Members& members, PageId id);
   // Applies the records that are for `members`, and returns how many others there are, frees apart.
-  size_t apply(Bytes group, Lsn start, Members& members);
-  Lsn apply(Bytes group, Lsn start);
+  size_t change_members(Bytes group, Lsn start, Members& members);
+  Lsn change_pages(Bytes group, Lsn start);
   void discard_freed_pages();
 
   pool::BufferPool& pool_;

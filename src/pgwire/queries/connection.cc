@@ -17,7 +17,7 @@ Connection::Connection(Link& link, Turnstile& turnstile, sql::Engine& engine, sq
       responder_(link, settings_, prepared_),
       session_(engine, responder_, settings_, key.backend_id, &link.socket()),
       extended_(session_, prepared_, responder_, link.replies()),
-      scout_(session_, prepared_) {
+      prefetcher_(session_, prepared_) {
   responder_.attach(session_);
 }
 
@@ -27,7 +27,7 @@ void Connection::serve() {
   link_.replies().cancel_key(key_);
   responder_.send_ready();
   while (!responder_.has_ended()) {
-    if (!skipping_to_sync_) scout_.keep_ahead(link_.inbox().unread());
+    if (!skipping_to_sync_) prefetcher_.keep_ahead(link_.inbox().unread());
     const std::optional<Message> message = link_.inbox().take();
     if (!message) {
       receive();
@@ -59,7 +59,7 @@ void Connection::receive() {
     // An open transaction may have locks for which those inside are waiting.
     if (!in_transaction) pass_.emplace(turnstile_);
     work_.emplace([this] { preload(); });
-    scout_.note_arrival();
+    prefetcher_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));
   } else if (may_hold_locks) {
@@ -78,7 +78,7 @@ void Connection::preload() const {
   spillway::preload(MemoryContext::current().account, cache_line_bytes);
   session_.preload();
   prepared_.preload();
-  scout_.preload();
+  prefetcher_.preload();
   extended_.preload();
   link_.replies().preload();
 }

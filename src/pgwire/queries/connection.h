@@ -4,9 +4,9 @@
 #include "base/units.h"
 #include "io/tasks/priority.h"
 #include "pgwire/queries/extended_query.h"
+#include "pgwire/queries/pipeline_prefetcher.h"
 #include "pgwire/queries/prepared.h"
 #include "pgwire/queries/responder.h"
-#include "pgwire/queries/scout.h"
 #include "pgwire/queries/turnstile.h"
 #include "pgwire/wire/link.h"
 #include "sql/session/session.h"
@@ -45,7 +45,7 @@ class Connection {
   Responder responder_;
   sql::Session session_;
   ExtendedQuery extended_;
-  Scout scout_;
+  PipelinePrefetcher prefetcher_;
   bool skipping_to_sync_ = false;
   std::string query_text_;
 };

@@ -23,6 +23,8 @@ class Context {
   Engine& engine() { return engine_; }
   log::Tail& tail() { return engine_.tail(); }
   LockManager& locks() { return engine_.locks(); }
+  TreeStore& store() { return engine_.store(); }
+  pool::BufferPool& pool() { return engine_.pool(); }
   btree::Forest& forest() { return engine_.forest(); }
   btree::Prefetcher& prefetcher() { return engine_.forest().prefetcher(); }
   Gate& gate() { return gate_; }

@@ -6,11 +6,11 @@
 namespace spillway::txn {
 
 LoadedTree::~LoadedTree() {
-  if (root_ != no_root) context_.engine().store().discard(root_);
+  if (root_ != no_root) context_.store().discard(root_);
 }
 
 Result<bool> LoadedTree::get(Bytes key, std::string& value) const {
-  Stack stack(context_.engine().forest(), nullptr, latest_step);
+  Stack stack(context_.forest(), nullptr, latest_step);
   stack.add_committed({.base = root_}, max_lsn);
   std::string stored_key;
   ASSIGN_OR_RETURN(const Found found, stack.find(make_row_key(key, stored_key), value, context_.deadline()));
@@ -20,7 +20,7 @@ Result<bool> LoadedTree::get(Bytes key, std::string& value) const {
 
 void LoadedTree::prefetch(Bytes key) const {
   std::string stored_key;
-  context_.engine().forest().prefetcher().fetch_key(root_, make_row_key(key, stored_key));
+  context_.forest().prefetcher().fetch_key(root_, make_row_key(key, stored_key));
 }
 
 Status LoadWriter::add(Bytes key, Bytes value) {
@@ -54,7 +54,7 @@ Status LoadWriter::flush() {
 }
 
 BulkWriter LoadWriter::new_bulk_writer() const {
-  return {tree_.context_.engine().store(), tree_.root_, Erasures::apply, tree_.context_.interrupt()};
+  return {tree_.context_.store(), tree_.root_, Erasures::apply, tree_.context_.interrupt()};
 }
 
 Bytes LoadWriter::join(Bytes first, Bytes second) {

@@ -23,7 +23,7 @@ TEST(Reader, ARowOfAnOverlayIsNotConfirmedBeforeTheCommitThatNamesTheOverlayIsDu
         must(Engine::open(environment, storage.tail(), pool, {.epoch = Epoch{1}}, io::no_deadline));
     const auto put = [&](RootId root, Bytes key, Bytes value) {
       const btree::Mutation mutation{root, key, value};
-      return must(engine->store().apply({&mutation, 1}, io::no_deadline));
+      return must(engine->store().write({&mutation, 1}, io::no_deadline));
     };
 
     const RootId overlay = must(engine->store().create(io::no_deadline));

@@ -33,7 +33,7 @@ Status BulkWriter::write_groups(Validator... validator) {
     RETURN_IF_ERROR(interrupt_.check());
     const size_t count = std::min(rest.size(), keys_per_group_);
     const Lsn end_before = store_.tail().end();
-    const Result<Lsn> applied = store_.apply(rest.first(count), interrupt_.deadline(), validator...);
+    const Result<Lsn> applied = store_.write(rest.first(count), interrupt_.deadline(), validator...);
     if (applied.status().is(Code::too_large) && count > 1) {
       keys_per_group_ = count / 2;
       continue;

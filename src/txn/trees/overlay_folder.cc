@@ -107,7 +107,7 @@ class OverlayFolder::Fold {
   Status leave_catalog() {
     const std::string key = overlay_key(tree().id(), root());
     const btree::Mutation forget{catalog_root, key, std::nullopt};
-    ASSIGN_OR_RETURN(end_, store_.apply({&forget, 1}, io::no_deadline));
+    ASSIGN_OR_RETURN(end_, store_.write({&forget, 1}, io::no_deadline));
     return {};
   }
 

@@ -45,7 +45,7 @@ class TreeStore {
   log::Tail& tail() { return tail_; }
 
   template <typename... Validator>
-  Result<Lsn> apply(std::span<const btree::Mutation> mutations, io::Deadline deadline,
+  Result<Lsn> write(std::span<const btree::Mutation> mutations, io::Deadline deadline,
                     Validator... validator) {
     using enum SpilledHistory::Append;
     history_.keep_up(mutations.size() > mutations_of_a_small_append ? large : small);

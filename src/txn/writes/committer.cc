@@ -38,7 +38,7 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
     announce_changes();
   }
 
-  Result<Lsn> placed = planned.ok() ? apply(validate_since) : planned;
+  Result<Lsn> placed = planned.ok() ? validate_and_write(validate_since) : planned;
   if (placed.ok()) note_erasures(*placed);
   if (placed.ok() && !changes_.empty()) context_.engine().publish(*placed);
   for (const TreeChange& change : changes_) {
@@ -74,7 +74,7 @@ Status Committer::plan(Draft& draft) {
   if (draft.loaded != no_root) {
     change.new_base = draft.loaded;
   } else if (draft.kind == Draft::Kind::replacement) {
-    ASSIGN_OR_RETURN(change.new_base, context_.engine().store().create(io::no_deadline));
+    ASSIGN_OR_RETURN(change.new_base, context_.store().create(io::no_deadline));
     change.owns_new_base = true;
   }
   if (!draft.layers.empty()) change.overlay = draft.layers.front().root;
@@ -141,12 +141,12 @@ void Committer::announce_changes() {
   }
 }
 
-Result<Lsn> Committer::apply(std::optional<Lsn> validate_since) {
+Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
   Engine& engine = context_.engine();
   ReadSet& reads = context_.reads();
   if (mutations_.empty()) return no_lsn;
   if (!validate_since || reads.empty()) [[likely]] {
-    return engine.store().apply(mutations_, io::no_deadline);
+    return engine.store().write(mutations_, io::no_deadline);
   }
 
   Lsn validated = *validate_since;
@@ -169,7 +169,7 @@ Result<Lsn> Committer::apply(std::optional<Lsn> validate_since) {
   }
   btree::TailHistory recent(engine.tail());
   const auto validate_the_rest = [&](Lsn end) { return validate_until(recent, end); };
-  return engine.store().apply(mutations_, io::no_deadline, btree::Validator(validate_the_rest));
+  return engine.store().write(mutations_, io::no_deadline, btree::Validator(validate_the_rest));
 }
 
 void Committer::install(const TreeChange& change, Lsn position) {
@@ -197,7 +197,7 @@ void Committer::install(const TreeChange& change, Lsn position) {
 
 void Committer::abandon(const TreeChange& change) {
   Tree& tree = *change.draft->tree;
-  if (change.owns_new_base) context_.engine().store().discard(change.new_base);
+  if (change.owns_new_base) context_.store().discard(change.new_base);
   tree.settle(no_lsn);
   if (!tree.exists()) context_.engine().catalog().remove(tree.id());
 }

@@ -46,7 +46,7 @@ class Committer {
   void add_rows(const Draft& draft, RootId root);
   void note_erasures(Lsn position);
   void announce_changes();
-  Result<Lsn> apply(std::optional<Lsn> validate_since);
+  Result<Lsn> validate_and_write(std::optional<Lsn> validate_since);
   void install(const TreeChange& change, Lsn position);
   void abandon(const TreeChange& change);
 

@@ -110,7 +110,7 @@ Writer::KeptLeaves Writer::keep_leaves() {
   KeptLeaves kept;
   const auto keep = [&](const Tree& tree, Bytes key, PageId leaf) {
     if (leaf == btree::no_hint) return;
-    kept.push_back(context_.engine().pool().keep(leaf));
+    kept.push_back(context_.pool().keep(leaf));
     context_.prefetcher().fetch_key(tree.base(), key);
   };
   keep(*row_.tree, row_.stored_key, row_.found.leaf);
@@ -251,7 +251,7 @@ void Writer::write_value(Bytes value) {
       crowded_tree_ = row_.tree;
       crowded_key_ = row_.stored_key;
       // A statement may crowd many leaves. Their splits should not wait for them one after another.
-      context_.engine().pool().prefetch(row_.found.leaf, pool::Need::whole());
+      context_.pool().prefetch(row_.found.leaf, pool::Need::whole());
     }
   } else {
     const ChunkedValue chunked{.size = static_cast<uint32_t>(value.size()),
@@ -302,7 +302,7 @@ Status Writer::enter_tree_change() {
 
 Result<RootId> Writer::create_private_tree() {
   RETURN_IF_ERROR(enter_tree_change());
-  return context_.engine().store().create(context_.deadline());
+  return context_.store().create(context_.deadline());
 }
 
 Result<TreeId> Writer::create_tree(RootId loaded) {

@@ -1,6 +1,6 @@
-// Scout looks through the messages that have arrived and are not handled yet, and starts to fetch the
-// pages of the statements that they bind. A pipeline then waits for its misses together, and before it
-// holds any lock. It changes nothing that a client can see, and ignores what is malformed.
+// PipelinePrefetcher looks through the messages that have arrived and are not handled yet, and starts to
+// fetch the pages of the statements that they bind. A pipeline then waits for its misses together, and before
+// it holds any lock. It changes nothing that a client can see, and ignores what is malformed.
 #pragma once
 
 #include <vector>
@@ -10,9 +10,10 @@
 
 namespace spillway::pgwire {
 
-class Scout {
+class PipelinePrefetcher {
  public:
-  Scout(sql::Session& session, const Prepared& prepared) : session_(session), prepared_(prepared) {}
+  PipelinePrefetcher(sql::Session& session, const Prepared& prepared)
+      : session_(session), prepared_(prepared) {}
 
   void preload() const { preload_buffer(bind_.parameters); }
   void note_arrival() { unseen_bytes_ = SIZE_MAX; }

@@ -28,14 +28,14 @@ double overlap_of(const std::function<std::string(int id)>& lookup) {
   return overlap;
 }
 
-TEST(Scout, ALongPipelineWaitsForItsMissesTogether) {
+TEST(PipelinePrefetcher, ALongPipelineWaitsForItsMissesTogether) {
   const auto bound = [](int id) {
     return bind_message("", "named", {std::to_string(id)}) + execute_message();
   };
   EXPECT_GT(overlap_of(bound), 10);
 }
 
-TEST(Scout, APipelineThatParsesEachStatementAgainWaitsForItsMissesTogether) {
+TEST(PipelinePrefetcher, APipelineThatParsesEachStatementAgainWaitsForItsMissesTogether) {
   const auto parsed = [](int id) {
     return parse_message("", lookup_text) + bind_message("", "", {std::to_string(id)}) + execute_message();
   };

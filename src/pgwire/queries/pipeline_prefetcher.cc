@@ -1,10 +1,10 @@
-#include "pgwire/queries/scout.h"
+#include "pgwire/queries/pipeline_prefetcher.h"
 
 #include "pgwire/wire/inbox.h"
 
 namespace spillway::pgwire {
 
-void Scout::look_through(Bytes messages) {
+void PipelinePrefetcher::look_through(Bytes messages) {
   Bytes last_parse;
   for (size_t binds = 0; binds < sql::statements_ahead;) {
     const std::optional<Message> message = take_message(messages);
@@ -17,7 +17,7 @@ void Scout::look_through(Bytes messages) {
 }
 
 // A driver that does not keep its statements sends a Parse before each Bind.
-void Scout::prefetch(Bytes bind, Bytes last_parse) {
+void PipelinePrefetcher::prefetch(Bytes bind, Bytes last_parse) {
   if (!bind_.decode(bind)) return;
   if (!last_parse.empty() && parse_.decode(last_parse) && parse_.statement == bind_.statement) {
     if (!parse_.resolve_types(types_)) session_.prefetch(parse_.text, types_, bind_.parameters);
