@@ -33,6 +33,18 @@ The committer and the bulk writer also each had their own rule for a slow keeper
 | A setting for the bulk rate | Nobody knows the right value, and it is wrong at night |
 | **Give way only while short commits are running** | Chosen. A short commit notes the time at most ten times a second, so the others read one shared cache line |
 
+## The fold waited for its leaves
+
+On an overloaded machine, at 50,000 payments a second, the fold of an UPDATE took longer than the statement, though it
+needs less of the processor. Each group fetched its own few leaves of the base, and waited for them. A bulk writer whose
+keys lie close together now reads a window of leaves ahead. For a million rows and a cache of 32 MiB, twice each on a
+busy machine:
+
+| COMMIT of | Waits for a page, before | now | Seconds, before | now |
+|---|---|---|---|---|
+| UPDATE | 2,487 and 2,528 | 27 and 41 | 1.06 and 1.14 | 0.38 and 0.47 |
+| DELETE | 4,831 and 4,493 | 296 and 111 | 1.10 and 1.18 | 0.56 and 0.91 |
+
 ## A wrong guess
 
 The reserve of room first shared its floor with the slow keeper's rule, 8 MiB/s. Payments write about as much at 40,000 a

@@ -26,9 +26,13 @@ Prefetcher::Outcome Prefetcher::fetch_start(RootId root, page::KeySpan keys, Ord
 }
 
 void Prefetcher::fetch_all(RootId root, page::KeySpan keys, bool once) {
+  fetch_leaves(root, keys, once, window_);
+}
+
+void Prefetcher::fetch_leaves(RootId root, page::KeySpan keys, bool once, size_t most_leaves) {
   std::string lower(keys.lower);
   std::string upper;
-  for (size_t leaves = 0; leaves < window_ && keys.is_below_upper(lower); ++leaves) {
+  for (size_t leaves = 0; leaves < most_leaves && keys.is_below_upper(lower); ++leaves) {
     const Glimpse found = navigator_.peek(root, lower, Order::ascending, &upper);
     fetch(found, once ? pool::Need::scan() : pool::Need::span({lower, keys.upper}));
     if (upper.empty()) return;
@@ -46,6 +50,23 @@ void Prefetcher::fetch_batch(std::span<const Mutation> batch) {
       return mutation.root != first->root || !page::KeySpan{{}, upper}.is_below_upper(mutation.key);
     });
     if (!fetch(found, need_of({first, next})).is_missing && leaves == 0) return;
+  }
+}
+
+void Prefetcher::fetch_ahead_of(std::span<const Mutation> next) {
+  // The first leaf may have had most of its mutations already, so the second counts too.
+  constexpr size_t mutations_in_two_leaves = 16;
+  if (next.size() < mutations_in_two_leaves) return;
+  const RootId root = next.front().root;
+  std::string first_upper;
+  std::string second_upper;
+  navigator_.peek(root, next.front().key, Order::ascending, &first_upper);
+  if (first_upper.empty()) return;
+  navigator_.peek(root, first_upper, Order::ascending, &second_upper);
+  if (page::KeySpan{{}, second_upper}.is_below_upper(next[mutations_in_two_leaves - 1].key)) {
+    // A small pool must also hold what the writer's source reads ahead.
+    fetch_leaves(root, {.lower = next.front().key}, /*once=*/true,
+                 std::min(window_, pool_.reservable_frames() / 16));
   }
 }
 

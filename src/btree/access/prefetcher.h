@@ -34,8 +34,12 @@ class Prefetcher {
   void fetch_all(RootId root, page::KeySpan keys, bool once);
   // A window of the leaves of a batch, unless the first is there.
   void fetch_batch(std::span<const Mutation> batch);
+  // For a writer that goes through one tree in ascending order, a group at a time. If its next mutations lie
+  // close together, this fetches a window of whole leaves from the first on, also beyond the last.
+  void fetch_ahead_of(std::span<const Mutation> next);
 
  private:
+  void fetch_leaves(RootId root, page::KeySpan keys, bool once, size_t most_leaves);
   Outcome fetch(Glimpse found, const pool::Need& need_of_leaf);
 
   pool::BufferPool& pool_;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "btree/access/prefetcher.h"
 #include "io/tasks/preemption.h"
 #include "txn/common/stored_format.h"
 
@@ -31,6 +32,7 @@ Status BulkWriter::write_groups(Validator... validator) {
   };
   for (std::span<const btree::Mutation> rest = mutations_; !rest.empty();) {
     RETURN_IF_ERROR(interrupt_.check());
+    if (pacing_ == Pacing::bulk) store_.forest().prefetcher().fetch_ahead_of(rest);
     const size_t count = std::min(rest.size(), keys_per_group_);
     const Lsn end_before = store_.tail().end();
     const Result<Lsn> applied = store_.write(rest.first(count), interrupt_.deadline(), validator...);

@@ -94,6 +94,20 @@ TEST_F(Folding, ABuildThatWaitsForItIsToldWhenItIsRefused) {
   });
 }
 
+TEST_F(Folding, ReadsAheadInTheBase) {
+  tell({.frames = 1024, .limits = {.write_set_bytes = 1 * MiB}}, [&] {
+    constexpr uint64_t rows = 150'000;
+    commit_rows(numbered_rows(0, rows));
+    Client updater = client();
+    updater.start();
+    // Each group of the fold then needs only a few leaves.
+    for (uint64_t first = 0; first < rows; first += 1000)
+      ASSERT_OK(updater.put_all(numbered_rows(first, 1000)));
+    const double overlap = database().storage().overlap_of_reads([&] { CHECK_OK(updater.commit()); });
+    EXPECT_GT(overlap, 15);
+  });
+}
+
 TEST_F(Folding, RowsThatChangeBeforeTheFoldComesToThemStayChanged) {
   tell(options_, [&] {
     commit_with_a_stuck_fold();
