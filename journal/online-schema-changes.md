@@ -64,6 +64,8 @@ That was not enough on a saturated machine, which took about 44,000 of the 50,00
 behind by more than the cache holds, it had to fetch as many wallets as the payments did, and a check of the wallets had not ended after
 150 s. Sixteen parts instead of four did not help within 47 s. So a build now drops the patches that lie outside the columns which it reads,
 and a payment's change of a balance costs it nothing. A rewrite, or a check on the balance itself, still needs that much spare capacity.
+Whether this ends the trouble is not shown: one more run on a saturated machine was cut off, at 100 s for the whole run, before its five
+ALTERs had ended.
 
 The simulation finds three bugs that were planted in this: a build that misses a large commit (seed 43), a writer that checks its plan
 under a reader's lock (seed 87), and a last round that begins before the lock is held (seed 623).
