@@ -59,6 +59,7 @@ trusted, but the rates are lower bounds, and the payments' latencies were of no 
 | Step | Size | Result |
 |---|---|---|
 | Away for 150 s and replaced meanwhile | Scale 2048, with the rate (375 a second) and the log limit cut in proportion | It wrote 8 MiB, 1.8% of what it holds, and was whole after 3.3 s |
+| The same | The standard rig, scale 256, with 3,000 payments a second. All its copies had been made elsewhere | It wrote 28 MiB, 1.0% of the 2,694 MiB that it holds, and was whole after 3.5 s |
 | Load | Scale 512: 2,687 MiB of log in 25 s | Each keeper read the log 0.64 times for three stores |
 | Lost | Scale 512, beside 15,000 payments a second | The other five copied 208 MiB a second, or 750 GB in 57 minutes |
 | Wiped | The same | 81 MiB a second, or 750 GB in 147 minutes. The copy rests while its disk struggles, and this one was overloaded |

@@ -17,6 +17,8 @@ constexpr io::Duration idle_limit = 60s;
 constexpr io::Duration fence_time_limit = 10s;
 // A fetch waits behind no more than this of background work, which is some 50 us.
 constexpr size_t pages_between_yields = 4;
+// In a virtual machine, one thread may get fresh memory for only 15,000 pages a second.
+constexpr size_t pieces_populated_at_once = 3;
 
 }  // namespace
 
@@ -135,9 +137,15 @@ void Node::populate_ahead_of_deliveries(io::Environment& environment) {
   };
   while (has_delivery_.wait(io::no_deadline).ok()) {
     has_delivery_.reset();
-    for (std::span<char> piece; !io::is_cancelled() && !(piece = next_piece()).empty();) {
-      environment.populate(piece);
+    io::TaskGroup pieces(environment);
+    for (size_t lane = 0; lane < pieces_populated_at_once; ++lane) {
+      std::span<char> piece = next_piece();
+      if (piece.empty()) break;
+      pieces.spawn([&, piece]() mutable {
+        for (; !piece.empty() && !io::is_cancelled(); piece = next_piece()) environment.populate(piece);
+      });
     }
+    pieces.join();
   }
 }
 

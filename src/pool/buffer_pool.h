@@ -34,8 +34,8 @@ struct PoolOptions {
   ClusterId cluster{};
   Epoch epoch{};  // This primary's, with which it fences its predecessor on the memory nodes (R3).
   uint64_t cache_bytes = 256 * MiB;
-  // The most that the refill has any one node send or receive: a memory node of 8 million pages in a little
-  // over four minutes. Zero leaves lost copies to misses.
+  // The most that the refill has any one node send or receive: a memory node of 8 million pages in 200 s.
+  // Zero leaves lost copies to misses.
   uint64_t refill_pages_per_second = 40'000;
 };
 

@@ -1,6 +1,6 @@
 #include "page/transfer/sender.h"
 
-#include <mutex>
+#include <absl/cleanup/cleanup.h>
 
 namespace spillway::page {
 namespace {
@@ -58,16 +58,23 @@ Status PageSender::carry_out(const TransferOrder& order) {
 Status PageSender::deliver(const TransferOrder& order, std::span<const std::string> images) {
   const io::Deadline deadline = io::after(TransferOrder::time_to_deliver);
   Destination& destination = destinations_[order.destination];
-  RETURN_IF_ERROR(destination.turn.lock_until(deadline));
-  const std::lock_guard turn(destination.turn, std::adopt_lock);
-  // An old connection may lead to an earlier life of the node, so its failure earns a second try.
-  if (destination.channel && send_batch(*destination.channel, order.ticket, images, deadline).ok()) return {};
-  destination.channel.reset();
+  RETURN_IF_ERROR(destination.connections.acquire(deadline));
+  const absl::Cleanup release = [&] { destination.connections.release(); };
+  std::vector<std::unique_ptr<io::Channel>>& idle = destination.idle_channels;
+  if (!idle.empty()) {
+    std::unique_ptr<io::Channel> old = std::move(idle.back());
+    idle.pop_back();
+    if (send_batch(*old, order.ticket, images, deadline).ok()) {
+      idle.push_back(std::move(old));
+      return {};
+    }
+    // It may have led to an earlier life of the node, so its failure earns a second try.
+  }
   ASSIGN_OR_RETURN(auto channel,
                    io::Channel::connect(environment_, order.destination, cluster_, io::Service::delivery,
                                         deadline, transfer_channel_limits));
   RETURN_IF_ERROR(send_batch(*channel, order.ticket, images, deadline));
-  destination.channel = std::move(channel);
+  idle.push_back(std::move(channel));
   return {};
 }
 

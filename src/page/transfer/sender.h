@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/metrics.h"
 #include "io/channel/channel_server.h"
@@ -32,9 +33,12 @@ class PageSender {
   uint64_t pages_sent() const { return pages_sent_.value(); }
 
  private:
+  // A batch waits for its receipt, so one connection alone would move 32 pages in each round trip.
+  static constexpr size_t connections_per_destination = 3;
+
   struct Destination {
-    io::Mutex turn;
-    std::unique_ptr<io::Channel> channel;
+    io::Semaphore connections{connections_per_destination};
+    std::vector<std::unique_ptr<io::Channel>> idle_channels;
   };
 
   Status take_orders(io::Channel& primary);
