@@ -48,12 +48,12 @@ started three database machines, and let the quietest lead. After the power cut 
 | During the load, keepers lagged by up to 420, 473 and 822 MiB | Only the writer of large commits was paced, and the yardstick commits 4 MB at a time | [Mended](repair.md#what-went-wrong). A later load of 105 s lagged by 91 MiB at most, which proves little, since the first had also begun well |
 | Each keeper read the log 4.7 times at first, and 2.3 to 3.3 times over the whole load | Rows in key order go to a few stores at a time, which fell out of the keeper's cache | [Mended](repair.md#what-went-wrong). The later load read it 0.7 times |
 | `status` said that the log was nearly full while it used a third of its limit | Any throttled commit was blamed on the log's room. Stores were 500 MiB behind at the time | It now says that storage is not keeping up |
-| One memory node refilled at 15,000 pages a second, half of what is allowed | Not established. That is 200 MB a second into one node over a tunnel | Open: 7.5 minutes at full size, where the aim is 5 |
+| One memory node refilled at 15,000 pages a second, half of what is allowed | Not established. That is 200 MB a second into one node over a tunnel | [Found and improved](repair-at-full-speed.md#the-refill) |
 | With all memory nodes empty, payments fell to 6,700 a second | Each miss brings a whole page from storage, which is then sent on to its home. The thread of the primary's tunnel was 86% busy | Open. Stores could send slices |
 | In that refill the count stood still for up to 7 s, and the time left was 3 to 5 minutes for the first 15 s of 74 | The count takes a walk over the directory | Open |
 | During the audit, `status` was Degraded with up to 840,000 pages to refill, though no memory node had failed | 32 scans filled the primary's link. The nodes' health changed 13,000 times, and over a million reads went to storage. We did not look further | Open |
 | One backup server disappeared, and both backups with it | A backup is not replicated | [Mended](losing-a-backup-server.md) |
-| A store on an empty disk copied 77 MiB a second, of the 320 that it may | Not established. It had two cores | Open: half an hour at full size |
+| A store on an empty disk copied 77 MiB a second, of the 320 that it may | Not established. It had two cores | [Mended](repair-at-full-speed.md#the-copy) |
 | `verify` would take 3.7 hours | The primary fetched every page | [Mended](checking-leaves-on-the-stores.md) |
 
 We had expected the stores' copying and the backups to show in the payments' p99, as they do on one machine. They did not. With

@@ -36,7 +36,7 @@ comes from the least busy holder. Taking turns had also sent the dead store's tu
 ## The refill
 
 In the memory node, 57% of the worker's time was the kernel's clearing of fresh pages, which in a virtual machine includes the
-host's fault. Now the ring has a thread of the kernel populate the next 8 MiB, which needs no second worker. With six stores the
+host's fault. Now the ring has the kernel populate the next 8 MiB, which needs no second worker. With six stores the
 rate went from 17,800 to 23,500 pages a second, and the worker from 64% busy to 41%. The stores were then the limit, at some 5,000
 pages a second each. The limit for one node rose from 32,000 to 40,000 a second, since any turn that is missed is lost.
 
@@ -46,6 +46,26 @@ directory's huge pages. In `directory_bench`, on a busy machine, all 107 million
 the worker waited 1.5 ms at p99.9 and not 6. A sweep that began without the lists now ends when they are there.
 
 We dropped a version that learned on all workers, without measuring it: neighbouring ranges share a huge page, so all would stop for the same fault.
+
+## On 6, 12 and 24 stores
+
+[docs/separate-machines.md](../docs/separate-machines.md#6-12-and-24-stores) has the results. A lost store's copies were made at 374, 443 and 871 MiB a second,
+which projects to 31, 13 and 3 minutes. Backups and `verify` were about twice as fast with twice the stores.
+
+**More stores did not refill one node faster.** It began at 25,000 to 29,000 pages a second and fell to 14,500 halfway. A loop that only
+populated fresh memory got 215 to 333 MiB a second on those machines, which is 14,000 to 21,000 pages. So the one thread of the kernel was probably the
+limit, once the memory that the old process had left was used up. A joining node took only 13,800 a second from three others, each of which waited for a receipt after every 32 pages.
+With three threads, and three batches under way on each path, the rates were 22,400 and 18,400. We changed both at once, and ran each once.
+
+**A wrong guess: slowing the refill by the home's round trip.** Fetches queue behind the pages on a home's link, so we slowed its pace, by up to three times, while its
+answers took 2 ms longer than the typical node's. A joining node then took 9,300 pages a second instead of 13,800 in one cluster, and 11,300 instead of 11,600 in another.
+The p99 showed no gain, though those runs had twice the payments. A home's answers are also slow when the primary parks many pages there, which is when the refill is needed most. We took it out.
+
+**Still open: a primary that is overwhelmed stays so.** In the cluster whose primary lost a third of its time to other guests, one of four memory nodes
+restarted, with 20,000 and again with 10,000 transactions a second. Payments fell to between 4,000 and 7,000, and the refill to a few hundred pages a second. It happened with the slowing and without.
+Over four minutes, of which that was the last 90 s, a round trip to a memory node averaged 170 ms, the nodes' health changed 490 times, and 830,000 reads were raced against storage.
+Our reading, which we did not test, is a circle: whole pages from storage fill the primary's link, so nodes are judged late, so more misses go to storage.
+The refill would end that, since its pages do not pass the primary, but it waits for a home that is late. Letting it go on for a home that is slow but answers is the first thing to try.
 
 ## What we left alone
 
