@@ -73,3 +73,37 @@ The scans simply asked for more than the cache could hold. They now share a sixt
 | The payments' p99, ms | 9.1 | 11.4 |
 
 With 64 GB of cache no number of scans that a server would run reaches that sixteenth.
+
+## Measured
+
+`bench/working_day/run` on the standard rig, on three virtual machines of 32 cores. Each figure is one run of a few seconds
+or of the job's length. The first two machines were mostly quiet. The p99 and the longest wait are in ms, at 110,000
+payments a second.
+
+| Beside | Before: p99 | Before: longest | After: p99 | After: longest |
+|---|---|---|---|---|
+| Nothing | 5.0 | 15 | 4.7 | 19 |
+| 30 reports | 7.7 | 81 | not run | not run |
+| A flood of logins | 11.4 | 28 | 9.7 | 22 |
+| A flood of requests for metrics | 1,176 | 1,233 | 6.6 | 21 |
+| [A refill](stalls-of-the-log.md#what-is-bounded), with 3 or 8 pages at once | 534 | 560 | 8.2 to 10.5 | 47 |
+
+Not all of the refill's gain is ours: with the old 32 pages at once, the second machine gave a p99 of 14.
+
+The third machine ran the final code, but its host withheld 3 to 10 of its cores. It could not keep up 110,000 a second even
+with nothing beside (a p99 of 104 ms), so this table has 50,000. The bulk changes were of 2 million rows.
+
+| Beside | p99, ms | Longest, ms | The job, s | Alone, s | Cores withheld |
+|---|---|---|---|---|---|
+| Nothing | 8.3 | 16 | | | 4.6 |
+| 30 reports | 21.7 | 58 | 7.7 | 3.7 | 5.3 |
+| Scans and sorts | 21.7 | 82 | 37.4 | 13.5 | 6.8 |
+| A flood of logins | 75.6 | 106 | | | 10 |
+| A flood of requests for metrics | 12.5 | 26 | | | 6.5 |
+| A refill | 17.3 | 50 | 3.0 | 2.6 | 6.3 |
+| UPDATE | 9.9 | 28 | 21.0 | 8.3 | 5.8 |
+| COPY | 8.3 | 28 | 16.9 | 6.1 | 4.5 |
+| DELETE | 6.2 | 15 | 12.1 | 5.6 | 2.8 |
+
+**So the target has not been shown on a quiet machine for scans and sorts, nor for the final code beside reports.** The whole
+set has not been run on the standard rig in one go.

@@ -34,8 +34,10 @@ One such machine, idle, wrote and synced 8 KiB again and again beside each neigh
 So the wait follows what is under way at the disk. The last two rows are stalls of the size that we were looking for. They
 strike all three keepers of the rig at once, so no majority hides them. And at 120,000 a second, 512 clients take many
 times the length of a stall to make up for it, which is how one stall reaches the p99 of a short run. We cannot say which
-of the two struck the run that raised the question. On the standard rig, in 170 s of mostly 110,000 payments a second,
-the separate program waited over 15 ms six times, all of them while the benchmark's files were being deleted.
+of the two struck the run that raised the question, but we caught both on the standard rig. In 460 s of the working day the
+separate program had 12 waits of 26 to 129 ms, in each of which the disk took 47 to 227 MiB. In three of them we found the
+kernel's write-back at work. All fell into the runs with large sorts, so those were probably their temporary files. Another
+35 waits, of 15 to 40 ms, came with discards, when the rig was deleted.
 
 Our wrong guess was that a sync waits for all that the disk has cached, so that the flusher should sync as it goes. The
 third row shows how little that buys.

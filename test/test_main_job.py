@@ -27,6 +27,16 @@ def test_the_books_balance_with_the_data_in_memory_nodes(start_cluster):
     cluster.run("verify")
 
 
+def test_the_working_day_runs_and_leaves_the_books_balanced(tmp_path):
+    """Only that it works. Its figures mean nothing on a busy machine."""
+    done = subprocess.run([ROOT / "bench" / "working_day" / "run", f"--scale={SCALE}", "--rates=500", "--clients=4", "--threads=1",
+                           "--memory-nodes=2", "--database-workers=2", "--log-limit=256MiB", "--no-alone", f"--report={tmp_path}",
+                           "--jobs", "update", "copy"], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert done.stdout.splitlines()[-1].startswith("The books balance")
+    assert (tmp_path / "working-day.png").exists()
+
+
 def test_the_demo_runs_to_its_end(tmp_path):
     with PortBlock() as ports:
         done = subprocess.run([ROOT / "tools" / "demo", f"--dir={tmp_path}/demo", f"--port={ports.first}", f"--scale={SCALE}", "--seconds=3"],

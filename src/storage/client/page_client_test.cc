@@ -192,6 +192,22 @@ TEST(SlowStorage, TransfersTakeWhatTheMissesLeaveAndDoNotDelayThem) {
       slow_options());
 }
 
+TEST(Transfers, KeepFewReadsUnderWayOnADiskThatAlsoHasTheLog) {
+  with_stores([](SimulatedStores& stores) {
+    write_each_page(stores);
+    for (size_t node = 0; node < stores.store_count; ++node) {
+      ASSERT_TRUE(stores.await_checkpoint(node));
+      stores.machine(node).disk().set_delay({10ms, 10ms});
+    }
+    EndlessTransfers transfers(stores);
+    pass(1s);
+    constexpr size_t reads_in_turn = 100;
+    const size_t at_once = transfers.take_count() / reads_in_turn / stores.store_count;
+    EXPECT_GE(at_once, 2);
+    EXPECT_LE(at_once, 6);
+  });
+}
+
 // Each of these three stores is then as slow as one of 30 is.
 TEST(SlowStorage, MissesKeepNearlyAllOfAStoreHoweverSmallItsShareIs) {
   StoreOptions options = slow_options();
