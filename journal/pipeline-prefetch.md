@@ -14,7 +14,8 @@ parameters.
 1. **Fetch as each statement needs it** (`d0f6f25`). Nothing is done twice.
 2. **Prefetch first** (`43e15a1`). The connection looks through the messages that have arrived, works out the keys of
    each bound statement from *hints* in its plan, which say how to make a key from the parameters, and starts their
-   fetches before it runs anything or takes any lock. It parses those parameters twice and descends each tree twice.
+   fetches before it runs anything or takes any lock. It parses those parameters twice and descends each tree twice
+   ([now once](short-path.md)).
 
 ## Measured
 

@@ -28,7 +28,7 @@ Standard rig, 27 cores of a Xeon VM, at 280,000 `uniform` transactions a second,
 
 No function of ours is over 4% of the primary, on the Xeon or on an EPYC. Those at the top all make the first touch of
 something cold: a frame, a page's slots, a connection that last ran 2 ms ago. On the EPYC every figure is about half as
-large again.
+large again. [short-path.md](short-path.md) tells how those first touches were later made to overlap.
 
 ## What was removed, in the order in which it was found
 
