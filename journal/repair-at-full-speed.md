@@ -61,11 +61,14 @@ With three threads, and three batches under way on each path, the rates were 22,
 answers took 2 ms longer than the typical node's. A joining node then took 9,300 pages a second instead of 13,800 in one cluster, and 11,300 instead of 11,600 in another.
 The p99 showed no gain, though those runs had twice the payments. A home's answers are also slow when the primary parks many pages there, which is when the refill is needed most. We took it out.
 
-**Still open: a primary that is overwhelmed stays so.** In the cluster whose primary lost a third of its time to other guests, one of four memory nodes
+**Half mended: a primary that is overwhelmed stays so.** In the cluster whose primary lost a third of its time to other guests, one of four memory nodes
 restarted, with 20,000 and again with 10,000 transactions a second. Payments fell to between 4,000 and 7,000, and the refill to a few hundred pages a second. It happened with the slowing and without.
 Over four minutes, of which that was the last 90 s, a round trip to a memory node averaged 170 ms, the nodes' health changed 490 times, and 830,000 reads were raced against storage.
 Our reading, which we did not test, is a circle: whole pages from storage fill the primary's link, so nodes are judged late, so more misses go to storage.
-The refill would end that, since its pages do not pass the primary, but it waits for a home that is late. Letting it go on for a home that is slow but answers is the first thing to try.
+The refill would end that, since its pages do not pass the primary, but it waited for a home that was late, and after five such
+seconds the node was no home at all. A simulation in which every answer takes 120 to 180 ms showed that: after 20 s only 1,147 of 2,000 pages were back. Now a node that
+answers, and is no slower than the others, keeps its pages and is refilled, and all 2,000 come back. We have not repeated the run on separate machines. The other half of the circle
+is still there: beyond a round trip of 100 ms every fetch is raced against storage, whether or not storage is any quicker.
 
 ## What we left alone
 

@@ -20,6 +20,7 @@ class HealthMonitor {
   void judge(io::Instant now, std::optional<io::Instant> oldest_request, io::Duration typical_round_trip);
 
   bool is_late() const { return is_overdue_ || is_slow_; }
+  bool is_slow() const { return is_slow_; }  // Beside the other nodes.
   // When judge() may next come to another verdict, if no reply arrives.
   io::Deadline next_judgement() const { return next_judgement_; }
   io::Duration round_trip() const { return round_trip_; }

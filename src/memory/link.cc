@@ -194,6 +194,8 @@ void Link::judge_health(io::Instant now) {
   monitor_.judge(now, oldest, context_.typical_round_trip);
   const Health verdict = monitor_.is_late() ? Health::late : Health::up;
   if (verdict == Health::up || health() == Health::up) last_in_time_ = now;
+  // If the primary's own link is full, all nodes are late and all go on answering. They keep their pages.
+  if (oldest && !monitor_.is_slow()) last_in_time_ = std::max(last_in_time_, *oldest);
   set_steady(now < last_in_time_ + lateness_limit);
   if (verdict == health()) return;
   // Whoever submits a fetch reads the health afterwards, so each is raced either there or here.

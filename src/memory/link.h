@@ -58,7 +58,7 @@ class Link {
 
   Health health() const { return health_; }
   Holder holder() const { return holder_; }
-  // Whether it is connected, and has not been late for seconds on end.
+  // Whether it is connected, and has not been silent, or far slower than the others, for seconds on end.
   bool is_steady() const { return is_steady_; }
   // How many times it has been connected.
   uint64_t connections() const { return connections_; }

@@ -51,6 +51,20 @@ TEST(Refill, EveryPageComesBackWithoutPassingThroughThePrimaryAndSoDoThoseInItsC
   });
 }
 
+// As when whole pages from storage fill the primary's link. Only the refill can end that, so it must go on.
+TEST(Refill, GoesOnWhileEveryAnswerIsLate) {
+  SimulatedPool::run({.pages = 2000}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.wait_until_balanced());
+    rig.simulation().network().set_delay({60ms, 90ms});
+    restart_all_nodes(rig);
+    io::TaskGroup clients(rig.primary());
+    clients.spawn([&] { EXPECT_OK(rig.work_for(20s).status()); });
+    ASSERT_OK(io::sleep_for(20s));
+    EXPECT_GT(rig.pages_on_all_nodes(), 1800);
+    clients.join();
+  });
+}
+
 TEST(Refill, PagesThatChangeWhileTheyAreUnderWayNeedNoSecondTransfer) {
   SimulatedPool::run({.frames = 512}, [](SimulatedPool& rig) {
     rig.storage().delay_transfers(300ms);

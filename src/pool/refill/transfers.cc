@@ -12,7 +12,6 @@ using memory::Action;
 using memory::Holder;
 
 constexpr io::Duration longest_step = 1s;
-constexpr io::Duration lateness_polling_interval = 10ms;
 
 }  // namespace
 
@@ -81,8 +80,8 @@ Status Transfers::transfer(Batch& batch) {
                             .destination = parts_.remote.address_of(route.home)};
   RETURN_IF_ERROR(io::sleep_until(
       std::max(book_turn(batch.source, batch.ids.size()), book_turn(order.destination, batch.ids.size()))));
-  RETURN_IF_ERROR(wait_until_up(route.home));
-  if (!route.stores) RETURN_IF_ERROR(wait_until_up(route.old_holder));
+  RETURN_IF_ERROR(check_that_it_answers(route.home));
+  if (!route.stores) RETURN_IF_ERROR(check_that_it_answers(route.old_holder));
   if (const Status checked = check_path(batch, order); !checked.ok()) {
     if (route.stores) return checked;
     broken_routes_.insert(route);
@@ -98,16 +97,13 @@ Status Transfers::transfer(Batch& batch) {
   return outcome.ok() ? settled : outcome;
 }
 
-// A node that is late is likely to be frozen, and its pages had better stay where they are.
-Status Transfers::wait_until_up(Holder node) {
-  for (const io::Deadline deadline = io::after(longest_step);
-       parts_.remote.health_of(node) != memory::Health::up;) {
-    if (!parts_.remote.is_steady(node) || io::now() > deadline) {
-      return error(Code::unavailable, "memory node {} does not answer", parts_.remote.address_of(node));
-    }
-    RETURN_IF_ERROR(io::sleep_for(lateness_polling_interval));
-  }
-  return {};
+// A node that is late may be frozen, and then its pages had better stay where they are. But it may also be
+// late because whole pages from storage fill the primary's link, and that lasts until the refill has ended.
+Status Transfers::check_that_it_answers(Holder node) {
+  memory::RemoteTier& remote = parts_.remote;
+  if (remote.health_of(node) == memory::Health::up) return {};
+  if (remote.is_steady(node) && remote.flush(node, io::after(longest_step)).ok()) return {};
+  return error(Code::unavailable, "memory node {} does not answer", remote.address_of(node));
 }
 
 Status Transfers::check_path(Batch& batch, const page::TransferOrder& empty_order) {

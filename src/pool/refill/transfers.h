@@ -70,7 +70,7 @@ class Transfers {
   void start(const Route& route, std::vector<PageId> ids);
   io::Instant book_turn(const io::Address& node, size_t pages);
   Status transfer(Batch& batch);
-  Status wait_until_up(memory::Holder node);
+  Status check_that_it_answers(memory::Holder node);
   Status check_path(Batch& batch, const page::TransferOrder& empty_order);
   Status announce(const Batch& batch, page::TransferOrder& order);
   Status give_order(Batch& batch, const page::TransferOrder& order);
