@@ -18,6 +18,7 @@ LockerLoan LockManager::new_locker() {
   LockerLoan locker = lockers_.borrow();
   CHECK(locker->rows.empty() && locker->trees.empty());  // Its last user has released all.
   locker->tag = TransactionTag{};
+  locker->banned_from = nullptr;  // A ban was meant for its last user.
   const std::lock_guard guard(locker->latch);
   locker->priority = io::InheritedPriority::of_this_task();
   return locker;

@@ -272,6 +272,59 @@ TEST_F(Locks, AnExclusiveRequestDoesNotStarveAmongLongTransactionsOfEverNewClien
   });
 }
 
+// Alice wants the tree for herself. Bob and the client are there at her second attempt, and too slow for it.
+class LocksWithABan : public Locks {
+ protected:
+  void ban(Client& slow, io::TaskGroup& others) {
+    CHECK_OK(carol_.lock_tree(TreeMode::read));
+    others.spawn([this] {
+      EXPECT_OK(alice_.lock_tree(TreeMode::exclusive));
+      alice_.release();
+    });
+    let_others_run();
+    CHECK_OK(bob_.lock_tree(TreeMode::read));
+    CHECK_OK(slow.lock_tree(TreeMode::write));
+    carol_.release();
+    CHECK_OK(io::sleep_for(200ms));
+    slow.release();
+    EXPECT_CODE(slow.lock_tree(TreeMode::write, LockWait::no_wait), Code::lock_unavailable);
+  }
+};
+
+TEST_F(LocksWithABan, ANewClientDoesNotInheritIt) {
+  run([&](io::TaskGroup& others) {
+    std::optional<Client> client(std::in_place, table_);
+    ban(*client, others);
+    client.reset();
+    EXPECT_OK(Client(table_).lock_tree(TreeMode::write, LockWait::no_wait));
+    bob_.release();
+  });
+}
+
+TEST_F(LocksWithABan, ItIsLiftedWhenAPaymentWaitsForWhoeverItKeepsOut) {
+  TreeLock accounts;
+  const auto lock_account = [&](Client& client) {
+    LockManager& locks = table_.locks;
+    CHECK_OK(locks.lock_tree(*client.locker, accounts, TreeMode::write, LockWait::wait, client.interrupt));
+    return locks.lock_row(*client.locker, accounts, locks.name_of(first_tree, "hot"), LockWait::wait,
+                          client.interrupt, [] {});
+  };
+  run([&](io::TaskGroup& others) {
+    Client slow(table_);
+    ban(slow, others);
+    ASSERT_OK(lock_account(slow));
+    others.spawn([&] {
+      let_others_run();
+      Client payment(table_);
+      payment.interrupt.begin_statement({.lock_timeout = 50ms});
+      EXPECT_OK(lock_account(payment));
+    });
+    EXPECT_OK(slow.lock_tree(TreeMode::write));
+    slow.release();
+    bob_.release();
+  });
+}
+
 TEST_F(Locks, OneTransactionAtATimeAltersATreeWhileOthersWrite) {
   run([&](io::TaskGroup&) {
     ASSERT_OK(carol_.lock_row(1));
@@ -295,6 +348,34 @@ TEST_F(Locks, ThousandsWhoQueueBehindAnExclusiveHolderAreAllLetInAtOnce) {
     EXPECT_CODE(bob_.lock_tree(TreeMode::exclusive, LockWait::no_wait), Code::lock_unavailable);
   });
   EXPECT_EQ(served, clients);
+}
+
+// Without TL6 this takes hours.
+TEST_F(Locks, ThousandsMayAskToAlterATreeAtOnce) {
+  constexpr int clients = 4000;
+  int served = 0;
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_tree(TreeMode::alter));
+    for (int index = 0; index < clients; ++index) {
+      others.spawn([&] { served += Client(table_).lock_tree(TreeMode::alter).ok() ? 1 : 0; });
+    }
+    let_others_run();
+    alice_.release();
+  });
+  EXPECT_EQ(served, clients);
+}
+
+TEST_F(Locks, ACycleThroughARequestThatHoldsNothingIsFound) {
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(carol_.lock_tree(TreeMode::read));
+    others.spawn([&] { EXPECT_OK(Client(table_).lock_tree(TreeMode::exclusive)); });  // It waits for Carol.
+    let_others_run();
+    others.spawn([&] { EXPECT_OK(Client(table_).lock_tree(TreeMode::alter)); });
+    let_others_run();
+    carol_.interrupt.begin_statement({.lock_timeout = 1s});
+    EXPECT_CODE(carol_.lock_tree(TreeMode::alter), Code::deadlock);
+    carol_.release();
+  });
 }
 
 TEST(LockStress, ThreadsExcludeEachOtherAndEveryDeadlockIsBroken) {

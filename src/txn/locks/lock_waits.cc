@@ -11,9 +11,6 @@
 namespace spillway::txn {
 namespace {
 
-// Most waits on a hot row are over by then, and never touch the graph's latch.
-constexpr auto long_wait_threshold = std::chrono::milliseconds(5);
-
 // The holder may change, so a loan is renewed. That is done ever more seldom, since thousands may be waiting.
 constexpr int wait_growth_between_loans = 8;
 
@@ -58,7 +55,7 @@ Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::Functio
     }
     if (now >= lending_time) {
       lending_time = start + wait_growth_between_loans * (now - start);
-      lend_priority(list_blockers, lending_time);
+      if (!locker.is_bystander) lend_priority(list_blockers, lending_time);
     }
     // Whatever ends the sleep, the checks above give the better message.
     locker.wakeup.wait(std::min({next_try, join_time, lending_time, lock_deadline, interrupt.deadline()}))
@@ -69,7 +66,7 @@ Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::Functio
 Status LockWaits::join_graph(Locker& locker, const ListBlockers& list_blockers) {
   const std::lock_guard guard(graph_latch_);
   CHECK(locker.long_wait == nullptr);  // W1.
-  if (all_in_the_way(list_blockers).contains(&locker)) {
+  if (!locker.is_bystander && all_in_the_way(list_blockers).contains(&locker)) {
     deadlocks_.add();
     return error(Code::deadlock, "deadlock detected");
   }

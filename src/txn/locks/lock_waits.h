@@ -20,6 +20,9 @@ namespace spillway::txn {
 
 class LockWaits {
  public:
+  // Most waits on a hot row are over by then, and never touch the graph's latch.
+  static constexpr io::Duration long_wait_threshold = std::chrono::milliseconds(5);
+
   // Returns once `try_take` succeeds, which is asked at first and after each wake of the locker. It is
   // also asked at `next_try`, which it may move.
   Status wait(Locker& locker, const Interrupt& interrupt, absl::FunctionRef<bool()> try_take,

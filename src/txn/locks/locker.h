@@ -83,6 +83,9 @@ struct alignas(cache_line_bytes) Locker {
   uint32_t tree_holds_taken = 0;
   Latch latch;
   std::atomic<const TreeLock*> banned_from = nullptr;  // Belongs to TreeLocks (TL4).
+  // It is queued for a tree, holds nothing, and has nobody behind it who does. So it is part of no cycle, and
+  // those ahead of it look after whoever is in the way (TL6).
+  std::atomic<bool> is_bystander = false;
 
   std::shared_ptr<io::InheritedPriority> priority;  // Of the task that borrowed it. Guarded by `latch`.
 

@@ -21,6 +21,7 @@ constexpr int most_doublings = 16;
 // A weak hold ends without telling anybody (TL1), so a strong request has to look.
 constexpr io::Duration look_interval_when_closed = 200us;
 constexpr io::Duration look_interval_when_open = 2ms;
+constexpr io::Duration look_interval_when_banned = 10ms;
 
 bool is_strong(TreeMode mode) { return mode >= TreeMode::alter; }
 
@@ -59,12 +60,18 @@ class TreeLocks::StrongRequest {
       : locks_(locks), locker_(locker), lock_(lock), mode_(mode) {
     const std::lock_guard guard(locks_.latch_);
     lock_.claims_.push_back({.locker = &locker, .mode = mode, .held = held(locker, lock)});
+    if (locker.trees.empty()) {
+      locker.is_bystander = true;
+    } else if (!claims_ahead().empty()) {
+      for (const Claim& other : lock_.claims_) other.locker->is_bystander = false;
+    }
   }
   StrongRequest(const StrongRequest&) = delete;
   StrongRequest& operator=(const StrongRequest&) = delete;
 
   ~StrongRequest() {
     const std::lock_guard guard(locks_.latch_);
+    locker_.is_bystander = false;
     lift_bans();
     if (claim().stage != Stage::granted) withdraw(lock_, locker_, mode_);
   }
@@ -77,6 +84,7 @@ class TreeLocks::StrongRequest {
       lift_bans();
       return false;
     }
+    locker_.is_bystander = false;
     std::erase_if(holders_, [&](const Holder& holder) { return has_left(holder); });
     if (holders_.empty() && claim().stage == Stage::open) close();
     if (holders_.empty()) {
@@ -97,7 +105,15 @@ class TreeLocks::StrongRequest {
     const std::lock_guard guard(locks_.latch_);
     if (claim().stage == Stage::granted) return;
     std::ranges::copy(claims_ahead(), std::back_inserter(blockers));
-    for (const Holder& holder : find_holders()) blockers.push_back(holder.locker);
+    // Whoever is in the graph of waits took its locks before that list was made, so no cycle is missed.
+    if (const io::Instant now = io::now();
+        !listed_at_ || now - *listed_at_ >= LockWaits::long_wait_threshold) {
+      listed_at_ = now;
+      listed_holders_ = find_holders();
+    }
+    for (const Holder& holder : listed_holders_) {
+      if (!has_left(holder)) blockers.push_back(holder.locker);
+    }
   }
 
  private:
@@ -188,6 +204,8 @@ class TreeLocks::StrongRequest {
 
   std::vector<Holder> holders_;  // Those of the last closure who are still there.
   std::vector<Locker*> banned_;
+  std::vector<Holder> listed_holders_;  // For list_blockers(), which each waiter behind us may call (TL6).
+  std::optional<io::Instant> listed_at_;
   int attempts_ = 0;
   io::Deadline stage_end_ = io::no_deadline;
   io::Deadline bans_end_ = io::no_deadline;
@@ -219,6 +237,7 @@ Status TreeLocks::acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWai
 Status TreeLocks::wait_to_enter(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait,
                                 const Interrupt& interrupt) {
   Waiter waiter{.locker = &locker, .mode = mode, .held = held(locker, lock)};
+  const bool may_be_in_the_way = !locker.trees.empty();
   {
     const std::lock_guard guard(latch_);
     if (may_enter(lock, waiter)) {
@@ -237,7 +256,19 @@ Status TreeLocks::wait_to_enter(Locker& locker, TreeLock& lock, TreeMode mode, L
       if (claim.stage == Stage::granted && conflict(claim.mode, mode)) blockers.push_back(claim.locker);
     }
   };
-  Status status = waits_.wait(locker, interrupt, [&] { return waiter.is_granted.load(); }, list_blockers);
+  // A payment that waits for one of our rows, in another tree, shows in the priority that it lends us (TL4).
+  io::Deadline next_look = io::no_deadline;
+  const auto try_take = [&] {
+    const bool watches = may_be_in_the_way && locker.banned_from == &lock && locker.priority != nullptr;
+    next_look = watches ? io::after(look_interval_when_banned) : io::no_deadline;
+    if (watches && locker.priority->is_lent()) {
+      const std::lock_guard guard(latch_);
+      locker.banned_from = nullptr;
+      admit_waiters(lock);
+    }
+    return waiter.is_granted.load();
+  };
+  Status status = waits_.wait(locker, interrupt, try_take, list_blockers, next_look);
   if (status.ok()) return {};
   const std::lock_guard guard(latch_);
   if (waiter.is_granted) return {};
