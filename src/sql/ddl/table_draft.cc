@@ -188,9 +188,11 @@ void TableDraft::fail_duplicate_constraint(std::string_view name) const {
   fail(sqlstate::duplicate_object, R"(constraint "{}" for relation "{}" already exists)", name, table_.name);
 }
 
+// A name that this statement has taken from one of the table's indexes or sequences is free again.
 bool TableDraft::try_claim(std::string_view name) {
-  return std::ranges::count(table_.relation_names(), name) == 0 &&
-         !execution_.session().catalog.lock_name(name);
+  if (std::ranges::count(table_.relation_names(), name) > 0) return false;
+  const std::shared_ptr<const Table> owner = execution_.session().catalog.lock_name(name);
+  return !owner || owner->id == table_.id;
 }
 
 void TableDraft::claim(std::string_view name) {

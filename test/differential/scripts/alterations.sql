@@ -95,3 +95,11 @@ ROLLBACK
 CREATE INDEX CONCURRENTLY by_id ON u (id)
 SELECT id, c, amount FROM u WHERE id = '8'
 DROP INDEX CONCURRENTLY by_id
+
+-- One statement may give up a name and take it again.
+CREATE TABLE again (id int PRIMARY KEY, a int CONSTRAINT only_once UNIQUE, b serial)
+ALTER TABLE again DROP CONSTRAINT again_pkey, ADD CONSTRAINT again_pkey PRIMARY KEY (id, a)
+ALTER TABLE again DROP CONSTRAINT again_pkey, ADD PRIMARY KEY (id)
+ALTER TABLE again DROP CONSTRAINT only_once, ADD CONSTRAINT only_once UNIQUE (a, id), DROP b, ADD b serial
+ALTER TABLE again ADD CONSTRAINT again_b_seq UNIQUE (b)
+SELECT relname FROM pg_class WHERE relname LIKE 'again%' OR relname = 'only_once'
