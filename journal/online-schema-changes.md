@@ -41,6 +41,18 @@ Now weak requests wait in a list of their own, and whoever opens the table grant
 Holding back readers longer than writers was considered against starvation, and dropped: a payment may begin with a read, and a batch is
 a writer. Holding back the sessions that have proved slow needs no guess.
 
+An attempt to break all this found four more ways in which a change could stop payments. The times are from a busy machine.
+
+- A DROP INDEX that had waited for a bulk load got the lock just as the fold began, and then waited for the fold with the table locked:
+  1.3 s for 700,000 rows. Now it lets the table go meanwhile. Dropping the tree together with its overlay would spare the wait, but the
+  commit would have to stop a fold, and start it again if it failed.
+- A ban lay on the locker, which the next connection borrows, so a new session waited up to 15 s. And a banned session could hold a row
+  of another table for as long, with payments queued behind it.
+- Each of 9,000 waiters behind a change that was itself waiting searched all lockers for a deadlock, under two spinning latches. A
+  payment on another table waited 2.8 s. The list of holders is now kept for as long as it takes a waiter to join the graph.
+- 1,000 sessions with the same ALTER TABLE each searched the whole queue from each of its members, and that payment waited 8.5 s. A
+  request that holds nothing, with nobody behind it who does, now does not search.
+
 ## What it costs, and a wrong guess
 
 These are from `bench/working_day/run` at scale 2048, with 10,000 payments a second, on a machine with a load of 65 on 32 cores. They

@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -191,6 +192,9 @@ class Transaction {
   // The modes shared and write touch no shared cache line. A request for a stronger one holds newcomers up
   // only for moments while it waits. not_found if the tree is gone.
   Status lock_tree(TreeId tree, LockMode mode, LockWait wait = LockWait::wait);
+  // The same, for a tree whose writers also write those that are about to be dropped or truncated. That has
+  // to wait until any large commit to them has been finished, and this call waits for it without the lock.
+  Status lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped);
   // Locks a key whether or not it exists, so it also serves as a lock on a name.
   Status lock_key(TreeId tree, Bytes key, LockWait wait = LockWait::wait);
 

@@ -133,6 +133,26 @@ Status Session::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
   return context_.use_tree(tree, tree_mode_for(mode), wait).status();
 }
 
+// The usual case is a DROP INDEX that has waited for a bulk load, and so gets the lock just as the fold
+// begins.
+Status Session::lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped) {
+  const auto is_being_folded = [this](TreeId id) {
+    const Tree* const found = context_.find_tree(id);
+    return found != nullptr && !found->is_settled();
+  };
+  Engine& engine = context_.engine();
+  while (true) {
+    const LockMark unlocked = LockManager::mark(context_.locker());
+    RETURN_IF_ERROR(lock_tree(tree, mode, LockWait::wait));
+    if (std::ranges::none_of(dropped, is_being_folded)) return {};
+    engine.locks().release_since(context_.locker(), unlocked);
+    for (const TreeId id : dropped) {
+      if (is_being_folded(id))
+        RETURN_IF_ERROR(engine.folder().await(*context_.find_tree(id), context_.interrupt()));
+    }
+  }
+}
+
 Status Session::make_room(TreeId tree, Bytes key, size_t value_bytes) {
   // A spill between a locked read and its write would need layers for that one lock.
   if (context_.writes().should_spill() && !writer_.has_in_hand(tree, key)) RETURN_IF_ERROR(spill());

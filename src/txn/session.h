@@ -34,6 +34,7 @@ class Session {
   Status release(Savepoint savepoint);
 
   Status lock_tree(TreeId tree, LockMode mode, LockWait wait);
+  Status lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped);
 
   // Call it before each write or lock of a row. It keeps the write sets and the locks within their bounds.
   Status make_room(TreeId tree, Bytes key, size_t value_bytes = 0);

@@ -20,7 +20,9 @@ std::shared_ptr<const Table> CatalogView::lock_name(std::string_view name) {
 std::shared_ptr<const Table> CatalogView::lock_owner(std::string_view name, LockMode mode) {
   std::shared_ptr<const Table> table = owner_of(name);
   while (table) {
-    const Status locked = transaction_.lock_tree(table->tree, mode);
+    const Status locked = mode == LockMode::exclusive
+                              ? transaction_.lock_tree_before_dropping(table->tree, mode, table->trees())
+                              : transaction_.lock_tree(table->tree, mode);
     if (!locked.is(Code::not_found)) or_fail(locked);
     // While we waited, the name may have come to mean another table, or none.
     std::shared_ptr<const Table> latest = owner_of(name);

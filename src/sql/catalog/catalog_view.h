@@ -30,7 +30,8 @@ class CatalogView {
   }
 
   // These two keep others from changing what they return until the transaction ends. They find a
-  // table by any of its relation names, and give null if there is none.
+  // table by any of its relation names, and give null if there is none. Mode `exclusive` is for dropping or
+  // truncating some of its trees.
   std::shared_ptr<const Table> lock_name(std::string_view name);
   std::shared_ptr<const Table> lock_owner(std::string_view name, LockMode mode);
 

@@ -33,6 +33,14 @@ std::vector<std::string_view> Table::relation_names() const {
   return names;
 }
 
+std::vector<TreeId> Table::trees() const {
+  std::vector<TreeId> all{tree};
+  for (const Index& index : indexes) {
+    if (!index.is_primary()) all.push_back(index.tree);
+  }
+  return all;
+}
+
 std::vector<RowField> fresh_fields(const Table& table) {
   const Index* const primary_key = table.primary_key();
   std::vector<RowField> fields;

@@ -99,6 +99,8 @@ struct Table {
   }
   // Its own name and those of its indexes and sequences, which share one namespace.
   std::vector<std::string_view> relation_names() const;
+  // Its own and those of its secondary indexes.
+  std::vector<TreeId> trees() const;
 
   ObjectId id{};
   std::string name;

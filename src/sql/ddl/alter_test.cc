@@ -34,5 +34,21 @@ TEST(Alter, EverydayChangesTouchNoRowAndOutliveACrash) {
   });
 }
 
+TEST(Alter, AnOlderSnapshotSeesNullsInColumnsThatHaveSinceBecomeNotNull) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    TestSession report(engine);
+    sql.must(
+        "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE INDEX ON t (n); INSERT INTO t VALUES (1, 1), (2, "
+        "NULL)");
+    report.must("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    sql.must("DELETE FROM t");
+    sql.must("ALTER TABLE t ALTER n SET NOT NULL, ADD memo text NOT NULL, ADD amount numeric NOT NULL");
+    EXPECT_EQ(report("SELECT id, memo IS NULL, amount IS NULL FROM t"), "1|t|t;2|t|t");
+    EXPECT_EQ(report("SELECT id FROM t ORDER BY n NULLS FIRST LIMIT 1"), "2");
+    EXPECT_EQ(sql("INSERT INTO t VALUES (3, 3, NULL, 3)"), "23502");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql

@@ -4,7 +4,6 @@
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/lookup.h"
-#include "sql/ddl/migration.h"
 #include "sql/ddl/statements.h"
 
 namespace spillway::sql {
@@ -47,7 +46,7 @@ void drop_tables(const ast::DropStmt& statement, Execution& execution) {
   drop_each(statement, session, "table", sqlstate::undefined_table,
             [&](const Table& table, std::string_view name) {
               if (table.name != name) fail_not_a_table(name);
-              drop_trees(session.transaction, table);
+              for (const TreeId tree : table.trees()) or_fail(session.transaction.drop_tree(tree));
               session.catalog.remove(table);
             });
 }
@@ -75,10 +74,7 @@ void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
   for (const ast::ObjectName& name : statement.tables) {
     const std::shared_ptr<const Table> table = lock_table(session, name, LockMode::exclusive);
-    or_fail(session.transaction.truncate_tree(table->tree));
-    for (const Index& index : table->indexes) {
-      if (!index.is_primary()) or_fail(session.transaction.truncate_tree(index.tree));
-    }
+    for (const TreeId tree : table->trees()) or_fail(session.transaction.truncate_tree(tree));
     if (statement.restart_identity) restart_sequences(session, *table);
   }
 }

@@ -52,21 +52,25 @@ class Migration {
       adapt_fields();
     }
     settle_index_formats(table_);
+    find_unused_trees();
     // Such a value is drawn once for each row (RC1), so no row may change afterwards.
     if (any_origin([](const Dependencies& uses) { return uses.is_volatile && uses.columns; })) lock();
 
     RowConversion conversion(execution_, old(), table_, alteration_.origins, planner);
     if (conversion.has_work()) {
       BuildRegistry::Progress progress(execution_.session().catalog.catalog().builds(), subject());
-      assign(build_online(execution_, old().tree, conversion, alteration_.final_mode, progress));
+      assign(
+          build_online(execution_, old().tree, conversion, alteration_.final_mode, unused_trees_, progress));
     }
     lock();
-    drop_unused_trees();
+    for (const TreeId tree : unused_trees_) or_fail(transaction_.drop_tree(tree));
   }
 
  private:
   const Table& old() const { return alteration_.old; }
-  void lock() { or_fail(transaction_.lock_tree(old().tree, alteration_.final_mode)); }
+  void lock() {
+    or_fail(transaction_.lock_tree_before_dropping(old().tree, alteration_.final_mode, unused_trees_));
+  }
 
   bool any_origin(absl::FunctionRef<bool(const Dependencies&)> test) const {
     return std::ranges::any_of(alteration_.origins, [&](const ColumnOrigin& origin) {
@@ -110,9 +114,11 @@ class Migration {
     for (size_t position = 0; position < origins.size(); ++position) {
       if (origins[position].column) continue;
       RowField& field = appended.emplace_back(fresh_field(table_, static_cast<uint16_t>(position)));
-      // A column that must not be NULL, and has no default, gets no backfill. Only an empty table can bear
-      // that.
-      field.backfill = stored_form(field, evaluate(*origins[position].value));
+      const Value value = evaluate(*origins[position].value);
+      // Only an empty table can get a NOT NULL column without a default. But an older snapshot may still see
+      // rows in it, and they need a value too.
+      field.is_nullable |= value.is_null();
+      field.backfill = stored_form(field, value);
     }
     table_.fields.insert(table_.fields.end(), appended.begin(), appended.end());
   }
@@ -133,19 +139,17 @@ class Migration {
     }
   }
 
-  void drop_unused_trees() {
-    if (table_.tree != old().tree) return drop_trees(transaction_, old());
-    for (const Index& index : old().indexes) {
-      if (std::ranges::count(table_.indexes, index.tree, &Index::tree) == 0) {
-        or_fail(transaction_.drop_tree(index.tree));
-      }
-    }
+  void find_unused_trees() {
+    const std::vector<TreeId> kept = table_.trees();
+    unused_trees_ = old().trees();
+    std::erase_if(unused_trees_, [&](TreeId tree) { return std::ranges::count(kept, tree) > 0; });
   }
 
   Execution& execution_;
   Transaction& transaction_;
   const Alteration& alteration_;
   Table& table_;
+  std::vector<TreeId> unused_trees_;  // Of the old table.
 };
 
 }  // namespace
@@ -162,13 +166,6 @@ void create_storage(Execution& execution, Table& table) {
 
 void migrate(Execution& execution, const Alteration& alteration, Table& table, Planner& planner) {
   Migration(execution, alteration, table).run(planner);
-}
-
-void drop_trees(Transaction& transaction, const Table& table) {
-  or_fail(transaction.drop_tree(table.tree));
-  for (const Index& index : table.indexes) {
-    if (!index.is_primary()) or_fail(transaction.drop_tree(index.tree));
-  }
 }
 
 }  // namespace spillway::sql

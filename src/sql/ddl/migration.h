@@ -23,7 +23,4 @@ void create_storage(Execution& execution, Table& table);
 // The caller has locked the table in mode `alter`. An index without a tree is built.
 void migrate(Execution& execution, const Alteration& alteration, Table& table, Planner& planner);
 
-// Destroys the trees of a table and of its indexes.
-void drop_trees(Transaction& transaction, const Table& table);
-
 }  // namespace spillway::sql

@@ -182,7 +182,7 @@ class PathBuilder {
       if (next == columns.end() && table_.primary_key() != nullptr) continue;
       if (next == columns.end() || next->column != *column) return std::nullopt;
       const bool reversed = key.descending != next->descending;
-      const bool nulls_agree = key.nulls_first == (next->nulls_first != reversed) || !may_be_null(*column);
+      const bool nulls_agree = key.nulls_first == (next->nulls_first != reversed) || !may_be_null(*next);
       if (!nulls_agree || backward.value_or(reversed) != reversed) return std::nullopt;
       backward = reversed;
       settled[*column] = true;
@@ -190,9 +190,9 @@ class PathBuilder {
     return backward.value_or(false) ? Direction::backward : Direction::forward;
   }
 
-  bool may_be_null(size_t column) const {
-    return !table_.columns[column].not_null &&
-           std::ranges::count(restrictions_, column, &Restriction::column) == 0;
+  // It goes by the keys, since a snapshot from before SET NOT NULL may still see NULLs in them.
+  bool may_be_null(const IndexColumn& part) const {
+    return part.is_nullable && std::ranges::count(restrictions_, part.column, &Restriction::column) == 0;
   }
 
   const TableSlots& slots_;

@@ -67,7 +67,7 @@ class RowReader {
 // The key of a row in a table without a primary key.
 void encode_row_id(int64_t row_id, std::string& key);
 
-// For RowField::backfill. Empty for a NULL that the field cannot hold.
+// For RowField::backfill. The field must be able to hold the value.
 std::string stored_form(const RowField& field, Value value);
 // Nothing if it differs from row to row.
 std::optional<size_t> fixed_size_of(const RowField& field);

@@ -198,6 +198,11 @@ Status Transaction::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
   return answer(*session_, session_->lock_tree(tree, mode, wait));
 }
 
+Status Transaction::lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return answer(*session_, session_->lock_tree_before_dropping(tree, mode, dropped));
+}
+
 Status Transaction::lock_key(TreeId tree, Bytes key, LockWait wait) {
   const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(tree, key));

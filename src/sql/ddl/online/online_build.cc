@@ -48,7 +48,7 @@ class OnlineBuild {
         feed_(or_fail(transaction_.follow_tree(table))),
         helpers_(execution) {}
 
-  std::vector<TreeId> run(LockMode final_mode) {
+  std::vector<TreeId> run(LockMode final_mode, std::span<const TreeId> replaced) {
     while (trees_.size() < derivation_.targets().size()) trees_.push_back(or_fail(transaction_.load_tree()));
     plan_work();
     const Savepoint unlocked = or_fail(transaction_.savepoint());
@@ -58,7 +58,7 @@ class OnlineBuild {
     };
     helpers_.start([this] { follow(); }, wake_session);
     helpers_.start([this] { build(); }, wake_session);
-    while (!try_to_finish(final_mode)) or_fail(transaction_.rollback_to(unlocked));
+    while (!try_to_finish(final_mode, replaced)) or_fail(transaction_.rollback_to(unlocked));
     helpers_.join();
     helpers_.rethrow_failure();
     or_fail(transaction_.release(unlocked));
@@ -118,11 +118,11 @@ class OnlineBuild {
   }
 
   // On failure the table may be locked, and must be let go.
-  bool try_to_finish(LockMode mode) {
+  bool try_to_finish(LockMode mode, std::span<const TreeId> replaced) {
     CHECK(mode >= LockMode::sole_writer);  // OB2.
     require(is_ready_.wait(io::no_deadline));
     progress_.phase = BuildPhase::waiting_for_lock;
-    require(transaction_.lock_tree(table_, mode));
+    require(transaction_.lock_tree_before_dropping(table_, mode, replaced));
 
     uint64_t hold = ++holds_;
     hold_ = hold;
@@ -277,8 +277,9 @@ class OnlineBuild {
 }  // namespace
 
 std::vector<TreeId> build_online(Execution& execution, TreeId table, Derivation& derivation,
-                                 LockMode final_mode, BuildRegistry::Progress& progress) {
-  return OnlineBuild(execution, table, derivation, progress).run(final_mode);
+                                 LockMode final_mode, std::span<const TreeId> replaced,
+                                 BuildRegistry::Progress& progress) {
+  return OnlineBuild(execution, table, derivation, progress).run(final_mode, replaced);
 }
 
 }  // namespace spillway::sql

@@ -20,8 +20,9 @@
 namespace spillway::sql {
 
 // Returns the transaction's new trees, one for each target, with the table locked in `final_mode`. That must
-// exclude other writers.
+// exclude other writers. The caller can then drop the trees that are `replaced` without waiting.
 std::vector<TreeId> build_online(Execution& execution, TreeId table, Derivation& derivation,
-                                 LockMode final_mode, BuildRegistry::Progress& progress);
+                                 LockMode final_mode, std::span<const TreeId> replaced,
+                                 BuildRegistry::Progress& progress);
 
 }  // namespace spillway::sql

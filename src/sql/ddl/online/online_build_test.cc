@@ -272,6 +272,32 @@ TEST(OnlineBuild, AReportThatBeganEarlierNeitherHoldsUpAnIndexNorUsesIt) {
   });
 }
 
+TEST(OnlineBuild, AChangeThatDropsAnIndexDoesNotHoldTheTableWhileALargeCommitIsFolded) {
+  for (const char* change : {"DROP INDEX by_memo", "ALTER TABLE t DROP memo", "TRUNCATE t"}) {
+    const auto story = [&](TestEngine& engine) {
+      TestSession ddl(engine);
+      TestSession loader(engine);
+      TestSession payer(engine);
+      const auto is_folding = [&] { return engine.database().metric("overlay_folds_in_background") > 0; };
+      ddl.must(create_table);
+      ddl.must("CREATE INDEX by_memo ON t (memo)");
+      loader.must("BEGIN; UPDATE t SET memo = repeat(md5(id::text), 30) WHERE id > 1");
+      ddl.start_blocked(change);
+      io::TaskGroup commit(engine.environment());
+      commit.spawn([&] { loader.must("COMMIT"); }, io::StackSize::large);
+      while (!is_folding()) CHECK_OK(io::sleep_for(100us));
+      engine.database().storage().tail().bulk_pace().set_slowest(Lsn{});  // This slows the fold down.
+      CHECK_OK(io::sleep_for(10ms));  // The change has seen the loader leave.
+
+      EXPECT_EQ(payer("SELECT v FROM t WHERE id = 1 FOR UPDATE"), "1") << change;
+      EXPECT_TRUE(is_folding()) << change;
+      commit.join();
+      EXPECT_THAT(ddl.finish(), testing::AnyOf("DROP INDEX", "ALTER TABLE", "TRUNCATE TABLE"));
+    };
+    with_engine(story, {}, {.frames = 96, .limits = txn::tiny_limits});
+  }
+}
+
 TEST(OnlineBuild, AWriteThatWaitedForTheEndOfABuildChangesTheNewIndexToo) {
   with_engine([](TestEngine& engine) {
     TestSession ddl(engine);
