@@ -158,6 +158,23 @@ TEST_F(ManyLocks, AWaitTimesOutEvenWhileTheOwnerGoesOnSpilling) {
   });
 }
 
+TEST_F(ManyLocks, AWaitTimesOutEvenWhileTheOwnerGoesOnRollingBackToASavepoint) {
+  tell([&](Client& bulk, Client& other) {
+    update(bulk, 0, 1000);
+    const Savepoint savepoint = must(bulk.savepoint());
+    other.begin_statement({.lock_timeout = 2s});
+    Status waited;
+    meanwhile([&] { waited = other.put(first_tree, key_of(500), "other"); });
+    for (int round = 0; round < 6; ++round, let_others_run()) {
+      update(bulk, 1000, 2000);
+      ASSERT_OK(bulk.rollback_to(savepoint));
+    }
+    EXPECT_CODE(waited, Code::lock_unavailable);
+    bulk.rollback();
+    join_others();
+  });
+}
+
 TEST_F(ManyLocks, ASnapshotWriterThatWaitedGetsAConflict) {
   tell([&](Client& bulk, Client& other) {
     update(bulk, 0, end);

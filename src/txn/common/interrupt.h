@@ -13,6 +13,22 @@ namespace spillway::txn {
 
 class Interrupt {
  public:
+  // While it lives, all waits are for one lock, and so share one lock timeout. It runs from the first of
+  // them.
+  class LockRequest {
+   public:
+    explicit LockRequest(Interrupt& interrupt) : interrupt_(interrupt) { interrupt.request_ = this; }
+    LockRequest(const LockRequest&) = delete;
+    LockRequest& operator=(const LockRequest&) = delete;
+    ~LockRequest() { interrupt_.request_ = nullptr; }
+
+   private:
+    friend class Interrupt;
+
+    Interrupt& interrupt_;
+    io::Deadline deadline_ = io::no_deadline;
+  };
+
   void begin_statement(const StatementLimits& limits) {
     deadline_ = limits.timeout.count() > 0 ? io::after(limits.timeout) : io::no_deadline;
     lock_timeout_ = limits.lock_timeout;
@@ -35,12 +51,15 @@ class Interrupt {
 
   // For a wait that starts now.
   io::Deadline lock_deadline() const {
-    return lock_timeout_.count() > 0 ? io::after(lock_timeout_) : io::no_deadline;
+    if (lock_timeout_.count() <= 0) return io::no_deadline;
+    const io::Deadline deadline = io::after(lock_timeout_);
+    return request_ == nullptr ? deadline : request_->deadline_ = std::min(request_->deadline_, deadline);
   }
 
  private:
   io::Deadline deadline_ = io::no_deadline;
   io::Duration lock_timeout_{0};
+  LockRequest* request_ = nullptr;
   std::atomic<bool> cancelled_ = false;
 };
 

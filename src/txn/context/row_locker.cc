@@ -9,6 +9,8 @@ Status RowLocker::lock(Tree& tree, Bytes stored_key, const RowWatch& watch, Lock
   LockManager& locks = engine_.locks();
   const SpilledLocks& spilled = tree.spilled_locks();
   const LockMark before = LockManager::mark(locker_);
+  // An owner that spills the row, or rolls back to a savepoint, ends our wait without giving up the row.
+  const Interrupt::LockRequest request(interrupt_);
   // The first look comes before the lock in the table, so that a hot row is not held during a fetch.
   for (bool is_in_table = false;;) {
     const SpilledLocks::Version seen = spilled.version();

@@ -28,7 +28,7 @@ struct RowWatch {
 
 class RowLocker {
  public:
-  RowLocker(Engine& engine, Locker& locker, WriteSet& writes, const Interrupt& interrupt)
+  RowLocker(Engine& engine, Locker& locker, WriteSet& writes, Interrupt& interrupt)
       : engine_(engine), locker_(locker), writes_(writes), interrupt_(interrupt) {}
 
   // For these the transaction must hold the tree in mode `write` at least.
@@ -36,7 +36,8 @@ class RowLocker {
     return {name, engine_.locks().releases(name), tree.spilled_locks().version()};
   }
   // On failure, the caller releases what the locker has gained.
-  Status lock(Tree& tree, Bytes stored_key, const RowWatch& watch, LockWait wait, GetReady get_ready = [] {});
+  Status lock(
+      Tree& tree, Bytes stored_key, const RowWatch& watch, LockWait wait, GetReady get_ready = [] {});
   // With the row locked: false if what was read of it since the watch began is still the latest.
   // Whoever changes a row releases its lock afterwards, and the watch would have seen that.
   bool may_have_changed(Tree& tree, const RowWatch& watch) {
@@ -60,7 +61,7 @@ class RowLocker {
   Engine& engine_;
   Locker& locker_;
   WriteSet& writes_;
-  const Interrupt& interrupt_;
+  Interrupt& interrupt_;
   LockToken token_;
   std::vector<Tree*> listed_with_;
 };
