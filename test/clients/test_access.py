@@ -53,6 +53,19 @@ def test_the_life_of_a_user(dsn, connection):
     assert "failed" in refusal(dsn, "ada", "zwölf")
 
 
+def test_two_users_with_one_oid_do_not_see_each_others_statements(dsn, connection):
+    twins = "till59225", "till128991"
+    for name in twins:
+        connection.execute(f"CREATE USER {name} PASSWORD 'secret'")
+    assert connection.execute("SELECT count(DISTINCT oid) FROM pg_roles WHERE rolname IN (%s, %s)", twins).fetchone() == (1,)
+    with log_in(dsn, twins[0], "secret") as first, log_in(dsn, twins[1], "secret") as second:
+        first.execute("SELECT 1 AS private")
+        for view in "pg_stat_activity", "pg_stat_statements":
+            for viewer, count in (second, 0), (connection, 1):
+                assert viewer.execute(f"SELECT count(*) FROM {view} WHERE query LIKE 'SELECT % AS private'").fetchone() == (count,)
+    connection.execute(f"DROP USER {', '.join(twins)}")
+
+
 @pytest.mark.parametrize("change", ["DROP USER mallory", "REVOKE pg_write_all_data FROM mallory"])
 def test_a_user_that_loses_its_rights_loses_its_sessions(dsn, connection, change):
     connection.execute("CREATE TABLE t (n int PRIMARY KEY); DROP USER IF EXISTS mallory, bystander")

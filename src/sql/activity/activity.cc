@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "sql/activity/registry.h"
+#include "sql/types/utf8.h"
 
 namespace spillway::sql {
 namespace {
@@ -99,7 +100,7 @@ void Activity::end_statement(const Fingerprint& fingerprint, uint64_t rows, bool
   const io::Duration time = elapsed(statement_start_.load(std::memory_order_relaxed), pipeline_time_);
   auto counts = StatementCounts::of_one_call(time, rows, PageReads::current().since(reads_before_statement_));
   counts.calls = is_first_part ? 1 : 0;
-  registry_.statements().record(user_id_, fingerprint, counts);
+  registry_.statements().record(user_id_, user_.name, fingerprint, counts);
   if (time >= slow_statement_time_) [[unlikely]] {
     log_as_slow(time, fmt::format("{} rows", rows), fingerprint.text);
   }
@@ -150,9 +151,14 @@ ActivityReport Activity::report() const {
                         .wait = wait_.load(std::memory_order_relaxed),
                         .query_id = query_id_.load(std::memory_order_relaxed),
                         .locks = locks()};
-  const std::lock_guard guard(latch_);
-  report.query = lent_query_ ? clip_text(*lent_query_, max_query_bytes) : query_;
-  report.application_name = application_name_;
+  {
+    const std::lock_guard guard(latch_);
+    report.query = lent_query_ ? clip_text(*lent_query_, max_query_bytes) : query_;
+    report.application_name = application_name_;
+  }
+  // A statement is shown before it is checked. One stray byte would make the viewer's driver refuse the
+  // whole of pg_stat_activity.
+  replace_invalid_utf8(report.query);
   return report;
 }
 

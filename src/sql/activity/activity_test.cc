@@ -24,6 +24,15 @@ TEST(Activity, PagesCountForTheTaskThatUsedThem) {
   });
 }
 
+TEST(Activity, AStatementThatIsNotUtf8DoesNotSpoilTheViewForOthers) {
+  with_engine([](TestEngine& engine) {
+    TestSession sender(engine);
+    TestSession watcher(engine);
+    EXPECT_EQ(sender("SELECT 'gr\xfc\xdf €'"), "22021");
+    EXPECT_EQ(watcher("SELECT query FROM pg_stat_activity WHERE pid != pg_backend_pid()"), "SELECT 'gr?? €'");
+  });
+}
+
 // Real threads, for the thread sanitizer's sake.
 TEST(Activity, SessionsCanBeWatchedAndStoppedWhileTheyComeWaitAndGo) {
   constexpr int writers = 3;

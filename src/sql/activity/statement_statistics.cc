@@ -32,7 +32,8 @@ double StatementCounts::standard_deviation_ms() const {
   return std::sqrt(std::max(0.0, total_squared_ms / static_cast<double>(calls) - mean_ms() * mean_ms()));
 }
 
-void StatementStatistics::record(UserId user, const Fingerprint& fingerprint, const StatementCounts& counts) {
+void StatementStatistics::record(UserId user, const std::string& user_name, const Fingerprint& fingerprint,
+                                 const StatementCounts& counts) {
   const Key key(user, fingerprint.id);
   Shard& shard = shards_[io::worker_index() % shards_.size()];
   bool is_full = false;
@@ -50,7 +51,8 @@ void StatementStatistics::record(UserId user, const Fingerprint& fingerprint, co
   if (is_full) gather(shard);
   if (!table_.contains(key)) {
     if (table_.size() >= max_entries) evict();
-    table_[key].entry = {user, fingerprint.id, std::make_shared<const std::string>(fingerprint.text)};
+    table_[key].entry = {user, user_name, fingerprint.id,
+                         std::make_shared<const std::string>(fingerprint.text)};
   }
   const std::lock_guard guard(shard.latch);
   shard.pending[key].add(counts);

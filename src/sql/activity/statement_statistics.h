@@ -43,6 +43,7 @@ class StatementStatistics {
 
   struct Entry {
     UserId user{};
+    std::string user_name;
     QueryId query{};
     std::shared_ptr<const std::string> text;
     StatementCounts counts;
@@ -54,7 +55,8 @@ class StatementStatistics {
 
   explicit StatementStatistics(size_t workers) : shards_(workers), history_{.reset_at = io::wall_time()} {}
 
-  void record(UserId user, const Fingerprint& fingerprint, const StatementCounts& counts);
+  void record(UserId user, const std::string& user_name, const Fingerprint& fingerprint,
+              const StatementCounts& counts);
 
   std::vector<Entry> entries();
   History history();

@@ -14,6 +14,7 @@ inline constexpr std::string_view administrator_name = "spillway";
 enum class Access : uint8_t { read_only, read_write, administrator };
 
 // What clients see as the OID of a role. It follows from the name, so it is the same on every node.
+// Two names can give the same number, so it must not decide what a user may do.
 enum class UserId : uint32_t {};
 
 // What a user may do to the sessions of others. Each is membership of the role of PostgreSQL's that has this
@@ -34,8 +35,8 @@ struct User {
   }
 
   // Whether it may see that user's statements, and whether it may cancel them or end their sessions.
-  bool may_watch(UserId other) const {
-    return is_administrator() || other == id() || has(Privilege::pg_read_all_stats) ||
+  bool may_watch(std::string_view other_name) const {
+    return is_administrator() || other_name == name || has(Privilege::pg_read_all_stats) ||
            has(Privilege::pg_monitor);
   }
   bool may_stop(const User& other) const {

@@ -218,7 +218,7 @@ void fill_activity(RowWriter& writer) {
                 {"application_name", session.application_name},
                 {"query", hidden_statement}});
     if (has_transaction_id(session)) writer.amend({{"backend_xid", session.backend_id}});
-    if (!reader.may_watch(session.user.id())) return;
+    if (!reader.may_watch(session.user.name)) return;
 
     writer.amend({{"backend_start", time_value(session.session_start)},
                   {"xact_start", time_value(session.transaction_start)},

@@ -54,7 +54,7 @@ void fill_statement_statistics(RowWriter& writer) {
                 {"wal_bytes", Value::of_numeric({}, writer.arena())},
                 {"remote_blks_read", counts.reads.remote_reads},
                 {"storage_blks_read", counts.reads.storage_reads}});
-    if (reader.may_watch(entry.user)) writer.amend({{"queryid", entry.query}, {"query", *entry.text}});
+    if (reader.may_watch(entry.user_name)) writer.amend({{"queryid", entry.query}, {"query", *entry.text}});
   }
 }
 

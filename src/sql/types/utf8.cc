@@ -42,6 +42,14 @@ void check_utf8(std::string_view text) {
   }
 }
 
+void replace_invalid_utf8(std::string& text) {
+  for (size_t position = 0; position < text.size();) {
+    const size_t bytes = valid_sequence_bytes(std::string_view(text).substr(position));
+    if (bytes == 0) text[position] = '?';
+    position += std::max<size_t>(bytes, 1);
+  }
+}
+
 size_t character_count(std::string_view text) {
   return text.size() - std::ranges::count_if(text, [](char byte) { return is_continuation_byte(byte); });
 }

@@ -1,13 +1,16 @@
-// Text is UTF-8. Apart from check_utf8, these functions expect it to be valid.
+// Text is UTF-8. Apart from the first two, these functions expect it to be valid.
 #pragma once
 
 #include <cstddef>
+#include <string>
 #include <string_view>
 
 namespace spillway::sql {
 
 // Fails with 22021 on a malformed sequence or a zero byte.
 void check_utf8(std::string_view text);
+// Puts a question mark in the place of each byte that check_utf8 would refuse.
+void replace_invalid_utf8(std::string& text);
 
 size_t character_count(std::string_view text);
 // The first `characters` of the text, or all of it.
