@@ -24,6 +24,11 @@ The monitor follows each transaction that it finds at the head of a queue, whoev
 kernel whether the clients of long statements are still there, which spares the lock manager any knowledge of sockets.
 With 3,000 blocked payments, `status` named the one blocker in 0.03 s, and `pg_terminate_backend` returned in 3 ms.
 
+We took it that samples would also catch waiters with a short `lock_timeout`. They do only if those try again at once. Four
+clients that waited 100 ms and then paused for half a second made no payment at all, and `status` said Healthy. So a wait
+that is given up now leaves a note of its blockers with the lock manager, and the monitor adds these notes to its sample. A
+wait that succeeds pays nothing for that.
+
 A terminated session is woken by shutting down the reading side of its socket, so it can still say why it ends. One whose
 client does not read is cut off a second later. Cancelling its task would have been shorter, but so far that happens only
 when the whole database is about to close, and a commit has never had to survive it.

@@ -99,6 +99,9 @@ class Database {
   // Walks every tree and checks every page. Fails as corrupt, naming the first damaged one.
   Result<VerifyReport> verify();
 
+  // Those since the last call, or the first thousand of them. Looks at the transactions would miss most.
+  std::vector<AbandonedWait> take_abandoned_waits();
+
   Statistics statistics() const;
   void report(MetricsVisitor& visitor) const;
 

@@ -34,4 +34,12 @@ struct LockReport {
   std::chrono::nanoseconds waited{0};
 };
 
+// A wait that a timeout or a cancellation has ended (Database::take_abandoned_waits()).
+struct AbandonedWait {
+  TransactionTag waiter{};
+  LockTarget target;
+  std::chrono::nanoseconds waited{0};
+  std::vector<TransactionTag> blockers;
+};
+
 }  // namespace spillway

@@ -1,6 +1,7 @@
 #include "base/page_reads.h"
 #include "io/real/environment.h"
 #include "io/testing/temporary_directory.h"
+#include "sql/activity/monitor.h"
 #include "sql/testing/test_engine.h"
 
 namespace spillway::sql {
@@ -30,6 +31,29 @@ TEST(Activity, AStatementThatIsNotUtf8DoesNotSpoilTheViewForOthers) {
     TestSession watcher(engine);
     EXPECT_EQ(sender("SELECT 'gr\xfc\xdf €'"), "22021");
     EXPECT_EQ(watcher("SELECT query FROM pg_stat_activity WHERE pid != pg_backend_pid()"), "SELECT 'gr?? €'");
+  });
+}
+
+TEST(Activity, ABlockerIsFoundThoughNobodyIsEverSeenWaitingForIt) {
+  with_engine([](TestEngine& engine) {
+    TestSession holder(engine);
+    holder.must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    holder.must("BEGIN; DELETE FROM t");
+    for (int attempt = 0; attempt < 5; ++attempt) {
+      TestSession payment(engine);
+      payment.must("SET lock_timeout = 2");
+      EXPECT_EQ(payment("DELETE FROM t"), "55P03");
+      ASSERT_TRUE(io::sleep_for(std::chrono::milliseconds(500)).ok());
+    }
+    const std::vector<Blocker> blockers = (*engine).monitor().findings().blockers;
+    ASSERT_EQ(blockers.size(), 1);
+    EXPECT_EQ(std::to_string(blockers[0].pid), holder("SELECT pg_backend_pid()"));
+    EXPECT_EQ(blockers[0].lock, R"(a row of "t")");
+
+    holder.must("ROLLBACK");
+    holder->become_idle();
+    ASSERT_TRUE(io::sleep_for(2 * ActivityMonitor::interval).ok());
+    EXPECT_TRUE((*engine).monitor().findings().blockers.empty());
   });
 }
 

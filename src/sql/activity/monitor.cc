@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "spillway/database.h"
 #include "sql/catalog/catalog.h"
 
 namespace spillway::sql {
@@ -25,8 +26,7 @@ std::string statement_in(const std::optional<ActivityReport>& session) {
 
 }  // namespace
 
-ActivityMonitor::ActivityMonitor(io::Environment& environment, ActivityRegistry& sessions,
-                                 const Catalog& catalog)
+ActivityMonitor::ActivityMonitor(io::Environment& environment, ActivityRegistry& sessions, Catalog& catalog)
     : sessions_(sessions), catalog_(catalog), tasks_(environment) {
   tasks_.spawn([this] {
     while (io::sleep_for(interval).ok()) look();
@@ -76,7 +76,20 @@ WaitGraph ActivityMonitor::sweep(LockFindings& findings) {
     graph.add({session.backend_id(), *locks.awaited, locks.waited}, answer.blockers);
   };
   sessions_.for_each(look_at).ignore();  // Nothing interrupts this task.
+  add_abandoned_waits(graph);
   return graph;
+}
+
+// AM1. A payment that waits for 20 ms, gives up and pauses for half a second is hardly ever seen waiting.
+void ActivityMonitor::add_abandoned_waits(WaitGraph& graph) {
+  for (const AbandonedWait& wait : catalog_.database().take_abandoned_waits()) {
+    // What it does now counts. If it blocks others itself, it is at the head of their queue.
+    const auto waiter = static_cast<int32_t>(wait.waiter);
+    if (waiter == 0 || graph.contains(waiter)) continue;
+    std::vector<int32_t> blockers;
+    for (const TransactionTag tag : wait.blockers) blockers.push_back(static_cast<int32_t>(tag));
+    graph.add({waiter, wait.target, wait.waited}, blockers);
+  }
 }
 
 void ActivityMonitor::follow_episodes(const WaitGraph& graph) {

@@ -29,7 +29,7 @@ class ActivityMonitor {
   static constexpr io::Duration interval = std::chrono::milliseconds(250);
   static constexpr io::Duration long_wait = std::chrono::seconds(1);
 
-  ActivityMonitor(io::Environment& environment, ActivityRegistry& sessions, const Catalog& catalog);
+  ActivityMonitor(io::Environment& environment, ActivityRegistry& sessions, Catalog& catalog);
 
   LockFindings findings() const;
   void report(MetricsVisitor& visitor) const;
@@ -46,13 +46,14 @@ class ActivityMonitor {
 
   void look();
   WaitGraph sweep(LockFindings& findings);
+  void add_abandoned_waits(WaitGraph& graph);
   void follow_episodes(const WaitGraph& graph);
   std::optional<io::WallTime> transaction_start_of(int32_t backend_id);
   Blocker describe_episode(Episode& episode);
   std::string name_of(const LockTarget& target) const;
 
   ActivityRegistry& sessions_;
-  const Catalog& catalog_;
+  Catalog& catalog_;
   std::map<int32_t, Episode> episodes_;
   SlowLog log_;  // Its own, so that slow statements cannot crowd out their cause.
   mutable std::mutex mutex_;

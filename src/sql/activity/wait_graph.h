@@ -29,6 +29,9 @@ class WaitGraph {
   };
 
   void add(const Waiter& waiter, std::span<const int32_t> blockers);
+  bool contains(int32_t backend_id) const {
+    return waiters_.contains(backend_id) || blocked_by_.contains(backend_id);
+  }
 
   // The root with the most waiters comes first. A waiter with several roots counts for the first in `order`
   // alone, so the work is linear even if thousands wait for hundreds.

@@ -69,6 +69,10 @@ Result<VerifyReport> Database::verify() {
                       .entries = summary.entries};
 }
 
+std::vector<AbandonedWait> Database::take_abandoned_waits() {
+  return parts_->engine->locks().take_abandoned_waits();
+}
+
 Statistics Database::statistics() const {
   const pool::PoolStatistics pool = parts_->pool->statistics();
   const Lsn checkpoint = parts_->backend->checkpoint();

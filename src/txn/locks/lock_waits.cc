@@ -7,12 +7,27 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "base/memory_account.h"
 
 namespace spillway::txn {
 namespace {
 
 // The holder may change, so a loan is renewed. That is done ever more seldom, since thousands may be waiting.
 constexpr int wait_growth_between_loans = 8;
+
+// Nobody need ever take them.
+constexpr size_t max_abandoned_waits = 1000;
+constexpr size_t max_blockers_of_an_abandoned_wait = 16;
+
+// Lockers outlive their users (S1).
+std::vector<TransactionTag> tags_of(const std::vector<Locker*>& lockers) {
+  std::vector<TransactionTag> tags;
+  tags.reserve(lockers.size());
+  for (const Locker* locker : lockers) tags.push_back(locker->tag);
+  std::ranges::sort(tags);
+  tags.erase(std::unique(tags.begin(), tags.end()), tags.end());
+  return tags;
+}
 
 // Those that a request waits for, and those that they wait for in turn. The caller holds the graph's latch.
 absl::flat_hash_set<Locker*> all_in_the_way(const ListBlockers& list_blockers) {
@@ -45,9 +60,15 @@ Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::Functio
   while (true) {
     locker.wakeup.reset();
     if (try_take()) return {};
-    RETURN_IF_ERROR(interrupt.check());
+    Status patience = interrupt.check();
     const io::Instant now = io::now();
-    if (now >= lock_deadline) return error(Code::lock_unavailable, "timed out waiting for a lock");
+    if (patience.ok() && now >= lock_deadline) {
+      patience = error(Code::lock_unavailable, "timed out waiting for a lock");
+    }
+    if (!patience.ok()) {
+      note_abandoned(locker, now - start, list_blockers);
+      return patience;
+    }
     if (now >= join_time) {
       locker.waiting_since = start;
       RETURN_IF_ERROR(join_graph(locker, list_blockers));
@@ -103,12 +124,23 @@ std::vector<TransactionTag> LockWaits::blockers_of(const Locker& locker) {
     const std::lock_guard guard(graph_latch_);
     if (locker.long_wait != nullptr) (*locker.long_wait)(blockers);
   }
-  std::vector<TransactionTag> tags;
-  tags.reserve(blockers.size());
-  for (const Locker* blocker : blockers) tags.push_back(blocker->tag);  // Lockers outlive their users (S1).
-  std::ranges::sort(tags);
-  tags.erase(std::unique(tags.begin(), tags.end()), tags.end());
-  return tags;
+  return tags_of(blockers);
+}
+
+void LockWaits::note_abandoned(const Locker& locker, io::Duration waited, const ListBlockers& list_blockers) {
+  const ChargedTo nobody(nullptr);  // The note outlives the client.
+  std::vector<Locker*> blockers;
+  list_blockers(blockers);
+  if (blockers.empty()) return;
+  blockers.resize(std::min(blockers.size(), max_blockers_of_an_abandoned_wait));
+  AbandonedWait wait{locker.tag, locker.wanted, waited, tags_of(blockers)};
+  const std::lock_guard guard(abandoned_latch_);
+  if (abandoned_.size() < max_abandoned_waits) abandoned_.push_back(std::move(wait));
+}
+
+std::vector<AbandonedWait> LockWaits::take_abandoned() {
+  const std::lock_guard guard(abandoned_latch_);
+  return std::exchange(abandoned_, {});
 }
 
 void LockWaits::report(MetricsVisitor& visitor) const {

@@ -31,6 +31,8 @@ class LockWaits {
   // Both see only long waits.
   void describe_wait(const Locker& locker, LockReport& report);
   std::vector<TransactionTag> blockers_of(const Locker& locker);
+  // These may have been of any length.
+  std::vector<AbandonedWait> take_abandoned();
 
   void report(MetricsVisitor& visitor) const;
 
@@ -38,8 +40,11 @@ class LockWaits {
   Status join_graph(Locker& locker, const ListBlockers& list_blockers);
   void lend_priority(const ListBlockers& list_blockers, io::Instant until);
   void leave_graph(Locker& locker);
+  void note_abandoned(const Locker& locker, io::Duration waited, const ListBlockers& list_blockers);
 
   Latch graph_latch_;
+  Latch abandoned_latch_;
+  std::vector<AbandonedWait> abandoned_;
   Histogram wait_time_;
   Counter deadlocks_;
 };
