@@ -36,8 +36,7 @@ class RowLocker {
     return {name, engine_.locks().releases(name), tree.spilled_locks().version()};
   }
   // On failure, the caller releases what the locker has gained.
-  Status lock(
-      Tree& tree, Bytes stored_key, const RowWatch& watch, LockWait wait, GetReady get_ready = [] {});
+  Status lock(Tree& tree, Bytes stored_key, const RowWatch& watch, LockWait wait, GetReady get_ready = [] {});
   // With the row locked: false if what was read of it since the watch began is still the latest.
   // Whoever changes a row releases its lock afterwards, and the watch would have seen that.
   bool may_have_changed(Tree& tree, const RowWatch& watch) {
