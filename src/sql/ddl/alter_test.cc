@@ -41,10 +41,16 @@ TEST(Alter, AnOlderSnapshotSeesNullsInColumnsThatHaveSinceBecomeNotNull) {
     sql.must(
         "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE INDEX ON t (n); INSERT INTO t VALUES (1, 1), (2, "
         "NULL)");
+    sql.must(
+        "CREATE TABLE full_row (a int, b int, c text, d numeric); INSERT INTO full_row VALUES (1, 1, '1', "
+        "1)");
     report.must("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
     sql.must("DELETE FROM t");
     sql.must("ALTER TABLE t ALTER n SET NOT NULL, ADD memo text NOT NULL, ADD amount numeric NOT NULL");
-    EXPECT_EQ(report("SELECT id, memo IS NULL, amount IS NULL FROM t"), "1|t|t;2|t|t");
+    // Those places of the row must not keep what the statement before has left there.
+    EXPECT_EQ(report("SELECT * FROM full_row"), "1|1|1|1");
+    EXPECT_EQ(report("SELECT * FROM t"), "1|1|NULL|NULL;2|NULL|NULL|NULL");
+    EXPECT_EQ(report("SELECT count(memo), count(amount) FROM t"), "0|0");
     EXPECT_EQ(report("SELECT id FROM t ORDER BY n NULLS FIRST LIMIT 1"), "2");
     EXPECT_EQ(sql("INSERT INTO t VALUES (3, 3, NULL, 3)"), "23502");
   });
