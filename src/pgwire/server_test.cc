@@ -24,7 +24,11 @@ TEST(Server, AStandbyEndsItsSessionsAndTurnsClientsAwayUntilItLeadsAgain) {
     server.server->stand_by();
     EXPECT_TRUE(writer.replies().ends_with("closed"));
     // If the writer's worker ran first, the waiter has got the row and one last answer.
-    EXPECT_TRUE(waiter.replies().ends_with("closed") || waiter.replies().ends_with("closed"));
+    const std::string last_words = waiter.replies();
+    if (!last_words.ends_with("closed")) {
+      EXPECT_EQ(last_words, "C(BEGIN) C(INSERT 0 1) Z(T)");
+      EXPECT_TRUE(waiter.replies().ends_with("closed"));
+    }
     EXPECT_EQ(server.connect().log_in(), "E(FATAL 57P03) closed");
 
     server.server->lead(*server.engine);
