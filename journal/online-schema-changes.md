@@ -53,6 +53,13 @@ An attempt to break all this found four more ways in which a change could stop p
 - 1,000 sessions with the same ALTER TABLE each searched the whole queue from each of its members, and that payment waited 8.5 s. A
   request that holds nothing, with nobody behind it who does, now does not search.
 
+The limit on the last round at first rose by a sixteenth after each attempt. The simulation then showed a rewrite of 240 rows that had not
+ended after 5 s. The lock always comes just after somebody's commit, so the last round always has something to write, and on a nearly full log
+that took 100 to 400 ms. Five attempts in a row held the writers up in vain, and the limit would have needed about thirty. The first answer was a
+timeout in the simulation's client, which only hid this. Now the limit doubles, and the client has no timeout. Never letting go was tried
+too. Of 1,937 changes in runs with an outage, 38 took over a second with the old rule, 35 with doubling and 27 without letting go, which is
+too little gain for an unbounded wait behind a large commit.
+
 ## What it costs, and a wrong guess
 
 These are from `bench/working_day/run` at scale 2048, with 10,000 payments a second, on a machine with a load of 65 on 32 cores. They

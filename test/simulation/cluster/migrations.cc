@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 constexpr uint64_t entry_ids = 240;
 // A change may meet a row that breaks its constraint, and a write may meet the constraint.
 constexpr std::string_view broken_constraint = "23";
-constexpr std::string_view timed_out = "57014";
 
 // Each can be repeated, since a client often does not learn whether it has happened.
 constexpr std::string_view changes[] = {
@@ -76,12 +75,11 @@ Status SqlClients::create_entries(Session& session) {
 
 void SqlClients::migrate_now_and_then() {
   Session session{io::Random(machine_.random())};
-  Session auditor{io::Random(machine_.random())};
   while (io::sleep_for(session.random.between(500ms, 4s)).ok() && !is_closed_) {
     Status outcome = migrate(session);
     ++tally_[outcome.ok() ? "schema changes" : "errors in schema changes"];
     if (!outcome.ok() && session.connection) run(session, "ROLLBACK").status().ignore();
-    audit_entries(auditor).ignore();
+    audit_entries(session).ignore();
   }
 }
 
@@ -89,14 +87,10 @@ Status SqlClients::migrate(Session& session) {
   io::Random& random = session.random;
   is_migrating_.set();
   const absl::Cleanup end = [this] { is_migrating_.reset(); };
-  // A change gives way to slow writers for as long as they take, so it is answered in time only if it says
-  // so. While the log is full, though, it must be refused without that.
-  const int timeout_ms = setup_.outage == Outage::all_flushers ? 0 : 1000;
   const std::string statements =
-      fmt::format("SET statement_timeout = {}; SET default_transaction_isolation = '{}'; BEGIN; {}; {}",
-                  timeout_ms, any_level(random), changes[random.below(std::size(changes))],
-                  random.chance(0.1) ? "ROLLBACK" : "COMMIT");
-  return run(session, statements, /*only_reads=*/false, {broken_constraint, timed_out}).status();
+      fmt::format("SET default_transaction_isolation = '{}'; BEGIN; {}; {}", any_level(random),
+                  changes[random.below(std::size(changes))], random.chance(0.1) ? "ROLLBACK" : "COMMIT");
+  return run(session, statements, /*only_reads=*/false, broken_constraint).status();
 }
 
 void SqlClients::write_during_migrations() {
@@ -113,7 +107,7 @@ void SqlClients::write_during_migrations() {
 Status SqlClients::write_entries(Session& session) {
   io::Random& random = session.random;
   const std::string begun = fmt::format("BEGIN ISOLATION LEVEL {}; {}", any_level(random), any_write(random));
-  RETURN_IF_ERROR(run(session, begun, /*only_reads=*/false, {broken_constraint}).status());
+  RETURN_IF_ERROR(run(session, begun, /*only_reads=*/false, broken_constraint).status());
   if (random.chance(0.05)) RETURN_IF_ERROR(io::sleep_for(random.between(0ms, 150ms)));
   return run(session, "COMMIT").status();
 }

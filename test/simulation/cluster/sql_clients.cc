@@ -78,7 +78,7 @@ Status SqlClients::connect(Session& session) {
 
 // Fails as outcome_unknown unless the server has said what became of the statements.
 Result<std::string> SqlClients::run(Session& session, const std::string& statements, bool only_reads,
-                                    std::initializer_list<std::string_view> fair_errors) {
+                                    std::string_view fair_error) {
   if (!session.connection) RETURN_IF_ERROR(connect(session));
   const bool must_be_served = bank_.must_keep_serving() && session.was_answered;
   session.connection->send(pgwire::query_message(statements));
@@ -88,10 +88,8 @@ Result<std::string> SqlClients::run(Session& session, const std::string& stateme
   session.was_answered = is_connected && (session.was_answered || bank_.must_keep_serving());
   if (is_connected && !has(replies, "E(")) return replies;
 
-  for (const std::string_view code : fair_errors) {
-    if (is_connected && has(replies, fmt::format("E(ERROR {}", code)))
-      return Status(Code::unavailable, replies);
-  }
+  if (is_connected && has(replies, fmt::format("E(ERROR {}", fair_error)))
+    return Status(Code::unavailable, replies);
 
   const bool is_due_to_rival =
       has(replies, "E(ERROR 40") || (has(replies, "E(ERROR 72000") && setup_.has_short_history());

@@ -34,7 +34,7 @@ class SqlClients {
   void work();
   Status connect(Session& session);
   Result<std::string> run(Session& session, const std::string& statements, bool only_reads = false,
-                          std::initializer_list<std::string_view> fair_errors = {});
+                          std::string_view fair_error = "none");
   // The query gives the id, the writer and the balance of `count` wallets. `reader` is nobody if it only
   // reads.
   Result<Balances> read(Session& session, TransactionNumber reader, const std::string& query, size_t count);

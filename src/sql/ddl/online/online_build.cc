@@ -25,16 +25,16 @@ constexpr size_t samples_of_a_range = 8;
 constexpr uint64_t entries_worth_helpers = 256;
 constexpr io::Duration pause_between_steps = 5ms;
 
-// How long the last round may take (OB1). If the changes come about as fast as they can be written, the
-// rounds never get that short. So that the statement ends all the same, each setback makes it a little more
-// lenient.
+// How short the rounds must be before the table is locked. If the changes come about as fast as they can be
+// written, they never get that short. So that the statement ends all the same, each setback makes it a little
+// more lenient.
 class Patience {
  public:
-  io::Duration for_last_round() const { return limit_; }
+  io::Duration for_a_round() const { return limit_; }
   void note_setback() { limit_ = limit_.load() + limit_.load() / 16; }
 
  private:
-  std::atomic<io::Duration> limit_{60ms};
+  std::atomic<io::Duration> limit_{30ms};
 };
 
 class OnlineBuild {
@@ -127,12 +127,15 @@ class OnlineBuild {
     uint64_t hold = ++holds_;
     hold_ = hold;
     next_round_.wake();
-    const Status waited = is_over_.wait(io::after(patience_.for_last_round()));
+    const io::Duration limit = std::max(next_hold_limit_, 2 * patience_.for_a_round());
+    const Status waited = is_over_.wait(io::after(limit));
     require(waited.is(Code::timed_out) ? Status() : waited);
     is_ready_.reset();
     if (!hold_.compare_exchange_strong(hold, not_held)) return true;
     helpers_.rethrow_failure();  // It may have set the event that has just been reset.
-    patience_.note_setback();
+    // The last round always has the commits of those for whom the lock waited. If the log is slow, or they
+    // write much, then it is too long every time, and each attempt holds the writers up in vain (OB1).
+    next_hold_limit_ = 2 * limit;
     progress_.phase = BuildPhase::catching_up;
     return false;
   }
@@ -184,7 +187,7 @@ class OnlineBuild {
       if (hold != not_held && !is_busy && hold_.compare_exchange_strong(hold, finished))
         return is_over_.set();
 
-      const bool is_short = time <= patience_.for_last_round() / 2;
+      const bool is_short = time <= patience_.for_a_round();
       if (is_short && !is_busy) is_ready_.set();
       if (!is_short && !is_busy && time >= previous) patience_.note_setback();
       previous = time;
@@ -264,6 +267,7 @@ class OnlineBuild {
   std::vector<ChangeRecorder> recorders_;
 
   Patience patience_;
+  io::Duration next_hold_limit_{};
   uint64_t holds_ = 0;
   // A round is the last if this had the same number before it and after it (OB2).
   std::atomic<uint64_t> hold_ = not_held;

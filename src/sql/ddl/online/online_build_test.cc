@@ -256,6 +256,26 @@ TEST_F(HeldBuild, ACancelledBuildLeavesNoPagesAndNoLock) {
          });
 }
 
+// The rounds are short while the writer's transaction is open. The lock comes just after its commit, whose
+// row then takes far longer to check than the first hold lasts.
+TEST(OnlineBuild, ItEndsAfterAFewAttemptsAlthoughEveryLastRoundIsSlow) {
+  with_engine([](TestEngine& engine) {
+    TestSession ddl(engine);
+    ddl.must("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)");
+    bool is_over = false;
+    const auto write = [&] {
+      TestSession writer(engine);
+      while (!is_over) writer.must("UPDATE t SET v = v + 1; SELECT pg_sleep(0.9)");
+    };
+    io::TaskGroup tasks(engine.environment());
+    tasks.spawn(write, io::StackSize::large);
+    ddl.must("SET statement_timeout = '12s'");
+    EXPECT_EQ(ddl("ALTER TABLE t ADD CHECK (pg_sleep(v * 0 + 0.2) IS NOT NULL)"), "ALTER TABLE");
+    is_over = true;
+    tasks.join();
+  });
+}
+
 TEST(OnlineBuild, AReportThatBeganEarlierNeitherHoldsUpAnIndexNorUsesIt) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
