@@ -16,7 +16,7 @@ _TIME_TO_NOTICE_S = 8  # Twice what the nodes take to give a silent peer up.
 _TIME_TO_REPLACE_A_STORE_S = 60  # docs/repair.md
 
 
-def _within(seconds, condition, pause_s=0.01):
+def within(seconds, condition, pause_s=0.01):
     deadline = time.monotonic() + seconds
     while not (outcome := condition()) and time.monotonic() < deadline:
         time.sleep(pause_s)
@@ -63,7 +63,7 @@ class CrossedFaults(FurtherFaults):
         with ThreadPoolExecutor() as thread:
             with slowed(*servers, megabits=8):
                 start, taking = time.monotonic(), thread.submit(rig.operate, "backup", "--to", f"{place}/slow")
-                _within(30, lambda: list(servers[0].directory.glob("slow/pages-*")))
+                within(30, lambda: list(servers[0].directory.glob("slow/pages-*")))
                 for _ in range(self._random.randint(1, 2)):
                     with self.replace_storage():
                         self._note("the backup has ended" if taking.done() else "the backup is still under way")
@@ -83,7 +83,7 @@ class CrossedFaults(FurtherFaults):
         old, new = self._some(rig.storage, at_most=1)[0], rig.add_keeper()
         with slowed(new, megabits=self._random.choice([2, 40, 100])):
             new.start()
-            if not (order := _within(60, lambda: self._order_and_leave(old, new), pause_s=1)):
+            if not (order := within(60, lambda: self._order_and_leave(old, new), pause_s=1)):
                 self._trial.fail("not replaced", f"no order to replace {old.name} was taken")
                 yield
                 return
@@ -132,7 +132,7 @@ class CrossedFaults(FurtherFaults):
     @contextmanager
     def demand_health(self):
         """No fault. Under load, every refill, repair and order must come to its end."""
-        if not _within(120, lambda: self._status().get("health") == "healthy", pause_s=0.5):
+        if not within(120, lambda: self._status().get("health") == "healthy", pause_s=0.5):
             self._trial.fail("never healthy", self._rig.operate("status").stdout)
         yield
 
@@ -141,7 +141,7 @@ class CrossedFaults(FurtherFaults):
         """The primary's link is slow meanwhile, or the work would be over before it is seen."""
         primary = self._primary()
         with slowed(primary, megabits=200):
-            is_under_way = _within(10, lambda: primary.metrics(timeout_s=0.5).get(gauge))
+            is_under_way = within(10, lambda: primary.metrics(timeout_s=0.5).get(gauge))
             name, strike = self._random.choice([
                 ("killed", lambda: killed(primary)), ("frozen", lambda: frozen(primary)), ("cut off", lambda: cut_off(self._rig, primary)),
                 ("killed with all memory nodes", lambda: killed(primary, *self._rig.memory)), ("all killed", self.kill_everything)])

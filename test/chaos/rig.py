@@ -137,9 +137,9 @@ class Rig:
     def command_line(self, command, *arguments):
         return [self.spillway, command, "--config", self._config, *arguments]
 
-    def start_backup_servers(self):
+    def start_backup_servers(self, count=2):
         """Returns them, and the place that names them all. Retire them before asking whether the cluster is whole."""
-        servers = [self._new_node("backup") for _ in range(2)]
+        servers = [self._new_node("backup") for _ in range(count)]
         for node in servers:
             node.directory = self._config.parent / node.name
             node.command = self.command_line("backup-server", "--listen", f"{node.address}:{NODE_PORT}", "--dir", node.directory, "--workers=2",

@@ -6,13 +6,15 @@ import random
 import re
 import time
 
-from . import accounts, cargo, clients, dialogues, lists, recorder, savings, users
+from . import accounts, cargo, clients, daybook, dialogues, lists, migrations, recorder, savings, stocktaking, users
 from .checker import Violation, check, check_reads_alone
 from .connection import Connection, Lost, Refused
 from .history import ACKNOWLEDGED, Transaction, read_history
 from .ledger import Ledger
 
-WORKLOADS = {"accounts": accounts, "cargo": cargo, "savings": savings, "users": users}  # They can run beside the lists and the payments.
+# They can run beside the lists and the payments. The last one alters the tables of those before it.
+WORKLOADS = {"accounts": accounts, "cargo": cargo, "savings": savings, "users": users,
+             "daybook": daybook, "stocktaking": stocktaking, "migrations": migrations}
 _CRASH = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called).*", re.IGNORECASE)
 
 
@@ -21,7 +23,7 @@ class Trial:
         self.directory, self.violations, self.history = directory, [], []
         self.ledger = Ledger(dsns, scale, directory)
         self._dsns, self._record, self._backups = dsns, directory / "history.jsonl", []
-        self._workloads = {name: collections.Counter() for name in workloads}  # With the outcomes of each.
+        self._workloads = {name: collections.Counter() for name in WORKLOADS if name in workloads}  # With the outcomes of each.
         self._backup_audits = collections.defaultdict(list)
 
     def load(self):
