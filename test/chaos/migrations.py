@@ -2,7 +2,7 @@
 
 Each table has two lists in `migration`. A build replaces the table's index with one that is named after its element, and a rewrite
 appends its element to a column of every row. So checker.py can judge their fates, and the other clients' records show whether a
-rewrite has lost a write. An audit compares the index with its table."""
+rewrite has lost a write. Audits compare the index with its table, and so does each build before it replaces one."""
 import dataclasses
 
 from . import checker
@@ -14,11 +14,13 @@ class Table:
     name: str
     indexed: str = None  # A number that the clients change or insert, and with which no other index begins.
     key: str = "id"
+    weight: int = 4  # The large ones take long, and are drawn less often.
 
 
 # The last ones exist only with their workloads.
-_TABLES = [Table("list_0"), Table("list_1"), Table("wallet", "balance"), Table("merchant", "balance"), Table("payment", "amount", "wallet, id"),
-           Table("entry", "amount", "number"), Table("stock"), Table("account"), Table("savings")]
+_TABLES = [Table("list_0"), Table("list_1"), Table("wallet", "balance"), Table("merchant", "balance"),
+           Table("payment", "amount", "wallet, id", weight=1), Table("entry", "amount", "number"), Table("stock", weight=1),
+           Table("account"), Table("savings")]
 _LONGEST_LIST = 12  # Every row carries the list of rewrites. Beyond this length they leave it as it is.
 
 
@@ -38,7 +40,7 @@ def _index_name(table, builds):
 
 def _draw(dialogue, is_indexed=False):
     ids = [int(id) for id, in dialogue.ask("SELECT id FROM migration")]
-    return dialogue.random.choice([id for id in ids if _TABLES[id].indexed or not is_indexed])
+    return dialogue.random.choice([id for id in ids if _TABLES[id].indexed or not is_indexed for _ in range(_TABLES[id].weight)])
 
 
 def _begin(dialogue, id):
@@ -52,11 +54,21 @@ def _commit(dialogue):
         dialogue.commit()
 
 
+def _compare_index(ask, table, builds):
+    """In one statement, and so in one snapshot."""
+    digest = f"count(*)::text || ' ' || coalesce(sum({table.indexed} % 9973 * ({table.key.split(',')[0]} % 9967)), 0)::text"
+    by_table = f"SELECT {digest} FROM {table.name}"
+    by_index = f"{by_table} WHERE {table.indexed} > -1000000000"
+    plan = " ".join(line for line, in ask(f"EXPLAIN {by_index}"))
+    (in_table, in_index), = ask(f"SELECT ({by_table}), ({by_index})")
+    return ["views", table.name, {"table": in_table, "index": in_index, "is_read_by_index": f" {_index_name(table, builds)} " in plan}]
+
+
 def build_index(dialogue):
     id = _draw(dialogue, is_indexed=True)
     table, (builds, _) = _TABLES[id], _begin(dialogue, id)
     kind, columns = dialogue.random.choice([("", table.indexed), ("", f"{table.indexed} DESC"), ("UNIQUE", f"{table.indexed}, {table.key}")])
-    dialogue.steps.append(["append", 2 * id, dialogue.token])
+    dialogue.steps += [_compare_index(dialogue.ask, table, builds), ["append", 2 * id, dialogue.token]]
     dialogue.ask(f"UPDATE migration SET builds = builds || ' {dialogue.token}' WHERE id = {id}",
                  f"CREATE {kind} INDEX {_index_name(table, str(dialogue.token))} ON {table.name} ({columns})",
                  f"DROP INDEX {_index_name(table, builds)}")
@@ -89,13 +101,7 @@ def _look(ask, id):
     steps = [["read", 2 * id, builds], ["read", 2 * id + 1, rewrites]]
     if groups:
         steps.append(["read", 2 * id + 1, common_list(groups, groups[0][1])])
-    if table.indexed:
-        key = table.key.split(",")[0]
-        by_table = f"SELECT count(*), sum({table.indexed}), sum({table.indexed} % 9973 * ({key} % 9967)) FROM {table.name}"
-        by_index = f"{by_table} WHERE {table.indexed} > -1000000000"
-        plan = " ".join(line for line, in ask(f"EXPLAIN {by_index}"))
-        steps.append(["views", id, {"table": ask(by_table), "index": ask(by_index), "is_read_by_index": f" {_index_name(table, builds)} " in plan}])
-    return steps
+    return steps + [_compare_index(ask, table, builds)] if table.indexed else steps
 
 
 def audit(dialogue):

@@ -1,5 +1,5 @@
-"""The checks of the accounts and the users, on records made by hand."""
-from . import accounts, users
+"""The checks of the workloads, on records made by hand."""
+from . import accounts, daybook, migrations, users
 from .history import ACKNOWLEDGED, REFUSED, UNKNOWN
 from .test_checker import during
 
@@ -51,3 +51,21 @@ def test_a_dropped_user_is_gone_and_any_other_stays():
     assert not found(["ann"]) and not found([], *dropped, ["served", False])
     assert found([]) == found(["ann"], *dropped) == {"acknowledged but lost"}
     assert found([], *dropped, ["served", True]) == {"served after revocation"}
+
+
+def test_a_build_has_the_fate_that_its_client_was_told_and_its_index_agrees_with_its_table():
+    def found(builds, *steps, **views):
+        final = [["read", 0, builds], ["views", "wallet", {"table": "a", "index": "a", "is_read_by_index": True} | views]]
+        return {violation.kind for violation in migrations.check([during(0, 1, ["append", 0, 7], *steps)], final)}
+
+    assert not found(" 7")
+    assert found("") == {"acknowledged but lost"} and found(" 7", is_read_by_index=False) == {"half applied"}
+    assert found(" 7", index="b") == found(" 7", ["views", "wallet", {"table": "a", "index": "b"}]) == {"views disagree"}
+
+
+def test_an_old_snapshot_of_the_daybook_neither_grows_nor_has_half_a_transaction():
+    def found(*steps):
+        return {violation.kind for violation in daybook.check([during(0, 1, *steps)], {"entries": {}, "audit": []})}
+
+    assert not found(["last", "8"], ["entries", 8], ["last", "8"])
+    assert found(["last", "8"], ["last", "16"]) == found(["entries", 7]) == {"impossible snapshot"}
