@@ -96,7 +96,8 @@ class Database {
   // Nodes without a log at these addresses do not join. It replaces the earlier list.
   void bar_page_stores(std::vector<io::Address> stores);
 
-  // Walks every tree and checks every page. Fails as corrupt, naming the first damaged one.
+  // Walks every tree and checks every page. Fails as corrupt, naming the first damaged one. A primary
+  // that has been deposed gives no verdict.
   Result<VerifyReport> verify();
 
   // Those since the last call, or the first thousand of them. Looks at the transactions would miss most.

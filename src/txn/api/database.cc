@@ -1,6 +1,7 @@
 #include "spillway/database.h"
 
 #include "txn/api/database_parts.h"
+#include "txn/engine/gate.h"
 
 namespace spillway {
 
@@ -63,7 +64,13 @@ void Database::bar_page_stores(std::vector<io::Address> stores) {
 void Database::cancel_page_store_drain(const io::Address& store) { parts_->backend->cancel_drain(store); }
 
 Result<VerifyReport> Database::verify() {
-  ASSIGN_OR_RETURN(const btree::TreeSummary summary, parts_->engine->forest().verify(io::no_deadline));
+  const Result<btree::TreeSummary> found = parts_->engine->forest().verify(io::no_deadline);
+  // A primary that was frozen and deposed during the walk finds pages that its successor has changed. So only
+  // one that still leads may call anything damaged (R6).
+  const Status leads = txn::Gate(*parts_->engine, Confirmation::automatic).confirm();
+  if (leads.is(Code::fenced) || (!leads.ok() && !found.ok()))
+    return leads.with_context("the check of the trees was broken off, so run it again");
+  ASSIGN_OR_RETURN(const btree::TreeSummary summary, found);
   return VerifyReport{.trees = parts_->engine->catalog().size(),
                       .pages = summary.leaves + summary.inner_nodes,
                       .entries = summary.entries};

@@ -149,5 +149,14 @@ TEST_F(EarlyRelease, ADeposedPrimaryAnswersNoRead) {
   });
 }
 
+TEST_F(EarlyRelease, ADeposedPrimaryGivesNoVerdictOnTheTrees) {
+  tell([&] {
+    commit_rows({{"a", "1"}});
+    database().crash();
+    EXPECT_CODE(database()->verify(), Code::fenced);
+    database().recover();
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn
