@@ -94,9 +94,8 @@ def test_status_the_page_the_metrics_and_the_log_name_who_blocks_while_it_lasts(
         holder.execute("ROLLBACK")
         assert [payment.result() for payment in payments] == [None] * 3
     eventually(lambda: cluster.run("status").stdout.startswith("Healthy"))
-    log = cluster.logs()
+    log = eventually(lambda: f"session {pid} no longer blocks others" in (written := cluster.logs()) and written)
     assert re.search(rf"lock wait: Session {pid} .* UPDATE wallets SET secret = \$1 WHERE id = \$2", log)
-    assert f"session {pid} no longer blocks others" in log
     assert len(re.findall(r"slow statement .* UPDATE wallets SET secret = \$1", log)) >= 1
     assert "987654321" not in log and "876543219" not in log
 

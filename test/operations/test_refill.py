@@ -30,6 +30,16 @@ def wait_until_healthy(cluster):
     eventually(lambda: cluster.status()["health"] == "healthy")
 
 
+def load_and_settle(cluster):
+    """A COPY stages its rows in pages of their own, which are freed a moment after it has committed. Until then the nodes
+    hold up to twice the table, and nobody would refill that half. What they hold says nothing while they lag behind."""
+    load_cold_table(cluster, ROWS)
+    table_bytes = ROWS * 1024 + 30 * PAGE_BYTES
+    eventually(lambda: cluster.counters()["data_bytes"] < table_bytes)
+    wait_until_healthy(cluster)
+    eventually(lambda: total(cluster, "memory", "memory_held_bytes") < table_bytes)
+
+
 def restart_memory_nodes(cluster):
     for node in cluster.nodes("memory"):
         cluster.kill(node["name"])
@@ -52,9 +62,8 @@ def test_adding_and_draining_return_under_load_when_the_data_exceeds_the_remote_
 
 def test_the_cluster_is_healthy_only_once_the_stores_have_refilled_the_memory_nodes(start_cluster):
     cluster = start_cluster(memory_nodes=2, local_cache="16MiB")
-    load_cold_table(cluster, ROWS)
+    load_and_settle(cluster)
     pages = ROWS * 1000 // PAGE_BYTES
-    wait_until_healthy(cluster)
     stores = [node["name"] for node in cluster.nodes("storage")]
 
     for node in cluster.nodes("memory"):
@@ -71,11 +80,7 @@ def test_the_cluster_is_healthy_only_once_the_stores_have_refilled_the_memory_no
 
 def test_status_counts_the_pages_that_a_stalled_refill_has_left(start_cluster):
     cluster = start_cluster(memory_nodes=2, local_cache="4MiB")
-    load_cold_table(cluster, ROWS)
-    # A COPY stages its rows in pages of their own, which are freed a moment after it has committed. Until then the
-    # nodes hold up to twice the table, and nobody would refill that half.
-    eventually(lambda: total(cluster, "memory", "memory_held_bytes") < ROWS * 1024 + 30 * PAGE_BYTES)
-    wait_until_healthy(cluster)
+    load_and_settle(cluster)
     lost = cluster.node("memory-0")["held_bytes"] // PAGE_BYTES
     stores = [node["name"] for node in cluster.nodes("storage")]
     try:

@@ -212,6 +212,20 @@ TEST_F(Locks, NewcomersPassAnExclusiveRequestThatWaitsForAnIdleHolder) {
   EXPECT_TRUE(is_granted);
 }
 
+TEST_F(Locks, WhileTheTreeIsClosedNewcomersQueueButTheRequestsBlockersDoNot) {
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(carol_.lock_tree(TreeMode::read));
+    others.spawn([&] { EXPECT_OK(bob_.lock_tree(TreeMode::exclusive)); });
+    let_others_run();
+    ASSERT_OK(alice_.lock_tree(TreeMode::read));
+    carol_.release();  // All who were there at first have left, so it closes the tree.
+    ASSERT_OK(io::sleep_for(10ms));
+    EXPECT_CODE(carol_.lock_tree(TreeMode::read, LockWait::no_wait), Code::lock_unavailable);
+    EXPECT_OK(alice_.lock_row(1, LockWait::no_wait));
+    alice_.release();
+  });
+}
+
 // Clients that hold the tree for `hold` each, again and again, so that it is never free.
 class Traffic {
  public:
