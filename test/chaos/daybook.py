@@ -20,14 +20,14 @@ _LAST = "SELECT coalesce(max(number), 0) FROM daybook"
 
 
 def create_tables(connection):
-    connection.run(["CREATE TABLE daybook (number bigserial PRIMARY KEY, token bigint NOT NULL, memo text NOT NULL)",
+    """The rows are small, so that a leaf takes enough inserts for a reader to remember its past."""
+    connection.run(["CREATE TABLE daybook (number bigserial PRIMARY KEY, token bigint NOT NULL)",
                     "CREATE INDEX ON daybook (token)"])
 
 
 def post(dialogue):
     dialogue.steps.append(["transfer", dialogue.token, _LINES])
-    numbers = dialogue.ask("BEGIN", f"INSERT INTO daybook (token, memo) SELECT {dialogue.token}, repeat('d', 150) "
-                                    f"FROM generate_series(1, {_LINES}) RETURNING number")
+    numbers = dialogue.ask("BEGIN", f"INSERT INTO daybook (token) SELECT {dialogue.token} FROM generate_series(1, {_LINES}) RETURNING number")
     dialogue.steps.append(["numbers", [int(number) for number, in numbers]])
     if dialogue.random.random() < 0.97:
         dialogue.commit()
