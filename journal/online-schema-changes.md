@@ -60,6 +60,11 @@ timeout in the simulation's client, which only hid this. Now the limit doubles, 
 too. Of 1,937 changes in runs with an outage, 38 took over a second with the old rule, 35 with doubling and 27 without letting go, which is
 too little gain for an unbounded wait behind a large commit.
 
+Doubling after every attempt was wrong too. Beside a session that updates 200,000 rows again and again, the limit reached the length of a fold
+within six of its commits, and an unrelated insert waited 1.3 s. So it does not double while a fold runs. The longest wait was then 0.14 s,
+and CREATE INDEX had not ended after 15 s (on a busy machine). Beside two such sessions it did not end under either rule. What is missing
+is a way to make bulk writers pause for a build, at the point where they have committed and hold no locks.
+
 ## What it costs, and a wrong guess
 
 These are from `bench/working_day/run` at scale 2048, with 10,000 payments a second, on a machine with a load of 65 on 32 cores. They

@@ -133,9 +133,14 @@ class OnlineBuild {
     is_ready_.reset();
     if (!hold_.compare_exchange_strong(hold, not_held)) return true;
     helpers_.rethrow_failure();  // It may have set the event that has just been reset.
-    // The last round always has the commits of those for whom the lock waited. If the log is slow, or they
-    // write much, then it is too long every time, and each attempt holds the writers up in vain (OB1).
-    next_hold_limit_ = 2 * limit;
+    // The last round always has the commits of those for whom the lock waited. If the log is slow, then it is
+    // too long every time, and each attempt holds the writers up in vain (OB1). A large commit is another
+    // matter: a few of them in a row must not make payments wait for the whole of a fold.
+    if (or_fail(feed_.is_busy())) {
+      patience_.note_setback();
+    } else {
+      next_hold_limit_ = 2 * limit;
+    }
     progress_.phase = BuildPhase::catching_up;
     return false;
   }

@@ -2,8 +2,8 @@
 // sort what it gives, while one task follows the log for what others commit meanwhile. All of that is written
 // in a first round. Each later round writes what was committed during the one before, until they are short.
 //   OB1. Nobody waits for it, except during the last round. That is given a few dozen milliseconds. If it
-//        takes longer, the table is let go, and the next attempt is given twice as long. So all the attempts
-//        that fail hold the table for less than twice as long as a last round needs.
+//        takes longer, the table is let go, and the next attempt is given twice as long. If a large commit
+//        was the cause, it is given hardly longer, since that may take seconds.
 //   OB2. The last round begins once no other transaction is writing to the table, and none can begin to. So
 //        the trees agree with the table as the transaction will commit it.
 //   OB3. Until it returns, the trees belong to nothing. A failure or a crash leaves none of their pages in
