@@ -22,8 +22,13 @@ constexpr size_t most_extents_open = 2048;
 constexpr size_t most_problems_per_store = 20;
 constexpr size_t most_differences = 1'000'000;
 
+struct Difference {
+  std::string problem;
+  bool is_certain = false;  // Two copies have one version with other contents, which no change explains.
+};
+
 // By the page, and the newest version that any of its copies had.
-using Differences = std::map<std::pair<PageId, Lsn>, std::string>;
+using Differences = std::map<std::pair<PageId, Lsn>, Difference>;
 
 class CopyComparer {
  public:
@@ -133,9 +138,11 @@ class CopyComparer {
         if (agree(copies[i].pages[slot], next.pages[slot]) || differences_.size() == most_differences)
           continue;
         const PageId id = layout_.first_page(extent) + slot;
-        differences_.try_emplace(
-            {id, std::max(copies[i].pages[slot].version, next.pages[slot].version)},
-            fmt::format("page {} differs between {} and {}", id, copies[i].store, next.store));
+        const auto [older, newer] = std::minmax(copies[i].pages[slot].version, next.pages[slot].version);
+        Difference& difference = differences_[{id, newer}];
+        if (difference.is_certain) continue;
+        difference = {fmt::format("page {} differs between {} and {}", id, copies[i].store, next.store),
+                      older == newer};
       }
     }
   }
@@ -151,12 +158,12 @@ class CopyComparer {
 };
 
 // A page that is freed between the reading of two copies is missing from one, and nothing there says since
-// when. So the extents that differ are read once more, and a difference counts only if it has lasted.
+// when. So the extents that differ are read once more, and such a difference counts only if it has lasted.
 Status confirm_differences(io::Environment& environment, ClusterId cluster,
                            const std::vector<io::Address>& keepers, const Layout& layout,
                            const Differences& suspected, ReplicaReport& report) {
   std::set<ExtentId> extents;
-  for (const auto& [page, problem] : suspected) extents.insert(layout.extent_of(page.first));
+  for (const auto& [page, difference] : suspected) extents.insert(layout.extent_of(page.first));
   ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, cluster, keepers));
   ASSIGN_OR_RETURN(StoreSurvey survey,
                    survey_stores(environment, cluster, keepers, end.durable, io::after(time_to_catch_up)));
@@ -166,10 +173,12 @@ Status confirm_differences(io::Environment& environment, ClusterId cluster,
   for (const std::string& problem : comparer.run(survey, [](const std::string&) {}).problems) {
     if (std::ranges::count(report.problems, problem) == 0) report.problems.push_back(problem);
   }
-  for (const auto& [page, problem] : comparer.differences()) {
+  for (const auto& [page, difference] : suspected) {
+    // A busy page has another version by now, so the second reading says nothing against the first.
+    const bool counts = difference.is_certain || comparer.differences().contains(page);
     // One line for each extent is enough.
-    if (suspected.contains(page) && extents.erase(layout.extent_of(page.first)) != 0)
-      report.problems.push_back(problem);
+    if (counts && extents.erase(layout.extent_of(page.first)) != 0)
+      report.problems.push_back(difference.problem);
   }
   return {};
 }

@@ -1,5 +1,6 @@
 #include "storage/backup/verify.h"
 
+#include "page/page_editor.h"
 #include "storage/store/store_loader.h"
 #include "storage/testing/backup_story.h"
 
@@ -9,6 +10,27 @@ namespace {
 ReplicaReport verify(io::Simulation& simulation, SimulatedFleet& fleet) {
   return must(verify_replicas(simulation.environment(), fleet.options(0).cluster, fleet.keepers(),
                               Layout::tiny(), [](const std::string&) {}));
+}
+
+// Gives a node a store that is up to date, and has only this page of the first extent.
+void replace_store(SimulatedFleet& fleet, size_t node, const page::Page& page) {
+  pass(1s);
+  fleet.crash(node);
+  io::Machine& machine = fleet.machine(node);
+  machine.restart();
+  for (const std::string& path : BackupStory::paths_on(machine, "/node/pages/"))
+    ASSERT_OK(machine.disk().remove(path));
+  machine.run([&] {
+    const auto loader = must(StoreLoader::create(
+        machine,
+        {.cluster = fleet.options(node).cluster, .directory = "/node/pages", .layout = Layout::tiny()}));
+    std::string image;
+    page.write_image(image);
+    EXPECT_OK(loader->add_extent(ExtentId{0}, {{{Layout::tiny().slot_of(page.id()), image}}}));
+    EXPECT_OK(loader->finish(fleet.model().end(), {}));
+  });
+  ASSERT_OK(fleet.start(node));
+  pass(2s);
 }
 
 TEST(Verify, CountsEveryCopyAndNamesDamageAndAbsence) {
@@ -53,27 +75,38 @@ TEST(Verify, FindsACopyThatPassesItsChecksumsAndIsWrong) {
   BackupStory::tell([](BackupStory& story) {
     SimulatedFleet& fleet = story.fleet();
     for (const uint64_t page : {1, 2}) story.change(PageId{page});
-    pass(1s);
-    fleet.crash(1);
-    io::Machine& machine = fleet.machine(1);
-    machine.restart();
-    for (const std::string& path : BackupStory::paths_on(machine, "/node/pages/"))
-      ASSERT_OK(machine.disk().remove(path));
-    machine.run([&] {
-      const auto loader = must(StoreLoader::create(
-          machine,
-          {.cluster = fleet.options(1).cluster, .directory = "/node/pages", .layout = Layout::tiny()}));
-      std::string image;
-      fleet.model().pages().at(PageId{1}).write_image(image);
-      EXPECT_OK(loader->add_extent(ExtentId{0}, {{{1, image}}}));
-      EXPECT_OK(loader->finish(fleet.model().end(), {}));
-    });
-    ASSERT_OK(fleet.start(1));
-    pass(2s);
+    replace_store(fleet, 1, fleet.model().pages().at(PageId{1}));
     const ReplicaReport report = verify(story.simulation(), fleet);
     ASSERT_EQ(report.problems.size(), 1);
     EXPECT_TRUE(report.problems[0].starts_with("page 2 differs")) << report.problems[0];
   });
+}
+
+TEST(Verify, FindsAWrongCopyOfAPageThatChangesDuringTheCheck) {
+  for (io::Duration delay{}; delay < 1s; delay += 100ms) {
+    BackupStory::tell([&](BackupStory& story) {
+      SimulatedFleet& fleet = story.fleet();
+      story.change(PageId{1});
+      page::Page wrong = fleet.model().pages().at(PageId{1});
+      page::PageEditor(wrong).erase(wrong.size() - 1);
+      replace_store(fleet, 1, wrong);
+
+      // The third copy comes late, which leaves time between the first reading and the second.
+      story.simulation().network().slow_down(fleet.address(2).host, {20ms, 20ms});
+      std::optional<ReplicaReport> report;
+      io::TaskGroup check(story.simulation().environment());
+      check.spawn([&] { report = verify(story.simulation(), fleet); });
+      pass(delay);
+      log::Tail& tail = fleet.writer().tail();
+      {
+        log::Tail::Reservation reservation = must(tail.reserve(page::page_bytes, io::no_deadline));
+        tail.append(reservation, fleet.model().change(PageId{1}));
+      }
+      check.join();
+      ASSERT_EQ(report.value().problems.size(), 1);
+      EXPECT_TRUE(report.value().problems[0].starts_with("page 1 differs"));
+    });
+  }
 }
 
 TEST(Verify, FindsDamageInLogThatNobodyElseWouldRead) {
