@@ -54,7 +54,8 @@ void expire_overtaken(const std::vector<CatalogEntry>& backups, const ExpiryPoli
   }
 }
 
-// Bases are found by their ids, since one that has been renamed need only be given its name back.
+// Bases are found by their ids, since one that has been renamed need only be given its name back. One that
+// has lost a label looks unfinished, but it was complete when it was chosen, and its other parts still serve.
 void keep_bases(const std::vector<CatalogEntry>& backups, std::vector<BackupFate>& fates) {
   std::vector<size_t> staying;
   for (size_t index = 0; index < backups.size(); ++index) {
@@ -64,9 +65,8 @@ void keep_bases(const std::vector<CatalogEntry>& backups, std::vector<BackupFate
     const BackupId base = backups[staying.back()].plan.base;
     staying.pop_back();
     for (size_t index = 0; index < backups.size(); ++index) {
-      if (fates[index] != BackupFate::expired || !backups[index].is_complete ||
-          backups[index].plan.id != base)
-        continue;
+      const bool is_half_removed = !backups[index].is_complete && backups[index].has_expiry_mark;
+      if (fates[index] != BackupFate::expired || is_half_removed || backups[index].plan.id != base) continue;
       fates[index] = BackupFate::kept_as_base;
       staying.push_back(index);
     }

@@ -78,6 +78,21 @@ TEST(LostServer, ABackupThatItHasBrokenPushesOutNoOther) {
   });
 }
 
+TEST(LostServer, ABaseThatLacksOneOfItsLabelsIsNotTakenForAbandoned) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(500);
+    must(story.back_up_at_rest({.location = daily("1"), .copies = 2}));
+    must(story.back_up_at_rest({.location = daily("2"), .is_incremental = true}));
+    ASSERT_OK(story.server(1).disk().remove("/srv/daily/1/label"));
+    ASSERT_OK(story.rebuild({daily("2")}));
+    story.write(10);
+    must(story.back_up_at_rest({.location = daily("3")}));
+    pass(2min);
+    must(story.tool().run([&] { return expire_backups(story.tool(), {daily(""), "", {7}}, quietly); }));
+    EXPECT_OK(story.rebuild({daily("2")}));
+  });
+}
+
 TEST(LostServer, ADamagedFileIsTakenFromTheOtherCopyAndNamedByTheCheck) {
   BackupStory::tell([](BackupStory& story) {
     story.write(500);
