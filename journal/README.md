@@ -39,6 +39,7 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 | [What does a store that was away have to copy?](repair.md) | Nothing while the log fits, and then the pages that differ |
 | [Why were repairs and refills slower than the machines?](repair-at-full-speed.md) | Rests that no commit needed, two sources at a time, and the first touch of memory |
 | [How are pages spread over many nodes?](placement.md) | In 256 shards, whose holders are a record in the log |
+| [What if two stores are lost at once?](losing-two-stores.md) | Their shards are copied from the third holder, through room that the log keeps spare |
 | [When does a standby take over?](election-and-failover.md) | When the storage nodes no longer hear a writer |
 | [How is a backup taken?](backups.md) | As page images from any time, with the redo meanwhile; a restore sorts that redo and builds each page once |
 | [What do payments feel beside a backup?](backups-beside-payments.md) | Slower syncs, if it shares the log's disk; so it slows down as the log gets busier |

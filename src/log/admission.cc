@@ -44,6 +44,13 @@ Status Admission::acquire(size_t bytes, io::Deadline deadline) {
   return slept;
 }
 
+Status Admission::acquire_spare(size_t bytes) {
+  const std::lock_guard guard(latch_);
+  RETURN_IF_ERROR(final_refusal_);
+  if (try_acquire(bytes, std::min(space_.spare_until, buffer_limit_))) return {};
+  return error(Code::overloaded, "the log has no spare room: {}", space_.cause);
+}
+
 io::Instant Admission::pay_for_granted_bytes() {
   const io::Instant now = io::now();
   paid_at_ = std::max(paid_at_, now - burst);

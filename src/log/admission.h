@@ -1,5 +1,5 @@
 // Admission decides when a commit may have log space (P4, R10). Any thread may call it.
-//   M1. The bytes that it has granted never reach beyond the limit in force when they were granted.
+//   M1. The bytes that it has granted to commits never reach beyond the limit in force at that time.
 //   M2. It grants bytes no faster than would use up the remaining room in `horizon`, in order of
 //       arrival. So it delays nobody while there is plenty, matches the flusher's pace while that is
 //       too slow, and reaches the limit within a few horizons once the flusher has stopped.
@@ -8,6 +8,8 @@
 //       behind one another's locks do not each wait afresh.
 //   M4. A large request does not wait for the log's limit to move. It fails as too_large, so that its
 //       caller comes back with smaller ones.
+//   M5. Beyond the limit for commits there may be spare room. It is only for what must be written before the
+//       checkpoint can move again, and is granted at once or not at all.
 #pragma once
 
 #include <atomic>
@@ -27,6 +29,7 @@ struct SpaceLimit {
   // What a refused client is told.
   Code code = Code::overloaded;
   std::string cause;
+  Lsn spare_until = no_lsn;  // M5.
 };
 
 class Admission {
@@ -37,6 +40,7 @@ class Admission {
   explicit Admission(Lsn start) : granted_end_(raw(start)), paid_until_(start) {}
 
   Status acquire(size_t bytes, io::Deadline deadline);
+  Status acquire_spare(size_t bytes);  // M5.
   // Gives back granted bytes that were not appended.
   void release(size_t bytes) { granted_end_.fetch_sub(bytes, std::memory_order_relaxed); }
 

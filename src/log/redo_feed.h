@@ -27,6 +27,8 @@ struct StoreProgress {
   bool is_held_by_archive = false;  // The first two stand still because the archive cannot be written.
   // Another store, which lags or is away, would like the log from here on. It is kept while there is room.
   Lsn wanted_from = max_lsn;
+  // The checkpoint may come to depend on something that has yet to be written to the log (M5).
+  bool wants_spare_room = false;
 };
 
 class RedoFeed {

@@ -44,6 +44,12 @@ Result<Tail::Reservation> Tail::reserve(size_t bytes, io::Deadline deadline) {
   return Reservation(*this, bytes);
 }
 
+Result<Tail::Reservation> Tail::reserve_spare(size_t bytes) {
+  CHECK(bytes <= max_reservation_bytes());
+  RETURN_IF_ERROR(admission_.acquire_spare(bytes));
+  return Reservation(*this, bytes);
+}
+
 Lsn Tail::append_locked(Reservation& reservation, Bytes group) {
   CHECK(reservation.tail_ == this && group.size() <= reservation.bytes_);  // R10.
   reservation.bytes_ -= group.size();

@@ -61,6 +61,8 @@ class Tail {
 
   // For committers.
   Result<Reservation> reserve(size_t bytes, io::Deadline deadline);
+  // Also when commits are refused. It is only for what lets the checkpoint move again (M5), and never waits.
+  Result<Reservation> reserve_spare(size_t bytes);
   // Returns where the group starts.
   Lsn append(Reservation& reservation, Bytes group);
   // The same, unless `allow` objects. It is given the end of the log, which stands still meanwhile.

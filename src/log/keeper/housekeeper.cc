@@ -10,6 +10,9 @@ namespace {
 constexpr uint64_t segments_ahead = 2;
 // Log that is only wanted leaves this fraction of the segments to appends, which then never wait for freeing.
 constexpr uint64_t headroom_divisor = 8;
+// Spare room (M5) is this fraction of the log, but no more than some two thousand placements of pages take.
+constexpr uint64_t spare_room_divisor = 16;
+constexpr uint64_t most_spare_room_bytes = 16 * MiB;
 // Together these bound what a recovery has to scan.
 constexpr uint64_t segments_between_saves = 8;
 constexpr io::Duration time_between_saves = std::chrono::seconds(1);
@@ -113,18 +116,23 @@ bool Housekeeper::skips_zeros(Lsn received_before) const {
 void Housekeeper::describe_room(Report& report) const {
   const Segments& segments = replica_.segments();
   report.room = segments.start_of(segments.index_of(freeable()) + segment_limit_);
-  report.shortage = feed_.progress().is_held_by_archive ? Shortage::archive : Shortage::log_limit;
+  const StoreProgress progress = feed_.progress();
+  report.shortage = progress.is_held_by_archive ? Shortage::archive : Shortage::log_limit;
   if (const Lsn provided = segments.end_of_run(replica_.received());
       is_disk_full_ && provided < report.room) {
     report.room = provided;
     report.shortage = Shortage::disk;
   }
   report.refuse_from = back_from(report.room, room_kept_for_markers);
+  if (progress.wants_spare_room && report.shortage != Shortage::disk) {
+    const uint64_t limit_bytes = segment_limit_ * segments.payload_bytes();
+    report.refuse_from =
+        back_from(report.refuse_from, std::min(limit_bytes / spare_room_divisor, most_spare_room_bytes));
+  }
 
   // Log that no page store can take yet would hold up the reads of the pages that it changes.
-  const Lsn can_apply_until = feed_.progress().can_apply_until;
-  if (can_apply_until < report.refuse_from) {
-    report.refuse_from = can_apply_until;
+  if (progress.can_apply_until < report.refuse_from) {
+    report.refuse_from = progress.can_apply_until;
     report.shortage = Shortage::page_store;
   }
 }

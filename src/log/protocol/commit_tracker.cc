@@ -147,7 +147,9 @@ CommitTracker::Space CommitTracker::space() const {
     const Report& report = report_of(node);
     return std::pair(keeper(node).votes() ? report.refuse_from : Lsn{}, report.shortage);
   });
-  return {refuse_from, shortage};
+  const Lsn room = membership_.majority(
+      [&](const io::Address& node) { return keeper(node).votes() ? report_of(node).room : Lsn{}; });
+  return {refuse_from, shortage, back_from(room, room_kept_for_markers)};
 }
 
 bool CommitTracker::has_lost_inheritance() const {

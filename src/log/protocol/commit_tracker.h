@@ -28,6 +28,7 @@ class CommitTracker {
   struct Space {
     Lsn refuse_from{};
     Shortage shortage{};
+    Lsn spare_until{};  // As far as a majority can store anything but markers.
 
     bool operator==(const Space&) const = default;
   };

@@ -163,7 +163,9 @@ void Replicator::update_space_limit(io::Instant now) {
   } else if (const CommitTracker::Space space = tracker_.space(); space != space_) {
     if (!space_ && is_settled_) spdlog::info("a majority of the storage nodes is back");
     space_ = space;
-    tail_.set_space_limit(limit_for(space));
+    SpaceLimit limit = limit_for(space);
+    limit.spare_until = space.spare_until;
+    tail_.set_space_limit(std::move(limit));
   }
 }
 

@@ -201,10 +201,24 @@ std::vector<StoreState> Balancer::states_of(const Placement& placement) const {
   return states;
 }
 
+bool Balancer::has_lost_majority_of_a_shard() const {
+  StoreSet lost;
+  for (size_t store = 0; store < placement_->stores.size(); ++store) {
+    if (health_of(placement_->stores[store].identity.address) == Health::lost) lost.insert(store);
+  }
+  const auto lacks_majority = [&](const StoreSet& set) { return (set - lost).size() < majority_of(set); };
+  return std::ranges::any_of(placement_->shards, [&](const Placement::Holders& holders) {
+    return lacks_majority(holders.current) || (holders.is_joint() && lacks_majority(holders.next));
+  });
+}
+
 Status Balancer::write(const Placement& placement) {
   const std::string group = placement.to_group();
-  ASSIGN_OR_RETURN(auto reservation, writer_.tail().reserve(group.size(), io::after(longest_wait_for_space)));
-  page::RecordReader records(group, writer_.tail().append(reservation, group));
+  log::Tail& tail = writer_.tail();
+  ASSIGN_OR_RETURN(auto reservation, has_lost_majority_of_a_shard()
+                                         ? tail.reserve_spare(group.size())  // B5.
+                                         : tail.reserve(group.size(), io::after(longest_wait_for_space)));
+  page::RecordReader records(group, tail.append(reservation, group));
   ASSIGN_OR_RETURN(Placement written, Placement::from_record(records.next().value()));
   adopt(std::make_shared<const Placement>(std::move(written)));
   return {};

@@ -8,6 +8,8 @@
 //       shard that it still held would be one copy short until that was made again.
 //   B4. A store that is barred does not join. The placement forgets a drained store once it has been stopped,
 //       and would otherwise give it shards again if somebody started it after its removal.
+//   B5. While a shard lacks most of its holders the checkpoint stands, and the log may be full before they
+//       count as lost. So the placements that replace them are written to the log's spare room (M5).
 // It is made and destroyed in a task. Any task may call it.
 #pragma once
 
@@ -73,6 +75,7 @@ class Balancer {
   io::Duration silence_of(const io::Address& store) const;
   Health health_of(const io::Address& store) const;
   std::vector<StoreState> states_of(const Placement& placement) const;
+  bool has_lost_majority_of_a_shard() const;
   Status write(const Placement& placement);
   void adopt(SharedPlacement placement);
   void publish_status();

@@ -61,6 +61,44 @@ TEST(Spreading, TheCopiesOfALostNodeAreMadeAgainSoThatTwoMoreMayFail) {
   });
 }
 
+// With the smallest commits, so that not even a placement would fit into what is left.
+void fill_log(SimulatedFleet& fleet) {
+  EXPECT_CODE(fleet.write(100'000), Code::overloaded);
+  log::Tail& tail = fleet.writer().tail();
+  while (true) {
+    Result<log::Tail::Reservation> reservation = tail.reserve(2 * KiB, io::after(10s));
+    if (!reservation.ok()) return;
+    fleet.model().skip_to(tail.end());
+    tail.append(*reservation, fleet.model().format(PageId{1}, 2));
+  }
+}
+
+TEST(Spreading, TheCopiesOfTwoLostNodesAreMadeAgainThoughTheLogHasFilledMeanwhile) {
+  // A keeper that has restarted has never heard of the two, and so knows neither their checkpoint nor their
+  // room.
+  for (const bool keepers_restart : {false, true}) {
+    with_fleet([&](io::Simulation&, SimulatedFleet& fleet) {
+      spread_over_six(fleet);
+      for (const size_t node : {3, 4}) fleet.node(node).set_flusher_paused(true);
+      fill_log(fleet);
+      for (const size_t node : {3, 4}) fleet.crash(node);
+      if (keepers_restart) {
+        for (size_t keeper = 0; keeper < 3; ++keeper) {
+          fleet.crash(keeper);
+          ASSERT_OK(fleet.start(keeper));
+          pass(1s);
+        }
+        fleet.fail_over();
+      }
+
+      pass(1min);
+      ASSERT_OK(fleet.write(100));
+      EXPECT_TRUE(fleet.settle_on(4));
+      EXPECT_OK(fleet.check_all_pages());
+    });
+  }
+}
+
 TEST(Spreading, OnlyANodeWithALogOnItsDiskRestsWhileItCopies) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);

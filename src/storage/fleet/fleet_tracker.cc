@@ -45,6 +45,8 @@ log::StoreProgress FleetTracker::progress(Lsn oldest) {
                               .wanted_from = wanted_from(oldest)};
   if (placement_ && placement_->is_spread()) {
     add_holders(progress);
+    progress.checkpoint = std::max(progress.checkpoint, std::min(oldest, own_.applied));  // FT4.
+    progress.wants_spare_room = true;  // For the placements that replace two lost holders (B5).
   } else if (own_.sound == ShardSet::all()) {
     progress.checkpoint = own_.replay_from;
   }
@@ -63,7 +65,7 @@ void FleetTracker::add_holders(log::StoreProgress& progress) const {
     reports.push_back(address == own_.store.address ? &own_ : is_heard ? &heard->second.report : &unheard_of);
   }
 
-  progress.checkpoint = own_.applied;  // K2.
+  progress.checkpoint = own_.applied;  // FT2.
   progress.can_apply_until = max_lsn;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     const Placement::Holders& holders = placement_->shards[shard];

@@ -1,10 +1,13 @@
 // FleetTracker sums up the reports of all page stores as the progress of one, which is all that a
 // keeper understands. It does no I/O.
-//   K1. The checkpoint passes a position only when a majority of the holders of every shard have
-//       (R9); in the joint state, a majority of the old and of the new ones (L3).
-//   K2. It never passes the position up to which this node knows the placement.
-//   K3. It asks for the log to be kept for every store or backup that could still go on from it, however
-//       long that has been away. The keeper grants this while it has room (H2).
+//   FT1. The checkpoint passes a position only when a majority of the holders of every shard have
+//        (R9); in the joint state, a majority of the old and of the new ones (L3).
+//   FT2. It never passes the position up to which this node knows the placement.
+//   FT3. It asks for the log to be kept for every store or backup that could still go on from it, however
+//        long that has been away. The keeper grants this while it has room (H2).
+//   FT4. Log that has been freed lies before the checkpoint, also if this node has restarted while two
+//        holders of a shard are down. Otherwise it would not get its vote back, and without votes no
+//        primary could replace them.
 #pragma once
 
 #include <map>

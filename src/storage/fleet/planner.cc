@@ -22,8 +22,9 @@ std::array<Shard, shard_count> shuffled_shards() {
   return order;
 }
 
-// Missing copies, surplus or missing holders, holders that are going, and pairs that share a zone.
-using Faults = std::tuple<size_t, int, size_t, size_t>;
+// Missing copies, surplus or missing holders, holders that are going, those of them that are lost, and pairs
+// that share a zone.
+using Faults = std::tuple<size_t, int, size_t, size_t, size_t>;
 
 class Planner {
  public:
@@ -32,6 +33,7 @@ class Planner {
       const Placement::Store& listed = placement.stores[store];
       if (listed.is_vacant()) continue;
       if (states[store].health == Health::up) up_.insert(store);
+      if (states[store].health == Health::lost) lost_.insert(store);
       const bool is_going = listed.is_draining || states[store].is_leaving;
       if (states[store].health != Health::lost && !is_going) staying_.insert(store);
     }
@@ -114,7 +116,10 @@ class Planner {
   // By a store that has been lost or told to drain since the move began. Giving up is always safe.
   bool is_spoilt(const Placement::Holders& holders) const {
     const size_t good_copies = std::min((holders.current & staying_).size(), copies_per_shard);
-    return !(holders.next - holders.current - staying_).empty() ||
+    // It would never end (N1), whereas one that keeps the holder that was to leave may.
+    const bool lacks_majority = (holders.next - lost_).size() < majority_of(holders.next) &&
+                                !(holders.current - holders.next - lost_).empty();
+    return lacks_majority || !(holders.next - holders.current - staying_).empty() ||
            (holders.next & staying_).size() < good_copies;
   }
 
@@ -164,7 +169,7 @@ class Planner {
     });
     return {copies_per_shard - std::min(good, copies_per_shard),
             std::abs(static_cast<int>(holders.size()) - static_cast<int>(copies_per_shard)),
-            holders.size() - good, shared_zones};
+            holders.size() - good, (holders & lost_).size(), shared_zones};
   }
 
   bool share_zone(size_t one, size_t other) const {
@@ -185,6 +190,7 @@ class Planner {
   Placement& placement_;
   const std::span<const StoreState> states_;
   StoreSet up_;
+  StoreSet lost_;
   StoreSet staying_;
   StoreSet awaited_;
   std::array<int, max_stores> load_{};

@@ -192,6 +192,24 @@ TEST_F(Planning, AMoveToAStoreThatIsLostIsGivenUp) {
   EXPECT_EQ(load(3), 0);
 }
 
+TEST_F(Planning, AMoveThatHasLostMostOfItsNextHoldersIsPlannedAnew) {
+  add_stores(std::vector<std::string>(6));
+  settle();
+  placement_.shards[0] = {set_of({0, 1, 2}), set_of({0, 1, 3})};
+  states_[0].health = states_[1].health = Health::lost;
+  settle();
+  EXPECT_EQ(load(0) + load(1), 0);
+}
+
+TEST_F(Planning, ALostHolderIsReplacedBeforeOneThatIsDraining) {
+  add_stores(std::vector<std::string>(6));
+  settle();
+  states_[0].health = Health::lost;
+  placement_.stores[1].is_draining = true;
+  ASSERT_TRUE(plan());
+  for (const Placement::Holders& holders : placement_.shards) ASSERT_FALSE(holders.next.contains(0));
+}
+
 TEST_F(Planning, ALostStoreIsNotDroppedWithoutAReplacement) {
   add_stores({"", "", ""});
   states_[0].health = Health::lost;
