@@ -3,6 +3,7 @@
 They are drawn only on request. Run them with the workloads `migrations` and `stocktaking`, which keep such work under way."""
 import re
 import shutil
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
@@ -18,7 +19,7 @@ _CLAIM_OF_DAMAGE = re.compile(r"differ|checksum|damaged|corrupt|unreachable page
 
 class CompoundFaults(CrossedFaults):
     _UNDISTURBED = ("lose_a_backup_server", "verify_across_a_fault", "fail_over_amid_everything")
-    COMPOUND = ("strike_in_mid_build", "strike_while_locks_are_spilled", *_UNDISTURBED)
+    COMPOUND = ("strike_in_mid_build", "strike_while_locks_are_spilled", "terminate_sessions", *_UNDISTURBED)
     ONLY_WHEN_WHOLE = (*CrossedFaults.ONLY_WHEN_WHOLE, *_UNDISTURBED)
 
     @contextmanager
@@ -36,6 +37,27 @@ class CompoundFaults(CrossedFaults):
         before = waits()
         with self._strike_amid(within(15, lambda: waits() > before) and "a wait for a spilled lock"):
             yield
+
+    @contextmanager
+    def terminate_sessions(self):
+        """Again and again, across the faults that follow. Whoever is told 57P01 must have committed nothing (docs/on-call.md)."""
+        stopping = threading.Event()
+
+        def keep_terminating():
+            terminated = 0
+            while not stopping.wait(0.1):
+                with suppress(Lost, Refused), closing(Connection.to_leader(self._rig.dsns, timeout_s=2)) as connection:
+                    terminated += len(connection.run(["SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
+                                                      "WHERE pid <> pg_backend_pid() AND state <> 'idle' AND random() < 0.2"])[0])
+            return terminated
+
+        with ThreadPoolExecutor() as thread:
+            terminating = thread.submit(keep_terminating)
+            try:
+                yield
+            finally:
+                stopping.set()
+        self._note(f"{terminating.result()} sessions terminated")
 
     @contextmanager
     def lose_a_backup_server(self):
