@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
 from .connection import Connection, Lost, Refused
-from .crossed_faults import CrossedFaults, within
+from .crossed_faults import TIME_TO_REPLACE_A_STORE_S, CrossedFaults, within
 from .faults import cut_off, frozen, killed, slowed
 
 _PHASES = ("building index: scanning table", "building index: loading tuples", "index validation", "waiting for writers")
@@ -20,7 +20,8 @@ _CLAIM_OF_DAMAGE = re.compile(r"differ|checksum|damaged|corrupt|unreachable page
 class CompoundFaults(CrossedFaults):
     _UNDISTURBED = ("lose_a_backup_server", "verify_across_a_fault", "fail_over_amid_everything")
     COMPOUND = ("strike_in_mid_build", "strike_while_locks_are_spilled", "terminate_sessions", *_UNDISTURBED)
-    ONLY_WHEN_WHOLE = (*CrossedFaults.ONLY_WHEN_WHOLE, *_UNDISTURBED)
+    COMPOUND_ON_PAGE_STORES = ("lose_two_stores",)
+    ONLY_WHEN_WHOLE = (*CrossedFaults.ONLY_WHEN_WHOLE, *_UNDISTURBED, *COMPOUND_ON_PAGE_STORES)
 
     @contextmanager
     def strike_in_mid_build(self):
@@ -128,6 +129,23 @@ class CompoundFaults(CrossedFaults):
             if self._succeeded("backup failed", taken):
                 self._wipe_one_of(servers)
                 self._restore_and_audit(f"{place}/full", start, end, *rig.credential_flags)
+        yield
+
+    @contextmanager
+    def lose_two_stores(self):
+        """The checkpoint stands and the log fills. Once the two count as lost, writes must go on without them (docs/placement.md)."""
+        rig = self._rig
+        if len(rig.page_stores) >= 2 and not self.damaged:
+            with self.demand_health(), killed(*self._some(rig.page_stores, at_least=2, at_most=2)):
+                time.sleep(1)
+                self._use_up_the_log()
+                with killed(*self._chosen(self._random.choice([[], rig.storage, rig.databases]))):
+                    pass
+                time.sleep(TIME_TO_REPLACE_A_STORE_S)
+                self._trial.demand_commit()
+                self._note("it commits; now for more than a log's worth")
+                self._use_up_the_log()
+                self._trial.demand_commit()
         yield
 
     def _await_build(self, phase):

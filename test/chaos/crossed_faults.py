@@ -13,7 +13,7 @@ from .faults import cut_off, flushers_stalled, frozen, killed, slowed
 from .further_faults import FurtherFaults
 
 _TIME_TO_NOTICE_S = 8  # Twice what the nodes take to give a silent peer up.
-_TIME_TO_REPLACE_A_STORE_S = 60  # docs/repair.md
+TIME_TO_REPLACE_A_STORE_S = 60  # docs/repair.md
 
 
 def within(seconds, condition, pause_s=0.01):
@@ -109,7 +109,7 @@ class CrossedFaults(FurtherFaults):
         """It stays away until the others make its copies again, and comes back in the middle of that or after it."""
         store = self._some(self._rig.page_stores or self._rig.storage, at_most=1)[0]
         with self._random.choice([killed, frozen])(store):
-            time.sleep(_TIME_TO_REPLACE_A_STORE_S + self._random.uniform(0, 8))
+            time.sleep(TIME_TO_REPLACE_A_STORE_S + self._random.uniform(0, 8))
             self._note(str(self._status().get("outstanding")))
         yield
 

@@ -32,7 +32,7 @@ class RandomFaults:
     def run(self, seconds):
         """And at least until every fault has had a turn."""
         deadline = time.monotonic() + seconds
-        while (time.monotonic() < deadline or len(self.injected) < len(self._names)) and not self._trial.violations:
+        while (time.monotonic() < deadline or len(self.injected) < len(set(self._names))) and not self._trial.violations:
             time.sleep(self._random.uniform(0.5, 3))
             self._count_reads()
             start, wall_clock = time.monotonic(), time.time()
@@ -112,7 +112,7 @@ def possible_faults(shape, further, crossed, compound):
     names = [*Faults.ANYWHERE, *Faults.DISK_LOSSES, *Faults.ON_VOLUMES * is_privileged(), *Faults.ON_PAGE_STORES * bool(shape.page_stores)]
     names += further * [*CompoundFaults.FURTHER, *CompoundFaults.FURTHER_ON_VOLUMES * is_privileged()]
     names += crossed * [*CompoundFaults.CROSSED, *CompoundFaults.CROSSED_ON_PAGE_STORES * bool(shape.page_stores)]
-    return names + compound * [*CompoundFaults.COMPOUND]
+    return names + compound * [*CompoundFaults.COMPOUND, *CompoundFaults.COMPOUND_ON_PAGE_STORES * bool(shape.page_stores)]
 
 
 def run(spillway, directory, seed, seconds, rate, names, longest_s, shape, workloads):
