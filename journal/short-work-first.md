@@ -76,6 +76,8 @@ With 64 GB of cache no number of scans that a server would run reaches that sixt
 
 ## Measured
 
+[The working day](../docs/working-day.md) has the latest figures, from a quiet machine. The tables here are older.
+
 `bench/working_day/run` on the standard rig, on three virtual machines of 32 cores. Each figure is one run of a few seconds
 or of the job's length. The first two machines were mostly quiet. The p99 and the longest wait are in ms, at 110,000
 payments a second.
@@ -90,7 +92,7 @@ payments a second.
 
 Not all of the refill's gain is ours: with the old 32 pages at once, the second machine gave a p99 of 14.
 
-The third machine ran the final code, but its host withheld 3 to 10 of its cores. It could not keep up 110,000 a second even
+The third machine ran the whole of this design, but its host withheld 3 to 10 of its cores. It could not keep up 110,000 a second even
 with nothing beside (a p99 of 104 ms), so this table has 50,000. The bulk changes were of 2 million rows.
 
 | Beside | p99, ms | Longest, ms | The job, s | Alone, s | Cores withheld |
@@ -105,5 +107,8 @@ with nothing beside (a p99 of 104 ms), so this table has 50,000. The bulk change
 | COPY | 8.3 | 28 | 16.9 | 6.1 | 4.5 |
 | DELETE | 6.2 | 15 | 12.1 | 5.6 | 2.8 |
 
-**So the target has not been shown on a quiet machine for scans and sorts, nor for the final code beside reports.** The whole
-set has not been run on the standard rig in one go.
+A fourth machine ran `0374d2d`, and its host withheld less than one core in all runs but one. **At 50,000 a second the target
+was met beside all of these but the refill, whose p99 was 14.6 ms. At 110,000 it was missed beside reports (11.6), scans and
+sorts (16.1), logins (12.1) and the refill (287).** So the refill's gain in the first table did not hold there. Its median was
+128 ms, which suggests that the clients fell behind their schedule again. We have not found the cause. The whole set has
+not been run on the standard rig in one go.
