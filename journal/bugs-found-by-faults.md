@@ -112,6 +112,9 @@ may cause. A name in brackets is the test that now guards the fix.
     the log, but to choose its end it asked only the keepers that the command had begun with, and found no majority. One
     replacement and one keeper that is down would have done the same. It now also asks those that the others name. If all
     of them have left, the command has to be run again. (`ItEndsThoughMostOfTheKeepersThatItBeganWithHaveBeenReplaced`)
+19. **`verify` blamed a sound page** (seed 9104). The primary was frozen and deposed while it walked the trees. It woke, asked storage
+    for a page that its successor had changed, and gave that error as its answer. Its walk had never been subject to R6. It now
+    confirms that it still leads before it calls anything damaged (`EarlyRelease.ADeposedPrimaryGivesNoVerdictOnTheTrees`).
 
 ## Mistakes of the suite's own
 
