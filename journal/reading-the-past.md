@@ -102,3 +102,6 @@ a quiet machine.
 
 The price shows in the last rows. When no group comes twice before the table is spilled, aggregating first gains nothing,
 and takes nearly three times as long as sorting did. The files no longer grow with the rows, which matters more.
+
+On a quiet machine, with `7362888`, the scan took 0.30 s alone and 0.45 s beside 98,000 inserts a second, which is within the target
+of twice. Backward it took 0.31 s and 0.32 s. With all cores busy the same code took 0.29 s and 0.87 s.

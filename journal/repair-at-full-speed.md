@@ -70,6 +70,20 @@ seconds the node was no home at all. A simulation in which every answer takes 12
 answers, and is no slower than the others, keeps its pages and is refilled, and all 2,000 come back. We have not repeated the run on separate machines. The other half of the circle
 is still there: beyond a round trip of 100 ms every fetch is raced against storage, whether or not storage is any quicker.
 
+## On the standard rig
+
+`bench/refill --scale 256` with `7362888`, one run each, on a busy machine. The share is of the 30,000 pages a second that slow storage may send.
+
+| Step | Payments a second | Time, s | Pages moved a second | Share of storage | p99, ms |
+|---|---|---|---|---|---|
+| Lose one memory node of 16 | 50,000 | 1.7 | 16,667 | 64% | 19 |
+| Lose one of 4 | 10,000 | 4.2 | 25,508 | 93% | 14 |
+| Lose all | 50,000 | 14.8 | 3,845 | 98% | 4,882 |
+| Add one | 50,000 | 1.0 | 31,499 | | 7.7 |
+| Drain one | 50,000 | 0.8 | 33,088 | | 7.1 |
+
+The first step is so short that noticing the loss is probably a large part of it.
+
 ## What we left alone
 
 **Losing all memory nodes** still puts payments behind. A miss then brings a whole page over the primary's link, which the primary sends on to

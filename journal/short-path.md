@@ -75,3 +75,18 @@ taken for the 38 us of a quiet machine, a microsecond is 7 of these units.
 The kernel is now 42% of the primary. The largest single loads that remain are of memory that no connection owns: a
 page's entry in the directory, its header, its keys, and the stack of a task that another worker wakes. Each depends on
 the one before, so only several descents that go in step could overlap them.
+
+## A first try of profile-guided compilation
+
+We trained `50cde09` on a dozen of `bench/workloads`, once with each of clang's two kinds of instrumentation. Four small clusters
+with two workers each then took turns, four times for 2 s, on a quiet machine. The figures are medians for one `uniform` transaction.
+
+| Program | User time, us | Kernel time, us |
+|---|---|---|
+| `50cde09` | 20.7 | 16.7 |
+| With `-fprofile-generate` | 19.2 | 16.8 |
+| With `-fprofile-instr-generate` | 19.2 | 15.5 |
+| `7362888`, which has the changes above and no profile | 18.7 | 15.3 |
+
+Single turns ranged from 15 to 26 us, so a gain of some 7% of the user time is only a hint. On a busy machine none showed. It is not
+part of `make` yet, since a profile goes stale while this path is still changing.

@@ -55,7 +55,8 @@ third row shows how little that buys.
 | 3 | 3.1; 3.1 | 9.4; 8.4 | 2.5; 2.5 |
 
 Sorts' temporary files go through the kernel's cache and are not bounded. Keep them, backups and other programs' files off
-the keepers' disks.
+the keepers' disks. We tried writing them back every 512 KiB with `sync_file_range`. Beside CREATE INDEX at 50,000 payments a second,
+one run had a p99 of 16 ms, where two runs without it had 206 and 6.4 ms. That decides nothing, and it was not kept.
 
 ## One slow keeper
 
