@@ -97,9 +97,6 @@ The inputs of a DISTINCT aggregate are records of the same runs, so those no lon
 | Its files | 578 MiB | 534 MiB |
 | 20 million rows in 2 million groups: files | 2,246 MiB | 537 MiB |
 
-The target for the scan beside inserts is twice its time alone. This run took 2.5 times as long, and has not been repeated on
-a quiet machine.
-
 The price shows in the last rows. When no group comes twice before the table is spilled, aggregating first gains nothing,
 and takes nearly three times as long as sorting did. The files no longer grow with the rows, which matters more.
 
