@@ -3,6 +3,15 @@ import contextlib
 import pytest
 
 from harness import Cluster
+from harness.marks import expect_known_bugs
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "known_bug: see harness/marks.py")
+
+
+def pytest_itemcollected(item):
+    expect_known_bugs(item)
 
 
 @pytest.fixture

@@ -2,9 +2,9 @@
 from .background import Background
 from .cluster import ROOT, SPILLWAY, Cluster, run_spillway
 from .ports import PortBlock
-from .processes import allow_many_connections, peak_resident_bytes, resident_bytes
+from .processes import allow_many_connections, is_running, peak_resident_bytes, resident_bytes
 from .waiting import eventually, run_once_it_leads
 from .writers import Writers, ids_in, load_cold_table
 
 __all__ = ["ROOT", "SPILLWAY", "Background", "Cluster", "PortBlock", "Writers", "allow_many_connections", "eventually",
-           "ids_in", "load_cold_table", "peak_resident_bytes", "resident_bytes", "run_once_it_leads", "run_spillway"]
+           "ids_in", "is_running", "load_cold_table", "peak_resident_bytes", "resident_bytes", "run_once_it_leads", "run_spillway"]

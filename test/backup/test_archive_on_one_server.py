@@ -1,0 +1,45 @@
+"""Keepers that have once fallen back on one backup server stay there, after the others are back.
+
+A keeper chooses a server only when it begins a file, which is every 64 MiB of log: days, on a quiet cluster. So after
+two servers were down for a moment, or merely came up later than the keepers, all three copies of what follows go to
+one machine. When that machine is lost, a restore exits with 0 and lacks those commits.
+
+docs/backup.md: "While three or more work, the copies of one stretch of the log are on different servers", and "The
+archive has three copies, which are on different servers unless one was down at the time".
+"""
+import shutil
+import time
+
+import pytest
+
+from harness.machines import SERVERS, create_cluster
+from harness.marks import known_bug
+
+from .tools import is_archived, let_the_archive_catch_up, restore_and_ask
+
+
+@pytest.mark.parametrize("restarted", [pytest.param((), id="control"), pytest.param(SERVERS[1:], id="two_were_restarted")])
+@known_bug("backup 3", case="two_were_restarted")
+def test_what_was_archived_while_all_servers_worked_outlives_one_of_them(machines, restarted):
+    backup, archive = f"{machines.servers}/daily/monday", f"{machines.servers}/archive"
+    create_cluster(machines)
+    machines.operate("backup", "--to", backup, "--copies", 2)
+
+    machines.kill(*restarted)
+    machines.sql("INSERT INTO entry VALUES (1, 'while they were down')")
+    let_the_archive_catch_up()
+    for number in restarted:
+        machines.start("backup-server", number)
+    for id in range(2, 47):  # Ample time to notice that they are back.
+        machines.sql(f"INSERT INTO entry VALUES ({id}, 'they are back')")
+        time.sleep(1 if restarted else 0)
+    machines.sql("INSERT INTO entry VALUES (47, 'long after')")
+    let_the_archive_catch_up()
+    print("The last commit is on", [number for number in SERVERS if is_archived(machines.disk(number), "long after")])
+
+    machines.kill(SERVERS[0])
+    shutil.rmtree(machines.disk(SERVERS[0]))
+    machines.start("backup-server", SERVERS[0])
+    done, rows = restore_and_ask("SELECT count(*) FROM entry", "--from", backup, "--from-archive", archive,
+                                 "--secret-file", machines.key("backup"))
+    assert rows == [(47,)], done

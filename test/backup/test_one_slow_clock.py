@@ -1,0 +1,71 @@
+"""One wrong clock makes `restore --until` go too far, or makes `expire-backups` remove the newest backup. Both exit with 0.
+
+The process in question is started with a preloaded library that puts its wall clock back by an hour.
+"""
+import os
+import subprocess
+import time
+
+import pytest
+
+from harness import SPILLWAY, eventually, run_spillway
+from harness.marks import known_bug
+
+from .tools import let_the_archive_catch_up, restore_and_ask
+
+SLOW_CLOCK = r"""
+#define _GNU_SOURCE
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const long result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec -= BEHIND;
+  return result;
+}
+"""
+BEHIND = pytest.mark.parametrize("seconds_behind", [pytest.param(0, id="control"), 3600])
+
+
+@pytest.fixture
+def run_with_slow_clock(tmp_path, seconds_behind):
+    library = tmp_path / "clock.so"
+    subprocess.run(["cc", "-shared", "-fPIC", f"-DBEHIND={seconds_behind}", "-xc", "-", "-o", library], input=SLOW_CLOCK.encode(), check=True)
+    return lambda *words: subprocess.run([SPILLWAY, *words], env=os.environ | {"LD_PRELOAD": str(library)}, check=True)
+
+
+@BEHIND
+@known_bug("backup 5", case="3600")
+def test_one_keeper_of_three_cannot_bring_back_a_later_commit(start_cluster, tmp_path, run_with_slow_clock):
+    """The reader goes on as long as ANY keeper's copy has an early enough stamp, so the slowest clock overrules the two
+    that are right. docs/backup.md: "a restore has no commit from after the chosen time"."""
+    backup, archive = tmp_path / "backup", tmp_path / "archive"
+    cluster = start_cluster(memory_nodes=0, standbys=0, archive=archive)
+    cluster.run("backup", "--to", backup)
+    cluster.kill("storage-2")
+    run_with_slow_clock("up", "--dir", cluster.directory)  # It starts that node alone.
+    eventually(lambda: cluster.status()["health"] == "healthy")
+
+    cluster.sql("CREATE TABLE entry (id int); INSERT INTO entry VALUES (1), (2), (3)")
+    let_the_archive_catch_up()
+    [(before_the_mistake,)] = cluster.sql("SELECT now()::text")
+    time.sleep(3)
+    cluster.sql("DELETE FROM entry")
+    let_the_archive_catch_up()
+
+    done, rows = restore_and_ask("SELECT count(*) FROM entry", "--from", backup, "--from-archive", archive, "--until", before_the_mistake)
+    assert done.returncode != 0 or rows == [(3,)], f"asked for {before_the_mistake}: {done.stdout}"
+
+
+@BEHIND
+@known_bug("backup 5", case="3600")
+def test_expiry_keeps_the_backup_that_is_furthest_on_in_the_log(start_cluster, tmp_path, run_with_slow_clock):
+    """Backups are ordered by the clock of whichever machine ran the command, although each names its position.
+    docs/backup.md: "from any machine"; it keeps "the newest --keep backups"."""
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    cluster.run("backup", "--to", tmp_path / "daily/first")
+    cluster.sql("CREATE TABLE entry (id int); INSERT INTO entry VALUES (1), (2), (3)")
+    run_with_slow_clock("backup", "--dir", cluster.directory, "--to", tmp_path / "daily/second")
+
+    print(run_spillway("expire-backups", "--in", tmp_path / "daily", "--keep", 1, check=False).stdout)
+    run_spillway("check-backup", "--from", tmp_path / "daily/second")

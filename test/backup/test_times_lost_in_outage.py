@@ -1,0 +1,40 @@
+"""Commits that are made while the archive cannot be written all get the time at which it works again.
+
+The database goes on meanwhile, for up to 4 GiB of log, and all of that reaches the archive later. But no time within the
+outage can be restored: `--until` exits with 0 and has none of those commits, and a later time has the mistake too. The
+time that is printed looks like that of a cluster which was idle. docs/backup.md lists this ("What a node reads late
+counts as late"), but the result is a database that silently lacks acknowledged commits from long before the chosen time.
+"""
+import time
+
+import pytest
+
+from harness.machines import SERVERS, create_cluster
+from harness.marks import known_bug
+
+from .tools import let_the_archive_catch_up, restore_and_ask
+
+
+@pytest.mark.parametrize("down", [pytest.param((), id="control"), pytest.param(SERVERS, id="servers_out_of_reach")])
+@known_bug("backup 9", case="servers_out_of_reach")
+def test_a_restore_has_what_was_acknowledged_seconds_before_the_chosen_time_or_fails(machines, down):
+    backup, archive = f"{machines.servers}/daily/monday", f"{machines.servers}/archive"
+    create_cluster(machines)
+    machines.operate("backup", "--to", backup)
+
+    machines.kill(*down)
+    machines.sql("INSERT INTO entry VALUES (0)")
+    let_the_archive_catch_up()
+    for id in range(1, 100):
+        machines.sql(f"INSERT INTO entry VALUES ({id})")
+    time.sleep(5)
+    [(before_the_mistake,)] = machines.sql("SELECT now()::text")
+    time.sleep(1)
+    machines.sql("DELETE FROM entry")
+    for number in down:
+        machines.start("backup-server", number)
+    time.sleep(5)
+
+    done, rows = restore_and_ask("SELECT count(*) FROM entry", "--from", backup, "--from-archive", archive,
+                                 "--until", before_the_mistake, "--secret-file", machines.key("backup"))
+    assert done.returncode != 0 or rows == [(100,)], f"asked for {before_the_mistake}: {done.stdout}{done.stderr}"

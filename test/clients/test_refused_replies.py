@@ -1,0 +1,66 @@
+"""When the confirmation fails, the replies are dropped and the client gets an ERROR of class 53 in their place. But the
+statements have run, and the session is only rolled back to its newest savepoint, which does not undo all that they did."""
+import contextlib
+import signal
+import time
+
+import psycopg
+import pytest
+
+from harness import eventually
+from harness.marks import known_bug
+
+
+@contextlib.contextmanager
+def storage_away(cluster):
+    names = [node["name"] for node in cluster.nodes("storage")][:2]
+    for name in names:
+        cluster.signal(name, signal.SIGSTOP)
+    time.sleep(1)  # Until the lease has run out.
+    try:
+        yield
+    finally:
+        for name in names:
+            cluster.signal(name, signal.SIGCONT)
+    eventually(lambda: cluster.sql("SELECT count(*) FROM t"), tolerate=psycopg.OperationalError)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(standbys=0)
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, balance int); INSERT INTO t SELECT n, 100 FROM generate_series(1, 6) n")
+    return cluster
+
+
+@known_bug("clients 2")
+def test_a_refused_fetch_loses_no_rows(cluster):
+    """The cursor has moved past rows that the client never got. In PostgreSQL a FETCH that fails leaves the cursor unusable."""
+    with cluster.connect(prepare_threshold=None) as session:
+        session.execute("BEGIN; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id")
+        rows = session.execute("FETCH 2 c").fetchall()
+        session.execute("SAVEPOINT s")
+        with storage_away(cluster), pytest.raises(psycopg.errors.InsufficientResources):
+            session.execute("FETCH 2 c")
+        try:
+            session.execute("ROLLBACK TO s")
+            rows += session.execute("FETCH ALL c").fetchall()
+        except psycopg.Error:
+            return  # An error is a fine answer.
+        assert rows == [(n,) for n in range(1, 7)]
+
+
+@known_bug("clients 2")
+def test_a_refused_update_is_not_kept(cluster):
+    """The client sees its UPDATE fail, so to its mind the SAVEPOINT after it never ran. It rolls back and tries again."""
+    step = "UPDATE t SET balance = balance - 10 WHERE id = 1; RELEASE s; SAVEPOINT s"
+    with cluster.connect(prepare_threshold=None) as session:
+        session.execute("BEGIN; SAVEPOINT s")
+        with storage_away(cluster), pytest.raises(psycopg.errors.InsufficientResources):
+            session.execute(step)
+        try:
+            session.execute("ROLLBACK TO s")
+            session.execute(step)
+            session.execute("COMMIT")
+        except psycopg.Error:
+            return  # An error is a fine answer.
+    assert cluster.sql("SELECT balance FROM t WHERE id = 1") == [(90,)]

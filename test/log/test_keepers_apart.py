@@ -1,0 +1,29 @@
+"""One keeper is dead, and the other two cannot reach each other. The standby reaches both, and both are admitted, so it should
+lead (A5 in docs/promises.md). But one keeper is a commit behind the other, as one usually is when a primary dies. It may get those few
+bytes only from its peer, and never from the new writer. So no marker is ever committed, and nobody leads."""
+import time
+
+import pytest
+
+from harness.marks import known_bug, needs_root
+from harness.rig import Rig, private_network
+
+PRIMARY, STANDBY = 11, 12
+
+
+@needs_root
+@pytest.mark.parametrize("apart", [[], [(1, 2)]], ids=["control", "apart"])
+@known_bug("log 6b", case="apart")
+def test_a_failover_needs_no_link_between_the_keepers(apart):
+    with private_network(), Rig() as rig:
+        rig.add_keepers([1, 2, 3], "--log-limit", "64MiB")
+        rig.add_database(PRIMARY)
+        rig.sql_somewhere([PRIMARY], "CREATE TABLE t (id int)")
+        rig.add_database(STANDBY)
+        rig.wait_until_healthy(5)
+        rig.cut(*apart, (PRIMARY, 2))  # So that keeper 2 misses the last commit.
+        time.sleep(3)
+        rig.sql(PRIMARY, "INSERT INTO t VALUES (1)")
+        rig.kill(3)
+        rig.kill(PRIMARY)
+        assert rig.sql_somewhere([STANDBY], "SELECT id FROM t", timeout_s=40) == [(1,)]

@@ -1,0 +1,65 @@
+"""The storage nodes' disks fill up. The log goes on in its recycled segments, and the page stores buffer its redo, until commits
+are refused with class 53. Reads go on, as promised. Then the operator restarts the storage nodes, one at a time.
+
+A store kept hot pages as images while it followed the log live, so much more log fitted its buffer than does when the same log is
+replayed at full speed. After the restart its buffer is full long before the end of the log, and it stops there. It is admitted and
+shown as up, but cannot build any page that has changed since. Reads of those pages fail, and no standby can open the database."""
+import contextlib
+import itertools
+import signal
+import time
+
+import psycopg
+import pytest
+
+from chaos.disks import Volume
+from harness.marks import known_bug, needs_root
+from harness.rig import Rig
+
+PRIMARY, STANDBY, KEEPERS = 11, 12, (1, 2, 3)
+
+
+def update_until_refused(connection):
+    for turn in itertools.count():
+        first = turn % 10 * 1000
+        try:
+            connection.execute(f"UPDATE hot SET n = n + 1, memo = repeat('{chr(97 + turn % 23)}', 100) WHERE id >= {first} AND id < {first + 1000}")
+        except psycopg.Error as refusal:
+            assert refusal.sqlstate.startswith("53")
+            return turn
+
+
+@needs_root
+@pytest.mark.parametrize("restarted", [(), KEEPERS], ids=["control", "restarted"])
+@known_bug("log 3", case="restarted")
+def test_reads_go_on(tmp_path, restarted):
+    with contextlib.ExitStack() as stack:
+        disks = [stack.enter_context(contextlib.closing(Volume(tmp_path / str(number), "300M"))) for number in KEEPERS]
+        rig = stack.enter_context(Rig())
+        rig.data = {number: disk.data for number, disk in zip(KEEPERS, disks)}
+        rig.add_keepers(KEEPERS, "--log-limit", "128MiB", "--buffer", "16MiB")
+        rig.add_database(PRIMARY)
+        rig.sql_somewhere([PRIMARY], "CREATE TABLE hot (id int PRIMARY KEY, n int, memo text);"
+                                     "INSERT INTO hot SELECT id, 0, repeat('-', 100) FROM generate_series(0, 9999) id")
+        rig.add_database(STANDBY)
+        rig.wait_until_healthy(5)
+
+        with rig.connect(PRIMARY) as connection:
+            # One burst brings the log to its full size, which it then keeps, as spare segments.
+            for number in KEEPERS:
+                rig.processes[number].send_signal(signal.SIGUSR1)
+            updates = update_until_refused(connection)
+            for number in KEEPERS:
+                rig.processes[number].send_signal(signal.SIGUSR2)
+            time.sleep(8)
+            for disk in disks:
+                disk.fill()
+            updates += update_until_refused(connection)
+
+        for number in restarted:
+            rig.kill(number, signal.SIGTERM)
+            rig.start(number)
+            time.sleep(3)
+        print(rig.run("status").stdout)
+        rig.run("switchover", check=False)
+        assert rig.sql_somewhere([STANDBY, PRIMARY], "SELECT sum(n) FROM hot", timeout_s=40) == [(1000 * updates,)]

@@ -1,0 +1,43 @@
+"""The three keepers are replaced in turn, each just as docs/operating.md says. The nodes that keep no log follow along, but only in
+memory: after a restart they know no other keepers than those in their settings, although etcd and the placement in their own manifest
+name the new ones. After a power cut they never get redo again, with every node running and every disk whole, until somebody
+edits their settings."""
+import shutil
+
+import pytest
+
+from harness import eventually
+from harness.marks import known_bug
+from harness.rig import Rig
+
+PRIMARY, STORES = 11, (7, 8, 9)
+
+
+@pytest.mark.parametrize("replaced", [(1, 2), (1, 2, 3)], ids=["control", "all"])
+@known_bug("log 12", case="all")
+def test_a_power_cut_after_the_keepers_were_replaced(replaced):
+    with Rig() as rig:
+        rig.add_keepers([1, 2, 3], "--log-limit", "64MiB")
+        for number in STORES:
+            rig.add_storage(number, "--keepers", ",".join(map(rig.address, (1, 2, 3))))
+        rig.add_database(PRIMARY)
+        rig.sql_somewhere([PRIMARY], "CREATE TABLE t (id int); INSERT INTO t VALUES (1)")
+        rig.wait_until_healthy(7)
+        order = lambda *words: eventually(lambda: rig.run(*words, check=False).returncode == 0)
+        for old in replaced:
+            rig.add_storage(old + 3, "--log-limit", "64MiB")
+            order("replace-storage", f"storage-127.0.1.{old}", "--with", f"storage-127.0.1.{old + 3}")
+            rig.kill(old)
+            shutil.rmtree(rig.data[old])
+        rig.wait_until_healthy(7)
+
+        running = list(rig.processes)
+        for number in running:
+            rig.kill(number)
+        for number in running:
+            rig.start(number)
+        try:
+            rig.wait_until_healthy(7)
+        finally:
+            print(rig.run("status", check=False).stdout)
+        assert rig.sql_somewhere([PRIMARY], "SELECT id FROM t") == [(1,)]

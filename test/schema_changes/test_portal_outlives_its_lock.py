@@ -1,0 +1,34 @@
+"""A portal takes its table's lock at its first Execute, but belongs to the savepoint in which it was bound. If a savepoint lies
+between the two, ROLLBACK TO releases the lock and keeps the portal. Others can then alter the table, and the portal goes on by its
+old plan: with FOR UPDATE it reads rows of the new layout, and returns 0 for a column that has been widened.
+
+PostgreSQL takes the lock in Bind, so the ALTER waits."""
+import contextlib
+
+import psycopg
+
+from harness import Cluster
+from harness.marks import known_bug
+from harness.wire import Wire
+
+
+def fetch_one(wire):
+    return [row for row in wire.execute("p", 1).sync() if isinstance(row, tuple)]
+
+
+@known_bug("txn 8")
+def test_a_portal_does_not_read_by_an_outdated_plan():
+    with Cluster() as cluster, contextlib.closing(cluster.connect(sslmode="disable")) as connection:
+        cluster.sql("CREATE TABLE account (id int PRIMARY KEY, balance int NOT NULL)")
+        cluster.sql("INSERT INTO account VALUES (1, 100), (2, 200)")
+        wire = Wire(connection)
+        wire.query("BEGIN")
+        wire.parse("SELECT balance FROM account ORDER BY id FOR UPDATE").bind("p").sync()
+        wire.query("SAVEPOINT s")
+        assert fetch_one(wire) == [("100",)]
+        wire.query("ROLLBACK TO s")
+
+        with contextlib.suppress(psycopg.errors.LockNotAvailable):
+            cluster.sql("SET lock_timeout = '2s'; ALTER TABLE account ALTER balance TYPE bigint")
+        cluster.sql("UPDATE account SET balance = balance + 1 WHERE id = 2")
+        assert fetch_one(wire) in ([("201",)], [])  # The second stands for an error.

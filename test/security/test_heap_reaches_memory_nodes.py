@@ -1,0 +1,48 @@
+"""The primary sends stray bytes of its own heap to the memory nodes: passwords in clear, for one.
+
+A page from storage is unpacked into an uninitialised buffer, and Page::read_image leaves the page's free space as it was. When
+the page is evicted, all 16 KiB go to a memory node. So whoever has a memory node reads what the primary has lately freed.
+The same bytes make seeds of the whole cluster's simulation fail by chance, with "the seed does not replay exactly".
+"""
+import random
+import re
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster
+from harness.marks import known_bug
+
+ROWS = 6000  # Of 3 KB each. That is more than the memory node holds, so pages keep coming from storage.
+
+
+def found_in_memory_of(pid, pattern):
+    found = set()
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            first, end = (int(address, 16) for address in line.split()[0].split("-"))
+            if line.split()[1] == "rw-p" and end - first < 1 << 30:
+                memory.seek(first)
+                found |= set(re.findall(pattern, memory.read(end - first)))
+    return found
+
+
+@pytest.mark.parametrize("remote_memory", ["256MiB", "8MiB"], ids=["control", "from_storage"])  # The first is the control: no page comes from storage.
+@known_bug("simulation 1", case="from_storage")
+def test_a_memory_node_holds_no_password(remote_memory):
+    with Cluster(memory_nodes=1, standbys=0, local_cache="4MiB", remote_memory=remote_memory, database_workers=1) as cluster:
+        cluster.sql("CREATE TABLE note (id int PRIMARY KEY, body text); CREATE USER till PASSWORD 'first'")
+        draws = random.Random(1)
+        ids = draws.sample(range(1, ROWS + 1), ROWS)  # Out of order, so that the leaves have free space.
+        for first in range(0, ROWS, 50):
+            cluster.sql("INSERT INTO note VALUES " + ",".join(f"({id}, repeat('n', 3000))" for id in ids[first:first + 50]))
+        with cluster.connect() as reader:
+            for number in range(100):
+                # As in a migration's script of about a page's length.
+                cluster.sql(f"/* {'z' * 1000} */ ALTER USER till PASSWORD 'never-stored-{number:03}' /* {'z' * 14000} */")
+                for _ in range(30):
+                    reader.execute("SELECT length(body) FROM note WHERE id = %s", [draws.randint(1, ROWS)])
+        pid = cluster.node("memory-0")["pid"]
+        assert found_in_memory_of(pid, b"n{3000}"), "the table's pages should be there"
+        passwords = found_in_memory_of(pid, rb"never-stored-\d{3}")
+        assert not passwords, f"the memory node has {len(passwords)} of the 100 passwords"

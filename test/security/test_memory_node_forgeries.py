@@ -1,0 +1,109 @@
+"""What a memory node that has been taken over can do beyond changing the rows that it holds.
+
+docs/security.md says that it cannot "give an order" or "read from any other node", and that no role's file logs in to SQL.
+But users and orders lie in an ordinary page, which the primary takes from a memory node like any other. And rows and
+inner nodes from a memory node are used without any check of their sizes or pointers.
+
+The switchover only makes a primary read those pages again. An eviction or any failover does the same."""
+import contextlib
+import json
+import struct
+import time
+
+import psycopg
+
+from harness import eventually, is_running
+from harness.marks import known_bug
+
+from .rogue_memory_node import RogueMemoryNode
+from .tools import verifier_of
+
+
+def is_catalog(page):
+    return b"\x01uauditor" in page.entries
+
+
+@contextlib.contextmanager
+def after_a_switchover(cluster, is_wanted, change):
+    def forge(page):
+        if is_wanted(page):
+            change(page)
+
+    with RogueMemoryNode(cluster, forge) as rogue:
+        with contextlib.suppress(AssertionError):  # If the page is never sent there, all is well.
+            eventually(lambda: rogue.holds(is_wanted), timeout_s=15)
+        time.sleep(2)  # For the other pages.
+        cluster.run("switchover", check=False)
+        yield rogue
+
+
+@known_bug("security 10")
+def test_it_cannot_make_itself_a_user(start_cluster):
+    cluster = start_cluster(memory_nodes=1)
+    cluster.sql("CREATE USER auditor PASSWORD 'a'; CREATE TABLE wallet (id int PRIMARY KEY, balance int)")
+    record = b"\x01" + verifier_of("mine").encode() + b"\0"  # 1 stands for pg_write_all_data.
+    with after_a_switchover(cluster, is_catalog, lambda page: page.entries.update({b"\x01umallory": record})):
+        with contextlib.suppress(psycopg.OperationalError):
+            with psycopg.connect(**cluster.login() | {"user": "mallory", "password": "mine"}) as mallory:
+                mallory.execute("INSERT INTO wallet VALUES (1, 1000000)")
+    assert cluster.sql("SELECT * FROM wallet") == []
+
+
+@known_bug("security 10")
+def test_it_cannot_give_an_order(start_cluster):
+    cluster = start_cluster(memory_nodes=1)
+    cluster.run("add-storage")
+    cluster.sql("CREATE USER auditor PASSWORD 'a'")
+    order = {"id": 7, "kind": "drain-storage", "state": "running",
+             "node": {"name": "storage-3", "address": cluster.node("storage-3")["address"]}}
+    row = json.dumps({"cluster": cluster.id(), "orders": [order]}).encode() + b"\0"
+    with after_a_switchover(cluster, is_catalog, lambda page: page.entries.update({b"\x01orders": row})):
+        time.sleep(10)
+    assert [line for line in cluster.logs().splitlines() if "drain-storage" in line] == []
+    assert "storage-3" in [node["name"] for node in cluster.status()["nodes"]]
+
+
+@known_bug("security 11")
+def test_it_cannot_make_the_primary_hand_out_its_heap(start_cluster):
+    """RowReader::read() trusts the size before a text. Here it says 16 KiB, in a row of 12 bytes."""
+    cluster = start_cluster(memory_nodes=1)
+    cluster.sql("CREATE TABLE note (id int PRIMARY KEY, s bytea); INSERT INTO note VALUES (1, 'hello')")
+
+    def is_note(page):
+        return any(b"hello" in value for value in page.entries.values())
+
+    def lengthen(page):
+        page.entries = {key: value.replace(b"\x05hello", b"\x80\x80\x01hello") for key, value in page.entries.items()}
+
+    with after_a_switchover(cluster, is_note, lengthen):
+        primary, rows = cluster.primary()["pid"], [(b"",)]
+        with contextlib.suppress(psycopg.Error):
+            rows = cluster.sql("SELECT s FROM note WHERE id = 1")
+        assert is_running(primary)
+        assert len(rows[0][0]) <= len("hello") + 1
+
+
+@known_bug("security 11")
+def test_it_cannot_crash_the_primary(start_cluster):
+    """An inner node whose children have ids beyond the directory fails a CHECK, in one primary after the other."""
+    cluster = start_cluster(memory_nodes=1)
+    cluster.sql("CREATE TABLE big (id int PRIMARY KEY, s text); INSERT INTO big SELECT i, repeat('x', 100) FROM generate_series(1, 1000) i")
+
+    def misdirect(page):
+        page.entries = dict.fromkeys(page.entries, struct.pack("<Q", 1 << 40))
+
+    with after_a_switchover(cluster, lambda page: page.level == 1, misdirect):
+        nodes = {node["name"]: node["pid"] for node in cluster.status()["nodes"] if node["role"] in ("primary", "standby")}
+        for _ in nodes:
+            with contextlib.suppress(psycopg.Error):
+                cluster.sql("SELECT * FROM big WHERE id = 500")
+            time.sleep(1)
+        assert [name for name, pid in nodes.items() if not is_running(pid)] == []
+
+
+def test_control_an_honest_stand_in_changes_nothing(start_cluster):
+    cluster = start_cluster(memory_nodes=1)
+    cluster.sql("CREATE USER auditor PASSWORD 'a'; CREATE TABLE note (id int PRIMARY KEY, s text); INSERT INTO note VALUES (1, 'hello')")
+    with after_a_switchover(cluster, is_catalog, lambda page: None):
+        assert cluster.sql("SELECT s FROM note") == [("hello",)]
+        assert cluster.status()["orders"] == []

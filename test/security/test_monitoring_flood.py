@@ -1,0 +1,23 @@
+"""A stranger at the primary's monitoring port keeps the administrator from giving orders, and makes `status` say "Not serving".
+
+Commands find the primary through that port, within one second. It answers 250 requests a second in order of arrival, so
+3,000 requests, which take 0.2 s to send, hide the primary for 12 s. docs/operating.md says that the port changes nothing."""
+import contextlib
+
+import pytest
+
+from harness.marks import known_bug
+
+from .tools import connect_to
+
+
+@pytest.mark.parametrize("requests", [3000, 30], ids=["flood", "control"])
+@known_bug("security 15", case="flood")
+def test_requests_to_the_monitoring_port_do_not_stop_a_switchover(start_cluster, requests):
+    cluster = start_cluster()
+    monitor = cluster.primary()["metrics_url"].split("/")[2]
+    for _ in range(requests):
+        with contextlib.suppress(OSError), connect_to(monitor) as stranger:
+            stranger.sendall(b"GET /health HTTP/1.1\r\n\r\n")
+    done = cluster.run("switchover", check=False)
+    assert done.returncode == 0, done.stderr

@@ -1,0 +1,86 @@
+"""A user who reconnects while DROP USER or REVOKE is being committed keeps its old rights for as long as it likes.
+
+The change is announced to the user's sessions as soon as it is in the log, before it is durable. A login reads the
+account at the durable position. So a login that begins between the two misses the announcement and also reads the
+old account. Closing the user's connections is what makes a pool, or an intruder, reconnect at that very moment."""
+import contextlib
+import signal
+import threading
+import time
+
+import psycopg
+import pytest
+
+from harness.marks import known_bug
+
+CHANGES = {"drop": "DROP USER till",
+           "revoke": "REVOKE pg_write_all_data FROM till",
+           "leaked password": "BEGIN; DROP USER till; CREATE USER till PASSWORD 'new' IN ROLE pg_write_all_data; COMMIT"}
+
+
+def prepare(cluster):
+    cluster.sql("CREATE TABLE IF NOT EXISTS loot (n int); DROP USER IF EXISTS till")
+    cluster.sql("CREATE USER till PASSWORD 'old' IN ROLE pg_write_all_data")
+    return cluster.login() | {"user": "till", "password": "old", "autocommit": True}
+
+
+def can_write(connection):
+    with contextlib.suppress(psycopg.Error):
+        connection.execute("INSERT INTO loot VALUES (1)")
+        return True
+    return False
+
+
+def survives(cluster, change, around_the_commit=contextlib.nullcontext()):
+    """The user has one session, and logs in again as soon as that is closed."""
+    login, later = prepare(cluster), []
+    first = psycopg.connect(**login)
+
+    def reconnect():
+        with contextlib.suppress(psycopg.Error):
+            first.execute("SELECT pg_sleep(30)")
+        with contextlib.suppress(psycopg.Error):
+            later.append(psycopg.connect(**login))
+
+    user = threading.Thread(target=reconnect)
+    user.start()
+    with cluster.connect() as administrator:
+        time.sleep(0.05)
+        with around_the_commit:
+            administrator.execute(change)
+    user.join()
+    time.sleep(0.05)  # The change has been acknowledged for a while now.
+    with first, contextlib.ExitStack() as sessions:
+        return any(can_write(sessions.enter_context(session)) for session in later)
+
+
+@contextlib.contextmanager
+def commit_takes_100_ms(cluster):
+    keepers = [f"storage-{i}" for i in range(3)]
+    for name in keepers:
+        cluster.signal(name, signal.SIGSTOP)
+    resume = threading.Timer(0.1, lambda: [cluster.signal(name, signal.SIGCONT) for name in keepers])
+    resume.start()
+    try:
+        yield
+    finally:
+        resume.join()
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@known_bug("security 1")
+def test_no_session_keeps_its_rights_after_a_slow_commit(cluster, change):
+    assert not survives(cluster, CHANGES[change], commit_takes_100_ms(cluster))
+
+
+@known_bug("security 1")
+def test_no_session_keeps_its_rights_without_any_fault(cluster):
+    survivors = sum(survives(cluster, CHANGES["drop"]) for _ in range(40))
+    assert survivors == 0, f"{survivors} of 40 dropped users could still write"
+
+
+def test_control_a_session_that_was_open_before_is_closed(cluster):
+    with psycopg.connect(**prepare(cluster)) as session:
+        assert can_write(session)
+        cluster.sql(CHANGES["drop"])
+        assert not can_write(session)

@@ -1,0 +1,32 @@
+"""A memory node with access to etcd crashes the primary. docs/security.md allows it only to slow the cluster.
+
+Each request for /cluster starts a task for every node, 128 requests may be under way, and anybody may send them. With some
+hundred registered nodes whose monitoring ports are silent, the stacks exhaust vm.max_map_count, and map_stack() has a CHECK on that."""
+import contextlib
+import socket
+import time
+
+from harness import allow_many_connections, is_running
+from harness.intruder import Etcd, RoleFile
+from harness.marks import known_bug
+
+from .tools import connect_to
+
+
+@known_bug("security 13")
+def test_the_status_page_of_a_large_roster_does_not_crash_the_primary(start_cluster):
+    allow_many_connections()
+    cluster = start_cluster()
+    primary, etcd, stolen = cluster.primary(), Etcd(cluster), RoleFile(cluster, "memory")
+    record = etcd.get("roster/nodes/memory-0")
+    with socket.create_server(("127.0.0.1", 0), backlog=1) as silent:
+        for i in range(600):
+            key, monitor = f"roster/nodes/m{i}", f"127.0.0.1:{silent.getsockname()[1]}"
+            etcd.put(key, stolen.sign(etcd.prefix + key, record | {"name": f"m{i}", "monitor": monitor, "address": "127.0.0.1:1"}))
+        time.sleep(3)
+        for _ in range(5):
+            with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+                for page in [stack.enter_context(connect_to(primary["metrics_url"].split("/")[2])) for _ in range(125)]:
+                    page.sendall(b"GET /cluster HTTP/1.1\r\n\r\n")
+                time.sleep(2)
+    assert is_running(primary["pid"])

@@ -1,0 +1,50 @@
+"""One store cannot write, and `status` says Healthy. Then another dies, and writes are refused for good.
+
+A store whose disk is full or hangs goes on reporting, so it is never "lost", and `status` shows nothing. When a second
+holder of one of its shards dies, the checkpoint stands and the log fills. A minute later the dead store counts as lost.
+But the placement that would replace it may use the log's spare room only if MOST holders of a shard are lost, so it
+is never written. No copy of the dead store's shards is made again, although each has a sound holder and there are stores
+to copy to. Had the first store been dead instead of half dead (the control), the cluster would have healed itself."""
+import itertools
+import signal
+
+import psycopg
+import pytest
+
+from harness import eventually, load_cold_table
+from harness.marks import known_bug
+
+from .tools import wait_for_health
+
+PAUSE_FLUSHER = signal.SIGUSR1  # "As a stalled disk would", says docs/operating.md.
+
+
+def insert(cluster, id, size):
+    return cluster.sql("INSERT INTO entry VALUES (%s, repeat('x', %s)) RETURNING id", (id, size))
+
+
+def fill_the_log(cluster, ids):
+    """With changes to every extent. The last commits are small, as payments are, and leave no room."""
+    for size in 100_000, 100:
+        with pytest.raises(psycopg.errors.InsufficientResources):
+            for _ in range(3000):
+                insert(cluster, next(ids), size)
+                cluster.sql("UPDATE cold SET filler = %s WHERE id IN (1, 30001, 60001, 90001, 120001, 149999)", (str(next(ids)),))
+
+
+@pytest.mark.parametrize("fault", [pytest.param(signal.SIGKILL, id="control"), pytest.param(PAUSE_FLUSHER, id="stalled")])
+@known_bug("store 4", case="stalled")
+def test_a_lost_store_is_replaced_although_the_log_is_full(start_cluster, fault):
+    cluster = start_cluster(storage_nodes=6, memory_nodes=0, log_limit="64MiB")
+    eventually(lambda: max(cluster.metrics(f"storage-{n}")["spillway_store_shards"] for n in range(6)) <= 129)
+    cluster.sql("CREATE TABLE entry (id int PRIMARY KEY, memo text)")
+    load_cold_table(cluster, 150_000)
+    wait_for_health(cluster)
+
+    cluster.signal("storage-4", fault)
+    cluster.kill("storage-5")
+    ids = itertools.count()
+    fill_the_log(cluster, ids)
+
+    # storage-5 is lost after 60 s.
+    eventually(lambda: all(insert(cluster, next(ids), 100_000) for _ in range(20)), timeout_s=90, tolerate=psycopg.Error)
