@@ -36,6 +36,7 @@ class Driver final : private SilentClient {
   std::shared_ptr<Statement> prepare(std::string_view text) {
     std::shared_ptr<Statement> statement;
     require(session_.prepare(text, {}, statement));
+    sync();
     return statement;
   }
 

@@ -278,5 +278,19 @@ TEST_F(Isolations, MisuseIsAnErrorAndChangesNothing) {
   });
 }
 
+TEST_F(Isolations, ANewcomerWaitsForADroppedTreeUntilTheCommitHasPublishedWhatReplacesIt) {
+  tell([&] {
+    const TreeId tree = commit_new_tree();
+    Client dropper = client(), newcomer = client(Confirmation::deferred);
+    ASSERT_OK(dropper.start().drop_tree(tree));
+    newcomer.start();
+    ASSERT_OK(dropper.commit([&] {
+      EXPECT_CODE(newcomer.lock_tree(tree, LockMode::shared, LockWait::no_wait), Code::lock_unavailable);
+    }));
+    EXPECT_CODE(newcomer.lock_tree(tree, LockMode::shared), Code::not_found);
+    EXPECT_EQ(must(database()->verify()).trees, 1);
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn

@@ -67,6 +67,7 @@ Status Session::commit(const std::function<void()>& on_placed) {
     engine.publish(*placed);
     on_placed();
   }
+  committer_.forget_dropped_trees();
   rollback();
   committer_.await_folds();
   if (placed.ok() && *placed != no_lsn) {

@@ -199,5 +199,31 @@ TEST(Connection, AClientThatStopsBeforeItsSyncIsIdleInATransaction) {
   });
 }
 
+TEST(ExtendedQuery, AStatementThatWaitsForAlterTableIsDescribedAndRunWithTheNewColumns) {
+  with_table([](TestServer& server, TestClient& client) {
+    TestClient migration = server.log_in();
+    migration.query("BEGIN; ALTER TABLE t ADD note int DEFAULT 7");
+    client.send(run_message("SELECT * FROM t WHERE id = 1") + sync);
+    EXPECT_EQ(client.replies(), "silence");
+    EXPECT_EQ(migration.query("SELECT query FROM pg_stat_activity WHERE wait_event_type = 'Lock'; COMMIT"),
+              "T D(SELECT * FROM t WHERE id = 1) C(SELECT 1) C(COMMIT) Z(I)");
+    EXPECT_EQ(client.replies(), "1 2 D(1,7) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST(ExtendedQuery, AKeptStatementThatWaitsForAlterTableIsRefusedBeforeItIsDescribedAgain) {
+  with_table([](TestServer& server, TestClient& client) {
+    client.send(parse_message("kept", "SELECT * FROM t") + sync);
+    EXPECT_EQ(client.replies(), "1 Z(I)");
+    TestClient migration = server.log_in();
+    migration.query("BEGIN; ALTER TABLE t RENAME id TO other");
+    client.send(bind_message("", "kept") + execute_message() + sync);
+    EXPECT_EQ(client.replies(), "silence");
+    EXPECT_EQ(migration.query("SELECT query FROM pg_stat_activity WHERE wait_event_type = 'Lock'; COMMIT"),
+              "T D(SELECT * FROM t) C(SELECT 1) C(COMMIT) Z(I)");
+    EXPECT_EQ(client.replies(), "E(ERROR 0A000) Z(I)");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::pgwire

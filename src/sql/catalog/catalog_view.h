@@ -21,6 +21,8 @@ class CatalogView {
   Catalog& catalog() const { return catalog_; }
   const std::shared_ptr<const Schema>& schema() const { return schema_; }
   SchemaVersion version() const { return version_; }
+  // Whether it differs from the committed schema, by V2 or V3.
+  bool is_private() const { return version_ != committed_version_; }
 
   // Takes in the DDL that others have committed.
   void refresh() {

@@ -16,9 +16,13 @@ class Explanation;
 
 using ResultColumns = std::optional<std::vector<ResultColumn>>;  // Absent if it returns no rows.
 
-inline bool same_types(const ResultColumns& left, const ResultColumns& right) {
+// Whether a client that was told of the one reads rows of the other rightly. Types are not enough: when
+// (debit, credit) becomes (credit, fee), it would take the credit for the debit.
+inline bool same_columns(const ResultColumns& left, const ResultColumns& right) {
   if (!left || !right) return !left && !right;
-  return std::ranges::equal(*left, *right, {}, &ResultColumn::type, &ResultColumn::type);
+  return std::ranges::equal(*left, *right, [](const ResultColumn& one, const ResultColumn& other) {
+    return one.type == other.type && one.name == other.name;
+  });
 }
 
 class Command {

@@ -21,6 +21,15 @@ Execution::Execution(SessionState& session)
 
 Execution::~Execution() = default;
 
+void Execution::take_view(const Plan& plan) {
+  if (plan.is_query) session_.block.note_query();
+  // Above READ COMMITTED even SELECT 1 fixes the snapshot, and a row that it lacks must not be found.
+  if (plan.needs_view || (plan.is_query && session_.block.options().isolation != Isolation::read_committed)) {
+    view_.emplace(
+        or_fail(transaction_.view(plan.writes_as.empty() ? ViewPurpose::reading : ViewPurpose::locking)));
+  }
+}
+
 void Execution::start(const Plan& plan, std::span<const Value> parameters) {
   plan_ = &plan;
   parameters_ = parameters;
@@ -28,12 +37,7 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters) {
   time_ = session_.time();
 
   if (!plan.writes_as.empty()) session_.block.require_writable(plan.writes_as);
-  if (plan.is_query) session_.block.note_query();
-  // Above READ COMMITTED even SELECT 1 fixes the snapshot, and a row that it lacks must not be found.
-  if (plan.needs_view || (plan.is_query && session_.block.options().isolation != Isolation::read_committed)) {
-    view_.emplace(
-        or_fail(transaction_.view(plan.writes_as.empty() ? ViewPurpose::reading : ViewPurpose::locking)));
-  }
+  if (!view_) take_view(plan);
   if (plan.hints.size() > 1) plan.prefetch(transaction_, parameters, buffers_.key);
 }
 

@@ -46,6 +46,8 @@ class Execution {
   Execution(const Execution&) = delete;
   Execution& operator=(const Execution&) = delete;
 
+  // Fixes what the statement will see. start() does it, unless it has been done.
+  void take_view(const Plan& plan);
   // The plan and the parameters must last until finish().
   void start(const Plan& plan, std::span<const Value> parameters);
   void finish();

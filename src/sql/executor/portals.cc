@@ -9,6 +9,7 @@ void Portals::Member::end() {
 }
 
 void Portals::add(Member& member) {
+  member.end();
   member.portals_ = this;
   member.mark_ = Mark{++added_};
   live_.push_back(member);

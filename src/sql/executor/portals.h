@@ -1,6 +1,7 @@
 // The portals that belong to a transaction. Unlike cursors, they are owned by the session's client.
 //   P1. A portal ends with its transaction, and with a rollback to a savepoint that is older than it,
-//       since the rows and the tables that it was reading may be gone.
+//       since the rows and the tables that it was reading may be gone. One that has written is as young as
+//       its writes.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +34,7 @@ class Portals {
     Mark mark_{};
   };
 
-  // `member` is not live.
+  // It becomes the youngest, whether or not it was live.
   void add(Member& member);
   Mark mark() const { return Mark{added_}; }
   void end_after(Mark mark);

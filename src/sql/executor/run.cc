@@ -54,9 +54,15 @@ void Run::reset() {
   arena_.reset();
 }
 
+void Run::bind(const std::shared_ptr<const Plan>& plan) {
+  if (dynamic_cast<const Query*>(plan->command.get()) == nullptr) return;
+  plan_ = plan;
+  execution_.take_view(*plan);
+}
+
 Completion Run::run(const Plan& plan, RowSink& sink) {
   state_ = State::spent;
-  const absl::Cleanup finish = [this] { execution_.finish(); };
+  const absl::Cleanup finish = [this] { close(); };
   execution_.start(plan, parameters_);
   completion_ = plan.command->run(execution_, sink);
   is_exhausted_ = true;

@@ -2,6 +2,7 @@
 // the working part of a portal and of a cursor, and can be used again.
 //   U1. A query is computed only as far as it is fetched. Any other statement runs to its end when
 //       it is opened, and its rows are kept.
+//   U2. A query that is bound sees the rows of that moment, however much later it runs.
 #pragma once
 
 #include <cstdint>
@@ -31,6 +32,11 @@ class Run {
   Arena& parameter_arena() { return arena_; }
   std::span<const Value> parameters() const { return parameters_; }
 
+  // While it is ready, and the plan's tables are locked. A query takes its snapshot, and keeps the plan.
+  void bind(const std::shared_ptr<const Plan>& plan);
+  // While it is ready. If it is not null, then it is the only plan that may be run or opened.
+  const Plan* bound_plan() const { return plan_.get(); }
+
   Completion run(const Plan& plan, RowSink& sink);
 
   // `command` returns rows, and belongs to the plan.
@@ -41,7 +47,7 @@ class Run {
   // Gives the number of rows that lie before the one on which it stood.
   uint64_t rewind();
 
-  // Whether it has been opened on that table.
+  // Whether it has been bound to that table, or opened on it.
   bool reads(TreeId table) const;
   // While it is open.
   const ResultColumns& columns() const { return command_->columns(); }

@@ -80,19 +80,36 @@ void SessionState::require_runnable(const Plan& plan) const {
        "current transaction is aborted, commands ignored until end of transaction block");
 }
 
-bool SessionState::lock_tables(const Plan& plan) {
-  Status locked;
-  for (auto table = plan.tables.begin(); table != plan.tables.end() && locked.ok(); ++table) {
+const Plan& SessionState::plan_and_lock(absl::FunctionRef<const Plan&()> current_plan) {
+  catalog.refresh();
+  const Plan* plan = &current_plan();
+  while (true) {
+    const Status locked = lock_tables(*plan);
+    if (!locked.is(Code::not_found)) or_fail(locked);
+    catalog.refresh();
+    if (is_current(*plan)) [[likely]] {
+      or_fail(locked);
+      return *plan;
+    }
+    const std::vector<TreeId> tables = plan->tables;
+    const std::vector<TreeId> written_tables = plan->written_tables;
+    plan = &current_plan();
+    // This one was made under its locks. Were it to give way to DDL on other tables too, a statement that
+    // takes long to plan might never begin.
+    if (locked.ok() && plan->tables == tables && plan->written_tables == written_tables) return *plan;
+  }
+}
+
+Status SessionState::lock_tables(const Plan& plan) {
+  // A transaction that may not write will be refused the statement, and must not hold up a build until then.
+  const bool may_write = !block.options().read_only;
+  for (const TreeId table : plan.tables) {
     // An index build ends while there are readers, so a writer must be known as one before it trusts its
     // plan.
-    const bool writes = std::ranges::count(plan.written_tables, *table) > 0;
-    locked = transaction.lock_tree(*table, writes ? LockMode::write : LockMode::shared);
+    const bool writes = may_write && std::ranges::count(plan.written_tables, table) > 0;
+    RETURN_IF_ERROR(transaction.lock_tree(table, writes ? LockMode::write : LockMode::shared));
   }
-  if (!locked.is(Code::not_found)) or_fail(locked);
-  catalog.refresh();
-  if (!is_current(plan)) return false;
-  or_fail(locked);
-  return true;
+  return {};
 }
 
 int64_t SessionState::clock_timestamp() { return timestamp_of(io::wall_time()); }

@@ -1,6 +1,8 @@
 // SessionState is what a session keeps between statements, and lends to each of them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <optional>
 
@@ -39,9 +41,10 @@ class SessionState final : public FunctionHost {
   // Fails with 25P02 in a failed block, unless the statement ends that. Fails with 53200 if earlier
   // statements have left the connection with more than its share of memory, unless this one frees some.
   void require_runnable(const Plan& plan) const;
-  // False if the schema has changed, perhaps during the wait. DDL publishes before it unlocks, so a
-  // plan that is current under its locks stays right until the transaction ends.
-  bool lock_tables(const Plan& plan);
+  // `current_plan` gives a plan for the schema that the session has at that moment. It is asked again if that
+  // changes, perhaps during the wait. DDL publishes before it unlocks, so the plan that is returned stays
+  // right for as long as its tables are locked.
+  const Plan& plan_and_lock(absl::FunctionRef<const Plan&()> current_plan);
 
   void notice(NoticeLevel level, SqlState state, std::string message) const {
     client.notice(level, SqlError(state, std::move(message)));
@@ -72,6 +75,7 @@ class SessionState final : public FunctionHost {
 
  private:
   void follow_server_defaults();
+  Status lock_tables(const Plan& plan);
 
   const ServerDefaults& server_defaults_;
   uint64_t server_defaults_version_ = 0;

@@ -76,14 +76,18 @@ std::shared_ptr<Statement> RecentStatements::prepare_again(const Statement& stat
   return prepare(statement.text_, statement.parameter_types());
 }
 
-void RecentStatements::replan(Statement& statement) {
+const Plan& RecentStatements::current_plan(Statement& statement) {
+  if (session_.is_current(statement.plan())) [[likely]] {
+    return statement.plan();
+  }
   std::shared_ptr<const Plan> plan = prepare(statement.text_, statement.parameter_types())->plan_;
-  if (!same_types(plan->command->columns(), statement.columns())) {
+  if (!same_columns(plan->command->columns(), statement.columns())) {
     SqlError error(sqlstate::feature_not_supported, "cached plan must not change result type");
     error.routine = "RevalidateCachedQuery";  // On which JDBC and asyncpg prepare the statement again.
     throw error;
   }
   statement.plan_ = std::move(plan);
+  return statement.plan();
 }
 
 const std::shared_ptr<Statement>* RecentStatements::find_own(std::string_view key) const {
@@ -113,7 +117,7 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
   plan->bytes = plan_bytes(bytes_before);
   newest_ = std::make_shared<Statement>(text, plan);
   if (!plan->is_reusable || key.size() > PlanCache::max_text_bytes) return newest_;
-  if (!session_.catalog.changes().empty()) return remember(key, newest_);
+  if (session_.catalog.is_private()) return remember(key, newest_);
   shared_.add(key, std::move(plan));
   return newest_;
 }

@@ -1,7 +1,7 @@
 // RecentStatements finds or makes the plans of one session.
 //   N1. What it returns is planned for the schema that the session has now.
 //   N2. A statement that the session repeats is found without a lock or a shared reference count.
-//   N3. A plan that sees the session's uncommitted DDL is never given to another session.
+//   N3. A plan for a schema that only this session has never enters the shared cache.
 #pragma once
 
 #include <memory>
@@ -40,8 +40,8 @@ class RecentStatements {
 
   // For a statement whose plan is not reusable. The new one may have other columns.
   std::shared_ptr<Statement> prepare_again(const Statement& statement);
-  // Fails with 0A000 if the statement's result would have other types than it had.
-  void replan(Statement& statement);
+  // Plans it again if need be. Fails with 0A000 if its result would then have other names or types.
+  const Plan& current_plan(Statement& statement);
 
  private:
   void make_key(std::string_view text, std::span<const Type> parameter_types);

@@ -81,6 +81,23 @@ Failure Session::guarded(Action action) {
   return failure;
 }
 
+void Session::begin_step_of(const std::shared_ptr<Statement>& statement) {
+  const Plan& plan = statement->plan();
+  state_->require_runnable(plan);
+  Activity& activity = state_->activity;
+  if (statement->text().size() + plan.bytes <= max_lent_statement_bytes) [[likely]] {
+    activity.lend_query({statement, &statement->text()});
+  } else {
+    activity.show_query(statement->text());
+  }
+  state_->begin_statement();
+  activity.show_query_id(plan.fingerprint.id);
+}
+
+const Plan& Session::plan_and_lock(Statement& statement) {
+  return state_->plan_and_lock([&]() -> const Plan& { return statements_.current_plan(statement); });
+}
+
 Failure Session::query(std::string_view text) {
   state_->reset_timer();
   state_->activity.note_pause();
@@ -94,11 +111,12 @@ Failure Session::prepare(std::string_view text, std::span<const Type> parameter_
                          std::shared_ptr<Statement>& statement) {
   return guarded([&] {
     state_->activity.show_query(text);
-    state_->activity.begin_statement();
-    state_->start_timer();
-    state_->catalog.refresh();
-    statement = statements_.prepare(text, parameter_types);
-    state_->require_runnable(statement->plan());
+    state_->begin_statement();
+    state_->plan_and_lock([&]() -> const Plan& {
+      statement = statements_.prepare(text, parameter_types);
+      state_->require_runnable(statement->plan());
+      return statement->plan();
+    });
     state_->pause_timer();
     state_->activity.note_pause();
   });
@@ -108,15 +126,10 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
                       Portal& portal) {
   return guarded([&] {
     portal.close();
-    if (state_->block.is_open()) {
-      state_->start_timer();
-    } else {
-      state_->begin_statement();
-    }
-    state_->require_runnable(statement->plan());
-    state_->catalog.refresh();
-    const bool is_reusable = statement->plan().is_reusable;
-    if (is_reusable && !state_->is_current(statement->plan())) statements_.replan(*statement);
+    begin_step_of(statement);
+    // A FETCH has the columns of its cursor, and other portals must keep those that they were bound with.
+    portal.statement_ = statement->plan().is_reusable ? statement : statements_.prepare_again(*statement);
+    plan_and_lock(*portal.statement_);
 
     if (!portal.member_) portal.member_ = std::make_unique<Portals::Member>(*state_);
     Run& run = portal.member_->run;
@@ -131,8 +144,7 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
       run.add_parameter(read_parameter(types[i], parameters[i], time, run.parameter_arena())
                             .copy_to(run.parameter_arena()));
     }
-    // A FETCH has the columns of its cursor, and other portals must keep those that they were bound with.
-    portal.statement_ = is_reusable ? statement : statements_.prepare_again(*statement);
+    run.bind(portal.statement_->shared_plan());
     state_->block.portals().add(*portal.member_);
     state_->pause_timer();
   });
@@ -146,24 +158,20 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
     }
     Statement& statement = *portal.statement_;
     Run& run = portal.member_->run;
-    state_->require_runnable(statement.plan());
     Activity& activity = state_->activity;
-    if (statement.text().size() + statement.plan().bytes <= max_lent_statement_bytes) [[likely]] {
-      activity.lend_query({portal.statement_, &statement.text()});
-    } else {
-      activity.show_query(statement.text());
-    }
-    state_->begin_statement();
-    activity.show_query_id(statement.plan().fingerprint.id);
+    begin_step_of(portal.statement_);
 
     const bool is_first_part = run.state() == Run::State::ready;
     if (is_first_part) {
-      while (!state_->lock_tables(statement.plan())) statements_.replan(statement);
+      // The session's own DDL may have come since the Bind of a write.
+      const Plan& plan = run.bound_plan() != nullptr ? *run.bound_plan() : plan_and_lock(statement);
       if (max_rows == 0 || !statement.columns()) {
-        completion = run.run(statement.plan(), state_->client);
+        completion = run.run(plan, state_->client);
         return activity.end_statement(statement.plan().fingerprint, completion->rows.value_or(0));
       }
-      run.open(statement.plan(), *statement.plan().command);
+      if (run.bound_plan() == nullptr && !plan.writes_as.empty())
+        state_->block.portals().add(*portal.member_);
+      run.open(plan, *plan.command);
     }
     const uint64_t before = run.fetched();
     completion = run.fetch(max_rows == 0 ? UINT64_MAX : max_rows, state_->client);

@@ -5,6 +5,8 @@
 //       before a later confirm() has succeeded (R5, R6).
 //   S3. Outside BEGIN, the statements up to sync(), or of one simple query, are one transaction.
 //   S4. A statement always runs with a plan for the current definition of its tables.
+//   S5. Rows have the names and types that their statement was prepared with. prepare() and bind() lock its
+//       tables, so one that is prepared and run in one transaction never fails for another session's DDL.
 // Statements and portals belong to the session that made them, and are destroyed before it.
 #pragma once
 
@@ -79,7 +81,7 @@ class Session {
   // Parameter types that are missing or unknown are inferred.
   [[nodiscard]] Failure prepare(std::string_view text, std::span<const Type> parameter_types,
                                 std::shared_ptr<Statement>& statement);
-  // Copies the parameters, of which there must be as many as the statement has.
+  // Copies the parameters, of which there must be as many as the statement has. A query takes its snapshot.
   [[nodiscard]] Failure bind(const std::shared_ptr<Statement>& statement,
                              std::span<const RawParameter> parameters, Portal& portal);
   // Sends up to `max_rows` rows to the client, or all if it is zero. `completion` is left empty if
@@ -119,6 +121,9 @@ class Session {
  private:
   template <typename Action>
   Failure guarded(Action action);
+  // For Bind and Execute, either of which may wait.
+  void begin_step_of(const std::shared_ptr<Statement>& statement);
+  const Plan& plan_and_lock(Statement& statement);
 
   std::unique_ptr<SessionState> state_;
   RecentStatements statements_;

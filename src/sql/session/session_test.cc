@@ -125,6 +125,115 @@ TEST(Portal, ItsColumnsStayWhenItsFetchIsBoundAgainForAnotherCursor) {
   });
 }
 
+TEST(Portal, AQuerySeesTheRowsOfItsBindWhateverHappensBeforeItRuns) {
+  for (const std::string_view isolation : {"READ COMMITTED", "REPEATABLE READ"}) {
+    with_numbers([&](TestSession& sql, TestSession& other) {
+      sql.must(fmt::format("BEGIN ISOLATION LEVEL {}", isolation));
+      const auto all = sql.prepare("SELECT n FROM t");
+      Portal whole, in_parts, by_key, with;
+      sql.bind(all, {}, whole);
+      sql.bind(all, {}, in_parts);
+      sql.bind(sql.prepare("SELECT n FROM t WHERE n = $1"), {"1"}, by_key);
+      sql.bind(sql.prepare("WITH w AS (SELECT n FROM t) SELECT count(*) FROM w"), {}, with);
+      other.must("DELETE FROM t WHERE n = 1");
+      sql.must("DELETE FROM t WHERE n = 2; SAVEPOINT s; INSERT INTO t VALUES (0), (4)");
+      EXPECT_EQ(sql.execute(in_parts, 1), "1...");
+      sql.must("ROLLBACK TO s");
+      EXPECT_EQ(sql.execute(in_parts), "2;3");
+      EXPECT_EQ(sql.execute(whole), "1;2;3");
+      EXPECT_EQ(sql.execute(by_key), "1");
+      EXPECT_EQ(sql.execute(with), "3");
+    });
+  }
+}
+
+TEST(Portal, AQueryKeepsItsPlanWhenItsStatementComesToUseAnIndexThatItsSnapshotLacks) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    sql.must("ALTER TABLE t ADD m int DEFAULT 7");
+    sql.must("BEGIN");
+    const auto statement = sql.prepare("SELECT n FROM t WHERE m = 7");
+    Portal early, late;
+    sql.bind(statement, {}, early);
+    other.must("CREATE INDEX ON t (m)");
+    other.must("DELETE FROM t WHERE n = 1");
+    sql.bind(statement, {}, late);
+    EXPECT_EQ(sql.execute(early), "1;2;3");
+    EXPECT_EQ(sql.execute(late), "2;3");
+  });
+}
+
+TEST(Portal, ItHoldsItsTablesFromItsBindWhereverItFirstRuns) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    const auto statement = sql.prepare("SELECT n FROM t FOR UPDATE");
+    Portal portal;
+    sql.must("BEGIN");
+    sql.bind(statement, {}, portal);
+    EXPECT_EQ(sql("SAVEPOINT s; DROP TABLE t"), "55006");
+    sql.must("ROLLBACK TO s");
+    EXPECT_EQ(sql.execute(portal, 1), "1...");
+    sql.must("ROLLBACK TO s");
+    EXPECT_EQ(other("SET lock_timeout = 10; ALTER TABLE t ALTER n TYPE bigint"), "55P03");
+    EXPECT_EQ(sql.execute(portal), "2;3");
+  });
+}
+
+TEST(Portal, OneThatHasWrittenEndsWhenItsWritesAreRolledBack) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    Portal portal;
+    sql.must("BEGIN");
+    sql.bind(sql.prepare("INSERT INTO t VALUES (4), (5) RETURNING n"), {}, portal);
+    sql.must("SAVEPOINT s");
+    EXPECT_EQ(sql.execute(portal, 1), "4...");
+    sql.must("ROLLBACK TO s");
+    EXPECT_EQ(sql.execute(portal), "34000");
+  });
+}
+
+TEST(Portal, AWriteFollowsItsSessionsDdlSinceItsBind) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    Portal portal;
+    sql.must("BEGIN");
+    sql.bind(sql.prepare("INSERT INTO t (n) VALUES (9)"), {}, portal);
+    sql.must("ALTER TABLE t ADD CHECK (n < 5)");
+    EXPECT_EQ(sql.execute(portal), "23514");
+  });
+}
+
+TEST(Session, AStatementThatCannotWriteDoesNotHoldUpAnIndexBuild) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    other.must("SET lock_timeout = 10");
+    sql.must("BEGIN; EXPLAIN UPDATE t SET n = 5");
+    EXPECT_EQ(other("CREATE INDEX ON t (n)"), "CREATE INDEX");
+    sql.must("ROLLBACK; BEGIN READ ONLY");
+    Portal portal;
+    sql.bind(sql.prepare("DELETE FROM t"), {}, portal);
+    EXPECT_EQ(other("CREATE INDEX ON t (n)"), "CREATE INDEX");
+    EXPECT_EQ(sql.execute(portal), "25006");
+  });
+}
+
+TEST(PlanCache, APreparedStatementNeverGivesOneColumnUnderTheNameOfAnother) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    sql.must("CREATE TABLE entry (debit int, credit int); INSERT INTO entry VALUES (10, 999)");
+    const auto all = sql.prepare("SELECT * FROM entry");
+    const auto returning = sql.prepare("DELETE FROM entry RETURNING *");
+    const auto named = sql.prepare("SELECT credit FROM entry");
+    other.must("ALTER TABLE entry DROP debit, ADD fee int DEFAULT 0");
+    EXPECT_EQ(sql.call(all), "0A000");
+    EXPECT_EQ(sql.call(returning), "0A000");
+    EXPECT_EQ(sql.call(named), "999");
+  });
+}
+
+TEST(PlanCache, ATransactionThatHidesAnIndexDoesNotKeepOthersFromSharingPlans) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    sql.must("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    other.must("CREATE INDEX ON t (n)");
+    sql.must("SELECT n FROM t; COMMIT");
+    EXPECT_EQ(&sql.prepare("SELECT -n FROM t")->plan(), &other.prepare("SELECT -n FROM t")->plan());
+  });
+}
+
 TEST(PlanCache, APreparedStatementFollowsTheSchemaButNeverChangesItsResultType) {
   with_numbers([](TestSession& sql, TestSession& other) {
     const auto insert = sql.prepare("INSERT INTO t (n) VALUES ($1)");

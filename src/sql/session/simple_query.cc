@@ -83,26 +83,26 @@ bool SimpleQuery::prefetch_if_cached(std::span<const std::string_view> pieces) {
 void SimpleQuery::run_statement(std::string_view text, bool is_last) {
   session_.begin_statement();
   if (pieces_.size() > 1) session_.block.make_implicit_block();
-  const Plan* plan = nullptr;
-  do {
-    session_.catalog.refresh();
-    plan = find_plan(text, IfMissing::plan);
-    session_.activity.show_query_id(plan->fingerprint.id);
-    session_.require_runnable(*plan);
-    bind_literals(*plan);
-    // PostgreSQL computes constants while planning, so 1 / 0 fails even if no row reaches it.
-    if (!literals_.empty() && !plan->folds_cleanly(run_.parameters())) plan = &statements_.plan(text);
-  } while (!session_.lock_tables(*plan));
+  const Plan& plan = session_.plan_and_lock([&]() -> const Plan& { return plan_with_literals(text); });
 
   Client& client = session_.client;
-  if (const ResultColumns& columns = plan->command->columns()) client.describe(*columns);
-  const Completion completion = run_.run(*plan, client);
+  if (const ResultColumns& columns = plan.command->columns()) client.describe(*columns);
+  const Completion completion = run_.run(plan, client);
   // Were the room for its completion refused, the client would take a commit for a failure.
   const auto refusal = MemoryRefusal::forbidden();
   // An error in the commit takes the place of the last statement's completion.
   if (is_last) session_.block.commit_if_implicit();
-  session_.activity.end_statement(plan->fingerprint, completion.rows.value_or(0));
+  session_.activity.end_statement(plan.fingerprint, completion.rows.value_or(0));
   client.complete(completion);
+}
+
+const Plan& SimpleQuery::plan_with_literals(std::string_view text) {
+  const Plan& plan = *find_plan(text, IfMissing::plan);
+  session_.activity.show_query_id(plan.fingerprint.id);
+  session_.require_runnable(plan);
+  bind_literals(plan);
+  // PostgreSQL computes constants while planning, so 1 / 0 fails even if no row reaches it.
+  return literals_.empty() || plan.folds_cleanly(run_.parameters()) ? plan : statements_.plan(text);
 }
 
 const Plan* SimpleQuery::find_plan(std::string_view text, IfMissing if_missing) {

@@ -13,13 +13,16 @@ namespace spillway::sql {
 inline constexpr size_t statements_ahead = 48;
 
 // A prepared statement of one session. Its plan is replaced when the schema changes, but its
-// parameter and result types stay.
+// parameter types and its columns stay.
 class Statement {
  public:
-  Statement(std::string_view text, std::shared_ptr<const Plan> plan) : text_(text), plan_(std::move(plan)) {}
+  Statement(std::string_view text, const std::shared_ptr<const Plan>& plan)
+      : text_(text), plan_(std::make_shared<std::shared_ptr<const Plan>>(plan), plan.get()) {}
 
   const std::string& text() const { return text_; }
   const Plan& plan() const { return *plan_; }
+  // It has a reference count of its own, so that copying it touches nothing that other workers do.
+  const std::shared_ptr<const Plan>& shared_plan() const { return plan_; }
   std::span<const Type> parameter_types() const { return plan_->parameter_types; }
   const ResultColumns& columns() const { return plan_->command->columns(); }
 

@@ -21,7 +21,7 @@ class Fetch final : public Command {
     if (statement_.rewinds) return {"MOVE", cursor.rewind()};
     Discard discard;
     if (statement_.is_move) return {"MOVE", cursor.fetch(statement_.rows, discard).rows};
-    if (!same_types(columns(), cursor.columns())) {
+    if (!same_columns(columns(), cursor.columns())) {
       unsupported("FETCH from a cursor that was declared after the FETCH was bound");
     }
     return {"FETCH", cursor.fetch(statement_.rows, rows).rows};

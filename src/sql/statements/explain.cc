@@ -104,6 +104,7 @@ std::unique_ptr<Command> plan_explain(const ast::ExplainStmt& statement, Planner
   std::unique_ptr<Command> subject = plan_data_statement(*statement.statement, planner);
   if (!options.analyzes) {
     planner.plan().writes_as = {};
+    planner.plan().written_tables.clear();
     planner.plan().hints.clear();
   }
   return std::make_unique<Explain>(std::move(subject), options);

@@ -73,9 +73,11 @@ std::string TestSession::finish() {
 
 std::shared_ptr<Statement> TestSession::prepare(std::string_view text) {
   std::shared_ptr<Statement> statement;
+  const bool was_in_transaction = session_.is_in_transaction();
   if (const Failure failure = session_.prepare(text, {}, statement)) {
     check_failed(__FILE__, __LINE__, failure->message);
   }
+  if (!was_in_transaction && !statement->plan().tables.empty()) CHECK(session_.sync() == nullptr);
   return statement;
 }
 

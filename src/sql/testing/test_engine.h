@@ -61,6 +61,7 @@ class TestSession final : private SilentClient {
   void start_blocked(std::string_view text);
   std::string finish();
 
+  // If that begins a transaction which locks tables, it also ends it.
   std::shared_ptr<Statement> prepare(std::string_view text);
   std::string bind(const std::shared_ptr<Statement>& statement, const std::vector<std::string>& parameters,
                    Portal& portal);

@@ -192,7 +192,7 @@ void Committer::install(const TreeChange& change, Lsn position) {
   } else {
     tree.settle(position);
   }
-  if (!tree.exists()) engine.catalog().remove(tree.id());
+  if (!tree.exists()) dropped_trees_.push_back(tree.id());
 }
 
 void Committer::abandon(const TreeChange& change) {
@@ -200,6 +200,11 @@ void Committer::abandon(const TreeChange& change) {
   if (change.owns_new_base) context_.store().discard(change.new_base);
   tree.settle(no_lsn);
   if (!tree.exists()) context_.engine().catalog().remove(tree.id());
+}
+
+void Committer::forget_dropped_trees() {
+  for (const TreeId tree : dropped_trees_) context_.engine().catalog().remove(tree);
+  dropped_trees_.clear();
 }
 
 void Committer::await_folds() {

@@ -24,6 +24,9 @@ class Committer {
   // committed. With a snapshot, it is a conflict if anything in the read set has changed since.
   Result<Lsn> place(std::optional<Lsn> validate_since);
 
+  // Until this is called, a newcomer still finds the trees that the commit has dropped, and waits for their
+  // locks. Otherwise it would hear that a table's tree is gone before it can learn which has taken its place.
+  void forget_dropped_trees();
   // After the locks have been released: waits while the commit's overlays are folded, unless storage
   // refuses that. A client thus cannot pile them up.
   void await_folds();
@@ -56,6 +59,7 @@ class Committer {
   std::vector<TreeChange> changes_;
   BumpAllocator catalog_bytes_;
   std::vector<TreeHandle> overlaid_trees_;
+  std::vector<TreeId> dropped_trees_;
 };
 
 }  // namespace spillway::txn
