@@ -1,7 +1,6 @@
-"""A statement that is planned again after a schema change is checked only for the types of its result, not for their names.
-If the change has reordered columns of one type, the client gets the values in the new order under the old names.
+"""If a schema change reorders columns of one type, clients must not get the values in the new order under the old names.
 
-The migration here is the usual way to replace a column. It moves `debit` behind `credit`, and readers get the two swapped."""
+The migration here is the usual way to replace a column. It moves `debit` behind `credit`."""
 import asyncio
 import concurrent.futures
 
@@ -10,7 +9,6 @@ import psycopg
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 
 REPLACE_DEBIT = ["ALTER TABLE entry ADD COLUMN new_debit bigint", "UPDATE entry SET new_debit = debit",
                  "ALTER TABLE entry DROP COLUMN debit", "ALTER TABLE entry RENAME new_debit TO debit"]
@@ -39,9 +37,8 @@ def read_behind(cluster, migration):
         return reading.result(30).fetchone()
 
 
-@known_bug("txn 1")
 def test_a_driver_that_caches_statements_gets_the_right_columns(cluster):
-    """The answer stays wrong for as long as the connection lives. PostgreSQL gives 0A000, on which asyncpg prepares again."""
+    """It gets 0A000, on which asyncpg prepares again."""
     async def read_before_and_after():
         login = cluster.login()
         connection = await asyncpg.connect(database=login.pop("dbname"), **login)
@@ -56,14 +53,11 @@ def test_a_driver_that_caches_statements_gets_the_right_columns(cluster):
     assert asyncio.run(read_before_and_after()) == ROW
 
 
-@known_bug("txn 1")
 def test_a_query_that_waits_for_the_migration_gets_the_right_columns(cluster):
-    """It is described before it has its lock, and planned again afterwards."""
+    """It must not be described before it has its lock."""
     assert read_behind(cluster, REPLACE_DEBIT) == ROW
 
 
-@known_bug("txn 1")
 def test_a_query_that_waits_for_add_column_succeeds(cluster):
-    """For the same reason it gets 0A000 "cached plan must not change result type", although the client has cached nothing.
-    PostgreSQL takes the lock in Parse, and answers."""
+    """The client has cached nothing, so 0A000 "cached plan must not change result type" would be wrong."""
     assert read_behind(cluster, ["ALTER TABLE entry ADD COLUMN memo text"]).items() >= ROW.items()

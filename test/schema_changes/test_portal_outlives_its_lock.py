@@ -1,14 +1,10 @@
-"""A portal takes its table's lock at its first Execute, but belongs to the savepoint in which it was bound. If a savepoint lies
-between the two, ROLLBACK TO releases the lock and keeps the portal. Others can then alter the table, and the portal goes on by its
-old plan: with FOR UPDATE it reads rows of the new layout, and returns 0 for a column that has been widened.
-
-PostgreSQL takes the lock in Bind, so the ALTER waits."""
+"""A portal takes its table's lock at Bind, so a rollback to a savepoint between that and its first Execute does not release it.
+Otherwise others could alter the table, and the portal would read rows of the new layout by its old plan."""
 import contextlib
 
 import psycopg
 
 from harness import Cluster
-from harness.marks import known_bug
 from harness.wire import Wire
 
 
@@ -16,7 +12,6 @@ def fetch_one(wire):
     return [row for row in wire.execute("p", 1).sync() if isinstance(row, tuple)]
 
 
-@known_bug("txn 8")
 def test_a_portal_does_not_read_by_an_outdated_plan():
     with Cluster() as cluster, contextlib.closing(cluster.connect(sslmode="disable")) as connection:
         cluster.sql("CREATE TABLE account (id int PRIMARY KEY, balance int NOT NULL)")

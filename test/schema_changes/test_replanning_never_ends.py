@@ -1,6 +1,5 @@
-"""Any committed DDL, on whatever table, outdates every plan, also one that is just being made. A statement is planned again
-and again until no DDL commits during one attempt. So if planning it takes longer than the pauses between other sessions'
-DDL, it never starts to run, and keeps a core busy.
+"""Any committed DDL, on whatever table, outdates every plan, also one that is just being made. A statement must begin all the
+same if planning it takes longer than the pauses between other sessions' DDL.
 
 Here one session creates and drops a staging table, and another inserts into a table that nobody alters."""
 import threading
@@ -9,13 +8,11 @@ import time
 import pytest
 
 from harness import Cluster
-from harness.marks import known_bug
 
 INSERT = "INSERT INTO entry VALUES " + ", ".join(f"({i}, {i}, 'memo {i}')" for i in range(50_000))
 
 
 @pytest.mark.parametrize("protocol", ["simple", "extended"])
-@known_bug("txn 6")
 def test_ddl_on_another_table_does_not_starve_a_statement(protocol):
     with Cluster() as cluster, cluster.connect() as connection:
         def insert():

@@ -1,6 +1,5 @@
-"""The commit of a rewrite takes the old tree out of the engine's catalog before it publishes the new definition. A session
-that comes in between, and has not used that tree before, finds no tree and so does not wait for its lock. Its plan still
-looks current, so a plain SELECT of a table that exists all along fails with XX000 "tree N does not exist".
+"""A session that comes while a rewrite commits, and has not used the old tree before, must wait for its lock until the new
+definition is published. Otherwise a plain SELECT of a table that exists all along fails with XX000 "tree N does not exist".
 
 Publishing takes longer the more tables there are, which is why there are a thousand others."""
 import collections
@@ -11,10 +10,8 @@ import time
 import psycopg
 
 from harness import Cluster
-from harness.marks import known_bug
 
 
-@known_bug("txn 11", strict=False)
 def test_readers_get_no_internal_error_from_a_rewrite():
     with Cluster() as cluster, cluster.connect() as migration:
         for batch in range(10):

@@ -28,10 +28,8 @@ def test_control_a_portal_that_has_begun_keeps_its_snapshot(wire):
 
 
 @pytest.mark.parametrize("rows", [1, 300_000])
-@known_bug("sql 4")
 def test_a_portal_shows_nothing_that_has_been_rolled_back(wire, rows):
-    """It is bound before a savepoint and first executed after it, so the rollback ends its view but not the portal.
-    It goes on to return rows that no longer exist, and XX000 if there are more than it had read ahead."""
+    """It is bound before a savepoint and first executed after it, so it outlives the rollback, and its view must too."""
     wire.query("BEGIN")
     wire.parse("SELECT * FROM t ORDER BY id").bind("p").sync()
     wire.query(f"SAVEPOINT s; UPDATE t SET v = 0; INSERT INTO t SELECT 3 + n, 0 FROM generate_series(1, {rows}) n")
@@ -41,20 +39,18 @@ def test_a_portal_shows_nothing_that_has_been_rolled_back(wire, rows):
     assert rest == ROWS[1:] or is_error(rest)
 
 
-@known_bug("sql 5")
 def test_a_portal_has_the_snapshot_of_its_bind(wire):
-    """asyncpg's `await connection.cursor(query)` sends only Bind. A client that opens one, deletes the rows and then fetches
-    them to archive them gets none. docs/client-protocol.md mentions the difference."""
+    """asyncpg's `await connection.cursor(query)` sends only Bind. A client may open one, delete the rows and then fetch
+    them to archive them."""
     wire.query("BEGIN")
     wire.parse("SELECT * FROM t ORDER BY id").bind("p").sync()
     wire.query("DELETE FROM t")
     assert wire.execute("p", 10).sync() == ROWS
 
 
-@known_bug("txn 1")
 def test_a_prepared_statement_does_not_return_another_column_in_place_of_a_dropped_one(connect):
-    """Only the types are compared when the statement is planned again. A driver keeps the description from Prepare, and
-    so takes the credit for the debit. PostgreSQL gives 0A000, on which drivers prepare the statement again."""
+    """The types stay the same. A driver keeps the description from Prepare, and would take the credit for the debit.
+    On 0A000 it prepares the statement again."""
     wire = Wire(connect())
     wire.query("CREATE TABLE entry (id int, debit bigint, credit bigint); INSERT INTO entry VALUES (1, 100, 7)")
     assert wire.parse("SELECT * FROM entry", "s").bind("", "s").execute().sync() == [("1", "100", "7")]

@@ -1,7 +1,7 @@
-"""A plain SELECT fails with XX000 "tree N does not exist" if it arrives just as a schema change that rewrites its table commits.
+"""A plain SELECT that arrives just as a rewrite of its table commits must not fail with XX000 "tree N does not exist".
 
-The engine forgets the old tree before the SQL catalog names the new one. A session that has not used the old tree finds no lock
-to wait for, and sees no newer schema to plan with. Other tables in the schema lengthen that moment, which is otherwise microseconds."""
+It did while the engine forgot the old tree before the SQL catalog named the new one. Other tables in the schema lengthen that
+moment, which is otherwise microseconds."""
 from concurrent.futures import ThreadPoolExecutor
 import random
 import threading
@@ -9,10 +9,8 @@ import time
 
 import psycopg
 
-from harness.marks import known_bug
 
 
-@known_bug("txn 11", strict=False)
 def test_a_reader_is_not_failed_by_the_commit_of_a_rewrite(connect):
     administrator = connect()
     for batch in range(20):
