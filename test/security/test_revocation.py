@@ -11,7 +11,6 @@ import time
 import psycopg
 import pytest
 
-from harness.marks import known_bug
 
 CHANGES = {"drop": "DROP USER till",
            "revoke": "REVOKE pg_write_all_data FROM till",
@@ -68,12 +67,10 @@ def commit_takes_100_ms(cluster):
 
 
 @pytest.mark.parametrize("change", CHANGES)
-@known_bug("security 1")
 def test_no_session_keeps_its_rights_after_a_slow_commit(cluster, change):
     assert not survives(cluster, CHANGES[change], commit_takes_100_ms(cluster))
 
 
-@known_bug("security 1")
 def test_no_session_keeps_its_rights_without_any_fault(cluster):
     survivors = sum(survives(cluster, CHANGES["drop"]) for _ in range(40))
     assert survivors == 0, f"{survivors} of 40 dropped users could still write"

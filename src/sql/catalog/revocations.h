@@ -1,7 +1,7 @@
 // Revocations tells a user's open sessions that the user was dropped, or that its rights have changed.
 // Any thread may call it.
-//   U1. A change is announced after it is visible, and before it is acknowledged. So a watch that
-//       began before an account was read misses no change to that account.
+//   U1. A change is announced after it has its place in the log, and before it is acknowledged. So a
+//       watch that began before an account was read at the end of the log misses no change to it.
 #pragma once
 
 #include <functional>

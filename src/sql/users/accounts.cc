@@ -31,8 +31,10 @@ Result<std::optional<Account>> decode(std::string_view name, Bytes value) {
 Result<std::optional<Account>> find_account(Database& database, std::string_view name) {
   Transaction transaction(database);
   RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
+  // A plain read would miss a DROP USER that has been announced already, but is not durable yet (U1).
+  ASSIGN_OR_RETURN(const View latest, transaction.view(ViewPurpose::locking));
   std::string value;
-  ASSIGN_OR_RETURN(const bool found, transaction.get(first_tree, key_of(name), value));
+  ASSIGN_OR_RETURN(const bool found, latest.get(first_tree, key_of(name), value));
   return found ? decode(name, value) : std::nullopt;
 }
 

@@ -17,7 +17,8 @@ struct Account {
   PasswordVerifier password;
 };
 
-// In a transaction of its own. The answer is confirmed (R5, R6).
+// In a transaction of its own, which sees every commit that has its place in the log. The answer is confirmed
+// (R5, R6).
 Result<std::optional<Account>> find_account(Database& database, std::string_view name);
 
 // Locks the name, whether or not it is taken.
