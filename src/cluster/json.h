@@ -49,27 +49,29 @@ namespace spillway::cluster {
 
 using Json = nlohmann::json;
 
+// Enough for etcd's list of some tens of thousands of keys. A value takes up to a hundred bytes of memory.
+inline constexpr size_t max_json_values = 500'000;
+
+// The library can neither yield nor stop, and recurses on a task's small stack. So this bounds its work
+// before it begins, and gives way first if that is much. It may suspend the task.
+Status admit_json(std::string_view text, std::string_view what, size_t max_values);
+
 // Calls `read` on the parsed text. A missing or mistyped field, there too, is an error.
 template <typename Read>
-auto read_json(std::string_view text, std::string_view what, Read read) -> Result<decltype(read(Json()))> {
-  // Tasks have small stacks, and the library recurses.
-  constexpr int deepest = 16;
-  bool too_deep = false;
-  const auto limit_depth = [&](int depth, Json::parse_event_t, Json&) {
-    return !(too_deep |= depth > deepest);
-  };
+auto read_json(std::string_view text, std::string_view what, Read read, size_t max_values = max_json_values)
+    -> Result<decltype(read(Json()))> {
+  RETURN_IF_ERROR(admit_json(text, what, max_values));
   try {
-    const Json json = Json::parse(text, limit_depth);
-    if (too_deep) return error(Code::invalid_argument, "{} is nested too deeply", what);
-    return read(json);
+    // Never with a callback, which makes the library take quadratic time for an array of objects.
+    return read(Json::parse(text));
   } catch (const Json::exception& failure) {
-    return error(Code::invalid_argument, "malformed {}: {}", what, failure.what());
+    return error(Code::invalid_argument, "malformed {}: {:.400}", what, failure.what());
   }
 }
 
 template <typename T>
-Result<T> parse_json(std::string_view text, std::string_view what) {
-  return read_json(text, what, [](const Json& json) { return json.get<T>(); });
+Result<T> parse_json(std::string_view text, std::string_view what, size_t max_values = max_json_values) {
+  return read_json(text, what, [](const Json& json) { return json.get<T>(); }, max_values);
 }
 
 // Never fails: bytes that are not UTF-8 are replaced.

@@ -34,5 +34,28 @@ TEST(Json, DeepNestingIsRefused) {
               Code::invalid_argument);
 }
 
+std::string empty_objects(size_t count) {
+  std::string text = "[{}";
+  for (size_t i = 1; i < count; ++i) text += ",{}";
+  return text + "]";
+}
+
+// In quadratic time this takes a minute.
+TEST(Json, ALongArrayOfObjectsIsRead) {
+  EXPECT_EQ(must(parse_json<Json>(empty_objects(200'000), "answer")).size(), 200'000);
+}
+
+TEST(Json, TooManyValuesAreRefused) {
+  EXPECT_CODE(parse_json<Json>(empty_objects(max_json_values), "answer"), Code::invalid_argument);
+}
+
+TEST(Json, BracketsInAStringNeitherCountNorHideThoseAfterIt) {
+  const std::string open(100, '[');
+  const std::string close(100, ']');
+  EXPECT_EQ(must(parse_json<std::string>(R"("\")" + open + '"', "answer")), '"' + open);
+  EXPECT_CODE(parse_json<Json>(R"([")" + close + R"(\\",)" + open + close + "]", "answer"),
+              Code::invalid_argument);
+}
+
 }  // namespace
 }  // namespace spillway::cluster

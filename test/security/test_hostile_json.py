@@ -12,7 +12,6 @@ import pytest
 
 from harness import is_running
 from harness.intruder import Etcd, host_and_port
-from harness.marks import known_bug
 
 
 def objects(count):
@@ -31,7 +30,6 @@ def dead_within(seconds, nodes):
 
 
 @pytest.mark.parametrize("value", [objects(350_000), "[" + "1," * 500_000 + "1]"], ids=["objects", "control: numbers"])
-@known_bug("security 2", case="objects")
 def test_one_unsigned_value_in_etcd_stops_no_database_node(start_cluster, value):
     """The value stays, so they also die at every start, until somebody deletes it."""
     cluster = start_cluster()
@@ -40,7 +38,6 @@ def test_one_unsigned_value_in_etcd_stops_no_database_node(start_cluster, value)
     assert dead_within(25, nodes) == []
 
 
-@known_bug("security 2")
 def test_an_answer_from_a_monitoring_port_does_not_stop_the_primary(start_cluster):
     """The attacker stands in for a memory node, or sits on the network. Anybody may ask the primary for /cluster."""
     cluster = start_cluster()

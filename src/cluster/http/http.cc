@@ -16,7 +16,8 @@ namespace http = boost::beast::http;
 using namespace std::chrono_literals;
 
 constexpr unsigned http_1_1 = 11;
-constexpr size_t largest_response_bytes = 8 * MiB;
+// The parser takes a body as it comes. What it waits for the end of is a header, a chunk's line or a trailer.
+constexpr size_t max_unparsed_bytes = 8 * KiB;
 constexpr size_t max_connections = 128;
 constexpr io::Duration connection_time_limit = 10s;
 // The metrics of a primary take a few tenths of a millisecond to write.
@@ -40,7 +41,7 @@ Result<http::message<is_request, http::string_body>> receive(io::Socket& socket,
   parser.eager(true);
   io::ByteQueue input;
   while (!parser.is_done()) {
-    if (input.size() > largest_response_bytes) {
+    if (input.size() > max_unparsed_bytes) {
       return error(Code::too_large, "endless HTTP from {}", socket.peer());
     }
     ASSIGN_OR_RETURN(const size_t count, socket.read_some(input.reserve(4 * KiB), deadline));
@@ -64,7 +65,7 @@ Result<std::string> fetch(io::Environment& environment, const HttpRequest& reque
                                            request.target, http_1_1, request.body);
   message.set(http::field::host, request.server.to_string());
   RETURN_IF_ERROR(send(*socket, message, deadline));
-  ASSIGN_OR_RETURN(auto response, receive<false>(*socket, largest_response_bytes, deadline));
+  ASSIGN_OR_RETURN(auto response, receive<false>(*socket, request.max_answer_bytes, deadline));
   if (response.result() != http::status::ok) {
     return error(Code::unavailable, "{} answered {}: {:.200}", request.server, response.result_int(),
                  response.body());

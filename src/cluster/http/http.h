@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "base/units.h"
 #include "io/environment.h"
 #include "io/lobby.h"
 
@@ -16,6 +17,7 @@ struct HttpRequest {
   std::string target;
   std::string body;  // With one it is a POST, else a GET.
   const io::TlsContext* tls = nullptr;
+  size_t max_answer_bytes = 8 * MiB;
 };
 
 struct HttpResponse {

@@ -12,19 +12,26 @@ namespace {
 constexpr uint64_t worrying_log_lag_bytes = 64 * MiB;
 // Stores report ten times a second, and a load may write 100 MiB in between.
 constexpr uint64_t worrying_store_lag_bytes = 256 * MiB;
+// Anybody on the network may answer in a node's place. A primary needs about ten values for each other node.
+constexpr size_t max_status_bytes = 512 * KiB;
+constexpr size_t max_status_values = 20'000;
 
 Result<NodeStatus> ask(io::Environment& environment, const NodeRecord& node, io::Deadline deadline) {
   if (node.kind == NodeKind::etcd) {
     const std::optional<io::TlsContext>& tls = environment.credentials().tls;
     RETURN_IF_ERROR(fetch(environment,
-                          {.server = node.monitor, .target = "/health", .tls = tls ? &*tls : nullptr},
+                          {.server = node.monitor,
+                           .target = "/health",
+                           .tls = tls ? &*tls : nullptr,
+                           .max_answer_bytes = max_status_bytes},
                           deadline)
                         .status());
     return NodeStatus{.name = node.name, .state = NodeState::up};
   }
-  ASSIGN_OR_RETURN(const std::string text,
-                   fetch(environment, {.server = node.monitor, .target = "/status"}, deadline));
-  return parse_json<NodeStatus>(text, "status");
+  const HttpRequest request{
+      .server = node.monitor, .target = "/status", .max_answer_bytes = max_status_bytes};
+  ASSIGN_OR_RETURN(const std::string text, fetch(environment, request, deadline));
+  return parse_json<NodeStatus>(text, "status", max_status_values);
 }
 
 // A deposed primary may not know it yet. The newest epoch settles who leads.

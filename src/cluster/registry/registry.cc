@@ -9,6 +9,8 @@ namespace {
 constexpr int32_t steps_of_a_signature = 1000;
 // Database nodes keep records and put them back, so the most that they keep must fit in one answer of etcd's.
 constexpr size_t max_record_bytes = 2 * KiB;
+// With its signature. Anybody may have written a value, so a longer one is not even parsed.
+constexpr size_t max_value_bytes = 2 * max_record_bytes;
 constexpr std::string_view nodes_folder = "nodes/";
 
 bool is_too_large(const NodeRecord& node) { return to_text(node).size() > max_record_bytes; }
@@ -44,7 +46,7 @@ Status Registry::remember(const NodeRecord& node) {
 
 // A bad value is no error: one of them must not hide all the other nodes.
 std::optional<NodeRecord> Registry::record_in(const Etcd::Entry& entry) {
-  if (entry.value.size() > 2 * max_record_bytes) return std::nullopt;
+  if (entry.value.size() > max_value_bytes) return std::nullopt;
   const Result<NodeRecord> node = parse_json<NodeRecord>(entry.value, "record");
   if (!node.ok() || is_too_large(*node) || entry.key != key_of(*node) || node->kind == NodeKind::unknown ||
       node->kind == NodeKind::etcd) {
@@ -79,8 +81,10 @@ Result<Roster> Registry::read_roster() {
 Result<Claim> Registry::read_claim() {
   ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(leader_key_));
   if (!entry) return Claim{};
-  if (!signed_values_.is_signed_by_one_of(*entry, {io::Principal::database}))
+  if (entry->value.size() > max_value_bytes ||
+      !signed_values_.is_signed_by_one_of(*entry, {io::Principal::database})) {
     return Claim{.revision = entry->revision};
+  }
   const Result<Claim> claim = read_json(entry->value, "claim", [&](const Json& json) {
     return Claim{.holder = json.at("holder"), .epoch = json.at("epoch"), .revision = entry->revision};
   });
