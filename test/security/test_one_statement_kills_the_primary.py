@@ -37,7 +37,6 @@ def test_control_a_little_nesting_is_refused_with_an_error(start_cluster):
     assert primary_survives(start_cluster(), nested_functions(50))
 
 
-@known_bug("security 5")
 def test_repeated_password_options_do_not_trip_the_watchdog(start_cluster):
     """Each PASSWORD option is hashed (4,096 rounds) while the statement is planned: before rights are checked, and
     with no preemption point. The worker serves nobody for 10 s, and then the watchdog ends the process."""
@@ -99,7 +98,6 @@ def test_joins_in_nested_subqueries_do_not_overflow_the_stack(start_cluster, sta
 
 
 @pytest.mark.parametrize("repeats", [500, 2], ids=["500 times", "control"])
-@known_bug("security 6", case="500 times")
 def test_a_pipeline_of_settings_does_not_trip_the_watchdog(start_cluster, repeats):
     """Each mode of a SET TRANSACTION searches all earlier changes, so 9,999 take a tenth of a second or more. Neither that
     nor Bind and Execute pass a preemption point, so a pipeline that lies in the inbox runs through without one."""

@@ -53,7 +53,6 @@ def test_startup_messages_stay_within_the_share_of_strangers(start_cluster, para
 
 @pytest.mark.parametrize("name, promised", [("database-0", PROMISED_FOR_THE_PRIMARY), ("memory-0", (128 * 1.1 + 32) * MiB)],
                          ids=["database node", "memory node"])
-@known_bug("security 12")
 def test_requests_to_the_monitoring_port_take_little_memory(start_cluster, name, promised):
     """The line that begins a chunk has no limit but the 8 MiB that are meant for etcd's answers, on 128 connections."""
     cluster = start_cluster()
@@ -75,7 +74,6 @@ def test_unfinished_tls_handshakes_stay_within_the_share_of_strangers(start_clus
         assert peak_resident_bytes(primary["pid"]) // MiB <= PROMISED_FOR_THE_PRIMARY // MiB
 
 
-@known_bug("security 8")
 def test_a_long_salt_does_not_multiply_in_logins(start_cluster):
     """A writer may set its own verifier, whose salt may have megabytes. Each attempt to log in under that name then
     holds several copies of it, and nothing refuses them. The attempts need no password."""

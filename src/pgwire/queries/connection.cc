@@ -1,12 +1,15 @@
 #include "pgwire/queries/connection.h"
 
 #include "base/preload.h"
+#include "io/tasks/preemption.h"
 #include "pgwire/wire/failures.h"
 #include "sql/types/memory_charge.h"
 
 namespace spillway::pgwire {
 
 namespace sqlstate = sql::sqlstate;
+
+constexpr int32_t steps_of_a_message = 5;
 
 Connection::Connection(Link& link, Turnstile& turnstile, sql::Engine& engine, sql::Settings settings,
                        CancelKey key)
@@ -35,6 +38,8 @@ void Connection::serve() {
       return;
     } else {
       handle(*message);
+      // A pipeline may be long, and many of its messages pass no other point.
+      io::preemption_point(steps_of_a_message).ignore();
     }
   }
   session_.fail();  // Lets go of its locks before a write that may block.

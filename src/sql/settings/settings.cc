@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
@@ -39,6 +40,7 @@ std::string Settings::show(std::string_view name) const {
 }
 
 void Settings::set(std::string_view name, std::optional<std::string_view> value, bool local) {
+  check_for_interrupts(static_cast<int32_t>(changes_.size()) / 10 + 10);  // refresh() searches them.
   if (changes_.size() >= max_changes_per_transaction) {
     fail(sqlstate::program_limit_exceeded, "too many settings were changed in one transaction");
   }

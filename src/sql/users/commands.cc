@@ -8,6 +8,7 @@
 #include "sql/catalog/setting_defaults.h"
 #include "sql/executor/session_state.h"
 #include "sql/settings/settings.h"
+#include "sql/types/interrupts.h"
 #include "sql/users/accounts.h"
 
 namespace spillway::sql {
@@ -32,11 +33,12 @@ class UserCommand final : public Command {
 };
 
 struct Options {
-  std::optional<PasswordVerifier> password;
+  std::optional<std::string> password;  // As given: a verifier, or yet to be hashed.
   std::vector<std::string> roles;
 };
 
 void change_membership(User& user, std::string_view role, bool is_member) {
+  check_for_interrupts();
   if (role == writers) {
     user.access = is_member ? Access::read_write : Access::read_only;
   } else if (role == "pg_read_all_stats") {
@@ -50,14 +52,25 @@ void change_membership(User& user, std::string_view role, bool is_member) {
   }
 }
 
-PasswordVerifier verifier_of(std::string_view text) {
+void check_password(std::string_view text) {
+  // Each attempt to log in holds copies of the salt, and needs no password.
+  constexpr size_t max_salt_bytes = 1024;
   if (text.empty()) unsupported("a user without a password");
-  if (const auto hashed = PasswordVerifier::parse(text)) return *hashed;
+  if (const auto hashed = PasswordVerifier::parse(text)) {
+    if (hashed->salt.size() <= max_salt_bytes) return;
+    fail(sqlstate::program_limit_exceeded, "the salt of a password may have {} bytes", max_salt_bytes);
+  }
   if (text.starts_with("md5") && text.size() == 35) unsupported("an MD5 password hash");
   // Clients normalise other characters (SASLprep) before they hash them, and we would not.
   if (std::ranges::any_of(text, [](char c) { return (c & 0x80) != 0; })) {
     unsupported(R"(a password beyond ASCII that is not hashed (use psql's \password))");
   }
+}
+
+// Hashing takes milliseconds, so it comes after the rights have been checked.
+PasswordVerifier verifier_of(std::string_view text) {
+  if (const auto hashed = PasswordVerifier::parse(text)) return *hashed;
+  give_way_before_long_step();
   return PasswordVerifier::of(text);
 }
 
@@ -65,8 +78,11 @@ Options options_of(ast::List<ast::Option> list) {
   Options options;
   for (const ast::Option& option : list) {
     const std::string_view name = option.name;
+    if (std::ranges::count(list, name, &ast::Option::name) > 1) {
+      fail(sqlstate::syntax_error, "conflicting or redundant options");
+    }
     if (name == "password") {
-      options.password = verifier_of(option.value.value_or(""));
+      check_password(options.password.emplace(option.value.value_or("")));
     } else if (name == "addroleto") {
       options.roles.assign(option.names.begin(), option.names.end());
     } else if (name != "canlogin" || option.value != "true") {
@@ -83,6 +99,7 @@ void require_administrator(const Execution& execution) {
 }
 
 std::optional<Account> locked(Execution& execution, std::string_view name) {
+  check_for_interrupts();
   if (name == administrator_name) {
     fail(sqlstate::reserved_name, R"(user "{}" is set in the nodes' configuration, not by SQL)", name);
   }
@@ -109,18 +126,16 @@ std::unique_ptr<Command> plan_user_statement(const ast::CreateRoleStmt& statemen
   }
   const Options options = options_of(statement.options);
   if (!options.password) unsupported("a user without a password");
-  Account account{{std::string(statement.role)}, *options.password};
-  for (const std::string& role : options.roles) change_membership(account.user, role, true);
-  if (account.user.name.starts_with("pg_")) {
-    fail(sqlstate::reserved_name, R"(role name "{}" is reserved)", account.user.name);
-  }
+  User user{std::string(statement.role)};
+  for (const std::string& role : options.roles) change_membership(user, role, true);
+  if (user.name.starts_with("pg_")) fail(sqlstate::reserved_name, R"(role name "{}" is reserved)", user.name);
 
-  return change_users("CREATE ROLE", planner, [=](Execution& execution) {
+  return change_users("CREATE ROLE", planner, [user, password = *options.password](Execution& execution) {
     require_administrator(execution);
-    if (locked(execution, account.user.name)) {
-      fail(sqlstate::duplicate_object, R"(role "{}" already exists)", account.user.name);
+    if (locked(execution, user.name)) {
+      fail(sqlstate::duplicate_object, R"(role "{}" already exists)", user.name);
     }
-    or_fail(put_account(execution.transaction(), account));
+    or_fail(put_account(execution.transaction(), {user, verifier_of(password)}));
   });
 }
 
@@ -130,7 +145,7 @@ std::unique_ptr<Command> plan_user_statement(const ast::AlterRoleStmt& statement
   return change_users("ALTER ROLE", planner, [=](Execution& execution) {
     if (name != execution.settings().user().name) require_administrator(execution);
     Account account = existing(execution, name);
-    account.password = options.password.value_or(account.password);
+    if (options.password) account.password = verifier_of(*options.password);
     or_fail(put_account(execution.transaction(), account));
   });
 }

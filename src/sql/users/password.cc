@@ -32,7 +32,8 @@ PasswordVerifier PasswordVerifier::of(std::string_view password, Bytes salt, uin
 }
 
 std::optional<PasswordVerifier> PasswordVerifier::parse(std::string_view text) {
-  const std::vector<std::string> parts = absl::StrSplit(std::string(text), absl::ByAnyChar("$:"));
+  const std::vector<std::string> parts =
+      absl::StrSplit(std::string(text), absl::MaxSplits(absl::ByAnyChar("$:"), 5));
   PasswordVerifier verifier;
   const bool valid =
       parts.size() == 5 && parts[0] == "SCRAM-SHA-256" && absl::SimpleAtoi(parts[1], &verifier.iterations) &&
