@@ -1,0 +1,52 @@
+"""What the fixtures hold. To make one of a build, as root: cd test; SPILLWAY=PROGRAM python3 -m old_data.fixture COMMIT"""
+import signal
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+from harness import Cluster, eventually
+from harness.rig import private_network
+
+HERE = Path(__file__).parent
+PORT = 5433  # The nodes' addresses are in their files, so they need a network of their own.
+STAGES = ("full", "incremental", "archive")
+
+
+def entries(stage):
+    """The table after that stage. Every hundredth memo is too long for a page."""
+    stages = STAGES[:STAGES.index(stage) + 1]
+    return [(id, name, f"{id}.25", name * (5000 if id % 100 == 0 else 10))
+            for number, name in enumerate(stages) for id in range(1000 * number, 1000 * number + 600)]
+
+
+def write(directory):
+    with private_network(), Cluster(port=PORT, storage_nodes=6, memory_nodes=1, standbys=0, log_limit="16MiB",
+                                    archive=directory / "archive") as cluster:
+        cluster.sql("CREATE TABLE entry (id int PRIMARY KEY, stage text NOT NULL, amount numeric CHECK (amount >= 0), memo text)")
+        cluster.sql("CREATE INDEX by_amount ON entry (amount)")
+        cluster.sql("CREATE TABLE note (id serial PRIMARY KEY, body text DEFAULT 'none')")
+        cluster.sql("CREATE USER clerk PASSWORD 'counting-house'")
+        for stage in STAGES:
+            with cluster.connect() as connection, connection.cursor().copy("COPY entry FROM STDIN") as copy:
+                for row in entries(stage)[-600:]:
+                    copy.write_row(row)
+            cluster.sql("INSERT INTO note (body) VALUES (%s)", (f"the end of stage {stage}",))
+            if stage == "archive":
+                break
+            cluster.run("backup", "--to", directory / "backups" / stage, "--incremental")
+            cluster.run("down")
+            cluster.up()
+            eventually(lambda: cluster.status()["health"] == "healthy")
+        eventually(lambda: sum(b"the end of stage archive" in file.read_bytes() for file in directory.glob("archive/*/*/*")) == 3)
+        for node in cluster.nodes("storage") + cluster.nodes("primary"):  # So that there is log to replay.
+            cluster.signal(node["name"], signal.SIGKILL)
+        cluster.run("down")
+        with tarfile.open(HERE / f"{sys.argv[1]}.tar.xz", "w:xz") as fixture:
+            for name, path in dict(cluster=cluster.directory, backups=directory / "backups", archive=directory / "archive").items():
+                fixture.add(path, name, filter=lambda file: None if file.name.endswith((".pid", ".tmp")) or "/logs/" in file.name else file)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        write(Path(scratch))
