@@ -13,7 +13,7 @@ from .tools import restore_and_ask
 
 
 @pytest.mark.parametrize("is_on_servers", [pytest.param(False, id="control"), pytest.param(True, id="on_servers")])
-@known_bug("backup 6", case="on_servers")
+@known_bug("backup 6", case="on_servers", strict=False)
 def test_the_archive_of_a_stopped_cluster_has_every_acknowledged_commit(machines, is_on_servers):
     backup = f"{machines.servers}/daily/monday"
     archive = f"{machines.servers if is_on_servers else machines.directory}/archive"

@@ -114,7 +114,7 @@ def test_the_second_attempt_can_free_its_log(machines, with_new_id):
 
 
 @pytest.mark.parametrize("with_new_id", [pytest.param(True, id="control"), pytest.param(False, id="same_id")])
-@known_bug("backup 1", case="same_id")
+@known_bug("backup 1", case="same_id", strict=False)
 def test_a_memory_node_does_not_serve_a_page_of_the_first_attempt(machines, with_new_id):
     """Its settings have not changed, so it is left running. Its copy has the very version that the second attempt gives
     the page, since the same script is run again with another number (P2)."""

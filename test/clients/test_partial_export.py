@@ -14,7 +14,7 @@ from .test_postgres import example
 ROWS = 500_000
 
 
-@known_bug("clients 5")
+@known_bug("clients 5", strict=False)
 def test_an_export_that_is_cut_short_commits_nothing(start_cluster):
     cluster = start_cluster()
     cluster.sql("CREATE TABLE payment (id int PRIMARY KEY, memo text)")

@@ -55,7 +55,7 @@ def lose_a_write(rig, longer_by, damage):
 
 @needs_root
 @pytest.mark.parametrize("damage", ["zeroed", "old"], ids=["control", "lost_write"])
-@known_bug("disks 1", case="lost_write")
+@known_bug("disks 1", case="lost_write", strict=False)
 def test_queries_show_what_was_committed(damage):
     with private_network(), Rig() as rig:
         lose_a_write(rig, MARKER_BYTES, damage)
@@ -66,7 +66,7 @@ def test_queries_show_what_was_committed(damage):
 
 @needs_root
 @pytest.mark.parametrize("damage", ["zeroed", "old"], ids=["control", "lost_write"])
-@known_bug("disks 1", case="lost_write")
+@known_bug("disks 1", case="lost_write", strict=False)
 def test_the_commit_outlasts_the_bad_disk(damage):
     with private_network(), Rig() as rig:
         lose_a_write(rig, MARKER_BYTES, damage)

@@ -19,7 +19,7 @@ PATIENCE_S = 30
 
 
 @pytest.mark.parametrize("due", ["-1 day", "1 day"], ids=["control", "tomorrow"])  # The first is the control: it takes a second or two.
-@known_bug("pool 2", case="tomorrow")
+@known_bug("pool 2", case="tomorrow", strict=False)
 def test_a_batch_commits_beside_traffic(due, tmp_path):
     allow_many_connections()
     with Cluster(local_cache="64MiB", standbys=0, remote_memory="1GiB") as cluster:

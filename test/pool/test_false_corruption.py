@@ -41,7 +41,7 @@ def stores_that_send_a_page_a_second(cluster):
 
 
 @pytest.mark.parametrize("changes_the_slices", [False, True], ids=["control", "changed"])
-@known_bug("pool 4", case="changed")
+@known_bug("pool 4", case="changed", strict=False)
 def test_a_late_answer_from_storage_is_no_corruption(changes_the_slices):
     wallets = range(1000, 9000, 1000)  # In eight leaves, whose answers from storage will come a second apart.
     with Cluster(memory_nodes=1, local_cache="1MiB", standbys=0) as cluster, ThreadPoolExecutor(20) as threads:

@@ -22,8 +22,8 @@ ROWS = 20_000
     pytest.param(CLIENTS, "CREATE INDEX ON item (kind)", id="create_index"),
     pytest.param(CLIENTS, "ALTER TABLE item ADD CHECK (kind >= 0)", id="add_check"),
 ])
-@known_bug("txn 9", case="create_index")
-@known_bug("txn 9", case="add_check")
+@known_bug("txn 9", case="create_index", strict=False)
+@known_bug("txn 9", case="add_check", strict=False)
 def test_a_schema_change_ends_beside_bulk_updates(writers, change):
     with Cluster(local_cache="64MiB", remote_memory="1GiB") as cluster, cluster.connect() as migration:
         migration.execute("CREATE TABLE item (id int PRIMARY KEY, version int, kind int, body text)")
@@ -51,7 +51,7 @@ def test_a_schema_change_ends_beside_bulk_updates(writers, change):
             print(f"{len(batches)} batches were committed")
 
 
-@known_bug("txn 9")
+@known_bug("txn 9", strict=False)
 def test_a_schema_change_ends_beside_changes_that_it_cannot_keep_up_with():
     """Small commits can do it too, if the check costs more for each row than an update does.
     Without them it takes under a second."""

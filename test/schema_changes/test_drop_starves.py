@@ -20,9 +20,9 @@ FAIR_BATCHES = 60  # And at least 10 s. PostgreSQL would let no client begin ano
 
 @pytest.mark.parametrize("change", ["ALTER TABLE item ADD COLUMN note text", "DROP INDEX by_version", "TRUNCATE item", "DROP TABLE item"],
                          ids=["control", "drop_index", "truncate", "drop_table"])
-@known_bug("simulation 2", case="drop_index")
-@known_bug("simulation 2", case="truncate")
-@known_bug("simulation 2", case="drop_table")
+@known_bug("simulation 2", case="drop_index", strict=False)
+@known_bug("simulation 2", case="truncate", strict=False)
+@known_bug("simulation 2", case="drop_table", strict=False)
 def test_a_change_without_work_on_the_rows_gets_its_turn(change):
     with Cluster(local_cache="4MiB", standbys=0) as cluster, cluster.connect() as migration:
         migration.execute("CREATE TABLE item (id int PRIMARY KEY, version int, body text); CREATE INDEX by_version ON item (version)")

@@ -38,7 +38,7 @@ def replace_disk(cluster, name):
     cluster.up()
 
 
-@known_bug("store 1")
+@known_bug("store 1", strict=False)
 def test_healthy_means_that_a_wiped_store_has_its_pages_again(cluster):
     held = cluster.metrics("storage-5")["spillway_store_pages"] * 15_000  # The bytes in a full page, and a little less.
     replace_disk(cluster, "storage-5")

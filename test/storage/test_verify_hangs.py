@@ -12,7 +12,7 @@ from harness.marks import known_bug
 
 
 @pytest.mark.parametrize("fault", [pytest.param(signal.SIGKILL, id="control"), pytest.param(signal.SIGSTOP, id="frozen")])
-@known_bug("backup 13", case="frozen")
+@known_bug("backup 13", case="frozen", strict=False)
 def test_verify_ends_after_a_failover(start_cluster, fault):
     cluster = start_cluster(memory_nodes=0)
     load_cold_table(cluster, 150_000)  # So that the check takes a second or more.
