@@ -10,23 +10,26 @@
 namespace spillway::log {
 namespace {
 
-class Poll {
+class Pollster {
  public:
-  Poll(io::Environment& environment, ClusterId cluster, const Members& seeds, io::Deadline deadline)
+  Pollster(io::Environment& environment, ClusterId cluster, const Members& seeds, io::Deadline deadline)
       : environment_(environment), cluster_(cluster), deadline_(deadline), tasks_(environment) {
     for (const io::Address& node : seeds) ask(node);
   }
 
-  Result<Tenancy> outcome() {
+  Result<Poll> outcome() {
     RETURN_IF_ERROR(answered_.wait_until(io::no_deadline, [&] {
-      return majority_says(Answer::vacant) || majority_says(Answer::led) ||
+      return majority_says({Answer::vacant}) || majority_says({Answer::led}) ||
              nodes_that(Answer::awaited).empty();
     }));
-    if (majority_says(Answer::vacant)) return Tenancy::vacant;
-    if (majority_says(Answer::led)) return Tenancy::led;
-    if (!nodes_that(Answer::led).empty()) return Tenancy::doubtful;
+    if (majority_says({Answer::vacant})) return Poll{Tenancy::vacant, membership_.voters};
+    if (majority_says({Answer::led})) return Poll{Tenancy::led, membership_.voters};
+    if (majority_says({Answer::led, Answer::vacant})) return Poll{Tenancy::doubtful, membership_.voters};
+    Members silent = nodes_that(Answer::none);
+    if (!membership_.voters.empty())
+      std::erase_if(silent, [&](const io::Address& node) { return !membership_.has_vote(node); });
     return error(Code::unavailable, "no majority of the storage nodes answers: waiting for {}",
-                 fmt::join(nodes_that(Answer::none), " and "));
+                 fmt::join(silent, " and "));
   }
 
  private:
@@ -45,9 +48,10 @@ class Poll {
     });
   }
 
-  bool majority_says(Answer answer) const {
-    return !membership_.voters.empty() &&
-           membership_.majority([&](const io::Address& node) { return answers_.at(node) == answer; });
+  bool majority_says(std::initializer_list<Answer> any_of) const {
+    return !membership_.voters.empty() && membership_.majority([&](const io::Address& node) {
+      return std::ranges::count(any_of, answers_.at(node)) > 0;
+    });
   }
 
   Members nodes_that(Answer answer) const {
@@ -77,9 +81,9 @@ Result<Ballot> survey(io::Environment& environment, ClusterId cluster, const io:
   return receive<Ballot>(*channel, deadline);
 }
 
-Result<Tenancy> ask_for_tenancy(io::Environment& environment, ClusterId cluster,
-                                const std::vector<io::Address>& nodes, io::Deadline deadline) {
-  return Poll(environment, cluster, nodes, deadline).outcome();
+Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
+                          const std::vector<io::Address>& nodes, io::Deadline deadline) {
+  return Pollster(environment, cluster, nodes, deadline).outcome();
 }
 
 }  // namespace spillway::log

@@ -19,9 +19,14 @@ enum class Tenancy : uint8_t {
   vacant,    // A majority do not.
 };
 
+struct Poll {
+  Tenancy tenancy;
+  Members voters;  // By the newest membership that was heard of.
+};
+
 // It changes nothing, and safety never depends on it: it only tells a standby when taking over would
-// depose nobody who is still at work. Fails as unavailable if too few nodes answer to tell.
-Result<Tenancy> ask_for_tenancy(io::Environment& environment, ClusterId cluster,
-                                const std::vector<io::Address>& nodes, io::Deadline deadline);
+// depose nobody who is still at work. Fails as unavailable unless a majority answer.
+Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
+                          const std::vector<io::Address>& nodes, io::Deadline deadline);
 
 }  // namespace spillway::log

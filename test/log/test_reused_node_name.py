@@ -1,12 +1,10 @@
 """A storage machine is taken out with `replace-storage`, repaired, and brought back in with `replace-storage`. It has the
-same name as before, since the name is made from its address. The order is accepted and carried out, but the earlier removal
-lingers in two places."""
+same name as before, since the name is made from its address. Nothing of its earlier removal may linger."""
 import json
 import shutil
 import urllib.request
 
 from harness import eventually
-from harness.marks import known_bug
 from harness.rig import Rig
 
 PRIMARY, STANDBY = 11, 12
@@ -48,40 +46,35 @@ def keepers_of(rig):
     return {link["address"] for link in status_of(rig, PRIMARY)["log_links"]}
 
 
-@known_bug("log 1")
 def test_a_replacement_that_is_reported_has_been_made():
-    """1 -> 4, 4 -> 1, and 1 -> 4 again. The third command finds the first order, which is done, and prints "storage-127.0.1.4 has
-    replaced storage-127.0.1.1, whose directory may be deleted". Nothing was replaced: 1 votes, and 4 is empty."""
+    """1 -> 4, 4 -> 1, and 1 -> 4 again. The first order, which is done, is no answer to the third command."""
     with Rig() as rig:
         start(rig)
         for old, new in (1, 4), (4, 1):
-            if replace(rig, old, new).returncode != 0:
-                return  # To refuse the name is a fix too.
+            assert replace(rig, old, new).returncode == 0
             retire(rig, old)
         done = replace(rig, 1, 4)
         print(done.stdout, done.stderr)
-        assert done.returncode != 0 or keepers_of(rig) == set(map(rig.address, (2, 3, 4))), done.stdout
+        assert done.returncode == 0 and keepers_of(rig) == set(map(rig.address, (2, 3, 4))), done.stdout
 
 
-@known_bug("log 7")
 def test_the_standby_takes_over_after_each_machine_was_swapped_out_in_turn():
-    """One spare machine is used to reinstall the three keepers: 1 -> 4, 2 -> 1, 3 -> 2, 4 -> 3. The standby has been told of four
-    removals and of no return, so it leaves out every keeper, even those in its --storage-nodes, and can never take over."""
+    """One spare machine is used to reinstall the three keepers: 1 -> 4, 2 -> 1, 3 -> 2, 4 -> 3. The standby is told of four
+    removals and of no return."""
     with Rig() as rig:
         start(rig)
         for old, new in (1, 4), (2, 1), (3, 2), (4, 3):
-            if replace(rig, old, new).returncode != 0:
-                return
+            assert replace(rig, old, new).returncode == 0
             retire(rig, old)
         assert keepers_of(rig) == set(map(rig.address, (1, 2, 3)))
+        eventually(lambda: status_of(rig, STANDBY)["removed_nodes"] == [name(4)])
         rig.kill(PRIMARY)
         assert rig.sql_somewhere([STANDBY], "SELECT id FROM t", timeout_s=20) == [(1,)]
 
 
-@known_bug("log 1")
 def test_swapping_the_machines_out_a_second_time_loses_nothing():
-    """The same script is run again, as for the next upgrade of the operating system. Now each command returns at once with "... whose directory
-    may be deleted", so the script deletes the directories of all three voters within a second or two, and the database is gone."""
+    """The same script is run again, as for the next upgrade of the operating system. It deletes each directory when it is told
+    that it may."""
     with Rig() as rig:
         start(rig)
         rig.sql(PRIMARY, "CREATE TABLE ledger (id int PRIMARY KEY, memo text);"
@@ -89,7 +82,18 @@ def test_swapping_the_machines_out_a_second_time_loses_nothing():
         for old, new in 2 * ((1, 4), (2, 1), (3, 2), (4, 3)):
             done = replace(rig, old, new)
             print(done.stdout, done.stderr, end="")
-            if done.returncode != 0:
-                break
+            assert done.returncode == 0
             retire(rig, old)
         assert rig.sql_somewhere([PRIMARY, STANDBY], "SELECT count(*) FROM ledger", timeout_s=40) == [(150_000,)]
+
+
+def test_a_replacement_is_not_confirmed_again_once_its_directory_serves_under_another_name():
+    with Rig() as rig:
+        start(rig)
+        assert replace(rig, 1, 4).returncode == 0
+        assert "may be deleted" in rig.run("replace-storage", name(1), "--with", name(4)).stdout
+        retire(rig, 1)
+        rig.add_storage(1, *FLAGS, "--name", "renamed")
+        eventually(lambda: rig.run("replace-storage", name(2), "--with", "renamed", check=False).returncode == 0)
+        repeated = rig.run("replace-storage", name(1), "--with", name(4), check=False)
+        assert repeated.returncode != 0 and "may be deleted" not in repeated.stdout

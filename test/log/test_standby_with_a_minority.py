@@ -1,8 +1,8 @@
-"""The standby reaches only one of the three keepers, so it cannot lead. But its question "do I reach storage?" counts as answered
-if any one keeper says that it hears a writer."""
+"""The standby reaches only one of the three keepers, so it cannot lead. That this one hears a writer must not make it
+pass for a standby that could."""
 import time
 
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig, private_network
 
 PRIMARY, STANDBY = 11, 12
@@ -35,14 +35,12 @@ def test_control_a_switchover_to_a_standby_that_reaches_no_keeper_disturbs_nobod
 
 
 @needs_root
-@known_bug("log 10")
 def test_a_switchover_to_it_disturbs_nobody():
     """docs/operating.md: "Before the primary disturbs any client, it makes sure that its successor runs and reaches a majority"."""
     check_switchover_is_refused([1, 2])
 
 
 @needs_root
-@known_bug("log 10")
 def test_status_does_not_say_healthy():
     """The cluster would not survive the loss of its primary."""
     with private_network(), Rig() as rig:

@@ -192,3 +192,16 @@ def test_intents_that_are_written_to_etcd_change_nothing(start_cluster, word):
     cluster.up()
     becomes_healthy(cluster)
     assert [node["name"] for node in cluster.status()["nodes"]] == everyone
+
+
+def test_an_abort_that_is_repeated_does_not_hide_that_a_later_order_was_carried_out(start_cluster):
+    cluster = start_cluster(memory_nodes=0)
+    cluster.run("add-storage")
+    stall_flushers(cluster, *names(cluster, "storage"))
+    with running(cluster, "drain-storage", "storage-3"):
+        eventually(lambda: orders(cluster))
+    cluster.run("abort", 2)
+    resume_flushers(cluster, *names(cluster, "storage"))
+    cluster.run("drain-storage", "storage-3")
+    repeated = cluster.run("abort", 2, check=False)
+    assert repeated.returncode != 0 and "order 3" in repeated.stderr

@@ -31,10 +31,10 @@ Primary::Primary(io::Machine& machine, log::WriterOptions options, History& hist
 void Primary::start() {
   machine_.start([this] {
     while (io::sleep_for(random_.between(1ms, 60ms)).ok()) {
-      const Result<log::Tenancy> tenancy =
-          usurps_ ? log::Tenancy::vacant
-                  : log::ask_for_tenancy(machine_, options_.cluster, options_.nodes, io::after(500ms));
-      if (tenancy.ok() && *tenancy == log::Tenancy::vacant) lead().ignore();
+      const Result<log::Poll> poll =
+          usurps_ ? log::Poll{.tenancy = log::Tenancy::vacant}
+                  : log::poll_keepers(machine_, options_.cluster, options_.nodes, io::after(500ms));
+      if (poll.ok() && poll->tenancy == log::Tenancy::vacant) lead().ignore();
       usurps_ = usurps_ && random_.chance(0.5);
     }
   });

@@ -1,8 +1,5 @@
-"""A new store at the address of one that has just been drained is drained for good.
-
-The placement knows a store by its address, and forgets a drained one only after 60 s of silence. A node that is started there
-sooner, with a new name and an empty disk, inherits the mark. As it reports, the mark is never forgotten, and it never gets a shard.
-docs/placement.md: "A node joins by being started"."""
+"""A new store at the address of one that has just been drained inherits nothing of the drain, although the placement knows a
+store by its address. docs/placement.md: "A node joins by being started"."""
 import subprocess
 import time
 import urllib.request
@@ -10,7 +7,6 @@ import urllib.request
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 
 from .tools import command_of, wait_for_health
 
@@ -21,7 +17,6 @@ def shards_of(node):
 
 
 @pytest.mark.parametrize("pause_s", [pytest.param(65, id="control"), pytest.param(0, id="at-once")])
-@known_bug("store 9", case="at-once")
 def test_a_new_store_at_a_drained_address_gets_its_share(start_cluster, tmp_path, pause_s):
     cluster = start_cluster(storage_nodes=4, memory_nodes=0)
     wait_for_health(cluster)

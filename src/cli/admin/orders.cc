@@ -50,6 +50,12 @@ Result<Order> await_end(Target& target, Order order) {
           fmt::format("order {}: {}", order.id, latest.ok() ? order.progress : "waiting for a primary"));
     }
   }
+  if (order.overtaken_by != 0) {
+    return error(Code::conflict,
+                 "order {} ({}) has ended, but order {} has been about one of its nodes since. See `spillway "
+                 "status` before you stop or delete anything",
+                 order.id, order.command(), order.overtaken_by);
+  }
   if (const std::optional<cluster::OrderedNode> removed = order.removed_node()) {
     RETURN_IF_ERROR(target.dismiss_node(removed->name));
   }

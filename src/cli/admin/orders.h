@@ -12,7 +12,7 @@ cluster::OrderedNode as_ordered(const cluster::NodeRecord& node);
 // Returns once the order is durable. With invalid_argument it has certainly not been given.
 Result<cluster::Order> give_order(Target& target, const cluster::Order& order);
 // Shows its progress until it has ended, across any failovers, and stops the local node that it has removed.
-// Fails if the order is aborted.
+// Fails if the order is aborted, or if a later one may have undone it.
 Result<cluster::Order> await_order(Target& target, const cluster::Order& order);
 // For an order to add a node to a local cluster. It starts `wanted` once the order has been accepted.
 Result<cluster::Order> add_and_await(Target& target, cluster::OrderKind kind,

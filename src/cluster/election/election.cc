@@ -59,15 +59,12 @@ Status Election::check_still_leading(Epoch epoch) {
 }
 
 // The roster may be incomplete while nodes are registering, and the setting may be out of date after
-// a replacement, so both count.
+// a replacement, so both count. So do nodes that were removed: a standby may have missed their return, and
+// the keepers know best who the members are.
 std::vector<io::Address> Election::storage_nodes() const {
-  const Roster& roster = watcher_.roster();
   std::vector<io::Address> addresses = options_.storage_nodes;
-  for (const auto& [name, node] : roster.records) {
-    if (roster.intent_for(name) == Intent::remove) std::erase(addresses, node.address);
-  }
-  for (const NodeRecord& node : roster.nodes(NodeKind::storage)) {
-    if (node.keeps_log && std::ranges::count(addresses, node.address) == 0) addresses.push_back(node.address);
+  for (const auto& [name, node] : watcher_.roster().records) {
+    if (node.is_keeper() && !log::includes(addresses, node.address)) addresses.push_back(node.address);
   }
   return addresses;
 }
@@ -75,7 +72,10 @@ std::vector<io::Address> Election::storage_nodes() const {
 Result<log::Tenancy> Election::ask_for_tenancy() {
   const std::vector<io::Address> nodes = storage_nodes();
   if (nodes.empty()) return error(Code::unavailable, "no storage node has registered in etcd");
-  return log::ask_for_tenancy(environment_, options_.cluster, nodes, io::after(question_time_limit));
+  ASSIGN_OR_RETURN(const log::Poll poll,
+                   log::poll_keepers(environment_, options_.cluster, nodes, io::after(question_time_limit)));
+  watcher_.note_intents(watcher_.roster().returns_among(poll.voters));
+  return poll.tenancy;
 }
 
 }  // namespace spillway::cluster

@@ -32,8 +32,7 @@ class Election {
   Status check_still_leading(Epoch epoch);
 
   std::vector<io::Address> storage_nodes() const;
-  // As a standby last found.
-  // Asks them now, unlike the next.
+  // Whether a majority of the keepers answer. The first asks them now; the second is as a standby last found.
   Status check_reaches_storage() { return ask_for_tenancy().status(); }
   bool reaches_storage() const { return reaches_storage_; }
 

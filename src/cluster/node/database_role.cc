@@ -90,6 +90,7 @@ class DatabaseRole final : public Role {
                                   .bars_all_page_stores_at_first = true};
     ASSIGN_OR_RETURN(primary_, Primary::open(environment_, options, settings_.limits,
                                              settings_.temporary_file_bytes, start + take_over_time_limit));
+    exchange_with_orders();
     clients_->lead(primary_->engine());
     watcher_.advertise(node_.self.name, primary_->database().epoch());
     ++takeovers_;
@@ -108,10 +109,15 @@ class DatabaseRole final : public Role {
       if (io::is_cancelled()) return {Code::cancelled, "it was asked to hand over, or to stop"};
       if (!deposed.is(Code::timed_out)) return {Code::fenced, "another node has taken over"};
       RETURN_IF_ERROR(election_.check_still_leading(database.epoch()));
-      watcher_.note_intents(primary_->orders().intents());
-      primary_->orders().set_memory_nodes(watcher_.roster().memory_members());
-      primary_->orders().set_storage_nodes(watcher_.roster().nodes(NodeKind::storage));
+      exchange_with_orders();
     }
+  }
+
+  // Before anybody asks the new primary, too: as a standby it may have missed that a node has come back.
+  void exchange_with_orders() {
+    watcher_.note_intents(primary_->orders().intents());
+    primary_->orders().set_memory_nodes(watcher_.roster().memory_members());
+    primary_->orders().set_storage_nodes(watcher_.roster().nodes(NodeKind::storage));
   }
 
   // The log goes first. A session that is slow to end would otherwise leave the cluster with no primary:

@@ -57,8 +57,8 @@ void Presence::stay_registered() {
 void Presence::warn_if_removed() {
   const Result<bool> is_removed = registry_.has_removal_notice(self_.name);
   if (!is_removed.ok() || !*is_removed) return;
-  spdlog::warn("{} was removed from the cluster, and is not used. To join again, give it another --name",
-               self_.name);
+  spdlog::warn("{} was removed from the cluster, and is not used. To join again, give it another --name{}",
+               self_.name, self_.is_keeper() ? ", or name it in replace-storage" : "");
 }
 
 HttpResponse Presence::answer(std::string_view path) const {

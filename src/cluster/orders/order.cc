@@ -13,6 +13,13 @@ bool Order::shares_a_node_with(const Order& other) const {
   return is_in_other(node) || is_in_other(successor);
 }
 
+bool Order::shares_an_address_with(const Order& other) const {
+  const auto is_in_other = [&](const io::Address& own) {
+    return !own.host.empty() && (own == other.node.address || own == other.successor.address);
+  };
+  return is_in_other(node.address) || is_in_other(successor.address);
+}
+
 std::optional<OrderedNode> Order::removed_node() const {
   if (is_outstanding()) return std::nullopt;
   const bool is_done = state == OrderState::done;

@@ -48,17 +48,21 @@ struct Order {
   OrderedNode successor;  // Of a node that is replaced.
   OrderState state = OrderState::running;
   std::string progress;  // For people: how far it is, or what it waits for.
+  // Only in an answer: the id of a later order about one of its nodes. Its outcome may then have been undone.
+  uint64_t overtaken_by = 0;
 
   bool is_outstanding() const { return state == OrderState::running || state == OrderState::aborting; }
   bool is_about_storage() const { return kind != OrderKind::add_memory && kind != OrderKind::drain_memory; }
   bool asks_the_same_as(const Order& other) const;
   bool shares_a_node_with(const Order& other) const;
+  bool shares_an_address_with(const Order& other) const;
   // The node that has left the cluster with the end of this order.
   std::optional<OrderedNode> removed_node() const;
   // As the operator wrote it, such as "drain-memory memory-3".
   std::string command() const;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, id, kind, node, successor, state, progress)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, id, kind, node, successor, state, progress,
+                                                overtaken_by)
 
 }  // namespace spillway::cluster

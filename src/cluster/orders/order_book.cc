@@ -42,6 +42,11 @@ bool drains_memory_node(const Order& order, const std::string& name) {
          (order.kind == OrderKind::add_memory && order.state == OrderState::aborting);
 }
 
+bool drains_page_store(const Order& order) {
+  return (order.kind == OrderKind::drain_storage && order.state == OrderState::running) ||
+         (order.kind == OrderKind::add_storage && order.state == OrderState::aborting);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<OrderBook>> OrderBook::open(io::Environment& environment, ClusterId cluster,
@@ -67,14 +72,13 @@ Result<Order> OrderBook::give(Order order) {
   const std::lock_guard guard(changing_);
   RETURN_IF_ERROR(load_if_in_doubt());
   for (const Order& earlier : orders_) {
-    const bool stands =
-        earlier.state == OrderState::running || (earlier.state == OrderState::done && earlier.removed_node());
-    if (stands && earlier.asks_the_same_as(order)) return earlier;
+    if (earlier.asks_the_same_as(order) && answers_a_repetition(earlier)) return earlier;
   }
   RETURN_IF_ERROR(check(order));
   order.id = orders_.empty() ? 1 : orders_.back().id + 1;
   order.state = OrderState::running;
   order.progress = "about to begin";
+  order.overtaken_by = 0;
   RETURN_IF_ERROR(save(order));
   return order;
 }
@@ -96,7 +100,35 @@ Result<Order> OrderBook::find(uint64_t id) const {
   const auto found = std::ranges::find(orders_, id, &Order::id);
   if (found == orders_.end())
     return error(Code::not_found, "there is no order {}; see `spillway status`", id);
-  return *found;
+  Order order = *found;
+  order.overtaken_by = overtaker_of(order);
+  return order;
+}
+
+// OB5. Zero if there is none. An order that brings a node back removes one too, so it is never forgotten.
+uint64_t OrderBook::overtaker_of(const Order& order) const {
+  if (order.is_outstanding()) return 0;
+  const auto found = std::ranges::find_if(orders_, [&](const Order& other) {
+    return other.id > order.id && (other.shares_a_node_with(order) || other.shares_an_address_with(order));
+  });
+  return found == orders_.end() ? 0 : found->id;
+}
+
+// Example: D replaces A, A replaces D, and D is to replace A again. Were the first order the answer, the
+// operator would delete the directory of a voter. A page store comes to an address without any order.
+bool OrderBook::answers_a_repetition(const Order& order) const {
+  if (order.state == OrderState::running) return true;
+  const std::optional<OrderedNode> removed = order.removed_node();
+  return order.state == OrderState::done && removed && overtaker_of(order) == 0 &&
+         !has_another_node_at(removed->address);
+}
+
+// A storage node that has not been removed.
+bool OrderBook::has_another_node_at(const io::Address& address) const {
+  std::map<std::string, Intent> wanted = intents();
+  return std::ranges::any_of(known_storage_nodes_, [&](const NodeRecord& node) {
+    return node.address == address && wanted[node.name] != Intent::remove;
+  });
 }
 
 Status OrderBook::check(const Order& order) {
@@ -190,12 +222,11 @@ StepOutcome OrderBook::step(const Order& order) {
 // An order may be aborted so soon that its first step does not show yet. The primary takes that step back
 // once it does. If that primary dies first, only the step is left, and we would carry on from it.
 void OrderBook::repeat_aborts() {
-  for (auto order = orders_.begin(); order != orders_.end(); ++order) {
-    const auto supersedes = [&](const Order& later) { return later.shares_a_node_with(*order); };
-    if (order->state != OrderState::aborted || std::any_of(order + 1, orders_.end(), supersedes)) continue;
-    if (order->kind == OrderKind::replace_storage)
-      database_.cancel_storage_replacement(order->successor.address);
-    if (order->kind == OrderKind::drain_storage) database_.cancel_page_store_drain(order->node.address);
+  for (const Order& order : orders_) {
+    if (order.state != OrderState::aborted || overtaker_of(order) != 0) continue;
+    if (order.kind == OrderKind::replace_storage)
+      database_.cancel_storage_replacement(order.successor.address);
+    if (order.kind == OrderKind::drain_storage) database_.cancel_page_store_drain(order.node.address);
   }
 }
 
@@ -222,17 +253,11 @@ void OrderBook::set_storage_nodes(std::vector<NodeRecord> known) {
 
 // A drain ends at once if its store has not joined yet, so that one must not join meanwhile either.
 void OrderBook::bar_stores() {
-  std::map<std::string, Intent> wanted = intents();
   std::vector<io::Address> barred;
   for (const Order& order : orders_) {
-    if (order.kind == OrderKind::drain_storage && order.is_outstanding())
-      barred.push_back(order.node.address);
+    if (drains_page_store(order)) barred.push_back(order.node.address);
     const std::optional<OrderedNode> removed = order.removed_node();
-    const auto has_its_address = [&](const NodeRecord& node) {
-      return node.address == removed->address && wanted[node.name] != Intent::remove;
-    };
-    if (removed && std::ranges::none_of(known_storage_nodes_, has_its_address))
-      barred.push_back(removed->address);
+    if (removed && !has_another_node_at(removed->address)) barred.push_back(removed->address);
   }
   database_.bar_page_stores(std::move(barred));
 }

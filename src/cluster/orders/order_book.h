@@ -5,6 +5,8 @@
 //        finds them, and nothing that is written to etcd can give, repeat or undo one (R12).
 //   OB3. No two outstanding orders are about the same node.
 //   OB4. An order that has ended never changes again. One that removed a node is never forgotten.
+//   OB5. An order that has ended is history, and its nodes may have come or gone since. Once a later order
+//        is about one of them, it answers no repetition, and whoever asks for it is told so.
 // Only tasks of the worker that opened it may call it. Destroy it before the database.
 #pragma once
 
@@ -30,7 +32,7 @@ class OrderBook {
                                                  std::vector<memory::Member> memory_nodes);
 
   // Both return the order as it stands now, and may be repeated: if the same order is outstanding, or has
-  // removed its node, that one is returned.
+  // removed a node that is still away, that one is returned.
   Result<Order> give(Order order);
   Result<Order> abort(uint64_t id);
 
@@ -49,6 +51,9 @@ class OrderBook {
   OrderBook(io::Environment& environment, ClusterId cluster, Database& database,
             std::vector<memory::Member> memory_nodes);
 
+  uint64_t overtaker_of(const Order& order) const;
+  bool answers_a_repetition(const Order& order) const;
+  bool has_another_node_at(const io::Address& address) const;
   Status check(const Order& order);
   void run();
   Status advance();

@@ -108,6 +108,22 @@ TEST_F(Orders, ARepetitionIsTheSameOrderAndAnotherForItsNodeIsRefused) {
   });
 }
 
+TEST_F(Orders, OneThatHasEndedSaysWhichLaterOneWasAboutItsNode) {
+  run([&] {
+    ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));
+    ASSERT_OK(book_->abort(1));
+    ASSERT_EQ(state_in_the_end(1), OrderState::aborted);
+    ASSERT_OK(book_->give(order_for(OrderKind::add_memory, "memory-1")));
+    EXPECT_EQ(book_->abort(1)->overtaken_by, 0);
+
+    ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));
+    EXPECT_EQ(book_->abort(1)->overtaken_by, 3);
+    EXPECT_EQ(book_->find(1)->overtaken_by, 3);
+    EXPECT_EQ(state_in_the_end(3), OrderState::done);
+    EXPECT_EQ(book_->give(order_for(OrderKind::drain_memory, "memory-0"))->id, 3);
+  });
+}
+
 TEST_F(Orders, OldOnesAreForgottenUnlessTheyRemovedANode) {
   run([&] {
     ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));

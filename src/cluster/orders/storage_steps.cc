@@ -146,15 +146,13 @@ StepOutcome step_replacement(Database& database, const Order& order) {
   if (!replaced.ok()) return {order.state, std::string(replaced.message())};
   // A node that is lost leaves the log before its shards have been copied.
   const std::optional<StoreStatus> store = find_store(database, order.node);
-  if (store && store->shards > 0) return {order.state, describe_shards(order.node, *store)};
+  if (store) return {order.state, describe_shards(order.node, *store)};
   return {OrderState::done};
 }
 
 StepOutcome step_storage_addition(Database& database, const Order& order) {
+  if (order.state == OrderState::aborting) return drain(database, order, OrderState::aborted);
   const std::optional<StoreStatus> store = find_store(database, order.node);
-  if (order.state == OrderState::aborting) {
-    return store ? drain(database, order, OrderState::aborted) : StepOutcome{OrderState::aborted};
-  }
   if (!store) {
     return {order.state, database.page_stores().empty() && database.storage_replacement()
                              ? "waiting for the replacement of a keeper to end"
@@ -167,9 +165,14 @@ StepOutcome step_storage_addition(Database& database, const Order& order) {
 }
 
 StepOutcome step_storage_drain(Database& database, const Order& order) {
-  if (order.state == OrderState::running) return drain(database, order, OrderState::done);
-  database.cancel_page_store_drain(order.node.address);
   const std::optional<StoreStatus> store = find_store(database, order.node);
+  if (order.state == OrderState::running) {
+    // No bar holds for a keeper, so its store would join later, and get shards.
+    if (!store && is_keeper(database, order.node))
+      return {order.state, fmt::format("waiting for {} to report to the keepers", order.node.name)};
+    return drain(database, order, OrderState::done);
+  }
+  database.cancel_page_store_drain(order.node.address);
   if (store && store->is_draining) return {order.state, "waiting for the storage nodes to record it"};
   return {OrderState::aborted};
 }

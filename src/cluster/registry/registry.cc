@@ -12,6 +12,7 @@ constexpr size_t max_record_bytes = 2 * KiB;
 // With its signature. Anybody may have written a value, so a longer one is not even parsed.
 constexpr size_t max_value_bytes = 2 * max_record_bytes;
 constexpr std::string_view nodes_folder = "nodes/";
+constexpr const char* removal_notice = "removed";
 
 bool is_too_large(const NodeRecord& node) { return to_text(node).size() > max_record_bytes; }
 
@@ -58,13 +59,13 @@ std::optional<NodeRecord> Registry::record_in(const Etcd::Entry& entry) {
   return *node;
 }
 
-Status Registry::post_removal_notice(const std::string& name) {
-  return etcd_.put(notices_prefix_ + name, "removed");
+Status Registry::post_notice(const std::string& name, Intent intent) {
+  return etcd_.put(notices_prefix_ + name, intent == Intent::remove ? removal_notice : "returned");
 }
 
 Result<bool> Registry::has_removal_notice(const std::string& name) {
   ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> notice, etcd_.get(notices_prefix_ + name));
-  return notice.has_value();
+  return notice && notice->value == removal_notice;
 }
 
 Result<Roster> Registry::read_roster() {

@@ -36,7 +36,7 @@ class Registry {
   // It has no intents: those come from the orders alone (R12).
   Result<Roster> read_roster();
 
-  Status post_removal_notice(const std::string& name);
+  Status post_notice(const std::string& name, Intent intent);
   Result<bool> has_removal_notice(const std::string& name);
 
   Result<Claim> read_claim();

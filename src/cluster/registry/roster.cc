@@ -54,6 +54,20 @@ std::vector<std::string> Roster::removed_names() const {
   return names;
 }
 
+std::map<std::string, Intent> Roster::returns_among(const std::vector<io::Address>& voters) const {
+  std::map<std::string, Intent> returns;
+  for (const std::string& name : removed_names()) {
+    const auto record = records.find(name);
+    if (record == records.end() || !record->second.is_keeper()) continue;
+    const io::Address& address = record->second.address;
+    if (std::ranges::count(voters, address) > 0 &&
+        std::ranges::count(nodes(NodeKind::storage), address, &NodeRecord::address) == 0) {
+      returns[name] = Intent::serve;
+    }
+  }
+  return returns;
+}
+
 Intent Roster::intent_for(const std::string& name) const {
   const auto found = intents.find(name);
   return found == intents.end() ? Intent::serve : found->second;

@@ -30,6 +30,8 @@ struct Roster {
   std::vector<memory::Member> memory_members() const;
 
   std::vector<std::string> removed_names() const;
+  // The keepers that count as removed here, and yet vote at an address that no other node has.
+  std::map<std::string, Intent> returns_among(const std::vector<io::Address>& voters) const;
   Intent intent_for(const std::string& name) const;
   bool operator==(const Roster&) const = default;
 };

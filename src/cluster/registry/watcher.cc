@@ -71,10 +71,11 @@ Status Watcher::save_roster() {
 }
 
 Status Watcher::post_notices() {
-  for (const std::string& name : roster_.removed_names()) {
-    if (posted_notices_.contains(name)) continue;
-    RETURN_IF_ERROR(registry_.post_removal_notice(name));
-    posted_notices_.insert(name);
+  for (const auto& [name, intent] : std::map(roster_.intents)) {
+    const auto posted = posted_notices_.find(name);
+    if (posted != posted_notices_.end() && posted->second == intent) continue;
+    RETURN_IF_ERROR(registry_.post_notice(name, intent));
+    posted_notices_[name] = intent;
   }
   return {};
 }

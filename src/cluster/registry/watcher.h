@@ -3,8 +3,8 @@
 // Only tasks of the worker that made it may call it.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "cluster/registry/registry.h"
@@ -44,7 +44,7 @@ class Watcher {
   Roster saved_roster_;
   io::Mutex saving_;
   io::LogThrottle complaints_{std::chrono::minutes(1)};
-  std::set<std::string> posted_notices_;
+  std::map<std::string, Intent> posted_notices_;
   std::optional<Claim> claim_;
   Claim own_claim_;
   io::TaskGroup tasks_;

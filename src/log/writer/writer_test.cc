@@ -218,8 +218,10 @@ TEST_F(Lease, TellsAStandbyWhetherTheLogIsVacant) {
   run([&](SimulatedKeepers& keepers) {
     io::Machine& standby = keepers.add_primary().machine();
     const auto ask = [&] {
-      return standby.run([&] {
-        return ask_for_tenancy(standby, keepers.cluster, {keepers.node(0).address}, io::after(1s));
+      return standby.run([&]() -> Result<Tenancy> {
+        ASSIGN_OR_RETURN(const Poll poll,
+                         poll_keepers(standby, keepers.cluster, {keepers.node(0).address}, io::after(1s)));
+        return poll.tenancy;
       });
     };
     EXPECT_EQ(must(ask()), Tenancy::vacant);
@@ -227,6 +229,12 @@ TEST_F(Lease, TellsAStandbyWhetherTheLogIsVacant) {
     keepers.cut(primary, {0});
     pass(2s);
     EXPECT_EQ(must(ask()), Tenancy::led);
+    for (const size_t node : {0, 2}) network().cut(standby.name(), keepers.node(node).machine.name());
+    EXPECT_CODE(standby.run([&] {
+      return poll_keepers(standby, keepers.cluster, {keepers.node(1).address}, io::after(1s));
+    }),
+                Code::unavailable);
+    network().heal();
     primary.crash();
     keepers.node(2).machine.pause();
     pass(1100ms);

@@ -96,6 +96,9 @@ bool Balancer::may_join(const StoreIdentity& store) const {
   return barred_ ? !log::includes(*barred_, store.address) : !options_.bars_all_stores_at_first;
 }
 
+// The caller holds the latch.
+bool Balancer::is_barred(const io::Address& store) const { return barred_ && log::includes(*barred_, store); }
+
 void Balancer::learn_placement() {
   for (const auto& [keeper, view] : roll_.views()) {
     if (view.placement && view.own.applied >= writer_.tail().start()) return adopt(view.placement);
@@ -162,16 +165,16 @@ void Balancer::admit_stores(Placement& placement) const {
 
 void Balancer::retire_stores(Placement& placement) {
   const std::lock_guard lock(latch_);
+  std::erase_if(drains_, [&](const auto& word) { return !placement_->index_of(word.first); });
   for (Placement::Store& store : placement.stores) {
     if (store.is_vacant()) continue;
     const io::Address address = store.identity.address;
     const bool is_keeper = log::includes(keepers_, address);
     if (const auto word = drains_.find(address); word != drains_.end()) store.is_draining = word->second;
     const bool is_given_up = health_of(address) == Health::lost && !store.is_awaited;
-    if (!is_keeper && is_given_up && placement.shards_of(store.identity).empty()) {
-      drains_.erase(address);
-      store = {};
-    }
+    const bool is_removed =
+        store.identity.role == StoreRole::beside_keeper || (store.is_draining && is_barred(address));  // B4.
+    if (!is_keeper && (is_given_up || is_removed) && placement.shards_of(store.identity).empty()) store = {};
   }
 }
 
@@ -253,11 +256,13 @@ void Balancer::publish_status() {
   }
   const std::lock_guard lock(latch_);
   stores_.swap(stores);
+  has_new_bars_ = false;
   knows_stores_ = true;
 }
 
 Status Balancer::begin_drain(const io::Address& store) {
   const std::lock_guard lock(latch_);
+  if (placement_ && !placement_->index_of(store) && is_barred(store)) return {};
   const auto remains = [&](const StoreStatus& other) {
     const auto word = drains_.find(other.identity.address);
     const bool is_draining = word != drains_.end() ? word->second : other.is_draining;
@@ -271,13 +276,20 @@ Status Balancer::begin_drain(const io::Address& store) {
   return {};
 }
 
+// Example: a step lets a store in, and before the next one shows that, the store is barred and is to be
+// drained. Its absence from stores_ then proves nothing, and it would keep its shards for good.
+bool Balancer::is_drained(const io::Address& store) const {
+  const std::lock_guard lock(latch_);
+  const auto status =
+      std::ranges::find(stores_, store, [](const StoreStatus& other) { return other.identity.address; });
+  if (status == stores_.end()) return !has_new_bars_ && !placement_->index_of(store);
+  if (status->identity.role == StoreRole::pages_only && is_barred(store)) return false;  // B4.
+  return status->is_draining && status->shards + status->incoming_shards == 0;
+}
+
 Status Balancer::drain(const io::Address& store, io::Deadline deadline) {
   RETURN_IF_ERROR(begin_drain(store));
-  const auto is_left = [&](const StoreStatus& status) {
-    return status.identity.address == store &&
-           (!status.is_draining || status.shards + status.incoming_shards > 0);
-  };
-  while (std::ranges::any_of(stores(), is_left)) {
+  while (!is_drained(store)) {
     if (io::now() >= deadline) return error(Code::timed_out, "{} is still being drained", store);
     RETURN_IF_ERROR(io::sleep_for(options_.interval));
   }
@@ -291,6 +303,7 @@ void Balancer::cancel_drain(const io::Address& store) {
 
 void Balancer::bar_stores(std::vector<io::Address> stores) {
   const std::lock_guard lock(latch_);
+  has_new_bars_ |= barred_ != stores;
   barred_ = std::move(stores);
 }
 

@@ -6,8 +6,8 @@
 //   B3. A keeper is replaced only once its node holds no shard or is lost, and a learner is sent away
 //       only once it holds none or is silent. A node that has left the log gets no more redo, so each
 //       shard that it still held would be one copy short until that was made again.
-//   B4. A store that is barred does not join. The placement forgets a drained store once it has been stopped,
-//       and would otherwise give it shards again if somebody started it after its removal.
+//   B4. A store that is barred does not join, and is forgotten as soon as it has been drained. So is a former
+//       keeper. Neither gets shards again, and the next node at that address inherits nothing.
 //   B5. While a shard lacks most of its holders the checkpoint stands, and the log may be full before they
 //       count as lost. So the placements that replace them are written to the log's spare room (M5).
 // It is made and destroyed in a task. Any task may call it.
@@ -41,7 +41,7 @@ class Balancer {
            PageClient& pages);
 
   // Returns when the store holds no pages any more. After a timeout the move goes on. A store that
-  // keeps no log is forgotten once it has been drained and stopped.
+  // keeps no log is forgotten once it has been drained and stopped, or by the return if it is barred.
   Status drain(const io::Address& store, io::Deadline deadline);
 
   // Stops a drain. The store then gets its share of the pages again.
@@ -66,6 +66,8 @@ class Balancer {
   void learn_keepers();
   void steer_replacement();
   bool may_join(const StoreIdentity& store) const;
+  bool is_barred(const io::Address& store) const;
+  bool is_drained(const io::Address& store) const;
   bool is_leaving(const Placement& placement, const StoreIdentity& store) const;
   void learn_placement();
   Status step();
@@ -94,6 +96,7 @@ class Balancer {
   SharedPlacement placement_;  // Null until it has been learnt.
   std::vector<StoreStatus> stores_;
   std::optional<std::vector<io::Address>> barred_;
+  bool has_new_bars_ = false;  // A step that began before them may have let a store in that stores_ lacks.
   std::atomic<bool> knows_stores_ = false;
   std::atomic<size_t> learners_sound_shards_ = 0;
   std::map<io::Address, bool> drains_;  // Whether each store should be draining, by the last word on it.

@@ -221,6 +221,45 @@ size_t shards_on(SimulatedFleet& fleet, size_t node) {
   return index ? placement.shards_of(placement.stores[*index].identity).size() : 0;
 }
 
+TEST(Spreading, AStoreThatIsDrainedInTheMomentOfItsJoiningIsNotCalledEmptyTooSoon) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    const io::Address newcomer = fleet.address(fleet.add_store());
+    while (!fleet.balancer().placement()->index_of(newcomer)) pass(1ms);
+    fleet.balancer().bar_stores({newcomer});
+    EXPECT_CODE(fleet.balancer().drain(newcomer, io::now()), Code::timed_out);
+
+    ASSERT_OK(fleet.balancer().drain(newcomer, io::after(1min)));
+    fleet.fail_over();
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
+TEST(Spreading, TheNextStoreAtTheAddressOfADrainedOneGetsItsShare) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    fleet.balancer().bar_stores({fleet.address(3)});
+    ASSERT_OK(fleet.balancer().drain(fleet.address(3), io::after(1min)));
+    fleet.crash(3);
+    fleet.machine(3).disk().wipe();
+    ASSERT_OK(fleet.start(3));
+    fleet.balancer().bar_stores({});
+    EXPECT_TRUE(fleet.write_until([&] { return shards_on(fleet, 3) > 100; }));
+  });
+}
+
+TEST(Spreading, AKeeperThatWasDrainedAndReplacedGetsItsShareWhenItComesBack) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    ASSERT_OK(fleet.balancer().drain(fleet.address(0), io::after(1min)));
+    const io::Address spare = fleet.address(fleet.add_keeper());
+    ASSERT_OK(fleet.balancer().replace_keeper(fleet.address(0), spare, io::after(1min)));
+    pass(1s);
+    ASSERT_OK(fleet.balancer().replace_keeper(spare, fleet.address(0), io::after(1min)));
+    EXPECT_TRUE(fleet.write_until([&] { return shards_on(fleet, 0) > 100; }));
+  });
+}
+
 // Returns the newcomer, once some shards are on their way to it.
 size_t begin_to_replace_first_keeper(SimulatedFleet& fleet) {
   const size_t joining = fleet.add_keeper();
