@@ -7,6 +7,7 @@
 //       They must not outlive the Transaction object.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string>
 
@@ -54,6 +55,13 @@ class Cursor {
   const Row* batch_end_;
 };
 
+enum class Erased : uint8_t {
+  no,
+  yes,
+  // Very many keys of the tree have been erased and written again within single transactions.
+  unknown,
+};
+
 class View {
  public:
   // False if the key is absent. Otherwise its value replaces the content of `value`.
@@ -62,6 +70,15 @@ class View {
   // The cursor keeps its own copy of the bounds, and may outlive this view.
   Result<Cursor> scan(TreeId tree, const KeyRange& range = {},
                       Direction direction = Direction::forward) const;
+
+  // These two are for whoever finds a row through the view and then locks it. What lies under its key by then
+  // may be another row, or the result of the caller's own work.
+
+  // Whether this transaction has written or erased the key since the view was made.
+  Result<bool> was_written_since(TreeId tree, Bytes key) const;
+  // Whether another one has erased it since the view's snapshot, even if it was written again. The caller has
+  // locked the key.
+  Result<Erased> was_erased_since(TreeId tree, Bytes key) const;
 
  private:
   friend class Transaction;

@@ -64,13 +64,13 @@ Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& va
 }
 
 Result<bool> Forest::has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
-                                       PageId leaf_hint, size_t* edits_passed) {
+                                       PageId leaf_hint, size_t* edits_passed, Changes changes) {
   ASSIGN_OR_RETURN(pool::SharedPage leaf,
                    parts_->workshop.navigator.find(destination_of(root, key, leaf_hint), deadline));
   const Lsn version = leaf->lsn();
   leaf.release();
   bool changed = false;
-  const auto note_change = [&](const page::Edit&) { changed = true; };
+  const auto note_change = [&](const page::Edit& edit) { changed |= is_among(edit, changes); };
   ASSIGN_OR_RETURN(const size_t edits,
                    for_each_edit_of_key(parts_->history, position, version, key, note_change));
   if (edits_passed != nullptr) *edits_passed = edits;

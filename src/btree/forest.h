@@ -42,6 +42,12 @@ struct Lookup {
 // runs under latches: it must be brief and must not suspend.
 using Validator = absl::FunctionRef<Status(Lsn end)>;
 
+enum class Changes : uint8_t { all, erasures };
+
+inline bool is_among(const page::Edit& edit, Changes changes) {
+  return changes == Changes::all || !page::shape_of(edit.kind).key_remains;
+}
+
 struct TreeSummary {
   uint64_t entries = 0;
   uint64_t leaves = 0;
@@ -59,7 +65,8 @@ class Forest {
   Result<Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
                      PageId leaf_hint = no_hint, EditGaps* gaps = nullptr);
   Result<bool> has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
-                                 PageId leaf_hint = no_hint, size_t* edits_passed = nullptr);
+                                 PageId leaf_hint = no_hint, size_t* edits_passed = nullptr,
+                                 Changes changes = Changes::all);
   // Narrows the bounds, which lie around `key`, to its leaf, and visits the edits between them since
   // `position`. Any edit of theirs that it has not visited comes after the version that it returns.
   Result<Lsn> for_each_edit_near(RootId root, Bytes key, std::string& lower, std::string& upper, Lsn position,

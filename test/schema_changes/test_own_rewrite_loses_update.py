@@ -1,5 +1,5 @@
-"""A REPEATABLE READ transaction that rewrites a table reads it from then on as of the rewrite, not as of its snapshot, and
-may overwrite rows that others have changed since. So a committed update is lost, without an error.
+"""A rewrite copies a table's latest rows. A REPEATABLE READ transaction that has made one must still not overwrite rows
+that others have changed since its snapshot.
 
 PostgreSQL 15 keeps the snapshot across these statements, and refuses the UPDATE with 40001."""
 import contextlib
@@ -7,16 +7,12 @@ import contextlib
 import psycopg
 import pytest
 
-from harness.marks import known_bug
-
 
 @pytest.mark.parametrize("key, change", [
     pytest.param("", "ADD UNIQUE (id)", id="control_add_unique"),
     pytest.param("", "ADD PRIMARY KEY (id)", id="add_primary_key"),
     pytest.param("PRIMARY KEY", "DROP CONSTRAINT account_pkey", id="drop_primary_key"),
 ])
-@known_bug("txn 4", case="add_primary_key")
-@known_bug("txn 4", case="drop_primary_key")
 def test_a_concurrent_update_is_not_lost(cluster, key, change):
     cluster.sql("DROP TABLE IF EXISTS account")
     cluster.sql(f"CREATE TABLE account (id int {key}, balance int NOT NULL)")

@@ -1,17 +1,15 @@
-"""While CREATE INDEX holds or asks for its final lock, FOR UPDATE SKIP LOCKED takes the busy table for locked rows, and skips
-them all. A queue that is full, and of which no row is locked, reads as empty.
+"""While CREATE INDEX holds or asks for its final lock, FOR UPDATE SKIP LOCKED must not take the busy table for locked rows.
+A queue that is full, and of which no row is locked, would read as empty.
 
 PostgreSQL 15 returns the rows. Waiting for the table would be right too: SKIP LOCKED is about row locks only."""
 import concurrent.futures
 import time
 
 from harness import Cluster
-from harness.marks import known_bug
 
 TAKE = "SELECT id FROM job ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED"
 
 
-@known_bug("txn 5")
 def test_rows_that_nobody_has_locked_are_not_skipped():
     with Cluster() as cluster, cluster.connect() as migration, concurrent.futures.ThreadPoolExecutor(1) as pool:
         cluster.sql("CREATE TABLE job (id int PRIMARY KEY, kind int)")
@@ -26,7 +24,6 @@ def test_rows_that_nobody_has_locked_are_not_skipped():
         assert taken.result(30) == [(1,), (2,)]
 
 
-@known_bug("txn 5")
 def test_a_worker_never_finds_a_full_queue_empty():
     """The same with ordinary builds, each in a transaction of its own."""
     with Cluster() as cluster, cluster.connect() as worker, concurrent.futures.ThreadPoolExecutor(1) as pool:

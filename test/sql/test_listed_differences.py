@@ -23,7 +23,6 @@ def test_a_default_does_not_pass_to_another_sequence_of_the_same_name(connect):
     assert connection.execute("SELECT id FROM refund ORDER BY id").fetchall() == [(1,), (2,)]
 
 
-@known_bug("sql 12")
 def test_an_upsert_does_not_change_a_row_that_its_statement_has_inserted(connect):
     """The amount is booked twice."""
     connection = connect()
@@ -34,7 +33,6 @@ def test_an_upsert_does_not_change_a_row_that_its_statement_has_inserted(connect
 
 
 @pytest.mark.parametrize("size, text", [("1e30", "888178419700125 PB"), ("1e40", "8881784197001252323389053 PB")], ids=["control", "over_38_digits"])
-@known_bug("sql 12", case="over_38_digits")
 def test_pg_size_pretty_of_a_long_numeric(connect, size, text):
     """Not listed. The sign of a numeric of over 38 digits is taken for its value."""
     assert connect().execute(f"SELECT pg_size_pretty({size})").fetchall() == [(text,)]

@@ -58,14 +58,12 @@ def test_a_prepared_statement_does_not_return_another_column_in_place_of_a_dropp
     assert wire.bind("", "s").execute().sync() == ["0A000"]
 
 
-@known_bug("sql 12")
 def test_rows_without_columns_are_not_lost_when_fetched_in_parts(wire):
     query = "WITH changed AS (UPDATE t SET v = v + 1 RETURNING id) SELECT FROM changed"
     assert wire.parse(query).bind().execute().sync() == [()] * 3  # The control.
     assert wire.parse(query).bind().execute(rows=10).sync() == [()] * 3
 
 
-@known_bug("sql 12")
 def test_a_cursor_for_update_skips_rows_that_its_transaction_has_changed(wire):
     """A listed difference. A loop that changes rows ahead of its cursor is handed those rows, and so handles them again."""
     assert wire.query("BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY id FOR UPDATE; FETCH 1 FROM c") == ROWS[:1]

@@ -1,5 +1,5 @@
 """Under READ COMMITTED a statement knows a scanned row only by its primary key. If another row has that key by the time
-it is locked, the statement takes the one for the other. It then loses an update, or makes one twice, and reports success.
+it is locked, the statement must not take the one for the other. It would lose an update, or make one twice.
 
 Each case accepts PostgreSQL's result, and also 40001 with nothing changed."""
 import concurrent.futures
@@ -8,7 +8,6 @@ import psycopg
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 
 
 def run_behind(cluster, blocker, statement):
@@ -40,10 +39,8 @@ def create_accounts(cluster):
     pytest.param(["UPDATE account SET id = 0 WHERE id = 1", "UPDATE account SET id = 1 WHERE id = 2",
                   "UPDATE account SET id = 2 WHERE id = 0"], id="keys_are_swapped"),
 ])
-@known_bug("txn 3", case="old_key_is_reused")
-@known_bug("txn 3", case="keys_are_swapped")
 def test_an_update_of_a_renumbered_row_is_not_lost(cluster, renumbering):
-    """Bob has an account at every moment, yet the credit says UPDATE 0."""
+    """Bob has an account at every moment, so the credit must not say UPDATE 0."""
     create_accounts(cluster)
     with cluster.connect() as other:
         other.execute("BEGIN")
@@ -54,9 +51,8 @@ def test_an_update_of_a_renumbered_row_is_not_lost(cluster, renumbering):
     assert (count, balance) in [(1, 110), (None, 100)]
 
 
-@known_bug("txn 3")
 def test_one_statement_updates_a_row_once(cluster):
-    """The statement moves Bob's row to the key that the other transaction has just freed, meets it there, and updates it again."""
+    """The statement moves Bob's row to the key that the other transaction has just freed, and meets it there."""
     create_accounts(cluster)
     with cluster.connect() as other:
         other.execute("BEGIN")

@@ -49,6 +49,23 @@ void CatalogView::remove(const Table& table) {
   rebuild();
 }
 
+void CatalogView::note_rewrite(TreeId from, TreeId to) {
+  const auto earlier = rewritten_from_.find(from);
+  rewritten_from_.emplace(to, earlier == rewritten_from_.end() ? from : earlier->second);
+}
+
+// Not at the rewrite: one that is simply committed should succeed beside any traffic.
+void CatalogView::check_rewrites(std::span<const TreeId> tables) {
+  for (const TreeId table : tables) {
+    const auto rewrite = rewritten_from_.find(table);
+    if (rewrite == rewritten_from_.end()) continue;
+    if (or_fail(transaction_.has_changed_since_snapshot(rewrite->second))) {
+      fail(Status(Code::conflict, "the rewritten table holds changes that are newer than the snapshot"));
+    }
+    rewritten_from_.erase(rewrite);
+  }
+}
+
 void CatalogView::roll_back_to(TableChanges changes) {
   if (changes_.empty()) return;
   changes_ = std::move(changes);

@@ -4,9 +4,14 @@
 //   V2. DDL is an ordinary write of the transaction, so it is atomic and durable with the rest.
 //   V3. An index that is newer than the transaction's snapshot is hidden from the planner. So a report that
 //       began before CREATE INDEX goes on as if that had not happened.
+//   V4. A rewrite copies the latest rows. If those are not the snapshot's, the transaction cannot use the
+//   table
+//       afterwards: it would see others' changes, and overwrite them without a conflict.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <span>
 #include <string_view>
 
 #include "spillway/transaction.h"
@@ -41,12 +46,23 @@ class CatalogView {
   void store(Table table);
   void remove(const Table& table);
 
+  // V4. The second fails with 40001.
+  void note_rewrite(TreeId from, TreeId to);
+  void require_snapshot_of(std::span<const TreeId> tables) {
+    if (!rewritten_from_.empty()) [[unlikely]] {
+      check_rewrites(tables);
+    }
+  }
+
   const TableChanges& changes() const { return changes_; }
   void roll_back_to(TableChanges changes);
   // Commits the transaction, and with it the changes.
   Status commit();
   // Once the transaction has ended, either way.
   void forget_snapshot() {
+    if (!rewritten_from_.empty()) [[unlikely]] {
+      rewritten_from_.clear();
+    }
     if (hides_indexes_) [[unlikely]] {
       rebuild();
     }
@@ -54,6 +70,7 @@ class CatalogView {
 
  private:
   void rebuild();
+  void check_rewrites(std::span<const TreeId> tables);
   void hide_indexes_newer_than_snapshot();
   std::shared_ptr<const Table> owner_of(std::string_view name);
 
@@ -63,6 +80,7 @@ class CatalogView {
   SchemaVersion version_{};
   bool hides_indexes_ = false;
   TableChanges changes_;
+  std::map<TreeId, TreeId> rewritten_from_;  // For each tree that is still to be checked, the committed one.
   std::shared_ptr<const Schema> schema_;
 };
 

@@ -63,6 +63,7 @@ class Migration {
           build_online(execution_, old().tree, conversion, alteration_.final_mode, unused_trees_, progress));
     }
     lock();
+    if (table_.tree != old().tree) execution_.session().catalog.note_rewrite(old().tree, table_.tree);
     for (const TreeId tree : unused_trees_) or_fail(transaction_.drop_tree(tree));
   }
 

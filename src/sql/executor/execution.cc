@@ -5,7 +5,6 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
-#include "sql/executor/written_rows.h"
 
 namespace spillway::sql {
 
@@ -37,6 +36,7 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters) {
   time_ = session_.time();
 
   if (!plan.writes_as.empty()) session_.block.require_writable(plan.writes_as);
+  session_.catalog.require_snapshot_of(plan.tables);
   if (!view_) take_view(plan);
   if (plan.hints.size() > 1) plan.prefetch(transaction_, parameters, buffers_.key);
 }
@@ -44,7 +44,6 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters) {
 void Execution::finish() {
   view_.reset();
   cache_.clear();
-  written_rows_.reset();
   buffers_.shrink();
 }
 
@@ -53,11 +52,6 @@ void Execution::preload() const {
   for (const std::string* buffer : {&buffers_.key, &buffers_.value, &buffers_.locked_value}) {
     preload_buffer(*buffer);
   }
-}
-
-WrittenRows& Execution::written_rows() {
-  if (!written_rows_) written_rows_ = std::make_unique<WrittenRows>(workspace());
-  return *written_rows_;
 }
 
 Client& Execution::client() const { return session_.client; }

@@ -21,7 +21,6 @@ class Schema;
 class SessionState;
 class Settings;
 class Workspace;
-class WrittenRows;
 struct Plan;
 
 using Slot = uint32_t;
@@ -68,7 +67,6 @@ class Execution {
   Value* frame() { return frame_.data(); }
   RowBuffers& buffers() { return buffers_; }
   StatementCache& cache() { return cache_; }
-  WrittenRows& written_rows();
   // Null except under EXPLAIN ANALYZE.
   Profile* profile() const { return profile_; }
   void set_profile(Profile* profile) { profile_ = profile; }
@@ -91,7 +89,6 @@ class Execution {
   TimeContext time_;
   StatementCache cache_;
   RowBuffers buffers_;
-  std::unique_ptr<WrittenRows> written_rows_;
 };
 
 }  // namespace spillway::sql

@@ -38,18 +38,17 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<Type> parameter_types;
   size_t slots = 0;
   std::vector<TreeId> tables;          // To be locked before it runs.
-  std::vector<TreeId> written_tables;  // Those of them that it may change.
+  std::vector<TreeId> written_tables;  // Those of them whose rows it may change or lock.
   std::vector<const Expression*> foldable;
   std::vector<KeyHint> hints;               // Known from the parameters alone.
   std::vector<uint32_t> hinted_parameters;  // Those that the hints use.
   std::string_view writes_as;  // "UPDATE" and the like, if a read-only transaction must refuse it.
   bool needs_view = false;
-  bool may_meet_rows_twice = false;  // Through a join or a WITH. It must change each only once.
-  SearchPath search_path;            // As it was when it was made.
-  bool is_reusable = true;           // Otherwise it depends on the state of its session.
-  bool is_query = false;             // It fixes the transaction's isolation level.
-  bool frees_memory = false;         // It may run on a connection that has more than its share.
-  bool ends_failed_block = false;    // It may run in a transaction that has failed.
+  SearchPath search_path;          // As it was when it was made.
+  bool is_reusable = true;         // Otherwise it depends on the state of its session.
+  bool is_query = false;           // It fixes the transaction's isolation level.
+  bool frees_memory = false;       // It may run on a connection that has more than its share.
+  bool ends_failed_block = false;  // It may run in a transaction that has failed.
 };
 
 }  // namespace spillway::sql

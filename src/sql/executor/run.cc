@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "base/preload.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/query.h"
@@ -15,6 +17,7 @@ class KeptRows final : public Rows, public RowSink {
   KeptRows(Workspace& workspace, std::span<Value> current) : memory_(workspace), current_(current) {}
 
   void row(std::span<const Value> values) override {
+    ++count_;
     for (const Value value : values) {
       memory_.use(2 * sizeof value + (value.has_bytes() ? value.bytes().size() : 0),
                   "a result that is fetched in parts");
@@ -25,8 +28,8 @@ class KeptRows final : public Rows, public RowSink {
   void start() override { position_ = 0; }
 
   bool next() override {
-    if (position_ == values_.size()) return false;
-    for (Value& value : current_) value = values_[position_++];
+    if (position_ == count_) return false;
+    std::copy_n(values_.data() + position_++ * current_.size(), current_.size(), current_.begin());
     return true;
   }
 
@@ -35,6 +38,7 @@ class KeptRows final : public Rows, public RowSink {
   std::span<Value> current_;
   Arena arena_;
   std::vector<Value> values_;
+  size_t count_ = 0;  // Of rows, which may have no columns.
   size_t position_ = 0;
 };
 

@@ -14,14 +14,6 @@ using enum ExpressionKind;
 // BETWEEN and its kin use an operand twice, so nesting them doubles the work at each level.
 constexpr uint32_t max_weight = 10'000'000;
 
-// Stricter than equality: 1.0 and 1.00 print differently.
-bool identical(Type type, Value left, Value right) {
-  if (left.is_null() || right.is_null()) return left.is_null() == right.is_null();
-  if (type.is(TypeId::numeric) && left.scale() != right.scale()) return false;
-  if (left.has_bytes() != right.has_bytes()) return false;
-  return left.has_bytes() ? left.bytes() == right.bytes() : left.integer() == right.integer();
-}
-
 }  // namespace
 
 const Expression* make_node(Expression node, Expressions arguments, Arena& arena) {
@@ -68,6 +60,13 @@ const Expression* make_external(const External& function, std::string_view name,
 std::vector<const Expression*> conjuncts_of(const Expression& condition) {
   if (condition.kind != logical_and) return {&condition};
   return {condition.arguments.begin(), condition.arguments.end()};
+}
+
+bool identical(Type type, Value left, Value right) {
+  if (left.is_null() || right.is_null()) return left.is_null() == right.is_null();
+  if (type.is(TypeId::numeric) && left.scale() != right.scale()) return false;
+  if (left.has_bytes() != right.has_bytes()) return false;
+  return left.has_bytes() ? left.bytes() == right.bytes() : left.integer() == right.integer();
 }
 
 bool equivalent(const Expression& left, const Expression& right) {

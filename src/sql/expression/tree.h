@@ -26,6 +26,8 @@ std::vector<const Expression*> conjuncts_of(const Expression& condition);
 
 // Whether the two are the same tree, as GROUP BY and DISTINCT need to know.
 bool equivalent(const Expression& left, const Expression& right);
+// Stricter than equality: 1.0 and 1.00 print differently.
+bool identical(Type type, Value left, Value right);
 
 // Calls `visitor` for each node, parents first. False skips a node's arguments.
 void visit(const Expression& root, absl::FunctionRef<bool(const Expression&)> visitor);

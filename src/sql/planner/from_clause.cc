@@ -151,6 +151,11 @@ FromClause::Part FromClause::read_lateral(absl::FunctionRef<PlannedQuery()> plan
   for (const Expression* argument : own.arguments) {
     arguments.push_back({own.argument_slots[arguments.size()], argument});
     needs |= relations_in(*argument);
+    sql::visit(*argument, [&](const Expression& node) {
+      const Relation* read = node.kind == ExpressionKind::column ? relation_holding(node.index) : nullptr;
+      if (read != nullptr && read->table != nullptr) lateral_inputs_.push_back(&node);
+      return true;
+    });
   }
   query.root = with_arguments(std::move(query.root), std::move(arguments));
   Part part = add_query(std::move(query), std::move(name), alias);

@@ -62,6 +62,8 @@ class FromClause {
   const JoinGroup& group() const { return group_; }
   const std::deque<Relation>& relations() const { return relations_; }
   bool has_outer_join() const { return has_outer_join_; }
+  // The columns of its tables that its LATERAL items read.
+  const std::vector<const Expression*>& lateral_inputs() const { return lateral_inputs_; }
 
   const Relation* relation_holding(Slot slot) const;
   RelationSet relations_in(const Expression& expression) const;
@@ -94,6 +96,7 @@ class FromClause {
   JoinGroup group_;
   Names names_;
   bool has_outer_join_ = false;
+  std::vector<const Expression*> lateral_inputs_;
   std::vector<const Names*> left_sides_;  // Of the joins whose right side is being read.
 };
 

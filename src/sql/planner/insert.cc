@@ -166,6 +166,8 @@ class InsertPlanner {
       fail(sqlstate::syntax_error,
            "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
+    // The view tells which rows the statement itself has written.
+    planner_.plan().needs_view |= parts_.query || parts_.rows.size() > 1;
     Names names = target_.names_at(target_.slots.first, planner_);
     names.add({"excluded", columns_of(table_, parts_.row, planner_.arena())});
     RowChange change = plan_set_clause(clause.update, target_, names, planner_);

@@ -47,9 +47,9 @@ std::vector<RowLock> plan_row_locks(ast::List<ast::LockingClause> clauses, const
     if (!policy) continue;
     reject(relation.table == nullptr, "FOR UPDATE of a subquery or a function");
     locks.emplace_back(relation.table_slots(), policy_of(*policy));
+    planner.lock_rows_of(*relation.table);
     planner.mark_used(relation.table_slots().key());
     planner.mark_used(relation.table_slots().value());
-    if (planner.plan().writes_as.empty()) planner.plan().writes_as = "SELECT FOR UPDATE";
   }
   return locks;
 }

@@ -80,7 +80,6 @@ class ModificationPlanner {
     planner_.mark_used(target_.slots.key());
     planner_.mark_used(target_.slots.value());
     parts.scan = plan_joins(others_, {}, planner_).root;
-    planner_.plan().may_meet_rows_twice = true;
   }
 
   Planner& planner_;

@@ -33,6 +33,14 @@ void Planner::use_table(const Table& table) {
   plan_.is_query = true;
 }
 
+// NOWAIT and SKIP LOCKED are about rows. Were the table locked only with the first row, a wait for an index
+// build would pass for a locked row.
+void Planner::lock_rows_of(const Table& table) {
+  plan_.written_tables.push_back(table.tree);
+  if (plan_.writes_as.empty()) plan_.writes_as = "SELECT FOR UPDATE";
+  ++row_locks_;
+}
+
 Slot Planner::add_slots(size_t count) {
   if (plan_.slots + count > max_slots) {
     fail(sqlstate::statement_too_complex, "the statement involves too many columns");

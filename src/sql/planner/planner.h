@@ -58,6 +58,10 @@ class Planner {
   const SystemRelation* find_system_relation(const ast::ObjectName& name) const;
   void note_catalog_read();
 
+  // For FOR UPDATE.
+  void lock_rows_of(const Table& table);
+  size_t row_locks() const { return row_locks_; }
+
   // The first of `count` consecutive slots.
   Slot add_slots(size_t count);
   // A scan decodes only the columns that are used.
@@ -86,6 +90,7 @@ class Planner {
   Plan& plan_;
   ParameterTypes& parameters_;
   Binder binder_;
+  size_t row_locks_ = 0;
   std::vector<bool> used_;
   std::vector<EnclosingQuery> enclosing_queries_;
   std::vector<CommonTableName> common_tables_;

@@ -306,6 +306,7 @@ class SelectPlanner {
     lock_rows->locks = std::move(locks_);
     lock_rows->condition = planner_.all_of(from_.group().conditions);
     lock_rows->outputs = outputs_;
+    lock_rows->lateral_inputs = from_.lateral_inputs();
     return lock_rows;
   }
 

@@ -111,12 +111,13 @@ void WithScope::add(const ast::CommonTableExpr& entry, bool is_recursive) {
   Plan& plan = planner_.plan();
   // FOR UPDATE sets it as well, which shows whether this entry locks rows.
   const std::string_view wrote_as = std::exchange(plan.writes_as, {});
+  const size_t earlier_locks = planner_.row_locks();
   std::unique_ptr<Command> command = is_recursive
                                          ? plan_recursive(entry, position)
                                          : plan_statement(*entry.statement, planner_, /*is_outermost=*/false);
   const bool may_lock = !plan.writes_as.empty();
   if (!wrote_as.empty()) plan.writes_as = wrote_as;
-  plan.may_meet_rows_twice |= writes(entry);
+  if (writes(entry)) locks_of_writers_ += planner_.row_locks() - earlier_locks;
 
   const Slot handle = planner_.add_slots(1);
   if (!is_recursive) planner_.common_tables().emplace_back();
@@ -129,6 +130,24 @@ void WithScope::add(const ast::CommonTableExpr& entry, bool is_recursive) {
                                         may_vary(planner_)};
   tables_.push_back(
       {std::string(entry.name), std::move(command), handle, writes(entry), may_lock, reads_itself});
+}
+
+// FOR UPDATE passes over the rows that its statement has written. So, as in PostgreSQL, it comes before the
+// writers that it need not wait for: those that stand after it, and those whose rows nobody reads.
+void WithScope::order_entries() {
+  using enum CommonTable::Runs;
+  const bool locks_rows = planner_.row_locks() > locks_of_writers_;
+  bool precedes_writer = false;
+  for (size_t i = tables_.size(); i-- > 0;) {
+    CommonTable& table = tables_[i];
+    const bool is_read = planner_.common_tables()[outer_names_ + i].reads > 0;
+    if (table.writes) {
+      precedes_writer |= is_read || !locks_rows;
+      table.runs = precedes_writer ? first : last;
+    } else if (table.may_lock && is_read && precedes_writer) {
+      table.runs = first;
+    }
+  }
 }
 
 // Whether the entry really reads itself shows only when its second side has been planned.

@@ -24,16 +24,20 @@ class WithScope {
   // Gives the entries to the query or command that they belong to.
   template <typename Main>
   std::unique_ptr<Main> around(std::unique_ptr<Main> main) {
-    return tables_.empty() ? std::move(main) : with_common_tables(std::move(tables_), std::move(main));
+    if (tables_.empty()) return main;
+    order_entries();
+    return with_common_tables(std::move(tables_), std::move(main));
   }
 
  private:
   void add(const ast::CommonTableExpr& entry, bool is_recursive);
   std::unique_ptr<Command> plan_recursive(const ast::CommonTableExpr& entry, size_t position);
+  void order_entries();
 
   Planner& planner_;
   const size_t outer_names_;
   CommonTables tables_;
+  size_t locks_of_writers_ = 0;
 };
 
 // Nothing if no entry of a WITH has this name here.

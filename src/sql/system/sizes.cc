@@ -57,19 +57,21 @@ Value size_of_database_by_oid(Call call, int64_t oid) {
 
 // It takes the first unit in which the size rounds to less than 10240, and rounds halves away from zero.
 std::string pretty_numeric_size(const Numeric& bytes) {
-  constexpr Int128 limit = 10240;
   constexpr std::array units{"kB", "MB", "GB", "TB", "PB"};
+  const auto is_small = [](const Numeric& magnitude) { return compare(magnitude, {10240}) < 0; };
+  const auto rounded = [](const Numeric& halves) { return divide_to_integer(add(halves, {1}), {2}); };
   std::string text;
-  const Int128 whole = rescale(bytes, 0, Rounding::toward_zero).coefficient;
-  const Int128 magnitude = whole < 0 ? -whole : whole;
-  if (magnitude < limit) {
+  const bool is_negative = bytes.coefficient < 0;
+  const Numeric magnitude = is_negative ? negate(bytes) : bytes;
+  if (is_small(magnitude)) {
     append_numeric(bytes, text);
     return text + " bytes";
   }
   size_t unit = 0;
-  Int128 halves = magnitude / 512;
-  for (; (halves + 1) / 2 >= limit && unit + 1 < units.size(); ++unit) halves /= 1024;
-  append_numeric({(whole < 0 ? -1 : 1) * ((halves + 1) / 2)}, text);
+  Numeric halves = divide_to_integer(magnitude, {512});
+  for (; !is_small(rounded(halves)) && unit + 1 < units.size(); ++unit)
+    halves = divide_to_integer(halves, {1024});
+  append_numeric(is_negative ? negate(rounded(halves)) : rounded(halves), text);
   return fmt::format("{} {}", text, units.at(unit));
 }
 

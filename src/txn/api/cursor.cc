@@ -43,4 +43,14 @@ Result<Cursor> View::scan(TreeId tree, const KeyRange& range, Direction directio
   return Cursor(*scan);
 }
 
+Result<bool> View::was_written_since(TreeId tree, Bytes key) const {
+  const auto refusal = MemoryRefusal::forbidden();
+  return view_->reader().was_written_since(*view_, tree, key);
+}
+
+Result<Erased> View::was_erased_since(TreeId tree, Bytes key) const {
+  const auto refusal = MemoryRefusal::forbidden();
+  return view_->reader().was_erased_since(*view_, tree, key);
+}
+
 }  // namespace spillway

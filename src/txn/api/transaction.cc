@@ -193,6 +193,11 @@ bool Transaction::is_newer_than_snapshot(TreeId tree) const {
   return found != nullptr && found->creation() > *snapshot;
 }
 
+Result<bool> Transaction::has_changed_since_snapshot(TreeId tree) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return answer(*session_, session_->reader().has_changed_since_snapshot(tree));
+}
+
 Status Transaction::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
   const auto refusal = MemoryRefusal::forbidden();
   return answer(*session_, session_->lock_tree(tree, mode, wait));

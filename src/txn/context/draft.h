@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "btree/access/mutation.h"
+#include "txn/common/stored_format.h"
 #include "txn/trees/key_filter.h"
 #include "txn/trees/tree.h"
 
@@ -36,6 +37,14 @@ struct DraftRow {
     const Version* version = newest;
     while (version != nullptr && version->step > step) version = version->older;
     return version;
+  }
+
+  bool was_erased_and_written_again() const {
+    if (newest == nullptr || tag_of(newest->stored_value()) == Tag::erased) return false;
+    for (const Version* version = newest->older; version != nullptr; version = version->older) {
+      if (tag_of(version->stored_value()) == Tag::erased) return true;
+    }
+    return false;
   }
 };
 
@@ -72,6 +81,8 @@ struct Draft {
   KeyFilter spilled_keys;     // Of all layers, if it holds row locks.
   RootId loaded = no_root;    // A private tree below the layers of a replacement. It will be the base.
   bool has_erased = false;
+  bool has_reused_key =
+      false;                // It has written a row where it had erased one. A rollback does not reset this.
   bool superseded = false;  // By a later draft of the same tree.
 };
 

@@ -16,6 +16,7 @@
 #include "txn/locks/lock_manager.h"
 #include "txn/trees/catalog.h"
 #include "txn/trees/overlay_folder.h"
+#include "txn/trees/reused_keys.h"
 #include "txn/trees/tree_store.h"
 
 namespace spillway::txn {
@@ -54,6 +55,7 @@ class Engine {
   Catalog& catalog() { return *catalog_; }
   TreeStore& store() { return *store_; }
   OverlayFolder& folder() { return *folder_; }
+  ReusedKeys& reused_keys() { return reused_keys_; }
   Counters& counters() { return counters_; }
 
   // The end of the last commit whose effect can be seen without reading a page, such as a dropped
@@ -76,6 +78,7 @@ class Engine {
   Snapshots snapshots_;
   SpilledHistory history_;
   CacheSpace cache_space_;
+  ReusedKeys reused_keys_;
   std::unique_ptr<btree::Forest> forest_;
   std::unique_ptr<Catalog> catalog_;
   std::unique_ptr<TreeStore> store_;

@@ -18,6 +18,7 @@ constexpr size_t bytes_around_a_key = 48;
 
 Result<bool> ChangedKeys::contains(RootId root, Bytes key, Lsn snapshot, io::Deadline deadline,
                                    PageId leaf_hint) {
+  if (std::exchange(snapshot_, snapshot) != snapshot) clear();
   Lsn since = snapshot;
   if (const auto span = spans_.empty() ? spans_.end() : find(root, key); span != spans_.end()) {
     if (span->second.changed.contains(key)) return true;
@@ -25,7 +26,7 @@ Result<bool> ChangedKeys::contains(RootId root, Bytes key, Lsn snapshot, io::Dea
   }
   size_t edits = 0;
   ASSIGN_OR_RETURN(const bool has_changed,
-                   forest_.has_changed_since(root, key, since, deadline, leaf_hint, &edits));
+                   forest_.has_changed_since(root, key, since, deadline, leaf_hint, &edits, changes_));
   if (edits >= edits_of_a_dear_walk && ++dear_walks_ > dear_walks_before_learning &&
       !share_.budget().is_exhausted(MemoryNeed::spillable)) [[unlikely]] {
     RETURN_IF_ERROR(learn_around(root, key, snapshot, deadline));
@@ -57,7 +58,9 @@ Status ChangedKeys::learn_around(RootId root, Bytes key, Lsn snapshot, io::Deadl
   Span span = take_span_around(root, key, snapshot);
   std::string lower = span.lower;
   std::string upper = span.upper;
-  const auto note_edit = [&](const page::Edit& edit) { span.note_edit(edit.key, key); };
+  const auto note_edit = [&](const page::Edit& edit) {
+    if (btree::is_among(edit, changes_)) span.note_edit(edit.key, key);
+  };
   btree::EditGaps* const gaps = span.known_until == snapshot ? &gaps_ : nullptr;
   ASSIGN_OR_RETURN(span.known_until, forest_.for_each_edit_near(root, key, lower, upper, span.known_until,
                                                                 note_edit, deadline, gaps));

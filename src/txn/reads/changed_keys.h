@@ -19,9 +19,10 @@ namespace spillway::txn {
 
 class ChangedKeys {
  public:
-  ChangedKeys(btree::Forest& forest, MemoryBudget& budget) : forest_(forest), share_(budget) {}
+  ChangedKeys(btree::Forest& forest, MemoryBudget& budget, btree::Changes changes)
+      : forest_(forest), changes_(changes), share_(budget) {}
 
-  // As Forest::has_changed_since(). The snapshot is the same until clear().
+  // As Forest::has_changed_since(). It begins again when the snapshot is another.
   Result<bool> contains(RootId root, Bytes key, Lsn snapshot, io::Deadline deadline, PageId leaf_hint);
   void clear();
 
@@ -42,6 +43,8 @@ class ChangedKeys {
   Status learn_around(RootId root, Bytes key, Lsn snapshot, io::Deadline deadline);
 
   btree::Forest& forest_;
+  const btree::Changes changes_;
+  Lsn snapshot_ = no_lsn;
   size_t dear_walks_ = 0;
   btree::EditGaps gaps_;
   Spans spans_;

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "btree/access/prefetcher.h"
+#include "io/tasks/preemption.h"
 #include "txn/reads/scan.h"
 
 namespace spillway::txn {
@@ -19,7 +20,7 @@ Reader::Reader(Context& context)
     : context_(context),
       slot_(context.engine().snapshots().new_slot()),
       past_(context.engine().forest(), context.engine().memory(), context.engine().cache_space()),
-      changed_keys_(context.engine().forest(), context.engine().memory()) {}
+      changed_keys_(context.engine().forest(), context.engine().memory(), btree::Changes::all) {}
 
 Reader::~Reader() = default;
 
@@ -143,6 +144,59 @@ Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::s
   return found.exists;
 }
 
+Result<bool> Reader::was_written_since(const ReadView& view, TreeId tree_id, Bytes key) {
+  ASSIGN_OR_RETURN(const Tree* const tree, enter(view, tree_id));
+  const Draft* const draft = context_.writes().draft_of(*tree);
+  if (draft == nullptr || key.size() > max_key_bytes) return false;
+  if (draft->kind != Draft::Kind::changes && draft->first_step > view.step_) return true;
+  const Bytes stored_key = make_row_key(key, stored_key_);
+  const auto row = draft->ends_before(stored_key) ? draft->rows.end() : draft->rows.find(stored_key);
+  if (row != draft->rows.end() && row->second.newest != nullptr) return row->second.newest->step > view.step_;
+  std::string value;
+  for (const Layer& layer : draft->layers) {
+    if (layer.first_step <= view.step_ || !draft->may_have_spilled(stored_key)) continue;
+    ASSIGN_OR_RETURN(const btree::Lookup lookup,
+                     context_.forest().get(layer.root, stored_key, max_lsn, value, context_.deadline()));
+    if (lookup.found) return true;
+  }
+  return false;
+}
+
+// The base has seen every erasure of a locked key, also one that a large commit made (OF3).
+Result<Erased> Reader::was_erased_since(const ReadView& view, TreeId tree_id, Bytes key) {
+  ASSIGN_OR_RETURN(const Tree* const tree, enter(view, tree_id));
+  if (!tree->may_have_erased_since(view.position_) || key.size() > max_key_bytes) [[likely]] {
+    return Erased::no;
+  }
+  Engine& engine = context_.engine();
+  if (!erased_keys_) {
+    erased_keys_ = std::make_unique<ChangedKeys>(engine.forest(), engine.memory(), btree::Changes::erasures);
+  }
+  const Bytes stored_key = make_row_key(key, stored_key_);
+  ASSIGN_OR_RETURN(const bool is_logged, erased_keys_->contains(tree->base(), stored_key, view.position_,
+                                                                context_.deadline(), btree::no_hint));
+  return is_logged ? Erased::yes : engine.reused_keys().since(*tree, stored_key, view.position_);
+}
+
+Result<bool> Reader::has_changed_since_snapshot(TreeId tree_id) {
+  RETURN_IF_ERROR(context_.enter());
+  const Tree* const tree = context_.find_tree(tree_id);
+  if (!snapshot_ || tree == nullptr || !tree->exists()) return false;
+  // A large commit changes rows by changing the catalog.
+  const std::string first_entry = base_key(tree_id);
+  bool has_changed = false;
+  const auto stop_at_change = [&](RootId root, Bytes key) {
+    has_changed = root == tree->base() || (root == catalog_root && key.starts_with(first_entry));
+    return has_changed ? Status(Code::conflict, "changed") : io::preemption_point();
+  };
+  const Lsn end = context_.tail().end();
+  const Status walked =
+      btree::for_each_changed_key(context_.engine().history(), *snapshot_, end, stop_at_change);
+  if (!has_changed) RETURN_IF_ERROR(walked);
+  if (has_changed) context_.gate().depend_on(end);
+  return has_changed;
+}
+
 Result<Scan*> Reader::open_scan(ReadView& view, TreeId tree, const KeyRange& range, Direction direction) {
   RETURN_IF_ERROR(enter(view, tree).status());
   if (idle_scans_.empty()) idle_scans_.push_back(std::make_unique<Scan>());
@@ -213,6 +267,7 @@ void Reader::end_transaction() {
   trees_read_.clear();
   past_.clear();
   changed_keys_.clear();
+  erased_keys_.reset();
   past_layouts_.clear();
   snapshot_.reset();
   has_begun_reading_ = false;

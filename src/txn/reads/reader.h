@@ -59,6 +59,9 @@ class Reader {
   void release(ReadView* view);
 
   Result<bool> get(const ReadView& view, TreeId tree, Bytes key, std::string& value);
+  Result<bool> was_written_since(const ReadView& view, TreeId tree, Bytes key);
+  Result<Erased> was_erased_since(const ReadView& view, TreeId tree, Bytes key);
+  Result<bool> has_changed_since_snapshot(TreeId tree);
   // The committed row as of the durable end of the log, without this transaction's writes.
   Result<bool> get_durable(TreeId tree, Bytes key, std::string& value);
   Result<Scan*> open_scan(ReadView& view, TreeId tree, const KeyRange& range, Direction direction);
@@ -102,8 +105,9 @@ class Reader {
   std::vector<std::unique_ptr<ReadView>> idle_views_;
   std::vector<std::unique_ptr<Scan>> idle_scans_;
   PastRows past_;
-  ChangedKeys changed_keys_;              // Since `snapshot_`.
-  std::vector<PastLayout> past_layouts_;  // At most one for each tree.
+  ChangedKeys changed_keys_;                  // Since `snapshot_`.
+  std::unique_ptr<ChangedKeys> erased_keys_;  // Since the view that was asked last. Few transactions need it.
+  std::vector<PastLayout> past_layouts_;      // At most one for each tree.
   std::string stored_key_;
   std::string stored_end_;
 };

@@ -80,6 +80,14 @@ class Tree {
   // It covers all rows whose locks the caller holds.
   bool may_have_erased_since(Lsn position) const { return last_erasure_ > position; }
 
+  // The ends of the last commits that have reused keys. They belong to ReusedKeys, and are under its latch.
+  struct Reuses {
+    Lsn last = no_lsn;
+    Lsn last_unnamed = no_lsn;
+  };
+  Reuses& reuses() { return reuses_; }
+  const Reuses& reuses() const { return reuses_; }
+
  private:
   const TreeId id_;
   std::atomic<RootId> base_;
@@ -90,6 +98,7 @@ class Tree {
   SpilledLocks spilled_locks_;
 
   alignas(cache_line_bytes) std::atomic<Lsn> last_erasure_ = no_lsn;
+  Reuses reuses_;
   Latch latch_;
   size_t changes_under_way_ = 0;
   Lsn last_change_ = no_lsn;

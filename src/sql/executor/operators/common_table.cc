@@ -78,12 +78,18 @@ class RunningTables {
     for (const CommonTable& table : tables) {
       CommonRows& rows = rows_.emplace_back(execution, table);
       rows.publish(table.handle);
-      if (table.writes) rows.fetch_more();
+      if (table.runs == CommonTable::Runs::first) rows.fetch_more();
+      if (table.runs == CommonTable::Runs::last) last_.push_back(&rows);
     }
+  }
+
+  void finish() {
+    for (CommonRows* rows : last_) rows->fetch_more();
   }
 
  private:
   std::list<CommonRows> rows_;
+  std::vector<CommonRows*> last_;
 };
 
 void explain_tables(const CommonTables& tables, Explanation& explanation) {
@@ -158,8 +164,10 @@ class CommandWithTables final : public Command {
       : Command(main->columns()), tables_(std::move(tables)), main_(std::move(main)) {}
 
   Completion run(Execution& execution, RowSink& rows) const override {
-    const RunningTables running(tables_, execution);
-    return main_->run(execution, rows);
+    RunningTables running(tables_, execution);
+    const Completion completion = main_->run(execution, rows);
+    running.finish();
+    return completion;
   }
 
   void explain(Explanation& explanation) const override {

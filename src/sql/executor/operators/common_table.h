@@ -1,10 +1,9 @@
 // The entries of a WITH clause, and the query or statement that they belong to.
 //   W1. An entry runs at most once for each start of that query, and all its readers share its rows.
-//   W2. Those that write run first, to their end, in the order in which they stand. The others run only as
-//   far
-//       as they are read, so a LIMIT ends an endless recursion.
-//   W3. All read through the statement's one view, so none sees what another has written, unless it
-//       locks that row.
+//   W2. Those that write run to their end, in the order in which they stand, and as a rule before the query.
+//   The
+//       others run only as far as they are read, so a LIMIT ends an endless recursion.
+//   W3. All read through the statement's one view, so none sees what another has written.
 #pragma once
 
 #include <memory>
@@ -17,6 +16,8 @@
 namespace spillway::sql {
 
 struct CommonTable {
+  enum class Runs : uint8_t { when_read, first, last };
+
   std::string name;
   std::unique_ptr<Command> command;  // A Query, unless it writes.
   Slot handle = 0;                   // While it runs, this slot leads to its rows.
@@ -27,6 +28,7 @@ struct CommonTable {
   // Then its rows must fit in memory. A cycle in the data makes a recursion endless, and that should fail in
   // a moment, and not when it has filled the disk.
   bool is_recursive = false;
+  Runs runs = Runs::when_read;
 };
 
 using CommonTables = std::vector<CommonTable>;

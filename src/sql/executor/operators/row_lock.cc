@@ -2,6 +2,8 @@
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
+#include "sql/executor/session_state.h"
+#include "sql/expression/tree.h"
 
 namespace spillway::sql {
 namespace {
@@ -19,10 +21,13 @@ class LockedRows final : public Rows {
 
   bool next() override {
     while (input_->next()) {
+      remember_lateral_inputs();
       const RowLock::Outcome outcome = lock_all();
       if (outcome == RowLock::Outcome::unchanged) return true;
+      if (outcome == RowLock::Outcome::gone) continue;
+      require_same_lateral_inputs();
       evaluation_.reset();
-      if (outcome == RowLock::Outcome::gone || !evaluation_.holds(plan_.condition)) continue;
+      if (!evaluation_.holds(plan_.condition)) continue;
       evaluation_.assign(plan_.outputs);
       return true;
     }
@@ -30,6 +35,20 @@ class LockedRows final : public Rows {
   }
 
  private:
+  void remember_lateral_inputs() {
+    scanned_inputs_.clear();
+    for (const Expression* column : plan_.lateral_inputs)
+      scanned_inputs_.push_back(execution_.frame()[column->index]);
+  }
+
+  void require_same_lateral_inputs() const {
+    for (size_t i = 0; i < scanned_inputs_.size(); ++i) {
+      const Expression& column = *plan_.lateral_inputs[i];
+      if (identical(column.type, scanned_inputs_[i], execution_.frame()[column.index])) continue;
+      fail(Status(Code::conflict, "a column that a LATERAL item has read was changed"));
+    }
+  }
+
   RowLock::Outcome lock_all() {
     auto worst = RowLock::Outcome::unchanged;
     for (size_t i = 0; i < buffers_.size() && worst != RowLock::Outcome::gone; ++i) {
@@ -43,6 +62,7 @@ class LockedRows final : public Rows {
   std::unique_ptr<Rows> input_;
   Evaluation evaluation_;
   std::vector<std::string> buffers_;
+  std::vector<Value> scanned_inputs_;  // Their bytes are the input's.
 };
 
 }  // namespace
@@ -56,14 +76,29 @@ RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffe
   return Found::yes;
 }
 
+// With one snapshot for the whole transaction, any change by another is a conflict as the row is locked.
+Erased RowLock::was_erased_by_another(Execution& execution, Bytes key) const {
+  if (execution.session().block.options().isolation != Isolation::read_committed) return Erased::no;
+  return or_fail(execution.view().was_erased_since(slots_.table->tree, key));
+}
+
 RowLock::Outcome RowLock::acquire_scanned(Execution& execution, std::string& buffer) const {
   const Value* frame = execution.frame();
-  const Found found = lock(execution, frame[slots_.key()].bytes(), buffer);
-  if (found == Found::no && *slots_.table->has_moved_rows) {
-    fail(Status(Code::conflict, "the row was deleted, or its primary key was changed"));
+  const Bytes key = frame[slots_.key()].bytes();
+  const bool is_own_work = or_fail(execution.view().was_written_since(slots_.table->tree, key));
+  const Found found = is_own_work ? Found::yes : lock(execution, key, buffer);
+  if (found == Found::skipped) return Outcome::gone;
+
+  // Asked of our own work too: we may have moved a row to the key that another has moved the scanned one
+  // from.
+  const Erased erased = found == Found::no ? Erased::yes : was_erased_by_another(execution, key);
+  if (is_own_work || erased == Erased::yes) {  // LR3, LR1.
+    if (erased == Erased::no || !*slots_.table->has_moved_rows) return Outcome::gone;
+    fail(Status(Code::conflict, "the row was deleted, or its primary key was changed"));  // LR2.
   }
-  if (found != Found::yes) return Outcome::gone;
-  return buffer == frame[slots_.value()].bytes() ? Outcome::unchanged : Outcome::changed;
+  if (buffer == frame[slots_.value()].bytes()) return Outcome::unchanged;
+  if (erased == Erased::no) return Outcome::changed;
+  fail(Status(Code::conflict, "the row was changed, or replaced by another with the same primary key"));
 }
 
 std::unique_ptr<Rows> LockRows::make_rows(Execution& execution) const {

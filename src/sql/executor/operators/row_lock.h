@@ -1,8 +1,15 @@
 // Locking the rows that a scan has found. Under READ COMMITTED a row may have changed since the
 // statement's snapshot. It is then judged again in its latest version, as PostgreSQL does.
 //
-// A row whose primary key has changed cannot be followed to its new place: it looks deleted. So that
-// no update is lost silently, a vanished row is a 40001 in a table whose keys have ever changed.
+//   LR1. Only the scanned row is ever taken for it. If its key has been erased since, it is gone, whatever
+//   lies
+//        there now. Example: Bob's row leaves key 1 and Carol's takes it; Bob's credit must not go to her.
+//   LR2. A row whose primary key has changed cannot be followed to its new place: it looks deleted. So that
+//   no
+//        update is lost silently, a row that is gone is a 40001 in a table whose keys have ever changed.
+//   LR3. A row that the transaction itself has written since the statement began is passed over. So no
+//   statement
+//        changes a row twice, or computes from its own results.
 #pragma once
 
 #include <string>
@@ -36,6 +43,7 @@ class RowLock {
   enum class Found : uint8_t { yes, no, skipped };
 
   Found lock(Execution& execution, Bytes key, std::string& buffer) const;
+  Erased was_erased_by_another(Execution& execution, Bytes key) const;
 
   TableSlots slots_;
   WhenLocked policy_;
@@ -51,6 +59,8 @@ struct LockRows final : Operator {
   std::vector<RowLock> locks;
   const Expression* condition = nullptr;  // These two are evaluated again for a changed row.
   std::vector<Assignment> outputs;
+  // The columns that LATERAL items read. Those are not computed again, so a change to one is a 40001.
+  std::vector<const Expression*> lateral_inputs;
 };
 
 }  // namespace spillway::sql

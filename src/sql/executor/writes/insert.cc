@@ -6,7 +6,6 @@
 #include "sql/executor/explanation.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
-#include "sql/executor/written_rows.h"
 #include "sql/rows/index_format.h"
 #include "sql/types/interrupts.h"
 
@@ -24,8 +23,7 @@ class Upserter {
         execution_(entries.execution()),
         evaluation_(evaluation),
         buffers_(execution_.buffers()),
-        proposed_(execution_.frame() + parts.row),
-        is_alone_(!parts.query && parts.rows.size() == 1 && !execution_.plan().may_meet_rows_twice) {}
+        proposed_(execution_.frame() + parts.row) {}
 
   // False if it changed nothing.
   bool upsert() {
@@ -35,7 +33,6 @@ class Upserter {
       if (lock_conflicting_row(*taken)) return update_locked_row();
       check_for_interrupts();
     }
-    remember_written_row();
     return true;
   }
 
@@ -60,19 +57,16 @@ class Upserter {
   }
 
   bool update_locked_row() {
-    if (!is_alone_ && execution_.written_rows().contains(table_.tree, buffers_.locked_key)) {
+    // Only a statement that writes a single row goes without a view.
+    if (execution_.has_view() &&
+        or_fail(execution_.view().was_written_since(table_.tree, buffers_.locked_key))) {
       fail(sqlstate::cardinality_violation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
     if (!evaluation_.holds(update_.condition)) return false;
     update_.change.apply(entries_, evaluation_, parts_.writer, buffers_.locked_key);
     entries_.flush();
-    remember_written_row();
     std::copy_n(execution_.frame() + update_.change.new_row, table_.columns.size(), proposed_);
     return true;
-  }
-
-  void remember_written_row() {
-    if (!is_alone_) execution_.written_rows().add(table_.tree, buffers_.key);
   }
 
   const Insertion::Parts& parts_;
@@ -83,7 +77,6 @@ class Upserter {
   Evaluation& evaluation_;
   RowBuffers& buffers_;
   Value* proposed_;
-  const bool is_alone_;  // The statement writes only this row.
 };
 
 }  // namespace

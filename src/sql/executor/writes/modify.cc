@@ -5,7 +5,6 @@
 #include "sql/executor/explanation.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
-#include "sql/executor/written_rows.h"
 
 namespace spillway::sql {
 
@@ -72,15 +71,11 @@ uint64_t Modification::modify_by_scan(EntryQueue& entries, RowSink& sink) const 
   Evaluation evaluation(execution);
   uint64_t count = 0;
   const std::unique_ptr<Rows> rows = parts_.scan->open(execution);
-  WrittenRows* const written = execution.plan().may_meet_rows_twice ? &execution.written_rows() : nullptr;
-  const TreeId table = parts_.writer.table().tree;
   for (rows->start(); rows->next(); evaluation.reset()) {
     const Bytes key = execution.frame()[parts_.lock.slots().key()].bytes();
-    if (written != nullptr && written->contains(table, key)) continue;
     const RowLock::Outcome outcome = parts_.lock.acquire_scanned(execution, execution.buffers().locked_value);
     if (outcome == RowLock::Outcome::gone) continue;
     if (outcome == RowLock::Outcome::changed && !evaluation.holds(parts_.condition)) continue;
-    if (written != nullptr) written->add(table, key);
     modify_locked(entries, evaluation, key, sink);
     ++count;
   }

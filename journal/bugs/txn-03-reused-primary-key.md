@@ -1,0 +1,38 @@
+# READ COMMITTED lost an update, or made one twice, when a primary key was used again
+
+## How it showed
+
+A transaction moved Bob's row to another key and put a new row in its place. A credit `WHERE owner = 'bob'` that had waited
+for it said `UPDATE 0`. And `UPDATE ... SET id = id + 1` behind a DELETE met its own moved row, and changed it again. (This is
+also sql 3.)
+
+## Cause
+
+A scanned row was known only by its key, and whatever lay there once it was locked counted as that row, changed.
+
+## Fix
+
+`RowLock::acquire_scanned` asks two more questions of the statement's view.
+
+- Has another transaction erased the key since? Then the row is gone: it is passed over as in PostgreSQL, or is a `40001` if it
+  may have moved. The leaf's edits tell. But a transaction that erases a key and writes it again logs only a patch, so its commit
+  notes such keys in `ReusedKeys`. See [transactions.md](../../docs/transactions.md#the-identity-of-a-row).
+- Has this transaction written the key since? Then the row is passed over ([sql 9](sql-09-own-writes.md)).
+
+Rejected: one mark for each table would give `40001` to a hot row's updates whenever any other key moves. A mark in the row
+would change the stored format.
+
+An UPDATE or DELETE by the whole primary key alone takes no snapshot, and is as it was: it finds what it would find had it
+been sent when its wait ended.
+
+## Tests
+
+`test/sql/test_reused_primary_key.py`, `test/sql/test_read_committed.py`, `RowIdentity.*` in
+`src/sql/executor/operators/row_lock_test.cc`, and `src/txn/trees/reused_keys_test.cc`.
+
+## Cost
+
+Each row that a scan locks takes a look into the write set. If its table has had a deletion since the statement began, it also
+takes a descent and a walk over its leaf's edits since then. A write by primary key does neither. The primary keeps up to 2 MiB of
+keys. If a transaction that has spilled, or very many keys, were deleted and inserted again in a table while a statement scans it,
+a row of that table that has merely changed gives `40001`.

@@ -1,0 +1,170 @@
+#include "sql/testing/test_engine.h"
+
+namespace spillway::sql {
+namespace {
+
+using Story = std::function<void(TestSession&, TestSession&, TestSession&)>;
+
+void with_rows(const Story& story, const txn::TestOptions& options = {}) {
+  with_engine(
+      [&](TestEngine& engine) {
+        TestSession first(engine);
+        TestSession second(engine);
+        TestSession third(engine);
+        first.must(
+            "CREATE TABLE k (id int PRIMARY KEY, v int); INSERT INTO k VALUES (1, 10), (2, 20), (3, 30)");
+        story(first, second, third);
+      },
+      {}, options);
+}
+
+// The answer of `waiter`, which has to wait for `change`.
+std::string behind(std::string_view change, std::string_view waiter, const txn::TestOptions& options = {}) {
+  std::string answer;
+  with_rows(
+      [&](TestSession& first, TestSession& second, TestSession&) {
+        first.must(fmt::format("BEGIN; {}", change));
+        second.start_blocked(waiter);
+        first.must("COMMIT");
+        answer = second.finish();
+      },
+      options);
+  return answer;
+}
+
+constexpr std::string_view credit_all = "UPDATE k SET v = v + 1 RETURNING *";
+constexpr std::string_view fill = "INSERT INTO k SELECT n, n FROM generate_series(100, 3000) n";
+
+TEST(RowIdentity, ARowThatWasDeletedIsGoneWhateverHasItsKeyNow) {
+  EXPECT_EQ(behind("DELETE FROM k WHERE id = 2; INSERT INTO k VALUES (2, 500)", credit_all), "1|11;3|31");
+  EXPECT_EQ(behind("DELETE FROM k WHERE id = 2; INSERT INTO k VALUES (2, 20)", credit_all), "1|11;3|31");
+  EXPECT_EQ(behind("DELETE FROM k WHERE id = 2; INSERT INTO k VALUES (2, 5)", "SELECT id FROM k FOR UPDATE"),
+            "1;3");
+}
+
+TEST(RowIdentity, TheKeyMayBeUsedAgainByAnotherTransactionAndWithoutAnyWaitForIt) {
+  for (const std::string_view also : {std::string_view("SELECT 1"), fill}) {
+    with_rows(
+        [&](TestSession& first, TestSession& second, TestSession& third) {
+          first.must("BEGIN; UPDATE k SET v = 0 WHERE id = 1");
+          second.start_blocked(credit_all);
+          third.must(fmt::format("DELETE FROM k WHERE id = 2; {}", also));
+          third.must("INSERT INTO k VALUES (2, 500)");
+          first.must("COMMIT");
+          EXPECT_EQ(second.finish(), "1|1;3|31");
+        },
+        {.limits = txn::tiny_limits});
+  }
+}
+
+TEST(RowIdentity, ARowThatMayHaveMovedIsAConflict) {
+  EXPECT_EQ(behind("UPDATE k SET id = 4 WHERE id = 2; INSERT INTO k VALUES (2, 500)", credit_all), "40001");
+  EXPECT_EQ(behind("UPDATE k SET id = 0 WHERE id = 1; UPDATE k SET id = id - 1 WHERE id > 1", credit_all),
+            "40001");
+  // The waiter puts row 1 where row 2 was, and must not conclude that it has dealt with row 2.
+  EXPECT_EQ(behind("UPDATE k SET id = 9 WHERE id = 2", "UPDATE k SET id = id + 1 WHERE id < 3"), "40001");
+}
+
+TEST(RowIdentity, ACommitThatHasSpilledCannotNameTheKeysThatItHasReused) {
+  const std::string replace =
+      fmt::format("DELETE FROM k WHERE id = 2; {}; INSERT INTO k VALUES (2, 500)", fill);
+  EXPECT_EQ(behind(replace, credit_all, {.limits = txn::tiny_limits}), "40001");
+}
+
+TEST(RowIdentity, AnUpdatedRowIsStillItselfWhileOtherKeysComeAndGo) {
+  constexpr std::string_view credit = "UPDATE k SET v = v + 1 WHERE id <= 1 RETURNING *";
+  constexpr std::string_view update = "UPDATE k SET v = 11 WHERE id = 1";
+  for (const std::string_view churn : {
+           "DELETE FROM k WHERE id = 2; INSERT INTO k VALUES (2, 0)",
+           "UPDATE k SET id = id + 10 WHERE id > 1; UPDATE k SET id = id - 10 WHERE id > 1",
+           "SAVEPOINT s; DELETE FROM k; INSERT INTO k VALUES (1, 0); ROLLBACK TO s",
+       }) {
+    EXPECT_EQ(behind(fmt::format("{}; {}", churn, update), credit), "1|12") << churn;
+  }
+  EXPECT_EQ(behind(fmt::format("DELETE FROM k WHERE id = 2; {}; {}", fill, update), credit,
+                   {.limits = txn::tiny_limits}),
+            "1|12");
+}
+
+TEST(RowIdentity, AKeyThatWasReusedBeforeTheStatementBeganIsNothingSpecial) {
+  with_rows([](TestSession& first, TestSession& second, TestSession&) {
+    first.must("UPDATE k SET id = 4 WHERE id = 1; INSERT INTO k VALUES (1, 0)");
+    first.must("BEGIN; UPDATE k SET v = 7 WHERE id = 1; DELETE FROM k WHERE id = 4");
+    second.start_blocked("UPDATE k SET v = v + 1 WHERE id <= 1 RETURNING *");
+    first.must("COMMIT");
+    EXPECT_EQ(second.finish(), "1|8");
+  });
+}
+
+TEST(OwnWrites, AStatementMeetsNoRowTwiceEvenWhenItsWritesHaveSpilled) {
+  with_rows(
+      [](TestSession& sql, TestSession&, TestSession&) {
+        sql.must(fmt::format("BEGIN; {}", fill));
+        EXPECT_EQ(sql("UPDATE k SET v = 0 FROM generate_series(0, 5999) n WHERE id = n % 3001"),
+                  "UPDATE 2904");
+        EXPECT_EQ(sql("INSERT INTO k SELECT id, 1 FROM k ON CONFLICT (id) DO UPDATE SET v = 1"),
+                  "INSERT 0 2904");
+        sql.must("DECLARE c CURSOR FOR SELECT id FROM k FOR UPDATE; UPDATE k SET v = 2 WHERE id <> 200");
+        EXPECT_EQ(sql("FETCH ALL c"), "200");
+        EXPECT_EQ(sql("INSERT INTO k SELECT n % 3000 FROM generate_series(0, 3000) n ON CONFLICT (id) DO "
+                      "UPDATE SET v = 3"),
+                  "21000");
+      },
+      {.limits = txn::tiny_limits});
+}
+
+TEST(OwnWrites, ACursorForUpdateReturnsARowWhoseChangeWasRolledBack) {
+  with_rows([](TestSession& sql, TestSession&, TestSession&) {
+    sql.must("BEGIN; DECLARE c CURSOR FOR SELECT * FROM k FOR UPDATE; UPDATE k SET v = 0 WHERE id = 1");
+    sql.must("SAVEPOINT s; DELETE FROM k; ROLLBACK TO s");
+    EXPECT_EQ(sql("FETCH ALL c"), "2|20;3|30");
+  });
+}
+
+TEST(Lateral, OnlyAChangeToWhatTheItemHasReadIsAConflict) {
+  constexpr std::string_view change = "UPDATE k SET v = 0 WHERE id = 1";
+  EXPECT_EQ(behind(change, "SELECT v, x FROM k, LATERAL (SELECT v - 5 AS x) l WHERE id = 1 FOR UPDATE OF k"),
+            "40001");
+  EXPECT_EQ(behind(change, "SELECT v, x FROM k, abs(v) x ORDER BY x LIMIT 1 FOR UPDATE OF k"), "40001");
+  EXPECT_EQ(behind(change, "SELECT v, x FROM k, LATERAL (SELECT id + 1 AS x) l WHERE id = 1 FOR UPDATE OF k"),
+            "0|2");
+}
+
+TEST(SkipLocked, ItWaitsForTheTableAndSkipsOnlyRows) {
+  EXPECT_EQ(behind("CREATE INDEX ON k (v)", "SELECT id FROM k FOR UPDATE SKIP LOCKED"), "1;2;3");
+  EXPECT_EQ(behind("CREATE INDEX ON k (v)", "SELECT (SELECT id FROM k LIMIT 1 FOR UPDATE NOWAIT)"), "1");
+}
+
+TEST(OwnRewrite, TheTableCannotBeUsedAfterwardsIfItHasChangedSinceTheSnapshot) {
+  for (const std::string_view change : {std::string_view("UPDATE k SET v = 0 WHERE id = 1"), fill}) {
+    for (const std::string_view rewrite :
+         {"ALTER TABLE k DROP CONSTRAINT k_pkey", "ALTER TABLE k ADD r serial",
+          "ALTER TABLE k ALTER v TYPE text; ALTER TABLE k ADD r serial"}) {
+      with_rows(
+          [&](TestSession& first, TestSession& second, TestSession&) {
+            first.must("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM k");
+            second.must(change);
+            first.must(fmt::format("{}; SAVEPOINT s", rewrite));
+            for (const std::string_view use : {"SELECT * FROM k", "DELETE FROM k WHERE id = 1"}) {
+              EXPECT_EQ(first(use), "40001") << rewrite;
+              first.must("ROLLBACK TO s");
+            }
+            EXPECT_EQ(first("COMMIT"), "COMMIT");
+            EXPECT_EQ(first("DELETE FROM k WHERE id = 1"), "DELETE 1");
+          },
+          {.limits = txn::tiny_limits});
+    }
+  }
+}
+
+TEST(OwnRewrite, ChangesToOtherTablesAreNoConflict) {
+  with_rows([](TestSession& first, TestSession& second, TestSession&) {
+    first.must("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE k SET v = 0 WHERE id = 1");
+    second.must("CREATE TABLE other (id int); INSERT INTO other VALUES (1)");
+    first.must("ALTER TABLE k DROP CONSTRAINT k_pkey");
+    EXPECT_EQ(first(credit_all), "1|1;2|21;3|31");
+  });
+}
+
+}  // namespace
+}  // namespace spillway::sql
