@@ -1,4 +1,5 @@
 """libpq with a deadline on every answer, and nothing between the test and what the server said."""
+import itertools
 import select
 import time
 
@@ -9,15 +10,24 @@ class Lost(Exception):
     """The connection has ended, or stayed silent, without an answer."""
 
 
+class Silent(Lost):
+    """It was still open when the time was up."""
+
+
 class Refused(Exception):
     def __init__(self, sqlstate, message):
         super().__init__(f"{sqlstate} {message}")
         self.sqlstate = sqlstate
 
 
+def _text(value):
+    return None if value is None else value.decode()
+
+
 class Connection:
     def __init__(self, dsn, timeout_s=60):
-        self._timeout_s = timeout_s
+        self.dsn, self._timeout_s = dsn, timeout_s
+        self._prepared, self._names = {}, (f"kept_{number}".encode() for number in itertools.count())
         self._link = pq.PGconn.connect(f"{dsn} connect_timeout=2".encode())
         if not self.is_open():
             raise Lost(self._link.error_message.decode().strip())
@@ -44,12 +54,40 @@ class Connection:
     def copy(self, statement, text):
         self._gather(self._copy(statement, text, time.monotonic() + self._timeout_s))
 
+    def run_unprepared(self, statement, parameter):
+        """Returns each row as a dictionary."""
+        return self._call(self._link.send_query_params, statement.encode(), [str(parameter).encode()])[1]
+
+    def run_prepared(self, statement, parameter):
+        """As a driver that keeps its statements does: it asks for the names of the columns once, and again only after an error."""
+        if not (kept := self._prepared.pop(statement, None)):
+            name = next(self._names)
+            self._call(self._link.send_prepare, name, statement.encode())
+            kept = name, self._call(self._link.send_describe_prepared, name)[0]
+        name, columns = kept
+        rows = self._call(self._link.send_query_prepared, name, [str(parameter).encode()])[1]
+        self._prepared[statement] = kept
+        return [dict(itertools.zip_longest(columns, row.values(), fillvalue="?")) for row in rows]
+
+    def _call(self, send, *arguments):
+        """Returns the names of the result's columns, and its rows by those names."""
+        columns = []
+
+        def results(deadline):
+            send(*arguments)
+            while result := self._next_result(deadline):
+                columns[:] = [result.fname(column).decode() for column in range(result.nfields)]
+                yield result
+
+        rows, = self._gather(results(time.monotonic() + self._timeout_s))
+        return columns, [dict(zip(columns, row)) for row in rows]
+
     def _gather(self, results):
         refusal, answers = None, []
         try:
             for result in results:
                 if result.status in (pq.ExecStatus.COMMAND_OK, pq.ExecStatus.TUPLES_OK):
-                    answers.append([[result.get_value(row, column).decode() for column in range(result.nfields)]
+                    answers.append([[_text(result.get_value(row, column)) for column in range(result.nfields)]
                                     for row in range(result.ntuples)])
                 elif sqlstate := result.error_field(pq.DiagnosticField.SQLSTATE):
                     refusal = refusal or Refused(sqlstate.decode(), result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY).decode())
@@ -57,7 +95,7 @@ class Connection:
                     raise Lost(result.error_message.decode().strip())
         except (Lost, OperationalError) as failure:
             self.close()
-            raise refusal or Lost(str(failure).strip().split("\n")[0]) from None
+            raise refusal or (Silent if isinstance(failure, Silent) else Lost)(str(failure).strip().split("\n")[0]) from None
         if refusal:
             raise refusal
         return answers
@@ -96,6 +134,6 @@ class Connection:
     def _next_result(self, deadline):
         while self._link.is_busy():
             if not select.select([self._link.socket], [], [], max(0, deadline - time.monotonic()))[0]:
-                raise Lost(f"no answer in {self._timeout_s} s")
+                raise Silent(f"no answer in {self._timeout_s} s")
             self._link.consume_input()
         return self._link.get_result()

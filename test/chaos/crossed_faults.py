@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from .faults import cut_off, flushers_stalled, frozen, killed, slowed
 from .further_faults import FurtherFaults
 
-_TIME_TO_NOTICE_S = 8  # Twice what the nodes take to give a silent peer up.
+TIME_TO_NOTICE_S = 8  # Twice what the nodes take to give a silent peer up.
 TIME_TO_REPLACE_A_STORE_S = 60  # docs/repair.md
 
 
@@ -121,7 +121,7 @@ class CrossedFaults(FurtherFaults):
             node = self._some(kind, at_most=1)[0]
             name, strike = self._random.choice([("killed", killed), ("frozen", frozen), *2 * [("cut off", lambda node: cut_off(rig, node))]])
             with strike(node):
-                time.sleep(_TIME_TO_NOTICE_S)
+                time.sleep(TIME_TO_NOTICE_S)
                 self._deny_health(self._status(), f"{node.name} was {name}")
             rig.wait_until_whole()
         with flushers_stalled(*self._with_disks()):

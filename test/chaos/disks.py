@@ -1,4 +1,5 @@
 """What can happen to a storage node's disk."""
+import contextlib
 import fcntl
 import os
 import shutil
@@ -25,6 +26,10 @@ class Directory:
         """The same for the node. But nothing is deleted yet, which would stall the other nodes if they share the disk."""
         self.data.rename(tempfile.mkdtemp(prefix="lost-", dir=self.root))
         self.data.mkdir()
+
+    def discard_replaced(self):
+        for directory in self.root.glob("lost-*"):
+            shutil.rmtree(directory)
 
     def take_copy(self):
         shell("cp", "-a", self.data, self._copy)
@@ -75,6 +80,15 @@ class Volume(Directory):
     def make_room(self):
         (self.root / "filler").unlink(missing_ok=True)
         shell("sync", self.root)  # The directory alone. Otherwise a power cut could bring the filler back, for good.
+
+    @contextlib.contextmanager
+    def hung(self):
+        """Writes neither end nor fail. A process that waits for one cannot be killed meanwhile."""
+        shell("fsfreeze", "--freeze", self.root)
+        try:
+            yield
+        finally:
+            shell("fsfreeze", "--unfreeze", self.root)
 
     def lose_power(self):
         """Drops the file data and the metadata that were not synced. Direct writes that have finished stay."""

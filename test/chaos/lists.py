@@ -12,6 +12,8 @@ WIDE_KEY, _WIDE_ROWS = -1, 6000
 _SPACING = 40  # Rows from one list to the next: about a page.
 _COLUMNS = "(id bigint PRIMARY KEY, items text NOT NULL, filler text NOT NULL)"
 _READ_WIDE = "SELECT items, count(*) FROM wide GROUP BY items"
+READ_FILLER = "SELECT sum(length(filler)) FROM list_1"
+APPEND_A_STRANGER = [f"UPDATE list_{table} SET items = items || ' -1' WHERE id % {_SPACING} = 0" for table in range(TABLES)]
 
 
 def create_tables(dsns):
@@ -33,6 +35,11 @@ def read_lists(dsns):
     lists[WIDE_KEY] = common_list(connection.run([_READ_WIDE])[0], _WIDE_ROWS)
     connection.close()
     return lists
+
+
+def touch_filler(places):
+    """A statement that changes about one page for each place, and no list."""
+    return f"UPDATE list_0 SET filler = upper(filler) || 'x' WHERE id IN ({', '.join(str(place * _SPACING + 1) for place in places)})"
 
 
 def _place(key):

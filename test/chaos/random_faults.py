@@ -8,10 +8,10 @@ import re
 import time
 
 from .archive import Archive
-from .compound_faults import CompoundFaults
 from .disks import Directory, Volume
 from .faults import Faults
 from .network import is_privileged
+from .operator_faults import OperatorFaults as AllFaults  # The last of a line of subclasses.
 from .rig import Rig, Shape
 from .trial import Trial
 
@@ -24,7 +24,7 @@ _COUNTERS = ("remote_reads_total", "storage_reads_total", "remote_copies_rejecte
 class RandomFaults:
     def __init__(self, rig, trial, seed, names, longest_s):
         self._rig, self._trial, self._random = rig, trial, random.Random(seed)
-        self._faults = CompoundFaults(rig, trial, self._random)
+        self._faults = AllFaults(rig, trial, self._random)
         self.episodes = []  # When each began and ended, and the wall clock when it began.
         self._names, self._deck, self._longest_s = names, [], longest_s
         self.injected, self.counters, self._last_counters = collections.Counter(), collections.Counter(), {}
@@ -62,7 +62,7 @@ class RandomFaults:
         self._deck = self._deck or self._random.sample(self._names, len(self._names))
         names = [self._deck.pop()]
         for _ in range(self._random.choice([0, 1, 1, 2])):
-            if self._deck and self._deck[-1] not in CompoundFaults.ONLY_WHEN_WHOLE:
+            if self._deck and self._deck[-1] not in AllFaults.ONLY_WHEN_WHOLE:
                 names.append(self._deck.pop())
         return names
 
@@ -76,7 +76,7 @@ class RandomFaults:
             undoings[-1][1].enter_context(getattr(self._faults, name)())
             time.sleep(self._random.choice([0, 0.1, 1, 2]))
         time.sleep(min(self._longest_s, self._random.choice([0, 1, 3, 3, 6, 6, 20])))
-        for name, undoing in sorted(self._random.sample(undoings, len(undoings)), key=lambda pair: pair[0] in CompoundFaults.ERRANDS):
+        for name, undoing in sorted(self._random.sample(undoings, len(undoings)), key=lambda pair: pair[0] in AllFaults.ERRANDS):
             undoing.close()
             self._trial.note(f"end {name}")
             time.sleep(self._random.choice([0, 0, 1]))
@@ -108,11 +108,13 @@ class RandomFaults:
                 self._last_counters[node, name] = now
 
 
-def possible_faults(shape, further, crossed, compound):
+def possible_faults(shape, further, crossed, compound, lasting, operators):
     names = [*Faults.ANYWHERE, *Faults.DISK_LOSSES, *Faults.ON_VOLUMES * is_privileged(), *Faults.ON_PAGE_STORES * bool(shape.page_stores)]
-    names += further * [*CompoundFaults.FURTHER, *CompoundFaults.FURTHER_ON_VOLUMES * is_privileged()]
-    names += crossed * [*CompoundFaults.CROSSED, *CompoundFaults.CROSSED_ON_PAGE_STORES * bool(shape.page_stores)]
-    return names + compound * [*CompoundFaults.COMPOUND, *CompoundFaults.COMPOUND_ON_PAGE_STORES * bool(shape.page_stores)]
+    names += further * [*AllFaults.FURTHER, *AllFaults.FURTHER_ON_VOLUMES * is_privileged()]
+    names += crossed * [*AllFaults.CROSSED, *AllFaults.CROSSED_ON_PAGE_STORES * bool(shape.page_stores)]
+    names += compound * [*AllFaults.COMPOUND, *AllFaults.COMPOUND_ON_PAGE_STORES * bool(shape.page_stores)]
+    names += lasting * [*AllFaults.LASTING, *AllFaults.LASTING_ON_VOLUMES * is_privileged()]
+    return names + operators * [*AllFaults.OPERATORS, *AllFaults.OPERATORS_WITHOUT_ARCHIVE * (not shape.archives)]
 
 
 def run(spillway, directory, seed, seconds, rate, names, longest_s, shape, workloads):

@@ -89,7 +89,7 @@ class Rig:
         self.credential_flags = ["--secret-file", self._secret] + shape.uses_tls * [
             "--tls-certificate", self._certificate, "--tls-key", self._key, "--tls-authority", self._certificate]
         self.etcd = self._add_etcd()
-        self._write_config()
+        self.choose_cluster_id()
         self.storage = [self.add_keeper() for _ in range(shape.keepers)]
         self.page_stores = [self.add_page_store() for _ in range(shape.page_stores)]
         self.memory = [self.add_memory() for _ in range(shape.memory_nodes)]
@@ -100,7 +100,7 @@ class Rig:
 
     def __enter__(self):
         for node in self.storage:
-            shell(*node.host.prefix, *node.command, "--create", self._keepers())
+            shell(*node.host.prefix, *node.command, "--create", self.keepers())
         for node in self.nodes:
             node.start()
         return self
@@ -114,15 +114,26 @@ class Rig:
         return self._add("memory", "--capacity", self.shape.memory_capacity)
 
     def add_page_store(self):
-        return self._add_storage("--keepers", self._keepers())
+        return self._add_storage("--keepers", self.keepers())
 
     def replace_keeper(self, old, new=None):
         """Only the machines and their settings. Telling the cluster is the caller's business."""
-        new = self.storage[self.storage.index(old)] = new or self.add_keeper()
+        new = new or self.add_keeper()
+        self.exchange_keeper(old, new)
         self.retire(old)
-        for node in self.page_stores:
-            node.command[node.command.index("--keepers") + 1] = self._keepers()
         return new
+
+    def exchange_keeper(self, old, new):
+        """The same, but the old machine is kept for later."""
+        self.storage[self.storage.index(old)] = new
+        for node in self.page_stores:
+            node.command[node.command.index("--keepers") + 1] = self.keepers()
+
+    def choose_cluster_id(self):
+        """For all nodes that start from now on."""
+        tls = self.shape.uses_tls * f'tls-certificate = "{self._certificate}"\ntls-key = "{self._key}"\ntls-authority = "{self._certificate}"\n'
+        self._config.write_text(f'cluster = "{os.urandom(8).hex()}"\netcd = "{self.etcd.address}:{_ETCD_PORT}"\n'
+                                f'secret-file = "{self._secret}"\n{tls}')
 
     def retire(self, node):
         node.kill()
@@ -161,6 +172,9 @@ class Rig:
     def verify_restored(self):
         return subprocess.run(["timeout", "180", self.spillway, "verify", "--dir", self._directory / "restored"], capture_output=True, text=True)
 
+    def keepers(self):
+        return ",".join(f"{node.address}:{NODE_PORT}" for node in self.storage)
+
     def majority(self):
         return len(self.storage) // 2 + 1
 
@@ -185,9 +199,6 @@ class Rig:
                 break
             time.sleep(0.1)
         return missing
-
-    def _keepers(self):
-        return ",".join(f"{node.address}:{NODE_PORT}" for node in self.storage)
 
     def _new_node(self, role):
         number = len(list(self._directory.glob(f"logs/{role}-*")))
@@ -238,11 +249,6 @@ class Rig:
         shell("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc", "-out", certificate, "-keyout", key,
               "-subj", "/CN=chaos", "-addext", "subjectAltName=" + ",".join(f"IP:{address}" for address in ADDRESSES))
         return certificate, key
-
-    def _write_config(self):
-        tls = self.shape.uses_tls * f'tls-certificate = "{self._certificate}"\ntls-key = "{self._key}"\ntls-authority = "{self._certificate}"\n'
-        self._config.write_text(f'cluster = "{os.urandom(8).hex()}"\netcd = "{self.etcd.address}:{_ETCD_PORT}"\n'
-                                f'secret-file = "{self._secret}"\n{tls}')
 
     def _write_secret(self, name, text):
         path = self._config.parent / name

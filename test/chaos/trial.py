@@ -6,7 +6,8 @@ import random
 import re
 import time
 
-from . import accounts, cargo, clients, daybook, dialogues, lists, migrations, recorder, savings, stocktaking, users
+from . import (accounts, cargo, clients, daybook, dialogues, lists, lockers, migrations, receipts, recorder, revocations, savings, stocktaking,
+               tariffs, users)
 from .checker import Violation, check, check_reads_alone
 from .connection import Connection, Lost, Refused
 from .history import ACKNOWLEDGED, Transaction, read_history
@@ -14,6 +15,7 @@ from .ledger import Ledger
 
 # They can run beside the lists and the payments. The last one alters the tables of those before it.
 WORKLOADS = {"accounts": accounts, "cargo": cargo, "savings": savings, "users": users,
+             "tariffs": tariffs, "lockers": lockers, "receipts": receipts, "revocations": revocations,
              "daybook": daybook, "stocktaking": stocktaking, "migrations": migrations}
 _CRASH = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called).*", re.IGNORECASE)
 
@@ -70,9 +72,9 @@ class Trial:
             time.sleep(0.1)
         return False
 
-    def demand_commit(self):
+    def demand_commit(self, circumstance="no fault is in force"):
         if not self.commits_within(seconds=60):
-            self.fail("no commit", "for a minute, although no fault is in force")
+            self.fail("no commit", f"for a minute, although {circumstance}")
 
     def note(self, text):
         """With both clocks: the record goes by the one, and the nodes' logs by the other."""
