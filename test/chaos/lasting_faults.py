@@ -14,7 +14,7 @@ from .crossed_faults import TIME_TO_NOTICE_S, within
 from .faults import flushers_stalled, frozen, killed
 
 _LONGEST_SILENCE_S = 15  # Three times what is promised, since the machine may be busy.
-_HOT_ROWS = 10_000
+_HOT_ROWS = 300
 
 
 def _flip_bits(pid, capacity, pattern, bit):
@@ -105,11 +105,11 @@ class LastingFaults(CompoundFaults):
     def restart_on_full_disks(self):
         """The stores have more log to replay than fits their buffers. Reads must go on, also under a new primary."""
         nodes = self._with_disks()
-        with self._with_a_long_log():
+        with self._with_a_long_log(buffer="16MiB"):
             with flushers_stalled(*nodes):  # One burst brings the log to its full size, which it keeps as spare segments.
                 self._update_until_refused()
             with self.demand_health(), self._filled(nodes):
-                self._update_until_refused()
+                self._demand_refusal(new_bytes=20_000)  # So the buffers fill before the log does.
                 for node in nodes:
                     with killed(node):
                         pass
@@ -119,11 +119,14 @@ class LastingFaults(CompoundFaults):
 
     @contextmanager
     def fill_a_disk_beside_a_dead_keeper(self):
-        with self._with_a_long_log():
+        """No majority has room, whatever the dead one last reported. So writes must be refused, and not be left in doubt."""
+        with self._with_a_long_log(buffer="256MiB"):
             dead, living = self._bare_majority()
-            with killed(*dead), self._filled(living[:1]):
-                self._update_until_refused()
-                self._demand_read_after_a_failover()
+            with killed(*dead):
+                time.sleep(2)
+                with self._filled(living[:1]):
+                    self._demand_refusal()
+                    self._demand_read_after_a_failover()
         yield
 
     def _bare_majority(self):
@@ -165,15 +168,15 @@ class LastingFaults(CompoundFaults):
             node.command = command
 
     @contextmanager
-    def _with_a_long_log(self):
-        """Much longer than the stores' buffers, as it is by default."""
+    def _with_a_long_log(self, buffer):
+        """Longer than the run's own, so that a disk or the stores' buffers fill before it does."""
         nodes = self._with_disks()
-        with self.demand_health(), self._with_flags(nodes, {"--log-limit": "128MiB", "--buffer": "16MiB"}):
+        with self.demand_health(), self._with_flags(nodes, {"--log-limit": "128MiB", "--buffer": buffer}):
             with killed(*nodes):
                 pass
             with self.demand_health():
                 with suppress(Lost, Refused), closing(self._connect(60)) as connection:
-                    connection.run(["CREATE TABLE IF NOT EXISTS hot (id int PRIMARY KEY, memo text)",
+                    connection.run(["CREATE TABLE IF NOT EXISTS hot (id int PRIMARY KEY, memo text)", "CREATE TABLE IF NOT EXISTS cold (memo text)",
                                     f"INSERT INTO hot SELECT id, '' FROM generate_series(0, {_HOT_ROWS - 1}) AS id ON CONFLICT DO NOTHING"])
                 yield
             self._trial.demand_commit()
@@ -182,15 +185,23 @@ class LastingFaults(CompoundFaults):
         with killed(*nodes):
             pass
 
-    def _update_until_refused(self):
+    def _update_until_refused(self, new_bytes=0):
+        """The same few pages again and again, and so many bytes of new ones each time. Returns what has ended it, if anything has."""
         try:
             with closing(self._connect(30)) as connection:
                 for turn, letter in enumerate(50 * string.ascii_letters):
-                    first = turn * 1000 % _HOT_ROWS
-                    connection.run([f"UPDATE hot SET memo = repeat('{letter}', 100) WHERE id BETWEEN {first} AND {first + 999}"])
-            self._note("never refused")
+                    first = turn * 100 % _HOT_ROWS
+                    connection.run([f"UPDATE hot SET memo = repeat('{letter}', 1000) WHERE id BETWEEN {first} AND {first + 99}",
+                                    f"INSERT INTO cold SELECT repeat('x', 1000) FROM generate_series(1, {new_bytes // 1000})"])
         except (Lost, Refused) as failure:
             self._note(str(failure))
+            return failure
+        return None
+
+    def _demand_refusal(self, new_bytes=0):
+        failure = self._update_until_refused(new_bytes)
+        if not getattr(failure, "sqlstate", "").startswith("53"):
+            self._trial.fail("not refused", f"on full disks, writes have ended with {failure}")
 
     def _demand_read_after_a_failover(self):
         failures = []
@@ -203,7 +214,7 @@ class LastingFaults(CompoundFaults):
                 failures.append(failure)
                 return False
 
-        with killed(self._primary()):
+        with killed(self._primary(), *self._rig.memory):
             pass
         if not within(60, is_read, pause_s=0.5):
             self._trial.fail("no read on full disks", f"for a minute after a failover: {failures[-1]}")
