@@ -37,6 +37,7 @@ class MadeUpLog final : public storage::RedoSource {
               io::Deadline deadline) override;
   Lsn oldest() const override { return {}; }
   void report(const storage::StoreReport& report, const storage::SharedPlacement& placement) override;
+  Result<Lsn> find_end() override { return Lsn{}; }
   bool admitted() const override { return true; }
   std::vector<io::Address> keepers() const override { return {}; }
 

@@ -16,6 +16,8 @@ constexpr io::Duration burst = std::chrono::milliseconds(20);
 constexpr int advance_divisor = 256;
 constexpr uint64_t max_in_advance = 1 * MiB;
 constexpr size_t max_awaited_bytes = 256 * KiB;
+// With less room than this, a commit of one row is refused if it has to split a leaf.
+constexpr uint64_t least_useful_room_bytes = 64 * KiB;
 
 }  // namespace
 
@@ -135,11 +137,13 @@ Status Admission::explain_silence() const {
 void Admission::report(MetricsVisitor& visitor) const {
   visitor.counter("commits_throttled_total", "Commits that had to wait for log space", delayed_.value());
   visitor.counter("commits_refused_total", "Commits refused for want of log space", refused_.value());
-  const bool is_full = [this] {
+  const bool is_full = [this, room = room_bytes()] {
     const std::lock_guard guard(latch_);
+    // A new primary has refused nobody yet.
+    if (space_.code != Code::unavailable && room < least_useful_room_bytes) return true;
     return stuck_since_ <= io::now() - patience && stuck_at_ == space_.refuse_from;
   }();
-  visitor.gauge("log_full", "One from when the log has no room for a commit until its limit moves", is_full);
+  visitor.gauge("log_full", "One while the log has no room for a commit", is_full);
 }
 
 }  // namespace spillway::log

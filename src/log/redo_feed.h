@@ -41,6 +41,8 @@ class RedoFeed {
   // Each call wakes two threads, so a reader that keeps up should pause between calls.
   virtual Status read(Lsn from, std::string& groups, io::Deadline deadline) = 0;
   virtual Lsn oldest() const = 0;
+  // How far this keeper knows the log to be durable. Until it is admitted, that may be far too little.
+  virtual Lsn durable() const = 0;
 
   // Call it once after opening, and whenever a value has changed. It never suspends.
   virtual void report(const StoreProgress& progress) = 0;

@@ -104,7 +104,9 @@ Node::~Node() {
 }
 
 bool Node::is_admitted() const {
-  return parts_->keeper ? parts_->keeper->feed().admitted() : parts_->store->figures().unsound_shards == 0;
+  if (parts_->keeper) return parts_->keeper->feed().admitted();
+  const StoreFigures figures = store_figures();
+  return figures.has_caught_up && figures.unsound_shards == 0;
 }
 
 StoreFigures Node::store_figures() const { return parts_->store->figures(); }

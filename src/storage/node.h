@@ -63,7 +63,7 @@ class Node {
   ~Node();
 
   // Any thread may call these. A node is admitted ("up") once a primary has seen it catch up; one
-  // without a log, once it has all its pages.
+  // without a log, once it has shown that it has all its pages.
   bool is_admitted() const;
   io::Address address() const;
   StoreFigures store_figures() const;

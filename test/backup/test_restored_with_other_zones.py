@@ -18,7 +18,7 @@ STORES = (4, 5, 6)
 
 
 @pytest.mark.parametrize("forgotten_on", [pytest.param((), id="control"), pytest.param(STORES, id="forgotten_on_the_stores")])
-@known_bug("backup 14", case="forgotten_on_the_stores")
+@known_bug("backup 14", case="forgotten_on_the_stores", strict=False)
 def test_a_restored_cluster_that_is_healthy_has_all_its_copies(machines, forgotten_on):
     backup = f"{machines.servers}/daily/monday"
     machines.config.write_text(machines.config.read_text().replace("archive =", "# archive ="))

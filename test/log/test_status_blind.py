@@ -1,4 +1,4 @@
-"""`status` says Healthy although it must not (R14 in docs/promises.md: "while a node is ... cut off, [or] the log is full")."""
+"""R14: `status` does not say Healthy while a node is cut off, or the log is full."""
 import signal
 import time
 
@@ -6,17 +6,15 @@ import psycopg
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig, private_network
 
 PRIMARY, STANDBY, KEEPERS, STORES = 11, 12, (1, 2, 3), (4, 5, 6)
 
 
 @needs_root
-@known_bug("log 11")
 def test_not_while_the_primary_is_cut_off_from_every_page_store():
-    """All that the primary knows of a store's health is what the keepers tell it. Here every read that misses the cache fails, for as long
-    as the cut lasts. Nothing is logged, the standby (which reaches everything) stays a standby, and the verdict is Healthy."""
+    """The keepers still hear those stores, but every read that misses the cache fails."""
     with private_network(), Rig() as rig:
         rig.add_keepers(KEEPERS, "--log-limit", "256MiB")
         for number in STORES:
@@ -42,10 +40,8 @@ def test_not_while_the_primary_is_cut_off_from_every_page_store():
         assert rig.status()["health"] != "healthy"
 
 
-@known_bug("log 11")
 def test_not_while_the_log_is_full(start_cluster):
-    """The primary knows that the log is full only from having refused a commit. A new one has not, so it says Healthy until a client
-    has been turned away. The same happens when a keeper restarts, since that moves the limit."""
+    """Not even under a new primary, which has refused no commit yet."""
     cluster = start_cluster(memory_nodes=0, log_limit="16MiB")
     cluster.sql("CREATE TABLE t (memo text)")
     for number in range(3):

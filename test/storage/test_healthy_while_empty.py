@@ -1,16 +1,12 @@
-"""`status` says Healthy just after a store has started on an empty disk, so replacing disks one at a time can lose the database.
+"""Disks can be replaced one at a time by a script that waits for Healthy, however soon it asks.
 
-The operator does as the documents say: he stops one node, starts it on an empty disk, and waits for Healthy before the next.
-A store works out what it lacks only every 250 ms. Its first figures are from before it has looked at the log, and say that nothing
-is missing. By then it has told systemd or `up` that it is ready. So a script that asks at once is told Healthy while the copy has
-hardly begun, and goes on to wipe the second and the third holder of the same pages."""
+These depend on timing. src/storage/store/health_test.cc shows the same at every millisecond of a simulation."""
 import time
 
 import psycopg
 import pytest
 
 from harness import eventually, load_cold_table
-from harness.marks import known_bug
 
 from .tools import wait_for_checkpoint, wait_for_health
 
@@ -38,7 +34,6 @@ def replace_disk(cluster, name):
     cluster.up()
 
 
-@known_bug("store 1", strict=False)
 def test_healthy_means_that_a_wiped_store_has_its_pages_again(cluster):
     held = cluster.metrics("storage-5")["spillway_store_pages"] * 15_000  # The bytes in a full page, and a little less.
     replace_disk(cluster, "storage-5")
@@ -47,9 +42,7 @@ def test_healthy_means_that_a_wiped_store_has_its_pages_again(cluster):
 
 
 @pytest.mark.parametrize("delay_s", [pytest.param(1, id="control"), pytest.param(0, id="at-once")])
-@known_bug("store 1", case="at-once", strict=False)
 def test_all_disks_can_be_replaced_one_at_a_time(cluster, delay_s):
-    """It loses pages only if the second Healthy comes within 250 ms of the first start, so a busy machine may pass it."""
     for name in STORES:
         time.sleep(delay_s)
         wait_for_health(cluster)

@@ -1,21 +1,19 @@
-"""`status` says Healthy while a store cannot write a byte, and the log has been freed beyond its checkpoint.
+"""`status` names a store that cannot write a byte.
 
-The store's disk then has none of the newer commits, and could not get them from the log after a restart. docs/operating.md
-says that `status` "names each node that runs but cannot do its work", and has the operator wait for Healthy before stopping the next."""
+Once the log has been freed beyond its checkpoint, its disk has none of the newer commits, and could not get them from the log."""
 import contextlib
 import shutil
 import time
 
 from chaos.disks import Volume
 from harness import Cluster, eventually, load_cold_table
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 
 from .tools import command_of, start_by_hand, wait_for_health
 
 pytestmark = needs_root
 
 
-@known_bug("store 7")
 def test_status_names_a_store_whose_disk_is_full(tmp_path):
     with contextlib.closing(Volume(tmp_path / "disk", "128M")) as disk, \
             Cluster(storage_nodes=4, memory_nodes=0, log_limit="64MiB") as cluster:

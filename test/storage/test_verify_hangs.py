@@ -1,18 +1,13 @@
-"""`spillway verify` waits for ever if the primary freezes meanwhile, although a standby has long taken over.
-
-docs/backup.md: "A failover meanwhile ends it with 1 too". That holds if the primary is killed (the control).
-"""
+"""`spillway verify` ends with 1 if the primary dies or freezes meanwhile."""
 import signal
 import subprocess
 
 import pytest
 
 from harness import SPILLWAY, eventually, load_cold_table
-from harness.marks import known_bug
 
 
 @pytest.mark.parametrize("fault", [pytest.param(signal.SIGKILL, id="control"), pytest.param(signal.SIGSTOP, id="frozen")])
-@known_bug("backup 13", case="frozen", strict=False)
 def test_verify_ends_after_a_failover(start_cluster, fault):
     cluster = start_cluster(memory_nodes=0)
     load_cold_table(cluster, 150_000)  # So that the check takes a second or more.

@@ -1,8 +1,4 @@
-"""`spillway verify` passes, and `status` says Healthy, although no store could read its pages after a restart.
-
-`verify` builds the pages with the indexes that each store has in memory. It reads neither the indexes on disk nor the
-manifests, and without those the pages are lost. docs/backup.md says that it "names each node that is damaged", and
-docs/operating.md sends the operator to it after an alert about a disk. A running store could mend both kinds of damage from its memory.
+"""`spillway verify` reads all that a store needs after a restart: the indexes on disk and the manifests too.
 
 Here the damage is on all three nodes, as it would be after three faults with a clean `verify` after each."""
 import os
@@ -13,7 +9,6 @@ import psycopg
 import pytest
 
 from harness import eventually, load_cold_table
-from harness.marks import known_bug
 
 from .tools import wait_for_checkpoint
 
@@ -44,8 +39,6 @@ def damage_an_index(pages):
 
 
 @pytest.mark.parametrize("damage", [pytest.param(lambda pages: None, id="control"), damage_an_index, damage_manifests])
-@known_bug("store 6", case="damage_an_index")
-@known_bug("store 6", case="damage_manifests")
 def test_what_verify_calls_sound_survives_a_restart(start_cluster, damage):
     cluster = start_cluster(memory_nodes=0, log_limit="64MiB")
     load_cold_table(cluster, ROWS)

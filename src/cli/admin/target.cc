@@ -17,6 +17,24 @@ constexpr io::Duration survey_time_limit = 1s;
 constexpr io::Duration retry_delay = 50ms;
 constexpr io::Duration lock_time_limit = 180s;
 
+// Surveys in a row, one a second, that a primary may miss while its answer is awaited.
+constexpr int silences_after_failover = 3;
+constexpr int silences_without_failover = 30;
+
+// A frozen node keeps its connections open, so only asking shows that its answer will not come.
+Status wait_until_silent(io::Environment& environment, const std::vector<NodeRecord>& databases,
+                         const std::string& name) {
+  for (int silences = 0;;) {
+    const io::Deadline deadline = io::after(survey_time_limit);
+    const cluster::Survey survey = cluster::take_survey(environment, databases, deadline);
+    RETURN_IF_ERROR(io::sleep_until(deadline));
+    const cluster::Finding* const node = survey.find(name);
+    silences = node != nullptr && node->status.state != cluster::NodeState::down ? 0 : silences + 1;
+    if (silences >= (survey.primary() != nullptr ? silences_after_failover : silences_without_failover))
+      return {};
+  }
+}
+
 }  // namespace
 
 Status Target::run(const TargetOptions& options, const std::function<Status(Target&)>& command) {
@@ -75,7 +93,20 @@ Result<std::string> Target::ask_primary(const cluster::ControlRequest& request, 
   }
   ASSIGN_OR_RETURN(const auto channel,
                    cluster::open_control(environment_, cluster_, found.primary()->record.address));
-  return cluster::send_request(*channel, request, deadline);
+  if (deadline != io::no_deadline) return cluster::send_request(*channel, request, deadline);
+
+  const std::string& name = found.primary()->record.name;
+  bool is_silent = false;
+  io::TaskGroup watch(environment_);
+  watch.spawn(
+      [&] {
+        is_silent = wait_until_silent(environment_, candidates, name).ok();
+        if (is_silent) channel->close();
+      },
+      io::StackSize::large);
+  Result<std::string> answer = cluster::send_request(*channel, request, deadline);
+  if (answer.ok() || !is_silent) return answer;
+  return error(Code::unavailable, "{} has stopped answering; see `spillway status`", name);
 }
 
 Result<NodeRecord> Target::plan_local_node(const NodeRecord& wanted) {

@@ -66,6 +66,11 @@ Status verify(Target& target) {
   }
   fmt::print("{} copies of {} pages agree, and so do the copies of {} of log.\n", replicas.copies,
              replicas.pages, format_size(replicas.log_bytes));
+  if (replicas.uncompared_copies > 0) {
+    fmt::print(
+        "{} more copies are undamaged, but could not be compared, since their pages changed meanwhile.\n",
+        replicas.uncompared_copies);
+  }
   return {};
 }
 

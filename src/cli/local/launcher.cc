@@ -81,8 +81,9 @@ void Launcher::let_settle() {
       const auto is_in_use = [&](const cluster::MemoryLink& link) {
         return link.name == record.name && link.answers;
       };
-      const bool is_settled = record.kind == NodeKind::memory ? std::ranges::any_of(links, is_in_use)
-                                                              : status.state == NodeState::up;
+      const bool is_settled = record.kind == NodeKind::memory
+                                  ? std::ranges::any_of(links, is_in_use)
+                                  : status.state == NodeState::up && status.trouble.empty();
       if (!is_settled && started_.contains(record.name)) return {Code::unavailable, record.name};
     }
     return {};

@@ -64,11 +64,14 @@ struct StoreLink {
   size_t incoming_shards = 0;
   size_t outgoing_shards = 0;
   uint64_t lag_bytes = 0;
-  bool answers = true;
+  bool answers = true;      // To the keepers.
+  bool is_reached = true;   // By the primary.
+  bool is_overdue = false;  // It has yet to apply log that was written seconds ago.
+  size_t unsound_shards = 0;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreLink, address, shards, incoming_shards, outgoing_shards,
-                                                lag_bytes, answers)
+                                                lag_bytes, answers, is_reached, is_overdue, unsound_shards)
 
 struct NodeStatus {
   std::string name;

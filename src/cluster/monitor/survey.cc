@@ -57,6 +57,18 @@ bool is_learner(const NodeStatus& primary, const NodeRecord& node) {
                              [&](const Order& order) { return order.successor.name == node.name; });
 }
 
+std::string trouble_of(const StoreLink& store) {
+  if (!store.answers) return "is not in touch with the keepers";
+  if (!store.is_reached) return "is not in touch with the primary";
+  if (store.lag_bytes > worrying_store_lag_bytes || store.is_overdue) {
+    return fmt::format("has {} of log to apply before its pages are up to date",
+                       format_size(store.lag_bytes));
+  }
+  if (store.unsound_shards > 0)
+    return fmt::format("has not yet reported {} of its shards as whole", store.unsound_shards);
+  return "";
+}
+
 // A node with the wrong secret, or behind a firewall, feels perfectly well.
 std::string trouble_seen_by(const NodeStatus& primary, const NodeRecord& node) {
   if (node.kind == NodeKind::memory) {
@@ -76,12 +88,7 @@ std::string trouble_seen_by(const NodeStatus& primary, const NodeRecord& node) {
     if (link->is_overdue) return "has not synced the log of some seconds ago; look at its disk";
   }
   const auto store = std::ranges::find(primary.store_links, node.address, &StoreLink::address);
-  if (store != primary.store_links.end() && !store->answers) return "is not in touch with the keepers";
-  if (store != primary.store_links.end() && store->lag_bytes > worrying_store_lag_bytes) {
-    return fmt::format("has {} of log to apply before its pages are up to date",
-                       format_size(store->lag_bytes));
-  }
-  return "";
+  return store != primary.store_links.end() ? trouble_of(*store) : "";
 }
 
 void add_what_the_primary_sees(Survey& survey) {
@@ -103,7 +110,7 @@ std::set<std::string> unlisted_absentees(const Survey& survey, const NodeStatus&
     if (!link.votes || link.is_overdue) note_if_unlisted(link.address);
   }
   for (const StoreLink& link : primary.store_links) {
-    if (!link.answers && link.shards > 0) note_if_unlisted(link.address);
+    if (link.shards > 0 && !trouble_of(link).empty()) note_if_unlisted(link.address);
   }
   for (const MemoryLink& link : primary.memory_links) {
     if (!link.answers && survey.find(link.name) == nullptr) absent.insert("Memory node " + link.name);

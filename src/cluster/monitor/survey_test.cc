@@ -59,6 +59,22 @@ TEST_F(RepairInStatus, AStoreThatTheKeepersDoNotHearIsNamedAlthoughItFeelsWell) 
   EXPECT_EQ(survey().find("storage-3")->status.trouble, "is not in touch with the keepers");
 }
 
+TEST_F(RepairInStatus, AStoreThatThePrimaryCannotReachIsNamed) {
+  primary().store_links[3].is_reached = false;
+  EXPECT_EQ(survey().find("storage-3")->status.trouble, "is not in touch with the primary");
+}
+
+TEST_F(RepairInStatus, AStoreThatStandsShortOfTheEndOfTheLogIsNamed) {
+  primary().store_links[3].lag_bytes = 2 * MiB;
+  primary().store_links[3].is_overdue = true;
+  EXPECT_EQ(survey().health(), ClusterHealth::degraded);
+}
+
+TEST_F(RepairInStatus, AHolderThatDoesNotReportItsShardsAsSoundIsNamed) {
+  primary().store_links[3].unsound_shards = 7;
+  EXPECT_EQ(survey().find("storage-3")->status.trouble, "has not yet reported 7 of its shards as whole");
+}
+
 TEST_F(RepairInStatus, CopiesThatAreBeingMadeAreOutstandingWork) {
   primary().store_links[0].incoming_shards = 20;
   primary().store_links[2].incoming_shards = 22;

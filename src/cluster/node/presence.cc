@@ -65,8 +65,12 @@ HttpResponse Presence::answer(std::string_view path) const {
   if (path == "/metrics") return {.content_type = "text/plain; version=0.0.4", .body = metrics()};
   if (path == "/status") return json_response(status());
   if (path == "/health") {
-    const NodeState state = role_.status().state;
-    return {.status = state == NodeState::up ? 200U : 503U, .body = to_string(state) + "\n"};
+    const NodeStatus status = role_.status();
+    // A keeper is up as soon as it votes, which may be long before its node has all its pages.
+    if (self_.kind == NodeKind::storage && status.state == NodeState::up && !status.trouble.empty()) {
+      return {.status = 503, .body = status.trouble + "\n"};
+    }
+    return {.status = status.state == NodeState::up ? 200U : 503U, .body = to_string(status.state) + "\n"};
   }
   if (const std::vector<NodeRecord> nodes = role_.known_nodes(); !nodes.empty()) {
     if (path == "/") return {.content_type = "text/html; charset=utf-8", .body = std::string(status_page)};

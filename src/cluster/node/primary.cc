@@ -103,9 +103,10 @@ NodeStatus Primary::status() const {
          .is_overdue = readings.level("log_end_bytes") < recent_log_ends_.front() + lag_bytes});
   }
   for (const storage::StoreStatus& store : database_->page_stores()) {
-    status.store_links.push_back({store.identity.address, store.shards, store.incoming_shards,
-                                  store.outgoing_shards, store.lag_bytes,
-                                  store.health == storage::Health::up});
+    status.store_links.push_back(
+        {store.identity.address, store.shards, store.incoming_shards, store.outgoing_shards, store.lag_bytes,
+         store.health == storage::Health::up, store.is_reached,
+         store.lag_bytes > 0 && raw(store.applied) < recent_log_ends_.front(), store.unsound_shards});
   }
   std::ranges::copy_if(orders_->orders(), std::back_inserter(status.orders), &Order::is_outstanding);
   return status;
@@ -119,6 +120,7 @@ void Primary::report(MetricsVisitor& visitor) const {
 std::string Primary::trouble(Readings& readings) const {
   if (io::now() < refusing_until_ || readings.level("log_full") != 0)
     return "refuses commits: the log is full";
+  if (!database_->knows_page_stores()) return "is finding out which storage nodes hold the pages";
   // Stores that have much log to apply slow commits too, however much room the log has.
   return io::now() < throttling_until_ ? "slows commits: storage is not keeping up with the log" : "";
 }

@@ -58,7 +58,18 @@ std::string trouble_of_store(const storage::StoreFigures& store) {
         store.quarantined_pages == 1 ? "" : fmt::format(" and {} more", store.quarantined_pages - 1));
   }
   if (store.damaged_pages != 0) return fmt::format("has {} damaged pages to repair", store.damaged_pages);
-  if (store.unsound_shards == 0) return "";
+  if (store.cannot_write) return "cannot write its pages; look at its disk, which may be full";
+  if (store.has_damaged_manifest) return "has a damaged manifest to write again";
+  if (store.doubtful_extents != 0) {
+    return fmt::format("has {} extents to check, of shards that were not whole when it stopped",
+                       store.doubtful_extents);
+  }
+  if (store.unsound_shards == 0) {
+    if (!store.has_caught_up) return "is still catching up with the log";
+    if (!store.is_checkpoint_overdue) return "";
+    return fmt::format("has not written the last {} of log to its pages",
+                       format_size(store.applied - store.checkpoint));
+  }
   if (store.copied_extents == 0 || store.missing_extents == 0)
     return "is still copying pages from the others";
   return fmt::format(

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/units.h"
+
 namespace spillway::cluster {
 namespace {
 
@@ -17,7 +19,19 @@ TEST(StoreTrouble, ACopySaysHowFarItHasComeOnceThatIsKnown) {
 TEST(StoreTrouble, ACopyIsOverOnlyWhenACheckpointHasMadeItDurable) {
   EXPECT_EQ(trouble_of_store({.unsound_shards = 1, .copied_extents = 195}),
             "is still copying pages from the others");
-  EXPECT_EQ(trouble_of_store({.copied_extents = 195}), "");
+  EXPECT_EQ(trouble_of_store({.has_caught_up = true, .copied_extents = 195}), "");
+}
+
+TEST(StoreTrouble, AStoreThatHasShownNothingIsNotWell) {
+  EXPECT_EQ(trouble_of_store({}), "is still catching up with the log");
+}
+
+TEST(StoreTrouble, AStoreThatHasItsPagesOnlyInMemoryIsNotWell) {
+  EXPECT_EQ(trouble_of_store({.has_caught_up = true, .cannot_write = true}),
+            "cannot write its pages; look at its disk, which may be full");
+  EXPECT_EQ(
+      trouble_of_store({.has_caught_up = true, .is_checkpoint_overdue = true, .applied = Lsn{50 * MiB}}),
+      "has not written the last 50.0 MiB of log to its pages");
 }
 
 TEST(StoreTrouble, DamageIsNotCalledACopy) {

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "io/tasks/run_task.h"
 #include "log/groups.h"
 #include "log/wire.h"
 
@@ -34,6 +35,10 @@ void Feed::report(const StoreProgress& progress) {
 std::vector<io::Address> Feed::peers() const {
   const std::lock_guard guard(latch_);
   return peers_;
+}
+
+Lsn Feed::durable() const {
+  return io::run_task(environment_, keeper_worker_, [this] { return replica_.durable(); });
 }
 
 Status Feed::read(Lsn from, std::string& groups, io::Deadline deadline) {

@@ -20,6 +20,7 @@ class Feed final : public RedoFeed {
 
   Status read(Lsn from, std::string& groups, io::Deadline deadline) override;
   Lsn oldest() const override { return oldest_.load(); }
+  Lsn durable() const override;
   void report(const StoreProgress& progress) override;
   bool admitted() const override { return admitted_.load(); }
   std::vector<io::Address> peers() const override;

@@ -25,6 +25,7 @@ class Archiver final : public log::RedoFeed {
     return feed_.read(from, groups, deadline);
   }
   Lsn oldest() const override { return feed_.oldest(); }
+  Lsn durable() const override { return feed_.durable(); }
   void report(const log::StoreProgress& progress) override;
   bool admitted() const override { return feed_.admitted(); }
   std::vector<io::Address> peers() const override { return feed_.peers(); }

@@ -130,21 +130,34 @@ class CopyComparer {
 
   void compare(ExtentId extent, const std::vector<Copy>& copies) {
     for (Slot slot = 0; slot < layout_.extent_pages; ++slot) {
-      const auto has_page = [slot](const Copy& copy) { return copy.pages[slot].version != no_lsn; };
-      report_.pages += std::ranges::any_of(copies, has_page);
-      report_.copies += std::ranges::count_if(copies, has_page);
-      for (size_t i = 0; i < copies.size(); ++i) {
-        const Copy& next = copies[(i + 1) % copies.size()];
-        if (agree(copies[i].pages[slot], next.pages[slot]) || differences_.size() == most_differences)
-          continue;
-        const PageId id = layout_.first_page(extent) + slot;
-        const auto [older, newer] = std::minmax(copies[i].pages[slot].version, next.pages[slot].version);
-        Difference& difference = differences_[{id, newer}];
-        if (difference.is_certain) continue;
-        difference = {fmt::format("page {} differs between {} and {}", id, copies[i].store, next.store),
-                      older == newer};
+      count(slot, copies);
+      for (auto one = copies.begin(); one != copies.end(); ++one) {
+        for (auto other = one + 1; other != copies.end(); ++other) compare(extent, slot, *one, *other);
       }
     }
+  }
+
+  void compare(ExtentId extent, Slot slot, const Copy& one, const Copy& other) {
+    if (agree(one.pages[slot], other.pages[slot]) || differences_.size() == most_differences) return;
+    const PageId id = layout_.first_page(extent) + slot;
+    const auto [older, newer] = std::minmax(one.pages[slot].version, other.pages[slot].version);
+    Difference& difference = differences_[{id, newer}];
+    if (difference.is_certain) return;
+    difference = {fmt::format("page {} differs between {} and {}", id, one.store, other.store),
+                  older == newer};
+  }
+
+  void count(Slot slot, const std::vector<Copy>& copies) {
+    uint64_t compared = 0;
+    for (const Copy& copy : copies) {
+      const Lsn version = copy.pages[slot].version;
+      if (version == no_lsn) continue;
+      const auto is_alike = [&](const Copy& other) { return other.pages[slot].version == version; };
+      ++(copies.size() == 1 || std::ranges::count_if(copies, is_alike) > 1 ? compared
+                                                                           : report_.uncompared_copies);
+    }
+    report_.copies += compared;
+    report_.pages += compared > 0;
   }
 
   io::Environment& environment_;
@@ -183,6 +196,21 @@ Status confirm_differences(io::Environment& environment, ClusterId cluster,
   return {};
 }
 
+void check_manifests(io::Environment& environment, ClusterId cluster, const StoreSurvey& survey,
+                     std::vector<std::string>& problems) {
+  io::TaskGroup checks(environment);
+  for (const StoreSurvey::Store& store : survey.stores) {
+    if (!store.failure.ok()) continue;
+    checks.spawn([&] {
+      const Status status = Peers(environment, cluster).ask(store.address, [](PeerLink& link) {
+        return link.check_manifests();
+      });
+      if (!status.ok()) problems.push_back(fmt::format("the manifests on {}", status.message()));
+    });
+  }
+  checks.join();
+}
+
 }  // namespace
 
 Result<ReplicaReport> verify_replicas(io::Environment& environment, ClusterId cluster,
@@ -197,6 +225,7 @@ Result<ReplicaReport> verify_replicas(io::Environment& environment, ClusterId cl
     RETURN_IF_ERROR(
         confirm_differences(environment, cluster, keepers, layout, comparer.differences(), report));
   }
+  check_manifests(environment, cluster, survey, report.problems);
   report.log_bytes = compare_logs(environment, cluster, keepers, report.problems, show);
   return report;
 }

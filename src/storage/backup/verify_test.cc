@@ -58,6 +58,53 @@ TEST(Verify, CountsEveryCopyAndNamesDamageAndAbsence) {
   });
 }
 
+TEST(Verify, NamesDamageToTheManifestsAndHasItMended) {
+  using Harm = void (*)(io::Machine&, const std::string&);
+  const std::array<Harm, 4> harms{
+      [](io::Machine& machine, const std::string& path) { machine.disk().flip_bits(path, 30); },
+      [](io::Machine& machine, const std::string& path) { machine.disk().make_unreadable(path, 0); },
+      [](io::Machine& machine, const std::string& path) { CHECK_OK(machine.disk().remove(path)); },
+      [](io::Machine& machine, const std::string& path) {  // Every edit, and not the header.
+        const uint64_t size = machine.disk().snapshot().files.at(path).size();
+        for (uint64_t offset = 4 * KiB; offset < size; offset += 4 * KiB)
+          machine.disk().flip_bits(path, offset);
+      }};
+  for (const Harm harm : harms) {
+    with_fleet([&](io::Simulation& simulation, SimulatedFleet& fleet) {
+      ASSERT_OK(fleet.write(1000));
+      pass(20s);
+      for (const char* path : {"/node/pages/manifest-0", "/node/pages/manifest-1"})
+        harm(fleet.machine(1), path);
+      const ReplicaReport damaged = verify(simulation, fleet);
+      ASSERT_EQ(damaged.problems.size(), 1);
+      EXPECT_NE(damaged.problems[0].find(fleet.address(1).to_string()), std::string::npos);
+      pass(1s);
+      EXPECT_EQ(verify(simulation, fleet).problems, std::vector<std::string>());
+
+      const Lsn checkpoint = fleet.node(1).store_figures().checkpoint;
+      fleet.crash(1);
+      ASSERT_OK(fleet.start(1));
+      EXPECT_EQ(fleet.node(1).store_figures().checkpoint, checkpoint);
+      EXPECT_EQ(fleet.node(1).store_figures().pages, fleet.model().pages().size());
+    });
+  }
+}
+
+TEST(Verify, ACopyThatCouldNotBeComparedIsNotCountedAsAgreeing) {
+  BackupStory::tell([](BackupStory& story) {
+    story.change(PageId{0});
+    story.simulation().network().slow_down(story.fleet().address(1).host, {20ms, 20ms});
+    std::optional<ReplicaReport> report;
+    io::TaskGroup check(story.simulation().environment());
+    check.spawn([&] { report = verify(story.simulation(), story.fleet()); });
+    for (; !report; pass(2ms)) story.change(PageId{0});
+    check.join();
+    EXPECT_EQ(report->problems, std::vector<std::string>());
+    EXPECT_GT(report->uncompared_copies, 0);
+    EXPECT_EQ(report->copies + report->uncompared_copies, 3 * story.fleet().model().pages().size());
+  });
+}
+
 TEST(Verify, PagesThatAreFreedMeanwhileAreNoDifference) {
   BackupStory::tell([](BackupStory& story) {
     for (uint64_t page = 0; page < 200; ++page) story.change(PageId{page});

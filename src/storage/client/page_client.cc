@@ -31,6 +31,11 @@ constexpr io::Duration longest_connect = 1s;
 constexpr io::Duration reconnect_delay = 50ms;
 constexpr io::Duration longest_silence = 3s;
 
+// A cut shows only when something goes unanswered. Calls are numbered from one, so a probe's answer finds
+// none.
+constexpr io::Duration probe_interval = 1s;
+constexpr RequestId probe_id{0};
+
 }  // namespace
 
 PageClient::PageClient(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes)
@@ -142,6 +147,14 @@ PageClient::Location PageClient::locate(PageId id) {
   return {placement_->addresses(holders_of(id)), PageId{round_down(raw(id), extent_pages) + extent_pages}};
 }
 
+bool PageClient::reaches(const io::Address& store) {
+  const std::lock_guard lock(latch_);
+  const auto found = links_.find(store);
+  if (found == links_.end()) return false;
+  const Replica& replica = found->second->replica;
+  return replica.channel() != nullptr && replica.silence(io::now()) < longest_silence / 2;
+}
+
 Status PageClient::call(PageId page, MessageKind kind, Bytes request, io::Deadline deadline, Accept accept) {
   const io::Instant start = io::now();
   deadline = std::min(deadline, start + longest_call);
@@ -238,11 +251,15 @@ void PageClient::keep_connected(const io::Address& address, Replica& replica) {
 
 Status PageClient::receive_replies(io::Channel& channel, Replica& replica) {
   while (true) {
-    const Result<io::Message> message = channel.receive(io::after(longest_silence));
+    const Result<io::Message> message = channel.receive(io::after(probe_interval));
     if (message.status().is(Code::timed_out)) {
       // TCP can take minutes to recover after a partition. A new connection is quicker.
       const std::lock_guard lock(latch_);
-      if (replica.silence(io::now()) < longest_silence / 2) continue;
+      if (replica.is_idle()) {
+        const std::string probe = encode_request(probe_id, bytes_of(VersionsRequest{}));
+        if (channel.try_send({io::type_of(MessageKind::read_versions), probe})) replica.sent(io::now());
+      }
+      if (replica.silence(io::now()) < longest_silence) continue;
     }
     RETURN_IF_ERROR(message.status());
     ASSIGN_OR_RETURN(const Reply reply, Reply::parse(*message));
@@ -255,6 +272,7 @@ void PageClient::deliver(const Reply& reply, Replica& replica) {
   const io::Instant now = io::now();
   const std::lock_guard lock(latch_);
   replica.answered(now);
+  if (reply.id == probe_id) return;
   last_reply_at_ = now;
   if (reply.refusal.is(Code::unavailable)) {
     replica.refused(now);

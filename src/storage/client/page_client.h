@@ -40,6 +40,8 @@ class PageClient final : public page::PageSource {
   Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) override;
   void read_outlines(const page::OutlineQuery& query) override;
   Location locate(PageId id) override;
+  // Whether that store is connected and answers. One that has been asked nothing for a while is probed.
+  bool reaches(const io::Address& store);
 
   void report(MetricsVisitor& visitor) const;
 

@@ -62,6 +62,11 @@ Result<std::vector<PageDigest>> PeerLink::digest_extent(ExtentId extent, Lsn pos
   return digests;
 }
 
+Status PeerLink::check_manifests() {
+  RETURN_IF_ERROR(send(MessageKind::check_manifests, {}));
+  return receive(time_to_digest).status();
+}
+
 Result<std::vector<Lsn>> PeerLink::receive_versions(const Layout& layout) {
   ASSIGN_OR_RETURN(const Reply reply, receive());
   Decoder in(reply.content);

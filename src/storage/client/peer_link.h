@@ -33,6 +33,7 @@ class PeerLink {
 
   // The page may be a quarantined one.
   Status read_latest_page(PageId id, Lsn at_least, page::Page& out);
+  Status check_manifests();
 
  private:
   explicit PeerLink(std::unique_ptr<io::Channel> channel) : channel_(std::move(channel)) {}

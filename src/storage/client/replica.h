@@ -29,6 +29,7 @@ class Replica {
   io::Channel* channel() const { return channel_; }
   // Different for each connection that the client has made.
   uint64_t connection() const { return connection_; }
+  bool is_idle() const { return unanswered_ == 0; }
   io::Duration silence(io::Instant now) const { return unanswered_ > 0 ? now - heard_at_ : io::Duration(); }
 
   // Lower is better. Requests that others have answered meanwhile still count, so a slow store gets

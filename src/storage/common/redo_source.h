@@ -47,6 +47,8 @@ class RedoSource {
   virtual Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) = 0;
   // Where to go on from, after not_found.
   virtual Lsn oldest() const = 0;
+  // How far the log has come, by the word of nodes that would know. Any failure passes.
+  virtual Result<Lsn> find_end() = 0;
 
   // `placement` is as of `report.applied` or later; null while the store does not know it.
   virtual void report(const StoreReport& report, const SharedPlacement& placement) = 0;

@@ -100,7 +100,12 @@ void Extent::finish_flush(size_t first_merged_run, Run::WithVersions written) {
     dead_pages_ -= std::exchange(frozen_dead_pages_, 0);
   }
   scattered_reads_ = 0;
+  is_flushing_ = has_failed_flush_ = false;
+}
+
+void Extent::abandon_flush() {
   is_flushing_ = false;
+  has_failed_flush_ = !frozen_.empty();
 }
 
 void Extent::begin_copy() {
@@ -165,12 +170,19 @@ void Extent::mark_quarantined(Slot slot) {
   if (quarantined_.insert(slot).second) suspects_.insert(slot);
 }
 
+// The mark is flushed like a repair, or a restart would forget it.
+void Extent::confirm_quarantine(Slot slot) {
+  suspects_.erase(slot);
+  active_holds_repairs_ = true;
+}
+
 void Extent::lift_quarantine(Slot slot) {
   if (quarantined_.erase(slot) > 0) suspects_.erase(slot);
 }
 
 bool Extent::is_sound() const {
-  return state_ == State::present && damaged_.empty() && suspects_.empty() && !holds_repairs();
+  return state_ == State::present && damaged_.empty() && suspects_.empty() && !holds_repairs() &&
+         !is_in_doubt_;
 }
 
 uint64_t Extent::memory_bytes() const {

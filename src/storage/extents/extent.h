@@ -87,7 +87,9 @@ class Extent {
   // One flush at a time. After one that was abandoned, the next takes up its buffers.
   Frozen begin_flush(Lsn applied);
   void finish_flush(size_t first_merged_run, Run::WithVersions written);
-  void abandon_flush() { is_flushing_ = false; }
+  void abandon_flush();
+  // Whether redo is still in memory only because its flush failed.
+  bool has_failed_flush() const { return has_failed_flush_; }
   bool is_flushing() const { return is_flushing_; }
   bool can_flush() const { return state_ == State::present && !is_flushing_ && damaged_.empty(); }
 
@@ -107,12 +109,15 @@ class Extent {
   // might be in this node's memory.
   void mark_quarantined(Slot slot);
   // Once the page has been adopted.
-  void confirm_quarantine(Slot slot) { suspects_.erase(slot); }
+  void confirm_quarantine(Slot slot);
   const std::set<Slot>& quarantined() const { return quarantined_; }
   const std::set<Slot>& suspects() const { return suspects_; }
   // The index in memory is still good, so a fold mends it.
   void mark_index_damaged() { needs_fold_ = true; }
   bool needs_fold() const { return needs_fold_; }
+  // An earlier life of the store may have known of damage here. It is not sound until it has all been read.
+  void set_in_doubt(bool is_in_doubt) { is_in_doubt_ = is_in_doubt; }
+  bool is_in_doubt() const { return is_in_doubt_; }
   // Whether a repair is waiting for a flush.
   bool holds_repairs() const { return needs_fold_ || active_holds_repairs_ || frozen_holds_repairs_; }
   // Whether, as far as we know, every page can be built from the runs and the log.
@@ -149,6 +154,7 @@ class Extent {
   State state_;
   bool is_loaded_;
   bool is_flushing_ = false;
+  bool has_failed_flush_ = false;
   VersionTable versions_;
   std::unique_ptr<VersionTable> versions_before_copy_;
   std::shared_ptr<RedoBuffer> active_;
@@ -169,6 +175,7 @@ class Extent {
   std::set<Slot> damaged_;
   std::set<Slot> quarantined_;
   std::set<Slot> suspects_;
+  bool is_in_doubt_ = false;
   bool needs_fold_ = false;
   bool active_holds_repairs_ = false;
   bool frozen_holds_repairs_ = false;

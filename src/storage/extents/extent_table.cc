@@ -27,6 +27,10 @@ ExtentTable::ExtentTable(const Manifest& manifest, std::vector<Manifest::Extent>
   }
   held_ = shards_to_hold(named_shards);
   listed_ = manifest.listed & held_;
+  for (const auto& [id, extent] : extents_) {
+    extent->set_in_doubt(extent->state() == Extent::State::present &&
+                         !manifest.sound.contains(shard_of(id)));  // T4.
+  }
 }
 
 ShardSet ExtentTable::shards_to_hold(const ShardSet& held_before) const {
@@ -114,11 +118,17 @@ void ExtentTable::restart_at(Lsn position) {
     put(id, Extent::State::missing, is_damaged ? Runs() : extent->runs());
   }
   applied_ = position;
+  if (target_) raise_target(position);
   placement_.reset();
   listed_ = {};
   ++tenure_;
   repair_needed.notify();
   note_change();
+}
+
+void ExtentTable::raise_target(Lsn position) {
+  target_ = std::max(target_.value_or(position), position);
+  changed.notify();
 }
 
 void ExtentTable::learn_placement(Placement placement) {
@@ -176,12 +186,23 @@ void ExtentTable::report_damage(Extent& extent, Slot slot, const Status& reason)
                   layout_.first_page(extent.id()) + slot, reason);
   }
   extent.mark_damaged(slot);
-  repair_needed.notify();
+  note_damage();
+}
+
+void ExtentTable::report_damaged_index(Extent& extent, const Status& reason) {
+  spdlog::error("extent {} will be written again; check this disk: {}", extent.id(), reason);
+  extent.mark_index_damaged();
+  note_damage();
 }
 
 void ExtentTable::report_quarantined(Extent& extent, Slot slot) {
   extent.mark_quarantined(slot);
-  if (!extent.suspects().empty()) repair_needed.notify();
+  if (!extent.suspects().empty()) note_damage();
+}
+
+void ExtentTable::note_damage() {
+  repair_needed.notify();
+  changed.notify();
 }
 
 void ExtentTable::note_change() {

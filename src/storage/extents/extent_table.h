@@ -5,6 +5,7 @@
 //       store gains is unlisted, and its extents are missing, until a peer has named them.
 //   T3. A store that the log has left behind keeps its runs, but all its extents are missing and all its
 //       shards unlisted. The manifest says so no later than it names the new position in the log.
+//   T4. A shard that the manifest does not call sound is not sound until all its extents have been read.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -34,6 +35,9 @@ class ExtentTable {
   // For a store that the log has left behind: it goes on from here (T3).
   void restart_at(Lsn position);
 
+  // The store has caught up once it has a checkpoint at this position. It never falls.
+  void raise_target(Lsn position);
+
   // These take the word of a peer that had reached applied() when it was asked, in this same tenure.
   void learn_placement(Placement placement);
   void learn_extents(const ExtentList& list);
@@ -44,12 +48,15 @@ class ExtentTable {
   void discard_old_pages(const Extent& extent);
 
   void report_damage(Extent& extent, Slot slot, const Status& reason);
+  void report_damaged_index(Extent& extent, const Status& reason);
   void report_quarantined(Extent& extent, Slot slot);
   // Says that the manifest is out of date.
   void note_change();
 
   const Layout& layout() const { return layout_; }
   Lsn applied() const { return applied_; }
+  // None until it has learnt, in this life, how far the log has come.
+  std::optional<Lsn> target() const { return target_; }
   io::Instant last_applied_at() const { return last_applied_at_; }
   // Null until it has been learnt, after a restart_at().
   const SharedPlacement& placement() const { return placement_; }
@@ -102,6 +109,7 @@ class ExtentTable {
   using Lookup = absl::FunctionRef<Result<std::shared_ptr<Extent>>()>;
   Result<std::shared_ptr<Extent>> wait_until_loaded(ExtentId id, Lookup look_up);
   Status load(Extent& extent);
+  void note_damage();
   void replace_by_copy(ExtentId id, const Status& reason);
 
   const Layout layout_;
@@ -113,6 +121,7 @@ class ExtentTable {
   io::Signal load_ended_;
   std::set<PageId> hot_pages_;
   Lsn applied_{};
+  std::optional<Lsn> target_;
   io::Instant last_applied_at_ = io::now();
 
   SharedPlacement placement_;

@@ -115,6 +115,19 @@ Status PageReader::scan_extent(ExtentId id, Lsn position, Lsn since, io::Deadlin
   return failure;
 }
 
+Status PageReader::check_indexes(ExtentId id) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Extent> extent, table_.find(id));
+  if (!extent) return {};
+  for (const auto& run : Runs(extent->runs())) {
+    const Status status = run->check_index();
+    if (status.ok()) continue;
+    if (status.is(Code::cancelled)) return status;
+    table_.report_damaged_index(*extent, status);
+    return error(Code::io_error, "an index is damaged: {}", status.message());
+  }
+  return {};
+}
+
 Result<std::shared_ptr<Extent>> PageReader::wait_for_version(PageId id, Lsn version, io::Deadline deadline) {
   const Layout& layout = table_.layout();
   while (true) {

@@ -37,6 +37,8 @@ class PageReader {
   // Passes on an image of each page whose version is `since` or later, in order.
   Status scan_extent(ExtentId id, Lsn position, Lsn since, io::Deadline deadline,
                      absl::FunctionRef<Status(Bytes image)> take);
+  // Reads the extent's indexes from the disk, as a restart would. Fails if one is damaged.
+  Status check_indexes(ExtentId id);
 
   void report(MetricsVisitor& visitor) const;
 

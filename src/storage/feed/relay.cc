@@ -42,6 +42,11 @@ Status Relay::read(Lsn from, const ShardSet&, RedoBatch& batch, io::Deadline dea
   return {};
 }
 
+Result<Lsn> Relay::find_end() {
+  if (!feed_.admitted()) return error(Code::unavailable, "the keeper is still catching up");
+  return feed_.durable();
+}
+
 void Relay::report(const StoreReport& report, const SharedPlacement& placement) {
   tracker_.on_own_report(report, placement);
   tell_keeper();

@@ -21,6 +21,7 @@ class Relay final : public RedoSource {
 
   Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) override;
   Lsn oldest() const override { return feed_.oldest(); }
+  Result<Lsn> find_end() override;
   void report(const StoreReport& report, const SharedPlacement& placement) override;
   bool admitted() const override { return feed_.admitted(); }
   std::vector<io::Address> keepers() const override { return feed_.peers(); }

@@ -11,6 +11,7 @@ constexpr io::Duration turn_length = 1s;
 // It doubles after each failure, in case the keeper is only slow, or the group huge.
 constexpr io::Duration min_patience = 200ms;
 constexpr io::Duration max_patience = 5s;
+constexpr io::Duration longest_question = 1s;
 
 }  // namespace
 
@@ -49,6 +50,28 @@ Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io
   if (restart_at == max_lsn) return error(Code::unavailable, "no keeper has redo after {} yet", from);
   oldest_ = restart_at;
   return error(Code::not_found, "the log at {} is freed", from);
+}
+
+// As far as the foremost store beside a keeper has read. One answer is not enough, since it may come from a
+// node that has lost its disk too.
+Result<Lsn> RemoteSource::find_end() {
+  const std::vector<io::Address> addresses = reporter_.keepers();
+  Lsn end{};
+  size_t answers = 0;
+  io::TaskGroup questions(environment_);
+  for (const io::Address& keeper : addresses) {
+    questions.spawn([&] {
+      const Result<FleetView> view =
+          KeeperLink(environment_, options_.cluster, keeper).describe(io::after(longest_question));
+      if (!view.ok()) return;
+      end = std::max(end, view->own.applied);
+      ++answers;
+    });
+  }
+  questions.join();
+  if (answers < std::clamp<size_t>(addresses.size(), 1, 2))
+    return error(Code::unavailable, "too few keepers answer");
+  return end;
 }
 
 Result<RedoReply> RemoteSource::fetch(const io::Address& keeper, const RedoRequest& request) {

@@ -16,6 +16,7 @@ class RemoteSource final : public RedoSource {
 
   Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) override;
   Lsn oldest() const override { return oldest_; }
+  Result<Lsn> find_end() override;
   void report(const StoreReport& report, const SharedPlacement& placement) override;
   // Each request names the version or the position that its answer must have, so nothing depends on
   // this store's own word that it is up to date.

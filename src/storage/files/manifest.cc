@@ -20,6 +20,16 @@ constexpr uint64_t max_edits = 200;
 constexpr size_t restating_divisor = 128;
 constexpr size_t min_restated_extents = 4;
 
+constexpr int attempts_to_read = 20;
+constexpr io::Duration rest_after_failed_read = std::chrono::milliseconds(500);
+
+bool is_damage(const Status& status) { return status.is(Code::corrupt) || status.is(Code::io_error); }  // M4.
+
+std::string in_whole_sectors(std::string bytes) {
+  bytes.resize(io::align_up(bytes.size()));
+  return bytes;
+}
+
 std::string path_of(const std::string& directory, size_t copy) {
   return fmt::format("{}/manifest-{}", directory, copy);
 }
@@ -98,48 +108,74 @@ Result<Manifest> Manifest::decode(Bytes bytes) {
 Status ManifestFiles::check_format(io::Disk& disk, const std::string& directory) {
   for (size_t copy = 0; copy < copy_count; ++copy) {
     const Result<std::unique_ptr<io::File>> file = disk.open(path_of(directory, copy), {});
-    if (file.status().is(Code::not_found)) continue;
+    if (file.status().is(Code::not_found) || is_damage(file.status())) continue;
     RETURN_IF_ERROR(file.status());
     const Status status = read_header(**file).status();
-    if (!status.is(Code::corrupt)) RETURN_IF_ERROR(status.with_context(path_of(directory, copy)));
+    if (!is_damage(status)) RETURN_IF_ERROR(status.with_context(path_of(directory, copy)));
   }
   return {};
 }
 
 Result<ManifestFiles> ManifestFiles::open(io::Environment& environment, const StoreOptions& options) {
   RETURN_IF_ERROR(check_format(environment.disk(), options.directory));
-  ManifestFiles files(environment,
-                      {.cluster = options.cluster, .layout = options.layout, .owner = options.self});
+  // A read that fails may pass. Starting empty at once could lose all copies on a disk that is shared.
+  for (int attempt = 1;; ++attempt) {
+    ManifestFiles files(environment, options.directory,
+                        {.cluster = options.cluster, .layout = options.layout, .owner = options.self});
+    RETURN_IF_ERROR(files.load());
+    if (!files.edits_.empty() || !files.has_met_read_error_ || attempt == attempts_to_read) return files;
+    RETURN_IF_ERROR(io::sleep_for(rest_after_failed_read));
+  }
+}
+
+Status ManifestFiles::load() {
   std::array<Header, copy_count> headers;
+  const auto note_damage = [this](size_t copy, const Status& reason) {
+    spdlog::warn("{} is torn or damaged, and will be written again: {}", path_of(directory_, copy), reason);
+    has_met_read_error_ |= reason.is(Code::io_error);
+    are_whole_ = false;
+  };
   for (size_t copy = 0; copy < copy_count; ++copy) {
-    const std::string path = path_of(options.directory, copy);
-    ASSIGN_OR_RETURN(files.files_[copy], environment.disk().open(path, {.create = true}));
-    // A process that was killed may have left it unsynced, and we are about to rely on it.
-    RETURN_IF_ERROR(environment.halt_unless_synced("the manifest", files.files_[copy]->sync()));
-    Result<Header> header = read_header(*files.files_[copy]);
-    if (header.status().is(Code::corrupt)) {
-      spdlog::warn("{} is torn or damaged, and will be written again", path);
+    Result<Header> header = open_copy(copy);
+    if (is_damage(header.status())) {
+      note_damage(copy, header.status());
       continue;
     }
     ASSIGN_OR_RETURN(headers[copy], std::move(header));
   }
 
   const size_t newer = headers[1].generation > headers[0].generation ? 1 : 0;
-  files.generation_ = headers[newer].generation;
+  generation_ = headers[newer].generation;
   for (const size_t copy : {newer, 1 - newer}) {
     if (headers[copy].edits.empty()) continue;
-    const std::string path = path_of(options.directory, copy);
-    Result<std::deque<Edit>> edits = files.read_edits(headers[copy]);
-    if (edits.status().is(Code::corrupt)) {
-      spdlog::warn("{} is torn or damaged, and will be written again", path);
+    Result<std::deque<Edit>> edits = read_edits(headers[copy]);
+    if (is_damage(edits.status())) {
+      note_damage(copy, edits.status());
       continue;
     }
     RETURN_IF_ERROR(edits.status());
-    RETURN_IF_ERROR(files.replay(headers[copy].generation, *std::move(edits)).with_context(path));
-    files.newest_copy_ = copy;
+    RETURN_IF_ERROR(
+        replay(headers[copy].generation, *std::move(edits)).with_context(path_of(directory_, copy)));
+    newest_copy_ = copy;
     break;
   }
-  return files;
+
+  const auto is_in_both = [](const Edit& edit) { return edit.is_in_copy[0] && edit.is_in_copy[1]; };
+  are_whole_ &= headers[0].generation == headers[1].generation && std::ranges::all_of(edits_, is_in_both);
+  // Earlier releases ended the file with the last byte of an edit, and check() reads whole sectors.
+  for (const auto& file : files_) {
+    if (!file) continue;
+    ASSIGN_OR_RETURN(const uint64_t file_bytes, file->size());
+    if (file_bytes != io::align_up(file_bytes)) file->truncate(io::align_up(file_bytes)).ignore();
+  }
+  return {};
+}
+
+Result<ManifestFiles::Header> ManifestFiles::open_copy(size_t copy) {
+  ASSIGN_OR_RETURN(files_[copy], environment_.disk().open(path_of(directory_, copy), {.create = true}));
+  // A process that was killed may have left it unsynced, and we are about to rely on it.
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", files_[copy]->sync()));
+  return read_header(*files_[copy]);
 }
 
 // Every format has begun with a checksum, a size, the magic and the version.
@@ -170,16 +206,19 @@ Result<ManifestFiles::Header> ManifestFiles::read_header(io::File& file) {
 }
 
 // An edit lies at the same place in both copies, so each may come from either.
-Result<std::deque<ManifestFiles::Edit>> ManifestFiles::read_edits(const Header& header) const {
+Result<std::deque<ManifestFiles::Edit>> ManifestFiles::read_edits(const Header& header) {
   std::deque<Edit> edits;
   for (const EditPlace& place : header.edits) {
     Edit& edit = edits.emplace_back(Edit{place});
     for (size_t copy = 0; copy < copy_count; ++copy) {
+      if (!files_[copy]) continue;
       ASSIGN_OR_RETURN(const uint64_t file_bytes, files_[copy]->size());
       if (place.size > file_bytes || place.offset > file_bytes - place.size) continue;
       std::string bytes(place.size, 0);
-      RETURN_IF_ERROR(files_[copy]->read(place.offset, bytes));
-      edit.is_in_copy[copy] = crc32c(bytes) == place.checksum;
+      const Status read = files_[copy]->read(place.offset, bytes);
+      if (!is_damage(read)) RETURN_IF_ERROR(read);
+      has_met_read_error_ |= !read.ok();
+      edit.is_in_copy[copy] = read.ok() && crc32c(bytes) == place.checksum;
       if (edit.is_in_copy[copy]) edit.bytes = std::move(bytes);
     }
     if (edit.bytes.empty()) return error(Code::corrupt, "an edit fails its checksum");
@@ -229,8 +268,45 @@ Status ManifestFiles::check_belongs_here(const Manifest& manifest) const {
   return {};
 }
 
+Status ManifestFiles::check() {
+  const auto is_saved = [](const Edit& edit) { return edit.bytes.empty(); };
+  if (!are_whole_ || !std::ranges::all_of(edits_, is_saved)) {
+    return error(Code::io_error, "a manifest is damaged or out of date, and has yet to be written again");
+  }
+  Status damage;
+  for (size_t copy = 0; copy < copy_count; ++copy) {
+    const Status status = check_copy(copy);
+    if (status.ok()) continue;
+    if (status.is(Code::cancelled)) return status;
+    damage = error(Code::io_error, "manifest-{} is damaged: {}", copy, status.message());
+    files_[copy].reset();     // Its name may no longer lead to the file that was open.
+    newest_copy_ = 1 - copy;  // M1.
+    are_whole_ = false;
+    must_restate_all_ = true;
+  }
+  return damage;
+}
+
+Status ManifestFiles::check_copy(size_t copy) const {
+  ASSIGN_OR_RETURN(const auto file, environment_.disk().open(path_of(directory_, copy), {.direct = true}));
+  if (edits_.empty()) return {};
+  const std::string header = encode_header();
+  std::vector<EditPlace> places{{0, static_cast<uint32_t>(header.size()), crc32c(header)}};
+  for (const Edit& edit : edits_) places.push_back(edit.place);
+  for (const auto& [offset, size, checksum] : places) {
+    io::AlignedBuffer sectors(io::align_up(size));
+    RETURN_IF_ERROR(file->read(offset, sectors.span()));
+    if (crc32c(sectors.bytes().substr(0, size)) != checksum) {
+      return error(Code::corrupt, "it fails its checksum after byte {}", offset);
+    }
+  }
+  return {};
+}
+
 std::vector<ExtentId> ManifestFiles::due_for_restating() const {
-  const size_t share = std::max(min_restated_extents, by_age_.size() / restating_divisor + 1);
+  const size_t share = must_restate_all_
+                           ? by_age_.size()
+                           : std::max(min_restated_extents, by_age_.size() / restating_divisor + 1);
   std::vector<ExtentId> due;
   for (const auto& [generation, id] : by_age_) {
     if (due.size() >= share && generation + max_edits > generation_ + 1) break;
@@ -249,6 +325,7 @@ Result<uint64_t> ManifestFiles::write(const Manifest& edit) {
   const uint64_t oldest_needed = by_age_.empty() ? generation_ : by_age_.begin()->first;  // M3.
   while (edits_.size() > generation_ - oldest_needed + 1) edits_.pop_front();
   CHECK(edits_.size() <= max_edits);
+  must_restate_all_ = false;
 
   uint64_t written_bytes = 0;
   for (size_t written = 0; written < copy_count; ++written) {
@@ -258,6 +335,7 @@ Result<uint64_t> ManifestFiles::write(const Manifest& edit) {
     newest_copy_ = copy;
   }
   for (Edit& saved : edits_) std::string().swap(saved.bytes);
+  are_whole_ = true;
   return written_bytes;
 }
 
@@ -282,24 +360,40 @@ uint64_t ManifestFiles::find_room(size_t bytes) const {
   return offset;
 }
 
-// One sync serves for the edits and the header. If a crash keeps only the header, the edits fail their
-// checksums, and the other copy is read.
-Result<uint64_t> ManifestFiles::bring_up_to_date(size_t copy) {
-  io::File& file = *files_[copy];
-  uint64_t written_bytes = header_bytes;
+std::string ManifestFiles::encode_header() const {
   std::vector<EditPlace> places;
-  for (const Edit& edit : edits_) {
-    places.push_back(edit.place);
-    if (edit.is_in_copy[copy]) continue;
-    RETURN_IF_ERROR(file.write(edit.place.offset, edit.bytes));
-    written_bytes += io::align_up(edit.bytes.size());
-  }
+  for (const Edit& edit : edits_) places.push_back(edit.place);
   std::string body;
   Encoder(body).put_raw(magic).put(format_version).put(generation_).put_vector(places);
   std::string header;
   Encoder(header).put(crc32c(body)).put_sized(body);
   CHECK(header.size() <= header_bytes);
-  RETURN_IF_ERROR(file.write(0, header));
+  return header;
+}
+
+// A file that cannot even be opened makes way for a new one.
+Status ManifestFiles::reopen(size_t copy) {
+  io::Disk& disk = environment_.disk();
+  const std::string path = path_of(directory_, copy);
+  if (disk.open(path, {}).status().is(Code::io_error)) RETURN_IF_ERROR(disk.remove(path));
+  ASSIGN_OR_RETURN(auto file, disk.open(path, {.create = true}));
+  RETURN_IF_ERROR(disk.sync_directory(directory_));
+  files_[copy] = std::move(file);
+  return {};
+}
+
+// One sync serves for the edits and the header. If a crash keeps only the header, the edits fail their
+// checksums, and the other copy is read.
+Result<uint64_t> ManifestFiles::bring_up_to_date(size_t copy) {
+  if (!files_[copy]) RETURN_IF_ERROR(reopen(copy));
+  io::File& file = *files_[copy];
+  uint64_t written_bytes = header_bytes;
+  for (const Edit& edit : edits_) {
+    if (edit.is_in_copy[copy]) continue;
+    RETURN_IF_ERROR(file.write(edit.place.offset, in_whole_sectors(edit.bytes)));
+    written_bytes += io::align_up(edit.bytes.size());
+  }
+  RETURN_IF_ERROR(file.write(0, in_whole_sectors(encode_header())));
   RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", file.sync()));
   for (Edit& edit : edits_) edit.is_in_copy[copy] = true;
   return written_bytes;

@@ -6,6 +6,7 @@
 //   M1. At every instant one copy is whole, and the newest whole copy is the one that is read.
 //   M2. After write() succeeds both copies are the same, so damage to one loses nothing.
 //   M3. Every extent is stated in full by one of the edits that the header lists.
+//   M4. A copy that cannot be read is a damaged one. Whole sectors are written, which mends bad ones too.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -66,6 +67,12 @@ class ManifestFiles {
   // Moves them out of found().
   std::vector<Manifest::Extent> take_found_extents() { return std::exchange(found_.extents, {}); }
 
+  // Reads both copies from the disk, past the kernel's cache, and fails if either is not as it was written.
+  // The next write mends that. No write may be under way.
+  Status check();
+  // False while a copy is known to be damaged or out of date.
+  bool are_whole() const { return are_whole_; }
+
   // The next edit must state these extents in full, or drop them.
   std::vector<ExtentId> due_for_restating() const;
   // Returns the bytes written. A failed sync halts the node. After any other failure, a restart may find
@@ -90,20 +97,29 @@ class ManifestFiles {
     std::string bytes;  // For as long as a copy lacks them.
   };
 
-  ManifestFiles(io::Environment& environment, Manifest empty)
-      : environment_(environment), found_(std::move(empty)) {}
+  ManifestFiles(io::Environment& environment, std::string directory, Manifest empty)
+      : environment_(environment), directory_(std::move(directory)), found_(std::move(empty)) {}
 
   static Result<Header> read_header(io::File& file);
-  Result<std::deque<Edit>> read_edits(const Header& header) const;
+  Status load();
+  Result<Header> open_copy(size_t copy);
+  Result<std::deque<Edit>> read_edits(const Header& header);
+  Status check_copy(size_t copy) const;
+  std::string encode_header() const;
   Status replay(uint64_t generation, std::deque<Edit> edits);
   Status check_belongs_here(const Manifest& manifest) const;
   void note_restated(const Manifest::Extent& extent, uint64_t generation);
   uint64_t find_room(size_t bytes) const;
   Result<uint64_t> bring_up_to_date(size_t copy);
+  Status reopen(size_t copy);
 
   io::Environment& environment_;
+  const std::string directory_;
   Manifest found_;
-  std::array<std::unique_ptr<io::File>, copy_count> files_;
+  std::array<std::unique_ptr<io::File>, copy_count> files_;  // Null if it has to be opened again.
+  bool has_met_read_error_ = false;
+  bool are_whole_ = true;
+  bool must_restate_all_ = false;  // The bytes of earlier edits may be nowhere any more.
   size_t newest_copy_ = 0;
 
   uint64_t generation_ = 0;

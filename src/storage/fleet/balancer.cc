@@ -249,9 +249,15 @@ void Balancer::publish_status() {
       status.outgoing_shards += (holders.current - holders.next).contains(index);
     }
     if (status.health == Health::up) {
-      const Lsn applied = roll_.stores().at(store.identity.address).report.applied;
-      status.lag_bytes = std::max(applied, front) - applied;
+      const StoreReport& report = roll_.stores().at(store.identity.address).report;
+      status.applied = report.applied;
+      status.lag_bytes = front - report.applied;
+      for (Shard shard = 0; shard < shard_count; ++shard) {
+        status.unsound_shards +=
+            placement_->shards[shard].current.contains(index) && !report.sound.contains(shard);
+      }
     }
+    status.is_reached = pages_.reaches(store.identity.address);
     stores.push_back(std::move(status));
   }
   const std::lock_guard lock(latch_);

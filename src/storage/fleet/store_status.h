@@ -19,7 +19,10 @@ struct StoreStatus {
   size_t shards = 0;  // Of 256.
   size_t incoming_shards = 0;
   size_t outgoing_shards = 0;
-  uint64_t lag_bytes = 0;  // Behind the foremost store. Zero unless it is up.
+  uint64_t lag_bytes = 0;     // Behind the foremost store. Zero unless it is up.
+  Lsn applied{};              // Likewise.
+  size_t unsound_shards = 0;  // Of those that it holds, by its last report.
+  bool is_reached = true;     // By the primary itself. Its health is what the keepers hear.
 };
 
 // A replacement of a keeper, with the newcomer's pages.

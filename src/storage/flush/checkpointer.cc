@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <mutex>
 
 namespace spillway::storage {
 namespace {
@@ -15,6 +16,9 @@ constexpr io::Duration usual_interval = 1s;
 constexpr io::Duration longest_interval = 10s;
 constexpr uint64_t log_divisor = 32;
 constexpr uint64_t file_divisor = 100;
+
+constexpr io::Duration longest_checkpoint = 5s;
+constexpr io::Duration longest_wait_for_turn = 10s;
 
 }  // namespace
 
@@ -34,7 +38,6 @@ Checkpointer::Checkpointer(const StoreOptions& options, ExtentTable& table, Bloc
 }
 
 void Checkpointer::run() {
-  bool is_failing = false;
   while (!io::is_cancelled()) {
     send_report();
     if (!is_due()) {
@@ -42,13 +45,30 @@ void Checkpointer::run() {
       io::sleep_for(table_.rest_between_surveys()).ignore();
       continue;
     }
+    under_way_since_ = io::now();
     const Status status = take_checkpoint();
-    if (!status.ok()) {
-      if (!is_failing) spdlog::error("cannot take a checkpoint: {}", status);
-      io::sleep_for(usual_interval).ignore();
-    }
-    is_failing = !status.ok();
+    under_way_since_.reset();
+    const bool was_failing = std::exchange(is_failing_, !status.ok());
+    if (status.ok() || io::is_cancelled()) continue;
+    if (!was_failing) spdlog::error("cannot take a checkpoint: {}", status);
+    io::sleep_for(usual_interval).ignore();
   }
+}
+
+bool Checkpointer::is_stalled() const {
+  return is_failing_ || (under_way_since_ && io::now() - *under_way_since_ > longest_checkpoint);
+}
+
+Status Checkpointer::check_manifests() {
+  RETURN_IF_ERROR(manifests_turn_.lock_until(io::after(longest_wait_for_turn))
+                      .with_context("waiting for a checkpoint to end"));
+  const std::lock_guard turn(manifests_turn_, std::adopt_lock);
+  const Status status = manifests_.check();
+  if (status.ok() || status.is(Code::cancelled)) return status;
+  spdlog::error("the manifest will be written again; check this disk: {}", status);
+  table_.repair_needed.notify();
+  table_.note_change();
+  return status;
 }
 
 bool Checkpointer::is_up_to_date() const {
@@ -57,11 +77,19 @@ bool Checkpointer::is_up_to_date() const {
 }
 
 bool Checkpointer::is_due() const {
+  if (is_urgent()) return true;
   if (is_up_to_date()) return false;
   const uint64_t log_won = table_.flushed() - report_.replay_from;
   return io::now() - written_at_ >= (is_awaited() ? usual_interval : longest_interval) ||
          log_won > options_.log_limit_bytes / log_divisor ||
          table_.replaced_bytes() > file_.size_bytes() / file_divisor;
+}
+
+// C3.
+bool Checkpointer::is_urgent() const {
+  const Lsn target = table_.target().value_or(no_lsn);
+  return !manifests_.are_whole() || !((report_.sound & table_.held()) - table_.sound()).empty() ||
+         (report_.replay_from < target && table_.flushed() >= target);
 }
 
 // Whether it would finish something: the flushing of all redo, a repair, or a move of shards.
@@ -72,6 +100,8 @@ bool Checkpointer::is_awaited() const {
 }
 
 Status Checkpointer::take_checkpoint() {
+  RETURN_IF_ERROR(manifests_turn_.lock_until(io::no_deadline));
+  const std::lock_guard turn(manifests_turn_, std::adopt_lock);
   Manifest edit{.cluster = options_.cluster,
                 .layout = options_.layout,
                 .owner = options_.self,

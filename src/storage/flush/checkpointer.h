@@ -4,10 +4,12 @@
 //       used again while a restart might find that manifest.
 //   C2. A shard with a page that is known to be missing or damaged is not reported as sound, and so
 //       counts for nothing (R9). The position to replay from moves on, so seeding does not pin the log.
+//   C3. Damage is recorded at once, so that a restart does not forget it, and so is the end of catching up.
 #pragma once
 
 #include <unordered_map>
 
+#include "io/tasks/sync.h"
 #include "storage/common/redo_source.h"
 #include "storage/common/store_options.h"
 #include "storage/extents/extent_table.h"
@@ -23,16 +25,23 @@ class Checkpointer {
   // Until the task is cancelled.
   void run();
 
+  // Reads both manifests from the disk. If it fails for damage, they are about to be written anew.
+  Status check_manifests();
+
   void send_report();
   // Exactly as far as has been promised.
   bool has_room_for_redo() const { return table_.applied() < report_.can_apply_until; }
 
+  // Whether the last checkpoint failed, or the present one has been under way for seconds.
+  bool is_stalled() const;
+  bool has_whole_manifests() const { return manifests_.are_whole(); }
   const StoreReport& last_report() const { return report_; }
   void report(MetricsVisitor& visitor) const;
 
  private:
   bool is_up_to_date() const;
   bool is_due() const;
+  bool is_urgent() const;
   bool is_awaited() const;
   Status take_checkpoint();
   Manifest::Extent record(ExtentId id, bool in_full);
@@ -43,6 +52,9 @@ class Checkpointer {
   ManifestFiles manifests_;
   RedoSource& source_;
 
+  io::Mutex manifests_turn_;  // For a checkpoint, or a check.
+  std::optional<io::Instant> under_way_since_;
+  bool is_failing_ = false;
   StoreReport report_;
   std::optional<uint64_t> written_revision_;  // None after a write that failed.
   io::Instant written_at_ = io::now();

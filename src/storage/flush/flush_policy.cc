@@ -134,7 +134,7 @@ FlushPlan reclaim_freed_pages(std::span<const ExtentSurvey> extents) {
 FlushPlan tidy_up(std::span<const ExtentSurvey> extents, io::Duration idle) {
   const io::Duration allowed_age = std::max(longest_age, longest_age_per_extent * std::ssize(extents));
   const auto overdue = [&](const ExtentSurvey& extent) {
-    return (idle > quiet_time || extent.delays_a_move ? extent.age : extent.age - allowed_age).count();
+    return (idle > quiet_time || extent.is_awaited ? extent.age : extent.age - allowed_age).count();
   };
   return {.extents = best(extents, overdue)};
 }

@@ -23,7 +23,7 @@ struct ExtentSurvey {
   bool can_flush = true;
   bool is_flushing = false;
   bool holds_repairs = false;
-  bool delays_a_move = false;  // A shard cannot change hands until it has been flushed.
+  bool is_awaited = false;  // By a move, or by a store that is catching up; or its last flush failed.
   uint64_t memory_bytes = 0;
   uint64_t lag_bytes = 0;  // How much log its buffered changes pin,
   io::Duration age{};      // and for how long they have.

@@ -25,7 +25,7 @@ TEST(FlushPolicy, WithoutPressureItFlushesOnlyWhenTheLogIsQuietOrABufferIsOldOrA
   std::vector extents{calm(0), calm(1)};
   EXPECT_TRUE(plan_flush(extents, 0s, options).extents.empty());
   EXPECT_FALSE(plan_flush(extents, 5s, options).extents.empty());
-  extents[0].delays_a_move = true;
+  extents[0].is_awaited = true;
   EXPECT_THAT(plan_flush(extents, 0s, options).extents, ElementsAre(ExtentId{0}));
   extents[1].age = 2min;
   EXPECT_THAT(plan_flush(extents, 0s, options).extents, ElementsAre(ExtentId{1}));

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr io::Duration survey_interval = 10ms;
 constexpr io::Duration idle_survey_interval = 500ms;
 constexpr io::Duration rest_after_failure = 500ms;
+constexpr io::Duration longest_time_without_progress = 5s;
 
 // Punching a hole keeps the file's reads and writes waiting, so it gets at most a fifth of the time.
 constexpr int rest_per_time_punching = 4;
@@ -43,6 +44,7 @@ void Flusher::run() {
       plan_expires = io::after(interval);
       pacer_.set_rate(plan.bytes_per_second());
     }
+    if (plan.extents.empty() && shares_under_way_ == 0) progressed_at_ = io::now();
     if (!plan.extents.empty() && shares_under_way_ < plan.shares() && !paused_ &&
         io::now() >= resting_until_) {
       start_flush(plan.extents.front(), plan, flushes);
@@ -69,13 +71,16 @@ void Flusher::give_back_space() {
   }
 }
 
+bool Flusher::is_stalled() const { return io::now() - progressed_at_ > longest_time_without_progress; }
+
 FlushPlan Flusher::make_plan() const {
   return plan_flush(survey(), io::now() - table_.last_applied_at(), options_);
 }
 
 std::vector<ExtentSurvey> Flusher::survey() const {
   const io::Instant now = io::now();
-  const Lsn awaited = table_.placement() ? table_.placement()->latest_joint_state() : no_lsn;
+  const Lsn awaited = std::max(table_.placement() ? table_.placement()->latest_joint_state() : no_lsn,
+                               table_.target().value_or(no_lsn));
   std::vector<ExtentSurvey> extents;
   extents.reserve(table_.extents().size());
   for (const auto& [id, extent] : table_.extents()) {
@@ -84,7 +89,7 @@ std::vector<ExtentSurvey> Flusher::survey() const {
                        .can_flush = extent->can_flush(),
                        .is_flushing = extent->is_flushing(),
                        .holds_repairs = extent->holds_repairs(),
-                       .delays_a_move = oldest && oldest->since() < awaited,
+                       .is_awaited = extent->has_failed_flush() || (oldest && oldest->since() < awaited),
                        .memory_bytes = extent->memory_bytes(),
                        .lag_bytes = oldest ? table_.applied() - oldest->since() : 0,
                        .age = oldest ? now - oldest->created() : 0s,
@@ -113,6 +118,7 @@ void Flusher::start_flush(ExtentId id, const FlushPlan& plan, io::TaskGroup& flu
     const Status status = flush(*extent, frozen, merge);
     frozen = {};  // Its memory must count as free by the time that anyone hears of the flush.
     if (status.ok()) {
+      progressed_at_ = io::now();
       table_.note_change();
     } else if (!status.is(Code::cancelled)) {
       if (!is_failing_) spdlog::error("cannot flush; writes will be refused unless this passes: {}", status);

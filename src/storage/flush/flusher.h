@@ -21,6 +21,9 @@ class Flusher {
   void run();
   void give_back_space();
 
+  // Whether it has had work for seconds, and has finished none of it.
+  bool is_stalled() const;
+
   // Any thread may call these.
   void set_paused(bool paused) { paused_ = paused; }
   void report(MetricsVisitor& visitor) const;
@@ -48,6 +51,7 @@ class Flusher {
   size_t shares_under_way_ = 0;
   io::Signal flush_ended_;
   io::Instant resting_until_;
+  io::Instant progressed_at_ = io::now();
   bool is_failing_ = false;
 
   Counter flushes_;

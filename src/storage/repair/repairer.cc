@@ -34,7 +34,8 @@ void Repairer::run() {
   while (!io::is_cancelled()) {
     if (!has_work()) {
       peers_.hang_up();
-      table_.repair_needed.wait(io::no_deadline).ignore();
+      // Hanging up suspends, and a signal that came meanwhile is not remembered.
+      if (!has_work()) table_.repair_needed.wait(io::no_deadline).ignore();
     } else if (const Status status = repair_all(); !status.ok() && !io::is_cancelled()) {
       if (complaints.allows()) spdlog::warn("cannot get pages from another storage node yet: {}", status);
       io::sleep_for(rest_after_failure).ignore();

@@ -1,12 +1,17 @@
+// Reading what nobody has asked for, to find damage. Both functions run on the store's worker.
 #pragma once
 
 #include "storage/extents/page_reader.h"
+#include "storage/flush/checkpointer.h"
 
 namespace spillway::storage {
 
-// Builds every page and reads every index about once a day, so that damage to a cold one is repaired before a
-// second copy is lost. It also sees to it that what a freed page held does not stay on disk for longer.
-// It runs on the store's worker, until the task is cancelled.
-void scrub_continually(ExtentTable& table, PageReader& reader, uint64_t seed);
+// Builds every page and reads every index and both manifests about once a day, so that damage to a cold one
+// is repaired before a second copy is lost. It also sees to it that what a freed page held does not stay on
+// disk for longer. It runs until the task is cancelled.
+void scrub_continually(ExtentTable& table, PageReader& reader, Checkpointer& checkpointer, uint64_t seed);
+
+// Does the same at once for the extents that are in doubt after a start (T4).
+void scrub_doubtful_extents(ExtentTable& table, PageReader& reader);
 
 }  // namespace spillway::storage

@@ -93,6 +93,8 @@ Status PageService::answer_peer(const Request& request) {
       return copy_changes(request);
     case MessageKind::digest_extent:
       return digest_extent(request);
+    case MessageKind::check_manifests:
+      return check_manifests(request);
     default:
       return error(Code::invalid_argument, "unknown request {} from a page store", raw(request.kind));
   }
@@ -227,14 +229,25 @@ Status PageService::copy_changes(const Request& request) {
 Status PageService::digest_extent(const Request& request) {
   ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
   std::vector<PageDigest> digests;
-  RETURN_IF_ERROR(scan_beside_commits(wanted.extent, wanted.position, no_lsn, [&](Bytes image) {
+  const Status scanned = scan_beside_commits(wanted.extent, wanted.position, no_lsn, [&](Bytes image) {
     // One store may still remember that a page was freed when another has forgotten it altogether.
     if (page::kind_of_image(image) == page::Kind::free) return Status();
     const page::ImageHeader header = page::header_of_image(image);
     digests.push_back({header.lsn, table_.layout().slot_of(header.id), crc32c(image.substr(sizeof header))});
     return Status();
-  }));
+  });
+  // The pages were found by the indexes in memory. After a restart there are only those on the disk.
+  const Status indexed = reader_.check_indexes(wanted.extent);
+  RETURN_IF_ERROR(scanned);
+  RETURN_IF_ERROR(indexed);
   return send_data(request.channel, request.id, bytes_of_all(digests), io::after(longest_send));
+}
+
+Status PageService::check_manifests(const Request& request) {
+  if (!request.body.empty())
+    return error(Code::invalid_argument, "a check of the manifests has no arguments");
+  RETURN_IF_ERROR(check_manifests_());
+  return send_data(request.channel, request.id, {}, io::after(longest_send));
 }
 
 Status PageService::scan_beside_commits(ExtentId extent, Lsn position, Lsn since,

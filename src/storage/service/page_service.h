@@ -5,6 +5,8 @@
 //   V3. A malformed request ends its connection, and nothing else.
 #pragma once
 
+#include <functional>
+
 #include "page/transfer/sender.h"
 #include "storage/common/redo_source.h"
 #include "storage/common/store_options.h"
@@ -19,11 +21,12 @@ namespace spillway::storage {
 class PageService {
  public:
   PageService(io::Environment& environment, const StoreOptions& options, const ExtentTable& table,
-              PageReader& reader, const RedoSource& source)
+              PageReader& reader, const RedoSource& source, std::function<Status()> check_manifests)
       : environment_(environment),
         table_(table),
         reader_(reader),
         source_(source),
+        check_manifests_(std::move(check_manifests)),
         slow_storage_(options.slow_pages_per_second),
         transfer_reader_(environment, reader, slow_storage_, options.self.role),
         sender_(environment, options.cluster, std::bind_front(&PageService::read_for_transfer, this)),
@@ -66,12 +69,14 @@ class PageService {
   Status copy_extent(const Request& request);
   Status copy_changes(const Request& request);
   Status digest_extent(const Request& request);
+  Status check_manifests(const Request& request);
   Status scan_beside_commits(ExtentId extent, Lsn position, Lsn since, absl::FunctionRef<Status(Bytes)> take);
 
   io::Environment& environment_;
   const ExtentTable& table_;
   PageReader& reader_;
   const RedoSource& source_;
+  const std::function<Status()> check_manifests_;
   SlowStorage slow_storage_;
   TransferReader transfer_reader_;
   page::PageSender sender_;

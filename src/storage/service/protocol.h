@@ -26,6 +26,8 @@ enum class MessageKind : io::MessageType {
   digest_extent,      // ExtentRequest; answered by `data`, which has a PageDigest for each page.
   // From a primary, for `verify`.
   read_outlines,  // OutlinesRequest; answered by `data`, which has a LeafOutline for each page.
+  // From `verify`.
+  check_manifests,  // Empty; answered by an empty `data` if both are whole.
 
   page = 64,  // With the image as the attachment.
   data,       // With the answer after the number.

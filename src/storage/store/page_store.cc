@@ -10,6 +10,11 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration figures_interval = std::chrono::milliseconds(250);
+// Whoever has started the node is waiting.
+constexpr io::Duration interval_while_catching_up = std::chrono::milliseconds(20);
+
+// The flusher is at full speed well before this share of the log's limit, and the keepers give up at 7/8.
+constexpr uint64_t overdue_lag_percent = 75;
 
 // A buffer counts its bytes in 32 bits, and in the worst case one extent gets them all.
 constexpr uint64_t max_buffer_bytes = 3 * GiB;
@@ -62,7 +67,7 @@ Result<std::unique_ptr<PageStore>> PageStore::open_here(io::Environment& environ
 
   std::unique_ptr<PageStore> store(
       new PageStore(environment, options, std::move(file), std::move(table), std::move(manifests), source));
-  store->start();
+  store->start(source);
   return store;
 }
 
@@ -78,11 +83,12 @@ PageStore::PageStore(io::Environment& environment, StoreOptions options, std::un
       follower_(options_, *table_, reader_, checkpointer_, source),
       repairer_(environment, options_, *table_, reader_, source),
       copier_(environment, options_, *table_, *file_, source),
-      service_(environment, options_, *table_, reader_, source),
+      service_(environment, options_, *table_, reader_, source,
+               [this] { return checkpointer_.check_manifests(); }),
       figures_(take_figures()),
       tasks_(environment) {}
 
-void PageStore::start() {
+void PageStore::start(RedoSource& source) {
   checkpointer_.send_report();
   tasks_.spawn([this] { follower_.follow_log(); });
   tasks_.spawn([this] { follower_.condense_hot_pages(); });
@@ -92,7 +98,9 @@ void PageStore::start() {
   tasks_.spawn([this] { checkpointer_.run(); });
   tasks_.spawn([this] { repairer_.run(); });
   tasks_.spawn([this] { copier_.run(); });
-  tasks_.spawn([this] { scrub_continually(*table_, reader_, environment_.random()); });
+  tasks_.spawn([this] { scrub_continually(*table_, reader_, checkpointer_, environment_.random()); });
+  tasks_.spawn([this] { scrub_doubtful_extents(*table_, reader_); });
+  tasks_.spawn([this, &source] { learn_end_of_log(source); });
   tasks_.spawn([this] { keep_figures_fresh(); });
 }
 
@@ -107,10 +115,27 @@ void PageStore::serve(io::ChannelServer& server) {
   service_.sender().serve(server, io::Service::transfer_from_store, worker);
 }
 
+// An empty store finds nothing amiss with itself: it takes itself for one at the start of the log (S5).
+void PageStore::learn_end_of_log(RedoSource& source) {
+  io::Duration rest = interval_while_catching_up;
+  do {
+    if (const Result<Lsn> end = source.find_end(); end.ok()) {
+      return table_->raise_target(*end);
+    }
+    rest = std::min(rest * 9 / 8, figures_interval);
+  } while (io::sleep_for(rest).ok());
+}
+
 StoreFigures PageStore::take_figures() const {
+  const Lsn checkpoint = checkpointer_.last_report().replay_from;
   StoreFigures figures{
+      .has_caught_up = checkpoint >= table_->target().value_or(max_lsn),
+      .cannot_write = flusher_.is_stalled() || checkpointer_.is_stalled(),
+      .is_checkpoint_overdue =
+          table_->applied() - checkpoint > options_.log_limit_bytes / 100 * overdue_lag_percent,
+      .has_damaged_manifest = !checkpointer_.has_whole_manifests(),
       .applied = table_->applied(),
-      .checkpoint = checkpointer_.last_report().replay_from,
+      .checkpoint = checkpoint,
       .buffered_bytes = table_->buffered_bytes(),
       .shards = table_->held().size(),
       .unsound_shards = table_->placement()
@@ -123,6 +148,9 @@ StoreFigures PageStore::take_figures() const {
     figures.pages += extent->page_count();
     figures.most_runs = std::max<uint64_t>(figures.most_runs, extent->runs().size());
     figures.missing_extents += extent->state() != Extent::State::present;
+    figures.has_caught_up &= extent->is_loaded();
+    figures.cannot_write |= extent->has_failed_flush();
+    figures.doubtful_extents += extent->is_in_doubt();
     figures.damaged_pages += extent->damaged().size();
     if (extent->quarantined().empty()) continue;
     const PageId first = options_.layout.first_page(id) + *extent->quarantined().begin();
@@ -141,7 +169,11 @@ StoreFigures PageStore::take_figures() const {
 }
 
 void PageStore::keep_figures_fresh() {
-  while (io::sleep_for(std::max(figures_interval, 4 * table_->rest_between_surveys())).ok()) {
+  while (io::sleep_for(4 * table_->rest_between_surveys()).ok()) {
+    // Bad news does not wait for the interval.
+    table_->repair_needed
+        .wait(io::after(figures().has_caught_up ? figures_interval : interval_while_catching_up))
+        .ignore();
     const StoreFigures figures = take_figures();
     const std::lock_guard lock(figures_latch_);
     figures_ = figures;

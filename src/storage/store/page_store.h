@@ -3,6 +3,7 @@
 //   S2. It builds any page in at most 16 disk reads, from a bounded amount of redo (R7).
 //   S3. The checkpoint that it reports survives a power cut, and a restart replays only from there.
 //   S4. What it finds damaged or missing it copies from its peers, and meanwhile refuses to serve.
+//   S5. Its figures say that it has caught up only once it has shown that, since its start (R14).
 // It is made and destroyed in a task on any worker. Stop the server before destroying it.
 #pragma once
 
@@ -42,7 +43,8 @@ class PageStore {
 
   static Result<std::unique_ptr<PageStore>> open_here(io::Environment& environment,
                                                       const StoreOptions& options, RedoSource& source);
-  void start();
+  void start(RedoSource& source);
+  void learn_end_of_log(RedoSource& source);
   StoreFigures take_figures() const;
   void keep_figures_fresh();
 

@@ -8,6 +8,11 @@ namespace spillway::storage {
 
 // The state of a page store, as of a moment ago.
 struct StoreFigures {
+  // In this life it has learnt how far the log had come, has all that on disk, and has read its indexes.
+  bool has_caught_up = false;
+  bool cannot_write = false;           // Its flushes or checkpoints fail or hang.
+  bool is_checkpoint_overdue = false;  // The log may soon be freed beyond it.
+  bool has_damaged_manifest = false;
   Lsn applied{};
   Lsn checkpoint{};
   uint64_t buffered_bytes = 0;
@@ -21,6 +26,7 @@ struct StoreFigures {
   uint64_t missing_extents = 0;
   uint64_t copied_extents = 0;  // Since none was missing.
   uint64_t copy_seconds_left = 0;
+  uint64_t doubtful_extents = 0;
   uint64_t damaged_pages = 0;
   uint64_t quarantined_pages = 0;
   PageId first_quarantined_page{};

@@ -41,6 +41,7 @@ class MemoryFeed final : public log::RedoFeed {
     return {};
   }
   Lsn oldest() const override { return oldest_; }
+  Lsn durable() const override { return Lsn{log_.size()}; }
   void report(const log::StoreProgress& progress) override { progress_ = progress; }
   bool admitted() const override { return admitted_; }
   std::vector<io::Address> peers() const override { return peers_; }

@@ -1,6 +1,7 @@
 // R14: `status` does not say Healthy although every process runs, and feels well.
 #include <gmock/gmock.h>
 
+#include "base/readings.h"
 #include "base/testing/status_matchers.h"
 #include "base/units.h"
 #include "cluster.h"
@@ -67,6 +68,31 @@ TEST_F(Health, APageStoreThatTheOthersCannotReachIsNamed) {
     for (NodeMachine* node : cluster.nodes()) simulation_.network().cut(store.name(), node->name());
     pass(10s);
     EXPECT_THAT(complaint(), HasSubstr(store.name() + " is up is not in touch"));
+  });
+}
+
+TEST_F(Health, APageStoreThatOnlyThePrimaryCannotReachIsNamed) {
+  run([&](Cluster& cluster) {
+    const NodeMachine& store = *cluster.nodes(NodeKind::storage).back();
+    for (NodeMachine* node : cluster.nodes(NodeKind::database))
+      simulation_.network().cut(store.name(), node->name());
+    pass(5s);
+    EXPECT_THAT(complaint(), HasSubstr(store.name() + " is up is not in touch with the primary"));
+  });
+}
+
+TEST_F(Health, ANodeThatHasJustStartedOnAnEmptyDiskIsNamedUntilItHasItsPages) {
+  run([&](Cluster& cluster) {
+    for (NodeMachine* node : cluster.nodes(NodeKind::storage)) {
+      const double pages = metric_of(*node->role(), "store_pages");
+      ASSERT_GT(pages, 0);
+      node->crash();
+      node->machine().disk().wipe();
+      node->start_if_down();
+      for (int look = 0; look < 20'000 && !complaint().empty(); ++look) pass(1ms);
+      ASSERT_EQ(complaint(), "");
+      EXPECT_GT(metric_of(*node->role(), "store_run_bytes"), 0) << node->name();
+    }
   });
 }
 
