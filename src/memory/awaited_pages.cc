@@ -1,5 +1,7 @@
 #include "memory/awaited_pages.h"
 
+#include "base/checksum.h"
+
 namespace spillway::memory {
 
 bool AwaitedPages::add(PageId id, const Announcement& announcement) {
@@ -19,7 +21,10 @@ bool AwaitedPages::keep_redo(const Operation& apply) {
     erase(apply.page);
     return false;
   }
-  write_operation(pages_.at(apply.page).redo, apply);
+  Awaited& awaited = pages_.at(apply.page);
+  const size_t bytes_before = awaited.redo.size();
+  write_operation(awaited.redo, apply);
+  awaited.checksum = crc32c(Bytes(awaited.redo).substr(bytes_before), awaited.checksum);
   redo_bytes_ += apply.encoded_size();
   return true;
 }
@@ -27,8 +32,10 @@ bool AwaitedPages::keep_redo(const Operation& apply) {
 std::optional<std::string> AwaitedPages::take(PageId id, page::Ticket ticket) {
   const auto found = pages_.find(id);
   if (found == pages_.end() || found->second.announcement.ticket != ticket) return std::nullopt;
-  redo_bytes_ -= found->second.redo.size();
-  return std::move(pages_.extract(found).mapped().redo);
+  Awaited awaited = std::move(pages_.extract(found).mapped());
+  redo_bytes_ -= awaited.redo.size();
+  if (crc32c(awaited.redo) != awaited.checksum) return std::nullopt;  // AP3.
+  return std::move(awaited.redo);
 }
 
 void AwaitedPages::erase(PageId id) {

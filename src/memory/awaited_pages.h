@@ -6,6 +6,7 @@
 // are kept until then, and the copy is brought up to date before anyone sees it.
 //   AP1. A page is taken only with the ticket under which it was last announced, and only once.
 //   AP2. The pages and their records are bounded (R7). A page that exceeds a bound is not awaited.
+//   AP3. Records that were damaged while they waited are not given out. Their page is then not taken.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -35,9 +36,12 @@ class AwaitedPages {
   size_t size() const { return pages_.size(); }
 
  private:
+  friend struct DamageToAwaitedPages;
+
   struct Awaited {
     Announcement announcement;
     std::string redo;
+    uint32_t checksum = 0;  // Of the redo.
   };
 
   absl::flat_hash_map<PageId, Awaited> pages_;

@@ -52,7 +52,7 @@ std::optional<Lsn> CheckedPage::version() const {
 bool CheckedPage::write_whole(std::string& out) {
   if (!is_intact(all_blocks)) return false;
   page_.seal();
-  update_checksums(1);
+  update_checksums(1 | blocks_of(page_.gap()));
   out.append(page_.bytes());
   return true;
 }
@@ -66,11 +66,10 @@ bool CheckedPage::write_image(std::string& out) const {
 bool CheckedPage::write_slice(page::KeySpan keys, std::string& out) {
   const Blocks skeleton = check_skeleton();
   if (skeleton == 0) return false;
-  const size_t first = page_.search(keys.lower).index;
-  size_t end = first;
-  while (end < page_.size() && keys.is_below_upper(page_.key(end))) ++end;
-  if (!is_intact(blocks_around(first, end) & ~skeleton)) return false;
-  return page_.write_slice_image(keys, out) || write_whole(out);
+  // B1: there is only this one search. Another, even for the same entries, would pass over other keys.
+  const Page::Indexes entries = page_.entries_in(keys);
+  if (!is_intact(blocks_around(entries.first, entries.end) & ~skeleton)) return false;
+  return page_.write_slice_image(keys, entries, out) || write_whole(out);
 }
 
 void CheckedPage::prefetch() const {

@@ -106,5 +106,107 @@ TEST(CheckedPage, AFlippedBitIsFoundOrHarmlessHoweverThePageIsChangedAfterwards)
   EXPECT_GT(slices_from_damaged_pages, 4000);
 }
 
+// A sound leaf, and every kind of request that a node may get for it.
+class LeafAndRequests {
+ public:
+  using KeyOf = std::string (*)(int);
+
+  // Its keys have the even numbers from 100 to 198.
+  explicit LeafAndRequests(KeyOf key_of) {
+    page::GroupBuilder group;
+    const std::string lower = key_of(100);
+    const std::string upper = key_of(200);
+    group.begin_format(PageId{9}, {.fences = {lower, upper}});
+    for (int number = 100; number < 200; number += 2) group.add_entry({key_of(number), value_of(number)});
+    format_ = group.finish();
+    CHECK_OK(page::apply(record_in(format_, Lsn{8}), *page_));
+    CHECK(sound_->format(record_in(format_, Lsn{8})));
+
+    for (const int number : {100, 131, 160, 198}) spans_.emplace_back(key_of(number), key_of(number) + '\0');
+    spans_.emplace_back(key_of(120), key_of(141));
+    spans_.emplace_back(key_of(50), key_of(131));  // As for a descending scan, it begins before the leaf.
+    spans_.emplace_back("", key_of(111));
+    spans_.emplace_back(key_of(185), "");
+    spans_.emplace_back(key_of(50), key_of(250));
+
+    const auto add_change = [&](auto edit) {
+      group.clear();
+      group.begin_change(*page_);
+      edit();
+      changes_.emplace_back(group.finish());
+    };
+    add_change([&] { group.insert(key_of(131), "new"); });
+    add_change([&] { group.insert(key_of(199), "last"); });
+    add_change([&] { group.erase(key_of(160), value_of(160)); });
+    add_change([&] { group.update(key_of(130), value_of(130), value_of(999)); });
+    add_change([&] { group.update(key_of(130), value_of(130), "shorter"); });
+  }
+
+  const CheckedPage& sound() const { return *sound_; }
+  Bytes gap() const { return page_->gap(); }
+
+  // For each request its answer, or nothing if the copy was rejected. Changes are judged by the slices after
+  // them.
+  std::vector<std::optional<std::string>> answers_of(const CheckedPage& copy) {
+    std::vector<std::optional<std::string>> answers;
+    const auto ask = [&](bool is_usable, size_t span_count) {
+      for (const auto& [lower, upper] : std::span(spans_).first(span_count)) {
+        std::string answer;
+        const bool is_given = is_usable && scratch_->write_slice({lower, upper}, answer);
+        answers.push_back(is_given ? std::optional(std::move(answer)) : std::nullopt);
+      }
+    };
+    *scratch_ = copy;
+    ask(true, spans_.size());
+    for (const std::string& change : changes_) {
+      *scratch_ = copy;
+      ask(scratch_->apply(record_in(change, page_->lsn())), spans_.size() - 1);
+    }
+    return answers;
+  }
+
+ private:
+  static std::string value_of(int number) { return fmt::format("the value of row {}", number); }
+  static page::Record record_in(Bytes group, Lsn start) { return *page::RecordReader(group, start).next(); }
+
+  std::string format_;
+  std::vector<std::pair<std::string, std::string>> spans_;
+  std::vector<std::string> changes_;
+  std::unique_ptr<page::Page> page_ = std::make_unique<page::Page>();
+  std::unique_ptr<CheckedPage> sound_ = std::make_unique<CheckedPage>();
+  std::unique_ptr<CheckedPage> scratch_ = std::make_unique<CheckedPage>();
+};
+
+TEST(CheckedPage, WhicheverByteIsDamagedEachRequestGetsTheRightAnswerOrNone) {
+  const LeafAndRequests::KeyOf kinds_of_key[] = {
+      // The slots alone tell these apart.
+      [](int number) { return std::string{'k', static_cast<char>(number)}; },
+      // All have the same head, as the keys of one merchant do, so every search reads them.
+      [](int number) { return fmt::format("merchant {} reference {:03}", number / 100, number); },
+      [](int number) { return fmt::format("{:03}{}", number, std::string(number % 7 * 10, '\0')); },
+  };
+  const auto damaged = std::make_unique<CheckedPage>();
+  for (const LeafAndRequests::KeyOf key_of : kinds_of_key) {
+    LeafAndRequests leaf(key_of);
+    const std::vector<std::optional<std::string>> right = leaf.answers_of(leaf.sound());
+    ASSERT_TRUE(std::ranges::all_of(right, &std::optional<std::string>::has_value));
+    // The middle of the gap is all alike, so a sample of it will do.
+    const size_t dull_from = 2 * KiB;
+    const size_t dull_until = leaf.gap().size() - 2 * KiB;
+    for (size_t byte = 0; byte < sizeof(CheckedPage);
+         byte += byte >= dull_from && byte < dull_until ? 61 : 1) {
+      *damaged = leaf.sound();
+      char& victim = reinterpret_cast<char*>(damaged.get())[byte];
+      // Mostly smaller, which sends a search too far, and else larger.
+      victim = static_cast<char>(victim != 0 && byte % 4 != 0 ? 0 : ~victim);
+      const std::vector<std::optional<std::string>> answers = leaf.answers_of(*damaged);
+      for (size_t request = 0; request < right.size(); ++request) {
+        ASSERT_TRUE(!answers[request] || answers[request] == right[request])
+            << "byte " << byte << ", request " << request << ", keys like " << key_of(100);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace spillway::memory

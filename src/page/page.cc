@@ -74,9 +74,23 @@ std::optional<Bytes> Page::find(Bytes key) const {
   return position.found ? std::optional(value(position.index)) : std::nullopt;
 }
 
+Page::Indexes Page::entries_in(KeySpan keys) const {
+  const size_t first = search(keys.lower).index;
+  size_t end = first;
+  while (end < size() && keys.is_below_upper(key(end))) ++end;
+  return {first, end};
+}
+
 uint32_t Page::compute_checksum() const { return crc32c(bytes().substr(sizeof header_.checksum)); }
 
-void Page::seal() { header_.checksum = compute_checksum(); }
+void Page::seal() {
+  // G6. A blank page has no layout.
+  const size_t gap_start = header_bytes + size() * slot_bytes;
+  const size_t gap_end =
+      kind() == Kind::blank ? page_bytes : std::min<size_t>(header_.heap_start, page_bytes);
+  if (gap_start < gap_end) std::memset(data() + gap_start, 0, gap_end - gap_start);
+  header_.checksum = compute_checksum();
+}
 
 bool Page::is_well_formed() const {
   const size_t fence_bytes = size_t{header_.lower_size} + header_.upper_size;

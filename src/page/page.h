@@ -8,6 +8,8 @@
 //   G4. After verify() or read_image() succeeds, no accessor reads outside the page.
 //   G5. A page that lacks a record of its log, since that did not apply, is quarantined until it is
 //       formatted anew. The mark travels with every copy, and expect() refuses such a page.
+//   G6. A sealed page holds nothing but what it has itself contained. Its gap is whatever had the memory
+//       before, which may be another page or a client's password, so seal() clears it.
 #pragma once
 
 #include <array>
@@ -113,6 +115,7 @@ class alignas(8) Page {
   bool is_recent(size_t index) const { return slots_[index].offset < header_.heap_start + page_bytes / 32; }
   Position search(Bytes key) const;
   std::optional<Bytes> find(Bytes key) const;
+  Indexes entries_in(KeySpan keys) const;
   // The entries whose keys search() would have to look at. It reads only the fences and the slots.
   Indexes candidates_for(Bytes key) const;
   // The header says where the fences are, so reading one and then the other would wait for memory twice.
@@ -129,7 +132,11 @@ class alignas(8) Page {
   // An image is the compact, checksummed form of a page or a slice. These append to `out`.
   void write_image(std::string& out) const;
   // Writes nothing and returns false unless this is a leaf that `keys` overlaps and makes smaller.
-  bool write_slice_image(KeySpan keys, std::string& out) const;
+  bool write_slice_image(KeySpan keys, std::string& out) const {
+    return write_slice_image(keys, entries_in(keys), out);
+  }
+  // For a caller who has entries_in(keys) already. It reads no other entries.
+  bool write_slice_image(KeySpan keys, Indexes entries, std::string& out) const;
   // Check the result with expect(). After an error the page is blank.
   Status read_image(Bytes image);
   // Which page an image claims to be. Nothing is checked.

@@ -24,16 +24,15 @@ void Page::write_image(std::string& out) const {
   write_image(fences(), 0, size(), header_.absent_bytes, is_slice(), out);
 }
 
-bool Page::write_slice_image(KeySpan keys, std::string& out) const {
+bool Page::write_slice_image(KeySpan keys, Indexes entries, std::string& out) const {
   const KeySpan cut = fences().intersection(keys);
   if (!is_leaf() || cut.is_empty() || cut == fences() ||
       std::max(cut.lower.size(), cut.upper.size()) > max_key_bytes) {
     return false;
   }
-  const size_t first = search(cut.lower).index;
-  size_t end = first;
+  const auto [first, end] = entries;
   size_t used_bytes = cut.lower.size() + cut.upper.size();
-  for (; end < size() && cut.is_below_upper(key(end)); ++end) used_bytes += footprint(entry(end));
+  for (size_t i = first; i < end; ++i) used_bytes += footprint(entry(i));
   if (used_bytes >= header_.used_bytes) return false;
   write_image(cut, first, end, header_.used_bytes - used_bytes + header_.absent_bytes, true, out);
   return true;

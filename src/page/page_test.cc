@@ -30,6 +30,20 @@ class PageTest : public testing::Test {
   Page page{};
 };
 
+TEST_F(PageTest, ASealedPageHoldsNothingOfWhatWasInItsMemoryBefore) {
+  std::string image;
+  page.write_image(image);
+  const auto sealed_over = [&](char filling, Bytes content) {
+    Page copy;
+    std::memset(copy.data(), filling, page_bytes);
+    copy.read_image(content).ignore();
+    copy.seal();
+    return std::string(copy.bytes());
+  };
+  EXPECT_TRUE(sealed_over('\x11', image) == sealed_over('\xee', image));
+  EXPECT_TRUE(sealed_over('\x11', "no image") == sealed_over('\xee', "no image"));
+}
+
 TEST_F(PageTest, AFreedPageKeepsNothingButItsVersion) {
   const Lsn before = page.lsn();
   redo.free(id);

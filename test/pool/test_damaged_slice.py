@@ -1,10 +1,4 @@
-"""One flipped bit in a memory node's copy of a leaf makes a query lose rows, with no error.
-
-The node vouches for a slice by checking only the blocks around the keys that it found by searching for
-the *requested* lower key (CheckedPage::write_slice). Page::write_slice_image then searches a second time,
-for the leaf's *lower fence*, through keys that nobody has checked. If that search passes a damaged key,
-it ends too far to the right. The node cuts an empty slice, gives it a fresh checksum, and the primary
-takes it for the truth. A descending scan asks for such a slice: its lower key lies before the leaf.
+"""A flipped bit in a memory node's copy of a leaf changes no answer, also of a descending scan, whose lower key lies before the leaf.
 
 The test stands in for bad RAM by writing to /proc/PID/mem, so it needs the right to trace the node. One damaged
 key in a leaf is enough; it damages ten for each merchant only so that some are sure to lie on a search path.
@@ -14,7 +8,6 @@ import re
 import pytest
 
 from harness import Cluster, eventually
-from harness.marks import known_bug
 
 MERCHANTS, ROWS = 1000, 100
 
@@ -35,7 +28,6 @@ def flip_one_bit_in_the_keys_of_rows_70_to_79(pid):
 
 
 @pytest.mark.parametrize("order", ["ASC", "DESC"])  # ASC is the control, and passes.
-@known_bug("pool 1", case="DESC")
 def test_a_damaged_copy_never_changes_an_answer(order):
     with Cluster(memory_nodes=1, remote_memory="64MiB", local_cache="1MiB", standbys=0) as cluster:
         cluster.sql("CREATE TABLE payment (merchant bigint, ref text, note text, PRIMARY KEY (merchant, ref))")

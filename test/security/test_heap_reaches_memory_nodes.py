@@ -1,9 +1,4 @@
-"""The primary sends stray bytes of its own heap to the memory nodes: passwords in clear, for one.
-
-A page from storage is unpacked into an uninitialised buffer, and Page::read_image leaves the page's free space as it was. When
-the page is evicted, all 16 KiB go to a memory node. So whoever has a memory node reads what the primary has lately freed.
-The same bytes make seeds of the whole cluster's simulation fail by chance, with "the seed does not replay exactly".
-"""
+"""The free space of a page that goes to a memory node holds nothing of the primary's heap, such as a password in clear."""
 import random
 import re
 from pathlib import Path
@@ -11,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster
-from harness.marks import known_bug
 
 ROWS = 6000  # Of 3 KB each. That is more than the memory node holds, so pages keep coming from storage.
 
@@ -28,7 +22,6 @@ def found_in_memory_of(pid, pattern):
 
 
 @pytest.mark.parametrize("remote_memory", ["256MiB", "8MiB"], ids=["control", "from_storage"])  # The first is the control: no page comes from storage.
-@known_bug("simulation 1", case="from_storage")
 def test_a_memory_node_holds_no_password(remote_memory):
     with Cluster(memory_nodes=1, standbys=0, local_cache="4MiB", remote_memory=remote_memory, database_workers=1) as cluster:
         cluster.sql("CREATE TABLE note (id int PRIMARY KEY, body text); CREATE USER till PASSWORD 'first'")
