@@ -92,6 +92,37 @@ TEST(Slices, AChangedSliceWhoseNodeHasDiedIsWidenedFromStorage) {
   });
 }
 
+TEST(Slices, StoragesLateAnswerToAWideningDoesNotFailALaterFetch) {
+  SimulatedPool::run({.memory_nodes = 1}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.pages().check(cold_page, 3));
+    ASSERT_OK(io::sleep_for(20ms));
+    rig.storage().pause();
+    ASSERT_OK(rig.pages().change(cold_page, 3));
+    ASSERT_TRUE(is_resident_slice(rig, 3));
+
+    // The node is late, so storage is asked too, for the version before the change. The node is first.
+    rig.storage().delay_answers(2s);
+    rig.machine(0).pause();
+    rig.pool().prefetch(cold_page, Need::whole());
+    ASSERT_OK(io::sleep_for(100ms));
+    ASSERT_EQ(rig.metric("raced_reads_total"), 1);
+    rig.machine(0).resume();
+    ASSERT_OK(rig.pages().check_whole(cold_page));
+    rig.storage().resume();
+    ASSERT_OK(io::sleep_for(500ms));
+
+    // The page leaves, and is wanted from storage again before that answer has come.
+    for (uint64_t first = 100; first < 400; first += 30) {
+      for (uint64_t count = 0; count < 150; ++count)
+        ASSERT_OK(rig.pages().check_whole(PageId{first + count % 30}));
+    }
+    ASSERT_FALSE(rig.pool().try_shared(cold_page, Need::whole()));
+    ASSERT_EQ(rig.statistics().storage_reads, 0);
+    rig.kill_node(0);
+    EXPECT_OK(rig.pages().check_whole(cold_page));
+  });
+}
+
 TEST(Slices, APageThatIsCreatedWhileItsSliceIsOnTheWayCanStillBeRead) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
     rig.pool().prefetch(cold_page, Need::key("b"));

@@ -1,10 +1,8 @@
-"""A read of sound data fails with XX001 (data corrupted) when a memory node hiccups and storage is slow.
+"""Sound data is not reported as corrupt when a memory node hiccups and storage is slow.
 
-A changed slice is widened while its memory node is late, so storage is asked too, for the slice's *oldest*
-version, since the newest is not durable yet. The memory node wins. The page is evicted at its newest
-version and missed again. Then the first answer from storage arrives. It is rightly rejected, but
-Loader::read_from_storage looks only at whether the *newest* acceptable version has changed. It has not,
-so the second fetch is ended with "its copy at ... is not the one that the pool knows".
+A changed slice is widened while its memory node is late, so storage is asked too, for the slice's oldest
+version. The memory node wins. The page is evicted at its newest version and missed again. Then the first
+answer from storage arrives, and its rejection must not end the second fetch.
 
 Under load this happens by itself. Here the stores are made very slow, only to fix the order of events.
 """
@@ -19,7 +17,6 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster
-from harness.marks import known_bug
 
 STORES = ["storage-0", "storage-1", "storage-2"]
 
@@ -41,7 +38,6 @@ def stores_that_send_a_page_a_second(cluster):
 
 
 @pytest.mark.parametrize("changes_the_slices", [False, True], ids=["control", "changed"])
-@known_bug("pool 4", case="changed", strict=False)
 def test_a_late_answer_from_storage_is_no_corruption(changes_the_slices):
     wallets = range(1000, 9000, 1000)  # In eight leaves, whose answers from storage will come a second apart.
     with Cluster(memory_nodes=1, local_cache="1MiB", standbys=0) as cluster, ThreadPoolExecutor(20) as threads:

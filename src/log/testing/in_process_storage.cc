@@ -84,7 +84,7 @@ Status InProcessStorage::read(PageId id, Lsn version, page::Page& out, page::Rea
   if (read_time_ > io::Duration::zero()) RETURN_IF_ERROR(io::sleep_for(read_time_));
   CHECK(version < tail_->durable());
   io::yield();  // As a real read would, so that other tasks get in between.
-  const std::lock_guard guard(latch_);
+  std::unique_lock lock(latch_);
   const auto found = pages_.find(id);
   if (found == pages_.end()) return error(Code::not_found, "page {} was never written", id);
   if (found->second.lsn() > version) {
@@ -92,6 +92,8 @@ Status InProcessStorage::read(PageId id, Lsn version, page::Page& out, page::Rea
   }
   pages_read_.add();
   out = found->second;
+  lock.unlock();
+  if (answer_delay_ > io::Duration::zero()) RETURN_IF_ERROR(io::sleep_for(answer_delay_));
   out.seal();
   return out.verify(id, version);
 }

@@ -34,6 +34,9 @@ class InProcessStorage : public page::PageSource {
   // Each batch waits so long between being read and being sent, so that redo overtakes it.
   void delay_transfers(io::Duration delay) { transfer_delay_ = delay; }
 
+  // The primary gets each page so long after it has been read.
+  void delay_answers(io::Duration delay) { answer_delay_ = delay; }
+
   // For the primary and for memory nodes together.
   uint64_t pages_read() const { return pages_read_.value(); }
 
@@ -61,6 +64,7 @@ class InProcessStorage : public page::PageSource {
   Counter pages_read_;
   io::Duration read_time_{0};
   io::Duration transfer_delay_{0};
+  io::Duration answer_delay_{0};
   std::unique_ptr<io::TaskGroup> follower_;
   std::unique_ptr<page::PageSender> sender_;
   std::unique_ptr<io::ChannelServer> server_;

@@ -24,6 +24,8 @@ inline bool satisfies(const Entry& entry, const Need& need) {
 struct VersionRange {
   Lsn oldest;
   Lsn newest;
+
+  bool operator==(const VersionRange&) const = default;
 };
 
 // Of a copy that would complete the page.

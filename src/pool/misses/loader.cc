@@ -211,8 +211,10 @@ void Loader::read_from_storage(PageId id) {
     const Status status = read_and_install(id, versions, purpose);
     if (status.ok()) return;
     lock.lock();
-    const bool has_changed =
-        satisfies(entry, Need::whole()) || acceptable_versions(entry).newest != versions.newest;
+    // A failure says nothing about a later fetch that wants other versions. Example: a slice is widened
+    // from version 5 or later; a memory node is first; the page leaves at 7, and is missed again. Our copy at
+    // 5 is then rightly rejected, although nothing is damaged.
+    const bool has_changed = satisfies(entry, Need::whole()) || acceptable_versions(entry) != versions;
     if (entry.residence.is_storage_asked() && !has_changed) return end_fetch(id, entry, explain(id, status));
   }
 }
