@@ -58,7 +58,8 @@ class Disk {
   virtual ~Disk() = default;
 
   virtual Result<std::unique_ptr<File>> open(const std::string& path, OpenOptions options) = 0;
-  // A buffered file without a name, which vanishes when closed or in a crash.
+  // A buffered file without a name, which vanishes when closed or in a crash. Nothing checks its content:
+  // see io/scratch_file.h.
   virtual Result<std::unique_ptr<File>> open_temporary(const std::string& directory) = 0;
 
   // Replaces `to` atomically.

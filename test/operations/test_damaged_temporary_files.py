@@ -1,5 +1,5 @@
-"""The primary's temporary files have no checksums, and the groups in the file of history are not checked against theirs. One flipped
-bit there gives a wrong answer, is committed, or kills the primary. An error would be right. The controls damage nothing."""
+"""Damage to the primary's temporary files may fail a statement. It must not give a wrong answer, be committed, or kill the primary.
+The controls damage nothing."""
 import contextlib
 import os
 import threading
@@ -10,7 +10,6 @@ import psycopg
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 from harness.rig import Rig
 
 NODE = 11
@@ -66,7 +65,6 @@ def tolerating_an_error(flips):
 
 
 @both
-@known_bug("disks 2", case="flipped")
 def test_a_sort_commits_no_damage(rig, flips):
     rig.sql(NODE, "CREATE TABLE orders (id int PRIMARY KEY, v text)")
     rig.sql(NODE, "CREATE TABLE paid (id int PRIMARY KEY, v text)")
@@ -89,7 +87,6 @@ def test_a_sort_commits_no_damage(rig, flips):
 
 
 @both
-@known_bug("disks 2", case="flipped")
 def test_an_old_snapshot_shows_no_damage(rig, flips):
     rig.sql(NODE, "CREATE TABLE t (id int PRIMARY KEY, v text)")
     rig.sql(NODE, "INSERT INTO t VALUES (1, 'balance 4000'), (2, '')")
@@ -104,7 +101,6 @@ def test_an_old_snapshot_shows_no_damage(rig, flips):
 
 
 @both
-@known_bug("disks 2", case="flipped")
 def test_damaged_history_does_not_kill_the_primary(rig, flips):
     rig.sql(NODE, "CREATE TABLE t (id text PRIMARY KEY, v int)")
     rig.sql(NODE, "INSERT INTO t VALUES ('account 5', 0)")
@@ -122,7 +118,6 @@ def test_damaged_history_does_not_kill_the_primary(rig, flips):
 
 
 @both
-@known_bug("disks 2", case="flipped")
 def test_an_index_is_not_built_from_damage(rig, flips):
     rig.sql(NODE, "CREATE TABLE t (id int PRIMARY KEY, v text)")
     rig.sql(NODE, "INSERT INTO t VALUES (0, 'z pays 4000')")  # It is spilled first, and read back last.
@@ -145,7 +140,6 @@ def test_an_index_is_not_built_from_damage(rig, flips):
     assert rig.sql(NODE, "SELECT id FROM t WHERE v = 'z pays 4000'") == [(0,)], rig.run("verify", check=False).stdout
 
 
-@known_bug("disks 2")
 def test_zeros_in_a_sort_do_not_kill_the_primary(rig):
     rig.sql(NODE, "CREATE TABLE t (id int PRIMARY KEY, v text)")
     rig.sql(NODE, "INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 100000) g")

@@ -56,25 +56,27 @@ void TemporarySpace::give_back(const User& user, uint64_t bytes) {
 }
 
 TemporaryFile::TemporaryFile(TemporarySpace& space, User user)
-    : space_(space), user_(std::move(user)), file_(or_fail(space.disk_.open_temporary(space.directory_))) {}
+    : space_(space),
+      user_(std::move(user)),
+      file_(std::in_place, or_fail(space.disk_.open_temporary(space.directory_))) {}
 
 TemporaryFile::~TemporaryFile() {
   file_.reset();
   if (taken_bytes_ > 0) space_.give_back(user_, taken_bytes_);
 }
 
-void TemporaryFile::write(uint64_t offset, Bytes bytes) {
+void TemporaryFile::append(Bytes bytes) {
   constexpr uint64_t step_bytes = 1 * MiB;
   const ChargedTo nobody(nullptr);  // A simulated disk keeps the file on the heap.
-  if (const uint64_t end = round_up(offset + bytes.size(), step_bytes); end > taken_bytes_) {
+  const uint64_t disk_bytes = io::ScratchFile::disk_bytes_for(file_->size() + bytes.size());
+  if (const uint64_t end = round_up(disk_bytes, step_bytes); end > taken_bytes_) {
     space_.take(user_, taken_bytes_, end - taken_bytes_);
     taken_bytes_ = end;
   }
-  or_fail(file_->write(offset, bytes));
+  or_fail(file_->append(bytes));
 }
 
 void TemporaryFile::read(uint64_t offset, std::span<char> buffer) const {
-  const auto refusal = MemoryRefusal::forbidden();
   or_fail(file_->read(offset, buffer));
 }
 

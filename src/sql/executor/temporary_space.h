@@ -8,11 +8,11 @@
 
 #include <cstdint>
 #include <map>
-#include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
-#include "io/disk.h"
+#include "io/scratch_file.h"
 #include "sql/settings/user.h"
 
 namespace spillway::sql {
@@ -48,13 +48,14 @@ class TemporaryFile {
   TemporaryFile& operator=(const TemporaryFile&) = delete;
   ~TemporaryFile();
 
-  void write(uint64_t offset, Bytes bytes);
+  void append(Bytes bytes);
+  // Fails with XX001 if the bytes have been damaged.
   void read(uint64_t offset, std::span<char> buffer) const;
 
  private:
   TemporarySpace& space_;
   const User user_;
-  std::unique_ptr<io::File> file_;
+  std::optional<io::ScratchFile> file_;
   uint64_t taken_bytes_ = 0;
 };
 

@@ -147,13 +147,18 @@ TEST(Workspace, ASortGetsOnlyItsShareOfTheTemporaryFilesAndGivesItBack) {
       options);
 }
 
+std::string a_megabyte_of_disk() {
+  std::string bytes(MiB / io::ScratchFile::block_bytes * io::ScratchFile::content_bytes, 'x');
+  return bytes;
+}
+
 TEST(TemporarySpace, AUserGetsHalfOfWhatOthersLeaveAndAllTogetherHalfOfTheDisk) {
   with_engine([](TestEngine& engine) {
     io::Disk& disk = engine.environment().disk();
     const auto megabytes_until_refused = [](TemporaryFile& file) {
       for (uint64_t count = 0;; ++count) {
         try {
-          file.write(count * MiB, "x");
+          file.append(a_megabyte_of_disk());
         } catch (const SqlError& error) {
           EXPECT_EQ(error.state, sqlstate::configuration_limit_exceeded);
           return count;
@@ -170,7 +175,9 @@ TEST(TemporarySpace, AUserGetsHalfOfWhatOthersLeaveAndAllTogetherHalfOfTheDisk) 
 
     TemporarySpace unlimited(disk, "/tmp", UINT64_MAX);
     TemporaryFile file(unlimited, {"spillway", Access::administrator});
-    EXPECT_THROW(file.write(*disk.free_bytes("/tmp") / 2, "x"), SqlError);
+    dynamic_cast<io::SimulatedDisk&>(disk).set_capacity(dynamic_cast<io::SimulatedDisk&>(disk).used_bytes() +
+                                                        8 * MiB);
+    EXPECT_THROW(file.append(std::string(*disk.free_bytes("/tmp") / 2, 'x')), SqlError);
   });
 }
 
@@ -184,7 +191,7 @@ TEST(TemporarySpace, ReadersTakeNothingFromAWriterOnASmallDisk) {
       uint64_t count = 0;
       try {
         for (;; ++count) {
-          file.write(count * MiB, "x");
+          file.append(a_megabyte_of_disk());
           disk.set_capacity(capacity -= MiB);  // It does not count files without a name.
         }
       } catch (const SqlError& error) {

@@ -10,19 +10,21 @@ Result<uint64_t> CacheFile::append(Bytes bytes) {
   if (space_.used_bytes_ + bytes.size() > free_bytes / 7) {
     return error(Code::disk_full, "the caches of old rows have their share of the disk");
   }
-  if (file_ == nullptr) {
-    ASSIGN_OR_RETURN(file_, space_.disk_.open_temporary(space_.directory_));
+  if (!file_) {
+    ASSIGN_OR_RETURN(std::unique_ptr<io::File> file, space_.disk_.open_temporary(space_.directory_));
+    file_.emplace(std::move(file));
   }
-  const uint64_t offset = std::exchange(size_, size_ + bytes.size());
+  const uint64_t offset = file_->size();
+  taken_bytes_ += bytes.size();
   space_.used_bytes_ += bytes.size();
-  RETURN_IF_ERROR(file_->write(offset, bytes));
+  RETURN_IF_ERROR(file_->append(bytes));
   return offset;
 }
 
 void CacheFile::clear() {
-  if (file_ == nullptr) return;
+  if (!file_) return;
   file_.reset();
-  space_.used_bytes_ -= std::exchange(size_, 0);
+  space_.used_bytes_ -= std::exchange(taken_bytes_, 0);
 }
 
 }  // namespace spillway::txn

@@ -4,10 +4,10 @@
 #pragma once
 
 #include <atomic>
-#include <memory>
+#include <optional>
 #include <string>
 
-#include "io/disk.h"
+#include "io/scratch_file.h"
 
 namespace spillway::txn {
 
@@ -37,8 +37,8 @@ class CacheFile {
 
  private:
   CacheSpace& space_;
-  std::unique_ptr<io::File> file_;
-  uint64_t size_ = 0;
+  std::optional<io::ScratchFile> file_;
+  uint64_t taken_bytes_ = 0;
 };
 
 }  // namespace spillway::txn

@@ -54,12 +54,12 @@ void SpilledHistory::restart_at(Lsn position) {
   if (file_ != nullptr) replace_file(nullptr);
 }
 
-std::shared_ptr<io::File> SpilledHistory::current_file() const {
+std::shared_ptr<io::ScratchFile> SpilledHistory::current_file() const {
   const std::lock_guard guard(file_latch_);
   return file_;
 }
 
-void SpilledHistory::replace_file(std::shared_ptr<io::File> file) {
+void SpilledHistory::replace_file(std::shared_ptr<io::ScratchFile> file) {
   const std::lock_guard guard(file_latch_);
   file_.swap(file);
 }
@@ -67,16 +67,16 @@ void SpilledHistory::replace_file(std::shared_ptr<io::File> file) {
 Status SpilledHistory::save_until(Lsn position) {
   if (file_ == nullptr) {
     ASSIGN_OR_RETURN(std::unique_ptr<io::File> file, environment_.disk().open_temporary(directory_));
-    replace_file(std::move(file));
+    replace_file(std::make_shared<io::ScratchFile>(std::move(file), limit_bytes_));
   }
   std::string buffer;
   for (Lsn from = end_; from < position; from = end_) {
-    buffer.resize(std::min({position - from, write_bytes, limit_bytes_ - offset_of(from)}));
+    buffer.resize(std::min({position - from, write_bytes, limit_bytes_}));
     if (!tail_.read(from, buffer)) return error(Code::overloaded, "the log moved on too fast");
     const Lsn to = from + buffer.size();
     RETURN_IF_ERROR(check_room_until(to));
     if (to - begin_.load() > limit_bytes_) begin_ = Lsn{raw(to) - limit_bytes_};
-    RETURN_IF_ERROR(file_->write(offset_of(from), buffer));
+    RETURN_IF_ERROR(file_->append(buffer));
     end_ = to;
   }
   return {};
@@ -95,10 +95,10 @@ Status SpilledHistory::read(Lsn from, std::span<char> out) {
     const Lsn saved_end = end_;
     Status status;
     size_t size = 0;
-    const std::shared_ptr<io::File> file = current_file();
+    const std::shared_ptr<io::ScratchFile> file = current_file();
     if (file != nullptr && from >= begin_.load() && from < saved_end) {
-      size = std::min({uint64_t{out.size()}, saved_end - from, limit_bytes_ - offset_of(from)});
-      status = file->read(offset_of(from), out.first(size));
+      size = std::min<uint64_t>(out.size(), saved_end - from);
+      status = file->read(raw(from) - raw(origin_.load()), out.first(size));
     }
     if (size == 0 || from < begin_.load()) {
       too_old_.add();

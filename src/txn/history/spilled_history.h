@@ -15,6 +15,7 @@
 #include "base/metrics.h"
 #include "btree/access/history.h"
 #include "io/environment.h"
+#include "io/scratch_file.h"
 #include "io/tasks/sync.h"
 #include "log/tail.h"
 #include "txn/history/snapshots.h"
@@ -44,11 +45,10 @@ class SpilledHistory final : public btree::History {
  private:
   void save_what_is_needed();
   void restart_at(Lsn position);
-  std::shared_ptr<io::File> current_file() const;
-  void replace_file(std::shared_ptr<io::File> file);
+  std::shared_ptr<io::ScratchFile> current_file() const;
+  void replace_file(std::shared_ptr<io::ScratchFile> file);
   Status save_until(Lsn position);
   Status check_room_until(Lsn position) const;
-  uint64_t offset_of(Lsn lsn) const { return (lsn - origin_.load()) % limit_bytes_; }
 
   io::Environment& environment_;
   const log::Tail& tail_;
@@ -59,7 +59,7 @@ class SpilledHistory final : public btree::History {
   io::Mutex saving_;
   bool failing_ = false;
   mutable Latch file_latch_;
-  std::shared_ptr<io::File> file_;  // Whoever changes it holds both.
+  std::shared_ptr<io::ScratchFile> file_;  // Whoever changes it holds both.
   // The file holds [begin_, end_). begin_ rises before bytes are lost, and readers check it last.
   std::atomic<Lsn> origin_;
   std::atomic<Lsn> begin_;

@@ -40,7 +40,7 @@ SpillFile::Extent SpillFile::finish_run() {
 
 void SpillFile::flush() {
   if (buffer_.empty()) return;
-  file_.write(run_.end, buffer_);
+  file_.append(buffer_);
   run_.end += buffer_.size();
   buffer_.clear();
 }

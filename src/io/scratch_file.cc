@@ -1,0 +1,102 @@
+#include "io/scratch_file.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/memory_account.h"
+#include "io/tasks/clock.h"
+
+namespace spillway::io {
+namespace {
+
+constexpr uint64_t most_blocks_at_once = 32;
+
+}  // namespace
+
+ScratchFile::ScratchFile(std::unique_ptr<File> file, uint64_t ring_bytes)
+    : file_(std::move(file)),
+      ring_blocks_(ring_bytes / content_bytes + 2),  // SF3: both ends may lie within blocks.
+      birth_(now().time_since_epoch().count()) {}
+
+uint64_t ScratchFile::size() const {
+  const std::lock_guard guard(latch_);
+  return full_blocks_ * content_bytes + last_block_.size();
+}
+
+uint64_t ScratchFile::longest_run_from(uint64_t block) const {
+  return std::min(most_blocks_at_once, ring_blocks_ - block % ring_blocks_);
+}
+
+uint32_t ScratchFile::checksum_of(uint64_t block, Bytes content) const {
+  return crc32c(content, crc32c(bytes_of(block), crc32c(bytes_of(birth_))));
+}
+
+Status ScratchFile::append(Bytes bytes) {
+  const auto refusal = MemoryRefusal::forbidden();
+  std::string blocks;
+  while (const uint64_t count =
+             std::min((last_block_.size() + bytes.size()) / content_bytes, longest_run_from(full_blocks_))) {
+    blocks.reserve(count * block_bytes);
+    blocks = last_block_;
+    for (uint64_t index = 0; index < count; ++index) {
+      const Bytes more = bytes.substr(0, index * block_bytes + content_bytes - blocks.size());
+      bytes.remove_prefix(more.size());
+      blocks.append(more);
+      Encoder(blocks).put(checksum_of(full_blocks_ + index, Bytes(blocks).substr(index * block_bytes)));
+    }
+    RETURN_IF_ERROR(file_->write(offset_of(full_blocks_), blocks));
+    const std::lock_guard guard(latch_);
+    full_blocks_ += count;
+    last_block_.clear();
+  }
+  const std::lock_guard guard(latch_);
+  last_block_.reserve(content_bytes);
+  last_block_.append(bytes);
+  return {};
+}
+
+Status ScratchFile::read(uint64_t position, std::span<char> out) const {
+  {
+    const std::lock_guard guard(latch_);
+    const uint64_t written = full_blocks_ * content_bytes;
+    const uint64_t end = written + last_block_.size();
+    if (position > end || out.size() > end - position) {
+      return error(Code::corrupt, "a temporary file ends before what was to be read from it");
+    }
+    if (const uint64_t from = std::max(position, written); position + out.size() > from) {
+      copy_bytes(&out[from - position],
+                 Bytes(last_block_).substr(from - written, position + out.size() - from));
+      out = out.first(from - position);
+    }
+  }
+  return read_from_disk(position, out);
+}
+
+Status ScratchFile::read_from_disk(uint64_t position, std::span<char> out) const {
+  const auto refusal = MemoryRefusal::forbidden();
+  std::string blocks;
+  while (!out.empty()) {
+    const uint64_t first = position / content_bytes;
+    const uint64_t last = (position + out.size() - 1) / content_bytes;
+    const uint64_t count = std::min(last - first + 1, longest_run_from(first));
+    blocks.resize(count * block_bytes);
+    RETURN_IF_ERROR(file_->read(offset_of(first), blocks));
+    for (uint64_t index = 0; index < count; ++index) {
+      const Bytes content = Bytes(blocks).substr(index * block_bytes, content_bytes);
+      if (load<uint32_t>(&blocks[index * block_bytes + content_bytes]) !=
+          checksum_of(first + index, content)) {
+        return error(Code::corrupt,
+                     "a temporary file did not read back as it was written: its disk is faulty");
+      }
+      const Bytes wanted = content.substr(position % content_bytes, out.size());
+      copy_bytes(out.data(), wanted);
+      position += wanted.size();
+      out = out.subspan(wanted.size());
+    }
+  }
+  return {};
+}
+
+}  // namespace spillway::io
