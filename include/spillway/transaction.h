@@ -197,6 +197,7 @@ class Transaction {
   Status lock_tree(TreeId tree, LockMode mode, LockWait wait = LockWait::wait);
   // The same, for a tree whose writers also write those that are about to be dropped or truncated. That has
   // to wait until any large commit to them has been finished, and this call waits for it without the lock.
+  // Only if new ones keep coming does it keep the lock in the end.
   Status lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped);
   // Locks a key whether or not it exists, so it also serves as a lock on a name.
   Status lock_key(TreeId tree, Bytes key, LockWait wait = LockWait::wait);

@@ -7,6 +7,10 @@
 namespace spillway::txn {
 namespace {
 
+// Bans do not keep out batches that are quick, or that each come over a new connection. Then payments have
+// to wait for one fold, or the statement would never end (R11).
+constexpr int most_interludes_for_folds = 3;
+
 TreeMode tree_mode_for(LockMode mode) {
   switch (mode) {
     case LockMode::shared:
@@ -141,17 +145,23 @@ Status Session::lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<
     const Tree* const found = context_.find_tree(id);
     return found != nullptr && !found->is_settled();
   };
-  Engine& engine = context_.engine();
-  while (true) {
-    const LockMark unlocked = LockManager::mark(context_.locker());
-    RETURN_IF_ERROR(lock_tree(tree, mode, LockWait::wait));
-    if (std::ranges::none_of(dropped, is_being_folded)) return {};
-    engine.locks().release_since(context_.locker(), unlocked);
+  const auto await_folds = [&]() -> Status {
     for (const TreeId id : dropped) {
-      if (is_being_folded(id))
-        RETURN_IF_ERROR(engine.folder().await(*context_.find_tree(id), context_.interrupt()));
+      if (!is_being_folded(id)) continue;
+      RETURN_IF_ERROR(context_.engine().folder().await(*context_.find_tree(id), context_.interrupt()));
     }
-  }
+    return {};
+  };
+  int interludes = 0;
+  const auto should_step_back = [&] {
+    return std::ranges::any_of(dropped, is_being_folded) && ++interludes <= most_interludes_for_folds;
+  };
+  const Interlude interlude{should_step_back, await_folds};
+
+  RETURN_IF_ERROR(context_.enter());
+  if (mode >= LockMode::sole_writer) context_.note_lock();
+  RETURN_IF_ERROR(context_.use_tree(tree, tree_mode_for(mode), LockWait::wait, &interlude).status());
+  return await_folds();
 }
 
 Status Session::make_room(TreeId tree, Bytes key, size_t value_bytes) {

@@ -1,8 +1,7 @@
-"""DROP INDEX, TRUNCATE and DROP TABLE never end while a few clients update the table in batches.
+"""DROP INDEX, TRUNCATE and DROP TABLE end although a few clients keep updating the table in batches.
 
-They wait in line for the table's lock, and get it just as the batch before them commits. Since that commit is still being
-folded in, Session::lock_tree_before_dropping gives the lock up, and with it its place in the line. The next batch gets in,
-and so it goes on for as long as the batches do. ADD COLUMN is the control: it needs the same lock, and has it after a batch or two.
+They get the table's lock just as the batch before them commits, and step back while that commit is folded in.
+ADD COLUMN is the control: it needs the same lock, and waits for no fold.
 """
 import threading
 import time
@@ -11,7 +10,6 @@ import psycopg
 import pytest
 
 from harness import Cluster, eventually
-from harness.marks import known_bug
 
 CLIENTS = 4
 ROWS = 4000  # For each client. More than half of the cache, so each commit is a large one.
@@ -20,9 +18,6 @@ FAIR_BATCHES = 60  # And at least 10 s. PostgreSQL would let no client begin ano
 
 @pytest.mark.parametrize("change", ["ALTER TABLE item ADD COLUMN note text", "DROP INDEX by_version", "TRUNCATE item", "DROP TABLE item"],
                          ids=["control", "drop_index", "truncate", "drop_table"])
-@known_bug("simulation 2", case="drop_index", strict=False)
-@known_bug("simulation 2", case="truncate", strict=False)
-@known_bug("simulation 2", case="drop_table", strict=False)
 def test_a_change_without_work_on_the_rows_gets_its_turn(change):
     with Cluster(local_cache="4MiB", standbys=0) as cluster, cluster.connect() as migration:
         migration.execute("CREATE TABLE item (id int PRIMARY KEY, version int, body text); CREATE INDEX by_version ON item (version)")

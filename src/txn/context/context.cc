@@ -67,11 +67,11 @@ Tree* Context::look_up_tree(TreeId id) {
   return tree == nullptr ? nullptr : trees_.emplace(id, std::move(tree)).first->second.get();
 }
 
-Result<Tree*> Context::use_tree(TreeId id, TreeMode mode, LockWait wait) {
+Result<Tree*> Context::use_tree(TreeId id, TreeMode mode, LockWait wait, const Interlude* interlude) {
   Tree* tree = find_tree(id);
   if (tree == nullptr) return no_such_tree(id);
   const LockMark before = LockManager::mark(*locker_);
-  RETURN_IF_ERROR(engine_.locks().lock_tree(*locker_, tree->lock(), mode, wait, interrupt_));
+  RETURN_IF_ERROR(engine_.locks().lock_tree(*locker_, tree->lock(), mode, wait, interrupt_, interlude));
   const Draft* draft = writes_.draft_of(*tree);
   if (draft != nullptr ? draft->kind == Draft::Kind::drop : !tree->exists()) [[unlikely]] {
     engine_.locks().release_since(*locker_, before);

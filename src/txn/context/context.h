@@ -56,7 +56,8 @@ class Context {
   // ---- Trees
 
   // Locks the tree and checks that it exists. The pointer lasts until the transaction ends.
-  Result<Tree*> use_tree(TreeId id, TreeMode mode, LockWait wait = LockWait::wait);
+  Result<Tree*> use_tree(TreeId id, TreeMode mode, LockWait wait = LockWait::wait,
+                         const Interlude* interlude = nullptr);
   Result<Tree*> use_new_tree();
   // Without a lock. Null if it is unknown.
   Tree* find_tree(TreeId id) {

@@ -34,8 +34,9 @@ class LockManager {
   // Release its locks before giving it back.
   LockerLoan new_locker();
 
-  Status lock_tree(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait, const Interrupt& interrupt) {
-    return trees_.acquire(locker, lock, mode, wait, interrupt);
+  Status lock_tree(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait, const Interrupt& interrupt,
+                   const Interlude* interlude = nullptr) {
+    return trees_.acquire(locker, lock, mode, wait, interrupt, interlude);
   }
 
   RowName name_of(TreeId tree, Bytes key) const { return rows_.name_of(tree, key); }

@@ -339,6 +339,29 @@ TEST_F(LocksWithABan, ItIsLiftedWhenAPaymentWaitsForWhoeverItKeepsOut) {
   });
 }
 
+TEST_F(Locks, ARequestThatStepsBackLetsPaymentsInButNotTheBatchesThatItHasBanned) {
+  run([&](io::TaskGroup& others) {
+    Traffic batches(table_, others, 4, TreeMode::write, 700ms);
+    Traffic payments(table_, others, 4, TreeMode::write, 3ms);
+    ASSERT_OK(io::sleep_for(1s));
+    int interludes = 0;
+    const auto is_needed = [&] { return ++interludes == 1; };
+    io::Instant interlude_end;
+    const auto wait = [&] {
+      interlude_end = io::after(10s);
+      return io::sleep_until(interlude_end);
+    };
+    const Interlude interlude{is_needed, wait};
+    EXPECT_OK(table_.locks.lock_tree(*alice_.locker, table_.lock, TreeMode::exclusive, LockWait::wait,
+                                     alice_.interrupt, &interlude));
+    EXPECT_LT(io::now() - interlude_end, 10ms);
+    alice_.release();
+    batches.is_over = payments.is_over = true;
+    others.join();
+    EXPECT_LT(payments.longest_wait, 100ms);
+  });
+}
+
 TEST_F(Locks, OneTransactionAtATimeAltersATreeWhileOthersWrite) {
   run([&](io::TaskGroup&) {
     ASSERT_OK(carol_.lock_row(1));

@@ -99,6 +99,23 @@ class TreeLocks::StrongRequest {
     return false;
   }
 
+  // After try_take() has succeeded.
+  Status step_back_for(const Interlude& interlude) {
+    {
+      const std::lock_guard guard(locks_.latch_);
+      {
+        const std::lock_guard own(locker_.latch);
+        CHECK(locker_.trees.back().lock == &lock_);
+        locker_.trees.pop_back();
+      }
+      open();
+    }
+    const io::Instant start = io::now();
+    Status status = interlude.wait();
+    if (bans_end_ != io::no_deadline) bans_end_ += io::now() - start;
+    return status;
+  }
+
   const io::Deadline& next_look() const { return next_look_; }
 
   void list_blockers(std::vector<Locker*>& blockers) {
@@ -213,7 +230,7 @@ class TreeLocks::StrongRequest {
 };
 
 Status TreeLocks::acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait,
-                          const Interrupt& interrupt) {
+                          const Interrupt& interrupt, const Interlude* interlude) {
   if (held(locker, lock) >= mode) return {};
   if (!is_strong(mode)) {
     const std::lock_guard guard(locker.latch);
@@ -227,11 +244,16 @@ Status TreeLocks::acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWai
   if (!is_strong(mode)) return wait_to_enter(locker, lock, mode, wait, interrupt);
 
   StrongRequest request(*this, locker, lock, mode);
-  if (request.try_take()) return {};
-  if (wait == LockWait::no_wait) return unavailable();
-  return waits_.wait(
-      locker, interrupt, [&] { return request.try_take(); },
-      [&](std::vector<Locker*>& blockers) { request.list_blockers(blockers); }, request.next_look());
+  while (true) {
+    if (!request.try_take()) {
+      if (wait == LockWait::no_wait) return unavailable();
+      RETURN_IF_ERROR(waits_.wait(
+          locker, interrupt, [&] { return request.try_take(); },
+          [&](std::vector<Locker*>& blockers) { request.list_blockers(blockers); }, request.next_look()));
+    }
+    if (interlude == nullptr || !interlude->is_needed()) return {};
+    RETURN_IF_ERROR(request.step_back_for(*interlude));
+  }
 }
 
 Status TreeLocks::wait_to_enter(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait,

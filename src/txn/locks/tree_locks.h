@@ -13,6 +13,8 @@
 //   TL5. A weak request that has to wait costs the same however many others wait.
 //   TL6. Nor do thousands of waiters each search through all lockers, or through all the strong requests
 //        ahead of them, as when every instance of an application runs the same migration at its start.
+//   TL7. A strong request that has been granted may step back, to wait for something with the tree open. It
+//        keeps its place and its bans. Otherwise the next batch would get in, and be waited for in its turn.
 #pragma once
 
 #include <atomic>
@@ -63,6 +65,12 @@ class TreeLock {
   io::IntrusiveList<Waiter> waiters_;
 };
 
+// What a strong request would rather wait for without its lock (TL7).
+struct Interlude {
+  absl::FunctionRef<bool()> is_needed;  // Asked with the lock, each time that it is granted.
+  absl::FunctionRef<Status()> wait;
+};
+
 class TreeLocks {
  public:
   TreeLocks(LockWaits& waits, SlotPool<Locker>& lockers) : waits_(waits), lockers_(lockers) {}
@@ -74,7 +82,8 @@ class TreeLocks {
     return TreeMode::none;
   }
 
-  Status acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait, const Interrupt& interrupt);
+  Status acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait, const Interrupt& interrupt,
+                 const Interlude* interlude = nullptr);
   // Releases all but the first `kept` of the locker's trees.
   void release(Locker& locker, size_t kept);
 

@@ -52,6 +52,39 @@ TEST_F(Folding, WhileTheLogIsFullReadsGoOnAndWritesAreRefused) {
   });
 }
 
+TEST_F(Folding, ADropGetsItsTurnAmongLargeCommitsThatNeverPause) {
+  for (const bool keep_their_sessions : {true, false}) {
+    tell(options_, [&] {
+      const TreeId tree = commit_new_tree();
+      commit_rows({{key_of(9999), "old"}}, tree);
+      bool is_over = false;
+      meanwhile([&] {
+        while (!is_over && io::sleep_for(20ms).ok()) leave_room(1 * GiB);
+      });
+      for (uint64_t index = 0; index < 4; ++index) {
+        meanwhile([&, index] {
+          Client batch = client();
+          while (!is_over) {
+            if (!keep_their_sessions) batch = client();
+            CHECK_OK(batch.start().put_all(numbered_rows(index * 100, 60, 2000), tree));
+            CHECK_OK(io::sleep_for(100ms + 130ms * index));
+            // The fold begins once the lock is free, and lasts for longer than the drop takes to notice.
+            CHECK_OK(batch.commit([&] { leave_room(is_over ? 1 * GiB : 0); }));
+          }
+        });
+      }
+      Client ddl = client();
+      ddl.start().begin_statement({.timeout = 30s});
+      EXPECT_OK(ddl.lock_tree_before_dropping(tree, LockMode::exclusive, {&tree, 1}));
+      EXPECT_EQ(database().metric("overlay_folds_in_background"), 0);
+      ddl.rollback();
+      is_over = true;
+      leave_room(1 * GiB);
+      join_others();
+    });
+  }
+}
+
 TEST_F(Folding, LeavesOfTheBaseAreStillFetchedAhead) {
   tell(options_, [&] {
     for (uint64_t first = 1000; first < 2000; first += 5) commit_rows(numbered_rows(first, 5, 2000));
