@@ -1,6 +1,8 @@
 # The front door. CMake and Ninja do the building; this file says what to build and check.
 JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
+# A test that hangs is ended and named. The longest takes a few minutes under a sanitizer.
+TEST_SECONDS ?= 1500
 
 .NOTPARALLEL:
 .PHONY: all bench chaos demo package packages all-packages test lint unit-test address-test thread-test cluster-test simulate fuzz clean
@@ -50,11 +52,11 @@ test: all-packages unit-test cluster-test address-test thread-test lint
 
 unit-test: build/build.ninja
 	ninja -C build -j$(JOBS)
-	ctest --test-dir build -j$(JOBS) --output-on-failure
+	ctest --test-dir build -j$(JOBS) --output-on-failure --timeout $(TEST_SECONDS)
 
 address-test thread-test: %-test: build-%/build.ninja
 	ninja -C build-$* -j$(JOBS)
-	ctest --test-dir build-$* -j$(JOBS) --output-on-failure
+	ctest --test-dir build-$* -j$(JOBS) --output-on-failure --timeout $(TEST_SECONDS)
 
 cluster-test: all-packages all
 	$(PYTHON) -m pytest test -q -n $$(( ($(JOBS) + 7) / 8 ))

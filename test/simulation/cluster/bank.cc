@@ -146,11 +146,24 @@ void Bank::close() {
 Status Bank::check_no_call_is_older_than(io::Instant time) const {
   for (const Teller& teller : tellers_) {
     const std::optional<Teller::Wait>& wait = teller.wait();
-    if (!wait || wait->since >= time) continue;
-    return error(Code::timed_out, "{} of transaction {} has had no answer for {:.1f} s", wait->call,
-                 teller.number(), io::to_seconds(books_.simulation.time() - wait->since));
+    if (wait && wait->since < time) return complain_of_silence(teller);
   }
   return {};
+}
+
+Status Bank::check_no_answer_is_overdue() const {
+  for (const Teller& teller : tellers_) {
+    if (!teller.wait()) continue;
+    const auto work = teller.is_in_placed_commit() ? Throttling::Work::commit : Throttling::Work::other;
+    if (time() > books_.throttling.answer_is_due(work, teller.wait()->since))
+      return complain_of_silence(teller);
+  }
+  return {};
+}
+
+Status Bank::complain_of_silence(const Teller& teller) const {
+  return error(Code::timed_out, "{} of transaction {} has had no answer for {:.1f} s", teller.wait()->call,
+               teller.number(), io::to_seconds(time() - teller.wait()->since));
 }
 
 void Bank::tally_metrics(const Database& database) {

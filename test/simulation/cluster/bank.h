@@ -36,6 +36,9 @@ class Bank {
   void set_must_keep_serving(bool must) { books_.must_keep_serving = must; }
   // Of those that have had no answer yet.
   Status check_no_call_is_older_than(io::Instant time) const;
+  Status check_no_answer_is_overdue() const;  // L2.
+  Throttling& throttling() { return books_.throttling; }
+  io::Instant time() const { return books_.simulation.time(); }
 
   // The tellers begin nothing more. When all have finished, one of them reads every row once more.
   void close();
@@ -56,6 +59,7 @@ class Bank {
   };
   static const std::vector<Business>& kinds_of_business();
 
+  Status complain_of_silence(const Teller& teller) const;
   Status open(Teller& teller);
   void work(Teller& teller, const Business* only_business);
   const Business& choose_business(io::Random& random) const;

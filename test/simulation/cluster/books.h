@@ -10,6 +10,7 @@
 #include "model.h"
 #include "setup.h"
 #include "spillway/keys.h"
+#include "throttling.h"
 
 namespace spillway::simulation {
 
@@ -36,6 +37,7 @@ struct Books {
 
   // Nothing is wrong but the Outage, so no read may fail, and a write only for want of room in the log.
   bool must_keep_serving = false;
+  Throttling throttling;
 };
 
 }  // namespace spillway::simulation

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr io::Duration time_to_recover = 60s;
 constexpr io::Duration length_of_outage = 9s;
-constexpr io::Duration longest_wait_in_outage = 5s;
+constexpr io::Duration longest_wait_in_outage = Throttling::longest_silence;
 // Only a node that cannot be stopped makes a run take this long.
 constexpr io::Duration longest_run = 15min;
 
@@ -150,23 +150,40 @@ Status Scenario::serve_through_outage() {
   bank_.set_must_keep_serving(true);
   const absl::Cleanup end_outage = [this] { bank_.set_must_keep_serving(false); };
   const io::Instant start = io::now();
+  const bool stalls_flushers = setup_.outage == Outage::all_flushers;
+  std::optional<double> delays;
+  const auto watch_the_log = [&] {
+    if (stalls_flushers || bank_.leader() == nullptr) return;
+    Readings readings(*bank_.leader());
+    const std::optional<double> before = std::exchange(delays, readings.level("commits_throttled_total"));
+    if (!before || *delays <= *before) return;
+    bank_.throttling().note_delay(bank_.time(), readings.level("overlay_folds_in_background") > 0);
+  };
   const auto watch_until = [&](io::Duration passed, bool rushes) -> Status {
     while (io::now() < start + passed) {
       if (rushes) bank_.rush_for(2ms);
       io::sleep_for(50ms).ignore();
+      watch_the_log();
       if (io::now() < start + longest_wait_in_outage) continue;
-      RETURN_IF_ERROR(bank_.check_no_call_is_older_than(io::now() - longest_wait_in_outage));
+      RETURN_IF_ERROR(bank_.check_no_answer_is_overdue());
     }
     return {};
   };
-  const bool stalls_flushers = setup_.outage == Outage::all_flushers;
   RETURN_IF_ERROR(watch_until(stalls_flushers ? 2s : 200ms, /*rushes=*/true));
   RETURN_IF_ERROR(watch_until(length_of_outage - longest_wait_in_outage, /*rushes=*/false));
   const Moment halfway = bank_.model().now();
   const uint64_t refusals_halfway = tally_["errors: overloaded"];
   RETURN_IF_ERROR(watch_until(length_of_outage, /*rushes=*/false));
+  const bool has_committed = bank_.model().latest_acknowledged_begin() > halfway;
+  const auto has_throttled_work = [&] {
+    return sql_clients_.has_throttled_statement() ||
+           !bank_.check_no_call_is_older_than(io::now() - longest_wait_in_outage).ok();
+  };
+  while (has_throttled_work() && io::now() < start + length_of_outage + Throttling::longest_wait) {
+    RETURN_IF_ERROR(watch_until(io::now() - start + 1ms, /*rushes=*/false));
+  }
 
-  if (bank_.model().latest_acknowledged_begin() > halfway) return {};
+  if (has_committed) return {};
   if (!stalls_flushers) return error(Code::timed_out, "nothing commits");
   if (tally_["errors: overloaded"] > refusals_halfway && operator_.check_status_is_healthy().ok()) {
     return error(Code::conflict, "status says Healthy while every commit is refused");

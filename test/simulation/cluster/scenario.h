@@ -3,7 +3,8 @@
 //   L1. Commits resume, every call has an answer, every node is up, and commands and backups end.
 //   L2. During an Outage reads go on, and each write has an answer or a refusal within 5 s (P3, P4). Unless
 //       the flushers stall, commits go on too. `status` does not say Healthy while they are refused (R14).
-//       A storage node that stays away can be replaced.
+//       A storage node that stays away can be replaced. throttling.h says how the 5 s count for work of many
+//       groups.
 //   L3. In the end every row can be read, `verify` finds nothing, `status` says Healthy, and the last
 //       backup restores to what it must.
 #pragma once

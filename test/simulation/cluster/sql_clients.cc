@@ -9,7 +9,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t client_count = 3;
-constexpr io::Duration patience = 5s;
 constexpr std::string_view select_wallets = "SELECT id, writer, balance FROM wallets";
 
 bool has(const std::string& replies, std::string_view part) {
@@ -76,13 +75,32 @@ Status SqlClients::connect(Session& session) {
   return error(Code::unavailable, "no node lets a client in");
 }
 
+std::string SqlClients::await_replies(Session& session, const std::string& statements) {
+  using Work = Throttling::Work;
+  const bool changes_schema = has(statements, "ALTER TABLE") || has(statements, " INDEX ");
+  const Work work = changes_schema                                                 ? Work::schema_change
+                    : has(statements, "COMMIT;") || statements.ends_with("COMMIT") ? Work::commit
+                                                                                   : Work::other;
+  const io::Instant asked_at = bank_.time();
+  std::string replies = session.connection->replies(Throttling::longest_silence);
+  while (replies.ends_with("silence") && bank_.must_keep_serving()) {
+    const io::Duration left = bank_.throttling().answer_is_due(work, asked_at) - bank_.time();
+    if (left <= 0s) break;
+    ++throttled_statements_;
+    replies.resize(replies.size() - std::string_view("silence").size());
+    replies += session.connection->replies(left);
+    --throttled_statements_;
+  }
+  return replies;
+}
+
 // Fails as outcome_unknown unless the server has said what became of the statements.
 Result<std::string> SqlClients::run(Session& session, const std::string& statements, bool only_reads,
                                     std::string_view fair_error) {
   if (!session.connection) RETURN_IF_ERROR(connect(session));
   const bool must_be_served = bank_.must_keep_serving() && session.was_answered;
   session.connection->send(pgwire::query_message(statements));
-  std::string replies = session.connection->replies(patience);
+  std::string replies = await_replies(session, statements);
   spdlog::debug("{:.200}: {:.200}", statements, replies);
   const bool is_connected = has(replies, "Z(");
   session.was_answered = is_connected && (session.was_answered || bank_.must_keep_serving());

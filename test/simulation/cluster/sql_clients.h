@@ -22,6 +22,9 @@ class SqlClients {
   // Stops them, and reads every row once more.
   Status close_and_audit();
 
+  // One that has had no answer for 5 s, and is still waited for: see throttling.h.
+  bool has_throttled_statement() const { return throttled_statements_ > 0; }
+
  private:
   struct Session {
     io::Random random;
@@ -33,6 +36,7 @@ class SqlClients {
 
   void work();
   Status connect(Session& session);
+  std::string await_replies(Session& session, const std::string& statements);
   Result<std::string> run(Session& session, const std::string& statements, bool only_reads = false,
                           std::string_view fair_error = "none");
   // The query gives the id, the writer and the balance of `count` wallets. `reader` is nobody if it only
@@ -60,6 +64,7 @@ class SqlClients {
   Tally& tally_;
   io::Machine& machine_;
   bool is_closed_ = false;
+  size_t throttled_statements_ = 0;
   io::Event is_migrating_;
 };
 

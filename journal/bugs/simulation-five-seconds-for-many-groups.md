@@ -1,0 +1,31 @@
+# The simulation gave work of many groups the five seconds that are promised for one
+
+## How it showed
+
+At 8dac77e, seeds 9005737 and 9023248 failed L2 with a commit that had no answer for 5 s, and seeds 1799175738 and 1799177628 with
+a transaction that rewrites a table. Any change draws the seeds anew, so such seeds failed `make test` by chance.
+
+## Cause
+
+All four have a log of 512 KiB that bulk work keeps nearly full while the flushers are at work. Each group then waits some
+tenths of a second for its turn, as P4 allows. A large commit is answered after its folds, and a rewrite after its rounds. Those
+are dozens of groups, and every one of them was written.
+
+We looked for a fix in the system first. Answering a large commit before its folds would let overlays pile up without a bound,
+and would fail the client's next serializable transaction. A fold that loses its batch to a moved row wastes a turn, but each row
+moves only once, and without any such loss a dozen turns still take over 5 s. What remains is the speed of the flushers.
+
+## Fix
+
+The check was wrong, and is replaced (`test/simulation/cluster/throttling.h`). Everything keeps its 5 s while the flushers stall,
+or while the log delays nobody. Reads, locks and commits without a place keep them always. For a schema change, and for a commit
+beside a fold, the 5 s begin anew each time that the log has delayed a group, up to the 60 s of L1. The outage now lasts until
+such work has its answer, so work that the outage itself holds up is still found.
+
+## Tests
+
+`cluster_simulation`. It still finds the planted bugs `check-never-ends.patch` and `fold-keeps-the-locks.patch`.
+
+## Cost
+
+None known.

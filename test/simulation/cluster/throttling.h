@@ -1,0 +1,39 @@
+// Throttling remembers when the log last made a group wait for its turn, in an outage that leaves the
+// flushers at work. P4 lets it do that to every group, and promises an answer within 5 s only for one. Two
+// kinds of request are answered after many groups: a schema change, and a large commit that has its place and
+// waits for its folds. For those alone the 5 s of L2 begin anew with each such delay, up to the 60 s of L1.
+// The outage lasts until they have their answers, so they cannot sit it out.
+#pragma once
+
+#include <algorithm>
+
+#include "io/tasks/clock.h"
+
+namespace spillway::simulation {
+
+// All times are the simulation's.
+class Throttling {
+ public:
+  static constexpr io::Duration longest_silence = std::chrono::seconds(5);
+  static constexpr io::Duration longest_wait = std::chrono::seconds(60);
+
+  enum class Work : uint8_t { other, schema_change, commit };
+
+  void note_delay(io::Instant now, bool is_beside_a_fold) {
+    last_delay_ = now;
+    if (is_beside_a_fold) last_delay_beside_a_fold_ = now;
+  }
+
+  io::Instant answer_is_due(Work work, io::Instant asked_at) const {
+    const io::Instant counted_from = work == Work::schema_change ? last_delay_
+                                     : work == Work::commit      ? last_delay_beside_a_fold_
+                                                                 : asked_at;
+    return std::min(std::max(asked_at, counted_from) + longest_silence, asked_at + longest_wait);
+  }
+
+ private:
+  io::Instant last_delay_ = io::Instant::min();
+  io::Instant last_delay_beside_a_fold_ = io::Instant::min();
+};
+
+}  // namespace spillway::simulation
