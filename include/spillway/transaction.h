@@ -106,7 +106,8 @@ class Transaction {
 
   // Waits until all that this object has seen or committed is durable, and makes sure that this
   // process was still the primary afterwards. It is cheap when there is nothing to wait for.
-  // Fails with outcome_unknown if a commit was among the things that it could not confirm.
+  // Fails with outcome_unknown if a commit was among the things that it could not confirm, however
+  // often it is called.
   Status confirm();
 
   // For a statement that has read and written one row, and whose only answer is that it succeeded.
@@ -182,6 +183,7 @@ class Transaction {
   Result<ChangeFeed> follow_tree(TreeId tree);
   Result<TreeLoader> load_tree();
   // As create_tree(), with the loader's rows. It and the commit take no longer if they are many.
+  // invalid_argument if one of its writers has rows that it has not flushed, or has failed to write any.
   Result<TreeId> adopt_tree(TreeLoader loader);
   // Whether the tree was created or adopted after the transaction took its one snapshot. Then it cannot be
   // read, or shows rows that the snapshot does not.

@@ -292,5 +292,53 @@ TEST_F(Isolations, ANewcomerWaitsForADroppedTreeUntilTheCommitHasPublishedWhatRe
   });
 }
 
+TEST_F(Isolations, AWriteThatFailsWhileStorageIsAwayHasNoEffect) {
+  tell([&] {
+    commit_rows({{"kept", "1"}});
+    database().storage().pause();
+    Client other = client(Confirmation::deferred), writer = client();
+    ASSERT_OK(other.start().put(first_tree, "changed", "1"));
+    ASSERT_OK(other.commit());
+
+    std::string value;
+    ASSERT_FALSE(writer.start().get_for_update(first_tree, "changed", value).ok());
+    const Status put = writer.put(first_tree, "changed", "2");
+    const Status erased = writer.erase(first_tree, "kept");
+    database().storage().resume();
+    ASSERT_OK(writer.commit());
+
+    Rows expected{{"changed", put.ok() ? "2" : "1"}};
+    if (!erased.ok()) expected["kept"] = "1";
+    EXPECT_EQ(committed_rows(), expected) << put.to_string() << "; " << erased.to_string();
+  });
+}
+
+// Any other code would mean "not committed".
+TEST_F(Isolations, ASecondConfirmWhileStorageIsAwayStillKnowsOfTheCommit) {
+  tell([&] {
+    database().storage().pause();
+    Client writer = client(Confirmation::deferred);
+    ASSERT_OK(writer.start().put(first_tree, "a", "1"));
+    ASSERT_OK(writer.commit());
+    EXPECT_EQ(writer.confirm().code(), Code::outcome_unknown);
+    EXPECT_EQ(writer.confirm().code(), Code::outcome_unknown);
+    database().storage().resume();
+  });
+}
+
+TEST_F(Isolations, TheLargestTimeoutsNeverExpire) {
+  tell([&] {
+    constexpr auto longest = std::chrono::milliseconds::max();
+    Client holder = client(), waiter = client();
+    ASSERT_OK(holder.start().put(first_tree, "a", "1"));
+    meanwhile([&] {
+      waiter.start().begin_statement({.timeout = longest, .lock_timeout = longest});
+      EXPECT_OK(waiter.put(first_tree, "a", "2"));
+    });
+    holder.rollback();
+    join_others();
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn

@@ -12,7 +12,10 @@ constexpr Cursor::Row no_row;
 
 }  // namespace
 
-void Cursor::Release::operator()(txn::Scan* scan) const { scan->view().reader().release(scan); }
+void Cursor::Release::operator()(txn::Scan* scan) const {
+  const auto refusal = MemoryRefusal::forbidden();
+  scan->view().reader().release(scan);
+}
 
 Cursor::Cursor(txn::Scan* scan) : scan_(scan), row_(&no_row), batch_end_(&no_row + 1) {}
 
@@ -27,7 +30,10 @@ Result<bool> Cursor::next_batch() {
   return true;
 }
 
-void View::Release::operator()(txn::ReadView* view) const { view->reader().release(view); }
+void View::Release::operator()(txn::ReadView* view) const {
+  const auto refusal = MemoryRefusal::forbidden();  // The list of idle views may grow, within a destructor.
+  view->reader().release(view);
+}
 
 Result<bool> View::get(TreeId tree, Bytes key, std::string& value) const {
   const auto refusal = MemoryRefusal::forbidden();

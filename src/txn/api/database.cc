@@ -68,7 +68,8 @@ Result<VerifyReport> Database::verify() {
   // A primary that was frozen and deposed during the walk finds pages that its successor has changed. So only
   // one that still leads may call anything damaged (R6).
   const Status leads = txn::Gate(*parts_->engine, Confirmation::automatic).confirm();
-  if (leads.is(Code::fenced) || (!leads.ok() && !found.ok()))
+  const bool is_deposed = !parts_->backend->tail().failure().ok();  // Or it has resigned.
+  if (!leads.ok() && (is_deposed || !found.ok()))
     return leads.with_context("the check of the trees was broken off, so run it again");
   ASSIGN_OR_RETURN(const btree::TreeSummary summary, found);
   return VerifyReport{.trees = parts_->engine->catalog().size(),

@@ -16,6 +16,16 @@ Outcome answer(txn::Session& session, Outcome outcome) {
   return session.context().gate().pass(std::move(outcome));
 }
 
+// X3: a lock whose grant cannot be confirmed is given back.
+template <typename Request>
+Status answer_about_lock(txn::Session& session, Request request) {
+  txn::Context& context = session.context();
+  const txn::LockMark before = txn::LockManager::mark(context.locker());
+  Status status = answer(session, request());
+  if (!status.ok() && context.is_open()) context.locks().release_since(context.locker(), before);
+  return status;
+}
+
 }  // namespace
 
 Transaction::Transaction(Database& database, Confirmation confirmation)
@@ -181,6 +191,9 @@ Result<TreeLoader> Transaction::load_tree() {
 
 Result<TreeId> Transaction::adopt_tree(TreeLoader loader) {
   const auto refusal = MemoryRefusal::forbidden();
+  if (loader.tree_->lacks_rows()) {
+    return error(Code::invalid_argument, "a writer of the tree was given rows that it has not flushed");
+  }
   ASSIGN_OR_RETURN(const TreeId tree, session_->writer().create_tree(loader.tree_->root()));
   loader.tree_->release();
   return tree;
@@ -200,12 +213,13 @@ Result<bool> Transaction::has_changed_since_snapshot(TreeId tree) {
 
 Status Transaction::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
   const auto refusal = MemoryRefusal::forbidden();
-  return answer(*session_, session_->lock_tree(tree, mode, wait));
+  return answer_about_lock(*session_, [&] { return session_->lock_tree(tree, mode, wait); });
 }
 
 Status Transaction::lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped) {
   const auto refusal = MemoryRefusal::forbidden();
-  return answer(*session_, session_->lock_tree_before_dropping(tree, mode, dropped));
+  return answer_about_lock(*session_,
+                           [&] { return session_->lock_tree_before_dropping(tree, mode, dropped); });
 }
 
 Status Transaction::lock_key(TreeId tree, Bytes key, LockWait wait) {

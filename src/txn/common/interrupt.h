@@ -30,8 +30,10 @@ class Interrupt {
   };
 
   void begin_statement(const StatementLimits& limits) {
-    deadline_ = limits.timeout.count() > 0 ? io::after(limits.timeout) : io::no_deadline;
-    lock_timeout_ = limits.lock_timeout;
+    // Longer ones would overflow the clock, which counts nanoseconds.
+    constexpr std::chrono::milliseconds longest = std::chrono::years(100);
+    deadline_ = limits.timeout.count() > 0 ? io::after(std::min(limits.timeout, longest)) : io::no_deadline;
+    lock_timeout_ = std::clamp(limits.lock_timeout, std::chrono::milliseconds(0), longest);
     cancelled_.store(false, std::memory_order_relaxed);
   }
 

@@ -11,6 +11,10 @@ namespace {
 constexpr io::Duration patience = std::chrono::milliseconds(3900);
 constexpr io::Duration patience_after_refusal = patience - log::Admission::patience;
 
+Status commit_in_doubt(const Status& reason) {
+  return error(Code::outcome_unknown, "the commit may or may not survive: {}", reason.message());
+}
+
 }  // namespace
 
 io::Deadline Gate::take_deadline() {
@@ -22,6 +26,11 @@ io::Deadline Gate::take_deadline() {
 }
 
 Status Gate::confirm() {
+  const Status status = confirm_once();
+  return has_commit_in_doubt_ && !status.is(Code::outcome_unknown) ? commit_in_doubt(status) : status;
+}
+
+Status Gate::confirm_once() {
   const io::Deadline deadline = take_deadline();
   const Lsn seen = dependency();
   Status status = engine_.tail().confirm(seen, deadline);
@@ -29,11 +38,12 @@ Status Gate::confirm() {
   if (status.ok()) [[likely]] {
     CHECK(seen <= engine_.tail().durable());  // R5.
     if (had_commit) engine_.counters().commit_time.record(io::now() - *had_commit);
+    has_commit_in_doubt_ = false;
     return {};
   }
   if (status.is(Code::timed_out)) status = engine_.tail().explain_silence();
-  return had_commit ? error(Code::outcome_unknown, "the commit may or may not survive: {}", status.message())
-                    : status;
+  has_commit_in_doubt_ |= had_commit.has_value();
+  return had_commit ? commit_in_doubt(status) : status;
 }
 
 }  // namespace spillway::txn

@@ -44,17 +44,28 @@ class Gate {
   // The client has waited for the log once already, and should not have to wait as long again.
   void note_refused_commit() { is_impatient_ = true; }
 
+  // Until it succeeds, it keeps saying that an unconfirmed commit is in doubt.
   Status confirm();
+
+  // For a call that has learned all that it will tell, and has only its change left to make, which cannot
+  // fail. It may make it only if this succeeds (X3). Either way, its pass() then waits no more.
+  Status pass_early() {
+    if (!is_automatic_) return {};
+    has_passed_early_ = true;
+    return confirm_once();
+  }
 
   // What a call may return, given what it would like to.
   template <typename Outcome>
   Outcome pass(Outcome outcome) {
-    if (is_automatic_) RETURN_IF_ERROR(confirm());
+    if (is_automatic_ && !std::exchange(has_passed_early_, false)) RETURN_IF_ERROR(confirm_once());
     return outcome;
   }
 
  private:
   io::Deadline take_deadline();
+  // Only the first failure speaks of a commit, since a later call's own fate is known.
+  Status confirm_once();
 
   Engine& engine_;
   const bool is_automatic_;
@@ -64,6 +75,8 @@ class Gate {
   std::optional<io::Instant> unconfirmed_commit_begun_at_;
   std::optional<io::Instant> unanswered_since_;
   bool is_impatient_ = false;
+  bool has_passed_early_ = false;
+  bool has_commit_in_doubt_ = false;
 };
 
 }  // namespace spillway::txn

@@ -158,5 +158,58 @@ TEST_F(EarlyRelease, ADeposedPrimaryGivesNoVerdictOnTheTrees) {
   });
 }
 
+TEST_F(EarlyRelease, APrimaryThatHasResignedGivesNoVerdictOnTheTrees) {
+  tell([&] {
+    commit_rows({{"a", "1"}});
+    database()->resign();
+    EXPECT_CODE(database()->verify(), Code::unavailable);
+    database().crash();
+    database().recover();
+  });
+}
+
+TEST_F(EarlyRelease, ACallThatCannotBeConfirmedLeavesNeitherAWriteNorALock) {
+  tell([&] {
+    const TreeId dropped = commit_new_tree(), truncated = commit_new_tree(), locked = commit_new_tree();
+    commit_rows({{"kept", "1"}}, truncated);
+    commit_rows({{"erased", "1"}, {"in hand", "1"}});
+    Client refused = client();
+    std::string value;
+    ASSERT_TRUE(must(refused.start().get_for_update(first_tree, "in hand", value)));
+    // Every call now waits for this commit, since it has been published.
+    database().storage().pause();
+    Client publisher = client(Confirmation::deferred);
+    ASSERT_OK(publisher.start().put(first_tree, "read", "1"));
+    ASSERT_OK(publisher.commit([] {}));
+
+    const io::Instant start = io::now();
+    EXPECT_CODE(refused.put(first_tree, "in hand", "2"), Code::unavailable);
+    EXPECT_LT(io::now() - start, std::chrono::seconds(5));
+    EXPECT_CODE(refused.put(first_tree, "put", "2"), Code::unavailable);
+    EXPECT_CODE(refused.insert(first_tree, "inserted", "2"), Code::unavailable);
+    EXPECT_CODE(refused.erase(first_tree, "erased"), Code::unavailable);
+    EXPECT_CODE(refused.get_for_update(first_tree, "read", value), Code::unavailable);
+    EXPECT_CODE(refused.lock_key(first_tree, "name"), Code::unavailable);
+    EXPECT_CODE(refused.drop_tree(dropped), Code::unavailable);
+    EXPECT_CODE(refused.truncate_tree(truncated), Code::unavailable);
+    EXPECT_CODE(refused.lock_tree(locked, LockMode::exclusive), Code::unavailable);
+    database().storage().resume();
+
+    Client rival = client();
+    rival.start();
+    for (const Bytes key : {"put", "inserted", "erased", "read", "name"}) {
+      EXPECT_OK(rival.lock_key(first_tree, key, LockWait::no_wait)) << key;
+    }
+    for (const TreeId tree : {dropped, truncated, locked}) {
+      EXPECT_OK(rival.lock_tree(tree, LockMode::exclusive, LockWait::no_wait));
+    }
+    rival.rollback();
+    ASSERT_OK(refused.commit());
+    EXPECT_EQ(committed_rows(), (Rows{{"erased", "1"}, {"in hand", "1"}, {"read", "1"}}));
+    EXPECT_EQ(committed_rows(truncated), (Rows{{"kept", "1"}}));
+    EXPECT_OK(client().start().scan(dropped));
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn

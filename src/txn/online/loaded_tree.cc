@@ -1,5 +1,7 @@
 #include "txn/online/loaded_tree.h"
 
+#include <utility>
+
 #include "btree/access/prefetcher.h"
 #include "txn/reads/stack.h"
 
@@ -50,6 +52,8 @@ Status LoadWriter::erase(Bytes key) {
 Status LoadWriter::flush() {
   Status status = rows_.flush();
   copies_.reset();
+  if (!status.ok()) tree_.has_lost_rows_ = true;
+  if (std::exchange(has_rows_, false)) --tree_.writers_with_rows_;
   return status;
 }
 
@@ -64,6 +68,7 @@ Bytes LoadWriter::join(Bytes first, Bytes second) {
 }
 
 Status LoadWriter::write_row(Bytes key, Bytes payload, Tag tag) {
+  if (!std::exchange(has_rows_, true)) ++tree_.writers_with_rows_;
   rows_.add(join(row_prefix, key), join(payload, bytes_of(tag)));
   return rows_.is_full() ? flush() : Status();
 }
@@ -85,7 +90,9 @@ Status LoadWriter::erase_chunks(Bytes key) {
   if (!tree_.has_chunks_ || key.size() > max_key_bytes) return {};
   ChunkKeys chunks(key);
   const std::string first(chunks.key(0));
-  return new_bulk_writer().erase({first, chunks.end()});
+  Status status = new_bulk_writer().erase({first, chunks.end()});
+  if (!status.ok()) tree_.has_lost_rows_ = true;
+  return status;
 }
 
 }  // namespace spillway::txn

@@ -21,6 +21,9 @@ class LoadedTree {
   RootId root() const { return root_; }
   // The root has another owner from now on.
   void release() { root_ = no_root; }
+  // Whether a writer has accepted changes that are not in the tree: not flushed, or lost in a flush that
+  // failed.
+  bool lacks_rows() const { return writers_with_rows_ > 0 || has_lost_rows_; }
 
   Result<bool> get(Bytes key, std::string& value) const;
   void prefetch(Bytes key) const;
@@ -31,6 +34,8 @@ class LoadedTree {
   Context& context_;
   RootId root_;
   std::atomic<bool> has_chunks_ = false;
+  std::atomic<size_t> writers_with_rows_ = 0;
+  std::atomic<bool> has_lost_rows_ = false;
 };
 
 class LoadWriter {
@@ -52,6 +57,7 @@ class LoadWriter {
   LoadedTree& tree_;
   BulkWriter rows_;
   BumpAllocator copies_;
+  bool has_rows_ = false;
 };
 
 }  // namespace spillway::txn

@@ -159,5 +159,25 @@ TEST_F(Online, ALoadThatIsDroppedRolledBackOrCutShortByACrashLeavesNoPages) {
   });
 }
 
+TEST_F(Online, ATreeIsNotAdoptedWithoutTheRowsThatAWriterHasAccepted) {
+  tell([&] {
+    Client owner = client();
+    TreeLoader unflushed = must(owner.start().load_tree());
+    ASSERT_OK(unflushed.writer().add("a", "1"));
+    EXPECT_CODE(owner.adopt_tree(std::move(unflushed)), Code::invalid_argument);
+
+    TreeLoader interrupted = must(owner.load_tree());
+    {
+      TreeLoader::Writer writer = interrupted.writer();
+      ASSERT_OK(writer.add("a", "1"));
+      owner.cancel();
+      EXPECT_CODE(writer.flush(), Code::cancelled);
+      owner.begin_statement();
+      EXPECT_OK(writer.flush());
+    }
+    EXPECT_CODE(owner.adopt_tree(std::move(interrupted)), Code::invalid_argument);
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn

@@ -186,6 +186,7 @@ Result<bool> Writer::get_for_update(TreeId tree, Bytes key, std::string& value, 
   context_.gate().depend_on(row_.found.depends_on);
   if (!row_.found.exists) return false;
   RETURN_IF_ERROR(stack.unpack(key_of_row(row_.stored_key), value, context_.deadline()));
+  RETURN_IF_ERROR(context_.gate().pass_early());
   locks.keep();
   row_.is_locked = true;
   return true;
@@ -207,17 +208,19 @@ Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value) {
   // A lock that is kept to the end vouches for the read by itself.
   if (!row_.found.is_own && (row_.found.exists || context_.writes().may_roll_back())) note_read(stack);
   if (row_.found.exists) return InsertOutcome::exists;
+  RETURN_IF_ERROR(context_.gate().pass_early());
   write_value(value);
   locks.keep();
   return InsertOutcome::inserted;
 }
 
 Status Writer::lock_for_write(TreeId tree, Bytes key) {
-  if (has_in_hand(tree, key)) return {};
+  if (has_in_hand(tree, key)) return context_.gate().pass_early();
   LockScope locks(context_, *this);
   RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
   RETURN_IF_ERROR(read_and_lock(latest_stack(), scratch_, IfAbsent::lock, LockWait::wait));
   RETURN_IF_ERROR(refuse_changed_row());
+  RETURN_IF_ERROR(context_.gate().pass_early());
   locks.keep();
   return {};
 }
@@ -289,6 +292,7 @@ Status Writer::lock_key(TreeId tree_id, Bytes key, LockWait wait) {
   const RowName name = context_.locks().name_of(tree_id, key_of_row(stored_key));
   RowLocker& locks = context_.row_locker();
   RETURN_IF_ERROR(locks.lock(*tree, stored_key, locks.watch(*tree, name), wait));
+  RETURN_IF_ERROR(context_.gate().pass_early());
   if (locks.needs_entry()) context_.writes().note_lock(*tree, stored_key);
   context_.note_lock();
   scope.keep();
@@ -323,6 +327,7 @@ Status Writer::replace_tree(TreeId tree_id, Draft::Kind kind) {
   ASSIGN_OR_RETURN(Tree* const tree, context_.use_tree(tree_id, TreeMode::exclusive));
   context_.note_lock();
   RETURN_IF_ERROR(context_.engine().folder().await(*tree, context_.interrupt()));  // It writes to the base.
+  RETURN_IF_ERROR(context_.gate().pass_early());
   context_.writes().begin_draft(*tree, kind);
   locks.keep();
   forget_rows();

@@ -7,6 +7,7 @@
 //       lose them.
 //   U4. A leaf that is too full for a new row is split before the next locked read, not at commit.
 //       A split fetches the whole page, and the row that is locked last is often the hottest.
+//   U5. A call passes the Gate before it writes or keeps a lock, so one that fails there leaves nothing (X3).
 #pragma once
 
 #include <absl/container/inlined_vector.h>
