@@ -194,6 +194,7 @@ bool has_memory_for(size_t bytes, MemoryNeed need) {
 MemoryAccount* charge_block(size_t bytes) {
   const auto [account, may_refuse] = MemoryContext::current();
   if (account == nullptr) return nullptr;
+  if (may_refuse && account->is_refusal_due()) throw std::bad_alloc();
   const bool is_refusable = may_refuse && bytes >= MemoryRefusal::smallest_refused_bytes;
   if (is_refusable && !account->has_room(bytes, MemoryNeed::refusable)) throw std::bad_alloc();
   account->charge(bytes);

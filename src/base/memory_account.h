@@ -106,6 +106,17 @@ class alignas(cache_line_bytes) MemoryAccount {
     return false;
   }
 
+  // For tests of what a refusal leaves behind: of the blocks that are asked for where refusing is allowed,
+  // the n-th from now is refused, whatever its size. Zero means none. Returns how many were left of the last
+  // count.
+  uint32_t plan_refusal(uint32_t n) { return blocks_until_refusal_.exchange(n); }
+  bool is_refusal_due() {
+    uint32_t left = blocks_until_refusal_.load(std::memory_order_relaxed);
+    while (left != 0 && !blocks_until_refusal_.compare_exchange_weak(left, left - 1)) {
+    }
+    return left == 1;
+  }
+
  private:
   MemoryAccount() = default;
 
@@ -119,6 +130,7 @@ class alignas(cache_line_bytes) MemoryAccount {
   std::atomic<size_t> settle_below_bytes_ = 0;
   size_t granted_bytes_ = 0;
   std::atomic<bool> is_watched_ = false;
+  std::atomic<uint32_t> blocks_until_refusal_ = 0;
   std::atomic<size_t> watched_change_bytes_ = 0;  // Since it last settled. It wraps, to subtract.
 
   Latch latch_;

@@ -120,6 +120,28 @@ TEST(Limits, WithoutMemoryLongRowsFailFirstAndNewClientsAndNamesLast) {
   });
 }
 
+TEST(Limits, AConnectionThatIsFarOverItsShareOfMemoryCanRollBackInEveryWay) {
+  const std::string to_savepoint = "ROLLBACK TO s; ROLLBACK /* " + std::string(900, '-') + " */";
+  const std::string unnamed = parse_message("", "ROLLBACK") + bind_message("", "") + execute_message();
+  const std::string named = parse_message("r", "ABORT") + bind_message("p", "r") + execute_message("p");
+  for (const std::string& rollback :
+       {query_message("rollback"), query_message(to_savepoint), unnamed + frame('S'), named + frame('S')}) {
+    with_server({}, [&](TestServer& server) {
+      TestClient client = server.log_in(), other = server.log_in();
+      for (int table = 0; table < 500; ++table) {
+        other.query(fmt::format("CREATE TABLE t{} (id int PRIMARY KEY, a int UNIQUE)", table));
+      }
+      client.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT s");
+      other.query("CREATE INDEX ON t0 (a)");  // To hide it, the client's session copies the schema.
+      MemoryReservation others;
+      others.resize(raw(MemoryNeed::vital));
+      EXPECT_EQ(client.query("SELECT 2"), "E(ERROR 53200) Z(E)");
+      client.send(rollback);
+      EXPECT_THAT(client.replies(), testing::EndsWith("C(ROLLBACK) Z(I)"));
+    });
+  }
+}
+
 TEST(Limits, AStatementThatIsRefusedMemoryHasNotCommitted) {
   with_server({}, [](TestServer& server) {
     server.log_in().query("CREATE TABLE t (id int PRIMARY KEY)");

@@ -1,5 +1,5 @@
-"""When the confirmation fails, the replies are dropped and the client gets an ERROR of class 53 in their place. But the
-statements have run, and the session is only rolled back to its newest savepoint, which does not undo all that they did."""
+"""When the confirmation fails, the replies are dropped and the client gets an ERROR of class 53 in their place. The statements
+have run, and a rollback to the newest savepoint would not undo all that they did."""
 import contextlib
 import signal
 import time
@@ -8,7 +8,6 @@ import psycopg
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 
 
 @contextlib.contextmanager
@@ -32,7 +31,6 @@ def cluster(start_cluster):
     return cluster
 
 
-@known_bug("clients 2")
 def test_a_refused_fetch_loses_no_rows(cluster):
     """The cursor has moved past rows that the client never got. In PostgreSQL a FETCH that fails leaves the cursor unusable."""
     with cluster.connect(prepare_threshold=None) as session:
@@ -49,7 +47,6 @@ def test_a_refused_fetch_loses_no_rows(cluster):
         assert rows == [(n,) for n in range(1, 7)]
 
 
-@known_bug("clients 2")
 def test_a_refused_update_is_not_kept(cluster):
     """The client sees its UPDATE fail, so to its mind the SAVEPOINT after it never ran. It rolls back and tries again."""
     step = "UPDATE t SET balance = balance - 10 WHERE id = 1; RELEASE s; SAVEPOINT s"

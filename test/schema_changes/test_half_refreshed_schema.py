@@ -1,6 +1,6 @@
-"""CatalogView::rebuild() notes that it is up to date before it has finished. While a REPEATABLE READ transaction hides a new
-index, it copies the table's definition, and for a wide table the heap may refuse that. The session is then left with the new
-schema under the old version number: its old plans count as current, and its new plans never do.
+"""While a REPEATABLE READ transaction hides a new index, its session copies the table's definition, which for a wide table takes
+large blocks. If the heap refused one, the session was left with the new schema under the old version number: its old plans
+counted as current, and its new plans never did.
 
 The session here is short of memory because of its prepared statements. How short it has to be depends on the allocator, so
 each case tries several amounts."""
@@ -9,7 +9,6 @@ import contextlib
 import pytest
 from psycopg.pq import DiagnosticField
 
-from harness.marks import known_bug
 
 STATEMENTS = {b"begin": b"BEGIN ISOLATION LEVEL REPEATABLE READ", b"read": b"SELECT 1", b"mark": b"SAVEPOINT s",
               b"insert": b"INSERT INTO payment VALUES (2, 'r-2')", b"undo": b"ROLLBACK TO s", b"commit": b"COMMIT"}
@@ -44,9 +43,8 @@ def transaction_older_than_an_index(cluster, spare_statements):
 
 
 @pytest.mark.parametrize("amounts", [pytest.param([500], id="control"), pytest.param(range(6), id="short_of_memory")])
-@known_bug("txn 2", case="short_of_memory")
 def test_the_unique_index_has_every_row(cluster, amounts):
-    """The client tries its INSERT again after 53200. That runs by the old plan, and commits a row that the index lacks."""
+    """The client tries its INSERT again after 53200. That must not run by the old plan, which lacks the index."""
     for spare_statements in amounts:
         with transaction_older_than_an_index(cluster, spare_statements) as connection:
             states = run(connection, b"insert", b"undo", b"insert", b"commit")
@@ -56,10 +54,9 @@ def test_the_unique_index_has_every_row(cluster, amounts):
         assert by_table == by_index, states
 
 
-@known_bug("txn 2")
 def test_the_transaction_can_be_rolled_back(cluster):
-    """A ROLLBACK that has to be planned is planned again and again, until statement_timeout if there is one."""
+    """Also by a ROLLBACK that has yet to be planned."""
     for spare_statements in range(6):
         with transaction_older_than_an_index(cluster, spare_statements) as connection:
             run(connection, b"insert")
-            assert state_of(connection.exec_(b"ROLLBACK")) != b"57014"
+            assert state_of(connection.exec_(b"ROLLBACK")) is None

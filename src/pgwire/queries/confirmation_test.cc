@@ -1,5 +1,5 @@
 // W1 and W2: what a client may hear while the log is stalled, and when the primary is deposed.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "pgwire/testing/test_server.h"
 
@@ -117,6 +117,54 @@ TEST(Confirmation, ADeposedPrimaryTurnsNewClientsAwayBeforeItKnowsToStandBy) {
   with_table([](TestServer& server, TestClient&) {
     server.database.crash();
     EXPECT_EQ(server.connect().log_in(), "E(FATAL 57P03) closed");
+  });
+}
+
+// The client's next round trip is refused, as when storage is away, though it has committed nothing.
+std::string refused(TestServer& server, TestClient& client, std::string_view messages) {
+  TestClient other = server.log_in();
+  server.database.storage().pause();
+  EXPECT_EQ(other.query("CREATE TABLE awaited_by_all ()"), "silence");
+  client.send(messages);
+  const std::string replies = client.replies(std::chrono::seconds(10));
+  server.database.storage().resume();
+  return replies;
+}
+
+TEST(Confirmation, NoSavepointSurvivesRepliesThatWereDropped) {
+  with_table([](TestServer& server, TestClient& client) {
+    client.query("BEGIN; SAVEPOINT s");
+    EXPECT_EQ(refused(server, client, query_message("UPDATE t SET n = n - 10; RELEASE s; SAVEPOINT s")),
+              "E(ERROR 53000) Z(E)");
+    EXPECT_EQ(client.query("ROLLBACK TO s"), "E(ERROR 3B001) Z(E)");
+    EXPECT_EQ(client.query("COMMIT; SELECT n FROM t"), "C(ROLLBACK) T D(0) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST(Confirmation, APortalDoesNotGoOnBehindRowsThatWereDropped) {
+  // The longer rows are refused in the middle of the statement.
+  for (const std::string_view length : {"1", "100000"}) {
+    with_table([&](TestServer& server, TestClient& client) {
+      client.query("BEGIN");
+      client.send(
+          parse_message("", fmt::format("SELECT repeat('x', {}) FROM generate_series(1, 9)", length)) +
+          bind_message("p", "") + frame('S'));
+      EXPECT_EQ(client.replies(), "1 2 Z(T)");
+      client.query("SAVEPOINT s");
+      EXPECT_EQ(refused(server, client, execute_message("p", 2) + frame('S')), "E(ERROR 53000) Z(E)");
+      client.query("ROLLBACK TO s");
+      client.send(execute_message("p", 1) + frame('S'));
+      EXPECT_EQ(client.replies(), "E(ERROR 34000) Z(E)");
+    });
+  }
+}
+
+TEST(Confirmation, ASetWhoseReplyWasDroppedIsUndone) {
+  with_table([](TestServer& server, TestClient& client) {
+    client.query("SET lock_timeout = 5");
+    EXPECT_THAT(refused(server, client, query_message("SET lock_timeout = 6; COMMIT; SET lock_timeout = 7")),
+                testing::StartsWith("E(ERROR 53000)"));
+    EXPECT_EQ(client.query("SHOW lock_timeout"), "T D(5ms) C(SHOW) Z(I)");
   });
 }
 

@@ -22,12 +22,18 @@ sql::Failure no_such_portal(std::string_view name) {
   return failure(sqlstate::invalid_cursor_name, R"(portal "{}" does not exist)", name);
 }
 
-sql::Failure check_room_for_a_name(const Prepared& prepared) {
+// JDBC gives even its ROLLBACK a name, and prepares it when it first needs it.
+bool may_overdraw_for(const sql::Statement& statement, const Prepared& prepared) {
+  constexpr size_t most_names = 16;
+  return statement.has_memory_waiver() && prepared.names_with_memory_waiver() < most_names;
+}
+
+sql::Failure check_room_for_a_name(const Prepared& prepared, const sql::Statement& statement) {
   if (prepared.is_full()) {
     return failure(sqlstate::program_limit_exceeded,
                    "a connection may have at most {} prepared statements and portals", Prepared::max_names);
   }
-  if (!has_memory_for(room_to_work_bytes, MemoryNeed::refusable)) {
+  if (!has_memory_for(room_to_work_bytes, MemoryNeed::refusable) && !may_overdraw_for(statement, prepared)) {
     return failure(sqlstate::out_of_memory,
                    "there is no memory left for another prepared statement or portal");
   }
@@ -51,7 +57,7 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   std::shared_ptr<sql::Statement> statement;
   if (sql::Failure failed = session_.prepare(parse_.text, types_, statement)) return failed;
   if (!parse_.statement.empty()) {
-    if (sql::Failure refusal = check_room_for_a_name(prepared_)) return refusal;
+    if (sql::Failure refusal = check_room_for_a_name(prepared_, *statement)) return refusal;
   }
   prepared_.add_statement(parse_.statement, std::move(statement));
   replies_.empty_reply(EmptyReply::parse_complete);
@@ -88,7 +94,7 @@ sql::Failure ExtendedQuery::check_bindable(const sql::Statement& statement) {
   if (live_portal(bind_.portal) != nullptr) {
     return failure(sqlstate::duplicate_cursor, R"(portal "{}" already exists)", bind_.portal);
   }
-  return check_room_for_a_name(prepared_);
+  return check_room_for_a_name(prepared_, statement);
 }
 
 sql::Failure ExtendedQuery::describe(Bytes body) {

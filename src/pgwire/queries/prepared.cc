@@ -4,6 +4,13 @@
 
 namespace spillway::pgwire {
 
+size_t Prepared::names_with_memory_waiver() const {
+  size_t count = 0;
+  for (const auto& [name, statement] : statements_) count += statement->has_memory_waiver() ? 1 : 0;
+  for (const auto& [name, portal] : portals_) count += portal->portal.has_memory_waiver() ? 1 : 0;
+  return count;
+}
+
 void Prepared::preload() const {
   // Of hundreds of statements, most will not be wanted.
   constexpr size_t most_preloaded_statements = 16;

@@ -22,6 +22,8 @@ class Prepared {
   static constexpr size_t max_names = 10'000;
 
   bool is_full() const { return statements_.size() + portals_.size() >= max_names; }
+  // It looks through all statements and portals.
+  size_t names_with_memory_waiver() const;
 
   void preload() const;
 

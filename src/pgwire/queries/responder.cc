@@ -63,7 +63,11 @@ void Responder::send_error(sql::Failure error) {
   // What failed because the server is standing down has a misleading error of its own.
   if (io::is_cancelled()) end(link_failure(Status(Code::cancelled, "")));
   if (has_ended() || error->state == sqlstate::admin_shutdown) return end(std::move(error));
-  session_->fail();
+  if (refused_) {
+    session_->disown_unconfirmed();  // O2.
+  } else {
+    session_->fail();
+  }
   replies_.report(Severity::error, *error);
   // The second attempt confirms nothing, so it cannot be refused.
   if (sql::Failure refusal = flush()) send_error(std::move(refusal));

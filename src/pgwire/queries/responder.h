@@ -1,8 +1,8 @@
 // Responder is the client as a session sees it, and the only way from a session to the socket.
 // It gathers replies, and sends them when asked to or when they grow large.
 //   O1. Replies leave only after a confirm() that began when they were all written (W1).
-//   O2. If that fails they are dropped, and only the failure is reported. If they may have
-//       included a commit, the connection ends too (W2).
+//   O2. If that fails they are dropped, only the failure is reported, and nothing is left of what their
+//       statements did. If they may have included a commit, the connection ends instead (W2).
 #pragma once
 
 #include <vector>

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/memory_account.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
 
@@ -80,6 +81,8 @@ Status CatalogView::commit() {
 }
 
 void CatalogView::rebuild() {
+  // V5. Were it broken off, plans that lack a new index would count as current, and write rows past it.
+  const auto refusal = MemoryRefusal::forbidden();
   schema_ = catalog_.current();
   committed_version_ = schema_->version();
   if (!changes_.empty()) schema_ = catalog_.derive(*schema_, changes_);

@@ -5,8 +5,8 @@
 //   V3. An index that is newer than the transaction's snapshot is hidden from the planner. So a report that
 //       began before CREATE INDEX goes on as if that had not happened.
 //   V4. A rewrite copies the latest rows. If those are not the snapshot's, the transaction cannot use the
-//   table
-//       afterwards: it would see others' changes, and overwrite them without a conflict.
+//       table afterwards: it would see others' changes, and overwrite them without a conflict.
+//   V5. Taking in a change cannot fail. If that overdraws the connection's memory, its next check notices.
 #pragma once
 
 #include <map>

@@ -71,7 +71,8 @@ class SessionState final : public FunctionHost {
   // For currval, by counter. lastval is the currval of the sequence that was last drawn from.
   std::map<ObjectId, int64_t> sequence_values;
   std::optional<ObjectId> last_sequence;
-  Activity activity;  // After the transaction, which other threads reach through it.
+  bool is_memory_waived = false;  // sql/session/memory_waiver.h.
+  Activity activity;              // After the transaction, which other threads reach through it.
 
  private:
   void follow_server_defaults();

@@ -48,6 +48,12 @@ void TransactionBlock::fail() {
   if (marks_.empty() || !undo_to(marks_.back()).ok()) undo_all();
 }
 
+void TransactionBlock::abort() {
+  marks_.clear();
+  portals_.end_all();
+  fail();
+}
+
 void TransactionBlock::savepoint(std::string_view name) {
   require_explicit("SAVEPOINT");
   marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
@@ -113,6 +119,7 @@ size_t TransactionBlock::find_mark(std::string_view name) const {
 }
 
 Status TransactionBlock::undo_to(const Mark& mark) {
+  const auto refusal = MemoryRefusal::forbidden();  // B1.
   cursors_.close_after(mark.cursors);
   catalog_.roll_back_to(mark.tables);
   settings_.rollback_to(mark.settings);

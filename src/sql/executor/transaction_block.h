@@ -41,6 +41,8 @@ class TransactionBlock {
   }
   void rollback();
   void fail();
+  // Fails it for good: no savepoint is left to roll back to.
+  void abort();
 
   void savepoint(std::string_view name);
   void release(std::string_view name);

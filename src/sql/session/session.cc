@@ -6,6 +6,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/run.h"
 #include "sql/executor/session_state.h"
+#include "sql/session/memory_waiver.h"
 #include "sql/system/system.h"
 #include "sql/types/codecs/codec.h"
 #include "sql/types/interrupts.h"
@@ -53,7 +54,7 @@ Failure Session::guarded(Action action) {
   bool has_run_out = false;
   try {
     const auto check = [&] {
-      if (!is_out_of_memory(grace_within_statement_bytes)) [[likely]] {
+      if (!is_out_of_memory(grace_within_statement_bytes) || state_->is_memory_waived) [[likely]] {
         return state_->transaction.check_interrupt();
       }
       has_run_out = true;
@@ -110,6 +111,7 @@ Failure Session::query(std::string_view text) {
 Failure Session::prepare(std::string_view text, std::span<const Type> parameter_types,
                          std::shared_ptr<Statement>& statement) {
   return guarded([&] {
+    const MemoryWaiver waiver(*state_, parameter_types.empty() && MemoryWaiver::is_for(text));
     state_->activity.show_query(text);
     state_->begin_statement();
     state_->plan_and_lock([&]() -> const Plan& {
@@ -125,6 +127,7 @@ Failure Session::prepare(std::string_view text, std::span<const Type> parameter_
 Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<const RawParameter> parameters,
                       Portal& portal) {
   return guarded([&] {
+    const MemoryWaiver waiver(*state_, statement->has_memory_waiver());
     portal.close();
     begin_step_of(statement);
     // A FETCH has the columns of its cursor, and other portals must keep those that they were bound with.
@@ -157,6 +160,7 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
       sql::fail(sqlstate::invalid_cursor_name, "the portal has ended with its transaction or savepoint");
     }
     Statement& statement = *portal.statement_;
+    const MemoryWaiver waiver(*state_, statement.has_memory_waiver());
     Run& run = portal.member_->run;
     Activity& activity = state_->activity;
     begin_step_of(portal.statement_);
@@ -192,6 +196,11 @@ Failure Session::sync() {
 }
 
 void Session::fail() { state_->block.fail(); }
+
+void Session::disown_unconfirmed() {
+  state_->block.abort();
+  state_->settings.revert_to_confirmed();
+}
 
 void Session::preload() const {
   preload_object(*state_);
@@ -243,7 +252,9 @@ Failure Session::confirm() {
   state_->activity.note_pause();
   const Status confirmed = state_->transaction.confirm();
   state_->activity.show_wait(WaitEvent::none);
-  return confirmed.ok() ? nullptr : std::make_unique<SqlError>(to_sql_error(confirmed));
+  if (!confirmed.ok()) return std::make_unique<SqlError>(to_sql_error(confirmed));
+  state_->settings.confirm();
+  return nullptr;
 }
 
 void Session::cancel() { state_->transaction.cancel(); }

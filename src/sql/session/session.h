@@ -55,6 +55,7 @@ class Portal {
   void preload() const;
   // False once it has been closed, or has ended with its transaction or savepoint.
   bool is_live() const { return member_ && member_->is_live(); }
+  bool has_memory_waiver() const { return statement_ && statement_->has_memory_waiver(); }
 
   // After a successful bind().
   const ResultColumns& columns() const { return statement_->columns(); }
@@ -91,6 +92,9 @@ class Session {
   [[nodiscard]] Failure sync();
   // For an error that arose outside the session, such as a malformed message.
   void fail();
+  // After a failed confirm(), once no statement is running. The client will take all since the last confirm()
+  // for not done, be it a SAVEPOINT, a FETCH or a SET. So the whole transaction fails, and settings go back.
+  void disown_unconfirmed();
 
   // Call it when a request has arrived (base/preload.h).
   void preload() const;

@@ -3,9 +3,11 @@
 #include "base/memory_account.h"
 #include "sql/executor/session_state.h"
 #include "sql/parser/lexer.h"
+#include "sql/session/memory_waiver.h"
 #include "sql/session/plan_cache.h"
 #include "sql/types/codecs/codec.h"
 #include "sql/types/interrupts.h"
+#include "sql/types/memory_charge.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
@@ -18,14 +20,9 @@ constexpr size_t max_normalized_bytes = 32 * KiB;
 
 void SimpleQuery::run(std::string_view text) {
   session_.start_timer();
-  split(text);
+  split_and_check(text);
   if (pieces_.size() <= 1) return run_statement(text, true);
 
-  if (!prefetch_if_cached(pieces_)) {
-    const ParseTree checked(text);
-    // Only CREATE RULE and CREATE FUNCTION hold semicolons of their own.
-    if (checked.statements().size() != pieces_.size()) unsupported("a statement that contains statements");
-  }
   session_.pause_timer();
   for (size_t i = 0; i < pieces_.size(); ++i) {
     if (i > 0) session_.fail_if_cancelled();
@@ -42,6 +39,21 @@ void SimpleQuery::run(std::string_view text) {
       throw;
     }
   }
+}
+
+void SimpleQuery::split_and_check(std::string_view text) {
+  session_.catalog.refresh();
+  // For "ROLLBACK TO s; RELEASE s". Prefetching computes what the later statements say, so it gets no waiver.
+  constexpr size_t room_to_prefetch_bytes = 64 * KiB;
+  const bool is_waived =
+      MemoryWaiver::is_for(text) &&
+      (is_out_of_memory(0) || !has_memory_for(room_to_prefetch_bytes, MemoryNeed::refusable));
+  const MemoryWaiver waiver(session_, is_waived);
+  split(text);
+  if (pieces_.size() <= 1 || (!is_waived && prefetch_if_cached(pieces_))) return;
+  const ParseTree checked(text);  // Q1.
+  // Only CREATE RULE and CREATE FUNCTION hold semicolons of their own.
+  if (checked.statements().size() != pieces_.size()) unsupported("a statement that contains statements");
 }
 
 // Leaves no pieces for a text that plainly holds one statement at most.
@@ -81,6 +93,7 @@ bool SimpleQuery::prefetch_if_cached(std::span<const std::string_view> pieces) {
 }
 
 void SimpleQuery::run_statement(std::string_view text, bool is_last) {
+  const MemoryWaiver waiver(session_, MemoryWaiver::is_for(text));
   session_.begin_statement();
   if (pieces_.size() > 1) session_.block.make_implicit_block();
   const Plan& plan = session_.plan_and_lock([&]() -> const Plan& { return plan_with_literals(text); });

@@ -25,6 +25,7 @@ class SimpleQuery {
  private:
   enum class IfMissing : uint8_t { plan, give_up };
 
+  void split_and_check(std::string_view text);
   void split(std::string_view text);
   bool prefetch_if_cached(std::span<const std::string_view> pieces);
   void run_statement(std::string_view text, bool is_last);

@@ -16,6 +16,8 @@ inline constexpr size_t statements_ahead = 48;
 // parameter types and its columns stay.
 class Statement {
  public:
+  static constexpr size_t max_waived_text_bytes = 1024;
+
   Statement(std::string_view text, const std::shared_ptr<const Plan>& plan)
       : text_(text), plan_(std::make_shared<std::shared_ptr<const Plan>>(plan), plan.get()) {}
 
@@ -25,6 +27,10 @@ class Statement {
   const std::shared_ptr<const Plan>& shared_plan() const { return plan_; }
   std::span<const Type> parameter_types() const { return plan_->parameter_types; }
   const ResultColumns& columns() const { return plan_->command->columns(); }
+  // See memory_waiver.h.
+  bool has_memory_waiver() const {
+    return plan_->frees_memory && plan_->parameter_types.empty() && text_.size() <= max_waived_text_bytes;
+  }
 
  private:
   friend class RecentStatements;

@@ -1,6 +1,7 @@
 #include "sql/settings/settings.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
@@ -139,6 +140,7 @@ std::optional<std::string_view> Settings::latest(const Assignments& list, const 
 void Settings::keep_changes() {
   for (Assignment& change : changes_) {
     if (change.local) continue;
+    if (!confirmed_) confirmed_ = committed_;
     std::erase_if(committed_, [&](const Assignment& old) { return old.parameter == change.parameter; });
     if (!change.is_reset) committed_.push_back(std::move(change));
   }
@@ -149,6 +151,12 @@ void Settings::keep_changes() {
 void Settings::rollback_to(Mark mark) {
   if (static_cast<size_t>(mark) >= changes_.size()) return;
   changes_.resize(static_cast<size_t>(mark));
+  refresh();
+}
+
+void Settings::revert_to_confirmed() {
+  if (!confirmed_) return;
+  committed_ = *std::exchange(confirmed_, std::nullopt);
   refresh();
 }
 

@@ -63,6 +63,9 @@ class Settings {
   void rollback() { rollback_to(Mark{0}); }
   Mark mark() const { return Mark{changes_.size()}; }
   void rollback_to(Mark mark);
+  // A commit can be taken back until the client has been told of it.
+  void confirm() { confirmed_.reset(); }
+  void revert_to_confirmed();
 
   std::string_view value_of(const Parameter& parameter) const;
   // Rises whenever a value may have changed.
@@ -92,6 +95,7 @@ class Settings {
   Assignments initial_;
   Assignments committed_;
   Assignments changes_;
+  std::optional<Assignments> confirmed_;  // What committed_ was, if it has changed since confirm().
   uint64_t version_ = 0;
 
   StatementLimits limits_;
