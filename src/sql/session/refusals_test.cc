@@ -107,8 +107,7 @@ TEST(Refusal, LeavesNoSessionWithAPlanThatMissesAnotherSessionsChange) {
           other.must(make_table);
           TestSession sql(engine);
           const auto insert = sql.prepare("INSERT INTO t (id, code) VALUES (4, 'd')");
-          sql.must(
-              fmt::format("BEGIN ISOLATION LEVEL {}; SELECT 1; CREATE TABLE u (); SAVEPOINT s", isolation));
+          sql.must(fmt::format("BEGIN ISOLATION LEVEL {}; SELECT 1; SAVEPOINT s", isolation));
           other.must(change);
           std::string answer = refusing([&] { return sql.call(insert); });
           if (answer == "53200") {
