@@ -1,9 +1,7 @@
 """The storage nodes' disks fill up. The log goes on in its recycled segments, and the page stores buffer its redo, until commits
-are refused with class 53. Reads go on, as promised. Then the operator restarts the storage nodes, one at a time.
+are refused with class 53. Then the operator restarts the storage nodes, one at a time. Reads must still go on.
 
-A store kept hot pages as images while it followed the log live, so much more log fitted its buffer than does when the same log is
-replayed at full speed. After the restart its buffer is full long before the end of the log, and it stops there. It is admitted and
-shown as up, but cannot build any page that has changed since. Reads of those pages fail, and no standby can open the database."""
+A store keeps hot pages as images, so far more log fits its buffer than the buffer's size. It must fit in a replay too."""
 import contextlib
 import itertools
 import signal
@@ -13,7 +11,7 @@ import psycopg
 import pytest
 
 from chaos.disks import Volume
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig
 
 PRIMARY, STANDBY, KEEPERS = 11, 12, (1, 2, 3)
@@ -31,7 +29,6 @@ def update_until_refused(connection):
 
 @needs_root
 @pytest.mark.parametrize("restarted", [(), KEEPERS], ids=["control", "restarted"])
-@known_bug("log 3", case="restarted")
 def test_reads_go_on(tmp_path, restarted):
     with contextlib.ExitStack() as stack:
         disks = [stack.enter_context(contextlib.closing(Volume(tmp_path / str(number), "300M"))) for number in KEEPERS]

@@ -1,10 +1,7 @@
-"""One store cannot write, and `status` says Healthy. Then another dies, and writes are refused for good.
+"""One store cannot write, and then another dies. The dead one must be replaced, although the log has filled meanwhile.
 
-A store whose disk is full or hangs goes on reporting, so it is never "lost", and `status` shows nothing. When a second
-holder of one of its shards dies, the checkpoint stands and the log fills. A minute later the dead store counts as lost.
-But the placement that would replace it may use the log's spare room only if MOST holders of a shard are lost, so it
-is never written. No copy of the dead store's shards is made again, although each has a sound holder and there are stores
-to copy to. Had the first store been dead instead of half dead (the control), the cluster would have healed itself."""
+A store whose disk is full or hangs goes on reporting, so it is never "lost". When a second holder of one of its shards
+dies, the checkpoint stands. In the control, both are dead."""
 import itertools
 import signal
 
@@ -12,7 +9,6 @@ import psycopg
 import pytest
 
 from harness import eventually, load_cold_table
-from harness.marks import known_bug
 
 from .tools import wait_for_health
 
@@ -33,7 +29,6 @@ def fill_the_log(cluster, ids):
 
 
 @pytest.mark.parametrize("fault", [pytest.param(signal.SIGKILL, id="control"), pytest.param(PAUSE_FLUSHER, id="stalled")])
-@known_bug("store 4", case="stalled")
 def test_a_lost_store_is_replaced_although_the_log_is_full(start_cluster, fault):
     cluster = start_cluster(storage_nodes=6, memory_nodes=0, log_limit="64MiB")
     eventually(lambda: max(cluster.metrics(f"storage-{n}")["spillway_store_shards"] for n in range(6)) <= 129)

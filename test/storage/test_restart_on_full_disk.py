@@ -1,9 +1,7 @@
-"""Storage nodes that restart on full disks stop short of the end of the log, and the database cannot be read.
+"""Reads go on, and a standby can take over, after the storage nodes have restarted on full disks.
 
 While flushes fail, the writer goes on until the stores' buffers are full. A store that restarts has to buffer all that
-again. A replay takes more memory than the first time, because often-changed pages become images later. So the store
-stops before the end of the log, and stays there. Committed rows then cannot be read, and no standby can take over.
-docs/page-store.md ("The disk is full ... Reads go on"), docs/promises.md and P4 promise that reads go on."""
+again, and a replay takes more memory than the first time, because often-changed pages become images later."""
 import contextlib
 import itertools
 import shutil
@@ -13,7 +11,7 @@ import pytest
 
 from chaos.disks import Volume
 from harness import Cluster, eventually, load_cold_table
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 
 from .tools import command_of, start_by_hand, wait_for_checkpoint, wait_for_health
 
@@ -37,7 +35,6 @@ def write_until_refused(cluster):
 
 
 @pytest.mark.parametrize("restart", [pytest.param(False, id="control"), pytest.param(True, id="restarted")])
-@known_bug("store 3", case="restarted")
 def test_reads_go_on_with_full_disks(tmp_path, restart):
     with contextlib.closing(Volume(tmp_path / "disk", "256M")) as disk, \
             Cluster(memory_nodes=0, local_cache="4MiB", log_limit="128MiB") as cluster:

@@ -13,6 +13,9 @@
 namespace spillway::storage {
 
 struct StoreOptions {
+  // A buffer counts its bytes in 32 bits, and in the worst case one extent gets them all.
+  static constexpr uint64_t max_buffer_bytes = 3 * GiB;
+
   ClusterId cluster{};
   std::string directory;
   StoreIdentity self;

@@ -92,6 +92,7 @@ class ExtentTable {
 
   // A page whose buffered redo is too long to be replayed at each read.
   std::optional<PageId> take_hot_page();
+  bool has_hot_pages() const { return !hot_pages_.empty(); }
 
   io::Signal log_applied;
   io::Signal reader_waiting;

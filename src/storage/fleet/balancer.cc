@@ -204,21 +204,17 @@ std::vector<StoreState> Balancer::states_of(const Placement& placement) const {
   return states;
 }
 
-bool Balancer::has_lost_majority_of_a_shard() const {
-  StoreSet lost;
-  for (size_t store = 0; store < placement_->stores.size(); ++store) {
-    if (health_of(placement_->stores[store].identity.address) == Health::lost) lost.insert(store);
-  }
-  const auto lacks_majority = [&](const StoreSet& set) { return (set - lost).size() < majority_of(set); };
-  return std::ranges::any_of(placement_->shards, [&](const Placement::Holders& holders) {
-    return lacks_majority(holders.current) || (holders.is_joint() && lacks_majority(holders.next));
+bool Balancer::has_lost_a_holder() const {
+  return std::ranges::any_of(placement_->stores, [this](const Placement::Store& store) {
+    return !store.is_vacant() && health_of(store.identity.address) == Health::lost &&
+           !placement_->shards_of(store.identity).empty();
   });
 }
 
 Status Balancer::write(const Placement& placement) {
   const std::string group = placement.to_group();
   log::Tail& tail = writer_.tail();
-  ASSIGN_OR_RETURN(auto reservation, has_lost_majority_of_a_shard()
+  ASSIGN_OR_RETURN(auto reservation, has_lost_a_holder()
                                          ? tail.reserve_spare(group.size())  // B5.
                                          : tail.reserve(group.size(), io::after(longest_wait_for_space)));
   page::RecordReader records(group, tail.append(reservation, group));

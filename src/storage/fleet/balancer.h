@@ -8,8 +8,10 @@
 //       shard that it still held would be one copy short until that was made again.
 //   B4. A store that is barred does not join, and is forgotten as soon as it has been drained. So is a former
 //       keeper. Neither gets shards again, and the next node at that address inherits nothing.
-//   B5. While a shard lacks most of its holders the checkpoint stands, and the log may be full before they
-//       count as lost. So the placements that replace them are written to the log's spare room (M5).
+//   B5. While most holders of a shard are dead or cannot write, the checkpoint stands, and the log may be
+//   full
+//       before one counts as lost. So the placements that replace it are written to the log's spare room
+//       (M5).
 // It is made and destroyed in a task. Any task may call it.
 #pragma once
 
@@ -77,7 +79,7 @@ class Balancer {
   io::Duration silence_of(const io::Address& store) const;
   Health health_of(const io::Address& store) const;
   std::vector<StoreState> states_of(const Placement& placement) const;
-  bool has_lost_majority_of_a_shard() const;
+  bool has_lost_a_holder() const;
   Status write(const Placement& placement);
   void adopt(SharedPlacement placement);
   void publish_status();

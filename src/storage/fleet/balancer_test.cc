@@ -99,6 +99,21 @@ TEST(Spreading, TheCopiesOfTwoLostNodesAreMadeAgainThoughTheLogHasFilledMeanwhil
   }
 }
 
+TEST(Spreading, TheCopiesOfALostNodeAreMadeAgainThoughTheLogHasFilledBesideOneThatCannotWrite) {
+  with_fleet([&](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    for (const size_t node : {3, 4}) fleet.node(node).set_flusher_paused(true);
+    fill_log(fleet);
+    fleet.crash(4);
+
+    pass(1min);
+    ASSERT_OK(fleet.write(100));
+    fleet.node(3).set_flusher_paused(false);
+    EXPECT_TRUE(fleet.settle_on(5));
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
 TEST(Spreading, OnlyANodeWithALogOnItsDiskRestsWhileItCopies) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);

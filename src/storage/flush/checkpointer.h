@@ -29,8 +29,6 @@ class Checkpointer {
   Status check_manifests();
 
   void send_report();
-  // Exactly as far as has been promised.
-  bool has_room_for_redo() const { return table_.applied() < report_.can_apply_until; }
 
   // Whether the last checkpoint failed, or the present one has been under way for seconds.
   bool is_stalled() const;

@@ -23,6 +23,8 @@ class Flusher {
 
   // Whether it has had work for seconds, and has finished none of it.
   bool is_stalled() const;
+  // Whether the last flush that ended failed.
+  bool is_failing() const { return is_failing_; }
 
   // Any thread may call these.
   void set_paused(bool paused) { paused_ = paused; }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace spillway::storage {
 namespace {
 
@@ -14,20 +16,39 @@ constexpr io::Duration gathering_time = 2ms;
 constexpr io::Duration longest_wait = 10s;
 constexpr io::Duration rest_after_failure = 20ms;
 
+// The promise binds commits. The markers of takeovers, and placements in the spare room, go beyond it.
+constexpr uint64_t log_beyond_promise_bytes = 256 * KiB;
+constexpr uint64_t replay_memory_factor = 3;
+// For the hot pages of one batch. The disk that they are read from may hang.
+constexpr io::Duration longest_wait_for_images = 50ms;
+
 }  // namespace
 
 void Follower::follow_log() {
   while (!io::is_cancelled()) {
-    if (!checkpointer_.has_room_for_redo()) {
+    if (!has_room()) {
       table_.changed.wait(io::after(rest_after_failure)).ignore();
     } else if (!apply_next().ok()) {
       io::sleep_for(rest_after_failure).ignore();
     } else if (batch_.end - batch_.start < worthwhile_batch_bytes) {
+      if (table_.buffered_bytes() <= buffer_bytes_) is_replaying_ = false;
       table_.reader_waiting.wait(io::after(gathering_time)).ignore();
+    } else if (is_replaying_ && table_.has_hot_pages()) {
+      // Redo for a page that is an image takes no room. If a replay ran ahead of the making of images, log
+      // that fitted the buffer many times over would no longer fit (W3).
+      all_condensed_.wait(io::after(longest_wait_for_images)).ignore();
     } else {
       io::yield();
     }
   }
+}
+
+bool Follower::has_room() const {
+  if (table_.applied() < checkpointer_.last_report().can_apply_until + log_beyond_promise_bytes) return true;
+  const uint64_t most_bytes = std::min(replay_memory_factor * (buffer_bytes_ + page::max_group_bytes),
+                                       StoreOptions::max_buffer_bytes);
+  return is_replaying_ && (flusher_.is_failing() || flusher_.is_stalled()) &&
+         table_.buffered_bytes() < most_bytes;  // W3.
 }
 
 Status Follower::apply_next() {
@@ -58,6 +79,7 @@ void Follower::condense_hot_pages() {
       condense(*page).ignore();  // If it fails, the page's next record brings it up again.
       io::yield();
     } else {
+      all_condensed_.notify();
       table_.page_got_hot.wait(io::no_deadline).ignore();
     }
   }
@@ -66,7 +88,8 @@ void Follower::condense_hot_pages() {
 Status Follower::condense(PageId id) {
   const Slot slot = table_.layout().slot_of(id);
   ASSIGN_OR_RETURN(const std::shared_ptr<Extent> extent, table_.find(table_.layout().extent_of(id)));
-  if (!extent || !extent->has_long_chain(slot) || table_.buffered_bytes() > buffer_bytes_) return {};
+  if (!extent || !extent->has_long_chain(slot)) return {};
+  if (table_.buffered_bytes() > buffer_bytes_ && !is_replaying_) return {};
   auto page = std::make_unique<page::Page>();
   RETURN_IF_ERROR(reader_.copy_latest(id, no_lsn, *page, io::now()));
   return extent->adopt(slot, std::move(page), table_.applied());

@@ -1,22 +1,27 @@
 // Follower takes durable redo from the log into the extents' buffers. It runs on the store's worker.
 //   W1. It waits while the buffers are full. The log then holds the redo, and slows the writer.
 //   W2. No page is left with a long chain of redo to replay at each read: it is given an image.
+//   W3. What an earlier life promised to apply, and the writer has therefore written, a replay applies too,
+//   even
+//       if nothing can be flushed. It may take more memory than the first time, and has three times as much.
 #pragma once
 
 #include "storage/common/redo_source.h"
 #include "storage/extents/page_reader.h"
 #include "storage/flush/checkpointer.h"
+#include "storage/flush/flusher.h"
 
 namespace spillway::storage {
 
 class Follower {
  public:
   Follower(const StoreOptions& options, ExtentTable& table, PageReader& reader, Checkpointer& checkpointer,
-           RedoSource& source)
+           const Flusher& flusher, RedoSource& source)
       : buffer_bytes_(options.buffer_bytes),
         table_(table),
         reader_(reader),
         checkpointer_(checkpointer),
+        flusher_(flusher),
         source_(source) {}
 
   // Each until its task is cancelled.
@@ -24,6 +29,7 @@ class Follower {
   void condense_hot_pages();
 
  private:
+  bool has_room() const;
   Status apply_next();
   Status condense(PageId id);
 
@@ -31,8 +37,11 @@ class Follower {
   ExtentTable& table_;
   PageReader& reader_;
   Checkpointer& checkpointer_;
+  const Flusher& flusher_;
   RedoSource& source_;
   RedoBatch batch_;
+  bool is_replaying_ = true;  // Until it is at the end of the log with room to spare.
+  io::Signal all_condensed_;
 };
 
 }  // namespace spillway::storage

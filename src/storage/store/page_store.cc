@@ -16,9 +16,6 @@ constexpr io::Duration interval_while_catching_up = std::chrono::milliseconds(20
 // The flusher is at full speed well before this share of the log's limit, and the keepers give up at 7/8.
 constexpr uint64_t overdue_lag_percent = 75;
 
-// A buffer counts its bytes in 32 bits, and in the worst case one extent gets them all.
-constexpr uint64_t max_buffer_bytes = 3 * GiB;
-
 // That is enough for a small store, which then knows of any damaged index before it first reports.
 constexpr io::Duration time_for_indexes_at_start = std::chrono::milliseconds(250);
 constexpr size_t extents_loaded_at_once = 4;
@@ -45,9 +42,9 @@ void load_indexes(io::Environment& environment, ExtentTable& table, io::Deadline
 
 Result<std::unique_ptr<PageStore>> PageStore::open(io::Environment& environment, const StoreOptions& options,
                                                    RedoSource& source) {
-  if (options.buffer_bytes == 0 || options.buffer_bytes > max_buffer_bytes) {
+  if (options.buffer_bytes == 0 || options.buffer_bytes > StoreOptions::max_buffer_bytes) {
     return error(Code::invalid_argument, "a page store's buffer must be between 1 byte and {}",
-                 format_size(max_buffer_bytes));
+                 format_size(StoreOptions::max_buffer_bytes));
   }
   // The caller's worker may be a keeper's, which is serving the log already.
   return io::run_task(environment, options.first_worker,
@@ -80,7 +77,7 @@ PageStore::PageStore(io::Environment& environment, StoreOptions options, std::un
       reader_(*table_, *file_),
       checkpointer_(options_, *table_, *file_, std::move(manifests), source),
       flusher_(environment, options_, *table_, *file_),
-      follower_(options_, *table_, reader_, checkpointer_, source),
+      follower_(options_, *table_, reader_, checkpointer_, flusher_, source),
       repairer_(environment, options_, *table_, reader_, source),
       copier_(environment, options_, *table_, *file_, source),
       service_(environment, options_, *table_, reader_, source,

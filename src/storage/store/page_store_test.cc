@@ -238,6 +238,31 @@ TEST(PageStore, WithItsFlusherStalledItServesAllThatItPromisedToApply) {
   });
 }
 
+// A busy page takes little room while the log comes in small pieces, and far more in a replay.
+TEST(PageStore, AfterARestartWithItsFlusherStalledItAppliesAllThatItHadBefore) {
+  with_stores([](SimulatedStores& stores) {
+    stores.crash(1);
+    stores.crash(2);
+    stores.store(0).set_flusher_paused(true);
+    const auto write = [&](PageId id) {
+      stores.append(stores.model().format(id, 100));
+      pass(3ms);
+    };
+    for (int turn = 0; turn < 500; ++turn) write(PageId{0});
+    for (PageId id{1}; stores.model().end() + page::page_bytes < stores.feed(0).progress().can_apply_until;
+         id = id + 1)
+      write(id);
+
+    stores.crash(0);
+    stores.feed(0).hold(true);
+    ASSERT_OK(stores.start(0));
+    stores.store(0).set_flusher_paused(true);
+    stores.feed(0).hold(false);
+    EXPECT_OK(stores.check_all_pages(0));
+    EXPECT_EQ(stores.metric(0, "store_flushes_total"), 0);
+  });
+}
+
 // Redo takes less room in a buffer than in the log, and none for a hot page. A limit that followed the
 // free room would recede for ever, and the writer would be slowed to a trickle but never refused.
 TEST(PageStore, WithItsBufferFullWhatItPromisesToApplyStandsStill) {
