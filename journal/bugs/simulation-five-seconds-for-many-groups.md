@@ -18,9 +18,12 @@ moves only once, and without any such loss a dozen turns still take over 5 s. Wh
 ## Fix
 
 The check was wrong, and is replaced (`test/simulation/cluster/throttling.h`). Everything keeps its 5 s while the flushers stall,
-or while the log delays nobody. Reads, locks and commits without a place keep them always. For a schema change, and for a commit
-beside a fold, the 5 s begin anew each time that the log has delayed a group, up to the 60 s of L1. The outage now lasts until
-such work has its answer, so work that the outage itself holds up is still found.
+or while the log delays nobody. Reads, and commits that have no place or no fold to wait for, keep them always. For a schema
+change, a commit beside a fold, and a request that locks rows, the 5 s begin anew each time that the log has delayed a group, up to
+the 60 s of L1. The outage now lasts until such work has its answer, so work that the outage itself holds up is still found.
+
+Requests that lock rows were added after 1,500 seeds that all had the smallest log, SQL clients and an outage. In one, a payment
+queued behind a slowed large commit. In another, `FOR UPDATE` of 200 rows moved row after row out of an overlay.
 
 ## Tests
 

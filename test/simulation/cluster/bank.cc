@@ -154,8 +154,7 @@ Status Bank::check_no_call_is_older_than(io::Instant time) const {
 Status Bank::check_no_answer_is_overdue() const {
   for (const Teller& teller : tellers_) {
     if (!teller.wait()) continue;
-    const auto work = teller.is_in_placed_commit() ? Throttling::Work::commit : Throttling::Work::other;
-    if (time() > books_.throttling.answer_is_due(work, teller.wait()->since))
+    if (time() > books_.throttling.answer_is_due(teller.awaited_work(), teller.wait()->since))
       return complain_of_silence(teller);
   }
   return {};

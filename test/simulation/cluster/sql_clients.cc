@@ -77,10 +77,9 @@ Status SqlClients::connect(Session& session) {
 
 std::string SqlClients::await_replies(Session& session, const std::string& statements) {
   using Work = Throttling::Work;
-  const bool changes_schema = has(statements, "ALTER TABLE") || has(statements, " INDEX ");
-  const Work work = changes_schema                                                 ? Work::schema_change
-                    : has(statements, "COMMIT;") || statements.ends_with("COMMIT") ? Work::commit
-                                                                                   : Work::other;
+  const bool locks = std::ranges::any_of(std::array{"ALTER ", " INDEX ", "UPDATE", "INSERT ", "DELETE "},
+                                         [&](const char* word) { return has(statements, word); });
+  const Work work = locks ? Work::locking : statements == "COMMIT" ? Work::commit : Work::other;
   const io::Instant asked_at = bank_.time();
   std::string replies = session.connection->replies(Throttling::longest_silence);
   while (replies.ends_with("silence") && bank_.must_keep_serving()) {

@@ -125,7 +125,6 @@ Result<int64_t> Teller::scan(Table table, uint32_t end) {
 
 Status Teller::commit() {
   model_.note_commit_request(number_);
-  is_committing_ = true;
   Status status = call("a commit", [&] {
     // Seldom, as for DDL. Every other client waits for such a commit, which would hide a breach of R5.
     Status placed = transaction_.commit(random_.chance(0.02) ? std::function<void()>([] {}) : nullptr);
@@ -133,12 +132,18 @@ Status Teller::commit() {
     if (!placed.ok() && !placed.is(Code::outcome_unknown) && machine_.is_up()) model_.refuse(number_);
     return placed.ok() && confirmation_ == Confirmation::deferred ? transaction_.confirm() : placed;
   });
-  is_committing_ = false;
   spdlog::debug("transaction {} commits: {}", number_, status);
   if (!status.ok() || !machine_.is_up()) return status;
   answer_client();
   model_.acknowledge(number_);
   return status;
+}
+
+Throttling::Work Teller::awaited_work() const {
+  const std::string_view call = wait_->call;
+  if (call == "a locking read" || call == "a write" || call == "an insert") return Throttling::Work::locking;
+  // The engine ends a transaction when its commit has its place, and only then waits for folds.
+  return call == "a commit" && !transaction_.is_open() ? Throttling::Work::commit : Throttling::Work::other;
 }
 
 Status Teller::confirm() {

@@ -61,8 +61,7 @@ class Teller {
     return result;
   }
   const std::optional<Wait>& wait() const { return wait_; }
-  // The engine ends a transaction when its commit has its place, and only then waits for folds.
-  bool is_in_placed_commit() const { return is_committing_ && !transaction_.is_open(); }
+  Throttling::Work awaited_work() const;
 
  private:
   Result<Version> interpret(Row row, std::optional<Bytes> value, Moment asked_at);
@@ -85,7 +84,6 @@ class Teller {
   TransactionOptions options_;
   TransactionNumber number_ = nobody;
   Moment begun_at_ = 0;
-  bool is_committing_ = false;
   bool has_time_limit_ = false;
   bool must_be_served_ = false;
   std::vector<RowRead> reads_;
