@@ -1,4 +1,5 @@
 """What the catalog says about a table is PostgreSQL's very text, which clients pick apart."""
+import re
 from random import Random
 
 import psycopg
@@ -81,6 +82,33 @@ def test_checks(twins, seed):
         return f"({maker.any_expression()[0]}) IS NOT NULL"
 
     check_definitions(twins, (f"{COLUMNS}, CHECK ({condition()})" for _ in range(DEFINITIONS)))
+
+
+def test_checks_after_a_change_of_type(twins, seed):
+    """Each check is written out with its types and read again, which must refuse nothing that PostgreSQL accepts."""
+    random = Random(seed)
+    changes = [("int", "bigint"), ("int", "numeric"), ("bigint", "int"), ("numeric", "bigint"), ("int", "text"),
+               ("text", "varchar(40)"), ("timestamp", "date"), ("timestamptz", "timestamp"), ("date", "timestamptz")]
+    maker = ExpressionMaker(random, lambda name: f"c{TYPES.index(name)}" if random.random() < 0.7 else None)
+    differences, compared = [], 0
+    while compared < DEFINITIONS:
+        old, new = random.choice(changes)
+        column = f"c{TYPES.index(old)}"
+        condition = maker.compound("boolean", random.randint(1, 3))
+        if not re.search(rf"\b{column}\b", condition):
+            continue
+        twins.check("BEGIN")
+        if not any(outcome.sqlstate for outcome in twins.run(Statement(f"CREATE TABLE t ({COLUMNS}, CHECK ({condition}))"))):
+            ours, theirs = twins.run(Statement(f"ALTER TABLE t ALTER {column} TYPE {new}"))
+            if theirs.sqlstate and theirs.sqlstate.startswith("22"):
+                pass  # A constant part fails. We do not evaluate a check again for a type that is only wider.
+            elif bool(ours.sqlstate) != bool(theirs.sqlstate):
+                differences.append(condition + "\n" + difference(f"{column} to {new}", ours, theirs))
+            elif not ours.sqlstate:
+                differences += differences_in(twins, EXPRESSION_TEXTS[1:], f"{condition}, {column} to {new}")
+            compared += 1
+        twins.check("ROLLBACK")
+    assert not differences, "\n".join([f"{len(differences)} differences", *sorted(differences, key=len)[:12]])
 
 
 @pytest.mark.parametrize("schema", range(4))

@@ -1,5 +1,5 @@
-"""Defaults and checks are stored as text, with their quoted literals untyped. After ALTER TYPE those are read as the new type,
-so a constraint or a default silently comes to mean something else.
+"""Defaults and checks are stored as text, with their quoted literals untyped. If ALTER TYPE let those be read as the new
+type, a constraint or a default would silently come to mean something else.
 
 Each case accepts PostgreSQL 15's result, and also a refusal of the ALTER."""
 import contextlib
@@ -7,10 +7,7 @@ import contextlib
 import psycopg
 import pytest
 
-from harness.marks import known_bug
 
-
-@known_bug("txn 10")
 def test_a_check_keeps_out_what_it_kept_out(cluster):
     """The limit becomes a comparison of strings, by which '1000000' is below '500'. PostgreSQL refuses the ALTER with 42883."""
     cluster.sql("CREATE TABLE payment (amount int CHECK (amount <= '500'))")
@@ -20,7 +17,6 @@ def test_a_check_keeps_out_what_it_kept_out(cluster):
         cluster.sql("INSERT INTO payment VALUES ('1000000')")
 
 
-@known_bug("txn 10")
 def test_a_check_keeps_its_time_of_day(cluster):
     """The bound loses its time of day, and so lets in the midnight before it."""
     cluster.sql("CREATE TABLE posting (at timestamp CHECK (at >= '2020-01-01 12:00'))")
@@ -30,7 +26,6 @@ def test_a_check_keeps_its_time_of_day(cluster):
         cluster.sql("INSERT INTO posting VALUES ('2020-01-01')")
 
 
-@known_bug("txn 10")
 def test_a_default_is_converted_like_the_rows(cluster):
     """The old row gets 09:00, and a new row with the same default gets 00:00."""
     with cluster.connect() as connection:

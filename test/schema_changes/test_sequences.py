@@ -4,13 +4,10 @@ import contextlib
 
 import psycopg
 
-from harness.marks import known_bug
 
-
-@known_bug("txn 12")
 def test_the_catalog_shows_the_default_that_is_in_force(cluster):
-    """After SET DEFAULT on a serial column, inserts use the new default but the catalog goes on showing the column's own
-    sequence. So tools that read the schema get the wrong default."""
+    """After SET DEFAULT on a serial column, inserts use the new default, so the catalog must not go on showing the
+    column's own sequence."""
     cluster.sql("CREATE TABLE invoice (id serial)")
     cluster.sql("CREATE TABLE credit_note (id serial)")
     cluster.sql("ALTER TABLE credit_note ALTER id SET DEFAULT nextval('invoice_id_seq')")
@@ -20,10 +17,9 @@ def test_the_catalog_shows_the_default_that_is_in_force(cluster):
     assert "invoice_id_seq" in shown
 
 
-@known_bug("txn 12")
 def test_a_default_does_not_pass_to_another_sequence(cluster):
-    """A table whose sequence another table's default uses can be dropped; PostgreSQL refuses that with 2BP01. If it is made
-    anew, that default silently draws from the new sequence, and repeats its numbers."""
+    """PostgreSQL refuses with 2BP01 to drop a table whose sequence another table's default uses. If it were made anew,
+    that default would draw from the new sequence, and repeat its numbers."""
     cluster.sql("CREATE TABLE sale (id serial)")
     cluster.sql("CREATE TABLE refund (id int DEFAULT nextval('sale_id_seq'))")
     cluster.sql("INSERT INTO refund DEFAULT VALUES")
@@ -35,10 +31,9 @@ def test_a_default_does_not_pass_to_another_sequence(cluster):
     assert cluster.sql("SELECT id FROM refund GROUP BY id HAVING count(*) > 1") == []
 
 
-@known_bug("txn 12")
 def test_no_number_repeats_after_restart_identity(cluster):
-    """nextval does not wait for a TRUNCATE ... RESTART IDENTITY that is under way, as it does in PostgreSQL. It gives a number
-    of the old counter to a row that is inserted after the truncation, and the new counter gives that number again."""
+    """nextval waits for a TRUNCATE ... RESTART IDENTITY that is under way, as in PostgreSQL. Otherwise it would give a number
+    of the old counter to a row that is inserted after the truncation, and the new counter would give that number again."""
     cluster.sql("CREATE TABLE ticket (id serial)")
     cluster.sql("INSERT INTO ticket DEFAULT VALUES")
 

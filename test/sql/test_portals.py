@@ -1,7 +1,6 @@
 """Portals, cursors and prepared statements that silently give other rows than PostgreSQL 15, whose answers are the expectations."""
 import pytest
 
-from harness.marks import known_bug
 from harness.wire import Wire
 
 ROWS = [("1", "10"), ("2", "20"), ("3", "30")]
@@ -65,14 +64,13 @@ def test_rows_without_columns_are_not_lost_when_fetched_in_parts(wire):
 
 
 def test_a_cursor_for_update_skips_rows_that_its_transaction_has_changed(wire):
-    """A listed difference. A loop that changes rows ahead of its cursor is handed those rows, and so handles them again."""
+    """A loop that changes rows ahead of its cursor would otherwise handle them again."""
     assert wire.query("BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY id FOR UPDATE; FETCH 1 FROM c") == ROWS[:1]
     assert wire.query("UPDATE t SET v = v + 1 WHERE id = 2; FETCH ALL FROM c") == ROWS[2:]
 
 
-@known_bug("sql 12")
 def test_a_cursor_computes_and_prints_in_one_time_zone(wire):
-    """A listed difference. After SET TIME ZONE a moment is printed in the new zone, but its date is taken in the old one."""
+    """After SET TIME ZONE a moment is printed in the new zone, so its date must not be taken in the old one."""
     wire.query("CREATE TABLE event (at timestamptz); INSERT INTO event VALUES ('2020-01-01 20:00+00')")
     wire.query("BEGIN; SET LOCAL TIME ZONE 'UTC'; DECLARE c CURSOR FOR SELECT at, at::date FROM event; SET LOCAL TIME ZONE 'Asia/Tokyo'")
     assert wire.query("FETCH c") in ([("2020-01-02 05:00:00+09", "2020-01-02")], [("2020-01-01 20:00:00+00", "2020-01-01")])

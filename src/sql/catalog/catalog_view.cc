@@ -19,14 +19,23 @@ std::shared_ptr<const Table> CatalogView::lock_name(std::string_view name) {
 }
 
 std::shared_ptr<const Table> CatalogView::lock_owner(std::string_view name, LockMode mode) {
-  std::shared_ptr<const Table> table = owner_of(name);
+  return lock_found([&] { return owner_of(name); }, mode);
+}
+
+std::shared_ptr<const Table> CatalogView::lock_latest_owner(std::string_view name) {
+  return lock_found([&] { return latest_owner_of(name); }, LockMode::shared);
+}
+
+std::shared_ptr<const Table> CatalogView::lock_found(absl::FunctionRef<std::shared_ptr<const Table>()> find,
+                                                     LockMode mode) {
+  std::shared_ptr<const Table> table = find();
   while (table) {
     const Status locked = mode == LockMode::exclusive
                               ? transaction_.lock_tree_before_dropping(table->tree, mode, table->trees())
                               : transaction_.lock_tree(table->tree, mode);
     if (!locked.is(Code::not_found)) or_fail(locked);
     // While we waited, the name may have come to mean another table, or none.
-    std::shared_ptr<const Table> latest = owner_of(name);
+    std::shared_ptr<const Table> latest = find();
     if (latest == table) {
       or_fail(locked);
       break;
@@ -115,6 +124,16 @@ std::shared_ptr<const Table> CatalogView::owner_of(std::string_view name) {
   refresh();
   const Table* owner = schema_->owner_of(name);
   return owner == nullptr ? nullptr : schema_->tables().at(owner->id);
+}
+
+std::shared_ptr<const Table> CatalogView::latest_owner_of(std::string_view name) const {
+  const Table* owner = schema_->owner_of(name);
+  if (owner != nullptr && (catalog_.version() == committed_version_ || changes_.contains(owner->id))) {
+    return schema_->tables().at(owner->id);
+  }
+  const std::shared_ptr<const Schema> committed = catalog_.current();
+  owner = committed->owner_of(name);
+  return owner == nullptr || changes_.contains(owner->id) ? nullptr : committed->tables().at(owner->id);
 }
 
 }  // namespace spillway::sql

@@ -9,6 +9,8 @@
 //   V5. Taking in a change cannot fail. If that overdraws the connection's memory, its next check notices.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <span>
@@ -42,6 +44,10 @@ class CatalogView {
   std::shared_ptr<const Table> lock_name(std::string_view name);
   std::shared_ptr<const Table> lock_owner(std::string_view name, LockMode mode);
 
+  // For the middle of a statement, which may have to wait for DDL. It locks the table for reading, and gives
+  // it as it is by then, without taking that in (V1).
+  std::shared_ptr<const Table> lock_latest_owner(std::string_view name);
+
   // The caller has locked the table and any new names.
   void store(Table table);
   void remove(const Table& table);
@@ -73,6 +79,9 @@ class CatalogView {
   void check_rewrites(std::span<const TreeId> tables);
   void hide_indexes_newer_than_snapshot();
   std::shared_ptr<const Table> owner_of(std::string_view name);
+  std::shared_ptr<const Table> latest_owner_of(std::string_view name) const;
+  std::shared_ptr<const Table> lock_found(absl::FunctionRef<std::shared_ptr<const Table>()> find,
+                                          LockMode mode);
 
   Catalog& catalog_;
   Transaction& transaction_;

@@ -33,7 +33,7 @@ class Alterer {
   }
 
   void operator()(const ast::DropColumn& action) {
-    if (!action.if_exists || has_column(action.column)) return draft_.drop_column(action.column);
+    if (!action.if_exists || has_column(action.column)) return draft_.drop_column(action);
     skip(sqlstate::successful_completion, "column", action.column, "does not exist");
   }
 

@@ -1,9 +1,10 @@
-// DROP TABLE, DROP INDEX and TRUNCATE. Nothing can depend on a table, so CASCADE adds nothing.
+// DROP TABLE, DROP INDEX and TRUNCATE. Only the users of its sequences can depend on a table.
 
 #include <set>
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/lookup.h"
+#include "sql/ddl/sequence_users.h"
 #include "sql/ddl/statements.h"
 
 namespace spillway::sql {
@@ -43,12 +44,17 @@ void restart_sequences(SessionState& session, Table table) {
 
 void drop_tables(const ast::DropStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
+  std::vector<std::string> sequences;
   drop_each(statement, session, "table", sqlstate::undefined_table,
             [&](const Table& table, std::string_view name) {
               if (table.name != name) fail_not_a_table(name);
               for (const TreeId tree : table.trees()) or_fail(session.transaction.drop_tree(tree));
+              for (const Column& column : table.columns) {
+                if (column.sequence) sequences.push_back(column.sequence->name);
+              }
               session.catalog.remove(table);
             });
+  settle_users_of(sequences, statement.cascade, session);
 }
 
 void drop_indexes(const ast::DropStmt& statement, Execution& execution) {

@@ -1,5 +1,7 @@
 #include "sql/ddl/migration.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
@@ -59,6 +61,8 @@ class Migration {
     RowConversion conversion(execution_, old(), table_, alteration_.origins, planner);
     if (conversion.has_work()) {
       BuildRegistry::Progress progress(execution_.session().catalog.catalog().builds(), subject());
+      execution_.set_has_helpers(true);
+      const absl::Cleanup alone = [this] { execution_.set_has_helpers(false); };
       assign(
           build_online(execution_, old().tree, conversion, alteration_.final_mode, unused_trees_, progress));
     }

@@ -5,6 +5,7 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/migration.h"
+#include "sql/ddl/sequence_users.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/table_rules.h"
@@ -54,9 +55,8 @@ void TableDraft::add_column(const ast::ColumnDef& definition) {
   }
 
   Column column = read_column(definition);
-  if (const ast::Expr* written = definition.default_value) {
-    column.default_text = stored_text(*written, *bind_default(*written, column, planner_), execution_.time());
-  }
+  if (definition.default_value != nullptr)
+    column.default_text = text_of_default(*definition.default_value, column);
   if (column.sequence) {
     column.sequence->name = choose_name(column.name, "seq", true);
     column.sequence->counter = execution_.session().catalog.catalog().new_counter(column.sequence->start);
@@ -65,6 +65,11 @@ void TableDraft::add_column(const ast::ColumnDef& definition) {
   for (const ast::ConstraintDef& constraint : definition.constraints) add_constraint(constraint);
   if (old_) origins_.push_back({.value = plan_default(column, planner_)});
   table_.columns.push_back(std::move(column));
+}
+
+std::string TableDraft::text_of_default(const ast::Expr& written, const Column& column) {
+  lock_sequences_in(written, execution_.session());
+  return stored_text(written, *bind_default(written, column, planner_), execution_.time());
 }
 
 void TableDraft::require_unused_column_name(std::string_view name) const {
@@ -115,6 +120,8 @@ void TableDraft::alter(std::string_view command, LockMode final_mode) {
   validate_constraints();
   migrate(execution_, {command, *old_, origins_, final_mode}, table_, planner_);
   execution_.session().catalog.store(std::move(table_));
+  for (const auto& [name, cascade] : dropped_sequences_)
+    settle_users_of({&name, 1}, cascade, execution_.session());
 }
 
 void TableDraft::add_constraints() {
@@ -133,6 +140,7 @@ void TableDraft::add_constraints() {
 }
 
 void TableDraft::add_check(const ast::ConstraintDef& constraint) {
+  lock_sequences_in(*constraint.condition, execution_.session());
   std::set<std::string_view> columns;
   const Expression& bound = *bind_check(*constraint.condition, table_, planner_);
   sql::visit(bound, [&](const Expression& node) {

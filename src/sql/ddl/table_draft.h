@@ -28,7 +28,7 @@ class TableDraft {
 
   // ---- For a table that exists (table_draft_changes.cc)
 
-  void drop_column(std::string_view name);
+  void drop_column(const ast::DropColumn& drop);
   void rename_column(std::string_view old_name, std::string_view new_name);
   void set_type(const ast::SetColumnType& change);
   void set_default(const ast::SetColumnDefault& change);
@@ -53,7 +53,9 @@ class TableDraft {
   std::vector<IndexColumn> key_columns(const ast::ConstraintDef& constraint) const;
 
   void rename_in_checks(std::string_view old_name, std::string_view new_name);
-  bool mentions(const Check& check, size_t column);
+  std::string text_of_default(const ast::Expr& written, const Column& column);
+  bool mentions(const Check& check, const Table& table, size_t column);
+  void spell_out_types(size_t position);
   [[noreturn]] void fail_undefined_constraint(std::string_view name) const;
   void require_unused_column_name(std::string_view name) const;
   [[noreturn]] void fail_duplicate_constraint(std::string_view name) const;
@@ -66,6 +68,11 @@ class TableDraft {
   Table table_;
   std::vector<const ast::ConstraintDef*> constraints_;
   std::vector<std::string_view> validations_;
+  struct DroppedSequence {
+    std::string name;
+    bool cascade;
+  };
+  std::vector<DroppedSequence> dropped_sequences_;
   std::vector<ColumnOrigin> origins_;  // One for each column, if the table exists.
 
   // Defaults and checks are bound once here, to find their mistakes.

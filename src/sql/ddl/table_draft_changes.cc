@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "sql/ddl/columns.h"
+#include "sql/ddl/sequence_users.h"
 #include "sql/ddl/table_draft.h"
 #include "sql/expression/tree.h"
 #include "sql/parser/deparse.h"
+#include "sql/planner/definitions.h"
 #include "sql/planner/table_rules.h"
 
 namespace spillway::sql {
@@ -48,9 +50,11 @@ void refuse_identity(const Column& column, const Table& table) {
 
 }  // namespace
 
-void TableDraft::drop_column(std::string_view name) {
-  const size_t position = target_column(table_, name);
-  std::erase_if(table_.checks, [&](const Check& check) { return mentions(check, position); });
+void TableDraft::drop_column(const ast::DropColumn& drop) {
+  const size_t position = target_column(table_, drop.column);
+  if (const auto& sequence = table_.columns[position].sequence)
+    dropped_sequences_.push_back({sequence->name, drop.cascade});
+  std::erase_if(table_.checks, [&](const Check& check) { return mentions(check, table_, position); });
   std::erase_if(table_.indexes, [&](const Index& index) { return has_part(index, position); });
   for (Index& index : table_.indexes) {
     for (IndexColumn& part : index.columns) part.column -= part.column > position ? 1 : 0;
@@ -59,9 +63,9 @@ void TableDraft::drop_column(std::string_view name) {
   origins_.erase(origins_.begin() + static_cast<ptrdiff_t>(position));
 }
 
-bool TableDraft::mentions(const Check& check, size_t column) {
+bool TableDraft::mentions(const Check& check, const Table& table, size_t column) {
   bool is_found = false;
-  sql::visit(*bind_check(StoredExpression(check.text).node(), table_, planner_), [&](const Expression& node) {
+  sql::visit(*bind_check(StoredExpression(check.text).node(), table, planner_), [&](const Expression& node) {
     is_found |= node.kind == ExpressionKind::column && node.index == column;
     return true;
   });
@@ -81,6 +85,30 @@ void TableDraft::rename_in_checks(std::string_view old_name, std::string_view ne
   }
 }
 
+// Stored text leaves the type of a literal to its surroundings. With a text for an integer, amount <= '500'
+// would compare strings, and with an integer for a numeric, amount / 2 would round. So before a column gets
+// another type, its default and its checks are written out as the catalog shows them. PostgreSQL keeps just
+// that much.
+void TableDraft::spell_out_types(size_t position) {
+  const size_t old_position = *origins_[position].column;
+  const DefinitionWriter writer(execution_, *old_, Brackets::all);
+  for (Check& check : table_.checks) {
+    if (!mentions(check, *old_, old_position)) continue;
+    const StoredExpression shown(writer.condition_of(check));
+    check.text = stored_text(shown.node(), *bind_check(shown.node(), *old_, planner_), execution_.time());
+  }
+  Column& column = table_.columns[position];
+  if (column.default_text.empty() ||
+      (column.sequence && column.default_text == next_value_text(*column.sequence)))
+    return;
+  // Any other default has a type of its own.
+  const StoredExpression written(column.default_text);
+  if (!written.node().is<ast::Literal>() && !written.node().is<ast::Collate>()) return;
+  if (const std::optional<std::string> shown = writer.default_of(column)) {
+    column.default_text = text_of_default(StoredExpression(*shown).node(), column);
+  }
+}
+
 void TableDraft::set_type(const ast::SetColumnType& change) {
   const size_t position = target_column(table_, change.column);
   Column& column = table_.columns[position];
@@ -89,7 +117,10 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
   if (origin.value != nullptr || column.type != from) {
     fail(sqlstate::feature_not_supported, R"(cannot alter type of column "{}" twice)", column.name);
   }
-  column.type = read_column_type(change.type);
+  const Type to = read_column_type(change.type);
+  if (to.unmodified() != from.unmodified()) spell_out_types(position);
+  column.type = to;
+  if (change.using_value != nullptr) lock_sequences_in(*change.using_value, execution_.session());
   if (column.sequence) fit_sequence(*column.sequence, from, column.type);
 
   const Expression* const kept = make_column(*origin.column, from, column.name, planner_.arena());
@@ -124,10 +155,7 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
 void TableDraft::set_default(const ast::SetColumnDefault& change) {
   Column& column = table_.columns[target_column(table_, change.column)];
   refuse_identity(column, table_);
-  column.default_text.clear();
-  if (const ast::Expr* written = change.value) {
-    column.default_text = stored_text(*written, *bind_default(*written, column, planner_), execution_.time());
-  }
+  column.default_text = change.value == nullptr ? "" : text_of_default(*change.value, column);
 }
 
 void TableDraft::set_not_null(const ast::SetColumnNotNull& change) {

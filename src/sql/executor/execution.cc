@@ -41,6 +41,11 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters) {
   if (plan.hints.size() > 1) plan.prefetch(transaction_, parameters, buffers_.key);
 }
 
+void Execution::follow_time_zone() {
+  if (!time_.zone_of_literals) time_.zone_of_literals = time_.zone;
+  time_.zone = session_.settings.time_zone();
+}
+
 void Execution::finish() {
   view_.reset();
   cache_.clear();

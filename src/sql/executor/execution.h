@@ -49,6 +49,8 @@ class Execution {
   void take_view(const Plan& plan);
   // The plan and the parameters must last until finish().
   void start(const Plan& plan, std::span<const Value> parameters);
+  // For a cursor or a portal that goes on after SET TIME ZONE.
+  void follow_time_zone();
   void finish();
   void preload() const;
 
@@ -67,6 +69,9 @@ class Execution {
   Value* frame() { return frame_.data(); }
   RowBuffers& buffers() { return buffers_; }
   StatementCache& cache() { return cache_; }
+  // While other tasks evaluate its expressions, as in an online build.
+  bool has_helpers() const { return has_helpers_; }
+  void set_has_helpers(bool has_helpers) { has_helpers_ = has_helpers; }
   // Null except under EXPLAIN ANALYZE.
   Profile* profile() const { return profile_; }
   void set_profile(Profile* profile) { profile_ = profile; }
@@ -89,6 +94,7 @@ class Execution {
   TimeContext time_;
   StatementCache cache_;
   RowBuffers buffers_;
+  bool has_helpers_ = false;
 };
 
 }  // namespace spillway::sql

@@ -97,6 +97,8 @@ void Run::open(const Plan& plan, const Command& command) {
 Completion Run::fetch(uint64_t max_rows, RowSink& sink) {
   if (state_ != State::open) fail(sqlstate::object_not_in_prerequisite_state, "the portal cannot be run");
   state_ = State::spent;  // For good, if a step throws.
+  if (rows_) execution_.follow_time_zone();
+  if (!std::exchange(has_started_, true) && !is_exhausted_) rows_->start();
   uint64_t count = 0;
   while (count < max_rows && !is_exhausted_) {
     is_exhausted_ = !rows_->next();
@@ -110,7 +112,7 @@ Completion Run::fetch(uint64_t max_rows, RowSink& sink) {
 }
 
 uint64_t Run::rewind() {
-  rows_->start();
+  has_started_ = false;
   const uint64_t passed = is_exhausted_ || fetched_ == 0 ? fetched_ : fetched_ - 1;
   fetched_ = 0;
   is_exhausted_ = false;

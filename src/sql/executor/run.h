@@ -66,6 +66,8 @@ class Run {
   std::span<const Value> row_;
   Completion completion_;
   uint64_t fetched_ = 0;
+  bool has_started_ =
+      false;  // Not before the first fetch, since the bounds of a scan may depend on the time zone.
   bool is_exhausted_ = false;
 };
 

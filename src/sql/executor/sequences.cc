@@ -13,22 +13,34 @@
 namespace spillway::sql {
 namespace {
 
-const Table& owner_of(SessionState& session, const QualifiedName& relation) {
-  const Table* owner = session.settings.search_path().reaches_public(relation.schema)
-                           ? session.catalog.schema()->owner_of(relation.name)
-                           : nullptr;
-  if (owner != nullptr) return *owner;
+[[noreturn]] void fail_undefined(const QualifiedName& relation) {
   if (!relation.schema.empty() && !namespace_named(relation.schema)) {
     fail(sqlstate::invalid_schema_name, R"(schema "{}" does not exist)", relation.schema);
   }
   fail(sqlstate::undefined_table, R"(relation "{}" does not exist)", relation.name);
 }
 
-const Sequence& sequence_named(SessionState& session, std::string_view text) {
+const Table& owner_of(SessionState& session, const QualifiedName& relation) {
+  if (!session.settings.search_path().reaches_public(relation.schema)) fail_undefined(relation);
+  const Table* owner = session.catalog.schema()->owner_of(relation.name);
+  if (owner == nullptr) fail_undefined(relation);
+  return *owner;
+}
+
+// Without the lock on its table, a number of the old counter could be drawn during TRUNCATE RESTART IDENTITY,
+// be inserted afterwards, and then come again from the new one.
+std::shared_ptr<const Sequence> sequence_named(Execution& execution, std::string_view text) {
+  SessionState& session = execution.session();
   const QualifiedName relation = read_qualified_name(text);
-  const Sequence* sequence = owner_of(session, relation).find_sequence(relation.name);
+  const ObjectId known = owner_of(session, relation).id;
+  // Helpers must leave the transaction alone. DDL has locked the sequences that its text names.
+  const std::shared_ptr<const Table> owner = execution.has_helpers()
+                                                 ? session.catalog.schema()->tables().at(known)
+                                                 : session.catalog.lock_latest_owner(relation.name);
+  if (!owner) fail_undefined(relation);
+  const Sequence* sequence = owner->find_sequence(relation.name);
   if (sequence == nullptr) fail(sqlstate::wrong_object_type, R"("{}" is not a sequence)", relation.name);
-  return *sequence;
+  return {owner, sequence};
 }
 
 Value next_value(SessionState& session, const Sequence& sequence) {
@@ -91,16 +103,17 @@ Value SequenceCall::evaluate(const Expression& call, EvaluationContext& context)
   for (const Expression* argument : call.arguments) arguments.push_back(argument->evaluate(context));
   if (std::ranges::any_of(arguments, &Value::is_null)) return Value::null();
 
-  SessionState& session = Execution::of(context).session();
+  Execution& execution = Execution::of(context);
+  SessionState& session = execution.session();
   switch (function_) {
     case Function::next_value:
-      return next_value(session, sequence_named(session, arguments[0].bytes()));
+      return next_value(session, *sequence_named(execution, arguments[0].bytes()));
     case Function::current_value:
-      return current_value(session, sequence_named(session, arguments[0].bytes()));
+      return current_value(session, *sequence_named(execution, arguments[0].bytes()));
     case Function::last_value:
       return last_value(session);
     case Function::set_value:
-      return set_value(session, sequence_named(session, arguments[0].bytes()), arguments[1].integer(),
+      return set_value(session, *sequence_named(execution, arguments[0].bytes()), arguments[1].integer(),
                        arguments.size() < 3 || arguments[2].boolean());
     case Function::sequence_of_column:
       return sequence_of_column(session, arguments[0].bytes(), arguments[1].bytes(), *context.arena);

@@ -87,7 +87,13 @@ Value enforce_modifier(Call call, Value value) {
 }
 
 Value read_literal_once(const Expression& node, EvaluationContext& context) {
-  return context.cache->once(&node, [&] { return strict<through_text>(node, context); });
+  return context.cache->once(&node, [&] {
+    TimeContext time = *context.time;
+    time.zone = time.zone_of_literals.value_or(time.zone);
+    EvaluationContext as_written = context;
+    as_written.time = &time;
+    return strict<through_text>(node, as_written);
+  });
 }
 
 Value reference_to(Call call, uint32_t oid) {

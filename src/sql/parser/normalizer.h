@@ -2,8 +2,9 @@
 // parser, so that statements which differ only in their literals can share a cached plan.
 //   L1. If text() can be prepared with types(), then running it with literals() as its parameters,
 //       in text format, means what the original means.
-//   L2. It may not be preparable: the 10 of varchar(10) must be a constant. On any error while
-//       preparing, the caller uses the original, which also gives the right error.
+//   L2. It may not be preparable: the 10 of varchar(10) must be a constant, and so must that of a
+//       sort key random() * 10 (Planner::note_key). On any error while preparing, the caller uses the
+//       original, which also gives the right error.
 // A normalizer that is reused allocates nothing.
 #pragma once
 

@@ -15,7 +15,7 @@ namespace spillway::sql {
 
 std::optional<std::string> DefinitionWriter::default_of(const Column& column) const {
   if (column.default_text.empty()) return std::nullopt;
-  if (column.sequence) {
+  if (column.sequence && column.default_text == next_value_text(*column.sequence)) {
     return fmt::format("nextval({}::regclass)", quote_literal(relation_name(column.sequence->name)));
   }
   const TermPointer term = analyze(column.default_text, column.type);

@@ -13,6 +13,13 @@ void Grouping::add_key(const Expression* key) {
   if (find_key(*key) == nullptr) keys_.push_back({planner_.add_slots(1), key});
 }
 
+// Two outputs that each throw a die are two keys, although they are written alike.
+void Grouping::add_output_as_key(const Expression* output) {
+  const bool is_new_draw =
+      output->depends_on.is_volatile && std::ranges::count(keys_, output, &Assignment::value) == 0;
+  is_new_draw ? keys_.push_back({planner_.add_slots(1), output}) : add_key(output);
+}
+
 bool Grouping::holds_aggregate(const Expression& expression) const {
   return reads_column(expression,
                       [&](Slot slot) { return std::ranges::count(aggregates_, slot, &Aggregate::slot) > 0; });
@@ -55,6 +62,8 @@ OperatorPointer Grouping::plan() {
 }
 
 const Assignment* Grouping::find_key(const Expression& expression) const {
+  const auto itself = std::ranges::find(keys_, &expression, &Assignment::value);
+  if (itself != keys_.end()) return &*itself;
   const auto found =
       std::ranges::find_if(keys_, [&](const Assignment& key) { return equivalent(*key.value, expression); });
   return found == keys_.end() ? nullptr : &*found;

@@ -15,6 +15,7 @@ class Grouping {
   // For the clauses that may hold aggregates to add theirs.
   std::vector<Aggregate>& aggregates() { return aggregates_; }
   void add_key(const Expression* key);
+  void add_output_as_key(const Expression* output);
   bool is_needed() const { return !aggregates_.empty() || !keys_.empty(); }
   bool has_keys() const { return !keys_.empty(); }
   bool holds_aggregate(const Expression& expression) const;

@@ -80,6 +80,17 @@ const Expression* Planner::all_of(Expressions conditions) {
   return conditions.empty() ? nullptr : make_connective(ExpressionKind::logical_and, conditions, arena());
 }
 
+// Of SELECT random() * 6 ORDER BY random() * 6, the Normalizer makes SELECT random() * $1 ORDER BY random()
+// * 6. That would draw one number for the output and another for the order.
+void Planner::note_key(const Expression& key) const {
+  if (!key.depends_on.is_volatile || !parameters_.stand_for_literals || parameters_.types.empty()) return;
+  sql::visit(key, [](const Expression& node) {
+    reject(node.kind == ExpressionKind::constant || node.kind == ExpressionKind::parameter,
+           "a volatile key whose literals may have become parameters");
+    return true;
+  });
+}
+
 void Planner::hint(const KeyHint& place) {
   KeyHint known = place.cut_down_to(
       [](const Expression& value) { return is_safe_to_look_ahead(value) && !value.depends_on.columns; });

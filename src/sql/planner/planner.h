@@ -74,6 +74,10 @@ class Planner {
   // Null if there are none.
   const Expression* all_of(Expressions conditions);
 
+  // For each key of GROUP BY, ORDER BY or a window. Fails if it is volatile, and the statement's text no
+  // longer shows which expressions repeat it.
+  void note_key(const Expression& key) const;
+
   // Has this place prefetched, as far as it is known from the parameters alone.
   void hint(const KeyHint& place);
 

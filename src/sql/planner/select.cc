@@ -104,6 +104,10 @@ class SelectPlanner {
       windows_.rewrite_keys(over_groups);
       sets_.rewrite_arguments(over_groups);
     }
+    if (windows_.draw_volatile_keys_once()) {
+      for (NamedValue& target : targets_) target.value = windows_.over_drawn_keys(*target.value);
+      sets_.rewrite_arguments([&](const Expression& value) { return windows_.over_drawn_keys(value); });
+    }
     from_.add_condition(where);
   }
 
@@ -193,6 +197,7 @@ class SelectPlanner {
     reject(!target && is_union(select_) && bare_name(*key.value).empty(),
            "ordering a UNION by an expression");
     if (!target) target = find_or_add_target(for_outputs("ORDER BY").bind_value(*key.value));
+    planner_.note_key(*targets_[*target].value);
     order_.push_back({*target, key.descending, key.nulls_first});
   }
 
@@ -207,7 +212,11 @@ class SelectPlanner {
     if (windows_.is_read_by(*key))
       fail(sqlstate::windowing_error, "window functions are not allowed in GROUP BY");
     reject(sets_.is_read_by(*key), "grouping by a function that returns a set");
-    grouping_.add_key(key);
+    planner_.note_key(*key);
+    if (target) return grouping_.add_output_as_key(key);
+    const auto repeated = std::ranges::find_if(
+        targets_, [&](const NamedValue& output) { return equivalent(*output.value, *key); });
+    repeated == targets_.end() ? grouping_.add_key(key) : grouping_.add_output_as_key(repeated->value);
   }
 
   const Expression* bind_row_count(const ast::Expr* node, std::string_view clause) {
@@ -220,15 +229,17 @@ class SelectPlanner {
     return planner_.fold(count);
   }
 
-  // So that nextval numbers the rows in their final order. The columns that it reads are sorted along.
+  // So that nextval numbers the rows in their final order. The columns that it reads are sorted along, and so
+  // are the volatile keys that it repeats.
   std::vector<Assignment> postpone_volatile_outputs() {
     std::vector<Assignment> postponed;
     if (order_.empty() || is_distinct_) return postponed;
     Arena& arena = planner_.arena();
     const auto carry = [&](const Expression& node) -> const Expression* {
-      if (node.kind != ExpressionKind::column) return nullptr;
-      outputs_.push_back({planner_.add_slots(1), &node});
-      return make_column(outputs_.back().slot, node.type, node.name, arena);
+      const Expression* column = node.kind == ExpressionKind::column ? &node : volatile_key_like(node);
+      if (column == nullptr) return nullptr;
+      outputs_.push_back({planner_.add_slots(1), column});
+      return make_column(outputs_.back().slot, node.type, column->name, arena);
     };
     for (size_t i = 0; i < visible_; ++i) {
       const auto [slot, value] = outputs_[i];
@@ -237,6 +248,17 @@ class SelectPlanner {
       outputs_[i].value = make_constant(value->type, Value::null(), arena);
     }
     return postponed;
+  }
+
+  // The column that holds it, or null.
+  const Expression* volatile_key_like(const Expression& node) {
+    if (!node.depends_on.is_volatile) return nullptr;
+    std::optional<size_t> first;
+    for (const SortedTarget& key : order_) {
+      if (equivalent(*outputs_[key.target].value, node))
+        first = std::min(key.target, first.value_or(key.target));
+    }
+    return first ? output(*first) : nullptr;
   }
 
   Joined plan_source() {

@@ -56,11 +56,37 @@ void Windows::rewrite_keys(absl::FunctionRef<const Expression*(const Expression&
   }
 }
 
+bool Windows::draw_volatile_keys_once() {
+  rewrite_keys([&](const Expression& key) {
+    if (!key.depends_on.is_volatile) return &key;
+    planner_.note_key(key);
+    const auto is_repeated = [&](const Assignment& drawn) { return equivalent(*drawn.value, key); };
+    if (std::ranges::none_of(drawn_keys_, is_repeated)) drawn_keys_.push_back({planner_.add_slots(1), &key});
+    return over_drawn_keys(key);
+  });
+  return !drawn_keys_.empty();
+}
+
+const Expression* Windows::over_drawn_keys(const Expression& expression) const {
+  return rewrite(expression, planner_.arena(), [&](const Expression& node) -> const Expression* {
+    if (!node.depends_on.is_volatile) return &node;
+    for (const auto& [slot, key] : drawn_keys_) {
+      if (equivalent(*key, node)) return make_column(slot, node.type, to_string(node), planner_.arena());
+    }
+    return nullptr;
+  });
+}
+
 OperatorPointer Windows::plan(OperatorPointer input, std::vector<Slot> slots) {
+  for (auto& [slot, key] : drawn_keys_) {
+    key = planner_.fold(key);
+    slots.push_back(slot);
+  }
+  if (!drawn_keys_.empty()) input = with_projection(std::move(input), drawn_keys_);
   for (const Window& window : windows_) {
     auto sort = std::make_unique<Sort>();
     sort->slots = slots;
-    // The keys are computed once, since the sort and the ranking must agree on one such as random().
+    // The keys are computed once, for the sort and the ranking.
     std::vector<Assignment> keys;
     const auto add_key = [&](const OrderKey& key) {
       const auto [slot, value] =

@@ -18,6 +18,10 @@ class Windows {
   bool is_read_by(const Expression& expression) const;
 
   void rewrite_keys(absl::FunctionRef<const Expression*(const Expression&)> replacement);
+  // A volatile key has one value in a row, however many windows and outputs repeat it. False if there is
+  // none.
+  bool draw_volatile_keys_once();
+  const Expression* over_drawn_keys(const Expression& expression) const;
   // `slots` are those of the input that must come through the sorts.
   OperatorPointer plan(OperatorPointer input, std::vector<Slot> slots);
 
@@ -30,6 +34,7 @@ class Windows {
 
   Planner& planner_;
   std::vector<Window> windows_;
+  std::vector<Assignment> drawn_keys_;
 };
 
 }  // namespace spillway::sql

@@ -49,6 +49,39 @@ TEST(Concurrency, WritersOnSeveralWorkersKeepEveryIndexRightWhileTheSchemaChange
   });
 }
 
+// Owner 0 keeps its key. The others swap theirs all the time.
+TEST(Concurrency, NoCreditIsLostOrMisdirectedWhileRowsSwapTheirKeys) {
+  const io::TemporaryDirectory directory;
+  io::RealEnvironment environment({.workers = writers});
+  environment.run([&] {
+    TestEngine engine(environment, {.temporary_directory = directory.path()});
+    TestSession sql(engine);
+    sql.must("CREATE TABLE account (id int PRIMARY KEY, owner int, balance int)");
+    sql.must("INSERT INTO account SELECT n, n, 0 FROM generate_series(0, 2) n");
+
+    std::atomic<int> credits = 0;
+    io::TaskGroup group(environment);
+    const auto credit = [&] {
+      TestSession clerk(engine);
+      for (int round = 0; round < rounds; ++round) {
+        EXPECT_EQ(clerk("UPDATE account SET balance = balance + 1 WHERE owner = 0"), "UPDATE 1");
+        const std::string answer = clerk("UPDATE account SET balance = balance + 1 WHERE owner = 1");
+        EXPECT_THAT(answer, testing::AnyOf("UPDATE 1", "40001"));
+        credits += answer == "UPDATE 1" ? 1 : 0;
+      }
+    };
+    for (int writer = 0; writer < writers; ++writer) group.spawn_on(writer, credit, io::StackSize::large);
+    while (group.size() > 0) {
+      sql.must(
+          "UPDATE account SET id = 3 WHERE id = 1; UPDATE account SET id = 1 WHERE id = 2;"
+          "UPDATE account SET id = 2 WHERE id = 3");
+    }
+    group.join();
+    EXPECT_EQ(sql("SELECT balance FROM account ORDER BY owner"),
+              fmt::format("{};{};0", writers * rounds, credits.load()));
+  });
+}
+
 TEST(Concurrency, ALongQueryDoesNotKeepItsWorkerToItself) {
   const io::TemporaryDirectory directory;
   io::RealEnvironment environment({.workers = 1});

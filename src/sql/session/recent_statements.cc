@@ -62,7 +62,9 @@ const Plan* RecentStatements::find_cached(std::string_view key) {
 const Plan* RecentStatements::try_plan(const Normalizer& normalized) {
   const std::span<const Type> types = normalized.types();
   try {
-    return &add(normalized.cache_key(), normalized.text(), {{types.begin(), types.end()}, false})->plan();
+    return &add(normalized.cache_key(), normalized.text(),
+                {.types = {types.begin(), types.end()}, .may_grow = false, .stand_for_literals = true})
+                ->plan();
   } catch (const SqlError&) {
     return nullptr;
   }

@@ -34,6 +34,8 @@ struct TimeContext {
   TimeZone zone;
   int64_t transaction_start = 0;  // now(), as a timestamptz.
   int64_t statement_start = 0;
+  // Where it is not `zone`: a cursor's literals keep the meaning that they had when it was declared.
+  std::optional<TimeZone> zone_of_literals = std::nullopt;
 };
 
 constexpr int64_t timestamp_from_unix_micros(int64_t unix_micros) {

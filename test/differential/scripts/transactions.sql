@@ -84,3 +84,16 @@ ROLLBACK TO b
 CLOSE c
 CLOSE c
 ROLLBACK
+
+-- A cursor computes in the time zone of each FETCH, but its literals keep their meaning.
+CREATE TABLE event (at timestamptz PRIMARY KEY, day date)
+INSERT INTO event VALUES ('2020-01-01 20:00+00', '2020-01-02'), ('2020-01-02 20:00+00', '2020-01-03')
+BEGIN
+DECLARE by_literal CURSOR FOR SELECT at, at::date, timestamptz '2020-01-01 12:00' FROM event WHERE at + '0 s' >= '2020-01-01 20:00'
+DECLARE by_date CURSOR FOR SELECT at FROM event WHERE at > date '2020-01-02'
+SET LOCAL TIME ZONE 'Asia/Tokyo'
+FETCH by_literal
+FETCH ALL by_date
+SET LOCAL TIME ZONE 'America/Lima'
+FETCH by_literal
+COMMIT

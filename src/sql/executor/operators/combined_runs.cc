@@ -8,12 +8,17 @@
 namespace spillway::sql {
 namespace {
 
-constexpr ptrdiff_t least_runs_of_a_merge = 32;
+constexpr size_t least_runs_of_a_merge = 32;
 
 }  // namespace
 
 void CombinedRuns::begin_run() {
   runs_.emplace_back(execution_.workspace().temporary_space(), execution_.settings().user());
+}
+
+void CombinedRuns::append(const Record& record) {
+  longest_record_bytes_ = std::max(longest_record_bytes_, record.key.size() + record.payload.size());
+  runs_.back().file.append(record);
 }
 
 void CombinedRuns::end_run() {
@@ -30,8 +35,21 @@ void CombinedRuns::merge_runs_of_like_size() {
     newer_bytes -= run.bytes();
     return run.bytes() <= newer_bytes;
   });
-  if (std::distance(first, runs_.end()) < least_runs_of_a_merge) return;
+  const auto alike = static_cast<size_t>(std::distance(first, runs_.end()));
+  const size_t width = affordable_merge_width(longest_record_bytes_);
+  if (alike >= std::min(least_runs_of_a_merge, width)) merge_newest(std::min(alike, width));
+}
 
+void CombinedRuns::finish() {
+  for (size_t width = 0; runs_.size() > (width = affordable_merge_width(longest_record_bytes_));) {
+    merge_newest(std::min(width, runs_.size() - width + 1));
+  }
+  begin_merge(runs_.begin());
+}
+
+// CR1: only neighbours are merged.
+void CombinedRuns::merge_newest(size_t count) {
+  const auto first = std::prev(runs_.end(), static_cast<ptrdiff_t>(count));
   begin_merge(first);
   begin_run();
   while (next()) append(record());

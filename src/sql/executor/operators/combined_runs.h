@@ -22,9 +22,9 @@ class CombinedRuns {
 
   void begin_run();
   // In ascending order of keys.
-  void append(const Record& record) { runs_.back().file.append(record); }
+  void append(const Record& record);
   void end_run();
-  void finish() { begin_merge(runs_.begin()); }
+  void finish();
 
   bool next();
   // Holds until the next call.
@@ -42,11 +42,13 @@ class CombinedRuns {
   using Runs = std::list<SpilledRun>;
 
   void merge_runs_of_like_size();
+  void merge_newest(size_t count);
   void begin_merge(Runs::iterator first);
 
   Execution& execution_;
   const Combiner combine_;
   Runs runs_;  // Oldest first.
+  size_t longest_record_bytes_ = 0;
   RunMerger merger_;
   bool has_record_ = false;  // In the merger.
   std::string key_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/memory_account.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
@@ -29,6 +30,13 @@ bool RunMerger::next() {
   current_ = heap_.back();
   heap_.pop_back();
   return true;
+}
+
+size_t affordable_merge_width(size_t longest_record_bytes) {
+  const size_t reader_bytes = std::max(longest_record_bytes, SpillFile::buffer_bytes);
+  size_t width = 64;
+  while (width > 2 && !has_memory_for(2 * width * reader_bytes, MemoryNeed::refusable)) width /= 2;
+  return width;
 }
 
 }  // namespace spillway::sql

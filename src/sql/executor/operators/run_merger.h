@@ -31,4 +31,8 @@ class RunMerger {
   Input* current_ = nullptr;
 };
 
+// While memory is short, a merge reads fewer runs at once and so takes more passes.
+// Each run's reader holds a whole record.
+size_t affordable_merge_width(size_t longest_record_bytes);
+
 }  // namespace spillway::sql

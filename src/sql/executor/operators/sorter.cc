@@ -9,15 +9,6 @@
 namespace spillway::sql {
 namespace {
 
-// While memory is short, a merge reads fewer runs at once and so takes more passes.
-// Each run's reader holds a whole record.
-size_t affordable_merge_width(size_t longest_record_bytes) {
-  const size_t reader_bytes = std::max(longest_record_bytes, SpillFile::buffer_bytes);
-  size_t width = 64;
-  while (width > 2 && !has_memory_for(2 * width * reader_bytes, MemoryNeed::refusable)) width /= 2;
-  return width;
-}
-
 constexpr size_t min_dropped = 256;
 constexpr size_t long_record_bytes = 1 * MiB;
 

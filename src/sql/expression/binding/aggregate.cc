@@ -214,9 +214,10 @@ AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Bi
 }
 
 bool equivalent(const AggregateCall& left, const AggregateCall& right) {
-  const bool same_filter = left.filter == nullptr || right.filter == nullptr
-                               ? left.filter == right.filter
-                               : equivalent(*left.filter, *right.filter);
+  const bool same_filter =
+      left.filter == nullptr || right.filter == nullptr
+          ? left.filter == right.filter
+          : equivalent(*left.filter, *right.filter) && !left.filter->depends_on.is_volatile;
   return left.name == right.name && left.distinct == right.distinct && same_filter &&
          equivalent(*left.argument, *right.argument) && !left.argument->depends_on.is_volatile;
 }

@@ -47,7 +47,8 @@ class Scope {
 // The types of $1, $2 and so on. Those that are unknown are inferred from their first use.
 struct ParameterTypes {
   std::vector<Type> types;
-  bool may_grow = true;  // Otherwise a parameter beyond `types` fails with 42P02.
+  bool may_grow = true;             // Otherwise a parameter beyond `types` fails with 42P02.
+  bool stand_for_literals = false;  // The Normalizer has made them.
 
   // For when the whole statement is bound: fails with 42P18 if a type is still unknown.
   void check_all_known() const;

@@ -121,6 +121,7 @@ struct DropStmt {
   List<ObjectName> objects;
   bool if_exists;
   bool concurrently;
+  bool cascade;
 };
 
 struct TruncateStmt {

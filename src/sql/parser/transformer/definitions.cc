@@ -180,7 +180,6 @@ ast::AlterTableStmt Transformer::rename(const PgQuery__RenameStmt& raw) {
   return {table_name(*raw.relation), {arena_.make(action), 1}, raw.missing_ok != 0};
 }
 
-// Nothing can depend on a table or an index, so CASCADE adds nothing.
 ast::DropStmt Transformer::drop(const PgQuery__DropStmt& raw) {
   const bool is_index = raw.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX;
   if (!is_index && raw.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {
@@ -188,7 +187,8 @@ ast::DropStmt Transformer::drop(const PgQuery__DropStmt& raw) {
   }
   const auto name = [&](const RawNode& node) { return object_name(items_of(node)); };
   return {is_index ? ast::DropStmt::Kind::index : ast::DropStmt::Kind::table,
-          each(nodes(raw.objects, raw.n_objects), name), raw.missing_ok != 0, raw.concurrent != 0};
+          each(nodes(raw.objects, raw.n_objects), name), raw.missing_ok != 0, raw.concurrent != 0,
+          raw.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE};
 }
 
 }  // namespace spillway::sql
