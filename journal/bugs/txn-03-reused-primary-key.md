@@ -14,10 +14,13 @@ A scanned row was known only by its key, and whatever lay there once it was lock
 
 `RowLock::acquire_scanned` asks two more questions of the statement's view.
 
-- Has another transaction erased the key since? Then the row is gone: it is passed over as in PostgreSQL, or is a `40001` if it
-  may have moved. The leaf's edits tell. But a transaction that erases a key and writes it again logs only a patch, so its commit
+- Has another transaction erased the key since? Then what lies there now is another row, and the statement fails with
+  `40001`. The leaf's edits tell. But a transaction that erases a key and writes it again logs only a patch, so its commit
   notes such keys in `ReusedKeys`. See [transactions.md](../../docs/transactions.md#the-identity-of-a-row).
 - Has this transaction written the key since? Then the row is passed over ([sql 9](sql-09-own-writes.md)).
+
+At first a replaced row was passed over, as in PostgreSQL. The chaos workload `accounts`, which deletes a row and inserts it again to
+change it, then lost money: its waiting credits said `UPDATE 0`. An application may rely on the same, so that is an error instead.
 
 Rejected: one mark for each table would give `40001` to a hot row's updates whenever any other key moves. A mark in the row
 would change the stored format.
@@ -31,6 +34,8 @@ been sent when its wait ended.
 `src/sql/executor/operators/row_lock_test.cc`, and `src/txn/trees/reused_keys_test.cc`.
 
 ## Cost
+
+A scanning statement that meets a row which was deleted and inserted again has to be tried again. It used to change the new row.
 
 Each row that a scan locks takes a look into the write set. If its table has had a deletion since the statement began, it also
 takes a descent and a walk over its leaf's edits since then. A write by primary key does neither. The primary keeps up to 2 MiB of

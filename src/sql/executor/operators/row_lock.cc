@@ -92,13 +92,13 @@ RowLock::Outcome RowLock::acquire_scanned(Execution& execution, std::string& buf
   // Asked of our own work too: we may have moved a row to the key that another has moved the scanned one
   // from.
   const Erased erased = found == Found::no ? Erased::yes : was_erased_by_another(execution, key);
-  if (is_own_work || erased == Erased::yes) {  // LR3, LR1.
+  if (is_own_work || found == Found::no) {  // LR3.
     if (erased == Erased::no || !*slots_.table->has_moved_rows) return Outcome::gone;
     fail(Status(Code::conflict, "the row was deleted, or its primary key was changed"));  // LR2.
   }
-  if (buffer == frame[slots_.value()].bytes()) return Outcome::unchanged;
+  if (erased != Erased::yes && buffer == frame[slots_.value()].bytes()) return Outcome::unchanged;
   if (erased == Erased::no) return Outcome::changed;
-  fail(Status(Code::conflict, "the row was changed, or replaced by another with the same primary key"));
+  fail(Status(Code::conflict, "another row may have taken the row's primary key"));  // LR1.
 }
 
 std::unique_ptr<Rows> LockRows::make_rows(Execution& execution) const {

@@ -1,15 +1,13 @@
 // Locking the rows that a scan has found. Under READ COMMITTED a row may have changed since the
 // statement's snapshot. It is then judged again in its latest version, as PostgreSQL does.
 //
-//   LR1. Only the scanned row is ever taken for it. If its key has been erased since, it is gone, whatever
-//   lies
-//        there now. Example: Bob's row leaves key 1 and Carol's takes it; Bob's credit must not go to her.
+//   LR1. Only the scanned row is ever taken for it. If another has taken its key, that is a 40001. Say Bob's
+//        row leaves key 1 and Carol's takes it: his credit must not go to her. Nor may it be dropped in
+//        silence, as in PostgreSQL, since the new row may be Bob's own, deleted and inserted again.
 //   LR2. A row whose primary key has changed cannot be followed to its new place: it looks deleted. So that
-//   no
-//        update is lost silently, a row that is gone is a 40001 in a table whose keys have ever changed.
+//        no update is lost silently, a row that is gone is a 40001 in a table whose keys have ever changed.
 //   LR3. A row that the transaction itself has written since the statement began is passed over. So no
-//   statement
-//        changes a row twice, or computes from its own results.
+//        statement changes a row twice, or computes from its own results.
 #pragma once
 
 #include <string>

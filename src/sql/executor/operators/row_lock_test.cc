@@ -35,11 +35,12 @@ std::string behind(std::string_view change, std::string_view waiter, const txn::
 constexpr std::string_view credit_all = "UPDATE k SET v = v + 1 RETURNING *";
 constexpr std::string_view fill = "INSERT INTO k SELECT n, n FROM generate_series(100, 3000) n";
 
-TEST(RowIdentity, ARowThatWasDeletedIsGoneWhateverHasItsKeyNow) {
-  EXPECT_EQ(behind("DELETE FROM k WHERE id = 2; INSERT INTO k VALUES (2, 500)", credit_all), "1|11;3|31");
-  EXPECT_EQ(behind("DELETE FROM k WHERE id = 2; INSERT INTO k VALUES (2, 20)", credit_all), "1|11;3|31");
+TEST(RowIdentity, ARowThatWasDeletedIsGoneButOneThatWasReplacedIsAConflict) {
+  EXPECT_EQ(behind("DELETE FROM k WHERE id = 2", credit_all), "1|11;3|31");
+  EXPECT_EQ(behind("DELETE FROM k WHERE id = 2; INSERT INTO k VALUES (2, 500)", credit_all), "40001");
+  EXPECT_EQ(behind("DELETE FROM k WHERE id = 2; INSERT INTO k VALUES (2, 20)", credit_all), "40001");
   EXPECT_EQ(behind("DELETE FROM k WHERE id = 2; INSERT INTO k VALUES (2, 5)", "SELECT id FROM k FOR UPDATE"),
-            "1;3");
+            "40001");
 }
 
 TEST(RowIdentity, TheKeyMayBeUsedAgainByAnotherTransactionAndWithoutAnyWaitForIt) {
@@ -51,7 +52,7 @@ TEST(RowIdentity, TheKeyMayBeUsedAgainByAnotherTransactionAndWithoutAnyWaitForIt
           third.must(fmt::format("DELETE FROM k WHERE id = 2; {}", also));
           third.must("INSERT INTO k VALUES (2, 500)");
           first.must("COMMIT");
-          EXPECT_EQ(second.finish(), "1|1;3|31");
+          EXPECT_EQ(second.finish(), "40001");
         },
         {.limits = txn::tiny_limits});
   }
