@@ -26,6 +26,8 @@ constexpr io::Duration min_patience = 3ms;
 // Whatever the caller's deadline: if no store says anything, and if they only say that they are behind.
 constexpr io::Duration longest_outage = 4s;
 constexpr io::Duration longest_call = 60s;
+// Waking this much too late means that this machine was paused.
+constexpr io::Duration shortest_pause = 1s;
 
 constexpr io::Duration longest_connect = 1s;
 constexpr io::Duration reconnect_delay = 50ms;
@@ -175,7 +177,14 @@ Status PageClient::await_answer(Call& call, std::unique_lock<Latch>& lock, io::D
                                 Accept accept) {
   while (true) {
     const bool sent = send_to_another(call);
-    const Status waited = call.caller.wait(lock, std::min(deadline, io::after(patience())));
+    const io::Deadline due = std::min(deadline, io::after(patience()));
+    const io::Instant fell_asleep = io::now();
+    const Status waited = call.caller.wait(lock, due);
+    // Time in which nobody here could hear an answer says nothing about the stores.
+    if (const io::Duration pause = io::now() - std::max(due, fell_asleep); pause > shortest_pause) {
+      call.start = io::now();
+      deadline += pause;
+    }
     while (call.answer) {
       const std::string answer = *std::exchange(call.answer, std::nullopt);
       lock.unlock();

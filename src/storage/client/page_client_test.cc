@@ -101,6 +101,30 @@ TEST(PageClient, WaitsForTheFirstStoreToComeBack) {
   });
 }
 
+TEST(PageClient, APauseOfItsOwnMachineIsNoOutage) {
+  with_stores([](SimulatedStores& stores) {
+    write_each_page(stores);
+    io::Machine& primary = stores.simulation().add_machine("primary", 1);
+    io::TaskGroup pause(stores.simulation().environment());
+    pause.spawn([&] {
+      pass(1s);
+      stores.machine(0).pause();
+      pass(1s);
+      primary.pause();
+      pass(63s);
+      primary.resume();
+      pass(100ms);
+      stores.machine(0).resume();
+    });
+    primary.run([&] {
+      PageClient client(primary, SimulatedStores::cluster, {SimulatedStores::address(0)});
+      pass(1500ms);
+      EXPECT_OK(stores.check_page(client, PageId{1}));
+    });
+    pause.join();
+  });
+}
+
 TEST(PageClient, FollowsAChangeOfNodes) {
   with_stores([](SimulatedStores& stores) {
     write_each_page(stores);

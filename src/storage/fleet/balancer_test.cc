@@ -114,6 +114,24 @@ TEST(Spreading, TheCopiesOfALostNodeAreMadeAgainThoughTheLogHasFilledBesideOneTh
   });
 }
 
+TEST(Spreading, WithOneStoreLeftAndTheOthersDrainedWritesWaitForANewStore) {
+  with_fleet([&](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    for (const io::Address& keeper : fleet.keepers())
+      ASSERT_OK(fleet.balancer().drain(keeper, io::after(2min)));
+    for (const size_t node : {3, 4}) fleet.crash(node);
+    fill_log(fleet);
+    pass(1min);
+    EXPECT_CODE(fleet.write(100), Code::overloaded);
+    EXPECT_EQ(pages_on(fleet, {0, 1, 2}), 0);
+
+    fleet.add_store();
+    pass(1min);
+    EXPECT_OK(fleet.write(100));
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
 TEST(Spreading, OnlyANodeWithALogOnItsDiskRestsWhileItCopies) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);
