@@ -248,8 +248,11 @@ TEST(PageStore, AfterARestartWithItsFlusherStalledItAppliesAllThatItHadBefore) {
       stores.append(stores.model().format(id, 100));
       pass(3ms);
     };
-    for (int turn = 0; turn < 500; ++turn) write(PageId{0});
-    for (PageId id{1}; stores.model().end() + page::page_bytes < stores.feed(0).progress().can_apply_until;
+    for (uint64_t change = 0; change < 40'000; ++change) {
+      stores.append(stores.model().change(PageId{change / 4000}));
+      if (change % 20 == 0) pass(3ms);
+    }
+    for (PageId id{10}; stores.model().end() + page::page_bytes < stores.feed(0).progress().can_apply_until;
          id = id + 1)
       write(id);
 
