@@ -16,6 +16,7 @@
 #include "base/status.h"
 #include "io/network.h"
 #include "io/tasks/clock.h"
+#include "log/protocol/lineage.h"
 
 namespace spillway::log {
 
@@ -49,6 +50,11 @@ class RedoFeed {
 
   // Whether this node may answer a primary. Peers may copy from it at any time.
   virtual bool admitted() const = 0;
+
+  // It covers all that has been read before the call.
+  virtual Lineage lineage() const = 0;
+  // Whether it is admitted and hears a writer, so that there is no timeline which it has yet to learn of.
+  virtual bool is_led() const = 0;
 
   // The other storage nodes.
   virtual std::vector<io::Address> peers() const = 0;

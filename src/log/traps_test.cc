@@ -88,7 +88,8 @@ TEST_F(Trap, ARepeatedElectedMessageCutsNothing) {
     const Lsn end = keepers.survey(0).report.synced;
 
     const auto channel = keepers.connect(0);
-    const Elected again{at_first.promised_to, at_first.history, at_first.membership, keepers.node(0).address};
+    const Elected again{at_first.promised_to, at_first.history, at_first.membership, keepers.node(0).address,
+                        at_first.lineage};
     ASSERT_OK(send(*channel, again, io::after(1s)));
     EXPECT_EQ(must(receive<Report>(*channel, io::after(1s))).synced, end);
   });
@@ -126,7 +127,8 @@ TEST_F(Trap, ARecoveryReadIsAnsweredOnlyByAKeeperThatIsFenced) {
     // Node 0 could still take appends from epoch 1, so neither its bytes nor their absence mean anything.
     const auto channel = keepers.connect(0, io::Service::log_peer);
     for (const Lsn from : {durable, durable + 1000}) {
-      ASSERT_OK(send(*channel, Fetch{Epoch{2}, durable, from, from + 8}, io::after(1s)));
+      ASSERT_OK(
+          send(*channel, Fetch{Epoch{2}, durable, from, from + 8, keepers.survey(0).lineage}, io::after(1s)));
       EXPECT_EQ(must(receive<Fetched>(*channel, io::after(1s))).outcome, FetchOutcome::unknown);
     }
   });

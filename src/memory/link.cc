@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "log/protocol/encoding.h"
+
 namespace spillway::memory {
 namespace {
 
@@ -106,7 +108,10 @@ Status Link::connect_and_serve(const io::Address& address) {
 
 Status Link::greet(io::Channel& channel, io::Deadline deadline) {
   const Hello hello{.epoch = context_.epoch};
-  RETURN_IF_ERROR(channel.send({io::type_of(MessageKind::hello), bytes_of(hello)}, deadline));
+  std::string lineage;
+  Encoder out(lineage);
+  log::encoding::write(out, context_.lineage);
+  RETURN_IF_ERROR(channel.send({io::type_of(MessageKind::hello), bytes_of(hello), lineage}, deadline));
   ASSIGN_OR_RETURN(const io::Message message, channel.receive(deadline));
   RETURN_IF_ERROR(refusal_in(message));
   ASSIGN_OR_RETURN(const Welcome welcome, read_greeting<Welcome>(message, MessageKind::welcome));

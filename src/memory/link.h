@@ -13,6 +13,7 @@
 #include "base/metrics.h"
 #include "io/channel/channel.h"
 #include "io/tasks/sync.h"
+#include "log/protocol/lineage.h"
 #include "memory/health_monitor.h"
 #include "memory/listener.h"
 #include "memory/member.h"
@@ -26,6 +27,7 @@ struct LinkContext {
   Listener& listener;
   const ClusterId cluster;
   const Epoch epoch;
+  const log::Lineage lineage;
 
   std::atomic<io::Duration> typical_round_trip{};
   // A link sends at most once in this time, because a message costs far more than its bytes.

@@ -4,6 +4,8 @@
 
 #include <mutex>
 
+#include "log/protocol/encoding.h"
+
 namespace spillway::memory {
 namespace {
 
@@ -56,19 +58,23 @@ void Node::serve_primary(io::Channel& channel) {
   channel.try_send({.type = io::type_of(MessageKind::refusal), .payload = ending.message()});
 }
 
-Result<Epoch> Node::greet(io::Channel& channel) {
+Result<Node::Primary> Node::greet(io::Channel& channel) {
   ASSIGN_OR_RETURN(const io::Message message, channel.receive(io::after(idle_limit)));
   ASSIGN_OR_RETURN(const Hello hello, read_greeting<Hello>(message, MessageKind::hello));
+  log::Lineage lineage;
+  Decoder attached(message.attachment);
+  if (!attached.at_end()) log::encoding::read(attached, lineage);
+  RETURN_IF_ERROR(attached.finish("lineage of a primary"));
   const std::lock_guard lock(latch_);
   if (io::now() - last_served_ > fence_time_limit) service_.forget_epoch();
-  ASSIGN_OR_RETURN(const Welcome welcome, service_.greet(hello));
+  ASSIGN_OR_RETURN(const Welcome welcome, service_.greet(hello, lineage));
   last_served_ = io::now();
   channel.try_send({.type = io::type_of(MessageKind::welcome), .payload = bytes_of(welcome)});
-  return hello.epoch;
+  return Primary{hello.epoch, lineage.current()};
 }
 
 Status Node::serve_requests(io::Channel& channel) {
-  ASSIGN_OR_RETURN(const Epoch epoch, greet(channel));
+  ASSIGN_OR_RETURN(const Primary primary, greet(channel));
   Reply reply;
   while (true) {
     const io::Deadline deadline = io::after(idle_limit);
@@ -78,7 +84,7 @@ Status Node::serve_requests(io::Channel& channel) {
     }
     {
       const std::lock_guard lock(latch_);
-      RETURN_IF_ERROR(service_.serve(epoch, message.payload, reply));
+      RETURN_IF_ERROR(service_.serve(primary.epoch, message.payload, reply, primary.timeline));
       last_served_ = io::now();
     }
     RETURN_IF_ERROR(channel.send({io::type_of(MessageKind::reply), reply.payload, reply.copies}, deadline));

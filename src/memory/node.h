@@ -27,10 +27,15 @@ class Node {
   void report(MetricsVisitor& visitor) const;
 
  private:
+  struct Primary {
+    Epoch epoch;
+    log::TimelineId timeline;
+  };
+
   Node(io::Environment& environment, const NodeOptions& options, std::unique_ptr<io::ChannelServer> server);
 
   void serve_primary(io::Channel& channel);
-  Result<Epoch> greet(io::Channel& channel);
+  Result<Primary> greet(io::Channel& channel);
   Status serve_requests(io::Channel& channel);
   Status take_deliveries(io::Channel& source);
   Status read_images(std::span<const page::WantedPage> pages, std::vector<std::string>& images);

@@ -47,6 +47,12 @@ void PageCache::erase(PageId id) {
   free_slots_.push_back(erased.mapped());
 }
 
+void PageCache::clear() {
+  for (size_t index = 0; index < touched_slots(); ++index) {
+    if (is_in_use_[index]) erase(slot(index).owner);
+  }
+}
+
 void PageCache::visit_slots(size_t first, size_t count,
                             absl::FunctionRef<void(PageId, const CheckedPage&)> visit) const {
   for (size_t index = first; index < touched_slots() && index - first < count; ++index) {

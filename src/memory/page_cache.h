@@ -27,6 +27,7 @@ class PageCache {
   // The page's slot, or a new one whose content is for the caller to fill.
   CheckedPage& find_or_insert(PageId id);
   void erase(PageId id);
+  void clear();
   // Visits the pages in the slots from `first` on, of which it looks at `count`. That is no use of them.
   void visit_slots(size_t first, size_t count,
                    absl::FunctionRef<void(PageId, const CheckedPage&)> visit) const;

@@ -21,7 +21,7 @@
 
 namespace spillway::memory {
 
-inline constexpr uint64_t protocol_version = 3;
+inline constexpr uint64_t protocol_version = 4;
 
 // A request ends with the operation that reaches either bound, which bounds its reply too.
 inline constexpr size_t max_request_bytes = 256 * KiB;
@@ -39,6 +39,7 @@ enum class MessageKind : io::MessageType {
 // Random, and new at each start of a node (R3).
 enum class Incarnation : uint64_t {};
 
+// Its attachment is the lineage of the primary's log.
 struct Hello {
   uint64_t version = protocol_version;
   Epoch epoch{};

@@ -19,8 +19,9 @@ constexpr io::Duration watch_period = 50ms;
 
 }  // namespace
 
-RemoteTier::RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, Listener& listener)
-    : context_{environment, listener, cluster, epoch}, tasks_(environment) {
+RemoteTier::RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, log::Lineage lineage,
+                       Listener& listener)
+    : context_{environment, listener, cluster, epoch, std::move(lineage)}, tasks_(environment) {
   tasks_.spawn([this] { keep_watch(); });
 }
 

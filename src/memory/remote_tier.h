@@ -20,7 +20,8 @@ namespace spillway::memory {
 
 class RemoteTier {
  public:
-  RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, Listener& listener);
+  RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, log::Lineage lineage,
+             Listener& listener);
   ~RemoteTier() { stop(); }
 
   // Afterwards the listener hears no more, and all nodes are down.

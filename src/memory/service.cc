@@ -1,5 +1,7 @@
 #include "memory/service.h"
 
+#include <spdlog/spdlog.h>
+
 #include "io/epoch_ceiling.h"
 
 namespace spillway::memory {
@@ -28,7 +30,7 @@ Outcome fetch(CheckedPage& copy, const Operation& operation, std::string& copies
 
 }  // namespace
 
-Result<Welcome> Service::greet(const Hello& hello) {
+Result<Welcome> Service::greet(const Hello& hello, const log::Lineage& lineage) {
   if (hello.version != protocol_version) {
     return error(Code::invalid_argument, "the primary speaks version {} of the memory protocol; expected {}",
                  hello.version, protocol_version);
@@ -36,6 +38,12 @@ Result<Welcome> Service::greet(const Hello& hello) {
   RETURN_IF_ERROR(io::check_epoch_ceiling(hello.epoch));
   RETURN_IF_ERROR(check_epoch(hello.epoch));
   newest_epoch_ = hello.epoch;
+  if (!lineage.includes(point_)) {
+    spdlog::warn("giving up {} pages, which are of another history than the new primary's", cache_.size());
+    cache_.clear();
+    point_ = {};
+  }
+  point_ = {lineage.history, lineage.current(), point_.position};
   awaited_.clear();  // Their redo came over another connection, and some of it may be missing.
   return Welcome{incarnation_, occupancy()};
 }
@@ -47,8 +55,9 @@ Status Service::check_epoch(Epoch epoch) {
                newest_epoch_);
 }
 
-Status Service::serve(Epoch epoch, Bytes request, Reply& reply) {
+Status Service::serve(Epoch epoch, Bytes request, Reply& reply, log::TimelineId timeline) {
   RETURN_IF_ERROR(check_epoch(epoch));
+  if (timeline != point_.timeline) return error(Code::fenced, "a primary of another history has come since");
   RETURN_IF_ERROR(decode(request));
   ++requests_;
   reply.payload.assign(sizeof(Occupancy), '\0');
@@ -88,6 +97,7 @@ void Service::prefetch(std::span<const Operation> operations) const {
 }
 
 void Service::answer(const Operation& operation, Reply& reply) {
+  if (operation.action == Action::park || operation.action == Action::apply) note_version(operation.version);
   const size_t copies_before = reply.copies.size();
   const Outcome outcome = perform(operation, reply.copies);
   if (outcome == Outcome::damaged) cache_.erase(operation.page);
@@ -173,7 +183,11 @@ void Service::take_delivery(page::Ticket ticket, Bytes image) {
   ++(kept_redo ? deliveries_taken_ : deliveries_ignored_);
   if (!kept_redo) return;
   CHECK(cache_.find(id) == nullptr);  // S5.
-  if (!cache_.find_or_insert(id).assign_image(id, image)) cache_.erase(id);
+  if (CheckedPage& copy = cache_.find_or_insert(id); copy.assign_image(id, image)) {
+    note_version(copy.version().value_or(no_lsn));
+  } else {
+    cache_.erase(id);
+  }
   std::string no_copies;
   Decoder redo(*kept_redo);
   while (const std::optional<Operation> operation = read_operation(redo)) {

@@ -6,12 +6,15 @@
 //   S4. A copy that is damaged, or that has missed a record, is given up.
 //   S5. It takes from other nodes only pages that its present primary has announced, and that it lacks.
 //       So S1 and S2 hold for them too.
+//   S6. All its copies are of the log of the primary that it met last (LI3). In another history the same
+//       version is another page, so it gives up everything for a primary whose log does not include them.
 #pragma once
 
 #include <string>
 #include <vector>
 
 #include "base/metrics.h"
+#include "log/protocol/lineage.h"
 #include "memory/awaited_pages.h"
 #include "memory/page_cache.h"
 #include "memory/protocol.h"
@@ -28,8 +31,8 @@ class Service {
   Service(Incarnation incarnation, size_t capacity_pages)
       : incarnation_(incarnation), cache_(capacity_pages) {}
 
-  Result<Welcome> greet(const Hello& hello);
-  Status serve(Epoch epoch, Bytes request, Reply& reply);
+  Result<Welcome> greet(const Hello& hello, const log::Lineage& lineage = {});
+  Status serve(Epoch epoch, Bytes request, Reply& reply, log::TimelineId timeline = {});
   void forget_epoch() { newest_epoch_ = {}; }
 
   // For transfers. A page that is not awaited under the ticket is ignored.
@@ -44,6 +47,7 @@ class Service {
 
  private:
   Status check_epoch(Epoch epoch);
+  void note_version(Lsn version) { point_.position = std::max(point_.position, version + 1); }
   Status decode(Bytes request);
   void prefetch(std::span<const Operation> operations) const;
   void answer(const Operation& operation, Reply& reply);
@@ -55,6 +59,7 @@ class Service {
 
   const Incarnation incarnation_;
   Epoch newest_epoch_{};
+  log::TimelinePoint point_;  // S6.
   PageCache cache_;
   AwaitedPages awaited_;               // None of them is in the cache.
   std::vector<Operation> operations_;  // Of the request in hand.

@@ -165,6 +165,24 @@ TEST_F(MemoryService, ANewPrimaryFencesTheOldOneAndInheritsItsPages) {
   EXPECT_CODE(service_.greet({.epoch = epoch}), Code::fenced);
 }
 
+TEST_F(MemoryService, KeepsItsPagesOnlyForAPrimaryWhoseLogIncludesThem) {
+  const auto begun_at = [](uint64_t position, uint64_t timeline) {
+    return log::Lineage().continued(Lsn{position}, log::TimelineId{timeline}, false);
+  };
+  ASSERT_EQ(park(7, 100), Outcome::done);
+  ASSERT_EQ(insert(7, 100, 200, "date"), Outcome::done);
+  EXPECT_EQ(must(service_.greet({.epoch = epoch}, begun_at(250, 1))).occupancy.held_pages, 1);
+  EXPECT_EQ(must(service_.greet({.epoch = epoch}, begun_at(250, 2))).occupancy.held_pages, 0);
+  EXPECT_CODE(service_.serve(epoch, "", reply_, log::TimelineId{1}), Code::fenced);
+}
+
+TEST_F(MemoryService, GivesUpPagesFromBeyondWhereItsTimelineWasLeft) {
+  ASSERT_EQ(park(7, 100), Outcome::done);
+  ASSERT_EQ(insert(7, 100, 200, "date"), Outcome::done);
+  const log::Lineage put_back = log::Lineage().continued(Lsn{150}, log::TimelineId{1}, false);
+  EXPECT_EQ(must(service_.greet({.epoch = next(epoch)}, put_back)).occupancy.held_pages, 0);
+}
+
 TEST_F(MemoryService, RefusesAnotherVersionOfTheProtocol) {
   EXPECT_CODE(service_.greet({.version = 99, .epoch = epoch}), Code::invalid_argument);
 }

@@ -43,7 +43,7 @@ struct BufferPool::Parts {
         evictor(directory, frames, tail, forwarder, remote, counters),
         shared{directory, frames, evictor, versions, remote, tail, storage, counters},
         loader(environment, shared),
-        remote(environment, options.cluster, options.epoch, loader),
+        remote(environment, options.cluster, options.epoch, options.lineage, loader),
         refill({environment, shared, forwarder, options.cluster, options.refill_pages_per_second}) {
     forwarder.start();
   }

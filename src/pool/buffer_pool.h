@@ -13,6 +13,7 @@
 #include "base/metrics.h"
 #include "base/units.h"
 #include "io/environment.h"
+#include "log/protocol/lineage.h"
 #include "memory/member.h"
 #include "pool/local/frame_budget.h"
 #include "pool/local/guards.h"
@@ -32,7 +33,8 @@ struct PoolOptions {
   static constexpr uint64_t min_cache_bytes = 16 * page::page_bytes;
 
   ClusterId cluster{};
-  Epoch epoch{};  // This primary's, with which it fences its predecessor on the memory nodes (R3).
+  Epoch epoch{};         // This primary's, with which it fences its predecessor on the memory nodes (R3).
+  log::Lineage lineage;  // Of its log. A memory node gives up the copies of any other history.
   uint64_t cache_bytes = 256 * MiB;
   // The most that the refill has any one node send or receive: a memory node of 8 million pages in 200 s.
   // Zero leaves lost copies to misses.

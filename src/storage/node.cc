@@ -86,7 +86,12 @@ Status Node::create(io::Environment& environment, const NodeOptions& options,
   if (std::ranges::count(names, "log") > 0 || (std::ranges::count(names, "pages") > 0 && start == Lsn{})) {
     return error(Code::already_exists, "{} already holds a storage node", options.directory);
   }
-  return log::Keeper::create(environment, keeper_options(options), nodes, start);
+  log::TimelinePoint restored;
+  if (start != Lsn{}) {
+    ASSIGN_OR_RETURN(restored,
+                     ManifestFiles::read_point(environment.disk(), pages_directory(options.directory)));
+  }
+  return log::Keeper::create(environment, keeper_options(options), nodes, start, restored.timeline);
 }
 
 Result<std::unique_ptr<Node>> Node::start(io::Environment& environment, const NodeOptions& options) {

@@ -1,9 +1,6 @@
-"""Stores that were restored to another position than the keepers end up in the running cluster.
+"""Stores that were restored to another position than the keepers do not end up in the running cluster.
 
-docs/backup.md, step 5: "If the keepers' differ, no primary starts, and its log names a node that has to be emptied and
-restored again. Any other store that differs refuses to start, and says so." But a store compares itself with whichever
-ONE keeper answers, and only once. If that is the keeper which is then restored again, the store stays, with pages from
-beyond the end of the log. `status` says Healthy, and reads fail with XX001.
+That holds even if the one keeper that confirms their first start was restored like them, and is then restored again.
 """
 import shutil
 import time
@@ -11,7 +8,6 @@ import time
 import pytest
 
 from harness.machines import DATABASE, KEEPERS, create_cluster
-from harness.marks import known_bug
 
 STORES = (4, 5, 6)
 
@@ -23,7 +19,6 @@ def restore(machines, number, backup):
 
 
 @pytest.mark.parametrize("backup_of_some", [pytest.param("monday", id="control"), "tuesday"])
-@known_bug("backup 7", case="tuesday")
 def test_a_store_that_differs_does_not_serve(machines, backup_of_some):
     machines.config.write_text(machines.config.read_text().replace("archive =", "# archive ="))
     create_cluster(machines)

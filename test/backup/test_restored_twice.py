@@ -15,7 +15,6 @@ import pytest
 
 from harness import SPILLWAY, eventually
 from harness.machines import DATABASE, KEEPERS, create_cluster
-from harness.marks import known_bug
 
 from .tools import let_the_archive_catch_up, restore_and_ask, wait_until_healthy
 
@@ -40,10 +39,9 @@ def restore_cluster_again(machines, with_new_id, *flags):
 
 
 @pytest.mark.parametrize("with_new_id", [pytest.param(True, id="control"), pytest.param(False, id="same_id")])
-@known_bug("backup 1", case="same_id")
 def test_the_archive_has_the_commits_of_the_second_attempt(machines, with_new_id):
-    """Today the keepers take the first attempt's files for their own, and archive nothing, while `status` says Healthy.
-    A restore then exits with 0, and has a payment of the abandoned attempt and not the acknowledged one."""
+    """Keepers that took the first attempt's files for their own would archive nothing, and a restore would have a payment
+    of the abandoned attempt and not the acknowledged one."""
     daily, archive = f"{machines.servers}/daily", f"{machines.servers}/archive"
     create_cluster(machines)
     machines.sql("INSERT INTO entry VALUES (1, 'original')")
@@ -70,9 +68,8 @@ def test_the_archive_has_the_commits_of_the_second_attempt(machines, with_new_id
 
 
 @pytest.mark.parametrize("with_new_id", [pytest.param(True, id="control"), pytest.param(False, id="same_id")])
-@known_bug("backup 1", case="same_id")
 def test_an_incremental_backup_does_not_rest_on_one_of_the_first_attempt(machines, with_new_id):
-    """Today it is reported complete, and `check-backup` calls it sound, but it restores the first attempt's row."""
+    """The page has the same version in both attempts, so it would be taken for unchanged."""
     daily = f"{machines.servers}/daily"
     create_cluster(machines)
     machines.sql("INSERT INTO entry VALUES (1, 'owes 000')")
@@ -94,10 +91,9 @@ def test_an_incremental_backup_does_not_rest_on_one_of_the_first_attempt(machine
 
 
 @pytest.mark.parametrize("with_new_id", [pytest.param(True, id="control"), pytest.param(False, id="same_id")])
-@known_bug("backup 1", case="same_id")
 def test_the_second_attempt_can_free_its_log(machines, with_new_id):
-    """Once the log has passed the place where the first attempt's archive ends, the archivers ask for a position at which
-    no group begins, and drop the error. They hold the checkpoint there, so all writes are refused for good."""
+    """Once the log has passed the place where the first attempt's archive ends, archivers that went on from there
+    would ask for a position at which no group begins, and hold the checkpoint for good."""
     backup = f"{machines.servers}/daily/monday"
     create_cluster(machines)
     machines.operate("backup", "--to", backup)
@@ -114,7 +110,6 @@ def test_the_second_attempt_can_free_its_log(machines, with_new_id):
 
 
 @pytest.mark.parametrize("with_new_id", [pytest.param(True, id="control"), pytest.param(False, id="same_id")])
-@known_bug("backup 1", case="same_id", strict=False)
 def test_a_memory_node_does_not_serve_a_page_of_the_first_attempt(machines, with_new_id):
     """Its settings have not changed, so it is left running. Its copy has the very version that the second attempt gives
     the page, since the same script is run again with another number (P2)."""

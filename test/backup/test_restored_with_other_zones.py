@@ -1,16 +1,14 @@
-"""The storage nodes of one restore are given different --zones (or --stores), and nothing notices.
+"""The storage nodes of one restore are given different --zones.
 
-Each node works out the first placement by itself, and all give it the same version. Only the positions are compared. So
-the nodes disagree for good about who holds which shard: some shards have one copy or none, no node repairs that, and
-`status` says Healthy. Either some step must refuse, or the cluster must come to have three copies of every page.
+Each node works out the first placement by itself, so they disagree about who holds which shard, at one position and version.
+Those that differ from the keepers must stop.
 """
 import shutil
-import time
 
 import pytest
 
+from harness import eventually
 from harness.machines import DATABASE, KEEPERS, add_rows, create_cluster
-from harness.marks import known_bug
 
 from .tools import status_of
 
@@ -18,7 +16,6 @@ STORES = (4, 5, 6)
 
 
 @pytest.mark.parametrize("forgotten_on", [pytest.param((), id="control"), pytest.param(STORES, id="forgotten_on_the_stores")])
-@known_bug("backup 14", case="forgotten_on_the_stores", strict=False)
 def test_a_restored_cluster_that_is_healthy_has_all_its_copies(machines, forgotten_on):
     backup = f"{machines.servers}/daily/monday"
     machines.config.write_text(machines.config.read_text().replace("archive =", "# archive ="))
@@ -39,9 +36,8 @@ def test_a_restored_cluster_that_is_healthy_has_all_its_copies(machines, forgott
         machines.start("storage", number, "--zone", zone, *(["--keepers", machines.addresses(KEEPERS)] if number in STORES else []))
     machines.start("database", DATABASE, "--clients", machines.address(DATABASE, 2))
 
-    for _ in range(10):
-        time.sleep(3)
-        verify = machines.operate("verify", check=False)
-        if verify.returncode == 0:
-            return
-    assert status_of(machines)["health"] != "healthy", verify.stdout
+    if forgotten_on:
+        eventually(lambda: all(machines.processes[number].poll() for number in forgotten_on))
+        assert status_of(machines)["health"] != "healthy"
+    else:
+        eventually(lambda: machines.operate("verify", check=False).returncode == 0)

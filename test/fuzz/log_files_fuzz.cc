@@ -56,11 +56,12 @@ void fuzz(Bytes input) {
     keepers.start(0);
     if (!node.failure_to_open.ok()) return;
 
-    const log::Report report = keepers.survey(0).report;
+    const log::Ballot ballot = keepers.survey(0);
+    const log::Report& report = ballot.report;
     CHECK(report.start <= report.durable && report.durable <= report.synced);
     const auto peer = keepers.connect(0, io::Service::log_peer);
-    CHECK_OK(
-        send(*peer, log::Fetch{report.adopted, {}, report.start, report.start + 100'000}, io::after(1s)));
+    CHECK_OK(send(*peer, log::Fetch{report.adopted, {}, report.start, report.start + 100'000, ballot.lineage},
+                  io::after(1s)));
     log::receive<log::Fetched>(*peer, io::after(1s)).status().ignore();
     std::string groups;
     node.keeper->feed().read(report.start, groups, io::after(20ms)).ignore();

@@ -1,6 +1,6 @@
 """All keepers' directories are put back from a cold copy, and the primary was not stopped first. That is beyond A1, so it may refuse
-to serve. But each keeper hears of a checkpoint beyond its log, gives up its log "to go on with its peers' pages", and no peer has
-those. The copy, which was a sound database, is ruined, and no restart helps. In the control the database nodes are stopped first."""
+to serve. But each keeper hears of a checkpoint beyond its log, whose pages no peer has, and must not give up its log for those.
+In the control the database nodes are stopped first."""
 import shutil
 import signal
 import time
@@ -8,14 +8,12 @@ import time
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 from harness.rig import Rig
 
 KEEPERS, DATABASES = [1, 2, 3], [11, 12]
 
 
 @pytest.mark.parametrize("stopped", [DATABASES, []], ids=["control", "left_running"])
-@known_bug("disks 4", case="left_running")
 def test_a_copy_that_was_put_back_is_not_ruined(stopped):
     with Rig() as rig:
         rig.add_keepers(KEEPERS, "--log-limit", "16MiB")

@@ -62,7 +62,7 @@ def test_two_reports_do_not_keep_the_next_primary_from_its_pages(start_cluster):
 
     assert count_after_a_switchover() == 110000  # The control.
     zone = bytes(17 << 20)
-    reports = b"".join(frame(2, struct.pack("<BI1sHI", 2, 1, b"b", port, len(zone)) + zone + bytes(3 * 8 + 2 * 32)) for port in (1, 2))
+    reports = b"".join(frame(2, struct.pack("<BI1sHI", 2, 1, b"b", port, len(zone)) + zone + bytes(6 * 8 + 2 * 32)) for port in (1, 2))
     for keeper in range(3):
         with Call(cluster, cluster.node(f"storage-{keeper}")["address"], "fleet", RoleFile(cluster, "backup")) as call:
             send(call, reports)

@@ -44,7 +44,7 @@ Status Primary::lead() {
   ASSIGN_OR_RETURN(const std::unique_ptr<log::Writer> writer,
                    log::Writer::take_over(machine_, options_, io::after(10s)));
   log::Tail& tail = writer->tail();
-  storage::PageClient pages(machine_, options_.cluster, writer->nodes());
+  storage::PageClient pages(machine_, options_.cluster, writer->nodes(), writer->lineage());
   const absl::Cleanup stop_balancing = [this] { balancer_.reset(); };
   if (balances_) {
     const storage::BalancerOptions hasty{options_.cluster, /*interval=*/50ms, /*away_after=*/200ms,

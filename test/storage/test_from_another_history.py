@@ -1,12 +1,8 @@
-"""A store without a log that has the pages of another history under the same cluster id is believed, and serves them.
+"""A store without a log that has the pages of another history under the same cluster id is not believed.
 
 An operator restores Tuesday's backup, starts the cluster, sees that the state is too late, and restores Monday's with the same
-configuration. One store is not emptied, and keeps Tuesday's pages. docs/backup.md says: "Any other store that differs refuses
-to start, and says so". But a store makes that check only at its first start. This one is ahead of the new log, which nobody notices.
-It counts as a sound holder, and tells the primary the versions of Tuesday's pages. Once the new log has grown that far, those
-pass every check. Queries return rows that this database never had, while `status` says Healthy.
-
-A store that is left over when the keepers are made anew with `--create` is taken in just the same."""
+configuration. One store is not emptied, and keeps Tuesday's pages. Once the new log has grown that far, their versions
+pass every check, so queries would return rows that this database never had."""
 import collections
 import contextlib
 import shutil
@@ -15,7 +11,6 @@ import psycopg
 import pytest
 
 from harness import load_cold_table, run_spillway
-from harness.marks import known_bug
 
 ROWS = 100_000
 SAMPLES = range(0, ROWS, 1000)
@@ -31,7 +26,6 @@ def first_letters(cluster):
 
 
 @pytest.mark.parametrize("missed", [pytest.param(None, id="control"), "storage-3"])
-@known_bug("store 2", case="storage-3")
 def test_a_store_from_an_earlier_restore_is_not_believed(start_cluster, tmp_path, missed):
     original = start_cluster(memory_nodes=0)
     load_cold_table(original, ROWS)

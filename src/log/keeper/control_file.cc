@@ -9,7 +9,8 @@ namespace spillway::log {
 namespace {
 
 constexpr uint64_t magic = 0x474f4c4c4c495053;  // "SPILLLOG"
-constexpr uint32_t format_version = 1;
+constexpr uint32_t format_version = 2;
+constexpr uint32_t version_without_lineage = 1;
 constexpr size_t copy_size = 32 * KiB;
 constexpr size_t copy_count = 2;
 
@@ -55,7 +56,7 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
   const auto header = spillway::load<Header>(buffer.data());
   if (header.magic != magic || header.state_bytes > copy_size - sizeof header) return Copy();
   if (header.checksum != checksum_of(buffer.bytes(), header.state_bytes)) return Copy();
-  if (header.version != format_version) {
+  if (header.version != format_version && header.version != version_without_lineage) {
     return error(Code::invalid_argument, "{} has format version {}, and this program reads only version {}",
                  path(), header.version, format_version);
   }
@@ -63,8 +64,9 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
     return error(Code::invalid_argument, "{} belongs to cluster {:016x}, not to {:016x}", path(),
                  raw(header.cluster), raw(cluster_));
   }
-  ASSIGN_OR_RETURN(ControlState state,
-                   decode<ControlState>(buffer.bytes().substr(sizeof header, header.state_bytes), path()));
+  std::string encoded(buffer.bytes().substr(sizeof header, header.state_bytes));
+  if (Encoder out(encoded); header.version == version_without_lineage) encoding::write(out, Lineage());
+  ASSIGN_OR_RETURN(ControlState state, decode<ControlState>(encoded, path()));
   if (!is_plausible(state)) return error(Code::invalid_argument, "malformed {}", path());
   return Copy{header.sequence, std::move(state)};
 }

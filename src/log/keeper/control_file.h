@@ -20,7 +20,9 @@ struct ControlState {
   Lsn durable{};  // On a majority, at least up to here.
   Lsn base{};     // The log reaches at least up to here, and recovery looks for its end from here.
 
-  static auto fields(auto& s) { return std::tie(s.segment_bytes, s.acceptor, s.start, s.durable, s.base); }
+  static auto fields(auto& s) {
+    return std::tie(s.segment_bytes, s.acceptor, s.start, s.durable, s.base, s.acceptor.lineage);
+  }
   bool operator==(const ControlState&) const = default;
 };
 

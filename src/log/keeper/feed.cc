@@ -20,6 +20,12 @@ void Feed::publish() {
   Members peers = replica_.acceptor().peers();
   const std::lock_guard guard(latch_);
   peers_.swap(peers);
+  lineage_ = replica_.acceptor().state().lineage;
+}
+
+Lineage Feed::lineage() const {
+  const std::lock_guard guard(latch_);
+  return lineage_;
 }
 
 StoreProgress Feed::progress() const {

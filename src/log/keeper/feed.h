@@ -14,6 +14,7 @@ class Feed final : public RedoFeed {
   // On the keeper's worker, as is publish().
   Feed(io::Environment& environment, Replica& replica);
   void publish();
+  void note_writer(io::Instant heard_until) { led_until_ = heard_until; }
   StoreProgress progress() const;
   // Whether the pages lack changes that the log no longer has, and so are being copied from a peer.
   bool is_store_being_seeded() const { return progress().checkpoint < oldest(); }
@@ -23,6 +24,8 @@ class Feed final : public RedoFeed {
   Lsn durable() const override;
   void report(const StoreProgress& progress) override;
   bool admitted() const override { return admitted_.load(); }
+  Lineage lineage() const override;
+  bool is_led() const override { return admitted() && io::now() < led_until_.load(); }
   std::vector<io::Address> peers() const override;
 
  private:
@@ -35,9 +38,11 @@ class Feed final : public RedoFeed {
 
   std::atomic<Lsn> oldest_{};
   std::atomic<bool> admitted_ = false;
+  std::atomic<io::Instant> led_until_{};
   mutable Latch latch_;
   StoreProgress progress_;
   Members peers_;
+  Lineage lineage_;
 };
 
 }  // namespace spillway::log

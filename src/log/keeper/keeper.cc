@@ -27,7 +27,7 @@ Result<T> decode_message(const io::Message& message) {
 }  // namespace
 
 Status Keeper::create(io::Environment& environment, const KeeperOptions& options, const Members& members,
-                      Lsn start) {
+                      Lsn start, TimelineId origin) {
   RETURN_IF_ERROR(check(options));
   if (members.empty() || !Membership{.voters = members}.is_valid()) {
     return error(Code::invalid_argument, "a cluster needs 1 to {} storage nodes, each at its own address",
@@ -38,6 +38,7 @@ Status Keeper::create(io::Environment& environment, const KeeperOptions& options
   if (!names.empty()) return error(Code::already_exists, "{} is not empty", options.directory);
   ControlState state = Replica::empty_state(options, members);
   state.start = state.durable = state.base = start;
+  state.acceptor.lineage = Lineage::from_origin(origin);
   return ControlFile(environment, options.cluster, options.directory).save(state);
 }
 
@@ -139,10 +140,17 @@ Status Keeper::on_vote(Session& session, const Vote& vote) {
   if (vote.epoch != Epoch{}) RETURN_IF_ERROR(session.channel.require(io::Right::write_log));
   RETURN_IF_ERROR(io::check_epoch_ceiling(vote.epoch));
   RETURN_IF_ERROR(replica_->promise(vote));
+  if (!replica_->acceptor().follows(replica_->acceptor().adopted())) feed_.note_writer({});
   const Acceptor& acceptor = replica_->acceptor();
   const AcceptorState& state = acceptor.state();
-  const Ballot ballot{make_report(vote.round),        state.promised_to, acceptor.lease_remaining(io::now()),
-                      acceptor.has_writer(io::now()), state.history,     state.membership};
+  const Ballot ballot{make_report(vote.round),
+                      state.promised_to,
+                      acceptor.lease_remaining(io::now()),
+                      acceptor.has_writer(io::now()),
+                      state.history,
+                      state.membership,
+                      state.lineage,
+                      acceptor.vouches()};
   return send(session.channel, ballot, io::after(timing_.silence));
 }
 
@@ -166,6 +174,7 @@ Status Keeper::on_append(Session& session, const Append& append, Bytes groups) {
     RETURN_IF_ERROR(replica_->append(append.epoch, append.start, groups, io::after(timing_.silence / 2)));
   }
   if (std::exchange(session.round, append.round) != append.round) {
+    feed_.note_writer(io::after(timing_.absence));
     try_send(session.channel, make_report(session.round));
   }
   return {};
@@ -185,9 +194,11 @@ Status Keeper::answer_next_fetch(io::Channel& channel) {
 
 void Keeper::refuse(io::Channel& channel, const Status& reason) {
   if (reason.ok() || reason.is(Code::cancelled)) return;
-  spdlog::warn("refused a request from {}: {}", channel.peer(), reason);
+  // A writer of another history tries again at every heartbeat.
+  if (!reason.is(Code::conflict) || complaints_.allows())
+    spdlog::warn("refused a request from {}: {}", channel.peer(), reason);
   refusals_.add();
-  try_send(channel, Refusal{std::string(reason.message())});
+  try_send(channel, Refusal{std::string(reason.message()), reason.is(Code::conflict)});
 }
 
 void Keeper::sync_continually() {

@@ -13,6 +13,7 @@
 
 #include "base/metrics.h"
 #include "io/channel/channel_server.h"
+#include "io/log_throttle.h"
 #include "log/keeper/feed.h"
 #include "log/keeper/housekeeper.h"
 #include "log/keeper/mender.h"
@@ -24,9 +25,9 @@ namespace spillway::log {
 class Keeper {
  public:
   // Makes the directory of one of the `members` of a new cluster. The log of one that is restored
-  // from a backup starts where the backup's pages end.
+  // from a backup starts where the backup's pages end, and has an `origin` that names those pages.
   static Status create(io::Environment& environment, const KeeperOptions& options, const Members& members,
-                       Lsn start = {});
+                       Lsn start = {}, TimelineId origin = {});
   // On a directory without a readable control file, it opens as a member that has lost its disk.
   static Result<std::unique_ptr<Keeper>> open(io::Environment& environment, const KeeperOptions& options);
 
@@ -72,6 +73,7 @@ class Keeper {
   std::atomic<Epoch> epoch_{};
   std::atomic<Lsn> synced_{};
   Counter refusals_;
+  io::LogThrottle complaints_{std::chrono::seconds(10)};
   Histogram sync_time_;
   io::TaskGroup tasks_;
 };

@@ -88,7 +88,8 @@ TEST_F(BadInput, IsRefusedWithAReasonAndChangesNothing) {
     ASSERT_OK(primary.commit("before"));
     pass(10ms);
     const Ballot state = keepers.survey(0);
-    const Elected elected{state.promised_to, state.history, state.membership, keepers.node(0).address};
+    const Elected elected{state.promised_to, state.history, state.membership, keepers.node(0).address,
+                          state.lineage};
     const auto refusal_of = [&](const io::Message& message) {
       const auto channel = keepers.connect(0);
       CHECK_OK(send(*channel, elected, io::after(1s)));
@@ -142,11 +143,11 @@ TEST_F(BadInput, ADirectoryOfAnotherClusterOrVersionIsLeftAlone) {
 
     const std::string control = must(machine.disk().read_file("/log/control"));
     std::string from_the_future = control;
-    store<uint32_t>(&from_the_future[4], 2);
+    store<uint32_t>(&from_the_future[4], 99);
     store(from_the_future.data(),
           crc32c(Bytes(from_the_future).substr(4, 36 + load<uint64_t>(&control[32]))));
     ASSERT_OK(machine.disk().replace_file("/log/control", from_the_future));
-    EXPECT_THAT(open(keepers.keeper_options()), HasSubstr("format version 2"));
+    EXPECT_THAT(open(keepers.keeper_options()), HasSubstr("format version 99"));
 
     ASSERT_OK(machine.disk().replace_file("/log/control", control));
     keepers.start(0);

@@ -10,16 +10,21 @@ namespace spillway::log {
 
 Fetched answer_fetch(Replica& replica, const Fetch& request) {
   const Epoch adopted = replica.acceptor().adopted();
-  const bool same_writer = adopted == request.adopted;
-  if (request.from < replica.start()) return {FetchOutcome::freed};
-  const Lsn shared_until = same_writer ? replica.synced() : std::min(replica.durable(), request.durable);
-  if (request.from >= shared_until) return {same_writer ? FetchOutcome::absent : FetchOutcome::unknown};
+  const Lsn agreement = replica.acceptor().state().lineage.agreement_with(request.lineage);
+  const bool same_writer = adopted == request.adopted && agreement == max_lsn;
+  const Lsn end = std::min(replica.synced(), agreement);
+  if (request.from < std::min(replica.start(), agreement))
+    return {.outcome = FetchOutcome::freed, .end = end};
+  const Lsn shared_until = same_writer ? end : std::min({end, replica.durable(), request.durable});
+  if (request.from >= shared_until)
+    return {.outcome = same_writer ? FetchOutcome::absent : FetchOutcome::unknown, .end = end};
 
   Fetched fetched{FetchOutcome::found};
   replica.read(request.from, std::min({request.until, request.from + batch_bytes, shared_until}),
                fetched.bytes);
   // The log may have been cut and written again while the disk was being read.
-  if (fetched.bytes.empty() || adopted != replica.acceptor().adopted()) return {FetchOutcome::unknown};
+  if (fetched.bytes.empty() || adopted != replica.acceptor().adopted())
+    return {.outcome = FetchOutcome::unknown, .end = end};
   return fetched;
 }
 
@@ -52,7 +57,8 @@ PeerClient::Answer Mender::fetch(size_t lane, Lsn from, Lsn until) {
   const Acceptor& acceptor = replica_.acceptor();
   Members peers = acceptor.voting_peers();
   if (!peers.empty()) std::ranges::rotate(peers, peers.begin() + static_cast<ptrdiff_t>(lane % peers.size()));
-  return lanes_[lane].fetch(std::move(peers), {acceptor.adopted(), replica_.guidance().durable, from, until});
+  return lanes_[lane].fetch(std::move(peers), {acceptor.adopted(), replica_.guidance().durable, from, until,
+                                               acceptor.state().lineage});
 }
 
 std::vector<Mender::Piece> Mender::fetch_pieces(Lsn from, Lsn until) {
@@ -133,6 +139,11 @@ Status Mender::do_without(Lsn position, const PeerClient::Answer& answer) {
   if (position >= checkpoint || (!answer.some_freed && !answer.all_answered)) {
     return error(Code::unavailable, "none of {} has sent the log at position {}",
                  fmt::join(replica_.acceptor().voting_peers(), ", "), position);
+  }
+  // M4. Example: every keeper has been put back from a copy, and the writer was left running. Nobody has
+  // the pages of its checkpoint, and a keeper that went there would give up a log that is sound.
+  if (std::max(answer.furthest, replica_.synced()) < checkpoint) {
+    return error(Code::unavailable, "no log that answers reaches the writer's checkpoint at {}", checkpoint);
   }
   spdlog::info("no peer has the log at {} any more: going on from {}, with their pages", position,
                checkpoint);

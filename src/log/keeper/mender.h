@@ -1,9 +1,10 @@
 // Mender gets from the peers what this keeper's log lacks: a tail that it has missed, or a damaged part.
 //   M1. A peer answers only with log that is ours too: it follows the same writer, which has fenced
-//       every earlier one there, or both sides know the bytes to be durable.
+//       every earlier one there, or both sides know the bytes to be durable. And it is of our history.
 //   M2. Damaged log is given up only if a majority's checkpoint has made it needless, or if every peer
 //       says that it never had it. The keeper then loses its vote until it has caught up.
 //   M3. A tail is fetched in several pieces at once, from all peers, and appended in order.
+//   M4. It skips only to a checkpoint that some keeper's log has reached, whatever the writer says.
 #pragma once
 
 #include <deque>

@@ -25,6 +25,7 @@ PeerClient::Answer PeerClient::fetch(Members peers, const Fetch& request) {
       last_helpful_ = peer;
       return {.bytes = std::move(fetched->bytes)};
     } else {
+      answer.furthest = std::max(answer.furthest, fetched->end);
       answer.some_freed |= fetched->outcome == FetchOutcome::freed;
       answer.all_absent &= fetched->outcome == FetchOutcome::absent;
     }

@@ -19,6 +19,7 @@ class PeerClient {
     bool some_freed = false;
     bool all_answered = true;
     bool all_absent = true;
+    Lsn furthest{};  // Of the ends of the peers' logs.
   };
 
   PeerClient(io::Environment& environment, const KeeperOptions& options);

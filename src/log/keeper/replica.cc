@@ -32,7 +32,7 @@ Replica::Replica(io::Environment& environment, const KeeperOptions& options, Con
       segments_(environment, options.directory, saved_.segment_bytes),
       log_(environment, options.cluster, segments_, options.cache_bytes),
       guidance_{.durable = saved_.durable} {
-  if (options.trust_disk && !saved_.acceptor.incomplete) acceptor_.admit();
+  if (options.trust_disk && !saved_.acceptor.incomplete) acceptor_.admit_on_trust();
 }
 
 Status Replica::recover() {
@@ -83,6 +83,7 @@ Status Replica::adopt(const Elected& elected) {
     return error(Code::invalid_argument, "a writer needs an epoch and a membership");
   }
   const std::lock_guard guard(stepping_);
+  RETURN_IF_ERROR(acceptor_.check_history(elected, durable()));
   if (elected.epoch() < acceptor_.state().promised) return check_follows(elected.epoch());
   if (elected.epoch() != acceptor_.adopted()) {
     RETURN_IF_ERROR(begin_epoch(elected));
@@ -99,6 +100,7 @@ Status Replica::adopt(const Elected& elected) {
 }
 
 Status Replica::begin_epoch(const Elected& elected) {
+  acceptor_.note_new_timeline(elected);
   acceptor_.promise(elected.epoch(), elected.writer, io::now());
   RETURN_IF_ERROR(log_.sync());
   ControlState state = current_state();

@@ -29,6 +29,33 @@ void Acceptor::promise(Epoch epoch, WriterId writer, io::Instant now) {
   writer_heard_until_ = now + timing_.absence;
 }
 
+Status Acceptor::check_history(const Elected& elected, Lsn durable) const {
+  const Lineage& own = state_.lineage;
+  const bool is_predecessor =
+      elected.epoch() < state_.promised && own.end_of(elected.lineage.current()) != no_lsn;
+  if (is_predecessor) return {};  // It is fenced by its epoch.
+  if (!elected.lineage.includes(own.point_at(durable)) ||
+      (elected.epoch() == adopted() && elected.lineage.current() != own.current())) {
+    return error(Code::conflict,
+                 "this storage node and the writer of epoch {} are of different histories, as after "
+                 "different restores; if the other storage nodes follow that writer, empty this one",
+                 elected.epoch());
+  }
+  // Example: all keepers are restored again, to the same position, and the primary of the first attempt has
+  // been left running. Its log does continue theirs, and would bring back what was to be thrown away.
+  if (adopted() == Epoch{} && !state_.incomplete && state_.promised_to != elected.writer &&
+      !elected.has_majority) {
+    return error(Code::conflict, "this log is new, and the writer of epoch {} was elected without it",
+                 elected.epoch());
+  }
+  return {};
+}
+
+// Without this, takeovers that fail before anybody is admitted would each add a timeline.
+void Acceptor::note_new_timeline(const Elected& elected) {
+  vouches_ |= state_.promised_to == elected.writer && raw(elected.lineage.current()) == raw(elected.writer);
+}
+
 Result<Lsn> Acceptor::cut_for(const Elected& elected, Lsn end, Lsn durable) const {
   CHECK(durable <= end && !elected.history.entries.empty());
   CHECK(elected.epoch() >= state_.promised);  // AC1.
@@ -47,7 +74,10 @@ AcceptorState Acceptor::state_after(const Elected& elected) const {
   // The promise may have gone to a candidate that lost this epoch.
   state.promised = elected.epoch();
   state.promised_to = elected.writer;
-  if (adopted() != elected.epoch()) state.history = elected.history;
+  if (adopted() != elected.epoch()) {
+    state.history = elected.history;
+    state.lineage = elected.lineage;
+  }
   if (elected.membership.is_newer_than(state.membership)) state.membership = elected.membership;
   state.self = elected.recipient;
   CHECK(state.history.last_epoch() == state.promised);        // AC2.
@@ -56,14 +86,14 @@ AcceptorState Acceptor::state_after(const Elected& elected) const {
 }
 
 void Acceptor::admit() {
-  admitted_ = true;
+  admitted_ = vouches_ = true;
   state_.incomplete = false;
 }
 
 void Acceptor::start_afresh(Incarnation incarnation) {
   CHECK(incarnation != Incarnation{} && incarnation != incarnation_);  // AC3.
   incarnation_ = incarnation;
-  admitted_ = false;
+  admitted_ = vouches_ = false;
   state_.incomplete = true;
 }
 

@@ -5,6 +5,7 @@
 //       once for each epoch, on adoption, and never before a durable position.
 //   AC3. It starts without a vote, and gets one only from a writer that has seen this incarnation.
 //   AC4. lease_remaining() covers every lease that this keeper has granted, in any incarnation.
+//   AC5. It follows no writer of another history, whatever the epochs say (LI3).
 #pragma once
 
 #include <tuple>
@@ -22,6 +23,7 @@ struct AcceptorState {
   Membership membership;
   io::Address self;  // As the last writer has addressed it.
   bool incomplete = false;
+  Lineage lineage;  // The control file has it last, so it is not among the fields.
 
   static auto fields(auto& s) {
     return std::tie(s.promised, s.promised_to, s.history, s.membership, s.self, s.incomplete);
@@ -46,6 +48,12 @@ class Acceptor {
   void promise(Epoch epoch, WriterId writer, io::Instant now);
   bool has_writer(io::Instant now) const { return now < writer_heard_until_; }
 
+  // AC5. Fails as a conflict.
+  Status check_history(const Elected& elected, Lsn durable) const;
+  bool vouches() const { return vouches_; }
+  // Before the promise to that writer, if there is one to be made.
+  void note_new_timeline(const Elected& elected);
+
   // Where a log that ends at `end` must be cut before the new writer may add to it.
   Result<Lsn> cut_for(const Elected& elected, Lsn end, Lsn durable) const;
   AcceptorState state_after(const Elected& elected) const;
@@ -53,6 +61,8 @@ class Acceptor {
 
   bool accepts(const Admit& admit) const { return follows(admit.epoch) && admit.incarnation == incarnation_; }
   void admit();
+  // On the operator's word, which may be given for a copy of the disk too. So it does not vouch.
+  void admit_on_trust() { admitted_ = true; }
   // For a keeper that has to give up part of its log.
   void start_afresh(Incarnation incarnation);
 
@@ -67,6 +77,7 @@ class Acceptor {
   AcceptorState state_;
   Incarnation incarnation_;
   bool admitted_ = false;
+  bool vouches_ = false;
   Timing timing_;
   io::Instant lease_end_;
   io::Instant writer_heard_until_;

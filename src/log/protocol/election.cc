@@ -9,13 +9,20 @@ namespace {
 
 LogTip tip_of(const Ballot& ballot) { return ballot.history.tip_at(ballot.report.synced); }
 
+// Of two durable logs of one history, one is a prefix of the other.
+bool are_of_one_history(const Ballot& one, const Ballot& other) {
+  return one.lineage.includes(other.durable_point()) || other.lineage.includes(one.durable_point());
+}
+
 }  // namespace
 
 void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now) {
   if (mandate_ || is_lost_) return;
+  if (is_stranger(ballot)) return on_disconnect(node);
   if (ballot.membership.is_newer_than(membership_)) membership_ = ballot.membership;
   const Report& report = ballot.report;
   if (!membership_.has_vote(node) || roll_.is_alias(node, report)) return;
+  if (ballot.vouches) vouchers_[node] = ballot;
 
   if (!is_surveying()) {
     if (report.promised < epoch_) return;  // It answers the survey.
@@ -25,6 +32,8 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
   roll_.note(node, report);
   ballots_[node] = {std::move(ballot), now};
   if (!roll_.is_proof(membership_)) return;
+  contradiction_ = find_other_history();
+  if (!contradiction_.empty()) return;
   if (is_surveying()) {
     ask_for_promises();
   } else {
@@ -50,8 +59,8 @@ void Election::decide() {
   const Ballot* best = nullptr;
   Mandate mandate{.writer = writer_, .membership = membership_};
   for (const auto& [node, received] : ballots_) {
-    if (!roll_.counts(node)) continue;
     const Ballot& ballot = received.ballot;
+    if (!roll_.counts(node) || is_stranger(ballot)) continue;
     CHECK(ballot.report.promised == epoch_ && ballot.promised_to == writer_);  // EL2.
     if (best == nullptr || tip_of(ballot) > tip_of(*best)) best = &ballot;
     mandate.durable = std::max(mandate.durable, ballot.report.durable);
@@ -63,9 +72,54 @@ void Election::decide() {
   // Keepers that have just started assume a lease, but before the first epoch there was nobody to hold one.
   if (epoch_ == Epoch{1}) mandate.earlier_leases_end = {};
   mandate.history = best->history.continued(epoch_, best->report.synced, mandate.durable);
+  mandate.lineage = best->lineage.continued(best->report.synced, TimelineId{raw(writer_)}, is_vouched_for());
   mandate.membership.epoch = epoch_;
   CHECK(mandate.epoch() == epoch_ && mandate.durable <= mandate.inherited_end());  // EL3.
   mandate_ = std::move(mandate);
+}
+
+bool Election::is_vouched_for() const {
+  return !membership_.voters.empty() && membership_.majority([&](const io::Address& node) {
+    return roll_.counts(node) && ballots_.at(node).ballot.vouches;
+  });
+}
+
+bool Election::is_stranger(const Ballot& ballot) const {
+  const auto disowns_it = [&](const io::Address& node) {
+    return vouchers_.contains(node) && !are_of_one_history(vouchers_.at(node), ballot);
+  };
+  return !membership_.voters.empty() && membership_.majority(disowns_it);
+}
+
+std::string Election::find_other_history() const {
+  // A first writer needs every keeper's promise. So a log that has had one, beside a majority that have never
+  // been asked, is left over from an earlier restore, even if that was to the very same position.
+  const bool is_new_log = membership_.majority([&](const io::Address& node) {
+    if (!roll_.counts(node)) return false;
+    const Report& report = ballots_.at(node).ballot.report;
+    return report.promised == Epoch{} && report.standing != Standing::incomplete;
+  });
+  const io::Address* odd_one = nullptr;
+  size_t most_differing = 0;
+  for (const auto& [node, received] : ballots_) {
+    const Ballot& ballot = received.ballot;
+    if (is_stranger(ballot)) continue;
+    if (is_new_log && ballot.report.adopted != Epoch{}) {
+      return fmt::format(
+          "storage node {} has a log from before the others were created or restored: empty it, and do the "
+          "same to it as to them",
+          node);
+    }
+    const size_t differing = std::ranges::count_if(ballots_, [&](const auto& other) {
+      return !is_stranger(other.second.ballot) && !are_of_one_history(ballot, other.second.ballot);
+    });
+    if (differing > most_differing) std::tie(odd_one, most_differing) = std::pair(&node, differing);
+  }
+  if (odd_one == nullptr) return {};
+  return fmt::format(
+      "storage node {} is of another history than the others, at position {}: restore all of them from the "
+      "same backup, to the same time, and with the same --stores and --zones",
+      *odd_one, ballots_.at(*odd_one).ballot.report.synced);
 }
 
 std::string Election::find_contradiction(const Ballot& best, Lsn durable) const {

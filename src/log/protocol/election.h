@@ -6,6 +6,7 @@
 //       no lower epoch commits anything afterwards.
 //   EL3. The winner continues the log with the greatest tip, which holds every commit.
 //   EL4. A log gets its first writer only if all its keepers were made to begin at one position.
+//   EL5. Keepers of different histories elect nobody, unless a majority vouch for one of them.
 #pragma once
 
 #include <map>
@@ -24,6 +25,7 @@ struct Mandate {
   Membership membership;
   Lsn durable{};  // As far as any voter had been told.
   io::Instant earlier_leases_end;
+  Lineage lineage;
 
   Epoch epoch() const { return history.last_epoch(); }
   Lsn inherited_end() const { return history.entries.back().start; }
@@ -54,6 +56,11 @@ class Election {
   bool is_surveying() const { return epoch_ == Epoch{}; }
   void ask_for_promises();
   void decide();
+  bool is_vouched_for() const;
+  // Whether its log is of another history than that of the majority which vouches.
+  bool is_stranger(const Ballot& ballot) const;
+  // EL5. Empty if they are all of one history.
+  std::string find_other_history() const;
   // Why no log may be continued from these ballots. Empty if `best` may.
   std::string find_contradiction(const Ballot& best, Lsn durable) const;
 
@@ -63,6 +70,7 @@ class Election {
   Epoch epoch_{};
   RollCall roll_;
   std::map<io::Address, Received> ballots_;
+  std::map<io::Address, Ballot> vouchers_;  // From the survey too.
   std::optional<Mandate> mandate_;
   bool is_lost_ = false;
   std::string contradiction_;

@@ -27,6 +27,7 @@ void write(Encoder& out, bool value) { out.put(static_cast<uint8_t>(value)); }
 void write(Encoder& out, const std::string& value) { out.put_sized(value); }
 void write(Encoder& out, const io::Address& value) { out.put_sized(value.host).put(value.port); }
 void write(Encoder& out, const EpochHistory& value) { out.put_vector(value.entries); }
+void write(Encoder& out, const Lineage& value) { out.put(value.history).put_vector(value.timelines); }
 
 void write(Encoder& out, const Membership& value) {
   out.put(value.epoch).put(value.version);
@@ -54,6 +55,13 @@ void read(Decoder& in, EpochHistory& value) {
   if (raw(value.last_epoch()) > greatest_number || raw(value.entries.back().start) > greatest_number) {
     in.fail();
   }
+}
+
+void read(Decoder& in, Lineage& value) {
+  value = {in.get<TimelineId>(), in.get_vector<Lineage::Timeline>()};
+  if (value.is_valid() && raw(value.timelines.back().start) <= greatest_number) return;
+  value = {};
+  in.fail();
 }
 
 void read(Decoder& in, Membership& value) {

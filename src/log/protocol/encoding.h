@@ -1,6 +1,6 @@
 // Turns the log's messages and its control record into bytes and back. A type takes part by listing
-// its fields(). Whatever decode() returns is well formed: enumerations are in range, and histories
-// and memberships are valid.
+// its fields(). Whatever decode() returns is well formed: enumerations are in range, and histories,
+// lineages and memberships are valid.
 #pragma once
 
 #include <string>
@@ -22,12 +22,14 @@ void write(Encoder& out, bool value);
 void write(Encoder& out, const std::string& value);
 void write(Encoder& out, const io::Address& value);
 void write(Encoder& out, const EpochHistory& value);
+void write(Encoder& out, const Lineage& value);
 void write(Encoder& out, const Membership& value);
 
 void read(Decoder& in, bool& value);
 void read(Decoder& in, std::string& value);
 void read(Decoder& in, io::Address& value);
 void read(Decoder& in, EpochHistory& value);
+void read(Decoder& in, Lineage& value);
 void read(Decoder& in, Membership& value);
 void read(Decoder& in, io::Duration& value);
 void read(Decoder& in, Epoch& value);

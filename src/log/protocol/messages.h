@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "io/tasks/clock.h"
 #include "log/protocol/epoch_history.h"
+#include "log/protocol/lineage.h"
 #include "log/protocol/membership.h"
 
 namespace spillway::log {
@@ -99,9 +100,13 @@ struct Ballot {
   bool has_writer = false;  // It has lately heard from a candidate, or a writer that has not hung up.
   EpochHistory history;
   Membership membership;
+  Lineage lineage;
+  bool vouches = false;  // That it has forgotten nothing of its timeline (LI1).
 
+  TimelinePoint durable_point() const { return lineage.point_at(report.durable); }
   static auto fields(auto& m) {
-    return std::tie(m.report, m.promised_to, m.lease_remaining, m.has_writer, m.history, m.membership);
+    return std::tie(m.report, m.promised_to, m.lease_remaining, m.has_writer, m.history, m.membership,
+                    m.lineage, m.vouches);
   }
 };
 
@@ -114,9 +119,13 @@ struct Elected {
   EpochHistory history;
   Membership membership;
   io::Address recipient;
+  Lineage lineage;
+  bool has_majority = false;  // A majority of the keepers follow this writer now.
 
   Epoch epoch() const { return history.last_epoch(); }
-  static auto fields(auto& m) { return std::tie(m.writer, m.history, m.membership, m.recipient); }
+  static auto fields(auto& m) {
+    return std::tie(m.writer, m.history, m.membership, m.recipient, m.lineage, m.has_majority);
+  }
 };
 
 // Writer to keeper, with whole groups attached, or with none as a heartbeat.
@@ -160,8 +169,9 @@ struct Refusal {
   static constexpr MessageKind kind = MessageKind::refusal;
 
   std::string reason;
+  bool is_other_history = false;  // The writer's log is not a continuation of the keeper's.
 
-  static auto fields(auto& m) { return std::tie(m.reason); }
+  static auto fields(auto& m) { return std::tie(m.reason, m.is_other_history); }
 };
 
 // Keeper to keeper: send these bytes of the log, or as many of the first of them as you can.
@@ -172,8 +182,9 @@ struct Fetch {
   Lsn durable{};  // As far as the asker has been told.
   Lsn from{};
   Lsn until{};
+  Lineage lineage;
 
-  static auto fields(auto& m) { return std::tie(m.adopted, m.durable, m.from, m.until); }
+  static auto fields(auto& m) { return std::tie(m.adopted, m.durable, m.from, m.until, m.lineage); }
 };
 
 enum class FetchOutcome : uint8_t {
@@ -189,8 +200,9 @@ struct Fetched {
 
   FetchOutcome outcome{};
   std::string bytes;
+  Lsn end{};  // How far the peer has come in the asker's history.
 
-  static auto fields(auto& m) { return std::tie(m.outcome, m.bytes); }
+  static auto fields(auto& m) { return std::tie(m.outcome, m.bytes, m.end); }
 };
 
 }  // namespace spillway::log

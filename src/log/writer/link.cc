@@ -29,6 +29,7 @@ void Link::run() {
       spdlog::warn("storage node {} is not taking the log: {}", keeper_, ended);
     }
     context_.on_disconnect(keeper_);
+    if (ended.is(Code::conflict)) context_.on_other_history(keeper_);
   } while (io::sleep_for(context_.options.timing.heartbeat).ok());
 }
 
@@ -54,7 +55,10 @@ Status Link::converse() {
 void Link::send_elected() {
   const Mandate& mandate = context_.mandate;
   const Membership& membership = context_.tracker.membership();
-  if (try_send(*connection_.channel, Elected{mandate.writer, mandate.history, membership, keeper_})) {
+  const bool has_majority =
+      membership.majority([&](const io::Address& node) { return context_.tracker.is_connected(node); });
+  if (try_send(*connection_.channel, Elected{mandate.writer, mandate.history, membership, keeper_,
+                                             mandate.lineage, has_majority})) {
     connection_.membership_version = membership.version;
   }
 }

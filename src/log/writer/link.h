@@ -27,6 +27,7 @@ class Link {
     std::string& scratch;  // Nobody suspends while using it.
     std::function<Status(const io::Address&, const Report&)> on_report;
     std::function<void(const io::Address&)> on_disconnect;
+    std::function<void(const io::Address&)> on_other_history;
   };
 
   Link(const Context& context, io::Address keeper);

@@ -52,7 +52,8 @@ Replicator::Replicator(io::Environment& environment, WriterOptions options, Mand
           [this](const io::Address& keeper) {
             tracker_.on_disconnect(keeper);
             reported_.notify();
-          }},
+          },
+          [this](const io::Address& keeper) { on_other_history(keeper); }},
       tasks_(environment) {
   match_links_to_members();
   tasks_.spawn([this] { release_batches(); });
@@ -127,6 +128,7 @@ void Replicator::keep_time() {
 Status Replicator::on_report(const io::Address& keeper, const Report& report) {
   const io::Instant now = io::now();
   const Status status = tracker_.on_report(keeper, report, now);
+  strangers_.erase(keeper);
   reported_.notify();
   if (status.is(Code::fenced) && !fenced_.is_set()) {
     spdlog::warn("another primary is taking over the log: {}", status.message());
@@ -140,6 +142,17 @@ Status Replicator::on_report(const io::Address& keeper, const Report& report) {
   update_space_limit(now);
   ship();
   return {};
+}
+
+// One such keeper is left over from another history. If most are, it is this writer that is left over.
+void Replicator::on_other_history(const io::Address& keeper) {
+  strangers_.insert(keeper);
+  const auto is_stranger = [&](const io::Address& node) { return strangers_.contains(node); };
+  if (fenced_.is_set() || !tracker_.membership().majority(is_stranger)) return;
+  spdlog::warn("the storage nodes have been given another history, so this writer stops");
+  tail_.fail(error(Code::fenced, "the storage nodes hold another history than this writer's"));
+  fenced_.set();
+  reported_.notify();
 }
 
 void Replicator::on_durable(io::Instant now) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/latch.h"
 #include "io/tasks/signal.h"
@@ -30,6 +31,7 @@ class Replicator {
 
   // Any thread may call the rest.
   Epoch epoch() const { return mandate_.epoch(); }
+  const Lineage& lineage() const { return mandate_.lineage; }
   Tail& tail() { return tail_; }
   Status wait_until_fenced(io::Deadline deadline);
   Members nodes() const;
@@ -62,6 +64,7 @@ class Replicator {
   void release_batches();
   void keep_time();
   Status on_report(const io::Address& keeper, const Report& report);
+  void on_other_history(const io::Address& keeper);
   void on_durable(io::Instant now);
   void update_space_limit(io::Instant now);
   void ship();
@@ -76,6 +79,7 @@ class Replicator {
   const Link::Context link_context_;
 
   bool is_settled_ = false;
+  std::set<io::Address> strangers_;            // The keepers that are of another history.
   std::deque<Batch> batches_;                  // Released, and not yet durable.
   std::optional<CommitTracker::Space> space_;  // Nothing while there is no majority.
   io::Signal reported_;

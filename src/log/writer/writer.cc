@@ -46,6 +46,7 @@ void Writer::resign() {
 }
 
 Epoch Writer::epoch() const { return replicator_->epoch(); }
+const Lineage& Writer::lineage() const { return replicator_->lineage(); }
 Tail& Writer::tail() { return replicator_->tail(); }
 Status Writer::wait_until_fenced(io::Deadline deadline) { return replicator_->wait_until_fenced(deadline); }
 std::vector<io::Address> Writer::nodes() const { return replicator_->nodes(); }

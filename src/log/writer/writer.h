@@ -15,6 +15,7 @@
 
 #include "base/metrics.h"
 #include "io/environment.h"
+#include "log/protocol/lineage.h"
 #include "log/protocol/timing.h"
 #include "log/replacement_progress.h"
 #include "log/tail.h"
@@ -46,6 +47,7 @@ class Writer {
   void resign();
 
   Epoch epoch() const;
+  const Lineage& lineage() const;
   // Its start() is the settled end of the log.
   Tail& tail();
 

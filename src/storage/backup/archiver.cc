@@ -55,10 +55,9 @@ Archiver::Archiver(io::Environment& environment, const StoreOptions& options, De
       task_(environment) {}
 
 void Archiver::run() {
-  gathered_ = find_end();
-  set_synced(gathered_);
+  follow_lineage().ignore();  // There is nothing to write yet.
   while (!io::is_cancelled()) {
-    const Status status = copy_next();
+    const Status status = feed_.lineage() == lineage_ ? copy_next() : follow_lineage();
     if (io::is_cancelled()) break;
     note_outcome(status);
     if (!status.ok()) io::sleep_for(rest_after_failure).ignore();
@@ -66,19 +65,36 @@ void Archiver::run() {
   write_gathered().ignore();  // The log still has it, for the next start.
 }
 
+// AV4. Example: the node's directory has been put back from a copy, so its files go on beyond its log. They
+// are as good as its own until a new writer begins a timeline at the end of that log.
+Status Archiver::follow_lineage() {
+  RETURN_IF_ERROR(write_gathered());
+  file_.reset();
+  log::Lineage lineage = feed_.lineage();
+  gathered_ = find_end(lineage);
+  const std::lock_guard lock(latch_);
+  lineage_ = std::move(lineage);
+  synced_ = gathered_;
+  synced_at_ = io::now();
+  pass_on_progress();
+  return {};
+}
+
 // Any failure only makes the answer too low, and then some log is archived twice.
-Lsn Archiver::find_end() const {
+Lsn Archiver::find_end(const log::Lineage& lineage) const {
   std::vector<ArchiveFile> files;
   for (const auto& repository : archive_.repositories) {
     list_archive_of_node(*repository, archive_directory_of(archive_.path, cluster_), self_.to_string(), files)
         .ignore();
   }
+  const auto end_of = [&](const ArchiveFile& file) { return lineage.end_of(file.name.timeline.id); };
+  std::erase_if(files, [&](const ArchiveFile& file) { return file.name.start >= end_of(file); });
   if (files.empty()) return {};
   const ArchiveFile& last = *std::ranges::max_element(files, {}, &ArchiveFile::name);
   // A process that was killed may have written it and not synced it.
   if (!last.repository->sync_archive(last.path).ok()) return last.name.start;
   const Result<ArchiveExcerpt> intact = last.repository->read_archive(last.path, {cluster_, last.name.start});
-  return intact.ok() ? intact->end : last.name.start;
+  return intact.ok() ? std::min(intact->end, end_of(last)) : last.name.start;
 }
 
 Status Archiver::copy_next() {
@@ -90,6 +106,7 @@ Status Archiver::copy_next() {
   }
   const Status read =
       feed_.read(gathered_, groups_, (chunks_.empty() ? io::now() : synced_at_) + sync_interval);
+  if (feed_.lineage() != lineage_) return {};
   if (read.is(Code::not_found)) {
     RETURN_IF_ERROR(write_gathered());
     file_.reset();
@@ -97,13 +114,21 @@ Status Archiver::copy_next() {
     set_synced(gathered_);
   }
   if (read.ok()) {
+    groups_.resize(std::min<size_t>(groups_.size(), end_of_timeline_at(gathered_) - gathered_));
     ArchiveChunk{gathered_, io::wall_time(), groups_}.write(cluster_, chunks_);
     gathered_ += groups_.size();
   }
   return read.ok() && groups_.size() >= worthwhile_chunk_bytes ? Status() : io::sleep_for(gathering_time);
 }
 
-bool Archiver::ends_file() const { return raw(gathered_) / file_bytes_ != raw(synced_) / file_bytes_; }
+Lsn Archiver::end_of_timeline_at(Lsn position) const {
+  return lineage_.end_of(ArchivedTimeline::at(lineage_, position).id);
+}
+
+bool Archiver::ends_file() const {
+  return raw(gathered_) / file_bytes_ != raw(synced_) / file_bytes_ ||
+         gathered_ == end_of_timeline_at(synced_);
+}
 
 Status Archiver::write_gathered() {
   if (chunks_.empty()) return {};
@@ -138,7 +163,7 @@ Status Archiver::begin_file() {
 }
 
 Status Archiver::begin_file_on(size_t server) {
-  for (ArchiveFileName name{synced_};; ++name.attempt) {
+  for (ArchiveFileName name{synced_, 0, ArchivedTimeline::at(lineage_, synced_)};; ++name.attempt) {
     const std::string path = path_in(directory_, name.to_string());
     const Status status = append(server, path, 0);
     if (status.ok()) file_ = {server, path};
@@ -182,7 +207,7 @@ void Archiver::report(const log::StoreProgress& progress) {
 
 void Archiver::pass_on_progress() {
   // What is freed already is no longer ours to archive, and waiting for it would keep the node from voting.
-  const Lsn archived = std::max(synced_, feed_.oldest());
+  const Lsn archived = std::max(std::min(synced_, lineage_.agreement_with(feed_.lineage())), feed_.oldest());
   log::StoreProgress progress = progress_;
   progress.replay_from = std::min(progress.replay_from, archived);
   progress.checkpoint = std::min(progress.checkpoint, archived);

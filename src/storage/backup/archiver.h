@@ -4,6 +4,7 @@
 //        where it was away; all of them together have none.
 //   AV2. If the archive cannot be written, the log fills, and writes are refused (P4) for that reason.
 //   AV3. Given several backup servers, it deals its files out to them, and passes over one that fails.
+//   AV4. A file has log of one timeline, and says which. Files of another history count for nothing.
 #pragma once
 
 #include <memory>
@@ -28,6 +29,8 @@ class Archiver final : public log::RedoFeed {
   Lsn durable() const override { return feed_.durable(); }
   void report(const log::StoreProgress& progress) override;
   bool admitted() const override { return feed_.admitted(); }
+  log::Lineage lineage() const override { return feed_.lineage(); }
+  bool is_led() const override { return feed_.is_led(); }
   std::vector<io::Address> peers() const override { return feed_.peers(); }
 
   // Any thread may call these. The first says why the archive cannot be written, if it cannot.
@@ -45,7 +48,9 @@ class Archiver final : public log::RedoFeed {
            log::RedoFeed& feed);
 
   void run();
-  Lsn find_end() const;
+  Status follow_lineage();
+  Lsn find_end(const log::Lineage& lineage) const;
+  Lsn end_of_timeline_at(Lsn position) const;
   Status copy_next();
   bool ends_file() const;
   Status write_gathered();
@@ -73,6 +78,7 @@ class Archiver final : public log::RedoFeed {
   std::string groups_;
 
   mutable Latch latch_;
+  log::Lineage lineage_;  // That of the log up to gathered_. Only the task changes it.
   Lsn synced_{};
   log::StoreProgress progress_;
   std::string trouble_;

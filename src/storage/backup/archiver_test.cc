@@ -54,7 +54,7 @@ class ArchivingNode {
       ASSIGN_OR_RETURN(const Destination archive, open_destination(machine_, "/archive", {}));
       const auto ignore = [](const ExcerptsByShard&) { return Status(); };
       ASSIGN_OR_RETURN(const ArchiveEnd end,
-                       read_archive(machine_, archive, {options_.cluster}, ignore, quietly));
+                       read_archive(machine_, archive, {}, {options_.cluster}, ignore, quietly));
       return end.position == model_.end() ? Status() : error(Code::corrupt, "it ends at {}", end.position);
     });
   }

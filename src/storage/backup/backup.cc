@@ -44,12 +44,19 @@ Result<std::optional<BackupPlan>> find_unfinished(const Destination& destination
   return found;
 }
 
-Result<std::string> choose_base(const Destination& destination, const BackupOptions& options) {
+// An incremental backup goes by versions, and in another history the same version is another page.
+bool can_be_base(const log::TimelinePoint& backup, const LogEnd& end) {
+  return end.lineage.includes(backup) && backup.position <= end.synced;
+}
+
+Result<std::string> choose_base(const Destination& destination, const BackupOptions& options,
+                                const LogEnd& end) {
   if (!options.is_incremental || !options.base.empty()) return options.base;
   ASSIGN_OR_RETURN(const std::vector<CatalogEntry> backups,
                    list_backups(destination, parent_of_path(destination.path)));
   const auto newest = std::find_if(backups.rbegin(), backups.rend(), [&](const CatalogEntry& backup) {
-    return backup.is_complete && !backup.has_expiry_mark && backup.plan.cluster == options.cluster;
+    return backup.is_complete && !backup.has_expiry_mark && backup.plan.cluster == options.cluster &&
+           can_be_base(backup.point, end);
   });
   return newest == backups.rend() ? std::string() : newest->name;
 }
@@ -63,15 +70,16 @@ Result<BackupPlan> make_plan(io::Environment& environment, const Destination& de
                   .part_count = static_cast<uint16_t>(destination.repositories.size()),
                   .extra_copies = static_cast<uint16_t>(std::max<size_t>(options.copies, 1) - 1),
                   .began_at = end.durable};
-  ASSIGN_OR_RETURN(plan.base_name, choose_base(destination, options));
+  ASSIGN_OR_RETURN(plan.base_name, choose_base(destination, options, end));
   if (plan.base_name.empty()) return plan;
 
   ASSIGN_OR_RETURN(const std::vector<BackupLabel> base,
                    read_labels(destination, path_in(parent_of_path(destination.path), plan.base_name)));
   const BackupLabel& label = base.front();
-  if (label.plan.cluster != plan.cluster) {
+  if (label.plan.cluster != plan.cluster || !can_be_base(label.point(), end)) {
     return error(Code::invalid_argument,
-                 "{} is a backup of another cluster; the first after a restore must be full", plan.base_name);
+                 "{} is a backup of another cluster or history; the first after a restore must be full",
+                 plan.base_name);
   }
   for (const BackupLabel& part : base) {
     ASSIGN_OR_RETURN(const std::vector<std::string> names,

@@ -27,6 +27,7 @@ struct LogCopy {
   std::unique_ptr<io::Channel> channel;
   Lsn start{};
   Lsn durable{};
+  log::Lineage lineage;
 
   Lsn piece_start{};
   std::string piece;
@@ -36,7 +37,8 @@ struct LogCopy {
 Result<LogCopy> survey_copy(io::Environment& environment, ClusterId cluster, const io::Address& keeper) {
   ASSIGN_OR_RETURN(const log::Ballot ballot,
                    log::survey(environment, cluster, keeper, io::after(patience_with_keeper)));
-  return LogCopy{keeper, nullptr, ballot.report.start, std::min(ballot.report.durable, ballot.report.synced)};
+  return LogCopy{keeper, nullptr, ballot.report.start, std::min(ballot.report.durable, ballot.report.synced),
+                 ballot.lineage};
 }
 
 // Of these bytes, those that it has.
@@ -45,8 +47,9 @@ Status read_piece(LogCopy& copy, Lsn from, Lsn until) {
   until = std::min(until, copy.durable);
   for (Lsn next = copy.piece_start; next < until; next = copy.piece_start + copy.piece.size()) {
     const io::Deadline deadline = io::after(patience_with_keeper);
-    RETURN_IF_ERROR(
-        log::send(*copy.channel, log::Fetch{.durable = until, .from = next, .until = until}, deadline));
+    RETURN_IF_ERROR(log::send(
+        *copy.channel, log::Fetch{.durable = until, .from = next, .until = until, .lineage = copy.lineage},
+        deadline));
     ASSIGN_OR_RETURN(const log::Fetched fetched, log::receive<log::Fetched>(*copy.channel, deadline));
     if (fetched.outcome == log::FetchOutcome::freed) break;
     if (fetched.bytes.empty()) return error(Code::corrupt, "it is damaged at position {}", next);
@@ -103,7 +106,7 @@ uint64_t compare_logs(io::Environment& environment, ClusterId cluster,
       auto channel = io::Channel::connect(environment, copy.keeper, cluster, io::Service::log_peer,
                                           io::after(patience_with_keeper), log::channel_limits);
       if (channel.ok()) {
-        own.push_back({copy.keeper, *std::move(channel), copy.start, copy.durable});
+        own.push_back({copy.keeper, *std::move(channel), copy.start, copy.durable, copy.lineage});
       } else {
         found.try_emplace(copy.keeper, channel.status().message());
       }

@@ -41,16 +41,14 @@ bool can_be_restored(const std::vector<CatalogEntry>& backups, const CatalogEntr
 // BE4.
 void expire_overtaken(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy,
                       std::vector<BackupFate>& fates) {
-  std::map<ClusterId, Lsn> latest_start;
-  for (size_t index = 0; index < backups.size(); ++index) {
-    if (fates[index] != BackupFate::kept || backups[index].taken_at >= policy.settled_before) continue;
-    Lsn& start = latest_start[backups[index].plan.cluster];
-    start = std::max(start, backups[index].plan.began_at);
-  }
-  for (size_t index = 0; index < backups.size(); ++index) {
-    const CatalogEntry& backup = backups[index];
-    if (fates[index] == BackupFate::unfinished && backup.recorded < latest_start[backup.plan.cluster])
-      fates[index] = BackupFate::expired;
+  for (size_t later = 0; later < backups.size(); ++later) {
+    if (fates[later] != BackupFate::kept || backups[later].taken_at >= policy.settled_before) continue;
+    for (size_t index = 0; index < backups.size(); ++index) {
+      const CatalogEntry& backup = backups[index];
+      if (fates[index] == BackupFate::unfinished && backups[later].continues(backup) &&
+          backup.recorded < backups[later].plan.began_at)
+        fates[index] = BackupFate::expired;
+    }
   }
 }
 
@@ -103,32 +101,43 @@ Result<ExpiryReport> mark_expired(const Destination& where, const ExpiryOptions&
   }
 }
 
-// Of each cluster that has a backup which can be restored. The log of any other is not ours to judge.
-std::map<ClusterId, Lsn> oldest_needed_log(const ExpiryReport& report) {
-  std::map<ClusterId, Lsn> needed;
+std::set<ClusterId> clusters_with_kept_backups(const ExpiryReport& report) {
+  std::set<ClusterId> clusters;
   for (size_t index = 0; index < report.backups.size(); ++index) {
-    if (report.fates[index] == BackupFate::kept) needed[report.backups[index].plan.cluster] = max_lsn;
+    if (report.fates[index] == BackupFate::kept) clusters.insert(report.backups[index].plan.cluster);
   }
+  return clusters;
+}
+
+// All of it, unless that history has a backup which can be restored: its log is then not ours to judge.
+Lsn oldest_needed_log(const ExpiryReport& report, ClusterId cluster, log::TimelineId history) {
+  constexpr log::TimelineId unknown{};
+  Lsn needed = max_lsn;
+  bool has_kept_backup = false;
   for (size_t index = 0; index < report.backups.size(); ++index) {
     const CatalogEntry& backup = report.backups[index];
-    const auto cluster = needed.find(backup.plan.cluster);
-    if (report.fates[index] == BackupFate::expired || cluster == needed.end()) continue;
-    cluster->second = std::min(cluster->second, backup.is_complete ? backup.position : backup.plan.began_at);
+    const bool may_need_it =
+        backup.point.history == history || backup.point.history == unknown || history == unknown;
+    if (report.fates[index] == BackupFate::expired || backup.plan.cluster != cluster || !may_need_it)
+      continue;
+    has_kept_backup |= report.fates[index] == BackupFate::kept;
+    needed = std::min(needed, backup.is_complete ? backup.position : backup.plan.began_at);
   }
-  return needed;
+  return has_kept_backup ? needed : no_lsn;
 }
 
 Result<std::vector<ArchiveFile>> find_expired_files(const Destination& archive, ClusterId cluster,
-                                                    Lsn needed) {
+                                                    const ExpiryReport& report) {
   ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, list_archive(archive, cluster));
-  std::map<std::string, ArchiveFileName> newest_of_node;
-  for (const ArchiveFile& file : files) newest_of_node[file.node] = file.name;
+  std::map<std::pair<std::string, log::TimelineId>, ArchiveFileName> newest;
+  for (const ArchiveFile& file : files) newest[{file.node, file.name.timeline.id}] = file.name;
 
   std::vector<ArchiveFile> expired;
   for (const ArchiveFile& file : files) {
-    if (file.name.start >= needed) break;
+    const Lsn needed = oldest_needed_log(report, cluster, file.name.timeline.history);
+    if (file.name.start >= needed) continue;
     if (file.name.start + archive_file_reach > needed) {
-      if (file.name == newest_of_node[file.node]) continue;  // It may still be growing.
+      if (file.name == newest[{file.node, file.name.timeline.id}]) continue;  // It may still be growing.
       ASSIGN_OR_RETURN(const ArchiveExcerpt rest,
                        file.repository->read_archive(file.path, {cluster, needed}));
       if (rest.end > needed || rest.stop != ArchiveExcerpt::Stop::end_of_file) continue;
@@ -145,18 +154,20 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
     size_t count = 0;
     io::WallTime oldest = io::WallTime::max();
   };
-  std::map<ClusterId, Kept> kept_of_cluster;
   std::vector<BackupFate> fates(backups.size(), BackupFate::expired);
   for (size_t index = backups.size(); index-- > 0;) {
     const CatalogEntry& backup = backups[index];
-    Kept& kept = kept_of_cluster[backup.plan.cluster];
+    Kept kept;  // Only a backup that continues this one takes its place.
+    for (size_t later = backups.size(); --later > index;) {
+      if (fates[later] == BackupFate::kept && backups[later].continues(backup))
+        kept = {kept.count + 1, backups[later].taken_at};
+    }
     const bool is_wanted =
         kept.count < std::max<size_t>(policy.keep_newest, 1) || kept.oldest > policy.keep_since;
     if (!backup.is_complete) {
       if (!backup.has_expiry_mark) fates[index] = BackupFate::unfinished;
     } else if (is_wanted && can_be_restored(backups, backup)) {
       fates[index] = BackupFate::kept;
-      kept = {kept.count + 1, backup.taken_at};
     } else if (is_wanted && !backup.has_expiry_mark) {
       fates[index] = BackupFate::broken;  // It does not count, or it could push out the last that works.
     }
@@ -182,8 +193,8 @@ Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOp
 
   ASSIGN_OR_RETURN(const Destination archive,
                    open_destination(environment, options.archive, patience_of_expiry));
-  for (const auto& [cluster, needed] : oldest_needed_log(report)) {
-    ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, find_expired_files(archive, cluster, needed));
+  for (const ClusterId cluster : clusters_with_kept_backups(report)) {
+    ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, find_expired_files(archive, cluster, report));
     report.expired_archive_files += files.size();
     if (options.is_dry_run) continue;
     ProgressMeter meter(show, "removing old log", files.size());

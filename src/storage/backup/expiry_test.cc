@@ -47,6 +47,19 @@ TEST(ExpiryPolicy, OnlyBackupsThatCanBeRestoredCountAndEachClusterHasItsOwn) {
               ElementsAre(kept, kept));
 }
 
+TEST(ExpiryPolicy, OnlyABackupOfTheSameHistoryTakesThePlaceOfAnother) {
+  const auto on_timeline = [](CatalogEntry backup, uint64_t timeline) {
+    backup.lineage = log::Lineage().continued(Lsn{100}, log::TimelineId{timeline}, false);
+    backup.point = backup.lineage.point_at(Lsn{200});
+    backup.plan.began_at = backup.is_complete ? Lsn{200} : no_lsn;
+    return backup;
+  };
+  const std::vector backups{on_timeline(unfinished_backup(4, 0), 1), on_timeline(backup_of_day(1), 3),
+                            on_timeline(backup_of_day(2), 2), on_timeline(backup_of_day(3), 2)};
+  EXPECT_THAT(decide_fates(backups, {.keep_newest = 1, .settled_before = day(9)}),
+              ElementsAre(unfinished, kept, expired, kept));
+}
+
 TEST(ExpiryPolicy, ABaseThatWasRenamedIsKeptSinceRenamingItBackMendsTheChain) {
   std::vector backups{backup_of_day(1), backup_of_day(2, 1), backup_of_day(3), backup_of_day(4, 2)};
   backups[1].name = "renamed";

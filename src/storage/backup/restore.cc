@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+#include "io/random.h"
 #include "storage/backup/common/parallel.h"
 #include "storage/backup/first_placement.h"
 #include "storage/backup/server/local_repository.h"
@@ -36,6 +38,16 @@ Status load_extent(const std::vector<LoadedStore>& stores, ExtentId extent,
       RETURN_IF_ERROR(store.loader->add_extent(extent, pages));
   }
   return {};
+}
+
+// Nodes that are restored one by one come to the same origin exactly if they have the same database, and
+// agree on who holds which part of it. It is no name for the history: the first writer draws that.
+log::TimelineId origin_of(ClusterId source, const RestorePoint& point, const Placement& placement) {
+  uint64_t digest = 0;
+  for (const uint64_t part :
+       {raw(source), raw(point.timeline), raw(point.position), uint64_t{crc32c(placement.encode())}})
+    digest = io::Random(digest ^ part).next();
+  return log::TimelineId{digest | 1U};
 }
 
 // Returns what one copy of each shard has.
@@ -103,7 +115,8 @@ Result<RestorePoint> restore_pages(io::Environment& environment, const RestoreOp
   ASSIGN_OR_RETURN(const RestorePoint point, rebuild_pages(environment, parts, rebuild, load, show));
   if (placement.is_spread()) placement.version = placement.restored_at = point.position;
   for (const LoadedStore& store : stores)
-    RETURN_IF_ERROR(store.loader->finish(point.position, placement));  // RS1.
+    RETURN_IF_ERROR(
+        store.loader->finish(point.position, placement, origin_of(plan.cluster, point, placement)));  // RS1.
   return point;
 }
 
@@ -125,9 +138,9 @@ Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSour
   if (!archive) return check;
 
   const ArchiveQuery query{label.plan.cluster, label.position, source.until, label.plan.layout};
-  ASSIGN_OR_RETURN(
-      const ArchiveEnd end,
-      read_archive(environment, *archive, query, [](const ExcerptsByShard&) { return Status(); }, show));
+  ASSIGN_OR_RETURN(const ArchiveEnd end, read_archive(
+                                             environment, *archive, label.point(), query,
+                                             [](const ExcerptsByShard&) { return Status(); }, show));
   check.end_of_archive = {end.position, std::max(end.time.value_or(label.taken_at), label.taken_at)};
   return check;
 }

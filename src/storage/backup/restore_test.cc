@@ -44,6 +44,32 @@ std::unique_ptr<SimulatedFleet> restore_fleet(BackupStory& story, const RestoreS
   return fleet;
 }
 
+TEST(Restore, KeepersThatWereToldOfDifferentStoresElectNobody) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(100);
+    const RestoreSource source{BackupStory::on_servers("/monday")};
+    must(story.back_up_at_rest({.location = source.backup}));
+    log::WriterOptions writer{.cluster = ClusterId{8}, .tail_bytes = 1 * MiB};
+    std::vector<io::Machine*> machines;
+    for (size_t index = 0; index < SimulatedFleet::keeper_count; ++index) {
+      io::Machine& machine =
+          *machines.emplace_back(&story.simulation().add_machine(fmt::format("storage-8-{}", index)));
+      NodeOptions node = story.fleet().options(0);
+      node.cluster = writer.cluster;
+      node.listen = writer.nodes.emplace_back(machine.name(), 7000);
+      must(machine.run([&] { return restore_node(machine, node, source, index == 1 ? 3 : 4); }));
+      machine.start([&machine, node] {
+        const auto running = must(Node::start(machine, node));
+        io::sleep_until(io::no_deadline).ignore();
+      });
+    }
+    const Status elected =
+        log::Writer::take_over(story.simulation().environment(), writer, io::after(5s)).status();
+    EXPECT_THAT(elected.to_string(), HasSubstr("storage-8-1:7000 is of another history"));
+    for (io::Machine* machine : machines) machine->crash();
+  });
+}
+
 TEST(Restore, OntoAnyNumberOfStoresEachGetsItsShareAndNoneHasToCopy) {
   BackupStory::tell([](BackupStory& story) {
     story.write(2000);

@@ -27,7 +27,7 @@ void replace_store(SimulatedFleet& fleet, size_t node, const page::Page& page) {
     std::string image;
     page.write_image(image);
     EXPECT_OK(loader->add_extent(ExtentId{0}, {{{Layout::tiny().slot_of(page.id()), image}}}));
-    EXPECT_OK(loader->finish(fleet.model().end(), {}));
+    EXPECT_OK(loader->finish(fleet.model().end(), {}, fleet.writer().lineage().current()));
   });
   ASSERT_OK(fleet.start(node));
   pass(2s);

@@ -1,6 +1,7 @@
 #include "storage/client/page_client.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -40,9 +41,11 @@ constexpr RequestId probe_id{0};
 
 }  // namespace
 
-PageClient::PageClient(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes)
+PageClient::PageClient(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes,
+                       std::optional<log::Lineage> lineage)
     : environment_(environment),
       cluster_(cluster),
+      lineage_(std::move(lineage)),
       places_(places),
       background_places_(background_places),
       usual_latency_(first_guess_of_latency) {
@@ -144,9 +147,11 @@ void PageClient::read_outlines(const page::OutlineQuery& query) {
 
 PageClient::Location PageClient::locate(PageId id) {
   const std::lock_guard lock(latch_);
-  if (!placement_) return {nodes_, PageId{UINT64_MAX}};
+  std::vector<io::Address> stores = placement_ ? placement_->addresses(holders_of(id)) : nodes_;
+  std::erase_if(stores, [this](const io::Address& store) { return strangers_.contains(store); });
+  if (!placement_) return {stores, PageId{UINT64_MAX}};
   const uint64_t extent_pages = placement_->extent_pages;
-  return {placement_->addresses(holders_of(id)), PageId{round_down(raw(id), extent_pages) + extent_pages}};
+  return {stores, PageId{round_down(raw(id), extent_pages) + extent_pages}};
 }
 
 bool PageClient::reaches(const io::Address& store) {
@@ -247,7 +252,7 @@ void PageClient::keep_connected(const io::Address& address, Replica& replica) {
   do {
     const auto channel = io::Channel::connect(environment_, address, cluster_, io::Service::pages,
                                               io::after(longest_connect), page_channel_limits);
-    if (!channel.ok()) continue;
+    if (!channel.ok() || !check_history(address, **channel).ok()) continue;
     std::unique_lock lock(latch_);
     replica.connected(**channel, ++serial_);
     lock.unlock();
@@ -256,6 +261,20 @@ void PageClient::keep_connected(const io::Address& address, Replica& replica) {
     replica.disconnected();
     lock.unlock();
   } while (io::sleep_for(reconnect_delay).ok());
+}
+
+Status PageClient::check_history(const io::Address& address, io::Channel& channel) {
+  if (!lineage_) return {};
+  ASSIGN_OR_RETURN(const log::TimelinePoint point, ask_for_point(channel, io::after(longest_connect)));
+  std::unique_lock lock(latch_);
+  if (lineage_->includes(point)) {
+    strangers_.erase(address);
+    return {};
+  }
+  const bool is_news = strangers_.insert(address).second;
+  lock.unlock();
+  if (is_news) spdlog::warn("the pages of storage node {} are of another history, and are not used", address);
+  return error(Code::conflict, "its pages are of another history");
 }
 
 Status PageClient::receive_replies(io::Channel& channel, Replica& replica) {

@@ -4,6 +4,7 @@
 //   C2. A request goes to the least busy store that holds the page, and to another as well if the answer is
 //       late. So a dead, frozen or lagging store costs milliseconds.
 //   C3. The requests under way are bounded, and background ones get few of the places.
+//   C4. Given the lineage of its log, it uses and names no store whose pages are of another history (LI3).
 // It is made and destroyed in a task.
 #pragma once
 
@@ -14,6 +15,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "base/metrics.h"
@@ -28,7 +30,8 @@ namespace spillway::storage {
 class PageClient final : public page::PageSource {
  public:
   // It connects in the background, and again whenever a connection is lost.
-  PageClient(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes);
+  PageClient(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes,
+             std::optional<log::Lineage> lineage = {});
   ~PageClient() override;
 
   // It asks the keepers' nodes for every page, until it is given a placement that spreads them.
@@ -81,11 +84,13 @@ class PageClient final : public page::PageSource {
 
   void link_stores(std::unique_lock<Latch> lock);
   void keep_connected(const io::Address& address, Replica& replica);
+  Status check_history(const io::Address& address, io::Channel& channel);
   Status receive_replies(io::Channel& channel, Replica& replica);
   void deliver(const Reply& reply, Replica& replica);
 
   io::Environment& environment_;
   const ClusterId cluster_;
+  const std::optional<log::Lineage> lineage_;
   io::Semaphore places_;
   io::Semaphore background_places_;
   io::Mutex background_turn_;
@@ -101,7 +106,8 @@ class PageClient final : public page::PageSource {
   io::Duration usual_latency_;
   io::Instant last_reply_at_;
   std::vector<io::Address> nodes_;
-  SharedPlacement placement_;  // Null unless the pages are spread.
+  std::set<io::Address> strangers_;  // C4.
+  SharedPlacement placement_;        // Null unless the pages are spread.
   std::map<io::Address, std::unique_ptr<Link>> links_;
   std::vector<Replica*> replicas_;  // In the order of the placement's stores, or else of the nodes.
 };

@@ -17,6 +17,10 @@ Result<PeerLink> PeerLink::connect(io::Environment& environment, const io::Addre
   return PeerLink(std::move(channel));
 }
 
+Result<log::TimelinePoint> PeerLink::read_point() {
+  return ask_for_point(*channel_, io::after(time_to_connect));
+}
+
 Result<Placement> PeerLink::read_placement(Lsn position) {
   RETURN_IF_ERROR(send(MessageKind::read_placement, bytes_of(ExtentRequest{.position = position})));
   ASSIGN_OR_RETURN(const Reply reply, receive());

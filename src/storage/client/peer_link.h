@@ -20,6 +20,8 @@ class PeerLink {
   static Result<PeerLink> connect(io::Environment& environment, const io::Address& address,
                                   ClusterId cluster);
 
+  Result<log::TimelinePoint> read_point();
+
   // These tell the state at `position`, or at any later time.
   Result<Placement> read_placement(Lsn position);
   Result<ExtentList> list_extents(Lsn position);

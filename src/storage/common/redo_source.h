@@ -2,12 +2,14 @@
 // keeper on its own node, the keepers on others, or an archive. Only the store's worker calls it.
 //   Q1. It yields only redo that is durable on a majority, in order, and whole groups at a time (R1).
 //   Q2. Redo is gone only when a majority of each shard's holders have checkpointed beyond it (R9).
+//   Q3. It yields only redo that continues provenance(), and moves that on first.
 #pragma once
 
 #include <string>
 #include <vector>
 
 #include "io/tasks/clock.h"
+#include "storage/common/provenance.h"
 #include "storage/placement/store_report.h"
 
 namespace spillway::storage {
@@ -43,7 +45,8 @@ class RedoSource {
   virtual ~RedoSource() = default;
 
   // Waits for redo after `from`. The batch has at least the records of the `wanted` shards and of the
-  // placement. Fails as not_found if that redo is gone; any other failure passes.
+  // placement. Fails as not_found if that redo is gone, and as a conflict if the log is of another
+  // history. Any other failure passes.
   virtual Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) = 0;
   // Where to go on from, after not_found.
   virtual Lsn oldest() const = 0;
@@ -57,6 +60,12 @@ class RedoSource {
   virtual bool admitted() const = 0;
   // The nodes that keep the log, other than this one.
   virtual std::vector<io::Address> keepers() const = 0;
+
+  Provenance& provenance() { return provenance_; }
+  const Provenance& provenance() const { return provenance_; }
+
+ private:
+  Provenance provenance_;
 };
 
 }  // namespace spillway::storage

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 // Short, so that a store soon turns to another keeper if this one is cut off from the writer.
 constexpr io::Duration longest_wait_for_redo = 50ms;
+constexpr io::Duration time_between_checks = 1s;  // Of the history, while no redo comes.
 constexpr io::Duration longest_send = 10s;
 constexpr uint64_t excerpt_cache_bytes = 48 * MiB;
 
@@ -35,10 +36,16 @@ void Relay::serve(io::ChannelServer& server) {
 }
 
 Status Relay::read(Lsn from, const ShardSet&, RedoBatch& batch, io::Deadline deadline) {
-  RETURN_IF_ERROR(feed_.read(from, batch.bytes, deadline));
+  RETURN_IF_ERROR(follow_keeper());
+  const Status read = feed_.read(from, batch.bytes, std::min(deadline, io::after(time_between_checks)));
+  const Lsn oldest = feed_.oldest();
+  RETURN_IF_ERROR(follow_keeper());  // A new writer may have come meanwhile.
+  if (read.is(Code::not_found)) provenance().advance_to(oldest);
+  RETURN_IF_ERROR(read);
   batch.start = from;
   batch.end = from + batch.bytes.size();
   batch.is_excerpt = false;
+  provenance().advance_to(batch.end);
   return {};
 }
 
@@ -47,7 +54,20 @@ Result<Lsn> Relay::find_end() {
   return feed_.durable();
 }
 
+Status Relay::follow_keeper() {
+  const bool is_led = feed_.is_led();  // First, so that it speaks of no later lineage.
+  log::Lineage lineage = feed_.lineage();
+  Status status = provenance().check(lineage, is_led);
+  if (status.ok()) {
+    provenance().follow(std::move(lineage));
+  } else if (complaints_.allows()) {
+    spdlog::warn("{}; if that stays so once there is a primary, empty this node", status.message());
+  }
+  return status;
+}
+
 void Relay::report(const StoreReport& report, const SharedPlacement& placement) {
+  if (!feed_.lineage().includes(report.point)) return;
   tracker_.on_own_report(report, placement);
   tell_keeper();
   if (placement && placement->is_spread()) {
@@ -57,6 +77,7 @@ void Relay::report(const StoreReport& report, const SharedPlacement& placement) 
 }
 
 void Relay::tell_keeper() {
+  tracker_.keep_only_history(feed_.lineage());
   tracker_.forget_strangers(io::now());
   feed_.report(tracker_.progress(feed_.oldest()));
 }
@@ -98,6 +119,9 @@ RedoReply Relay::fetch_redo(const RedoRequest& request, Lsn checkpoint) {
   RedoReply reply = excerpts_.fetch(request, io::after(longest_wait_for_redo));
   reply.oldest = feed_.oldest();
   reply.checkpoint = checkpoint;
+  reply.is_led = feed_.is_led();
+  reply.is_admitted = feed_.admitted();
+  reply.lineage = feed_.lineage();  // Last, so that it covers all the rest.
   return reply;
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "io/channel/channel_server.h"
+#include "io/log_throttle.h"
 #include "log/redo_feed.h"
 #include "storage/common/redo_source.h"
 #include "storage/feed/excerpt_cache.h"
@@ -33,6 +34,7 @@ class Relay final : public RedoSource {
   Status answer_next(io::Channel& channel);
   Result<std::string> answer(const io::Channel& channel, const io::Message& request);
   RedoReply fetch_redo(const RedoRequest& request, Lsn checkpoint);
+  Status follow_keeper();
   void tell_keeper();
 
   io::Environment& environment_;
@@ -41,6 +43,7 @@ class Relay final : public RedoSource {
   ExcerptCache excerpts_;  // On the worker after the store's, which serves no reads.
   FleetTracker tracker_;
   Reporter reporter_;
+  io::LogThrottle complaints_{std::chrono::seconds(10)};
 };
 
 }  // namespace spillway::storage

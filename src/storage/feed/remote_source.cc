@@ -38,7 +38,14 @@ Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io
       turn_ends_at_ = io::after(turn_length);
     }
     Result<RedoReply> reply = fetch(addresses[turn_ % addresses.size()], {from, wanted});
+    if (reply.ok()) {
+      Status checked = check_history(*reply);
+      if (checked.is(Code::conflict)) return checked;
+      if (checked.ok() && reply->is_led) provenance().advance_to(from);  // A backup begins in mid-log.
+      if (!checked.ok()) reply = checked;
+    }
     if (reply.ok() && reply->end > from) {
+      provenance().advance_to(reply->end);
       batch = {.start = from, .end = reply->end, .is_excerpt = true, .bytes = std::move(reply->excerpt)};
       return {};
     }
@@ -72,6 +79,14 @@ Result<Lsn> RemoteSource::find_end() {
   if (answers < std::clamp<size_t>(addresses.size(), 1, 2))
     return error(Code::unavailable, "too few keepers answer");
   return end;
+}
+
+Status RemoteSource::check_history(const RedoReply& reply) {
+  RETURN_IF_ERROR(provenance().check(reply.lineage, reply.is_led));
+  if (reply.is_admitted) provenance().follow(reply.lineage);
+  const Lsn reach = std::max({reply.end, reply.oldest, reply.checkpoint});
+  if (provenance().lineage().agreement_with(reply.lineage) >= reach) return {};
+  return error(Code::unavailable, "the keeper is not admitted, and has a timeline that is new here");  // G2.
 }
 
 Result<RedoReply> RemoteSource::fetch(const io::Address& keeper, const RedoRequest& request) {

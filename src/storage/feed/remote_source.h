@@ -1,6 +1,8 @@
 // RemoteSource feeds a page store that has no keeper on its node. It asks the keepers in turn, a
 // second each, which spreads the work and bounds what a slow one can cost.
 //   G1. It gives redo up for gone only when one keeper has freed it and no other delivers it.
+//   G2. It enters a timeline only on the word of an admitted keeper. Any other may be left over from an
+//       earlier restore to the same position, whose log continues these pages just as well.
 #pragma once
 
 #include <map>
@@ -25,6 +27,7 @@ class RemoteSource final : public RedoSource {
 
  private:
   Result<RedoReply> fetch(const io::Address& keeper, const RedoRequest& request);
+  Status check_history(const RedoReply& reply);
 
   io::Environment& environment_;
   const StoreOptions options_;

@@ -11,7 +11,8 @@ namespace spillway::storage {
 namespace {
 
 constexpr Bytes magic = "SPILLMAN";
-constexpr uint32_t format_version = 3;
+constexpr uint32_t format_version = 4;
+constexpr uint32_t version_without_point = 3;
 
 // The header has room for the most edits that there can be.
 constexpr size_t header_bytes = 4 * KiB;
@@ -116,6 +117,12 @@ Status ManifestFiles::check_format(io::Disk& disk, const std::string& directory)
   return {};
 }
 
+Result<log::TimelinePoint> ManifestFiles::read_point(io::Disk& disk, const std::string& directory) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk.open(path_of(directory, 0), {}));
+  ASSIGN_OR_RETURN(const Header header, read_header(*file));
+  return header.point.value_or(log::TimelinePoint());
+}
+
 Result<ManifestFiles> ManifestFiles::open(io::Environment& environment, const StoreOptions& options) {
   RETURN_IF_ERROR(check_format(environment.disk(), options.directory));
   // A read that fails may pass. Starting empty at once could lose all copies on a disk that is shared.
@@ -157,6 +164,7 @@ Status ManifestFiles::load() {
     RETURN_IF_ERROR(
         replay(headers[copy].generation, *std::move(edits)).with_context(path_of(directory_, copy)));
     newest_copy_ = copy;
+    found_.point = point_ = headers[copy].point.value_or(log::TimelinePoint{.position = found_.replay_from});
     break;
   }
 
@@ -192,7 +200,8 @@ Result<ManifestFiles::Header> ManifestFiles::read_header(io::File& file) {
 
   Decoder in(body);
   if (in.get_raw(magic.size()) != magic) return error(Code::invalid_argument, "it is not a manifest");
-  if (const auto version = in.get<uint32_t>(); version != format_version) {
+  const auto version = in.get<uint32_t>();
+  if (version != format_version && version != version_without_point) {
     return error(
         Code::invalid_argument,
         "these pages have format version {}, and this release reads only version {}. Nothing has been "
@@ -200,6 +209,7 @@ Result<ManifestFiles::Header> ManifestFiles::read_header(io::File& file) {
         version, format_version);
   }
   Header header{in.get<uint64_t>(), in.get_vector<EditPlace>()};
+  if (version != version_without_point) log::encoding::read(in, header.point.emplace());
   if (header.edits.size() > std::min(header.generation, max_edits)) in.fail();
   RETURN_IF_ERROR(in.finish("header of a manifest"));
   return header;
@@ -321,6 +331,7 @@ Result<uint64_t> ManifestFiles::write(const Manifest& edit) {
   const EditPlace place{find_room(bytes.size()), static_cast<uint32_t>(bytes.size()), crc32c(bytes)};
   edits_.push_back({.place = place, .bytes = std::move(bytes)});
   ++generation_;
+  point_ = edit.point;
   for (const Manifest::Extent& extent : edit.extents) note_restated(extent, generation_);
   const uint64_t oldest_needed = by_age_.empty() ? generation_ : by_age_.begin()->first;  // M3.
   while (edits_.size() > generation_ - oldest_needed + 1) edits_.pop_front();
@@ -364,7 +375,7 @@ std::string ManifestFiles::encode_header() const {
   std::vector<EditPlace> places;
   for (const Edit& edit : edits_) places.push_back(edit.place);
   std::string body;
-  Encoder(body).put_raw(magic).put(format_version).put(generation_).put_vector(places);
+  Encoder(body).put_raw(magic).put(format_version).put(generation_).put_vector(places).put(point_);
   std::string header;
   Encoder(header).put(crc32c(body)).put_sized(body);
   CHECK(header.size() <= header_bytes);

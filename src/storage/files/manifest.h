@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "io/environment.h"
+#include "log/protocol/lineage.h"
 #include "storage/common/store_options.h"
 #include "storage/files/run.h"
 #include "storage/placement/layout.h"
@@ -48,6 +49,7 @@ struct Manifest {
   SharedPlacement placement = std::make_shared<Placement>();  // Null if it has to be learnt from a peer.
   ShardSet listed = ShardSet::all();                          // The shards whose extents are all known.
   ShardSet sound = ShardSet::all();                           // Those of which nothing is missing or damaged.
+  log::TimelinePoint point;  // PV1. It is kept in the header, and so is not encoded here.
   std::vector<Extent> extents;
 
   std::string encode() const;
@@ -59,6 +61,8 @@ class ManifestFiles {
   // Fails as invalid_argument if the directory holds a store of another format. It is quick, and changes
   // nothing.
   static Status check_format(io::Disk& disk, const std::string& directory);
+  // That of a store which has just been restored.
+  static Result<log::TimelinePoint> read_point(io::Disk& disk, const std::string& directory);
   // Refuses, and leaves alone, the files of another cluster, store, layout or format version.
   static Result<ManifestFiles> open(io::Environment& environment, const StoreOptions& options);
 
@@ -90,6 +94,7 @@ class ManifestFiles {
   struct Header {
     uint64_t generation = 0;  // That of the last edit. Those before it count down.
     std::vector<EditPlace> edits;
+    std::optional<log::TimelinePoint> point;  // Format version 3 has none.
   };
   struct Edit {
     EditPlace place;
@@ -123,6 +128,7 @@ class ManifestFiles {
   size_t newest_copy_ = 0;
 
   uint64_t generation_ = 0;
+  log::TimelinePoint point_;
   std::deque<Edit> edits_;
   // The generation in which each extent was last stated in full, and the same the other way round.
   absl::btree_map<ExtentId, uint64_t> restated_in_;

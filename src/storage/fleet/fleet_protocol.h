@@ -29,8 +29,13 @@ struct RedoReply {
   Lsn checkpoint{};  // A store that the log has left behind need not read what lies before it.
   Lsn end{};         // The request's `from` if there was nothing to be had.
   std::string excerpt;
+  log::Lineage lineage;
+  bool is_admitted = false;
+  bool is_led = false;  // See RedoFeed.
 
-  static auto fields(auto& m) { return std::tie(m.oldest, m.checkpoint, m.end, m.excerpt); }
+  static auto fields(auto& m) {
+    return std::tie(m.oldest, m.checkpoint, m.end, m.excerpt, m.lineage, m.is_admitted, m.is_led);
+  }
 };
 
 struct KeeperList {

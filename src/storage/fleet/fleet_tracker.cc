@@ -31,6 +31,10 @@ void FleetTracker::on_report(const StoreReport& report, io::Instant now) {
   others_[report.store.address] = {report, now};
 }
 
+void FleetTracker::keep_only_history(const log::Lineage& lineage) {
+  std::erase_if(others_, [&](const auto& entry) { return !lineage.includes(entry.second.report.point); });
+}
+
 void FleetTracker::forget_strangers(io::Instant now) {
   std::erase_if(others_, [&](const auto& entry) {
     const bool is_backup = entry.second.report.store.role == StoreRole::backup;

@@ -21,6 +21,8 @@ class FleetTracker {
  public:
   void on_own_report(const StoreReport& report, const SharedPlacement& placement);
   void on_report(const StoreReport& report, io::Instant now);
+  // Forgets the reports of stores whose pages are of another history.
+  void keep_only_history(const log::Lineage& lineage);
   // Forgets the silent stores that the placement does not name.
   void forget_strangers(io::Instant now);
 

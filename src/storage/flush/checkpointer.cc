@@ -108,7 +108,8 @@ Status Checkpointer::take_checkpoint() {
                 .replay_from = table_.flushed(),
                 .placement = table_.placement(),
                 .listed = table_.listed(),
-                .sound = table_.sound()};
+                .sound = table_.sound(),
+                .point = source_.provenance().point()};
   const uint64_t revision = table_.revision();
   std::set<ExtentId> changed = table_.take_changed_extents();
   for (const ExtentId id : manifests_.due_for_restating()) {
@@ -159,6 +160,7 @@ void Checkpointer::report(MetricsVisitor& visitor) const {
 
 void Checkpointer::send_report() {
   report_.applied = table_.applied();
+  report_.point = source_.provenance().point();
   // The log may have taken shards away since the last checkpoint. To be given those back would cost a copy.
   report_.kept = report_.kept & table_.held();
   // Redo takes about as much room in a buffer as in the log, or less. A whole group more is promised, so

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/protocol/lineage.h"
 #include "storage/placement/placement.h"
 
 namespace spillway::storage {
@@ -13,10 +14,11 @@ struct StoreReport {
   Lsn replay_from{};
   ShardSet sound;
   ShardSet kept;  // The shards of which it has pages, however old. It can be given these cheaply (L4).
+  log::TimelinePoint point;  // A keeper counts the report only if its log includes this.
 
   Lsn checkpoint_of(Shard shard) const { return sound.contains(shard) ? replay_from : Lsn{}; }
   static auto fields(auto& r) {
-    return std::tie(r.store, r.applied, r.can_apply_until, r.replay_from, r.sound, r.kept);
+    return std::tie(r.store, r.applied, r.can_apply_until, r.replay_from, r.sound, r.kept, r.point);
   }
 };
 

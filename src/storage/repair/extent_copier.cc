@@ -34,13 +34,14 @@ bool closes_the_gap(const VersionTable& ours, std::span<const Lsn> theirs, std::
 }  // namespace
 
 ExtentCopier::ExtentCopier(io::Environment& environment, const StoreOptions& options, ExtentTable& table,
-                           BlockFile& file, const RedoSource& source)
+                           BlockFile& file, RedoSource& source)
     : environment_(environment),
       options_(options),
       table_(table),
       file_(file),
       source_(source),
-      peers_(environment, options.cluster),
+      peers_(environment, options.cluster,
+             std::bind_front(&Provenance::accept_pages_of, &source.provenance())),
       pacer_(most_copied_bytes_per_second),
       copy_pace_(options.layout) {}
 

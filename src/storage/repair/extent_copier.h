@@ -30,7 +30,7 @@ class ExtentCopier {
   };
 
   ExtentCopier(io::Environment& environment, const StoreOptions& options, ExtentTable& table, BlockFile& file,
-               const RedoSource& source);
+               RedoSource& source);
 
   // Until the task is cancelled.
   void run();

@@ -2,10 +2,13 @@
 //   E1. A request goes to the peer that has the fewest of ours under way, and equals take turns. So the peers
 //       share the load, and a slow one gets less of it.
 //   E2. A peer that hangs costs one timeout, and is asked last for a while.
+//   E3. Whoever is going to keep the pages has each peer checked first, and so gets none of another history
+//   (PV2).
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -16,8 +19,10 @@ namespace spillway::storage {
 class Peers {
  public:
   using Request = absl::FunctionRef<Status(PeerLink&)>;
+  using Vet = std::function<Status(const log::TimelinePoint& of_peer)>;
 
-  Peers(io::Environment& environment, ClusterId cluster) : environment_(environment), cluster_(cluster) {}
+  Peers(io::Environment& environment, ClusterId cluster, Vet vet = nullptr)
+      : environment_(environment), cluster_(cluster), vet_(std::move(vet)) {}
 
   // Tries one after the other, until the request succeeds.
   Status ask_any(std::vector<io::Address> addresses, Request request);
@@ -37,6 +42,7 @@ class Peers {
 
   io::Environment& environment_;
   const ClusterId cluster_;
+  const Vet vet_;
   std::map<io::Address, Peer> peers_;
   size_t turn_ = 0;
 };

@@ -22,12 +22,13 @@ bool needs_repair(const Extent& extent) {
 }  // namespace
 
 Repairer::Repairer(io::Environment& environment, const StoreOptions& options, ExtentTable& table,
-                   PageReader& reader, const RedoSource& source)
+                   PageReader& reader, RedoSource& source)
     : options_(options),
       table_(table),
       reader_(reader),
       source_(source),
-      peers_(environment, options.cluster) {}
+      peers_(environment, options.cluster,
+             std::bind_front(&Provenance::accept_pages_of, &source.provenance())) {}
 
 void Repairer::run() {
   io::LogThrottle complaints(complaint_interval);

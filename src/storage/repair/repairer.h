@@ -13,7 +13,7 @@ namespace spillway::storage {
 class Repairer {
  public:
   Repairer(io::Environment& environment, const StoreOptions& options, ExtentTable& table, PageReader& reader,
-           const RedoSource& source);
+           RedoSource& source);
 
   // Until the task is cancelled.
   void run();

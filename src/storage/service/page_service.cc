@@ -64,6 +64,7 @@ void PageService::handle(const Request& request, Answer answer) {
 }
 
 Status PageService::answer_primary(const Request& request) {
+  if (request.kind == MessageKind::read_point) return read_point(request);
   if (!source_.admitted()) return error(Code::unavailable, "this node is still catching up");
   switch (request.kind) {
     case MessageKind::read_page:
@@ -79,6 +80,8 @@ Status PageService::answer_primary(const Request& request) {
 
 Status PageService::answer_peer(const Request& request) {
   switch (request.kind) {
+    case MessageKind::read_point:
+      return read_point(request);
     case MessageKind::read_latest_page:
       return read_latest_page(request);
     case MessageKind::read_placement:
@@ -98,6 +101,11 @@ Status PageService::answer_peer(const Request& request) {
     default:
       return error(Code::invalid_argument, "unknown request {} from a page store", raw(request.kind));
   }
+}
+
+Status PageService::read_point(const Request& request) {
+  const log::TimelinePoint point = source_.provenance().point();
+  return send_data(request.channel, request.id, bytes_of(point), io::after(longest_send));
 }
 
 Status PageService::read_page(const Request& request) {

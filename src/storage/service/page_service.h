@@ -56,6 +56,7 @@ class PageService {
   Status answer_primary(const Request& request);
   Status answer_peer(const Request& request);
 
+  Status read_point(const Request& request);
   Status read_page(const Request& request);
   Status read_for_transfer(std::span<const page::WantedPage> pages, io::Deadline deadline,
                            std::vector<std::string>& images);

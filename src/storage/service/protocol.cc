@@ -1,5 +1,7 @@
 #include "storage/service/protocol.h"
 
+#include "log/protocol/encoding.h"
+
 namespace spillway::storage {
 
 Result<Reply> Reply::parse(const io::Message& message) {
@@ -24,6 +26,14 @@ Result<Reply> Reply::parse(const io::Message& message) {
   }
   RETURN_IF_ERROR(in.finish("reply from a page store"));
   return reply;
+}
+
+Result<log::TimelinePoint> ask_for_point(io::Channel& channel, io::Deadline deadline) {
+  RETURN_IF_ERROR(channel.send({io::type_of(MessageKind::read_point), encode_request({}, {})}, deadline));
+  ASSIGN_OR_RETURN(const io::Message message, channel.receive(deadline));
+  ASSIGN_OR_RETURN(const Reply reply, Reply::parse(message));
+  RETURN_IF_ERROR(reply.refusal);
+  return log::decode<log::TimelinePoint>(reply.content, "point of a page store");
 }
 
 std::string encode_request(RequestId id, Bytes request) {

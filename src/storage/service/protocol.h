@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/ids.h"
 #include "io/channel/channel.h"
+#include "log/protocol/lineage.h"
 #include "storage/placement/layout.h"
 
 namespace spillway::storage {
@@ -28,6 +29,8 @@ enum class MessageKind : io::MessageType {
   read_outlines,  // OutlinesRequest; answered by `data`, which has a LeafOutline for each page.
   // From `verify`.
   check_manifests,  // Empty; answered by an empty `data` if both are whole.
+  // From anybody, first on a connection.
+  read_point,  // Empty; answered by `data`, which has the TimelinePoint of the store's pages (LI3).
 
   page = 64,  // With the image as the attachment.
   data,       // With the answer after the number.
@@ -93,6 +96,9 @@ struct Reply {
 
   static Result<Reply> parse(const io::Message& message);
 };
+
+// Nothing else may be under way on the channel.
+Result<log::TimelinePoint> ask_for_point(io::Channel& channel, io::Deadline deadline);
 
 std::string encode_request(RequestId id, Bytes request);
 Status send_page(io::Channel& channel, RequestId id, Bytes image, io::Deadline deadline);

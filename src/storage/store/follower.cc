@@ -24,11 +24,13 @@ constexpr io::Duration longest_wait_for_images = 50ms;
 
 }  // namespace
 
-void Follower::follow_log() {
+Status Follower::follow_log() {
   while (!io::is_cancelled()) {
     if (!has_room()) {
       table_.changed.wait(io::after(rest_after_failure)).ignore();
-    } else if (!apply_next().ok()) {
+    } else if (Status applied = apply_next(); applied.is(Code::conflict)) {
+      return applied;
+    } else if (!applied.ok()) {
       io::sleep_for(rest_after_failure).ignore();
     } else if (batch_.end - batch_.start < worthwhile_batch_bytes) {
       if (table_.buffered_bytes() <= buffer_bytes_) is_replaying_ = false;
@@ -41,6 +43,7 @@ void Follower::follow_log() {
       io::yield();
     }
   }
+  return {};
 }
 
 bool Follower::has_room() const {

@@ -25,7 +25,8 @@ class Follower {
         source_(source) {}
 
   // Each until its task is cancelled.
-  void follow_log();
+  // Fails if the log is of another history than the pages. The store can then never be of use.
+  Status follow_log();
   void condense_hot_pages();
 
  private:

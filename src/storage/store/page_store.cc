@@ -55,6 +55,7 @@ Result<std::unique_ptr<PageStore>> PageStore::open_here(io::Environment& environ
                                                         const StoreOptions& options, RedoSource& source) {
   RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
   ASSIGN_OR_RETURN(ManifestFiles manifests, ManifestFiles::open(environment, options));
+  source.provenance().resume_from(manifests.found().point);
   ASSIGN_OR_RETURN(auto file, BlockFile::open(environment, options.directory, options.layout.block_bytes));
   if (options.self.role == StoreRole::beside_keeper) file->share_disk_with_log();
   RETURN_IF_ERROR(environment.disk().sync_directory(options.directory));
@@ -87,7 +88,14 @@ PageStore::PageStore(io::Environment& environment, StoreOptions options, std::un
 
 void PageStore::start(RedoSource& source) {
   checkpointer_.send_report();
-  tasks_.spawn([this] { follower_.follow_log(); });
+  tasks_.spawn([this] {
+    const Status followed = follower_.follow_log();
+    if (followed.ok()) return;
+    environment_.halt(error(Code::invalid_argument,
+                            "{}. Restore this node from the same backup as the keepers, to the same time and "
+                            "with the same --stores and --zones. Or empty it, if the others have its pages",
+                            followed.message()));
+  });
   tasks_.spawn([this] { follower_.condense_hot_pages(); });
   tasks_.spawn([this] { flusher_.run(); });
   tasks_.spawn([this] { flusher_.give_back_space(); });

@@ -27,7 +27,7 @@ Status StoreLoader::add_extent(ExtentId id, std::span<const Image> images) {
   return {};
 }
 
-Status StoreLoader::finish(Lsn position, const Placement& placement) {
+Status StoreLoader::finish(Lsn position, const Placement& placement, log::TimelineId origin) {
   RETURN_IF_ERROR(file_->sync());
   ASSIGN_OR_RETURN(ManifestFiles manifests, ManifestFiles::open(environment_, options_));
   RETURN_IF_ERROR(manifests
@@ -38,6 +38,7 @@ Status StoreLoader::finish(Lsn position, const Placement& placement) {
                               .placement = std::make_shared<const Placement>(placement),
                               .listed = placement.shards_of(options_.self),
                               .sound = placement.shards_of(options_.self),
+                              .point = {.timeline = origin, .position = position},
                               .extents = std::move(extents_)})
                       .status());
   return environment_.disk().sync_directory(options_.directory);

@@ -28,7 +28,8 @@ class StoreLoader {
   Status add_extent(ExtentId id, std::span<const Image> images);
 
   // The store then holds all of its shards of `placement`, with every change before `position`.
-  Status finish(Lsn position, const Placement& placement);
+  // `origin` names all that.
+  Status finish(Lsn position, const Placement& placement, log::TimelineId origin = {});
 
  private:
   StoreLoader(io::Environment& environment, StoreOptions options, std::unique_ptr<BlockFile> file)

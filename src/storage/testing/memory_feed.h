@@ -44,6 +44,8 @@ class MemoryFeed final : public log::RedoFeed {
   Lsn durable() const override { return Lsn{log_.size()}; }
   void report(const log::StoreProgress& progress) override { progress_ = progress; }
   bool admitted() const override { return admitted_; }
+  log::Lineage lineage() const override { return {}; }
+  bool is_led() const override { return false; }
   std::vector<io::Address> peers() const override { return peers_; }
 
  private:

@@ -90,7 +90,7 @@ void SimulatedFleet::start_primary() {
         primary_, {.cluster = options_.cluster, .nodes = keepers(), .tail_bytes = 1 * MiB}, io::after(60s));
     CHECK_OK(writer.status());
     writer_ = *std::move(writer);
-    pages_ = std::make_unique<PageClient>(primary_, options_.cluster, writer_->nodes());
+    pages_ = std::make_unique<PageClient>(primary_, options_.cluster, writer_->nodes(), writer_->lineage());
     balancer_ = std::make_unique<Balancer>(
         primary_, BalancerOptions{.cluster = options_.cluster, .away_after = 1s, .lost_after = lost_after},
         *writer_, *pages_);

@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "io/environment.h"
+#include "log/protocol/lineage.h"
 #include "log/tail.h"
 #include "page/page_source.h"
 #include "storage/fleet/store_status.h"
@@ -18,6 +19,7 @@ class Backend {
   virtual ~Backend() = default;
 
   virtual Epoch epoch() const = 0;
+  virtual log::Lineage lineage() const = 0;
   virtual log::Tail& tail() = 0;
   virtual page::PageSource& pages() = 0;
   virtual Lsn checkpoint() const = 0;

@@ -13,8 +13,10 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::assemble(io::Environment& 
   const Epoch epoch = backend->epoch();
   log::Tail& tail = backend->tail();
   parts->backend = std::move(backend);
-  const pool::PoolOptions pool_options{
-      .cluster = options.cluster, .epoch = epoch, .cache_bytes = options.local_cache_bytes};
+  const pool::PoolOptions pool_options{.cluster = options.cluster,
+                                       .epoch = epoch,
+                                       .lineage = parts->backend->lineage(),
+                                       .cache_bytes = options.local_cache_bytes};
   parts->pool = std::make_unique<pool::BufferPool>(environment, tail, parts->backend->pages(), pool_options);
   parts->pool->set_memory_nodes(options.memory_nodes);
   const EngineOptions engine_options{

@@ -15,13 +15,14 @@ class StorageNodes final : public txn::Backend {
   StorageNodes(io::Environment& environment, const DatabaseOptions& options,
                std::unique_ptr<log::Writer> writer)
       : writer_(std::move(writer)),
-        pages_(environment, options.cluster, writer_->nodes()),
+        pages_(environment, options.cluster, writer_->nodes(), writer_->lineage()),
         balancer_(
             environment,
             {.cluster = options.cluster, .bars_all_stores_at_first = options.bars_all_page_stores_at_first},
             *writer_, pages_) {}
 
   Epoch epoch() const override { return writer_->epoch(); }
+  log::Lineage lineage() const override { return writer_->lineage(); }
   log::Tail& tail() override { return writer_->tail(); }
   page::PageSource& pages() override { return pages_; }
   Lsn checkpoint() const override { return writer_->checkpoint(); }

@@ -12,6 +12,7 @@ class InProcessBackend final : public Backend {
   InProcessBackend(log::InProcessStorage& storage, Epoch epoch) : storage_(storage), epoch_(epoch) {}
 
   Epoch epoch() const override { return epoch_; }
+  log::Lineage lineage() const override { return {}; }
   log::Tail& tail() override { return storage_.tail(); }
   page::PageSource& pages() override { return storage_; }
   Lsn checkpoint() const override { return storage_.tail().durable(); }

@@ -15,6 +15,7 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
                                const std::vector<io::Address>& keepers) {
   std::map<io::Address, log::Report> reports;
   log::LogTip latest;  // As a new writer would choose: not by the epoch that a keeper has adopted.
+  log::Lineage lineage;
   log::Membership membership;
   Status refusal;
   log::Members to_ask = keepers;
@@ -24,7 +25,10 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
     if (ballot.status().is(Code::not_permitted)) refusal = ballot.status();
     if (!ballot.ok() || ballot->report.standing != log::Standing::admitted) continue;
     reports[keeper] = ballot->report;
-    latest = std::max(latest, ballot->history.tip_at(ballot->report.synced));
+    if (const log::LogTip tip = ballot->history.tip_at(ballot->report.synced); tip >= latest) {
+      latest = tip;
+      lineage = ballot->lineage;
+    }
     if (ballot->membership.is_newer_than(membership)) membership = ballot->membership;
     for (const io::Address& member : membership.voting_members()) {
       if (!log::includes(to_ask, member)) to_ask.push_back(member);
@@ -37,7 +41,7 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
   }
   Lsn durable{};
   for (const auto& [keeper, report] : reports) durable = std::max(durable, report.durable);
-  return LogEnd{durable, latest.end};
+  return LogEnd{durable, latest.end, lineage};
 }
 
 }  // namespace spillway::storage

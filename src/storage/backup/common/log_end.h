@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "io/environment.h"
+#include "log/protocol/lineage.h"
 
 namespace spillway::storage {
 
@@ -11,6 +12,7 @@ struct LogEnd {
   Lsn durable{};
   // After every commit that has been acknowledged. It becomes durable too, unless the writer fails.
   Lsn synced{};
+  log::Lineage lineage;
 };
 
 // For tools. It needs a majority of the keepers, and changes nothing. Some of `keepers` may have been

@@ -30,7 +30,7 @@ TEST_F(EndOfLog, AKeeperThatHasAdoptedANewEpochButLacksTheOldLogHidesNoCommit) {
     ASSERT_OK(log::send(*channel, log::Vote{epoch, successor}, io::after(1s)));
     ASSERT_OK(log::receive<log::Ballot>(*channel, io::after(1s)));
     log::Elected elected{successor, best.history.continued(epoch, best.report.synced, best.report.durable),
-                         best.membership, keepers.node(0).address};
+                         best.membership, keepers.node(0).address, best.lineage};
     elected.membership.epoch = epoch;
     ASSERT_OK(log::send(*channel, elected, io::after(1s)));
     const log::Report lagging = must(log::receive<log::Report>(*channel, io::after(1s)));

@@ -1,7 +1,5 @@
 #include "storage/backup/common/store_survey.h"
 
-#include "storage/repair/peers.h"
-
 namespace spillway::storage {
 namespace {
 
@@ -34,9 +32,9 @@ std::vector<StoreSurvey::Store> holders_in(const Placement& placement,
 
 Result<StoreSurvey> survey_stores(io::Environment& environment, ClusterId cluster,
                                   const std::vector<io::Address>& keepers, Lsn position,
-                                  io::Deadline deadline) {
+                                  io::Deadline deadline, const Peers::Vet& vet) {
   Placement placement;
-  Peers keeper_links(environment, cluster);
+  Peers keeper_links(environment, cluster, vet);
   RETURN_IF_ERROR(try_until(deadline, [&] {
     return keeper_links.ask_any(keepers, [&](PeerLink& link) -> Status {
       ASSIGN_OR_RETURN(placement, link.read_placement(position));
@@ -48,7 +46,7 @@ Result<StoreSurvey> survey_stores(io::Environment& environment, ClusterId cluste
   io::TaskGroup questions(environment);
   for (StoreSurvey::Store& store : survey.stores) {
     questions.spawn([&] {
-      Peers peer(environment, cluster);
+      Peers peer(environment, cluster, vet);
       store.failure = try_until(deadline, [&] {
         return peer.ask(store.address, [&](PeerLink& link) -> Status {
           ASSIGN_OR_RETURN(store.list, link.list_extents(position));

@@ -4,6 +4,7 @@
 
 #include "io/environment.h"
 #include "storage/placement/placement.h"
+#include "storage/repair/peers.h"
 
 namespace spillway::storage {
 
@@ -23,6 +24,6 @@ struct StoreSurvey {
 // the log up to `position`.
 Result<StoreSurvey> survey_stores(io::Environment& environment, ClusterId cluster,
                                   const std::vector<io::Address>& keepers, Lsn position,
-                                  io::Deadline deadline);
+                                  io::Deadline deadline, const Peers::Vet& vet = nullptr);
 
 }  // namespace spillway::storage

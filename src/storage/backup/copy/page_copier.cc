@@ -18,6 +18,7 @@ constexpr size_t streams_per_store = 3;
 constexpr size_t most_streams = 18;
 // Each survey finds the stores that have come back or been given shards, and dates the next pieces later.
 constexpr io::Duration longest_pass = 60s;
+constexpr io::Duration rest_before_first_pass = 5ms;
 constexpr io::Duration rest_after_obstacle = 200ms;
 // Long against the seconds that a frozen store costs a stream.
 constexpr io::Duration failed_store_avoided_for = 20s;
@@ -44,7 +45,8 @@ Status PageCopier::keep_only_newest(const PieceName& piece) {
   return environment_.disk().remove(path_in(directory_, older.to_string()));
 }
 
-Status PageCopier::copy_all(const RedoRecorder& recorder, Pacer* pacer) {
+Status PageCopier::copy_all(RedoRecorder& recorder, Pacer* pacer) {
+  while (!recorder.has_heard_a_keeper()) RETURN_IF_ERROR(io::sleep_for(rest_before_first_pass));
   const Lsn redo_start = recorder.start();
   // The work is listed only once. An extent that comes later has all its pages in the redo.
   for (bool is_listed = false; !is_listed || !to_copy_.empty();) {
@@ -68,7 +70,7 @@ Status PageCopier::copy_all(const RedoRecorder& recorder, Pacer* pacer) {
       const size_t worker =
           io::worker_index() + 1 + stream % std::max<size_t>(environment_.worker_count() - 1, 1);
       streams.spawn([&, worker] {
-        if (Status ran = run_stream(*pass, worker); !ran.ok() && failure.ok()) {
+        if (Status ran = run_stream(*pass, recorder, worker); !ran.ok() && failure.ok()) {
           failure = std::move(ran);
           streams.cancel();
         }
@@ -83,13 +85,19 @@ Status PageCopier::copy_all(const RedoRecorder& recorder, Pacer* pacer) {
   return {};
 }
 
-Result<PageCopier::Pass> PageCopier::begin_pass(const RedoRecorder& recorder) {
+Peers::Vet PageCopier::vet_with(RedoRecorder& recorder) {
+  return [this, &recorder, home = io::worker_index()](const log::TimelinePoint& store) {
+    return io::run_task(environment_, home, [&] { return recorder.accept_pages_of(store); });
+  };
+}
+
+Result<PageCopier::Pass> PageCopier::begin_pass(RedoRecorder& recorder) {
   // A store refuses a position that it has not reached. If all of them lagged, and each try asked for the
   // newest, none would ever succeed. So after an obstacle the same position is asked for again.
   if (progress_.obstacle.empty() || position_ < recorder.start()) position_ = recorder.recorded();
   Pass pass{.position = position_, .keepers = recorder.keepers()};
   Result<StoreSurvey> survey =
-      survey_stores(environment_, plan_.cluster, pass.keepers, pass.position, io::now());
+      survey_stores(environment_, plan_.cluster, pass.keepers, pass.position, io::now(), vet_with(recorder));
   if (!survey.ok())
     return error(Code::unavailable, "asking where the pages are: {}", survey.status().message());
   pass.survey = *std::move(survey);
@@ -128,8 +136,8 @@ Status PageCopier::list_work(const StoreSurvey& survey, Lsn redo_start) {
   return {};
 }
 
-Status PageCopier::run_stream(Pass& pass, size_t worker) {
-  Peers links(environment_, plan_.cluster);
+Status PageCopier::run_stream(Pass& pass, RedoRecorder& recorder, size_t worker) {
+  Peers links(environment_, plan_.cluster, vet_with(recorder));
   while (!to_copy_.empty() && io::now() < pass.ends_at) {
     if (io::is_cancelled()) return error(Code::cancelled, "the backup was stopped");
     const ExtentId extent = to_copy_.front();

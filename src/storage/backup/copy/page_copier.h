@@ -33,7 +33,7 @@ class PageCopier {
   // Returns once every extent has a piece that is no older than the start of the recorder's redo. It waits
   // for stores as long as it takes, and fails only if it is cancelled or cannot write.
   // `pacer` may be null.
-  Status copy_all(const RedoRecorder& recorder, Pacer* pacer);
+  Status copy_all(RedoRecorder& recorder, Pacer* pacer);
 
   const Progress& progress() const { return progress_; }
   std::vector<PieceName> pieces() const;
@@ -60,9 +60,10 @@ class PageCopier {
         plan_(std::move(plan)),
         base_(std::move(base)) {}
 
-  Result<Pass> begin_pass(const RedoRecorder& recorder);
+  Peers::Vet vet_with(RedoRecorder& recorder);
+  Result<Pass> begin_pass(RedoRecorder& recorder);
   Status list_work(const StoreSurvey& survey, Lsn redo_start);
-  Status run_stream(Pass& pass, size_t worker);
+  Status run_stream(Pass& pass, RedoRecorder& recorder, size_t worker);
   std::vector<io::Address> holders_in_order(const Pass& pass, ExtentId extent);
   Status copy_extent(const Pass& pass, ExtentId extent, Peers& links, size_t worker);
   Status keep_only_newest(const PieceName& piece);

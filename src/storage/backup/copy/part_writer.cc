@@ -9,6 +9,7 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration longest_wait_for_end = std::chrono::seconds(3);
+constexpr io::Duration rest_before_end = std::chrono::milliseconds(5);
 // In bytes a second. The first is what three stores send. A busy log may make a backup last under three times
 // as long.
 constexpr double most_on_shared_disk = 480 * MiB;
@@ -24,8 +25,8 @@ Result<std::unique_ptr<PartWriter>> PartWriter::open(io::Environment& environmen
   // Only now: an expiry that marks the base later will see our plan, and spare it (BE2).
   ASSIGN_OR_RETURN(BackupLabel base, writer->read_base());
   ASSIGN_OR_RETURN(const std::vector<std::string> files, environment.disk().list(directory));
-  ASSIGN_OR_RETURN(writer->recorder_,
-                   RedoRecorder::open(environment, directory, order.plan, order.keepers, files));
+  ASSIGN_OR_RETURN(writer->recorder_, RedoRecorder::open(environment, directory, order.plan, order.keepers,
+                                                         files, base.point()));
   ASSIGN_OR_RETURN(writer->copier_,
                    PageCopier::open(environment, directory, order.plan, std::move(base), files));
   if (order.shares_disk_with_log) writer->pace_.emplace(most_on_shared_disk, least_on_shared_disk);
@@ -107,9 +108,12 @@ Result<PartState> PartWriter::state() const {
 }
 
 Status PartWriter::seal(const PartEnd& end) {
-  for (const io::Deadline deadline = io::after(longest_wait_for_end);
-       failure_.ok() && recorder_->recorded() < end.position && io::now() < deadline;) {
-    RETURN_IF_ERROR(io::sleep_for(std::chrono::milliseconds(5)));
+  // The time that a slow disk takes does not count. To give up would mean opening the part again, on that
+  // disk.
+  for (io::Duration waited{};
+       failure_.ok() && recorder_->recorded() < end.position && waited < longest_wait_for_end;) {
+    RETURN_IF_ERROR(io::sleep_for(rest_before_end));
+    if (!recorder_->is_saving()) waited += rest_before_end;
   }
   task_.cancel_and_join();
   ASSIGN_OR_RETURN(const PartState reached, state());
@@ -118,8 +122,10 @@ Status PartWriter::seal(const PartEnd& end) {
     return error(Code::unavailable, "the part in {} cannot end at position {}", directory_, end.position);
   }
   RETURN_IF_ERROR(read_base().status());
+  ASSIGN_OR_RETURN(log::Lineage lineage, recorder_->confirm_lineage());
 
-  BackupLabel label{plan_, end.position, end.taken_at, 0, copier_->pieces(), recorder_->segments()};
+  BackupLabel label{
+      plan_, end.position, end.taken_at, 0, copier_->pieces(), recorder_->segments(), std::move(lineage)};
   ASSIGN_OR_RETURN(label.size_bytes, tidy_and_measure());
   // Names are not saved in order, so without this a power cut could keep the label and lose a piece.
   RETURN_IF_ERROR(environment_.disk().sync_directory(directory_));

@@ -1,10 +1,14 @@
 #include "storage/backup/copy/redo_recorder.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "storage/backup/common/log_end.h"
+#include "storage/backup/format/backup_file.h"
+#include "storage/backup/format/fields.h"
 
 namespace spillway::storage {
 namespace {
@@ -32,7 +36,8 @@ StoreOptions options_of_recorder(const BackupPlan& plan) {
 Result<std::unique_ptr<RedoRecorder>> RedoRecorder::open(io::Environment& environment,
                                                          const std::string& directory, const BackupPlan& plan,
                                                          const std::vector<io::Address>& keepers,
-                                                         const std::vector<std::string>& files) {
+                                                         const std::vector<std::string>& files,
+                                                         const log::TimelinePoint& base) {
   std::unique_ptr<RedoRecorder> recorder(new RedoRecorder(environment, directory, plan, keepers));
   std::vector<SegmentName>& segments = recorder->segments_;
   for (auto file = files.rbegin(); file != files.rend(); ++file) {
@@ -47,6 +52,7 @@ Result<std::unique_ptr<RedoRecorder>> RedoRecorder::open(io::Environment& enviro
   std::ranges::reverse(segments);
   if (segments.empty()) RETURN_IF_ERROR(recorder->start_at(plan.began_at));
   recorder->recorded_ = segments.back().end;
+  RETURN_IF_ERROR(recorder->resume_provenance(files, base));
   recorder->report();
   return recorder;
 }
@@ -60,9 +66,53 @@ RedoRecorder::RedoRecorder(io::Environment& environment, std::string directory, 
       options_(options_of_recorder(plan_)),
       source_(environment, options_, keepers) {}
 
+Status RedoRecorder::resume_provenance(const std::vector<std::string>& files,
+                                       const log::TimelinePoint& base) {
+  const bool has_redo = recorded_ > start();
+  log::TimelinePoint point =
+      has_redo ? log::TimelinePoint() : base;  // Redo with no such file is from before timelines.
+  if (std::ranges::count(files, point_file_name) != 0) {
+    const std::string path = path_in(directory_, point_file_name);
+    ASSIGN_OR_RETURN(const std::string file, environment_.disk().read_file(path));
+    const Result<log::TimelinePoint> saved = decode_point_file(file);
+    RETURN_IF_ERROR(saved.status().with_context(path));
+    point = *saved;
+    saved_timeline_ = point.timeline;
+  }
+  if (has_redo) point.position = std::max(point.position, recorded_);
+  source_.provenance().resume_from(point);
+  return {};
+}
+
+// Within a timeline, the names of the segments tell the position.
+Status RedoRecorder::save_new_timeline() {
+  const std::lock_guard one_at_a_time(saving_point_);
+  const log::TimelinePoint point = source_.provenance().point();
+  if (point.timeline == saved_timeline_) return {};
+  RETURN_IF_ERROR(save_backup_file(environment_.disk(), directory_, point_file_name, encode_fields(point)));
+  saved_timeline_ = point.timeline;
+  return {};
+}
+
+Status RedoRecorder::accept_pages_of(const log::TimelinePoint& store) {
+  RETURN_IF_ERROR(source_.provenance().accept_pages_of(store));
+  return save_new_timeline();
+}
+
+Result<log::Lineage> RedoRecorder::confirm_lineage() {
+  ASSIGN_OR_RETURN(LogEnd end, find_end_of_log(environment_, plan_.cluster, source_.keepers()));
+  if (end.lineage.includes(source_.provenance().point())) return std::move(end.lineage);
+  return error(Code::unavailable, "the keepers' log does not include what {} has", directory_);
+}
+
 Status RedoRecorder::record_more() {
   RedoBatch batch;
   const Status read = source_.read(recorded_, shards_, batch, io::after(1s));
+  if (read.is(Code::conflict)) {
+    return error(Code::already_exists,
+                 "{} holds an unfinished backup of another history of this cluster, so it is left alone",
+                 directory_);
+  }
   times_found_freed_ = read.is(Code::not_found) ? times_found_freed_ + 1 : 0;
   if (times_found_freed_ >= tries_before_giving_log_up) RETURN_IF_ERROR(skip_freed_log());
   if (read.ok()) RETURN_IF_ERROR(take(batch));
@@ -90,6 +140,9 @@ Status RedoRecorder::take(const RedoBatch& batch) {
 Status RedoRecorder::save() {
   saved_at_ = io::now();
   if (recorded_ == segments_.back().end) return {};
+  is_saving_ = true;
+  const absl::Cleanup done = [this] { is_saving_ = false; };
+  RETURN_IF_ERROR(save_new_timeline());
   const SegmentName name{segments_.back().end, recorded_};
   RETURN_IF_ERROR(write_segment(environment_.disk(), directory_, plan_.id, name, unsaved_).status());
   // A power cut that lost this name and kept a later one would leave a gap, and make all pieces stale.
@@ -107,6 +160,11 @@ Status RedoRecorder::skip_freed_log() {
   spdlog::warn(
       "the log at {} was freed before the backup had it; the pages that have changed will be copied again",
       recorded_);
+  if (!end->lineage.includes(source_.provenance().point())) return {};
+  source_.provenance().follow(end->lineage);
+  source_.provenance().advance_to(end->durable);
+  saved_timeline_.reset();  // The segments that tell the position are about to go.
+  RETURN_IF_ERROR(save_new_timeline());
   return start_at(end->durable);
 }
 
@@ -127,7 +185,8 @@ void RedoRecorder::report() {
   source_.report({.store = options_.self,
                   .applied = recorded_,
                   .can_apply_until = recorded_,
-                  .replay_from = segments_.back().end},
+                  .replay_from = segments_.back().end,
+                  .point = source_.provenance().point()},
                  nullptr);
 }
 

@@ -4,8 +4,10 @@
 //        room, and never hold the checkpoint or a commit back for it.
 //   RR2. Its segments have no gap. If the log that it needs has been freed, it drops them and starts
 //        again at the end of the log.
+//   RR3. The part, and its base, are of one history, however often it is resumed (PV1, PV2).
 #pragma once
 
+#include "io/tasks/sync.h"
 #include "storage/backup/format/redo_segment.h"
 #include "storage/feed/remote_source.h"
 
@@ -17,22 +19,31 @@ class RedoRecorder {
   static Result<std::unique_ptr<RedoRecorder>> open(io::Environment& environment,
                                                     const std::string& directory, const BackupPlan& plan,
                                                     const std::vector<io::Address>& keepers,
-                                                    const std::vector<std::string>& files);
+                                                    const std::vector<std::string>& files,
+                                                    const log::TimelinePoint& base);
 
-  // Waits a moment for more redo. It fails only if it cannot write.
+  // Waits a moment for more redo. It fails only if it cannot write, or if the log is of another history.
   Status record_more();
   // Makes all that is recorded durable.
   Status save();
+  bool is_saving() const { return is_saving_; }
 
   Lsn start() const { return segments_.front().start; }
   Lsn recorded() const { return recorded_; }
   const std::vector<SegmentName>& segments() const { return segments_; }
   std::vector<io::Address> keepers() const { return source_.keepers(); }
+  bool has_heard_a_keeper() const { return source_.provenance().has_followed(); }
+  // Before pages are copied from a store.
+  Status accept_pages_of(const log::TimelinePoint& store);
+  // That of the log now. It fails unless that includes all that the part has.
+  Result<log::Lineage> confirm_lineage();
 
  private:
   RedoRecorder(io::Environment& environment, std::string directory, BackupPlan plan,
                const std::vector<io::Address>& keepers);
 
+  Status resume_provenance(const std::vector<std::string>& files, const log::TimelinePoint& base);
+  Status save_new_timeline();
   Status start_at(Lsn position);
   Status take(const RedoBatch& batch);
   Status skip_freed_log();
@@ -47,9 +58,12 @@ class RedoRecorder {
 
   std::vector<SegmentName> segments_;  // Never empty, once it is open.
   Lsn recorded_{};
+  std::optional<log::TimelineId> saved_timeline_;
+  io::Mutex saving_point_;
   ExcerptsByShard unsaved_ = ExcerptsByShard(shard_count);
   uint64_t unsaved_bytes_ = 0;
   io::Instant saved_at_ = io::now();
+  bool is_saving_ = false;
   size_t times_found_freed_ = 0;
 };
 

@@ -47,17 +47,36 @@ std::optional<ArchiveChunk> ArchiveChunk::find(ClusterId cluster, Bytes& unread)
   return std::nullopt;
 }
 
+ArchivedTimeline ArchivedTimeline::at(const log::Lineage& lineage, Lsn position) {
+  const size_t index = lineage.index_at(position);
+  const auto& [id, start] = lineage.timelines[index];
+  if (id == log::TimelineId{}) return {};
+  return {lineage.history, index == 0 ? log::TimelineId{} : lineage.timelines[index - 1].id, id, start};
+}
+
 std::string ArchiveFileName::to_string() const {
-  return attempt == 0 ? fmt::format("{:016x}", raw(start)) : fmt::format("{:016x}.{}", raw(start), attempt);
+  std::string name = fmt::format("{:016x}", raw(start));
+  if (attempt != 0) name += fmt::format(".{}", attempt);
+  if (timeline == ArchivedTimeline()) return name;
+  return fmt::format("{}-{:016x}-{:016x}-{:016x}-{:x}", name, raw(timeline.history), raw(timeline.parent),
+                     raw(timeline.id), raw(timeline.start));
 }
 
 std::optional<ArchiveFileName> ArchiveFileName::parse(std::string_view name) {
   const char* const end = name.data() + name.size();
   uint64_t start = 0;
   uint32_t attempt = 0;
-  const char* const dot = std::from_chars(name.data(), end, start, 16).ptr;
-  if (dot != end) std::from_chars(dot + 1, end, attempt);
-  const ArchiveFileName parsed{Lsn{start}, attempt};
+  const char* rest = std::from_chars(name.data(), end, start, 16).ptr;
+  if (rest != end && *rest == '.') rest = std::from_chars(rest + 1, end, attempt).ptr;
+  const auto next_number = [&] {
+    uint64_t number = 0;
+    if (rest != end) rest = std::from_chars(rest + 1, end, number, 16).ptr;
+    return number;
+  };
+  const ArchiveFileName parsed{Lsn{start},
+                               attempt,
+                               {log::TimelineId{next_number()}, log::TimelineId{next_number()},
+                                log::TimelineId{next_number()}, Lsn{next_number()}}};
   return parsed.to_string() == name ? std::optional(parsed) : std::nullopt;
 }
 
@@ -68,12 +87,15 @@ std::string archive_directory_of(const std::string& archive, ClusterId cluster) 
 Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query) {
   if (query.layout.extent_pages == 0) return error(Code::invalid_argument, "an extent cannot be empty");
   ArchiveExcerpt excerpt{.end = query.from, .records = ExcerptsByShard(shard_count)};
-  while (const std::optional<ArchiveChunk> chunk = ArchiveChunk::find(query.cluster, file)) {
+  const Lsn before = query.before == no_lsn ? max_lsn : query.before;
+  while (std::optional<ArchiveChunk> chunk = ArchiveChunk::find(query.cluster, file)) {
+    if (excerpt.end >= before) break;
     if (chunk->end() <= excerpt.end) continue;
     if (chunk->start > excerpt.end || chunk->seen_at > query.until) {
       excerpt.stop = chunk->start > excerpt.end ? Stop::gap : Stop::too_late;
       break;
     }
+    chunk->groups = chunk->groups.substr(0, before - chunk->start);
     if (!query.wanted.empty()) {
       page::RecordReader records(chunk->groups.substr(excerpt.end - chunk->start), excerpt.end);
       while (const std::optional<page::Record> record = records.next()) {

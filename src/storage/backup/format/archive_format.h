@@ -1,11 +1,12 @@
-// The files of a log archive: <archive>/<cluster>/<node>/<position of the first chunk>. Each is a
-// series of chunks, without gaps. docs/backup-format.md describes them.
+// The files of a log archive: <archive>/<cluster>/<node>/<position of the first chunk>-<timeline>. Each
+// is a series of chunks of one timeline, without gaps. docs/backup-format.md describes them.
 #pragma once
 
 #include <optional>
 #include <string>
 
 #include "io/tasks/clock.h"
+#include "log/protocol/lineage.h"
 #include "page/redo.h"
 #include "storage/backup/format/redo_segment.h"
 #include "storage/placement/shards.h"
@@ -31,9 +32,22 @@ struct ArchiveChunk {
   static std::optional<ArchiveChunk> find(ClusterId cluster, Bytes& unread);
 };
 
+// What the name of a file says of its timeline. All is zero for log from before there were any.
+struct ArchivedTimeline {
+  log::TimelineId history{};
+  log::TimelineId parent{};
+  log::TimelineId id{};
+  Lsn start{};
+
+  // The one that has the byte at `position`.
+  static ArchivedTimeline at(const log::Lineage& lineage, Lsn position);
+  auto operator<=>(const ArchivedTimeline&) const = default;
+};
+
 struct ArchiveFileName {
   Lsn start{};
   uint32_t attempt = 0;  // No file is ever written again, so a second one with the same start is numbered.
+  ArchivedTimeline timeline;
 
   std::string to_string() const;
   static std::optional<ArchiveFileName> parse(std::string_view name);
@@ -49,8 +63,9 @@ struct ArchiveQuery {
   io::WallTime until = io::WallTime::max();
   Layout layout;
   ShardSet wanted;
+  Lsn before = no_lsn;  // If not zero, the file's timeline was left there, and what follows was abandoned.
 
-  static auto fields(auto& q) { return std::tie(q.cluster, q.from, q.until, q.layout, q.wanted); }
+  static auto fields(auto& q) { return std::tie(q.cluster, q.from, q.until, q.layout, q.wanted, q.before); }
 };
 
 // What the file has from that position on, as far as it goes without a gap.

@@ -79,7 +79,12 @@ std::optional<SegmentName> SegmentName::parse(std::string_view name) {
 bool is_file_of_backup(std::string_view name) {
   if (is_draft(name)) name = name.substr(0, name.rfind('.'));
   return name == plan_file_name || name == label_file_name || name == expiry_mark_name ||
-         PieceName::parse(name) || SegmentName::parse(name);
+         name == point_file_name || PieceName::parse(name) || SegmentName::parse(name);
+}
+
+Result<log::TimelinePoint> decode_point_file(Bytes file) {
+  ASSIGN_OR_RETURN(const Bytes body, body_of_backup_file(file));
+  return decode_fields<log::TimelinePoint>(body, "history of a backup");
 }
 
 const PieceName* BackupLabel::find_piece(ExtentId extent) const {
@@ -89,7 +94,10 @@ const PieceName* BackupLabel::find_piece(ExtentId extent) const {
 
 Result<BackupLabel> BackupLabel::decode(Bytes file) {
   ASSIGN_OR_RETURN(const Bytes body, body_of_backup_file(file));
-  ASSIGN_OR_RETURN(BackupLabel label, decode_fields<BackupLabel>(body, "label of a backup"));
+  const auto decode_body = [](Bytes bytes) { return decode_fields<BackupLabel>(bytes, "label of a backup"); };
+  Result<BackupLabel> decoded = decode_body(body);
+  if (!decoded.ok()) decoded = decode_body(std::string(body) + encode_fields(log::Lineage()));
+  ASSIGN_OR_RETURN(BackupLabel label, std::move(decoded));
   if (!label.plan.is_valid() || !is_consistent(label)) {
     return error(Code::corrupt, "it is damaged: it contradicts itself");
   }

@@ -13,6 +13,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 #include "io/tasks/clock.h"
+#include "log/protocol/lineage.h"
 #include "storage/placement/shards.h"
 
 namespace spillway::storage {
@@ -22,6 +23,8 @@ enum class BackupId : uint64_t {};
 
 inline constexpr std::string_view plan_file_name = "plan";
 inline constexpr std::string_view label_file_name = "label";
+// Says of which log the pieces and the redo were made so far (PV1).
+inline constexpr std::string_view point_file_name = "history";
 // An empty file, which says that the backup is about to be removed.
 inline constexpr std::string_view expiry_mark_name = "expired";
 
@@ -77,6 +80,8 @@ struct SegmentName {
 // Whether a backup may have a file of that name, finished or not.
 bool is_file_of_backup(std::string_view name);
 
+Result<log::TimelinePoint> decode_point_file(Bytes file);
+
 struct BackupLabel {
   BackupPlan plan;
   Lsn position{};
@@ -84,12 +89,14 @@ struct BackupLabel {
   uint64_t size_bytes = 0;
   std::vector<PieceName> pieces;  // In the order of their extents.
   std::vector<SegmentName> segments;
+  log::Lineage lineage;  // Labels from before there were timelines end without it.
 
+  log::TimelinePoint point() const { return lineage.point_at(position); }
   const PieceName* find_piece(ExtentId extent) const;
 
   static Result<BackupLabel> decode(Bytes file);
   static auto fields(auto& l) {
-    return std::tie(l.plan, l.position, l.taken_at, l.size_bytes, l.pieces, l.segments);
+    return std::tie(l.plan, l.position, l.taken_at, l.size_bytes, l.pieces, l.segments, l.lineage);
   }
 };
 

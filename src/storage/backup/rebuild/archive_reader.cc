@@ -4,6 +4,7 @@
 
 #include "storage/backup/common/parallel.h"
 #include "storage/backup/format/backup_file.h"
+#include "storage/backup/rebuild/archived_lineage.h"
 
 namespace spillway::storage {
 namespace {
@@ -12,13 +13,14 @@ constexpr size_t archive_files_at_once = 4;
 
 class ArchiveReader {
  public:
-  ArchiveReader(io::Environment& environment, std::vector<ArchiveFile> files, const ArchiveQuery& query,
-                TakeRedo take, const ShowProgress& show)
+  ArchiveReader(io::Environment& environment, std::vector<ArchiveFile> files, ArchivedLineage archived,
+                const ArchiveQuery& query, TakeRedo take, const ShowProgress& show)
       : environment_(environment),
         files_(std::move(files)),
+        archived_(std::move(archived)),
         query_(query),
         take_(take),
-        end_{query.from},
+        end_{.position = query.from, .timeline = archived_.lineage.timelines.front().id},
         meter_(show, "reading the archive",
                std::max(files_.back().name.start, query.from) - query.from + archive_file_bytes) {}
 
@@ -28,7 +30,7 @@ class ArchiveReader {
     const auto later = std::ranges::upper_bound(files_, position, {},
                                                 [](const ArchiveFile& file) { return file.name.start; });
     is_too_late_ = false;
-    goes_on_later_ = later != files_.end();
+    goes_on_later_ = later != files_.end() || archived_.goes_on_at > position;
     // The file that starts latest comes first, since the others have mostly been read to their ends.
     for (auto file = later;
          file != files_.begin() && position < std::prev(file)->name.start + archive_file_reach; --file) {
@@ -54,6 +56,8 @@ class ArchiveReader {
         for_each_in_parallel(environment_, batch.size(), batch.size(), [&](size_t index) -> Status {
           ArchiveQuery query = query_;
           query.from = index == 0 ? end_.position : batch[index]->name.start;
+          if (const Lsn end = archived_.lineage.end_of(batch[index]->name.timeline.id); end != max_lsn)
+            query.before = end;
           ASSIGN_OR_RETURN(excerpts[index],
                            batch[index]->repository->read_archive(batch[index]->path, query));
           return {};
@@ -67,13 +71,14 @@ class ArchiveReader {
       if (excerpt.end <= end_.position) break;
       RETURN_IF_ERROR(take_(excerpt.records));
       meter_.add(excerpt.end - end_.position, excerpt.end - end_.position);
-      end_ = {excerpt.end, excerpt.seen_at};
+      end_ = {excerpt.end, excerpt.seen_at, batch[index]->name.timeline.id};
     }
     return {};
   }
 
   io::Environment& environment_;
   const std::vector<ArchiveFile> files_;
+  const ArchivedLineage archived_;
   const ArchiveQuery query_;
   const TakeRedo take_;
   ArchiveEnd end_;
@@ -108,6 +113,18 @@ Result<std::vector<ArchiveFile>> list_reachable_archive(const Destination& archi
   return files;
 }
 
+// AR6.
+Result<ArchivedLineage> keep_only_continuation(std::vector<ArchiveFile>& files,
+                                               const log::TimelinePoint& backup) {
+  std::vector<ArchivedTimeline> timelines;
+  for (const ArchiveFile& file : files) timelines.push_back(file.name.timeline);
+  ASSIGN_OR_RETURN(ArchivedLineage archived, ArchivedLineage::find(backup, std::move(timelines)));
+  std::erase_if(files, [&](const ArchiveFile& file) {
+    return file.name.start >= archived.lineage.end_of(file.name.timeline.id);
+  });
+  return archived;
+}
+
 }  // namespace
 
 Status list_archive_of_node(Repository& repository, const std::string& cluster_directory,
@@ -131,13 +148,17 @@ Result<std::vector<ArchiveFile>> list_archive(const Destination& archive, Cluste
 }
 
 Result<ArchiveEnd> read_archive(io::Environment& environment, const Destination& archive,
-                                const ArchiveQuery& query, TakeRedo take, const ShowProgress& show) {
+                                const log::TimelinePoint& backup, const ArchiveQuery& query, TakeRedo take,
+                                const ShowProgress& show) {
+  CHECK(backup.position == query.from);
   const std::string name =
       archive.repositories.front()->describe(archive_directory_of(archive.path, query.cluster));
   ASSIGN_OR_RETURN(std::vector<ArchiveFile> files, list_reachable_archive(archive, query.cluster, show));
+  Result<ArchivedLineage> archived = keep_only_continuation(files, backup);
+  RETURN_IF_ERROR(archived.status().with_context(name));
   if (files.empty()) return error(Code::not_found, "there is no archive of the backup's cluster in {}", name);
 
-  ArchiveReader reader(environment, std::move(files), query, take, show);
+  ArchiveReader reader(environment, std::move(files), *std::move(archived), query, take, show);
   for (bool has_read = true; has_read;) {
     ASSIGN_OR_RETURN(has_read, reader.read_more());
   }

@@ -6,6 +6,7 @@
 //   AR4. Where it ends depends on the files alone, so nodes that are restored one by one end alike.
 //   AR5. Of three servers or more, it does without one that does not answer, and says so. The keepers put
 //        their copies of a stretch on different ones.
+//   AR6. It yields only log that continues the backup's, whatever other histories the archive holds.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -31,12 +32,14 @@ Status list_archive_of_node(Repository& repository, const std::string& cluster_d
 struct ArchiveEnd {
   Lsn position{};
   std::optional<io::WallTime> time;  // Of the last redo, if there was any.
+  log::TimelineId timeline{};        // Of the last byte.
 };
 
 using TakeRedo = absl::FunctionRef<Status(const ExcerptsByShard&)>;
 
-// Passes on one stretch of the log after the other.
+// Passes on one stretch of the log after the other. The query is from the position of `backup`.
 Result<ArchiveEnd> read_archive(io::Environment& environment, const Destination& archive,
-                                const ArchiveQuery& query, TakeRedo take, const ShowProgress& show);
+                                const log::TimelinePoint& backup, const ArchiveQuery& query, TakeRedo take,
+                                const ShowProgress& show);
 
 }  // namespace spillway::storage

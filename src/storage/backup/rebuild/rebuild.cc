@@ -65,12 +65,15 @@ class Rebuild {
   }
 
   Result<RestorePoint> sort_redo_of_archive() {
-    if (options_.archive == nullptr) return RestorePoint{label_.position, label_.taken_at};
+    if (options_.archive == nullptr)
+      return RestorePoint{label_.position, label_.taken_at, label_.point().timeline};
     const ArchiveQuery query{label_.plan.cluster, label_.position, options_.until, label_.plan.layout,
                              options_.shards};
     const auto take = [this](const ExcerptsByShard& excerpts) { return sort(excerpts, max_lsn); };
-    ASSIGN_OR_RETURN(const ArchiveEnd end, read_archive(environment_, *options_.archive, query, take, show_));
-    return RestorePoint{end.position, std::max(end.time.value_or(label_.taken_at), label_.taken_at)};
+    ASSIGN_OR_RETURN(const ArchiveEnd end,
+                     read_archive(environment_, *options_.archive, label_.point(), query, take, show_));
+    return RestorePoint{end.position, std::max(end.time.value_or(label_.taken_at), label_.taken_at),
+                        end.timeline};
   }
 
   Status build_extents(TakeExtent take) {

@@ -23,6 +23,7 @@ struct RebuildOptions {
 struct RestorePoint {
   Lsn position{};
   io::WallTime as_of;
+  log::TimelineId timeline{};
 };
 
 // Is given the image of each page by its slot, or an empty one. Tasks on several workers call it at once.

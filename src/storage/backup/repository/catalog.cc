@@ -85,6 +85,10 @@ Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const s
     if (!std::exchange(has_any_plan, true) || plan.is_incremental()) entry.plan = plan;
     if (!plan.is_incremental()) entry.parts_without_base.insert(index);
     entry.recorded = std::max({entry.recorded, plan.began_at, end_of_segments(*names)});
+    if (std::ranges::count(*names, label_file_name) != 0) continue;
+    const Result<std::string> file = repository.read(path_in(directory, point_file_name));
+    if (const auto point = file.ok() ? decode_point_file(*file) : file.status(); point.ok())
+      entry.point = *point;
   }
   if (!has_any_plan && !entry.has_expiry_mark) return std::optional<CatalogEntry>();
 
@@ -93,6 +97,8 @@ Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const s
   RETURN_IF_ERROR(labels.status());
   entry.is_complete = true;
   entry.position = labels->front().position;
+  entry.point = labels->front().point();
+  entry.lineage = labels->front().lineage;
   entry.taken_at = labels->front().taken_at;
   for (size_t index = 0; index < where.repositories.size(); ++index) entry.lost_parts.insert(index);
   for (const BackupLabel& label : *labels) {

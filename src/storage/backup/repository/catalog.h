@@ -43,12 +43,19 @@ struct CatalogEntry {
   bool is_complete = false;
   bool has_expiry_mark = false;
   std::set<size_t> parts_without_base;
-  Lsn recorded{};  // How far any part has followed the log.
+  Lsn recorded{};            // How far any part has followed the log.
+  log::TimelinePoint point;  // Of the log that it has, so far.
   // The rest only if it is complete.
   std::set<size_t> lost_parts;
   Lsn position{};
   io::WallTime taken_at;
   uint64_t size_bytes = 0;
+  log::Lineage lineage;
+
+  // Whether it is of the same history as `other`, and so can take its place once it is later.
+  bool continues(const CatalogEntry& other) const {
+    return plan.cluster == other.plan.cluster && lineage.includes(other.point);
+  }
 };
 
 // Oldest first. It passes over whatever is not a backup of this format, but fails at one whose plan

@@ -1,0 +1,142 @@
+// Keepers and writers of two histories under one cluster id (LI3).
+#include <gmock/gmock.h>
+
+#include "log/testing/keeper_story.h"
+#include "log/wire.h"
+
+namespace spillway::log {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+using Histories = KeeperStory;
+using Copy = std::vector<SimulatedKeepers::Backup>;
+
+Copy copy_all(SimulatedKeepers& keepers) {
+  Copy copy;
+  for (size_t node = 0; node < 3; ++node) keepers.crash(node);
+  for (size_t node = 0; node < 3; ++node) {
+    copy.push_back(keepers.back_up(node));
+    keepers.start(node);
+  }
+  return copy;
+}
+
+void put_back(SimulatedKeepers& keepers, const Copy& copy, std::initializer_list<size_t> nodes = {0, 1, 2}) {
+  for (const size_t node : nodes) keepers.crash(node);
+  for (const size_t node : nodes) {
+    keepers.roll_back(node, copy[node]);
+    keepers.start(node);
+  }
+}
+
+// The keepers then also remember that it is durable.
+void commit_and_stop(SimulatedKeepers& keepers, Bytes text) {
+  SimulatedPrimary& primary = keepers.elect();
+  CHECK_OK(primary.commit(text));
+  CHECK_OK(io::sleep_for(2s));
+  primary.crash();
+}
+
+TEST_F(Histories, AKeeperThatIsLeftOverDoesNotWinANewLog) {
+  run([&](SimulatedKeepers& keepers) {
+    const Copy restored = copy_all(keepers);
+    commit_and_stop(keepers, "first attempt");
+    put_back(keepers, restored, {0, 1});
+    SimulatedPrimary& primary = keepers.add_primary();
+    for (int attempt = 0; attempt < 2; ++attempt)
+      EXPECT_THAT(primary.take_over().to_string(), HasSubstr("storage-2:7000 has a log from before"));
+    put_back(keepers, restored, {2});
+    ASSERT_OK(primary.take_over());
+    ASSERT_OK(primary.commit("second attempt"));
+    EXPECT_THAT(keepers.durable_log(2), ElementsAre("second attempt"));
+  });
+}
+
+TEST_F(Histories, AWriterThatIsLeftOverDoesNotFillANewLogAndStops) {
+  run([&](SimulatedKeepers& keepers) {
+    const Copy restored = copy_all(keepers);
+    SimulatedPrimary& old = keepers.elect();
+    ASSERT_OK(old.commit("first attempt"));
+    put_back(keepers, restored);
+    EXPECT_CODE(old.writer().wait_until_fenced(io::after(5s)), Code::fenced);
+    ASSERT_OK(keepers.elect().commit("second attempt"));
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("second attempt"));
+  });
+}
+
+TEST_F(Histories, AKeeperOfAnotherHistoryNeitherJoinsNorLeadsNorDeposes) {
+  run([&](SimulatedKeepers& keepers) {
+    commit_and_stop(keepers, "common");
+    const Copy fork = copy_all(keepers);
+    for (int epoch = 0; epoch < 5; ++epoch) commit_and_stop(keepers, "abandoned");
+    const Copy abandoned = copy_all(keepers);
+    put_back(keepers, fork);
+    SimulatedPrimary& first = keepers.elect();
+    ASSERT_OK(first.commit("kept"));
+    pass(2s);
+
+    put_back(keepers, abandoned, {2});  // It has the higher epoch, and the longer log.
+    pass(2s);
+    ASSERT_OK(first.commit("beside it"));
+    first.crash();
+    commit_and_stop(keepers, "after a failover");
+    EXPECT_FALSE(keepers.is_admitted(2));
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("common", "kept", "beside it", "after a failover"));
+
+    copy_all(keepers);  // Now nobody can vouch for either history.
+    EXPECT_THAT(keepers.add_primary().take_over().to_string(),
+                HasSubstr("storage-2:7000 is of another history"));
+  });
+}
+
+TEST_F(Histories, APeerOfAnotherHistoryIsSentNoLogThoughItsEpochIsTheSame) {
+  run([&](SimulatedKeepers& keepers) {
+    const Copy restored = copy_all(keepers);
+    commit_and_stop(keepers, "owes 999");
+    const Ballot first = keepers.survey(0);
+    put_back(keepers, restored);
+    commit_and_stop(keepers, "owes 111");
+    ASSERT_EQ(keepers.survey(0).history, first.history);
+
+    const auto channel = keepers.connect(0, io::Service::log_peer);
+    const Fetch fetch{first.report.adopted, first.report.durable, {}, first.report.durable, first.lineage};
+    ASSERT_OK(send(*channel, fetch, io::after(1s)));
+    EXPECT_EQ(must(receive<Fetched>(*channel, io::after(1s))).outcome, FetchOutcome::unknown);
+  });
+}
+
+TEST_F(Histories, ACopyThatIsPutBackBesideAWriterIsNotGivenUp) {
+  run([&](SimulatedKeepers& keepers) {
+    commit_and_stop(keepers, "in the copy");
+    const Copy copy = copy_all(keepers);
+    keepers.set_checkpointing(true);
+    SimulatedPrimary& old = keepers.elect();
+    ASSERT_OK(old.commit_bytes(500 * KiB));
+    pass(1s);
+    keepers.set_checkpointing(false);
+    put_back(keepers, copy);
+    pass(5s);
+    old.crash();
+    ASSERT_OK(keepers.elect().commit("after it"));
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("in the copy", "after it"));
+  });
+}
+
+TEST_F(Histories, OnlyAStartOfMostKeepersBeginsATimelineEvenIfTheirDisksAreTrusted) {
+  run([&](SimulatedKeepers& keepers) {
+    commit_and_stop(keepers, "first");
+    const Lineage lineage = keepers.survey(0).lineage;
+    keepers.restart(2);
+    commit_and_stop(keepers, "failover");
+    EXPECT_EQ(keepers.survey(0).lineage, lineage);
+    for (size_t node = 0; node < 3; ++node) keepers.node(node).trust_disk = true;
+    copy_all(keepers);
+    commit_and_stop(keepers, "restart");
+    EXPECT_NE(keepers.survey(0).lineage.current(), lineage.current());
+  });
+}
+
+}  // namespace
+}  // namespace spillway::log

@@ -1,0 +1,52 @@
+#include "log/protocol/lineage.h"
+
+#include <gtest/gtest.h>
+
+namespace spillway::log {
+namespace {
+
+constexpr TimelineId origin{100};
+
+Lineage restarted(const Lineage& lineage, uint64_t end, uint64_t timeline) {
+  return lineage.continued(Lsn{end}, TimelineId{timeline}, /*is_vouched_for=*/false);
+}
+
+TEST(Lineage, TwoRestoresToOnePositionShareOnlyWhatWasRestored) {
+  const Lineage restored = Lineage::from_origin(origin);
+  const Lineage first = restarted(restored, 500, 1);
+  const Lineage second = restarted(restored, 500, 2);
+  EXPECT_TRUE(second.includes(restored.point_at(Lsn{500})));
+  EXPECT_TRUE(second.includes(first.point_at(Lsn{500})));
+  EXPECT_FALSE(second.includes(first.point_at(Lsn{501})));
+  EXPECT_EQ(second.agreement_with(first), Lsn{500});
+  EXPECT_FALSE(second.includes(Lineage::from_origin(TimelineId{101}).point_at(Lsn{400})));
+  EXPECT_TRUE(second.includes({}));
+}
+
+TEST(Lineage, ACopyThatIsPutBackDoesNotIncludeWhatFollowedIt) {
+  const Lineage original = restarted({}, 0, 1);
+  const Lineage put_back = restarted(original, 700, 2);
+  EXPECT_TRUE(put_back.includes(original.point_at(Lsn{700})));
+  EXPECT_FALSE(put_back.includes(original.point_at(Lsn{701})));
+  EXPECT_FALSE(original.includes(put_back.point_at(Lsn{701})));
+}
+
+TEST(Lineage, AFailoverStaysOnItsTimelineUnlessThereIsNoneToStayOn) {
+  const Lineage first = Lineage().continued(Lsn{0}, TimelineId{1}, true);
+  EXPECT_EQ(first.current(), TimelineId{1});
+  EXPECT_EQ(first.continued(Lsn{8}, TimelineId{2}, true), first);
+  // Not even the first writer's marker has survived.
+  EXPECT_EQ(first.continued(Lsn{0}, TimelineId{2}, true), Lineage().continued(Lsn{0}, TimelineId{2}, true));
+}
+
+TEST(Lineage, StaysSmallAndStillKnowsItsOwnPast) {
+  Lineage lineage = restarted({}, 0, 1);
+  const TimelinePoint early = lineage.point_at(Lsn{8});
+  for (uint64_t start = 1; start < 1000; ++start) lineage = restarted(lineage, 8 * start, start + 1);
+  EXPECT_EQ(lineage.timelines.size(), Lineage::max_timelines);
+  EXPECT_TRUE(lineage.includes(early));
+  EXPECT_FALSE(lineage.includes(restarted({}, 0, 5000).point_at(Lsn{8})));
+}
+
+}  // namespace
+}  // namespace spillway::log

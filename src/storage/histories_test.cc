@@ -1,0 +1,88 @@
+// Stores and backups that have seen what followed a copy, when that copy is put back (LI3).
+#include <gmock/gmock.h>
+
+#include "storage/repair/peers.h"
+#include "storage/testing/backup_story.h"
+
+namespace spillway::storage {
+namespace {
+
+using testing::HasSubstr;
+
+class CopyOfKeepers {
+ public:
+  explicit CopyOfKeepers(SimulatedFleet& fleet) : fleet_(fleet), model_(fleet.model()) {
+    restart([&](size_t node) { disks_.push_back(fleet_.machine(node).disk().snapshot()); });
+  }
+
+  void put_back() {
+    restart([&](size_t node) { fleet_.machine(node).disk().restore(disks_[node]); });
+    fleet_.model() = model_;
+  }
+
+ private:
+  void restart(absl::FunctionRef<void(size_t)> while_down) {
+    for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) fleet_.crash(node);
+    for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) {
+      while_down(node);
+      CHECK_OK(fleet_.start(node));
+    }
+    fleet_.fail_over();
+  }
+
+  SimulatedFleet& fleet_;
+  const PageModel model_;
+  std::vector<io::SimulatedDisk::Snapshot> disks_;
+};
+
+TEST(Histories, AStoreThatCannotHearTheKeepersIsUsedByNobodyAndStopsWhenItCan) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    const size_t store = fleet.add_store();
+    ASSERT_TRUE(fleet.settle_on(4));
+    pass(3s);
+    CopyOfKeepers copy(fleet);
+    ASSERT_OK(fleet.write(300));
+    pass(1s);
+    for (const io::Address& keeper : fleet.keepers())
+      simulation.network().cut(keeper.host, fleet.address(store).host);
+    copy.put_back();
+    pass(1s);
+    EXPECT_OK(fleet.check_all_pages());
+    for (uint64_t page = 0; page < SimulatedFleet::page_count; ++page)
+      ASSERT_THAT(fleet.pages().locate(PageId{page}).stores,
+                  testing::Not(testing::Contains(fleet.address(store))));
+
+    Provenance of_peer;
+    of_peer.follow(fleet.writer().lineage());
+    Peers peers(simulation.environment(), fleet.options(0).cluster,
+                std::bind_front(&Provenance::accept_pages_of, &of_peer));
+    const auto list = [](PeerLink& link) { return link.list_extents(no_lsn).status(); };
+    EXPECT_OK(peers.ask(fleet.address(0), list));
+    EXPECT_THAT(peers.ask(fleet.address(store), list).to_string(), HasSubstr("another history"));
+
+    simulation.network().heal();
+    pass(5s);
+    EXPECT_THAT(fleet.machine(store).halt_reason().to_string(), HasSubstr("another history"));
+  });
+}
+
+TEST(Histories, AnUnfinishedBackupIsNotContinuedInAnother) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(500);
+    pass(3s);
+    CopyOfKeepers copy(story.fleet());
+    story.write(100);
+    story.tool().disk().set_delay({20ms, 20ms});
+    story.begin_backup({.location = "/monday"});
+    while (BackupStory::paths_on(story.tool(), "/monday/pages-").size() < 2) pass(1ms);
+    story.tool().crash();
+    story.tool().restart();
+    copy.put_back();
+    ASSERT_OK(story.fleet().write(300));
+    EXPECT_THAT(story.back_up_at_rest({.location = "/monday"}).status().to_string(),
+                HasSubstr("another history"));
+  });
+}
+
+}  // namespace
+}  // namespace spillway::storage
