@@ -21,6 +21,7 @@ Execution::Execution(SessionState& session)
 Execution::~Execution() = default;
 
 void Execution::take_view(const Plan& plan) {
+  if (!plan.writes_as.empty()) session_.block.require_writable(plan.writes_as);
   if (plan.is_query) session_.block.note_query();
   // Above READ COMMITTED even SELECT 1 fixes the snapshot, and a row that it lacks must not be found.
   if (plan.needs_view || (plan.is_query && session_.block.options().isolation != Isolation::read_committed)) {
@@ -35,7 +36,6 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters) {
   if (frame_.size() < plan.slots) frame_.resize(plan.slots);
   time_ = session_.time();
 
-  if (!plan.writes_as.empty()) session_.block.require_writable(plan.writes_as);
   session_.catalog.require_snapshot_of(plan.tables);
   if (!view_) take_view(plan);
   if (plan.hints.size() > 1) plan.prefetch(transaction_, parameters, buffers_.key);

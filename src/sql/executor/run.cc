@@ -70,7 +70,8 @@ Completion Run::run(const Plan& plan, RowSink& sink) {
   execution_.start(plan, parameters_);
   completion_ = plan.command->run(execution_, sink);
   is_exhausted_ = true;
-  if (plan.command->columns()) state_ = State::open;  // Asking for more rows is no error.
+  // Asking for more rows is no error, and neither is running an empty statement again.
+  if (plan.command->columns() || completion_.verb.empty()) state_ = State::open;
   return completion_;
 }
 

@@ -68,6 +68,14 @@ TEST(Session, TheIsolationLevelIsFixedByTheFirstQuery) {
   });
 }
 
+TEST(Session, ABeginThatFailsOpensNoBlock) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    EXPECT_EQ(sql("DELETE FROM t; BEGIN ISOLATION LEVEL REPEATABLE READ"), "25001");
+    EXPECT_EQ(sql->status(), TransactionStatus::idle);
+    EXPECT_EQ(sql("SELECT count(*) FROM t"), "3");
+  });
+}
+
 TEST(Session, ACursorKeepsItsSnapshotAndComputesOnlyWhatIsFetched) {
   with_numbers([](TestSession& sql, TestSession& other) {
     EXPECT_EQ(sql("DECLARE c CURSOR FOR SELECT 1"), "25P01");
@@ -100,6 +108,9 @@ TEST(Portal, AQueryThatRanToItsEndHasNoMoreRowsButAWriteCannotRunTwice) {
     Portal portal;
     sql.bind(sql.prepare("SELECT n FROM t"), {}, portal);
     EXPECT_EQ(sql.execute(portal), "1;2;3");
+    EXPECT_EQ(sql.execute(portal), "");
+    sql.bind(sql.prepare(""), {}, portal);
+    EXPECT_EQ(sql.execute(portal), "");
     EXPECT_EQ(sql.execute(portal), "");
     sql.bind(sql.prepare("DELETE FROM t"), {}, portal);
     EXPECT_EQ(sql.execute(portal), "DELETE 3");
@@ -209,6 +220,8 @@ TEST(Session, AStatementThatCannotWriteDoesNotHoldUpAnIndexBuild) {
     sql.bind(sql.prepare("DELETE FROM t"), {}, portal);
     EXPECT_EQ(other("CREATE INDEX ON t (n)"), "CREATE INDEX");
     EXPECT_EQ(sql.execute(portal), "25006");
+    sql.must("ROLLBACK; BEGIN READ ONLY");
+    EXPECT_EQ(sql.bind(sql.prepare("SELECT n FROM t FOR UPDATE"), {}, portal), "25006");
   });
 }
 

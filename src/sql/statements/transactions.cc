@@ -15,8 +15,9 @@ std::unique_ptr<Command> plan_begin(std::string_view tag, const ast::Transaction
       session.notice(NoticeLevel::warning, sqlstate::active_sql_transaction,
                      "there is already a transaction in progress");
     }
-    session.block.make_explicit();
+    // As in PostgreSQL, a BEGIN that fails opens no block.
     if (!modes.empty()) set_transaction_modes(session, modes, "");
+    session.block.make_explicit();
   });
 }
 
