@@ -31,3 +31,6 @@ As in PostgreSQL, a client that sends Parse and Flush but no Sync is in a transa
 asyncpg's `prepare()` does that until its connection is next used. A prepared statement gets `0A000` after one of its
 columns is renamed. Each statement of a payment looks once more at a table lock that it holds. Prefetching is unchanged,
 since it runs ahead of Parse and Bind and takes no lock.
+
+In a profile of `sql_bench`'s `pay/prepared`, the functions of the session and of table locks rose from about 4.3% to 5.6% of
+the samples. On a busy machine, five alternating runs gave 7.9 to 9.8 us of CPU before, and 6.8 to 10.1 after.
