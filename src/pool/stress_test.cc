@@ -24,7 +24,8 @@ void stress(io::Environment& environment, size_t frames) {
 
   log::InProcessStorage storage(environment);
   storage.serve_transfers({"127.0.0.1", 0}, cluster);
-  BufferPool pool(environment, storage.tail(), storage, {cluster, Epoch{1}, frames * page::page_bytes});
+  BufferPool pool(environment, storage.tail(), storage,
+                  {.cluster = cluster, .epoch = Epoch{1}, .cache_bytes = frames * page::page_bytes});
   pool.set_memory_nodes(members);
   CounterPages pages(frames * 4);
   pages.attach(pool, storage.tail());
