@@ -55,6 +55,8 @@ class RedoFeed {
   virtual Lineage lineage() const = 0;
   // Whether it is admitted and hears a writer, so that there is no timeline which it has yet to learn of.
   virtual bool is_led() const = 0;
+  // Has the keeper read its control file, as a restart would. Fails if that was damaged, and mends it.
+  virtual Status check_control_file() = 0;
 
   // The other storage nodes.
   virtual std::vector<io::Address> peers() const = 0;

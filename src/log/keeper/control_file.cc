@@ -71,6 +71,21 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
   return Copy{header.sequence, std::move(state)};
 }
 
+bool ControlFile::is_whole() {
+  if (sequence_ == 0) return true;
+  Result<std::unique_ptr<io::File>> file = environment_.disk().open(path(), {.direct = true});
+  const bool exists = file.ok();
+  if (exists) file_ = *std::move(file);
+  bool is_sound = true;
+  for (size_t index = 0; index < copy_count; ++index) {
+    const Result<Copy> copy = exists ? load_copy(index) : Copy();
+    if (copy.ok() && copy->sequence == sequence_) continue;
+    first_to_write_ = index;
+    is_sound = is_allocated_ = false;
+  }
+  return is_sound;
+}
+
 Status ControlFile::create() {
   io::Disk& disk = environment_.disk();
   ASSIGN_OR_RETURN(file_, disk.open(path(), {.create = true, .direct = true}));

@@ -35,6 +35,8 @@ class ControlFile {
   Result<std::optional<ControlState>> load();
   // Creates the file if need be. If the write itself fails, the node halts.
   Status save(const ControlState& state);
+  // Whether the file of that name has both copies as they were last saved. If not, the next save mends it.
+  bool is_whole();
 
  private:
   struct Copy {

@@ -47,6 +47,10 @@ Lsn Feed::durable() const {
   return io::run_task(environment_, keeper_worker_, [this] { return replica_.durable(); });
 }
 
+Status Feed::check_control_file() {
+  return io::run_task(environment_, keeper_worker_, [this] { return replica_.check_control_file(); });
+}
+
 Status Feed::read(Lsn from, std::string& groups, io::Deadline deadline) {
   Status status;
   io::TaskGroup on_keeper(environment_);

@@ -232,6 +232,14 @@ Status Replica::free_before(Lsn position) {
   return {};
 }
 
+Status Replica::check_control_file() {
+  const std::lock_guard guard(stepping_);
+  if (control_.is_whole()) return {};
+  spdlog::error("the log's control file is damaged, and will be written again; check this disk");
+  RETURN_IF_ERROR(save(saved_));
+  return error(Code::io_error, "the log's control file is damaged");
+}
+
 Status Replica::save_progress() {
   const std::lock_guard guard(stepping_);
   ControlState state = current_state();

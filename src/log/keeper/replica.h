@@ -77,6 +77,8 @@ class Replica {
   Status free_before(Lsn position);
   // Shortens the next recovery, and lets it tell damage to the latest write from a torn one.
   Status save_progress();
+  // Reads the control file from the disk. If that fails, it has been written anew.
+  Status check_control_file();
   Lsn saved_durable() const { return saved_.durable; }
   Lsn saved_end() const { return saved_.base; }
 

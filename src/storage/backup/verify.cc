@@ -196,16 +196,20 @@ Status confirm_differences(io::Environment& environment, ClusterId cluster,
   return {};
 }
 
-void check_manifests(io::Environment& environment, ClusterId cluster, const StoreSurvey& survey,
-                     std::vector<std::string>& problems) {
-  io::TaskGroup checks(environment);
+// A keeper's node has such files even if it holds no shard.
+void check_files(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& keepers,
+                 const StoreSurvey& survey, std::vector<std::string>& problems) {
+  std::set<io::Address> nodes(keepers.begin(), keepers.end());
   for (const StoreSurvey::Store& store : survey.stores) {
-    if (!store.failure.ok()) continue;
+    nodes.insert(store.address);
+    if (!store.failure.ok()) nodes.erase(store.address);  // It has been named already.
+  }
+  io::TaskGroup checks(environment);
+  for (const io::Address& node : nodes) {
     checks.spawn([&] {
-      const Status status = Peers(environment, cluster).ask(store.address, [](PeerLink& link) {
-        return link.check_manifests();
-      });
-      if (!status.ok()) problems.push_back(fmt::format("the manifests on {}", status.message()));
+      const Status status =
+          Peers(environment, cluster).ask(node, [](PeerLink& link) { return link.check_files(); });
+      if (!status.ok()) problems.push_back(fmt::format("the files of {}", status.message()));
     });
   }
   checks.join();
@@ -225,7 +229,7 @@ Result<ReplicaReport> verify_replicas(io::Environment& environment, ClusterId cl
     RETURN_IF_ERROR(
         confirm_differences(environment, cluster, keepers, layout, comparer.differences(), report));
   }
-  check_manifests(environment, cluster, survey, report.problems);
+  check_files(environment, cluster, keepers, survey, report.problems);
   report.log_bytes = compare_logs(environment, cluster, keepers, report.problems, show);
   return report;
 }

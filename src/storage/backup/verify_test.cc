@@ -90,6 +90,26 @@ TEST(Verify, NamesDamageToTheManifestsAndHasItMended) {
   }
 }
 
+TEST(Verify, NamesDamageToTheKeepersControlFilesAndHasItMended) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    ASSERT_OK(fleet.write(1000));
+    pass(20s);
+    for (const uint64_t copy : {0, 1}) {
+      for (const size_t node : {0, 1})
+        fleet.machine(node).disk().flip_bits("/node/log/control", copy * 32 * KiB + 50);
+    }
+    ASSERT_OK(fleet.machine(2).disk().remove("/node/log/control"));
+    EXPECT_EQ(verify(simulation, fleet).problems.size(), 3);
+    EXPECT_EQ(verify(simulation, fleet).problems, std::vector<std::string>());
+
+    for (size_t node = 0; node < 3; ++node) fleet.crash(node);
+    for (size_t node = 0; node < 3; ++node) ASSERT_OK(fleet.start(node));
+    pass(5s);
+    EXPECT_OK(fleet.write(100));
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
 TEST(Verify, ACopyThatCouldNotBeComparedIsNotCountedAsAgreeing) {
   BackupStory::tell([](BackupStory& story) {
     story.change(PageId{0});

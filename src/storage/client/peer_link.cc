@@ -66,8 +66,8 @@ Result<std::vector<PageDigest>> PeerLink::digest_extent(ExtentId extent, Lsn pos
   return digests;
 }
 
-Status PeerLink::check_manifests() {
-  RETURN_IF_ERROR(send(MessageKind::check_manifests, {}));
+Status PeerLink::check_files() {
+  RETURN_IF_ERROR(send(MessageKind::check_files, {}));
   return receive(time_to_digest).status();
 }
 

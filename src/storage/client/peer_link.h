@@ -35,7 +35,7 @@ class PeerLink {
 
   // The page may be a quarantined one.
   Status read_latest_page(PageId id, Lsn at_least, page::Page& out);
-  Status check_manifests();
+  Status check_files();
 
  private:
   explicit PeerLink(std::unique_ptr<io::Channel> channel) : channel_(std::move(channel)) {}

@@ -1,4 +1,4 @@
-// Reading what nobody has asked for, to find damage. Both functions run on the store's worker.
+// Reading what nobody has asked for, to find damage. These functions run on the store's worker.
 #pragma once
 
 #include "storage/extents/page_reader.h"
@@ -6,10 +6,14 @@
 
 namespace spillway::storage {
 
-// Builds every page and reads every index and both manifests about once a day, so that damage to a cold one
+// Reads the files without which a restart would find nothing: both manifests, and a keeper's control file.
+Status check_files(Checkpointer& checkpointer, RedoSource& source);
+
+// Builds every page and reads every index and the other files about once a day, so that damage to a cold one
 // is repaired before a second copy is lost. It also sees to it that what a freed page held does not stay on
 // disk for longer. It runs until the task is cancelled.
-void scrub_continually(ExtentTable& table, PageReader& reader, Checkpointer& checkpointer, uint64_t seed);
+void scrub_continually(ExtentTable& table, PageReader& reader, Checkpointer& checkpointer, RedoSource& source,
+                       uint64_t seed);
 
 // Does the same at once for the extents that are in doubt after a start (T4).
 void scrub_doubtful_extents(ExtentTable& table, PageReader& reader);

@@ -96,8 +96,8 @@ Status PageService::answer_peer(const Request& request) {
       return copy_changes(request);
     case MessageKind::digest_extent:
       return digest_extent(request);
-    case MessageKind::check_manifests:
-      return check_manifests(request);
+    case MessageKind::check_files:
+      return check_files(request);
     default:
       return error(Code::invalid_argument, "unknown request {} from a page store", raw(request.kind));
   }
@@ -251,10 +251,9 @@ Status PageService::digest_extent(const Request& request) {
   return send_data(request.channel, request.id, bytes_of_all(digests), io::after(longest_send));
 }
 
-Status PageService::check_manifests(const Request& request) {
-  if (!request.body.empty())
-    return error(Code::invalid_argument, "a check of the manifests has no arguments");
-  RETURN_IF_ERROR(check_manifests_());
+Status PageService::check_files(const Request& request) {
+  if (!request.body.empty()) return error(Code::invalid_argument, "a check of the files has no arguments");
+  RETURN_IF_ERROR(check_files_());
   return send_data(request.channel, request.id, {}, io::after(longest_send));
 }
 

@@ -21,12 +21,12 @@ namespace spillway::storage {
 class PageService {
  public:
   PageService(io::Environment& environment, const StoreOptions& options, const ExtentTable& table,
-              PageReader& reader, const RedoSource& source, std::function<Status()> check_manifests)
+              PageReader& reader, const RedoSource& source, std::function<Status()> check_files)
       : environment_(environment),
         table_(table),
         reader_(reader),
         source_(source),
-        check_manifests_(std::move(check_manifests)),
+        check_files_(std::move(check_files)),
         slow_storage_(options.slow_pages_per_second),
         transfer_reader_(environment, reader, slow_storage_, options.self.role),
         sender_(environment, options.cluster, std::bind_front(&PageService::read_for_transfer, this)),
@@ -70,14 +70,14 @@ class PageService {
   Status copy_extent(const Request& request);
   Status copy_changes(const Request& request);
   Status digest_extent(const Request& request);
-  Status check_manifests(const Request& request);
+  Status check_files(const Request& request);
   Status scan_beside_commits(ExtentId extent, Lsn position, Lsn since, absl::FunctionRef<Status(Bytes)> take);
 
   io::Environment& environment_;
   const ExtentTable& table_;
   PageReader& reader_;
   const RedoSource& source_;
-  const std::function<Status()> check_manifests_;
+  const std::function<Status()> check_files_;
   SlowStorage slow_storage_;
   TransferReader transfer_reader_;
   page::PageSender sender_;

@@ -28,7 +28,7 @@ enum class MessageKind : io::MessageType {
   // From a primary, for `verify`.
   read_outlines,  // OutlinesRequest; answered by `data`, which has a LeafOutline for each page.
   // From `verify`.
-  check_manifests,  // Empty; answered by an empty `data` if both are whole.
+  check_files,  // Empty; answered by an empty `data` if the manifests and any control file are whole.
   // From anybody, first on a connection.
   read_point,  // Empty; answered by `data`, which has the TimelinePoint of the store's pages (LI3).
 

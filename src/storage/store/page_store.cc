@@ -82,7 +82,7 @@ PageStore::PageStore(io::Environment& environment, StoreOptions options, std::un
       repairer_(environment, options_, *table_, reader_, source),
       copier_(environment, options_, *table_, *file_, source),
       service_(environment, options_, *table_, reader_, source,
-               [this] { return checkpointer_.check_manifests(); }),
+               [this, &source] { return check_files(checkpointer_, source); }),
       figures_(take_figures()),
       tasks_(environment) {}
 
@@ -103,7 +103,8 @@ void PageStore::start(RedoSource& source) {
   tasks_.spawn([this] { checkpointer_.run(); });
   tasks_.spawn([this] { repairer_.run(); });
   tasks_.spawn([this] { copier_.run(); });
-  tasks_.spawn([this] { scrub_continually(*table_, reader_, checkpointer_, environment_.random()); });
+  tasks_.spawn(
+      [this, &source] { scrub_continually(*table_, reader_, checkpointer_, source, environment_.random()); });
   tasks_.spawn([this] { scrub_doubtful_extents(*table_, reader_); });
   tasks_.spawn([this, &source] { learn_end_of_log(source); });
   tasks_.spawn([this] { keep_figures_fresh(); });

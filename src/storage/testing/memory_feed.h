@@ -46,6 +46,7 @@ class MemoryFeed final : public log::RedoFeed {
   bool admitted() const override { return admitted_; }
   log::Lineage lineage() const override { return {}; }
   bool is_led() const override { return false; }
+  Status check_control_file() override { return {}; }
   std::vector<io::Address> peers() const override { return peers_; }
 
  private:
