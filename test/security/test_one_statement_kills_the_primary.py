@@ -9,7 +9,6 @@ import pytest
 
 from clients.raw import frame
 from harness import is_running, peak_resident_bytes
-from harness.marks import known_bug
 
 
 def primary_survives(cluster, statement, timeout="1s"):
@@ -26,7 +25,6 @@ def nested_functions(depth):
     return "CREATE FUNCTION f() BEGIN ATOMIC ; " * depth + "END; " * depth
 
 
-@known_bug("security 3")
 def test_nested_function_bodies_do_not_overflow_the_stack(start_cluster):
     """nesting_bound() starts afresh at each semicolon, but BEGIN ATOMIC nests across semicolons. So libpg_query
     recurses without limit on the task's stack, and the primary dies of SIGSEGV. 8 KB of text are enough."""
@@ -54,8 +52,6 @@ def nested_assignments(depth):
 @pytest.mark.parametrize("statement", ["UPDATE t SET ({}) = ({})".format(",".join("a" * 1800), ",".join("1" * 1800)),
                                        nested_assignments(6), nested_assignments(2)],
                          ids=["7 KB, flat", "350 bytes, nested", "control"])
-@known_bug("security 4", case="7 KB, flat")
-@known_bug("security 4", case="350 bytes, nested")
 def test_a_multiple_assignment_takes_little_memory_and_time(start_cluster, statement):
     """In SET (a, b, ...) = source, PostgreSQL's tree shares the source among the columns, and libpg_query writes it out once
     for each. That is quadratic, or exponential when nested, in memory that is estimated from the number of tokens. The
@@ -87,8 +83,6 @@ def nested_joins(depth, source):
                                        f"WITH w AS ({nested_joins(68, 't')}) {nested_joins(45, 'w')}",
                                        "EXPLAIN ANALYZE " + nested_joins(20, "t")],
                          ids=["explained", "plain", "control"])
-@known_bug("security 7", case="explained")
-@known_bug("security 7", case="plain")
 def test_joins_in_nested_subqueries_do_not_overflow_the_stack(start_cluster, statement):
     """Each of 70 levels may join 32 tables, and Operator::open() recurses through all of them. Only WITH and windows call
     check_stack_depth(), whose reserve of 512 KiB is less than such a query takes. The primary dies of SIGSEGV."""

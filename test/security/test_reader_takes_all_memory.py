@@ -52,7 +52,6 @@ def test_a_readers_bind_messages_stay_within_its_share(start_cluster, parameters
     assert {what: failure for what, failure in seen.items() if failure} == {}
 
 
-@known_bug("security 9")
 def test_the_parser_takes_no_more_than_is_set_aside_for_it(start_cluster):
     """A second cause. libpg_query's memory is estimated at 128 bytes a token, but it takes up to 1,000."""
     cluster = start_cluster()

@@ -6,8 +6,6 @@ statement then kills the standby that has taken over. An answer and an error suc
 import psycopg
 import pytest
 
-from harness.marks import known_bug
-
 
 @pytest.fixture
 def cluster(start_cluster):
@@ -35,7 +33,6 @@ def analyzed_nested_joins(depth):
 
 
 @pytest.mark.parametrize("make, harmless_depth, depth", [(nested_row_comparisons, 10, 70), (analyzed_nested_joins, 10, 72)])
-@known_bug("sql 1")
 def test_a_deep_statement_does_not_kill_the_primary(cluster, make, harmless_depth, depth):
     with cluster.connect() as administrator:
         administrator.execute("CREATE TABLE t (a int PRIMARY KEY, b boolean); INSERT INTO t VALUES (1, true), (2, true)")
@@ -52,7 +49,6 @@ def test_a_deep_statement_does_not_kill_the_primary(cluster, make, harmless_dept
     assert cluster.node(primary["name"])["pid"] == primary["pid"]
 
 
-@known_bug("sql 1")
 def test_a_deep_check_does_not_make_every_insert_kill_the_primary(cluster):
     """CREATE TABLE accepts and stores it, since only a write folds it. So the crash outlives restarts and failovers."""
     primary = cluster.primary()

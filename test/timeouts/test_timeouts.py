@@ -71,7 +71,9 @@ def test_searching_and_trimming_take_linear_time(lone_worker, name):
 @pytest.mark.parametrize("extended", [False, True])
 @pytest.mark.parametrize("name", ENDLESS)
 def test_a_timeout_ends_a_long_computation(lone_worker, name, extended):
-    overrun, state = Stopwatch(lone_worker, **READER).overrun(ENDLESS[name], 400, extended)
+    # The parser's trees for that one take all of a reader's share of memory, so it might not last until its timeout.
+    login = {} if name == "planner" else READER
+    overrun, state = Stopwatch(lone_worker, **login).overrun(ENDLESS[name], 400, extended)
     assert state == "57014"
     assert overrun < ALLOWANCE_S
 

@@ -8,8 +8,6 @@ import os
 import psycopg
 import pytest
 
-from harness.marks import known_bug
-
 
 @pytest.fixture
 def cluster(start_cluster):
@@ -32,7 +30,6 @@ def cpu_seconds(pid):
 
 
 @pytest.mark.parametrize("output", [pytest.param("{}", id="control"), pytest.param("bool_or({})", id="aggregate")])
-@known_bug("sql 2", case="aggregate")
 def test_a_timeout_ends_the_statement_and_not_the_primary(cluster, output):
     with cluster.connect() as administrator:
         administrator.execute("CREATE USER analyst PASSWORD 'a long enough password'")

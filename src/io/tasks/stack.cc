@@ -51,6 +51,7 @@ char* map_stack(size_t bytes) {
   CHECK(mapping != MAP_FAILED);
   char* bottom = static_cast<char*>(mapping) + guard_bytes;
   CHECK(mprotect(bottom, bytes, PROT_READ | PROT_WRITE) == 0);
+  madvise(bottom, bytes, MADV_NOHUGEPAGE);  // Or the first touch could take 2 MiB. Only advice.
   return bottom;
 }
 

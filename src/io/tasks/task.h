@@ -28,7 +28,7 @@ struct GroupMembership;
 // Stacks are address space; only the pages that a task touches take memory.
 enum class StackSize : size_t {
   small = 128 * KiB,
-  large = 1 * MiB,  // For recursive code, such as a parser.
+  large = 4 * MiB,  // For recursive code, such as that which plans and runs a statement.
 };
 
 using TaskFunction = absl::AnyInvocable<void()>;

@@ -73,6 +73,7 @@ class TableDraft {
     bool cascade;
   };
   std::vector<DroppedSequence> dropped_sequences_;
+  bool has_new_type_ = false;
   std::vector<ColumnOrigin> origins_;  // One for each column, if the table exists.
 
   // Defaults and checks are bound once here, to find their mistakes.

@@ -110,6 +110,7 @@ void TableDraft::spell_out_types(size_t position) {
 }
 
 void TableDraft::set_type(const ast::SetColumnType& change) {
+  has_new_type_ = true;
   const size_t position = target_column(table_, change.column);
   Column& column = table_.columns[position];
   ColumnOrigin& origin = origins_[position];
@@ -196,7 +197,9 @@ void TableDraft::validate_constraints() {
     }
     check->is_valid = true;
   }
-  // A new type may have left one without an operator.
+  // A new type may have left one without an operator. Otherwise one that no longer binds must not keep
+  // another from being dropped.
+  if (!has_new_type_) return;
   for (const Check& check : table_.checks) bind_check(StoredExpression(check.text).node(), table_, planner_);
 }
 

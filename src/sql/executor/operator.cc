@@ -7,9 +7,22 @@
 
 namespace spillway::sql {
 
+size_t deepest_of(std::span<const OperatorPointer> operators) {
+  size_t deepest = 0;
+  for (const OperatorPointer& each : operators) deepest = std::max(deepest, each->depth());
+  return deepest;
+}
+
+void check_depth(const Operator& root) {
+  const size_t depth = root.depth();
+  if (depth > max_operator_depth)
+    fail(sqlstate::statement_too_complex, "the query's plan is nested too deeply");
+  check_for_interrupts(static_cast<int32_t>(depth));
+}
+
 void check_stack_depth() {
-  // For the deepest query without either, one of whose expressions may parse a name or a definition.
-  constexpr size_t reserve_bytes = 512 * KiB;
+  // The deepest expression may in turn parse a name or a definition.
+  constexpr size_t reserve_bytes = 3 * MiB;
   if (io::stack_bytes_left() < reserve_bytes)
     fail(sqlstate::statement_too_complex, "stack depth limit exceeded");
 }

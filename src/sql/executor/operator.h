@@ -2,10 +2,15 @@
 //   O1. An Operator is part of a plan, and immutable. All that changes is in the Rows that it opens.
 //   O2. Rows leaves each row in slots of the frame. They and their bytes hold until its next call,
 //       so a portal can stop between any two rows.
+//   O3. A query's tree is at most max_operator_depth deep, since opening, running, explaining and
+//       destroying it all recurse.
+//   O4. Where one tree runs inside another, which a subquery and an entry of WITH do, their depths add up.
+//       There check_stack_depth() demands room for a whole tree, with the deepest expression at its end.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <string>
@@ -18,6 +23,9 @@
 namespace spillway::sql {
 
 class Explanation;
+
+// A FROM list takes two or three levels for each table, and a chain of UNIONs four for each link.
+inline constexpr size_t max_operator_depth = 5000;
 
 class Rows {
  public:
@@ -38,12 +46,16 @@ class Operator {
     return profile == nullptr ? make_rows(execution) : profile->measure(*this, make_rows(execution));
   }
   virtual void explain(Explanation& explanation) const = 0;
+  // The most operators on a path down from this one.
+  virtual size_t depth() const = 0;
 
  private:
   virtual std::unique_ptr<Rows> make_rows(Execution& execution) const = 0;
 };
 
 using OperatorPointer = std::unique_ptr<Operator>;
+
+size_t deepest_of(std::span<const OperatorPointer> operators);
 
 struct Assignment {
   Slot slot;
@@ -75,9 +87,8 @@ class Evaluation {
   EvaluationContext context_;
 };
 
-// The parser bounds how deeply queries nest. But an entry of WITH runs inside the next that reads it, and a
-// window inside the sort of the next, so their depths add up. They call this, which fails with 54001 in good
-// time.
+// These fail with 54001 (O3, O4).
+void check_depth(const Operator& root);
 void check_stack_depth();
 
 // Copy slots into bytes that need no other memory, and back. The bytes never leave the process.

@@ -5,6 +5,7 @@
 //   E3. The two sides of a comparison or any are ordered alike (see compare.h), but their types
 //       may differ: two integer types, or varchar and text. A bigint may not fit an int column.
 //   E4. BETWEEN appears as two comparisons, and IN as any or as an OR of comparisons.
+//   E5. It is at most max_expression_depth nodes deep, not counting the plans of its subqueries (O4).
 #pragma once
 
 #include <cstdint>
@@ -17,6 +18,9 @@
 #include "sql/types/value.h"
 
 namespace spillway::sql {
+
+// One node of the parse tree may become many: a comparison of two rows takes two levels for each field.
+inline constexpr uint32_t max_expression_depth = 2500;
 
 enum class ExpressionKind : uint8_t {
   constant,    // `constant`. For a quoted literal of unknown type, `index` is its offset in the text.
@@ -101,6 +105,7 @@ struct Expression {
   const Subquery* subquery = nullptr;
   const External* external = nullptr;
   uint32_t weight = 1;  // The nodes that one evaluation may visit; subtrees can be shared.
+  uint32_t depth = 1;
 };
 
 }  // namespace spillway::sql

@@ -20,6 +20,7 @@ const Expression* make_node(Expression node, Expressions arguments, Arena& arena
   check_for_interrupts();
   node.arguments = arena.copy(arguments);
   node.weight = 1;
+  node.depth = node.element == nullptr ? 1 : node.element->depth + 1;
   node.depends_on = {.columns = node.kind == column,
                      .parameters = node.kind == parameter,
                      .statement = node.stability == Stability::stable,
@@ -31,7 +32,10 @@ const Expression* make_node(Expression node, Expressions arguments, Arena& arena
     node.depends_on.is_volatile |= argument->depends_on.is_volatile;
     node.weight += argument->weight;
     if (node.weight > max_weight) fail(sqlstate::statement_too_complex, "expression is too complex");
+    node.depth = std::max(node.depth, argument->depth + 1);
   }
+  if (node.depth > max_expression_depth)
+    fail(sqlstate::statement_too_complex, "expression is nested too deeply");
   return arena.make(node);
 }
 

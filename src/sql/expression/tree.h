@@ -18,7 +18,7 @@ const Expression* make_column(uint32_t index, Type type, std::string_view name, 
 // The call counts as volatile.
 const Expression* make_external(const External& function, std::string_view name, Type type,
                                 Expressions arguments, Arena& arena);
-// Works out the node's dependencies and weight.
+// Works out the node's dependencies, weight and depth. Fails with 54001 if either is too great.
 const Expression* make_node(Expression node, Expressions arguments, Arena& arena);
 
 // The conditions that must all hold for `condition` to hold: itself, unless it is an AND.
@@ -44,5 +44,7 @@ const Expression* fold_constants(const Expression& root, Arena& arena);
 
 // For EXPLAIN.
 std::string to_string(const Expression& expression);
+// The same, cut at a few kilobytes. It names the column that holds the value, and every plan pays for that.
+std::string label_of(const Expression& expression);
 
 }  // namespace spillway::sql

@@ -1,5 +1,5 @@
-// libpg_query recurses over the tree that it built without watching its stack, so the depth of a
-// statement has to be bounded before the parser sees it.
+// How deeply a statement nests, before the parser has seen it. That decides on which stack it is parsed, and
+// bounds the expressions over which the grammar itself recurses. The whole tree is bounded in library.h.
 #pragma once
 
 #include <cstddef>

@@ -1,14 +1,12 @@
 #include "sql/parser/parser.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <pg_query.h>
-
 #include <future>
 #include <thread>
 
 #include "base/units.h"
 #include "io/tasks/task.h"
 #include "sql/parser/lexer.h"
+#include "sql/parser/library.h"
 #include "sql/parser/nesting.h"
 #include "sql/parser/transformer/transformer.h"
 #include "sql/types/error.h"
@@ -21,9 +19,14 @@ namespace {
 
 // In units of nesting_bound: what the libraries can do on a task's stack, and on a thread's.
 constexpr size_t nesting_for_task = 48;
-constexpr size_t nesting_for_thread = 1000;
+constexpr size_t nesting_for_thread = max_set_operations;
 
 constexpr size_t max_statement_bytes = 16 * MiB;
+constexpr size_t short_text_bytes = 1 * KiB;
+
+// What the library takes besides its trees.
+constexpr size_t copies_of_text = 4;
+constexpr size_t thread_bytes = 1 * MiB;
 
 // The libraries can neither yield nor stop. A parse that is expected to take longer than the first of these
 // lets short work go first, and one that takes longer than the second gets a thread.
@@ -61,7 +64,6 @@ struct ParseCost {
 
 // Zero for a text that is too short to matter. Fails for one that the library's scanner is too slow on.
 ParseCost estimate_cost(std::string_view text) {
-  constexpr size_t short_text_bytes = 1 * KiB;
   constexpr size_t token_ns = 2000;
   constexpr size_t byte_ns = 40;
   constexpr size_t scanner_step_ns = 5;
@@ -85,80 +87,60 @@ ParseCost estimate_cost(std::string_view text) {
   }
 }
 
-// libpg_query builds two trees of its own, from memory that we cannot watch.
-MemoryReservation charge_for_library(std::string_view text, const ParseCost& cost) {
+// libpg_query builds two trees of its own. This is what they usually take.
+MemoryReservation charge_for_library(std::string_view text, const ParseCost& cost, bool is_long) {
   constexpr size_t uncharged_text_bytes = 4 * KiB;
-  constexpr size_t thread_bytes = 1 * MiB;
   constexpr size_t bytes_per_token = 128;
-  constexpr size_t copies_of_text = 4;
-  const bool is_long = cost.time > longest_parse_on_task;
   if (text.size() <= uncharged_text_bytes && !is_long) return {};
   return reserve_memory(cost.tokens * bytes_per_token + copies_of_text * text.size() +
                         (is_long ? thread_bytes : 0));
 }
 
-[[noreturn]] void too_deep() {
-  SqlError error(sqlstate::statement_too_complex, "stack depth limit exceeded");
-  error.detail = fmt::format("A statement may be nested {} levels deep.", max_tree_depth);
-  throw error;
-}
-
-// libpg_query drops the SQLSTATE, so the few that are not syntax errors are told by their words.
-SqlState state_of(std::string_view message) {
-  message = message.substr(0, message.find(" at or near "));
-  const auto mentions = [&](std::string_view words) { return message.find(words) != std::string_view::npos; };
-  if (mentions("not yet implemented") || mentions("not supported") || mentions("no longer supported")) {
-    return sqlstate::feature_not_supported;
-  }
-  if (mentions("invalid byte sequence")) return sqlstate::character_not_in_repertoire;
-  if (mentions("precision for type float")) return sqlstate::invalid_parameter_value;
-  return mentions("memory exhausted") ? sqlstate::statement_too_complex : sqlstate::syntax_error;
-}
-
-void check_depth(const RawNode& node, int levels_left) {
-  if (levels_left == 0) too_deep();
-  walk(node, [&](const RawNode& visited) {
-    if (&visited != &node) check_depth(visited, levels_left - 1);
-    return &visited == &node;
-  });
-}
-
-const PgQuery__ParseResult& parse(const char* text, Arena& arena, MemoryReservation& library_memory) {
-  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text);
-  const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
-  if (result.error != nullptr) {
-    SqlError error(state_of(result.error->message), result.error->message);
-    error.position = result.error->cursorpos;
-    throw error;
-  }
-  // The library has freed its trees by now, and holds only what it has packed.
-  library_memory.resize(std::min(library_memory.bytes(), result.parse_tree.len));
-  const auto* tree = reinterpret_cast<const PgQuery__ParseResult*>(
-      unpack(pg_query__parse_result__descriptor, {result.parse_tree.data, result.parse_tree.len}, arena));
-  for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
-    check_depth(*statement->stmt, max_tree_depth);
-  }
-  return *tree;
-}
-
 // All that a parse touches. An interrupted statement leaves it to its thread, which runs to the end. It
 // keeps its memory until then, so the budget also bounds the number of such threads.
 struct ParseJob {
-  Arena arena;
+  struct IsLongAfterAll {};
+
+  // A short parse keeps its worker to itself, so few can hold uncharged memory at once.
+  void on_growth(size_t bytes) {
+    if (!is_long) {
+      if (bytes > most_bytes_if_short) throw IsLongAfterAll();
+    } else if (const size_t needed = bytes + thread_bytes; needed > library_memory.bytes()) {
+      constexpr size_t step_bytes = 256 * KiB;
+      if (!library_memory.try_resize(needed + step_bytes, MemoryNeed::refusable)) throw out_of_memory_error();
+    }
+  }
+
+  // It leaves no tree if a short parse has proved to be long.
+  void run(ParsingThread thread) {
+    try {
+      const PackedTree packed(text, thread, [this](size_t bytes) { on_growth(bytes); });
+      // The library has freed its trees by now, and holds only what it has packed.
+      library_memory.resize(std::min(library_memory.bytes(), packed.bytes().size()));
+      tree = reinterpret_cast<const PgQuery__ParseResult*>(
+          unpack(pg_query__parse_result__descriptor, packed.bytes(), arena));
+    } catch (const IsLongAfterAll&) {
+      tree = nullptr;
+    }
+  }
+
+  Arena arena;  // Of the library's tree, which is needed only until ours is made.
   MemoryReservation library_memory;
   const char* text = nullptr;
+  bool is_long = false;
+  size_t most_bytes_if_short = 0;
   const PgQuery__ParseResult* tree = nullptr;
   // Not in the future, which would share it between two threads by a count that ThreadSanitizer cannot see.
   std::exception_ptr failure;
 };
 
-std::future<void> parse_on_thread(std::shared_ptr<ParseJob> job) {
+std::future<void> start_thread(std::shared_ptr<ParseJob> job) {
   // The job's own memory keeps the account in use, should its connection end first (MA1).
   std::packaged_task parsing([&job = *job, account = MemoryContext::current().account] {
     const ChargedTo connection(account);
     try {
       const auto refusal = MemoryRefusal::allowed();
-      job.tree = &parse(job.text, job.arena, job.library_memory);
+      job.run(ParsingThread::own);
     } catch (...) {
       job.failure = std::current_exception();
     }
@@ -175,6 +157,33 @@ void let_others_run_until_ready(const std::future<void>& parsed) {
   } while (parsed.wait_for(std::chrono::seconds(0)) != std::future_status::ready);
 }
 
+void parse_on_thread(ParseJob& job) {
+  const auto shared = std::make_shared<ParseJob>(std::move(job));
+  const std::future<void> parsed = start_thread(shared);
+  if (shared->is_long && io::in_task()) let_others_run_until_ready(parsed);
+  parsed.wait();
+  // The thread may hold the shared job a moment longer, and the next statement may need the memory.
+  job = std::move(*shared);
+  if (job.failure) std::rethrow_exception(std::exchange(job.failure, nullptr));
+}
+
+ParseJob parse(std::string_view text, size_t nesting, const ParseCost& cost, bool is_long) {
+  constexpr size_t most_bytes_per_token = 512;
+  ParseJob job{.library_memory = charge_for_library(text, cost, is_long),
+               .is_long = is_long,
+               .most_bytes_if_short = std::max(cost.tokens, short_text_bytes) * most_bytes_per_token +
+                                      (copies_of_text + 1) * text.size()};
+  char* terminated = job.arena.allocate(text.size() + 1);
+  *std::ranges::copy(text, terminated).out = '\0';
+  job.text = terminated;
+  if (nesting <= nesting_for_task && !is_long) {
+    job.run(ParsingThread::shared);
+  } else {
+    parse_on_thread(job);
+  }
+  return job;
+}
+
 }  // namespace
 
 ParseTree::ParseTree(std::string_view text) {
@@ -183,32 +192,17 @@ ParseTree::ParseTree(std::string_view text) {
   }
   check_utf8(text);
   const size_t nesting = nesting_bound(text, nesting_for_thread);
-  if (nesting >= nesting_for_thread) too_deep();
+  if (nesting >= nesting_for_thread) fail_too_deep();
 
   const ParseCost cost = estimate_cost(text);
   const bool is_long = cost.time > longest_parse_on_task;
   if (cost.time > longest_short_parse && !is_long) give_way_before_long_step();
-  MemoryReservation library_memory = charge_for_library(text, cost);
-  Arena raw_arena;  // Of the library's tree, which is needed only until ours is made.
-  char* terminated = raw_arena.allocate(text.size() + 1);
-  *std::ranges::copy(text, terminated).out = '\0';
-  const PgQuery__ParseResult* tree = nullptr;
-  if (nesting <= nesting_for_task && !is_long) {
-    tree = &parse(terminated, raw_arena, library_memory);
-  } else {
-    const auto job =
-        std::make_shared<ParseJob>(ParseJob{std::move(raw_arena), std::move(library_memory), terminated});
-    auto parsed = parse_on_thread(job);
-    if (is_long && io::in_task()) let_others_run_until_ready(parsed);
-    parsed.wait();
-    // The thread may hold the job a moment longer, and the next statement may need the memory.
-    raw_arena = std::move(job->arena);
-    library_memory = std::move(job->library_memory);
-    if (job->failure) std::rethrow_exception(std::exchange(job->failure, nullptr));
-    tree = job->tree;
+  ParseJob job = parse(text, nesting, cost, is_long);
+  if (job.tree == nullptr) {
+    job = ParseJob();
+    job = parse(text, nesting, cost, /*is_long=*/true);
   }
-
-  for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
+  for (const PgQuery__RawStmt* statement : std::span(job.tree->stmts, job.tree->n_stmts)) {
     statements_.push_back(Transformer(arena_).statement_or_refusal(*statement->stmt));
   }
 }

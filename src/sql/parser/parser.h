@@ -1,6 +1,7 @@
 // ParseTree is SQL text as PostgreSQL's own grammar reads it (libpg_query), in a tree of our own.
-//   T1. A tree is at most max_tree_depth nodes deep, so code may recurse over it on a task's stack.
-//       Deeper text fails with 54001, however deep it is.
+//   T1. A tree is at most max_tree_depth nodes deep, besides a chain of about max_set_operations, so code
+//       may recurse over it on a large stack. Deeper text fails with 54001, however deep it is. The trees
+//       that are made from it are deeper, and have bounds of their own (E5, O3).
 //   T2. It is immutable, so threads may share it, and its nodes stay in place when it is moved.
 #pragma once
 
@@ -14,6 +15,7 @@
 namespace spillway::sql {
 
 inline constexpr int max_tree_depth = 150;
+inline constexpr int max_set_operations = 1000;
 
 class ParseTree {
  public:

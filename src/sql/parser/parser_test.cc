@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/memory_account.h"
 #include "io/real/environment.h"
 #include "sql/expression/testing/evaluate.h"
 #include "sql/parser/deparse.h"
@@ -60,6 +61,33 @@ TEST(Parser, NoNestingOverflowsTheStackOfATask) {
     EXPECT_EQ(state_of_parsing("SELECT FROM t" + repeated(" JOIN t ON a AND b", 100'000)), "54001");
     EXPECT_EQ(evaluate_sql("1" + repeated("+1", 140)), "141::int4");
   });
+}
+
+TEST(Parser, NestingThatTheTokensDoNotShowIsRefusedToo) {
+  io::RealEnvironment().run([] {
+    for (const int depth : {100, 400, 1000}) {
+      const std::string text =
+          repeated("CREATE FUNCTION f() BEGIN ATOMIC ; ", depth) + repeated("END; ", depth);
+      EXPECT_EQ(state_of_parsing(text), "54001") << depth;
+    }
+    EXPECT_EQ(evaluate_sql("1 + 1"), "2::int4");
+  });
+}
+
+// The library writes the source of SET (a, b) out once for each name. This would take it petabytes.
+TEST(Parser, TheLibraryIsStoppedWhenItHasTakenItsShareOfMemory) {
+  const auto assignments = [](int depth) {
+    return "SELECT " + repeated("(WITH w AS (UPDATE t SET (a,a,a,a,a,a,a,a,a,a) = ", depth) + "1" +
+           repeated(") SELECT)", depth);
+  };
+  const MemoryAccount::Handle account = MemoryAccount::open(std::make_shared<UserMemory>(MemoryRank::reader));
+  const ChargedTo reader(account.get());
+  EXPECT_EQ(state_of_parsing(assignments(4)), "ok");
+  EXPECT_EQ(state_of_parsing(assignments(14)), "53200");
+  const std::string flat = "UPDATE t SET (a" + repeated(",a", 1800) + ") = (1" + repeated(",1", 1800) + ")";
+  EXPECT_EQ(state_of_parsing(flat), "53200");
+  EXPECT_EQ(state_of_parsing("SELECT 1"), "ok");
+  EXPECT_LT(account->used_bytes(), 1 * MiB);
 }
 
 TEST(Parser, LongListsAreNotNesting) {

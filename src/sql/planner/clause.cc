@@ -98,7 +98,7 @@ const Expression* Clause::aggregate(const AggregateCall& call) {
   auto known = std::ranges::find_if(*aggregates_,
                                     [&](const Aggregate& other) { return equivalent(other.call, call); });
   if (known == aggregates_->end()) known = aggregates_->insert(known, {call, planner_.add_slots(1)});
-  const std::string shown = call.argument->depends_on.none() ? "*" : to_string(*call.argument);
+  const std::string shown = call.argument->depends_on.none() ? "*" : label_of(*call.argument);
   return make_column(known->slot, call.type, fmt::format("{}({})", call.name, shown), planner_.arena());
 }
 

@@ -38,7 +38,7 @@ const Expression* Grouping::over_groups(const Expression& expression) {
         node.kind == ExpressionKind::column ? from_.relation_holding(node.index) : nullptr;
     if (relation != nullptr && is_determined_by_keys(*relation)) add_key(&node);
     if (const Assignment* key = find_key(node)) {
-      return make_column(key->slot, node.type, to_string(node), planner_.arena());
+      return make_column(key->slot, node.type, label_of(node), planner_.arena());
     }
     if (relation == nullptr) return nullptr;
     fail(sqlstate::grouping_error,

@@ -126,6 +126,7 @@ class SelectPlanner {
     if (!locks_.empty()) query.root = with_locks(std::move(query.root));
     query.root = with_limit(with_projection(std::move(query.root), std::move(postponed)), window_);
     query.root = with_.around(std::move(query.root));
+    check_depth(*query.root);
     return query;
   }
 
@@ -290,7 +291,7 @@ class SelectPlanner {
 
   const Expression* output(size_t target) {
     const auto& [slot, value] = outputs_[target];
-    return make_column(slot, value->type, to_string(*value), planner_.arena());
+    return make_column(slot, value->type, label_of(*value), planner_.arena());
   }
 
   OperatorPointer with_distinct(OperatorPointer input) {

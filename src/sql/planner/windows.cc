@@ -94,7 +94,7 @@ OperatorPointer Windows::plan(OperatorPointer input, std::vector<Slot> slots) {
       sort->slots.push_back(slot);
       return sort->key.emplace_back(
           KeyPart{{value->type, true, key.descending, key.nulls_first},
-                  make_column(slot, value->type, to_string(*value), planner_.arena())});
+                  make_column(slot, value->type, label_of(*value), planner_.arena())});
     };
     auto ranking = std::make_unique<Ranking>();
     for (const OrderKey& key : window.partition) ranking->partition.push_back(add_key(key));

@@ -18,6 +18,7 @@ struct Aggregate {
 struct Aggregation final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1 + input->depth(); }
 
   OperatorPointer input;
   std::vector<Assignment> keys;

@@ -11,6 +11,7 @@ namespace spillway::sql {
 struct Alternatives final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1 + deepest_of(scans); }
 
   Expressions parts;  // None is volatile.
   std::vector<OperatorPointer> scans;

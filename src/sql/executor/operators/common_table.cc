@@ -122,6 +122,7 @@ struct CommonTableScan final : Operator {
     return std::make_unique<Running>(*this, execution);
   }
   void explain(Explanation& explanation) const override { explanation.step("CTE Scan on " + name); }
+  size_t depth() const override { return 1; }
 
   std::string name;
   Slot handle = 0;
@@ -152,6 +153,12 @@ struct QueryWithTables final : Operator {
   void explain(Explanation& explanation) const override {
     main->explain(explanation);
     explain_tables(tables, explanation);
+  }
+  size_t depth() const override {
+    size_t deepest = main->depth();
+    for (const CommonTable& table : tables)
+      deepest = std::max(deepest, static_cast<const Query&>(*table.command).root().depth());
+    return 1 + deepest;
   }
 
   CommonTables tables;

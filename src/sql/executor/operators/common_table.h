@@ -45,6 +45,7 @@ std::unique_ptr<Command> with_common_tables(CommonTables tables, std::unique_ptr
 struct RecursiveUnion final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1 + std::max(seed->depth(), step->depth()); }
 
   OperatorPointer seed;
   OperatorPointer step;

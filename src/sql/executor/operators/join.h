@@ -12,6 +12,7 @@ namespace spillway::sql {
 struct NestedLoop final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1 + std::max(outer->depth(), inner->depth()); }
 
   OperatorPointer outer;
   OperatorPointer inner;
@@ -23,6 +24,7 @@ struct NestedLoop final : Operator {
 struct HashLookup final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1 + input->depth(); }
 
   OperatorPointer input;
   std::vector<Slot> slots;

@@ -11,6 +11,7 @@ constexpr size_t max_batch_bytes = 64 * KiB;
 struct Lookahead final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override { input->explain(explanation); }
+  size_t depth() const override { return 1 + input->depth(); }
 
   OperatorPointer input;
   std::vector<Slot> slots;

@@ -56,7 +56,6 @@ class RankingRows final : public Rows {
 }  // namespace
 
 std::unique_ptr<Rows> Ranking::make_rows(Execution& execution) const {
-  check_stack_depth();
   return std::make_unique<RankingRows>(*this, execution);
 }
 

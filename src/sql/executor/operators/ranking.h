@@ -19,6 +19,7 @@ struct Ranking final : Operator {
 
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1 + input->depth(); }
 
   OperatorPointer input;
   std::vector<KeyPart> partition;

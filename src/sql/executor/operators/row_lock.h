@@ -52,6 +52,7 @@ class RowLock {
 struct LockRows final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1 + input->depth(); }
 
   OperatorPointer input;
   std::vector<RowLock> locks;

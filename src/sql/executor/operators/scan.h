@@ -25,6 +25,7 @@ struct Scan final : Operator {
 
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1; }
 
   TreeId tree() const { return index == nullptr ? slots.table->tree : index->tree; }
   bool is_secondary() const { return index != nullptr && !index->is_primary(); }

@@ -11,6 +11,7 @@ namespace spillway::sql {
 struct Sort final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1 + input->depth(); }
 
   OperatorPointer input;
   std::vector<KeyPart> key;

@@ -14,6 +14,7 @@ namespace spillway::sql {
 struct Values final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1; }
 
   std::vector<std::vector<Assignment>> rows;
 };
@@ -29,6 +30,7 @@ struct FunctionScan final : Operator {
 
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1; }
 
   std::vector<Output> outputs;
   std::optional<Slot> ordinality;  // Gets the number of each row.
@@ -41,6 +43,7 @@ struct SystemScan final : Operator {
 
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  size_t depth() const override { return 1; }
 
   const SystemRelation& relation;
   Slot first;

@@ -33,6 +33,7 @@ struct Filter final : Operator {
     explanation.detail("Filter", condition);
     explanation.input(*input);
   }
+  size_t depth() const override { return 1 + input->depth(); }
 
   OperatorPointer input;
   const Expression* condition = nullptr;
@@ -60,6 +61,7 @@ struct Projection final : Operator {
     return std::make_unique<Running>(*this, execution);
   }
   void explain(Explanation& explanation) const override { input->explain(explanation); }
+  size_t depth() const override { return 1 + input->depth(); }
 
   OperatorPointer input;
   std::vector<Assignment> assignments;
@@ -93,6 +95,7 @@ struct Lateral final : Operator {
     return std::make_unique<Running>(*this, execution);
   }
   void explain(Explanation& explanation) const override { input->explain(explanation); }
+  size_t depth() const override { return 1 + input->depth(); }
 
   OperatorPointer input;
   std::vector<Assignment> arguments;
@@ -122,6 +125,7 @@ struct Concatenation final : Operator {
     explanation.step("Append");
     for (const OperatorPointer& input : inputs) explanation.input(*input);
   }
+  size_t depth() const override { return 1 + deepest_of(inputs); }
 
   std::vector<OperatorPointer> inputs;
 };
@@ -158,6 +162,7 @@ struct Limit final : Operator {
     explanation.step("Limit");
     explanation.input(*input);
   }
+  size_t depth() const override { return 1 + input->depth(); }
 
   OperatorPointer input;
   RowWindow window;

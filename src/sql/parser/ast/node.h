@@ -2,10 +2,14 @@
 // arena of its ParseTree. An absent child is a null pointer, and an absent name is empty.
 #pragma once
 
+#include <iterator>
 #include <optional>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <variant>
+
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql::ast {
 
@@ -33,8 +37,33 @@ struct OneOf {
   std::variant<const Kinds*...> content;
 };
 
+// A client chooses its length, so each step of a loop over it is a preemption point (interrupts.h).
 template <typename Item>
-using List = std::span<const Item>;
+class List : public std::span<const Item> {
+ public:
+  struct Iterator {
+    using iterator_category = std::forward_iterator_tag;
+    using value_type = Item;
+    using difference_type = std::ptrdiff_t;
+
+    const Item& operator*() const { return *item; }
+    const Item* operator->() const { return item; }
+    Iterator& operator++() {
+      check_for_interrupts();
+      ++item;
+      return *this;
+    }
+    Iterator operator++(int) { return std::exchange(*this, std::next(*this)); }
+    bool operator==(const Iterator&) const = default;
+
+    const Item* item = nullptr;
+  };
+
+  using std::span<const Item>::span;
+
+  Iterator begin() const { return {this->data()}; }
+  Iterator end() const { return {this->data() + this->size()}; }
+};
 
 using Identifiers = List<std::string_view>;
 

@@ -40,7 +40,6 @@ std::span<ProtobufCMessage* const> children_in(const ProtobufCMessage& message,
 }
 
 void for_each_child(const ProtobufCMessage& message, absl::FunctionRef<void(const ProtobufCMessage&)> visit) {
-  check_for_interrupts();
   for (const ProtobufCFieldDescriptor& field : fields_of(message)) {
     for (const ProtobufCMessage* child : children_in(message, field)) {
       if (child != nullptr) visit(*child);
@@ -49,6 +48,7 @@ void for_each_child(const ProtobufCMessage& message, absl::FunctionRef<void(cons
 }
 
 void walk_message(const ProtobufCMessage& message, absl::FunctionRef<bool(const RawNode&)> visit) {
+  check_for_interrupts();
   if (message.descriptor == &pg_query__node__descriptor &&
       !visit(reinterpret_cast<const RawNode&>(message))) {
     return;
@@ -95,6 +95,15 @@ std::string_view kind_name(const RawNode& node) {
   std::string_view name = "nothing";
   for_each_child(node.base, [&](const ProtobufCMessage& content) { name = content.descriptor->short_name; });
   return name;
+}
+
+bool is_deeper_than(const ProtobufCMessage& message, TreeDepth most) {
+  if (message.descriptor == &pg_query__node__descriptor) --most.nodes;
+  --most.messages;
+  bool is_deeper = most.nodes < 0 || most.messages < 0;
+  for_each_child(
+      message, [&](const ProtobufCMessage& child) { is_deeper = is_deeper || is_deeper_than(child, most); });
+  return is_deeper;
 }
 
 void walk(const RawNode& node, absl::FunctionRef<bool(const RawNode&)> visit) {

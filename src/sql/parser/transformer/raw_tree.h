@@ -28,6 +28,15 @@ inline bool is_given(const char* text) { return text != nullptr && *text != '\0'
 // The name of the node's message, such as "CreateTrigStmt".
 std::string_view kind_name(const RawNode& node);
 
+// A Node is a message that holds one other.
+struct TreeDepth {
+  int nodes;
+  int messages;
+};
+
+// It goes no deeper than that itself, and passes no preemption point.
+bool is_deeper_than(const ProtobufCMessage& message, TreeDepth most);
+
 // Calls `visit` for the node and those below it, parents first. False skips a node's children.
 void walk(const RawNode& node, absl::FunctionRef<bool(const RawNode&)> visit);
 
