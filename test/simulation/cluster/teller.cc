@@ -141,9 +141,10 @@ Status Teller::commit() {
 
 Throttling::Work Teller::awaited_work() const {
   const std::string_view call = wait_->call;
-  if (call == "a locking read" || call == "a write" || call == "an insert") return Throttling::Work::locking;
+  if (call == "a read" || call == "a scan" || call == "a confirmation") return Throttling::Work::other;
+  if (call != "a commit") return Throttling::Work::locking;
   // The engine ends a transaction when its commit has its place, and only then waits for folds.
-  return call == "a commit" && !transaction_.is_open() ? Throttling::Work::commit : Throttling::Work::other;
+  return transaction_.is_open() ? Throttling::Work::other : Throttling::Work::commit;
 }
 
 Status Teller::confirm() {
