@@ -13,6 +13,7 @@ constexpr size_t guessed_old_value_bytes = 512;
 // A group holds all its latches for a microsecond or two a leaf, and whoever wants one of them spins.
 constexpr size_t max_leaves = 1024;
 constexpr size_t leaves_between_yields = 32;
+constexpr int most_attempts_of_a_long_plan = 4;
 
 Status too_much_redo() { return error(Code::too_large, "the batch makes more redo than one group may hold"); }
 
@@ -20,10 +21,13 @@ Status too_much_redo() { return error(Code::too_large, "the batch makes more red
 
 Result<Lsn> BatchWriter::commit(std::span<const Mutation> batch, const Validator* validator) {
   RETURN_IF_ERROR(estimate_redo(batch));
-  while (true) {
+  for (int attempts = 1;; ++attempts) {
     RETURN_IF_ERROR(plan(batch));
     ASSIGN_OR_RETURN(const std::optional<Lsn> end, try_to_commit(validator));
     if (end) return *end;
+    if (attempts >= most_attempts_of_a_long_plan && runs_.size() >= leaves_between_yields / 2) {
+      return error(Code::too_large, "the batch's {} pages keep changing while it is planned", runs_.size());
+    }
     RETURN_IF_ERROR(before_retry(deadline_));
   }
 }

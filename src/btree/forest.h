@@ -83,7 +83,8 @@ class Forest {
 
   // A tree's mutations stand together, in strictly ascending order of keys, within the sizes of
   // page/page.h. Returns the position after the batch. Fails as too_large if the batch needs more
-  // leaves or redo than one group may have (BW5); a single mutation never does.
+  // leaves or redo than one group may have (BW5), or so many leaves that others keep getting in between. A
+  // single mutation never does.
   Result<Lsn> apply(std::span<const Mutation> mutations, io::Deadline deadline);
   Result<Lsn> apply(std::span<const Mutation> mutations, io::Deadline deadline, Validator validator);
 

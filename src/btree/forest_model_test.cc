@@ -17,8 +17,8 @@ class ForestModel : public testing::TestWithParam<uint64_t> {
                : std::string(prefix, 'k') + std::to_string(number) + std::string(number % 7 * 10, '\0');
   }
 
-  Changes random_changes(double erase_chance) {
-    Changes changes;
+  Writes random_changes(double erase_chance) {
+    Writes changes;
     for (uint64_t count = 1 + random_.below(6); count > 0; --count) {
       const std::string key = random_key();
       const size_t size = random_.below(random_.chance(0.2) ? page::max_entry_bytes - key.size() + 1 : 300);
@@ -60,7 +60,7 @@ class ForestModel : public testing::TestWithParam<uint64_t> {
   }
 
   void apply_random_changes(TestForest& forest, double erase_chance) {
-    const Changes changes = random_changes(erase_chance);
+    const Writes changes = random_changes(erase_chance);
     last_position_ = must(forest.apply(first_root, changes));
     for (const auto& [key, value] : changes) {
       if (value) {

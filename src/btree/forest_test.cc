@@ -13,8 +13,8 @@ using namespace std::chrono_literals;
 
 std::string key_of(uint64_t number) { return fmt::format("{:012}", number); }
 
-Changes rows(uint64_t first, uint64_t count, const std::optional<std::string>& value) {
-  Changes changes;
+Writes rows(uint64_t first, uint64_t count, const std::optional<std::string>& value) {
+  Writes changes;
   for (uint64_t i = first; i < first + count; ++i) changes[key_of(i)] = value;
   return changes;
 }
@@ -39,6 +39,30 @@ TEST(Forest, AscendingInsertsLeaveFullLeaves) {
   with_forest(64, [](TestForest& forest) {
     for (uint64_t i = 0; i < 20000; ++i) ASSERT_OK(forest.apply(first_root, rows(i, 1, row)));
     EXPECT_GT(leaf_fill(forest), 0.97);
+  });
+}
+
+TEST(Forest, ABatchThatLosesEveryRaceAgainstASplittingLeafIsSentBackAsTooLarge) {
+  with_forest(1024, [](TestForest& forest) {
+    const std::string large(4000, 'v');
+    for (uint64_t i = 0; i < 1200; ++i) ASSERT_OK(forest.apply(first_root, rows(i, 1, large)));
+    // Its first row lies beyond a stream of ascending keys, so its leaf is a new one after each split.
+    const RootId events = must(forest->create_tree(io::no_deadline));
+    const std::string tomorrow = key_of(1'000'000);
+    std::vector<std::string> keys;
+    for (uint64_t i = 0; i < 1200; i += 4) keys.push_back(key_of(i));
+    std::vector<Mutation> batch{{events, tomorrow, row}};
+    for (const std::string& key : keys) batch.push_back({first_root, key, row});
+
+    io::TaskGroup traffic(forest.environment());
+    uint64_t next_event = 0;
+    traffic.spawn([&] {
+      for (; next_event < 2000; io::yield()) must(forest.apply(events, rows(next_event++, 1, large)));
+    });
+    EXPECT_CODE(forest->apply(batch, io::no_deadline), Code::too_large);
+    EXPECT_LT(next_event, 200);
+    EXPECT_OK(forest->apply(std::span(batch).first(10), io::no_deadline));
+    traffic.join();
   });
 }
 
@@ -85,7 +109,7 @@ TEST(Forest, InsertsAmongLoadedKeysSplitLeavesAtAnEvenRate) {
   with_forest(1024, [](TestForest& forest) {
     constexpr uint64_t loaded = 30000;
     constexpr uint64_t spacing = 1000000;
-    Changes load;
+    Writes load;
     for (uint64_t i = 0; i < loaded; ++i) load[key_of(i * spacing)] = row;
     ASSERT_OK(forest.apply(first_root, load));
     EXPECT_GT(leaf_fill(forest), 0.6);

@@ -1,10 +1,7 @@
-"""On a busy primary, the COMMIT of a batch never ends if one of its rows lies in a leaf that keeps splitting.
+"""On a busy primary, the COMMIT of a batch ends although one of its rows lies in a leaf that keeps splitting.
 
-BatchWriter::commit plans all its leaves, yielding after every 32, and then latches them. If any one has been
-split meanwhile, it starts again from nothing, without a bound, a deadline or a fallback. A row that is due
-tomorrow lies beyond a stream of rows that are due now, so it belongs in the rightmost leaf, and that is a
-new page after every split. Once a plan takes longer than a few splits, every attempt fails. The commit
-ignores statement_timeout and cancel requests, and holds its row locks, for as long as the traffic lasts.
+A row that is due tomorrow lies beyond a stream of rows that are due now, so it belongs in the rightmost leaf, and
+that is a new page after every split. A plan that takes longer than a few splits is out of date every time.
 """
 import subprocess
 import threading
@@ -13,13 +10,11 @@ import time
 import pytest
 
 from harness import Cluster, allow_many_connections
-from harness.marks import known_bug
 
 PATIENCE_S = 30
 
 
 @pytest.mark.parametrize("due", ["-1 day", "1 day"], ids=["control", "tomorrow"])  # The first is the control: it takes a second or two.
-@known_bug("pool 2", case="tomorrow", strict=False)
 def test_a_batch_commits_beside_traffic(due, tmp_path):
     allow_many_connections()
     with Cluster(local_cache="64MiB", standbys=0, remote_memory="1GiB") as cluster:

@@ -23,7 +23,7 @@ void TestForest::crash_and_recover() {
   open();
 }
 
-Result<Lsn> TestForest::apply(RootId root, const Changes& changes) {
+Result<Lsn> TestForest::apply(RootId root, const Writes& changes) {
   std::vector<Mutation> mutations;
   for (const auto& [key, value] : changes) mutations.push_back({root, key, value});
   return forest_->apply(mutations, io::no_deadline);

@@ -11,13 +11,14 @@
 namespace spillway::btree {
 
 using Contents = std::map<std::string, std::string>;
-using Changes = std::map<std::string, std::optional<std::string>>;
+using Writes = std::map<std::string, std::optional<std::string>>;
 
 class TestForest {
  public:
   TestForest(io::Environment& environment, size_t frames, size_t tail_bytes = 16 * MiB);
 
   Forest* operator->() { return forest_.get(); }
+  io::Environment& environment() { return environment_; }
   log::InProcessStorage& storage() { return storage_; }
   Forest& operator*() { return *forest_; }
   pool::BufferPool& pool() { return *pool_; }
@@ -26,7 +27,7 @@ class TestForest {
   // Loses the pool and whatever is not durable, as a crash of the primary does.
   void crash_and_recover();
 
-  Result<Lsn> apply(RootId root, const Changes& changes);
+  Result<Lsn> apply(RootId root, const Writes& changes);
   Result<Contents> read(RootId root, Lsn position = max_lsn, page::KeySpan keys = {},
                         Order order = Order::ascending, size_t wanted = 1000);
 
