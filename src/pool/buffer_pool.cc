@@ -85,7 +85,7 @@ Result<PinnedPage> BufferPool::pin(PageId id, const Need& need, io::Deadline dea
     return pinned;
   }
   const io::Instant start = io::now();
-  RETURN_IF_ERROR(parts_->loader.load(id, need, purpose_of(need), deadline));
+  RETURN_IF_ERROR(parts_->loader.load(pinned, need, purpose_of(need), deadline));
   parts_->counters.miss_waits.record(io::now() - start);
   note_use(parts_->frames, *pinned.shared(), need);
   return pinned;

@@ -123,6 +123,28 @@ TEST(Slices, StoragesLateAnswerToAWideningDoesNotFailALaterFetch) {
   });
 }
 
+TEST(Slices, ACrowdThatWantsMoreOfEverySliceInTheCacheIsServed) {
+  for (const bool has_lost_its_node : {false, true}) {
+    SimulatedPool::run({.frames = 16, .memory_nodes = 1}, [&](SimulatedPool& rig) {
+      io::TaskGroup crowd(rig.primary());
+      const std::string key = CounterPages::key_of(3);
+      std::vector<PinnedPage> slices;
+      for (uint64_t id = 100; id < 116; ++id) {
+        slices.push_back(must(rig.pool().pin(PageId{id}, Need::key(key), io::no_deadline)));
+        ASSERT_TRUE(slices.back().shared()->is_slice());
+      }
+      if (has_lost_its_node) rig.kill_node(0);
+      for (const PinnedPage& slice : slices) {
+        crowd.spawn(
+            [&rig, id = slice.id()] { EXPECT_OK(rig.pool().pin(id, Need::whole(), io::after(10s))); });
+      }
+      io::yield();
+      slices.clear();
+      crowd.join();
+    });
+  }
+}
+
 TEST(Slices, APageThatIsCreatedWhileItsSliceIsOnTheWayCanStillBeRead) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
     rig.pool().prefetch(cold_page, Need::key("b"));

@@ -1,10 +1,7 @@
-"""With several times more clients than frames, the local cache deadlocks for good.
+"""Several times more clients than frames do not deadlock the local cache.
 
-A task that needs more of a leaf than the resident slice has keeps that slice pinned while it waits for a
-second frame, for the whole page (BufferPool::pin, Loader::load, Evictor::poll_for_frame). Nothing bounds
-such pins. Once they cover all frames, nobody can have a frame, and the wait has no deadline. It ignores
-cancel requests and outlasts its client, so every later statement that misses hangs too, and so does every
-login, while `spillway status` says Healthy.
+A task that needs more of a leaf than the resident slice has needs a second frame, for the whole page. If each
+kept its slice pinned meanwhile, nobody could have one.
 """
 import subprocess
 
@@ -12,7 +9,6 @@ import psycopg
 import pytest
 
 from harness import Cluster, allow_many_connections
-from harness.marks import known_bug
 
 ROWS = 100_000
 SCRIPTS = {
@@ -29,8 +25,6 @@ SCRIPTS = {
 
 @pytest.mark.parametrize("cache, clients, work", [("256KiB", 300, "reads"), ("1MiB", 1500, "payments"),
                                                   ("16MiB", 300, "payments")], ids=["reads", "payments", "control"])
-@known_bug("pool 3", case="reads")
-@known_bug("pool 3", case="payments", strict=False)
 def test_a_crowd_does_not_wedge_the_cache(cache, clients, work, tmp_path):
     allow_many_connections()
     with Cluster(local_cache=cache, standbys=0) as cluster:

@@ -24,6 +24,10 @@ Result<Frame*> Evictor::take_frame(io::Deadline deadline) {
 // searching would starve the very tasks that make room.
 Result<Frame*> Evictor::poll_for_frame(io::Deadline deadline) {
   constexpr io::Duration pause = std::chrono::microseconds(200);
+  // Short enough for a client to hear within 5 s.
+  constexpr io::Duration longest_standstill = std::chrono::seconds(4);
+  io::Deadline next_check = io::after(longest_standstill);
+  uint64_t evictions = counters_.evictions.value();
   while (io::now() < deadline) {
     const size_t waiting = waiting_;
     RETURN_IF_ERROR(io::sleep_for(pause * (1 + waiting / 32)));
@@ -31,6 +35,12 @@ Result<Frame*> Evictor::poll_for_frame(io::Deadline deadline) {
     RETURN_IF_ERROR(tail_.failure());
     // Without a majority the pages that wait for the log stay for as long as the outage lasts.
     if (tail_.is_cut_off()) return tail_.explain_silence();
+    if (io::now() < next_check) continue;
+    const uint64_t evictions_before = std::exchange(evictions, counters_.evictions.value());
+    if (evictions == evictions_before) {  // E4.
+      return error(Code::unavailable, "every page in the cache is in use or waits for the log");
+    }
+    next_check = io::after(longest_standstill);
   }
   return error(Code::timed_out, "every page in the cache is in use or waits for the log");
 }

@@ -3,6 +3,7 @@
 //   E1. A page leaves only when its redo is durable (R1) and forwarded. Its entry then has its version.
 //   E2. A page whose home has a copy is not sent: the forwarded redo has kept that copy current.
 //   E3. A page that no node will take leaves all the same. Storage can rebuild it (R4).
+//   E4. A wait for a frame ends with an error once no page at all has left for some seconds (R11).
 #pragma once
 
 #include "log/tail.h"

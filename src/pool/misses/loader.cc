@@ -18,6 +18,9 @@ constexpr size_t max_storage_readers = 192;
 constexpr size_t max_queued_prefetches = 1024;
 // Short enough for a client to hear within 5 s that storage cannot be reached.
 constexpr io::Duration storage_patience = std::chrono::seconds(4);
+// A copy from storage is dear, so it waits a moment for a frame. No longer, since a slice cannot leave while
+// it is being widened, and such slices may be all that there is (L5).
+constexpr io::Duration frame_patience = std::chrono::milliseconds(100);
 
 // Keeps the codes that mean something else to a transaction from reaching it.
 Status explain(PageId id, const Status& failed_read) {
@@ -50,7 +53,8 @@ void Loader::stop() {
   background_reads_.stop();
 }
 
-Status Loader::load(PageId id, const Need& need, Purpose purpose, io::Deadline deadline) {
+Status Loader::load(PinnedPage& pinned, const Need& need, Purpose purpose, io::Deadline deadline) {
+  const PageId id = pinned.id();
   Entry& entry = directory_[id];
   while (true) {
     std::unique_lock lock(entry.latch);
@@ -62,7 +66,7 @@ Status Loader::load(PageId id, const Need& need, Purpose purpose, io::Deadline d
     }
     if (entry.residence.is_freed()) {
       lock.unlock();
-      RETURN_IF_ERROR(load_freed(id, deadline));
+      if (!load_freed(id)) RETURN_IF_ERROR(await_frame(pinned, deadline));
       continue;
     }
     if (acceptable_versions(entry).oldest == no_lsn) {
@@ -74,14 +78,18 @@ Status Loader::load(PageId id, const Need& need, Purpose purpose, io::Deadline d
       begin_fetch(id, entry, need, purpose);
     }
     const Status fetched = waiters_.wait(id, std::move(lock), deadline);
-    if (!fetched.is(Code::overloaded)) {
-      RETURN_IF_ERROR(fetched);
-      continue;
-    }
-    // The copy found no frame. There is no point in asking again until there is one.
-    ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(deadline));
-    frames_.set_aside(*frame);
+    // If the copy found no frame, there is no point in asking again until there is one.
+    RETURN_IF_ERROR(fetched.is(Code::overloaded) ? await_frame(pinned, deadline) : fetched);
   }
+}
+
+Status Loader::await_frame(PinnedPage& pinned, io::Deadline deadline) {
+  const PageId id = pinned.id();
+  pinned.release();  // L5.
+  ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(deadline));
+  frames_.set_aside(*frame);
+  pinned = PinnedPage(id, directory_[id]);
+  return {};
 }
 
 Status Loader::create(PageId id, io::Deadline deadline) {
@@ -102,8 +110,9 @@ Status Loader::create(PageId id, io::Deadline deadline) {
 }
 
 // A stale pointer has led to a free page. No tier has it, but there is nothing to know except its version.
-Status Loader::load_freed(PageId id, io::Deadline deadline) {
-  ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(deadline));
+bool Loader::load_freed(PageId id) {
+  Frame* const frame = evictor_.try_take_frame();
+  if (frame == nullptr) return false;
   Entry& entry = directory_[id];
   const std::lock_guard lock(entry.latch);
   if (entry.residence.is_freed()) {
@@ -111,7 +120,7 @@ Status Loader::load_freed(PageId id, io::Deadline deadline) {
   } else {
     frames_.give_back(*frame);
   }
-  return {};
+  return true;
 }
 
 void Loader::admit_empty(PageId id, Entry& entry, Frame& frame) {
@@ -192,6 +201,13 @@ void Loader::end_fetch(PageId id, Entry& entry, const Status& outcome) {
   waiters_.wake_all(id, outcome);
 }
 
+void Loader::end_fetch_for_want_of_a_frame(PageId id) {
+  Entry& entry = directory_[id];
+  const std::lock_guard lock(entry.latch);
+  if (!entry.residence.is_being_fetched()) return;
+  end_fetch(id, entry, error(Code::overloaded, "the cache has no room for page {}", id));
+}
+
 bool Loader::ask_storage(PageId id) {
   Entry& entry = directory_[id];
   const std::lock_guard lock(entry.latch);
@@ -237,7 +253,13 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   counters_.storage_read_times.record(io::now() - start);
   counters_.storage_reads.add();
 
-  ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(io::after(storage_patience)));
+  const Result<Frame*> taken = evictor_.take_frame(io::after(frame_patience));
+  if (taken.status().is(Code::timed_out)) {
+    end_fetch_for_want_of_a_frame(id);
+    return {};
+  }
+  RETURN_IF_ERROR(taken.status());
+  Frame* const frame = *taken;
   frame->page = *copy;
   if (install_and_wake(id, *frame, Origin::storage) != Verdict::wrong) return {};
   return error(Code::corrupt, "its copy at {} is not the one that the pool knows", copy->lsn());
@@ -281,13 +303,7 @@ void Loader::on_answer(const memory::Operation& operation, Holder holder, Outcom
 void Loader::take_copy(const memory::Operation& fetch, Holder holder, Bytes copy) {
   const PageId id = fetch.page;
   Frame* const frame = evictor_.try_take_frame();
-  if (frame == nullptr) {
-    Entry& entry = directory_[id];
-    const std::lock_guard lock(entry.latch);
-    if (!entry.residence.is_being_fetched()) return;
-    end_fetch(id, entry, error(Code::overloaded, "the cache has no room for page {}", id));
-    return;
-  }
+  if (frame == nullptr) return end_fetch_for_want_of_a_frame(id);
   Verdict verdict = Verdict::wrong;
   if (memory::read_copy(fetch, copy, frame->page)) {
     verdict = install_and_wake(id, *frame, Origin::memory_node);

@@ -6,6 +6,8 @@
 //       late, repeated or meant for an earlier fetch needs no special care.
 //   L3. A first miss on a few keys fetches a slice. A second one soon after fetches the whole page.
 //   L4. Every fetch ends, with a page or with storage's error.
+//   L5. Nobody keeps the page that they want pinned while they wait for a frame. It may be a resident slice,
+//       and a crowd that each want more of one would otherwise hold all frames, and wait for ever.
 #pragma once
 
 #include <mutex>
@@ -13,6 +15,7 @@
 #include "memory/listener.h"
 #include "page/page_source.h"
 #include "pool/eviction/evictor.h"
+#include "pool/local/guards.h"
 #include "pool/misses/install.h"
 #include "pool/misses/read_queue.h"
 #include "pool/misses/versions.h"
@@ -36,8 +39,7 @@ class Loader : public memory::Listener {
   Loader(io::Environment& environment, const Parts& parts);
   void stop();
 
-  // The caller has pinned the page.
-  Status load(PageId id, const Need& need, Purpose purpose, io::Deadline deadline);
+  Status load(PinnedPage& pinned, const Need& need, Purpose purpose, io::Deadline deadline);
   Status create(PageId id, io::Deadline deadline);
 
   void prefetch(PageId id, const Need& need, Purpose purpose);
@@ -51,7 +53,10 @@ class Loader : public memory::Listener {
   void on_unanswered(const memory::Operation& operation, memory::Holder holder) override;
 
  private:
-  Status load_freed(PageId id, io::Deadline deadline);
+  // False if there is no frame.
+  bool load_freed(PageId id);
+  Status await_frame(PinnedPage& pinned, io::Deadline deadline);
+  void end_fetch_for_want_of_a_frame(PageId id);
 
   // Under the entry's exclusive latch.
   void admit_empty(PageId id, Entry& entry, Frame& frame);
