@@ -7,7 +7,7 @@
  * back with an earlier promise and a shorter log, or with nothing.
  *
  * A log is a sequence of entries, each of which is just the epoch that wrote it. A writer's first entry
- * is its marker.
+ * is its marker. With REUSE, a writer may instead make the marker at the end of the chosen log its own.
  */
 
 #ifndef EPOCHS
@@ -131,6 +131,15 @@ proctype writer(byte epoch) {
        known[epoch - 1] = 0; heard = 0; voting = 0;
        break
      }
+#ifdef REUSE
+  :: atomic {
+       PROOF(heard, voting) && mine > 0 && IS_MARKER(mine, SIZE(mine)) ->
+       mine = PREFIX(mine, SIZE(mine) - 1);
+       mine = APPEND;
+       known[epoch - 1] = 0; heard = 0; voting = 0;
+       break
+     }
+#endif
   od;
 
   do

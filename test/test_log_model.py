@@ -13,6 +13,9 @@ LOG_SIZES = {
     "after a power cut to all": dict(EPOCHS=2, RESTARTS=1, LENGTH=3, FIRST_ADMITTED=0),
     "three writers": dict(EPOCHS=3, RESTARTS=0, LENGTH=3),
     "four writers": dict(EPOCHS=4, RESTARTS=0, LENGTH=2),
+    "reused markers and a lost disk": dict(EPOCHS=2, RESTARTS=1, LENGTH=3, REUSE=1),
+    "reused markers and three writers": dict(EPOCHS=3, RESTARTS=0, LENGTH=3, REUSE=1),
+    "reused markers and four writers": dict(EPOCHS=4, RESTARTS=0, LENGTH=2, REUSE=1),
 }
 
 REPLACEMENT_SIZES = {
@@ -27,6 +30,7 @@ BROKEN_RULES = {
     "no fencing": ("a restart or a lost disk", "FOLLOWS(k)=true"),
     "the longest log wins": ("three writers", "TIP(log)=SIZE(log)"),
     "no marker": ("four writers", "PAST_MARKER(size)=true"),
+    "a reused marker is cut": ("reused markers and four writers", "KEEPS_MARKER(k)=false"),
     "a restarted keeper votes": ("a restart or a lost disk", "PROOF(heard,voting)=MAJORITY(heard)"),
     "one round of votes": ("a restart or a lost disk", "AFTER_NEWCOMER(k)=(heard|ONLY(k))"),
     "admission without a proof": ("a restart or a lost disk", "CLEARED(k)=true"),

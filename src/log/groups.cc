@@ -3,12 +3,14 @@
 #include <string>
 
 #include "base/check.h"
+#include "log/protocol/epoch_history.h"
 #include "page/group_builder.h"
 #include "page/redo.h"
 
 namespace spillway::log {
 
 Bytes epoch_marker() {
+  static_assert(sizeof(page::GroupHeader) == marker_bytes);
   static const std::string marker(page::GroupBuilder().finish());
   return marker;
 }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "io/epoch_ceiling.h"
+#include "log/protocol/acceptor.h"
 #include "log/protocol/commit_tracker.h"
 #include "log/testing/keeper_story.h"
 #include "log/wire.h"
@@ -77,6 +78,55 @@ TEST_F(Trap, ACrashAtAnyMomentOfACutBringsNoOldLogBack) {
       EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid"));
     });
   }
+}
+
+TEST_F(Trap, AWriteThatIsLostAfterACutBringsNoOldLogBack) {
+  // The old group ends before, with or after the true one, and in the same sector or in a later one.
+  for (const size_t stranded_bytes : {2, 12, 40, 1500}) {
+    run([&](SimulatedKeepers& keepers) {
+      strand(keepers, keepers.elect(), std::string(stranded_bytes, 's'));
+      keepers.node(0).machine.disk().lose_writes(".log", 1);
+      SimulatedPrimary& second = elect_without(keepers, 0);
+      ASSERT_OK(second.commit("paid"));
+      network().heal();
+      pass(2s);
+      keepers.node(0).machine.disk().lose_writes(".log", 0);
+      keepers.crash(0);
+      keepers.node(0).fed.clear();
+      keepers.start(0);
+      EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid"));
+    });
+  }
+}
+
+TEST_F(Trap, WhatALostWriteHasLeftIsNotWrittenAgainUnderANewStamp) {
+  run([&](SimulatedKeepers& keepers) {
+    strand(keepers, keepers.elect(), std::string(12, 's'));
+    keepers.node(0).machine.disk().lose_writes(".log", 1);
+    SimulatedPrimary& second = elect_without(keepers, 0);
+    ASSERT_OK(second.commit("paid"));
+    network().heal();
+    pass(2s);
+    keepers.node(0).machine.disk().lose_writes(".log", 0);
+    keepers.node(0).reads_feed = false;  // So nobody reads that sector before the next commit goes into it.
+    keepers.restart(0);
+    ASSERT_OK(second.commit("later"));
+    pass(2s);
+    keepers.crash(0);
+    keepers.node(0).fed.clear();
+    keepers.node(0).reads_feed = true;
+    keepers.start(0);
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid", "later"));
+  });
+}
+
+TEST_F(Trap, AMarkerThatTheNextWriterMakesItsOwnIsNotCut) {
+  const EpochHistory own{{{Epoch{1}, Lsn{0}}, {Epoch{3}, Lsn{100}}}};
+  const Elected elected{.history = own.continued(Epoch{4}, Lsn{108}, Lsn{50})};
+  EXPECT_EQ(elected.history, (EpochHistory{{{Epoch{1}, Lsn{0}}, {Epoch{4}, Lsn{100}}}}));
+  const Acceptor acceptor({.promised = Epoch{4}, .history = own}, Incarnation{1}, {}, {});
+  EXPECT_EQ(must(acceptor.cut_for(elected, Lsn{300}, Lsn{50})), Lsn{108});
+  EXPECT_EQ(must(acceptor.cut_for(elected, Lsn{108}, Lsn{108})), Lsn{108});
 }
 
 TEST_F(Trap, ARepeatedElectedMessageCutsNothing) {

@@ -1,6 +1,6 @@
 """Two keepers of five have log that never committed, and one sector of it is damaged. The other three disks are whole, and hold every
-commit, so this is within A1. But a takeover chooses the longer log, which nobody can read, and a keeper gives that up only if EVERY
-peer says that it never got that far. So nobody leads, if the second keeper is damaged there too, or is dead."""
+commit, so this is within A1. A takeover chooses the longer log, which nobody can read, so its keeper must give it up. That is
+so even if the second keeper is damaged there too, or is dead."""
 import os
 import signal
 import time
@@ -8,7 +8,7 @@ import time
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig, private_network
 
 AHEAD, BEHIND, PRIMARY, SUCCESSOR = [1, 2], [3, 4, 5], 11, 12
@@ -44,14 +44,12 @@ def resume(killed, damaged, restarted):
 
 @needs_root
 @pytest.mark.parametrize("damaged", [[1], [1, 2]], ids=["control", "both"])
-@known_bug("disks 3", case="both", strict=False)
 def test_the_cluster_resumes_after_a_power_cut(damaged):
     resume(AHEAD + BEHIND, damaged, AHEAD + BEHIND)
 
 
 @needs_root
 @pytest.mark.parametrize("damaged", [[], [1]], ids=["control", "damaged"])
-@known_bug("disks 3", case="damaged", strict=False)
 def test_three_admitted_keepers_are_enough(damaged):
     for _ in range(4):  # It goes well if keeper 1 happens to vote last.
         resume(AHEAD, damaged, [1])

@@ -1,8 +1,5 @@
-"""One keeper is dead, and the disk of another fills up. The writer still counts the room that the dead one last reported, so it never
-sees a full majority. It goes on taking commits that cannot become durable, and sends them to the one keeper with room.
-
-Those commits end in 08007 instead of class 53, and no error names the disk. Worse, that keeper now has the longest log, which the full one can
-never take. So no successor can commit its marker, and after a failover there are no reads either (R10, P4).
+"""One keeper is dead, and the disk of another fills up. The room that the dead one last reported must not count, or commits would go
+to the one keeper with room, end in 08007, and leave it with a log that no successor can bring to a majority (R10, P4).
 In the control the keeper has died before this primary took over, so it has left no report."""
 import contextlib
 
@@ -10,7 +7,7 @@ import psycopg
 import pytest
 
 from chaos.disks import Volume
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig
 
 DATABASES = 11, 12
@@ -18,7 +15,6 @@ DATABASES = 11, 12
 
 @needs_root
 @pytest.mark.parametrize("has_reported", [False, True], ids=["control", "died-under-this-primary"])
-@known_bug("log 4", case="died-under-this-primary")
 def test_writes_get_class_53_and_reads_go_on(tmp_path, has_reported):
     with contextlib.closing(Volume(tmp_path / "disk", "200M")) as disk, Rig() as rig:
         rig.data[2] = disk.data

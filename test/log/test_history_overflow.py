@@ -1,10 +1,8 @@
-"""A long outage ruins the cluster for good, although every disk is whole.
+"""A long outage must not ruin the cluster.
 
 One keeper's flusher is stalled (or its disk is full), so it takes no more log. A second keeper dies, and the primary restarts.
-Now every takeover wins its election, puts its marker on the one good keeper, and gives up after 10 s. Each adds an entry to the
-history of epochs, which is trimmed only before the durable position, and that stands still. After some 2,030 attempts, or six hours,
-the history no longer fits the control file. From then on every keeper refuses every writer ("a history of ... epochs does not fit"),
-also when all the faults have been mended and everything has been restarted.
+Now every takeover wins its election, puts its marker on the one good keeper, and gives up after 10 s. If each added an entry to the
+history of epochs, that would not fit the control file after some 2,030 attempts, or six hours.
 
 To get there in a minute or two, the test asks the two database nodes in turn to take over, which cuts each attempt short."""
 import json
@@ -15,7 +13,6 @@ import urllib.request
 import pytest
 
 from harness.intruder import Call, RoleFile
-from harness.marks import known_bug
 
 
 def figure(node, name):
@@ -31,7 +28,6 @@ def appoint(cluster, node, key):
 
 
 @pytest.mark.parametrize("attempts", [100, 2100], ids=["control", "six-hours"])
-@known_bug("log 2", case="six-hours")
 def test_service_returns_after_a_long_outage(start_cluster, attempts):
     cluster = start_cluster(memory_nodes=0, log_limit="16MiB")
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, memo text)")
@@ -44,10 +40,10 @@ def test_service_returns_after_a_long_outage(start_cluster, attempts):
     keeper, deadline = cluster.node("storage-0"), time.monotonic() + 400
     is_refusing = lambda: figure(keeper, "log_refusals_total") > 20
     for attempt in range(attempts):
-        end = figure(keeper, "log_end_bytes")
-        while figure(keeper, "log_end_bytes") == end and not is_refusing() and time.monotonic() < deadline:
+        epoch = figure(keeper, "log_epoch")
+        while figure(keeper, "log_epoch") == epoch and not is_refusing() and time.monotonic() < deadline:
             with appoint(cluster, databases[attempt % 2], key):
-                any(figure(keeper, "log_end_bytes") > end for _ in range(10))
+                any(figure(keeper, "log_epoch") > epoch for _ in range(10))
     print("the last epoch is", figure(keeper, "log_epoch"))
 
     cluster.run("down")  # This mends both faults.

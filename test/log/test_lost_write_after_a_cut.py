@@ -1,10 +1,6 @@
 """One keeper had a transaction that never committed, and cut it off when the next primary came. The write that put the true log in
-its place is lost: one sector holds what it held before. Its checksum is right, and its stamp, of the old epoch, is not looked at
-below `base`. So the keeper feeds the transaction that never committed to its page store.
-
-If that ends where a group of the true log ends, queries show it, and miss an acknowledged commit. After one write to that page, the
-two sound stores quarantine it, so a new disk does not help. If it does not end there, the store stops following the log, also after
-a restart, while `status` says Healthy. In the controls the same sector is zeroed, and is mended."""
+its place is lost: one sector holds what it held before, with a checksum that is right. That must be mended as damage, whether or not
+the old transaction ends where a group of the true log does. In the controls the same sector is zeroed."""
 import os
 import shutil
 import signal
@@ -13,7 +9,7 @@ import time
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig, private_network
 
 SECTOR, MARKER_BYTES = 512, 8
@@ -55,7 +51,6 @@ def lose_a_write(rig, longer_by, damage):
 
 @needs_root
 @pytest.mark.parametrize("damage", ["zeroed", "old"], ids=["control", "lost_write"])
-@known_bug("disks 1", case="lost_write", strict=False)
 def test_queries_show_what_was_committed(damage):
     with private_network(), Rig() as rig:
         lose_a_write(rig, MARKER_BYTES, damage)
@@ -66,7 +61,6 @@ def test_queries_show_what_was_committed(damage):
 
 @needs_root
 @pytest.mark.parametrize("damage", ["zeroed", "old"], ids=["control", "lost_write"])
-@known_bug("disks 1", case="lost_write", strict=False)
 def test_the_commit_outlasts_the_bad_disk(damage):
     with private_network(), Rig() as rig:
         lose_a_write(rig, MARKER_BYTES, damage)
@@ -90,7 +84,6 @@ def test_the_commit_outlasts_the_bad_disk(damage):
 
 @needs_root
 @pytest.mark.parametrize("damage", ["zeroed", "old"], ids=["control", "lost_write"])
-@known_bug("disks 1", case="lost_write")
 def test_the_node_mends_itself(damage):
     with private_network(), Rig() as rig:
         lose_a_write(rig, 0, damage)

@@ -1,20 +1,16 @@
-"""The three keepers are replaced in turn, each just as docs/operating.md says. The nodes that keep no log follow along, but only in
-memory: after a restart they know no other keepers than those in their settings, although etcd and the placement in their own manifest
-name the new ones. After a power cut they never get redo again, with every node running and every disk whole, until somebody
-edits their settings."""
+"""The three keepers are replaced in turn, each just as docs/operating.md says. After a restart, the nodes that keep no log must
+find the new ones, although their settings name only the old."""
 import shutil
 
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 from harness.rig import Rig
 
 PRIMARY, STORES = 11, (7, 8, 9)
 
 
 @pytest.mark.parametrize("replaced", [(1, 2), (1, 2, 3)], ids=["control", "all"])
-@known_bug("log 12", case="all")
 def test_a_power_cut_after_the_keepers_were_replaced(replaced):
     with Rig() as rig:
         rig.add_keepers([1, 2, 3], "--log-limit", "64MiB")

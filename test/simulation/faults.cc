@@ -82,6 +82,13 @@ const std::vector<World::Fault>& World::faults() {
          node.start_if_down();
        }},
       {"damage a disk", 2, [](World& world) { world.expendable_node().damage(world.random_); }},
+      {"make a log unreadable in places", 2,
+       [](World& world) { world.expendable_node().make_log_unreadable_in_places(world.random_); }},
+      {"lose writes to a log, and split anew", 8,
+       [](World& world) {
+         world.expendable_node().lose_writes_to_log(world.random_.chance(0.5) ? 1 : 0.3);
+         world.split();
+       }},
       {"replace a node", 2, [](World& world) { world.replace_a_node(); }},
   };
   return all;

@@ -57,6 +57,7 @@ bool StorageMachine::is_faulty() {
 void StorageMachine::restore(const Backup& backup) {
   crash();
   machine_.disk().restore(backup.disk);
+  lose_writes_to_log(0);
   has_forgotten_ = true;
   is_damaged_ = backup.is_damaged;
 }
@@ -69,6 +70,19 @@ void StorageMachine::damage(io::Random& random) {
   for (uint64_t flips = 1 + random.below(30); flips > 0 && !paths.empty(); --flips) {
     is_damaged_ |= machine_.disk().flip_random_bit(paths[random.below(paths.size())]);
   }
+}
+
+void StorageMachine::make_log_unreadable_in_places(io::Random& random) {
+  for (const auto& [path, content] : machine_.disk().snapshot().files) {
+    if (!path.ends_with(".log") || content.size() == 0 || random.chance(0.5)) continue;
+    machine_.disk().make_unreadable(path, random.below(content.size()));
+    is_damaged_ = true;
+  }
+}
+
+void StorageMachine::lose_writes_to_log(double share) {
+  machine_.disk().lose_writes(".log", share);
+  is_damaged_ |= share > 0;
 }
 
 }  // namespace spillway::simulation

@@ -32,6 +32,9 @@ class StorageMachine {
   void roll_back();
   void wipe();
   void damage(io::Random& random);
+  void make_log_unreadable_in_places(io::Random& random);
+  // Until the disk is wiped or rolled back, or this is called with zero.
+  void lose_writes_to_log(double share);
 
  private:
   struct Backup {

@@ -113,6 +113,7 @@ void World::heal() {
     machine.resume();
     machine.disk().set_delay({20us, 300us});
     machine.disk().set_capacity(TiB);
+    node.lose_writes_to_log(0);
     node.set_flusher_paused(false);
     node.start_if_down();
   }

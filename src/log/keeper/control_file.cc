@@ -10,7 +10,7 @@ namespace {
 
 constexpr uint64_t magic = 0x474f4c4c4c495053;  // "SPILLLOG"
 constexpr uint32_t format_version = 2;
-constexpr uint32_t version_without_lineage = 1;
+constexpr uint32_t first_version = 1;  // Its state ends with `base`.
 constexpr size_t copy_size = 32 * KiB;
 constexpr size_t copy_count = 2;
 
@@ -31,7 +31,8 @@ uint32_t checksum_of(Bytes copy, size_t state_bytes) {
 
 bool is_plausible(const ControlState& state) {
   return state.segment_bytes > 0 && state.segment_bytes % io::block_size == 0 && state.segment_bytes <= GiB &&
-         state.start <= state.durable && state.durable <= state.base;
+         state.start <= state.durable && state.durable <= state.base &&
+         state.cuts.last_epoch() <= state.acceptor.history.last_epoch();
 }
 
 }  // namespace
@@ -56,7 +57,7 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
   const auto header = spillway::load<Header>(buffer.data());
   if (header.magic != magic || header.state_bytes > copy_size - sizeof header) return Copy();
   if (header.checksum != checksum_of(buffer.bytes(), header.state_bytes)) return Copy();
-  if (header.version != format_version && header.version != version_without_lineage) {
+  if (header.version != format_version && header.version != first_version) {
     return error(Code::invalid_argument, "{} has format version {}, and this program reads only version {}",
                  path(), header.version, format_version);
   }
@@ -65,8 +66,12 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
                  raw(header.cluster), raw(cluster_));
   }
   std::string encoded(buffer.bytes().substr(sizeof header, header.state_bytes));
-  if (Encoder out(encoded); header.version == version_without_lineage) encoding::write(out, Lineage());
+  if (Encoder out(encoded); header.version == first_version) {
+    encoding::write(out, Lineage());
+    encoding::write(out, Cuts());
+  }
   ASSIGN_OR_RETURN(ControlState state, decode<ControlState>(encoded, path()));
+  if (header.version == first_version) state.cuts = Cuts::implied_by(state.acceptor.history, state.start);
   if (!is_plausible(state)) return error(Code::invalid_argument, "malformed {}", path());
   return Copy{header.sequence, std::move(state)};
 }

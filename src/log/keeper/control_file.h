@@ -9,6 +9,7 @@
 #include <string>
 
 #include "io/environment.h"
+#include "log/keeper/cuts.h"
 #include "log/protocol/acceptor.h"
 
 namespace spillway::log {
@@ -19,9 +20,10 @@ struct ControlState {
   Lsn start{};    // The log before it is freed.
   Lsn durable{};  // On a majority, at least up to here.
   Lsn base{};     // The log reaches at least up to here, and recovery looks for its end from here.
+  Cuts cuts;
 
   static auto fields(auto& s) {
-    return std::tie(s.segment_bytes, s.acceptor, s.start, s.durable, s.base, s.acceptor.lineage);
+    return std::tie(s.segment_bytes, s.acceptor, s.start, s.durable, s.base, s.acceptor.lineage, s.cuts);
   }
   bool operator==(const ControlState&) const = default;
 };

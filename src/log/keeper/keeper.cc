@@ -189,7 +189,10 @@ void Keeper::serve_peer(io::Channel& channel) {
 Status Keeper::answer_next_fetch(io::Channel& channel) {
   ASSIGN_OR_RETURN(const Fetch request, receive<Fetch>(channel, io::after(8 * timing_.silence)));
   if (request.from >= request.until) return error(Code::invalid_argument, "a fetch of no log");
-  return send(channel, answer_fetch(*replica_, request), io::after(timing_.silence));
+  const bool was_admitted = replica_->acceptor().standing() == Standing::admitted;
+  Fetched fetched = answer_fetch(*replica_, request);
+  fetched.is_admitted = was_admitted;
+  return send(channel, fetched, io::after(timing_.silence));
 }
 
 void Keeper::refuse(io::Channel& channel, const Status& reason) {

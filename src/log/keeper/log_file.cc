@@ -45,13 +45,21 @@ void LogFile::load(const Stretch& stretch, io::AlignedBuffer& buffer) {
   make_room(buffer, stretch.bytes);
   const std::span<char> blocks = buffer.span().first(stretch.bytes);
   const auto file = segments_.find(segments_.index_of(start_of_sector(stretch.first_sector)));
-  if (file != nullptr && file->read(segments_.file_offset_of(stretch.first_sector), blocks).ok()) return;
-  std::ranges::fill(blocks, 0);
+  const uint64_t offset = segments_.file_offset_of(stretch.first_sector);
+  const Status read = file == nullptr ? Status(Code::not_found, "no segment") : file->read(offset, blocks);
+  if (read.ok()) return;
+  // One bad block must not take the others along: no peer may have a sound copy of those.
+  for (size_t done = 0; done < blocks.size(); done += io::block_size) {
+    const std::span<char> block = blocks.subspan(done, io::block_size);
+    if (!read.is(Code::io_error) || !file->read(offset + done, block).ok()) std::ranges::fill(block, 0);
+  }
 }
 
-void LogFile::recover(Lsn base, Epoch adopted) {
+void LogFile::recover(Lsn base, Epoch adopted, Cuts cuts) {
   base_ = base;
-  stamp_ = stamp_of(adopted);
+  adopted_ = adopted;
+  cuts_ = std::move(cuts);
+  written_end_ = max_lsn;
   Lsn end = base;
   if (adopted != Epoch{}) {
     end = furthest_claim(base);
@@ -70,7 +78,7 @@ Lsn LogFile::furthest_claim(Lsn from) {
     load(stretch, buffer);
     for (uint64_t number = sector_of(from); start_of_sector(number) < stretch.until; ++number) {
       const std::optional<Sector::Content> content = sector_in(buffer, stretch, number).content();
-      if (content && content->stamp == stamp_) furthest = std::max(furthest, content->synced);
+      if (content && content->stamp == stamp_of(adopted_)) furthest = std::max(furthest, content->synced);
     }
     from = stretch.until;
   }
@@ -91,6 +99,11 @@ Lsn LogFile::read(Lsn from, Lsn until, std::string& out) {
   return until;
 }
 
+Lsn LogFile::valid_end_of(const Sector::Content& content) const {
+  if (content.stamp == stamp_of(adopted_)) return content.end;
+  return std::min({content.end, base_, cuts_.limit_for(content.stamp, adopted_)});  // F2, F4.
+}
+
 Lsn LogFile::read_from_disk(Lsn from, Lsn until, std::string& out) {
   io::AlignedBuffer buffer = std::move(idle_read_buffer_);
   const absl::Cleanup give_back = [&] { idle_read_buffer_ = std::move(buffer); };
@@ -101,7 +114,7 @@ Lsn LogFile::read_from_disk(Lsn from, Lsn until, std::string& out) {
       const Sector sector = sector_in(buffer, stretch, sector_of(from));
       const std::optional<Sector::Content> content = sector.content();
       if (!content || content->first > from) return from;
-      const Lsn end = std::min({content->end, until, content->stamp == stamp_ ? max_lsn : base_});
+      const Lsn end = std::min(valid_end_of(*content), until);
       if (end <= from) return from;
       out += sector.payload(from, end);
       from = end;
@@ -115,8 +128,11 @@ Status LogFile::store(const Stretch& stretch, Lsn from, LogSource source, Lsn cl
   while (from < stretch.until) {
     const uint64_t number = sector_of(from);
     const Lsn end = std::min(stretch.until, start_of_sector(number + 1));
+    const auto keep_until = [&](const Sector::Content& old) {
+      return std::min(valid_end_of(old), std::max(synced_, from));  // F4.
+    };
     sector_in(write_buffer_, stretch, number)
-        .store({from, end, stamp_, claimed_synced}, source, std::max(synced_, from));
+        .store({from, end, stamp_of(adopted_), claimed_synced}, source, keep_until);
     from = end;
   }
   const auto file = segments_.find(segments_.index_of(start_of_sector(stretch.first_sector)));
@@ -131,6 +147,7 @@ Status LogFile::store(const Stretch& stretch, Lsn from, LogSource source, Lsn cl
 Status LogFile::sync() {
   const std::lock_guard guard(writing_);
   const Lsn target = received();
+  written_end_ = std::max(written_end_, target);
   const auto from_memory = [&](Lsn position, std::span<char> out) { recent_.copy(position, out); };
   for (Lsn from = synced_; from < target;) {
     if (!buffer_holds_last_block_) load(stretch_for(from, from + 1), write_buffer_);
@@ -167,11 +184,12 @@ Status LogFile::patch(Lsn from, Bytes bytes) {
   return {};
 }
 
-void LogFile::cut(Lsn end, Epoch adopted) {
+void LogFile::cut(Lsn end, Epoch adopted, Cuts cuts) {
   const std::lock_guard guard(writing_);
   CHECK(end <= synced_);
   base_ = end;
-  stamp_ = stamp_of(adopted);
+  if (std::exchange(adopted_, adopted) != adopted) written_end_ = end;
+  cuts_ = std::move(cuts);
   restart_at(end);
 }
 

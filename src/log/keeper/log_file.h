@@ -5,12 +5,14 @@
 //       in the adopted epoch. So one write of the control file cuts the log, atomically.
 //   F3. Each sector says how far the log had been synced when it was written. A bad sector before
 //       such a point is damage, and is left to be patched. Only a bad sector after it ends the log.
+//   F4. A sector that still holds what a cut has removed is damage too, and is never kept in a later write.
 #pragma once
 
 #include <optional>
 #include <string>
 
 #include "io/tasks/sync.h"
+#include "log/keeper/cuts.h"
 #include "log/keeper/recent_log.h"
 #include "log/keeper/segments.h"
 
@@ -21,7 +23,7 @@ class LogFile {
   LogFile(io::Environment& environment, ClusterId cluster, Segments& segments, size_t cache_bytes);
 
   // Finds the end of a log that is known to reach at least to `base`.
-  void recover(Lsn base, Epoch adopted);
+  void recover(Lsn base, Epoch adopted, Cuts cuts);
 
   Lsn synced() const { return synced_; }
   Lsn received() const { return recent_.end(); }
@@ -36,8 +38,10 @@ class LogFile {
   // Overwrites synced log with the same bytes from a peer.
   Status patch(Lsn from, Bytes bytes);
 
+  // Whether a cut at `end` may leave something on the disk that passes for log.
+  bool may_have_written_beyond(Lsn end) const { return end < written_end_; }
   // Both take effect on disk when the control file says the same.
-  void cut(Lsn end, Epoch adopted);
+  void cut(Lsn end, Epoch adopted, Cuts cuts);
   void skip_to(Lsn position);
 
  private:
@@ -52,6 +56,7 @@ class LogFile {
   Sector sector_in(io::AlignedBuffer& buffer, const Stretch& stretch, uint64_t number) const;
   void load(const Stretch& stretch, io::AlignedBuffer& buffer);
   Status store(const Stretch& stretch, Lsn from, LogSource source, Lsn claimed_synced);
+  Lsn valid_end_of(const Sector::Content& content) const;
   Lsn read_from_disk(Lsn from, Lsn until, std::string& out);
   Lsn furthest_claim(Lsn from);
   void restart_at(Lsn position);
@@ -64,7 +69,9 @@ class LogFile {
   RecentLog recent_;
   Lsn synced_{};
   Lsn base_{};
-  uint32_t stamp_ = 0;
+  Epoch adopted_{};
+  Cuts cuts_;
+  Lsn written_end_{};  // Of all that no entry of cuts_ covers. After a start nobody knows.
 
   io::AlignedBuffer idle_read_buffer_;  // A new one costs a page fault for each block.
 

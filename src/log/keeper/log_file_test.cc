@@ -24,7 +24,7 @@ class OneLog {
     CHECK_OK(segments_->open());
     for (uint64_t index = 0; index < 8; ++index) CHECK_OK(segments_->provide(index, [] { return false; }));
     log_.emplace(machine_, ClusterId{1}, *segments_, 0);
-    log_->recover(base, adopted);
+    log_->recover(base, adopted, {});
   }
 
   // Returns the group.

@@ -23,8 +23,9 @@ Fetched answer_fetch(Replica& replica, const Fetch& request) {
   replica.read(request.from, std::min({request.until, request.from + batch_bytes, shared_until}),
                fetched.bytes);
   // The log may have been cut and written again while the disk was being read.
-  if (fetched.bytes.empty() || adopted != replica.acceptor().adopted())
-    return {.outcome = FetchOutcome::unknown, .end = end};
+  if (adopted != replica.acceptor().adopted()) return {.outcome = FetchOutcome::unknown, .end = end};
+  if (fetched.bytes.empty())
+    return {.outcome = same_writer ? FetchOutcome::damaged : FetchOutcome::unknown, .end = end};
   return fetched;
 }
 
@@ -124,13 +125,29 @@ Status Mender::repair(Lsn suspect) {
     repairs_.add();
     return replica_.patch(adopted, damaged, answer.bytes);
   }
-  if (answer.all_absent && damaged >= replica_.guidance().durable &&
-      !replica_.acceptor().voting_peers().empty()) {
-    spdlog::warn("the log is damaged at position {}, which no peer has reached: it was never committed",
-                 damaged);
+  if (damaged >= replica_.guidance().durable && shows_it_was_never_committed(answer)) {
+    spdlog::warn(
+        "the log is damaged at position {}, which most peers have not reached: it was never committed",
+        damaged);
     return replica_.abandon_tail();
   }
   return do_without(damaged, answer);
+}
+
+// A commit was on a majority, so one of any majority of admitted keepers has it, and some keeper has a sound
+// copy. Where most copies are damaged, more disks have failed than may, and the rest of them is worth
+// keeping.
+bool Mender::shows_it_was_never_committed(const PeerClient::Answer& answer) const {
+  const Membership& membership = replica_.acceptor().state().membership;
+  const Members peers = replica_.acceptor().voting_peers();
+  if (peers.empty()) return false;
+  const auto is_majority = [&](const Members& nodes) {
+    return membership.majority([&](const io::Address& node) { return includes(nodes, node); });
+  };
+  const size_t absent =
+      std::ranges::count_if(peers, [&](const io::Address& peer) { return includes(answer.absent, peer); });
+  return absent == peers.size() || is_majority(answer.absent_and_admitted) ||
+         (absent + answer.damaged_count == peers.size() && is_majority(answer.absent));
 }
 
 Status Mender::do_without(Lsn position, const PeerClient::Answer& answer) {

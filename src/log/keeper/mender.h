@@ -1,8 +1,8 @@
 // Mender gets from the peers what this keeper's log lacks: a tail that it has missed, or a damaged part.
 //   M1. A peer answers only with log that is ours too: it follows the same writer, which has fenced
 //       every earlier one there, or both sides know the bytes to be durable. And it is of our history.
-//   M2. Damaged log is given up only if a majority's checkpoint has made it needless, or if every peer
-//       says that it never had it. The keeper then loses its vote until it has caught up.
+//   M2. Damaged log is given up only if a majority's checkpoint has made it needless, or if the peers
+//       show that it was never committed. The keeper then loses its vote until it has caught up.
 //   M3. A tail is fetched in several pieces at once, from all peers, and appended in order.
 //   M4. It skips only to a checkpoint that some keeper's log has reached, whatever the writer says.
 #pragma once
@@ -39,6 +39,7 @@ class Mender {
   std::vector<Piece> fetch_pieces(Lsn from, Lsn until);
   Status catch_up();
   Status repair(Lsn suspect);
+  bool shows_it_was_never_committed(const PeerClient::Answer& answer) const;
   Status do_without(Lsn position, const PeerClient::Answer& answer);
 
   io::Environment& environment_;

@@ -20,14 +20,16 @@ PeerClient::Answer PeerClient::fetch(Members peers, const Fetch& request) {
       channels_.erase(peer);
       some_timed_out |= fetched.status().is(Code::timed_out);
       answer.all_answered = false;
-      answer.all_absent = false;
     } else if (fetched->outcome == FetchOutcome::found) {
       last_helpful_ = peer;
       return {.bytes = std::move(fetched->bytes)};
     } else {
       answer.furthest = std::max(answer.furthest, fetched->end);
       answer.some_freed |= fetched->outcome == FetchOutcome::freed;
-      answer.all_absent &= fetched->outcome == FetchOutcome::absent;
+      answer.damaged_count += fetched->outcome == FetchOutcome::damaged;
+      if (fetched->outcome != FetchOutcome::absent) continue;
+      answer.absent.push_back(peer);
+      if (fetched->is_admitted) answer.absent_and_admitted.push_back(peer);
     }
   }
   // The only peer that has it may be merely slow.

@@ -18,7 +18,9 @@ class PeerClient {
     std::string bytes;  // Empty if nobody had any.
     bool some_freed = false;
     bool all_answered = true;
-    bool all_absent = true;
+    Members absent;
+    Members absent_and_admitted;
+    size_t damaged_count = 0;
     Lsn furthest{};  // Of the ends of the peers' logs.
   };
 

@@ -27,6 +27,89 @@ TEST_F(Rejoin, OneNodeAfterAnotherIsWipedWithoutACommitWaiting) {
   });
 }
 
+TEST_F(Rejoin, TakeoversThatFailForHoursDoNotRuinTheLog) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    keepers.set_checkpointing(true);
+    keepers.node(1).checkpoints = false;  // Its log fills up, and it falls behind.
+    ASSERT_OK(first.commit_bytes(1200 * KiB));
+    keepers.crash(2);
+    first.crash();
+
+    // A database node makes such an attempt every 10 s, so this is a night of six hours.
+    SimulatedPrimary& second = keepers.add_primary();
+    for (int attempt = 0; attempt < 2100; ++attempt) ASSERT_FALSE(second.take_over(100ms).ok());
+    EXPECT_LE(keepers.survey(0).history.entries.size(), 2);
+
+    keepers.set_checkpointing(true);
+    keepers.start(2);
+    ASSERT_OK(second.take_over());
+    EXPECT_OK(second.commit("morning"));
+  });
+}
+
+TEST_F(Rejoin, TheRoomOfAKeeperThatIsGoneDoesNotCount) {
+  for (const bool freezes : {false, true}) {
+    run([&](SimulatedKeepers& keepers) {
+      SimulatedPrimary& first = keepers.elect();
+      keepers.set_checkpointing(true);
+      io::SimulatedDisk& disk = keepers.node(1).machine.disk();
+      pass(1s);
+      disk.set_capacity(disk.used_bytes());
+      keepers.node(1).checkpoints = false;
+      freezes ? keepers.node(2).machine.pause() : keepers.crash(2);
+      pass(1s);
+
+      EXPECT_CODE(first.commit_bytes(1 * MiB), Code::disk_full);
+      first.crash();
+      EXPECT_OK(keepers.add_primary().take_over());
+    });
+  }
+}
+
+TEST_F(Rejoin, TwoOfFiveGiveUpADamagedTailThatNeverCommitted) {
+  // Either both are damaged and all have restarted, or the second is dead and the other three have kept their
+  // votes.
+  for (const bool second_is_dead : {false, true}) {
+    run({.nodes = 5}, [&](SimulatedKeepers& keepers) {
+      SimulatedPrimary& first = keepers.elect();
+      ASSERT_OK(first.commit("paid"));
+      keepers.cut(first, {2, 3, 4});
+      const Lsn end = must(first.append(std::string(3000, 's')));
+      pass(2s);
+      first.crash();
+      const size_t crashed = second_is_dead ? 2 : 5;
+      for (size_t index = 0; index < crashed; ++index) keepers.crash(index);
+      for (const size_t index : {0, 1}) keepers.damage_log(index, back_from(end, 1500));
+      for (size_t index = 0; index < crashed; ++index) {
+        if (index != 1 || !second_is_dead) keepers.start(index);
+      }
+      // So that the damaged log is sure to be among the votes.
+      for (const size_t index : {2, 3, 4})
+        network().slow_down(keepers.node(index).machine.name(), {5ms, 5ms});
+
+      keepers.elect();
+      EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid"));
+    });
+  }
+}
+
+TEST_F(Rejoin, EachKeeperMayHaveAnotherBlockThatCannotBeRead) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    ASSERT_OK(primary.commit_bytes(40'000));
+    pass(2s);
+    for (size_t index = 0; index < 3; ++index) {
+      keepers.crash(index);
+      keepers.node(index).machine.disk().make_unreadable("/log/000000000000.log",
+                                                         (1 + index) * io::block_size);
+      keepers.node(index).fed.clear();
+    }
+    for (size_t index = 0; index < 3; ++index) keepers.start(index);
+    for (size_t index = 0; index < 3; ++index) EXPECT_EQ(keepers.durable_log(index).size(), 40);
+  });
+}
+
 TEST_F(Rejoin, AfterAPowerCutToAllNeedsEveryNodeAndSaysWhich) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& first = keepers.elect();

@@ -32,18 +32,25 @@ Replica::Replica(io::Environment& environment, const KeeperOptions& options, Con
       segments_(environment, options.directory, saved_.segment_bytes),
       log_(environment, options.cluster, segments_, options.cache_bytes),
       guidance_{.durable = saved_.durable} {
+  if (options.trust_disk && saved_.acceptor.incomplete) {
+    spdlog::warn(
+        "--trust-disk is ignored: this node knows that it has lost data, and gets no vote until it has "
+        "caught up");
+  }
   if (options.trust_disk && !saved_.acceptor.incomplete) acceptor_.admit_on_trust();
 }
 
 Status Replica::recover() {
   RETURN_IF_ERROR(segments_.open());
-  log_.recover(saved_.base, acceptor_.adopted());
+  log_.recover(saved_.base, acceptor_.adopted(), saved_.cuts);
   // Also makes sure that both copies of the control file are good, and durable.
   return save(current_state());
 }
 
 ControlState Replica::current_state() const {
-  return {saved_.segment_bytes, acceptor_.state(), start(), durable(), synced()};
+  ControlState state{saved_.segment_bytes, acceptor_.state(), start(), durable(), synced(), saved_.cuts};
+  state.cuts.forget_before(start());
+  return state;
 }
 
 Status Replica::save(ControlState state) {
@@ -110,10 +117,11 @@ Status Replica::begin_epoch(const Elected& elected) {
   if (state.base < synced()) {
     spdlog::info("epoch {} cuts the log from {} back to {}", elected.epoch(), synced(), state.base);
   }
+  if (log_.may_have_written_beyond(state.base)) state.cuts.add(elected.epoch(), state.base);
   // Segments that have outlived their control file are kept until a writer has been found without them.
   if (has_no_log()) RETURN_IF_ERROR(segments_.remove_all());
   RETURN_IF_ERROR(save(std::move(state)));
-  log_.cut(saved_.base, elected.epoch());
+  log_.cut(saved_.base, elected.epoch(), saved_.cuts);
   guidance_ = {.durable = saved_.durable};
   wanted_end_ = {};
   return {};
@@ -214,7 +222,7 @@ Status Replica::abandon_tail() {
   acceptor_.start_afresh(Incarnation{environment_.random() | 1});
   finish_step();
   RETURN_IF_ERROR(log_.sync());
-  log_.cut(durable(), acceptor_.adopted());
+  log_.cut(durable(), acceptor_.adopted(), saved_.cuts);
   return save(current_state());
 }
 

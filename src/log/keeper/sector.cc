@@ -29,14 +29,14 @@ std::optional<Sector::Content> Sector::content() const {
                  says ? Lsn{limit - header.unsynced_bytes} : Lsn{}};
 }
 
-void Sector::store(Content added, LogSource source, Lsn keep_until) {
+void Sector::store(Content added, LogSource source, absl::FunctionRef<Lsn(const Content&)> keep_until) {
   const Lsn limit = start() + sector_payload;
   CHECK(start() <= added.first && added.first < added.end && added.end <= limit);
   Content kept = added;
-  if (added.first > start() || added.end < std::min(limit, keep_until)) {
+  if (added.first > start() || added.end < limit) {
     if (const std::optional<Content> old = content()) {
-      const Lsn old_end = std::min(old->end, keep_until);
-      if (old->first <= added.end && old_end >= added.first) {
+      const Lsn old_end = keep_until(*old);
+      if (old->first < old_end && old->first <= added.end && old_end >= added.first) {
         kept.first = std::min(added.first, old->first);
         kept.end = std::max(added.end, old_end);
       }

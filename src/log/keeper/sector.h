@@ -55,8 +55,8 @@ class Sector {
   std::optional<Content> content() const;
   Bytes payload(Lsn from, Lsn until) const { return {place_of(from), until - from}; }
 
-  // Writes [added.first, added.end). What it held before `keep_until` stays, if it joins up with that.
-  void store(Content added, LogSource source, Lsn keep_until);
+  // Writes [added.first, added.end). What it held stays as far as `keep_until` says, if it joins up.
+  void store(Content added, LogSource source, absl::FunctionRef<Lsn(const Content&)> keep_until);
 
  private:
   Lsn start() const { return start_of_sector(number_); }

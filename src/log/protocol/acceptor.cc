@@ -59,10 +59,15 @@ void Acceptor::note_new_timeline(const Elected& elected) {
 Result<Lsn> Acceptor::cut_for(const Elected& elected, Lsn end, Lsn durable) const {
   CHECK(durable <= end && !elected.history.entries.empty());
   CHECK(elected.epoch() >= state_.promised);  // AC1.
-  const Lsn cut = std::min(end, state_.history.agreement_with(elected.history).value_or(durable));
-  if (cut >= durable && (durable <= elected.history.entries.back().start || adopted() == elected.epoch())) {
-    return cut;
+  Lsn shared = state_.history.agreement_with(elected.history).value_or(durable);
+  // EH4. That marker may have been committed, unknown to the writer. If we cut it and then lost the writer,
+  // our log would rank below one that lacks the commits before the marker.
+  if (state_.history.has_marker_at(shared) && elected.history.has_marker_at(shared)) {
+    shared += marker_bytes;
   }
+  const Lsn cut = std::min(end, shared);
+  const Lsn marker_end = elected.history.entries.back().start + marker_bytes;
+  if (cut >= durable && (durable <= marker_end || adopted() == elected.epoch())) return cut;
   return error(Code::corrupt, "the writer of epoch {} lacks log that is durable up to {}", elected.epoch(),
                durable);
 }

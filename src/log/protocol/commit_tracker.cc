@@ -142,13 +142,23 @@ io::Instant CommitTracker::lease_end() const {
   return membership_.majority([&](const io::Address& node) { return keeper(node).lease_end; });
 }
 
-CommitTracker::Space CommitTracker::space() const {
+// Example: A has room, B's disk is full, and C is dead. Were C's last report to count, commits would go on,
+// to A alone. None would become durable, and no successor could bring B up to the end of A's log.
+CommitTracker::Space CommitTracker::space(io::Instant now) const {
+  const auto answers = [&](const io::Address& node) {
+    return is_voting(node) && now < keeper(node).lease_end;
+  };
+  // Without a majority that answers, the end of the lease will refuse commits, and give the true reason.
+  const bool has_majority = membership_.majority(answers);
+  const auto counts = [&](const io::Address& node) {
+    return has_majority ? answers(node) : keeper(node).votes();
+  };
   const auto [refuse_from, shortage] = membership_.majority([&](const io::Address& node) {
     const Report& report = report_of(node);
-    return std::pair(keeper(node).votes() ? report.refuse_from : Lsn{}, report.shortage);
+    return std::pair(counts(node) ? report.refuse_from : Lsn{}, report.shortage);
   });
   const Lsn room = membership_.majority(
-      [&](const io::Address& node) { return keeper(node).votes() ? report_of(node).room : Lsn{}; });
+      [&](const io::Address& node) { return counts(node) ? report_of(node).room : Lsn{}; });
   return {refuse_from, shortage, back_from(room, room_kept_for_markers)};
 }
 

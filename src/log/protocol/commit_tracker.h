@@ -50,7 +50,8 @@ class CommitTracker {
   // The same among the members that have lately taken some log. max_lsn if there is none.
   Lsn slowest_at_work(io::Instant now) const;
   io::Instant lease_end() const;
-  Space space() const;
+  // By the keepers that can take log now.
+  Space space(io::Instant now) const;
 
   // The incarnation of `node` that has earned its vote, and does not know so yet.
   std::optional<Incarnation> admission_due(const io::Address& node) const;

@@ -21,7 +21,7 @@ namespace spillway::log {
 // What a winner starts from.
 struct Mandate {
   WriterId writer{};
-  EpochHistory history;  // Its last entry is the new epoch, which starts where the chosen log ends.
+  EpochHistory history;  // Its last entry is the new epoch, which continues the chosen log.
   Membership membership;
   Lsn durable{};  // As far as any voter had been told.
   io::Instant earlier_leases_end;

@@ -1,5 +1,7 @@
 #include "log/protocol/encoding.h"
 
+#include "base/varint.h"
+
 namespace spillway::log::encoding {
 namespace {
 
@@ -10,6 +12,23 @@ constexpr size_t longest_host_name = 255;
 
 // In the size of a membership's second list, it says that the list is `proposed` and not `incoming`.
 constexpr uint8_t proposed_flag = 0x80;
+
+// In the size of a history, it says that each entry is two differences from the one before, as varints.
+// Control files of version 1 have plain entries, and may be full of them.
+constexpr uint32_t packed_flag = uint32_t{1} << 31;
+
+std::vector<EpochHistory::Entry> read_entries(Decoder& in) {
+  if (Decoder ahead = in; (ahead.get<uint32_t>() & packed_flag) == 0)
+    return in.get_vector<EpochHistory::Entry>();
+  std::vector<EpochHistory::Entry> entries;
+  EpochHistory::Entry entry{};
+  for (uint32_t left = in.get<uint32_t>() & ~packed_flag; left > 0 && in.ok(); --left) {
+    entry.epoch = Epoch{raw(entry.epoch) + get_varint(in)};
+    entry.start = Lsn{raw(entry.start) + get_varint(in)};
+    entries.push_back(entry);
+  }
+  return entries;
+}
 
 void write_members(Encoder& out, const Members& members, uint8_t flags = 0) {
   out.put(static_cast<uint8_t>(members.size() | flags));
@@ -26,8 +45,18 @@ void read_members(Decoder& in, size_t size, Members& members) {
 void write(Encoder& out, bool value) { out.put(static_cast<uint8_t>(value)); }
 void write(Encoder& out, const std::string& value) { out.put_sized(value); }
 void write(Encoder& out, const io::Address& value) { out.put_sized(value.host).put(value.port); }
-void write(Encoder& out, const EpochHistory& value) { out.put_vector(value.entries); }
 void write(Encoder& out, const Lineage& value) { out.put(value.history).put_vector(value.timelines); }
+
+void write(Encoder& out, const EpochHistory& value) {
+  std::string packed;
+  EpochHistory::Entry before{};
+  for (const EpochHistory::Entry& entry : value.entries) {
+    put_varint(packed, raw(entry.epoch) - raw(before.epoch));
+    put_varint(packed, raw(entry.start) - raw(before.start));
+    before = entry;
+  }
+  out.put(static_cast<uint32_t>(value.entries.size()) | packed_flag).put_raw(packed);
+}
 
 void write(Encoder& out, const Membership& value) {
   out.put(value.epoch).put(value.version);
@@ -49,7 +78,7 @@ void read(Decoder& in, io::Address& value) {
 }
 
 void read(Decoder& in, EpochHistory& value) {
-  value.entries = in.get_vector<EpochHistory::Entry>();
+  value.entries = read_entries(in);
   if (!value.is_valid()) in.fail();
   if (value.entries.empty()) return;
   if (raw(value.last_epoch()) > greatest_number || raw(value.entries.back().start) > greatest_number) {

@@ -39,12 +39,21 @@ EpochHistory EpochHistory::continued(Epoch epoch, Lsn end, Lsn durable) const {
   EpochHistory history;
   std::ranges::copy_if(entries, std::back_inserter(history.entries),
                        [&](const Entry& entry) { return entry.start < end; });
-  history.entries.push_back({epoch, end});
+  if (const Lsn last = history.entries.empty() ? end : history.entries.back().start;
+      last + marker_bytes == end && durable <= last) {
+    history.entries.back().epoch = epoch;  // EH4.
+  } else {
+    history.entries.push_back({epoch, end});
+  }
   while (history.entries.size() > epochs_remembered && history.entries[1].start < durable) {
     history.entries.erase(history.entries.begin());
   }
   CHECK(history.is_valid());  // EH2.
   return history;
+}
+
+bool EpochHistory::has_marker_at(Lsn position) const {
+  return std::ranges::binary_search(entries, position, {}, &Entry::start);
 }
 
 std::optional<Lsn> EpochHistory::agreement_with(const EpochHistory& other) const {

@@ -191,8 +191,9 @@ enum class FetchOutcome : uint8_t {
   found,
   freed,    // A majority have checkpointed beyond it.
   absent,   // The peer follows the same writer, and its log ends earlier.
-  unknown,  // The peer follows another writer, or its copy is damaged.
-  last = unknown,
+  unknown,  // The peer follows another writer.
+  damaged,  // The peer follows the same writer, and cannot read its copy.
+  last = damaged,
 };
 
 struct Fetched {
@@ -201,8 +202,9 @@ struct Fetched {
   FetchOutcome outcome{};
   std::string bytes;
   Lsn end{};  // How far the peer has come in the asker's history.
+  bool is_admitted = false;
 
-  static auto fields(auto& m) { return std::tie(m.outcome, m.bytes, m.end); }
+  static auto fields(auto& m) { return std::tie(m.outcome, m.bytes, m.end, m.is_admitted); }
 };
 
 }  // namespace spillway::log

@@ -173,7 +173,7 @@ void Replicator::update_space_limit(io::Instant now) {
     if (space_ && is_settled_) spdlog::error("commits must wait: {}", obstacle);
     space_.reset();
     tail_.set_space_limit({no_lsn, Code::unavailable, obstacle});
-  } else if (const CommitTracker::Space space = tracker_.space(); space != space_) {
+  } else if (const CommitTracker::Space space = tracker_.space(now); space != space_) {
     if (!space_ && is_settled_) spdlog::info("a majority of the storage nodes is back");
     space_ = space;
     SpaceLimit limit = limit_for(space);

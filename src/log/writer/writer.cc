@@ -18,6 +18,9 @@ Result<std::unique_ptr<Replicator>> win_and_settle(io::Environment& environment,
     if (settled.ok()) return replicator;
     if (!settled.is(Code::conflict)) return settled;
     spdlog::warn("giving up epoch {}: {}", replicator->epoch(), settled.message());
+    if (io::now() >= deadline) return error(Code::unavailable, "{}", settled.message());
+    // Whatever has spoilt this epoch may spoil the next, and each costs every keeper a sync.
+    RETURN_IF_ERROR(io::sleep_for(options.timing.heartbeat));
   }
 }
 

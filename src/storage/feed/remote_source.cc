@@ -24,9 +24,18 @@ RemoteSource::RemoteSource(io::Environment& environment, StoreOptions options,
       turn_(environment.random() % max_stores),
       reporter_(environment, options_) {}
 
-void RemoteSource::report(const StoreReport& report, const SharedPlacement&) {
+void RemoteSource::report(const StoreReport& report, const SharedPlacement& placement) {
   reporter_.set_report(report);
-  reporter_.set_seeds(seeds_);
+  // Every keeper in the settings may have been replaced since they were written.
+  std::vector<io::Address> seeds = seeds_;
+  for (size_t index = 0; placement && index < placement->stores.size(); ++index) {
+    const Placement::Store& store = placement->stores[index];
+    if (!store.is_vacant() && store.identity.role == StoreRole::beside_keeper &&
+        std::ranges::count(seeds, store.identity.address) == 0) {
+      seeds.push_back(store.identity.address);
+    }
+  }
+  reporter_.set_seeds(std::move(seeds));
 }
 
 Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline) {

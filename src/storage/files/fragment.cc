@@ -1,6 +1,6 @@
 #include "storage/files/fragment.h"
 
-#include "storage/files/varint.h"
+#include "base/varint.h"
 
 namespace spillway::storage {
 namespace {

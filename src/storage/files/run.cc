@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "storage/files/varint.h"
+#include "base/varint.h"
 
 namespace spillway::storage {
 namespace {

@@ -1,6 +1,6 @@
 #include "storage/files/run_writer.h"
 
-#include "storage/files/varint.h"
+#include "base/varint.h"
 
 namespace spillway::storage {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/codec.h"
 
-namespace spillway::storage {
+namespace spillway {
 
 inline constexpr size_t max_varint_bytes = 10;
 
@@ -34,4 +34,4 @@ inline uint64_t get_varint(Decoder& in) {
   return 0;
 }
 
-}  // namespace spillway::storage
+}  // namespace spillway

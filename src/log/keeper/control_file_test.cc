@@ -1,0 +1,54 @@
+#include "log/keeper/control_file.h"
+
+#include "base/checksum.h"
+#include "log/keeper/sector.h"
+#include "log/protocol/encoding.h"
+#include "log/testing/simulated_keepers.h"
+
+namespace spillway::log {
+namespace {
+
+// As docs/log-format.md had it then.
+std::string copy_of_version_1(const EpochHistory& history, Lsn durable, Lsn base) {
+  std::string state;
+  Encoder fields(state);
+  fields.put(uint64_t{MiB}).put(history.last_epoch()).put(WriterId{1}).put_vector(history.entries);
+  encoding::write(fields, Membership{.voters = {{"a", 1}}});
+  encoding::write(fields, io::Address{"a", 1});
+  fields.put(uint8_t{0}).put(Lsn{}).put(durable).put(base);
+
+  std::string checked;
+  Encoder(checked).put(uint32_t{1}).put_raw("SPILLLOG").put(ClusterId{1}).put(uint64_t{1});
+  Encoder(checked).put(uint64_t{state.size()}).put_raw(state);
+  std::string copy;
+  Encoder(copy).put(crc32c(checked)).put_raw(checked);
+  return copy;
+}
+
+TEST(ControlFile, OneOfVersion1ThatFailedTakeoversHaveFilledHasRoomAgain) {
+  EpochHistory history{{{Epoch{1}, Lsn{0}}}};
+  Lsn end{1000};
+  for (; copy_of_version_1(history, Lsn{900}, end).size() + 16 <= 32 * KiB; end += 8) {
+    history.entries.push_back({next(history.last_epoch()), end});
+  }
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    io::Environment& environment = simulation.environment();
+    std::string file = copy_of_version_1(history, Lsn{900}, end);
+    file.resize(64 * KiB);
+    ASSERT_OK(environment.disk().create_directories("/log"));
+    ASSERT_OK(environment.disk().replace_file("/log/control", file));
+
+    ControlFile control(environment, ClusterId{1}, "/log");
+    ControlState state = must(control.load()).value();
+    EXPECT_EQ(state.acceptor.history, history);
+    EXPECT_EQ(state.cuts.limit_for(stamp_of(Epoch{1}), history.last_epoch()), Lsn{1000});
+
+    state.acceptor.history = history.continued(next(history.last_epoch()), end, Lsn{900});
+    ASSERT_OK(control.save(state));
+    EXPECT_EQ(must(ControlFile(environment, ClusterId{1}, "/log").load()), state);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::log
