@@ -89,6 +89,8 @@ const std::vector<World::Fault>& World::faults() {
          world.expendable_node().lose_writes_to_log(world.random_.chance(0.5) ? 1 : 0.3);
          world.split();
        }},
+      {"strand log on a node, and lose what replaces it", 3,
+       [](World& world) { world.lose_writes_after_a_cut(); }},
       {"replace a node", 2, [](World& world) { world.replace_a_node(); }},
   };
   return all;
@@ -144,6 +146,27 @@ void World::split() {
     if (!peers_are_cut) continue;
     for (const std::string& other : sides[1 - side]) network_.cut(name, other);
   }
+}
+
+// Chance alone hardly ever puts these steps in this order.
+void World::lose_writes_after_a_cut() {
+  StorageMachine& victim = expendable_node();
+  const size_t leader = primaries_[0].writer() != nullptr ? 0 : 1;
+  network_.heal();
+  for (StorageMachine& node : nodes_) {
+    Primary& unreachable = primaries_[&node == &victim ? 1 - leader : leader];
+    network_.cut(node.machine().name(), unreachable.machine().name());
+  }
+  io::sleep_for(50ms).ignore();
+  victim.lose_writes_to_log(1);
+  victim.set_flusher_paused(true);  // So that its store will have to read that log again.
+  primaries_[1 - leader].usurp();
+  io::sleep_for(random_.between(100ms, 400ms)).ignore();
+  network_.heal();
+  io::sleep_for(random_.between(100ms, 1200ms)).ignore();
+  victim.lose_writes_to_log(0);
+  victim.crash();
+  victim.start_if_down();
 }
 
 StorageMachine& World::expendable_node() {

@@ -58,6 +58,7 @@ class World {
   // A node that may lose data without making the faulty ones a majority.
   StorageMachine& expendable_node();
   void crash_primary(Primary& primary);
+  void lose_writes_after_a_cut();
   void replace_a_node();
   StorageMachine& add_node();
   void add_page_store();
