@@ -164,6 +164,7 @@ Status ManifestFiles::load() {
     RETURN_IF_ERROR(
         replay(headers[copy].generation, *std::move(edits)).with_context(path_of(directory_, copy)));
     newest_copy_ = copy;
+    header_place_ = headers[copy].place;
     found_.point = point_ = headers[copy].point.value_or(log::TimelinePoint{.position = found_.replay_from});
     break;
   }
@@ -209,6 +210,7 @@ Result<ManifestFiles::Header> ManifestFiles::read_header(io::File& file) {
         version, format_version);
   }
   Header header{in.get<uint64_t>(), in.get_vector<EditPlace>()};
+  header.place = {0, static_cast<uint32_t>(sizeof frame + size), crc32c(std::string(bytes_of(frame)) + body)};
   if (version != version_without_point) log::encoding::read(in, header.point.emplace());
   if (header.edits.size() > std::min(header.generation, max_edits)) in.fail();
   RETURN_IF_ERROR(in.finish("header of a manifest"));
@@ -300,8 +302,7 @@ Status ManifestFiles::check() {
 Status ManifestFiles::check_copy(size_t copy) const {
   ASSIGN_OR_RETURN(const auto file, environment_.disk().open(path_of(directory_, copy), {.direct = true}));
   if (edits_.empty()) return {};
-  const std::string header = encode_header();
-  std::vector<EditPlace> places{{0, static_cast<uint32_t>(header.size()), crc32c(header)}};
+  std::vector places{header_place_};
   for (const Edit& edit : edits_) places.push_back(edit.place);
   for (const auto& [offset, size, checksum] : places) {
     io::AlignedBuffer sectors(io::align_up(size));
@@ -404,7 +405,9 @@ Result<uint64_t> ManifestFiles::bring_up_to_date(size_t copy) {
     RETURN_IF_ERROR(file.write(edit.place.offset, in_whole_sectors(edit.bytes)));
     written_bytes += io::align_up(edit.bytes.size());
   }
-  RETURN_IF_ERROR(file.write(0, in_whole_sectors(encode_header())));
+  const std::string header = encode_header();
+  header_place_ = {0, static_cast<uint32_t>(header.size()), crc32c(header)};
+  RETURN_IF_ERROR(file.write(0, in_whole_sectors(header)));
   RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", file.sync()));
   for (Edit& edit : edits_) edit.is_in_copy[copy] = true;
   return written_bytes;

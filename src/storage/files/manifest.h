@@ -95,6 +95,7 @@ class ManifestFiles {
     uint64_t generation = 0;  // That of the last edit. Those before it count down.
     std::vector<EditPlace> edits;
     std::optional<log::TimelinePoint> point;  // Format version 3 has none.
+    EditPlace place{};                        // Of the header itself.
   };
   struct Edit {
     EditPlace place;
@@ -129,6 +130,7 @@ class ManifestFiles {
 
   uint64_t generation_ = 0;
   log::TimelinePoint point_;
+  EditPlace header_place_{};  // As it was last read or written.
   std::deque<Edit> edits_;
   // The generation in which each extent was last stated in full, and the same the other way round.
   absl::btree_map<ExtentId, uint64_t> restated_in_;

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/checksum.h"
 #include "base/testing/status_matchers.h"
 #include "io/sim/simulation.h"
 
@@ -112,6 +113,27 @@ TEST_F(ManifestTest, DamageToEitherCopyAnywhereLosesNothingAndIsMended) {
       ASSERT_EQ(reopen(), model_);
       ASSERT_OK(write_changes(40).status());
     }
+  });
+}
+
+// Version 3 has no point at the end of its header, and its files end anywhere.
+TEST_F(ManifestTest, ACheckFindsNothingWrongWithTheFilesOfAnEarlierRelease) {
+  tell([&] {
+    machine_->run([&] {
+      EXPECT_OK(files_->check());
+      for (const char* name : {"/manifest-0", "/manifest-1"}) {
+        std::string content = must(machine_->disk().read_file(options_.directory + name));
+        std::string body = content.substr(8, load<uint32_t>(&content[4]) - sizeof(log::TimelinePoint));
+        store(&body[8], uint32_t{3});
+        std::string header;
+        Encoder(header).put(crc32c(body)).put_sized(body);
+        content.replace(0, header.size(), header);
+        content.resize(content.size() - 1);
+        ASSERT_OK(machine_->disk().replace_file(options_.directory + name, content));
+      }
+    });
+    EXPECT_EQ(reopen(), model_);
+    machine_->run([&] { EXPECT_OK(files_->check()); });
   });
 }
 
