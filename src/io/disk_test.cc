@@ -28,6 +28,22 @@ TEST_P(Disks, NamesComeAndGo) {
   });
 }
 
+// This is for the thread sanitizer. Nothing but the kernel orders the two uses of one descriptor's number.
+TEST_P(Disks, TwoWorkersMayTakeTurnsWithADescriptorsNumber) {
+  run([this](Environment& environment) {
+    Disk& disk = environment.disk();
+    ASSERT_OK(disk.create_directories(path("")));
+    TaskGroup tasks(environment);
+    tasks.spawn_on(0, [&] {
+      for (int count = 0; count < 200; ++count) EXPECT_OK(must(disk.open_temporary(path("")))->size());
+    });
+    tasks.spawn_on(1, [&] {
+      for (int count = 0; count < 200; ++count) EXPECT_OK(disk.sync_directory(path("")));
+    });
+    tasks.join();
+  });
+}
+
 TEST_P(Disks, ManyDirectReadsReturnWhatWasWritten) {
   run([this](Environment& environment) {
     constexpr size_t blocks = 1000;  // More than a ring holds.

@@ -1,6 +1,7 @@
 #include "io/real/disk.h"
 
 #include <fcntl.h>
+#include <sanitizer/linux_syscall_hooks.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
@@ -51,6 +52,9 @@ class RealFile final : public File {
   // Closing a removed file frees its blocks, which takes too long to do on a worker.
   ~RealFile() override {
     if (!in_task()) return;
+    // The sanitizer does not see the ring, and would take the descriptor's next life for a race with this
+    // one.
+    if constexpr (__has_feature(thread_sanitizer)) __sanitizer_syscall_pre_close(file_.number());
     Ring::of_this_task().queue(nullptr, [&](io_uring_sqe* entry) {
       io_uring_prep_close(entry, file_.release());
       io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
