@@ -1,8 +1,6 @@
-"""If the primary's standard error does not drain (a stalled journal, or a hung disk), its clients hang, and no standby takes over.
+"""Payments go on while the primary's standard error does not drain, as with a stalled journal or a hung disk.
 
-A log line is written by the worker that makes it, with a blocking write under the logger's mutex. That worker stops with all of
-its sessions and the locks that they hold, and so does each other worker at its next line. Any stranger can cause a line, by a
-wrong password. The log's writer has its own thread and renews the lease, and the watchdog counts only CPU time."""
+Any stranger can cause a line there, by a wrong password."""
 import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -11,7 +9,6 @@ import psycopg
 import pytest
 
 from harness import Cluster
-from harness.marks import known_bug
 
 
 def fill(pipe):
@@ -28,7 +25,6 @@ def drain(pipe):
 
 
 @pytest.mark.parametrize("is_stalled", [False, True], ids=["control", "stalled"])
-@known_bug("promises 3", case="stalled")
 def test_payments_go_on_while_the_log_of_messages_is_stalled(is_stalled):
     with Cluster() as cluster, ThreadPoolExecutor(12) as pool, contextlib.ExitStack() as cleanup:
         cluster.run("down")

@@ -1,6 +1,5 @@
 #include "cli/node/run_node.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -8,6 +7,7 @@
 
 #include "cli/node/allocator.h"
 #include "cli/node/directory_lock.h"
+#include "cli/node/message_sink.h"
 #include "cli/node/systemd.h"
 #include "cluster/node/presence.h"
 #include "cluster/node/version.h"
@@ -103,7 +103,9 @@ class RunningNode {
 };
 
 void log_to_standard_error(const std::string& name) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>(name, std::make_shared<MessageSink>(STDERR_FILENO)));
+  spdlog::flush_on(spdlog::level::critical);  // The process is about to end.
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
 }
 
