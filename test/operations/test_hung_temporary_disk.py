@@ -1,9 +1,6 @@
-"""If the primary's own disk hangs while any snapshot is open, every commit stops, and no standby takes over.
+"""The primary's own disk holds only temporary files, so commits go on while it hangs.
 
-That disk holds only temporary files. But once a snapshot is 32 MiB of log old, SpilledHistory writes the log to one of them
-while it holds `saving_`, and from 80 MiB on each commit waits for that mutex (SpilledHistory::keep_up). The wait has no deadline,
-and pg_terminate_backend does not end it. The lease is still renewed, so there is no failover, and `status` says Healthy. The history
-could be given up, as it is when the disk is full: then only the old snapshot fails, with 72000."""
+Once a snapshot is 32 MiB of log old, its history goes to such a file. That can be given up, and then only the old snapshot fails."""
 import contextlib
 import shutil
 import subprocess
@@ -28,15 +25,20 @@ def frozen(disk):
         subprocess.run(["fsfreeze", "--unfreeze", disk.root], check=True)
 
 
-@pytest.mark.parametrize("has_report", [False, True], ids=["control", "beside_a_report"])
-@known_bug("promises 2", case="beside_a_report")
-def test_commits_go_on_while_the_primarys_disk_hangs(tmp_path, has_report):
+@contextlib.contextmanager
+def cluster_on_a_volume(tmp_path):
     with contextlib.closing(Volume(tmp_path / "disk", "1G")) as disk, Cluster() as cluster:
         cluster.run("down")
         for name in "database-0", "database-1":
             shutil.move(cluster.directory / name, disk.data / name)
             (cluster.directory / name).symlink_to(disk.data / name)
         cluster.up()
+        yield cluster, disk
+
+
+@pytest.mark.parametrize("has_report", [False, True], ids=["control", "beside_a_report"])
+def test_commits_go_on_while_the_primarys_disk_hangs(tmp_path, has_report):
+    with cluster_on_a_volume(tmp_path) as (cluster, disk):
         cluster.sql("CREATE TABLE payment (id int PRIMARY KEY, note text); CREATE TABLE other (id int)")
         report, till = cluster.connect(), cluster.connect()
         if has_report:
@@ -52,3 +54,12 @@ def test_commits_go_on_while_the_primarys_disk_hangs(tmp_path, has_report):
             for number in range(8000):  # Over 110 MB of log, in short transactions
                 assert wait([pool.submit(pay, number)], timeout=20).done, (
                     f"commit {number} has had no answer for 20 s. The cluster is {cluster.status()['health']}, in epoch {cluster.status()['epoch']}")
+
+
+@known_bug("hung spill")
+def test_a_sort_that_spills_to_a_hung_disk_heeds_its_timeout(tmp_path):
+    with cluster_on_a_volume(tmp_path) as (cluster, disk), cluster.connect() as report:
+        report.execute("SET work_mem = '1MB'; SET statement_timeout = '1s'")
+        with ThreadPoolExecutor(1) as pool, frozen(disk):
+            sort = pool.submit(report.execute, "SELECT md5(g::text) FROM generate_series(1, 100000) g ORDER BY 1")
+            assert wait([sort], timeout=6).done

@@ -8,6 +8,8 @@ namespace spillway::txn {
 namespace {
 
 constexpr auto check_interval = std::chrono::milliseconds(20);
+constexpr auto poll_interval = std::chrono::microseconds(200);
+constexpr auto longest_standstill = std::chrono::seconds(2);
 constexpr uint64_t write_bytes = 1 * MiB;
 
 }  // namespace
@@ -25,12 +27,29 @@ SpilledHistory::SpilledHistory(io::Environment& environment, const log::Tail& ta
       safe_until_(tail.start()),
       tasks_(environment) {
   tasks_.spawn_on(environment.worker_count() - 1, [this] {
-    while (io::sleep_for(check_interval).ok()) save_what_is_needed();
+    while (!io::is_cancelled()) {
+      is_awaited_.wait(io::after(check_interval)).ignore();
+      is_awaited_.reset();
+      save_what_is_needed();
+    }
   });
 }
 
+void SpilledHistory::wait_until_safe(Lsn position) {
+  Lsn reached = safe_until_;
+  io::Deadline patience_ends = io::after(longest_standstill);
+  while (reached < position && reached != stuck_at_.load()) {
+    is_awaited_.set();
+    if (!io::sleep_for(poll_interval).ok()) return;
+    if (const Lsn before = std::exchange(reached, safe_until_.load()); reached != before) {
+      patience_ends = io::after(longest_standstill);
+    } else if (io::now() >= patience_ends && stuck_at_.exchange(reached) != reached) {
+      spdlog::warn("old snapshots may fail, since the disk of {} does not take their history", directory_);
+    }
+  }
+}
+
 void SpilledHistory::save_what_is_needed() {
-  const std::lock_guard guard(saving_);
   const Lsn needed = snapshots_.horizon(back_from(tail_.end(), limit_bytes_));
   if (needed >= end_.load()) restart_at(needed);
 
@@ -78,6 +97,7 @@ Status SpilledHistory::save_until(Lsn position) {
     if (to - begin_.load() > limit_bytes_) begin_ = Lsn{raw(to) - limit_bytes_};
     RETURN_IF_ERROR(file_->append(buffer));
     end_ = to;
+    safe_until_ = to;
   }
   return {};
 }

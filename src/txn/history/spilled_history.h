@@ -5,6 +5,8 @@
 //       the disk has no room for, fails as snapshot_too_old. Commits go on either way.
 //   H3. The file leaves a quarter of the space that would be free without it, since any user can hold a
 //       snapshot, and the node needs that disk for its sorts and its roster.
+//   H4. Only the background task waits for the disk. A commit waits for that task, and only while it makes
+//       progress. If the disk hangs, the log moves on without it, and it is the old snapshots that fail.
 #pragma once
 
 #include <atomic>
@@ -29,20 +31,21 @@ class SpilledHistory final : public btree::History {
 
   Status read(Lsn from, std::span<char> out) override;
 
-  // Call it before appending. If the background task has fallen behind, it does that task's work,
+  // Call it before appending. If the background task has fallen behind, it waits for that task,
   // so that a fast writer cannot overrun a reader. Large writes stop for that well before short ones do,
   // which therefore do not wait for the disk on account of a bulk UPDATE and its snapshot.
   enum class Append : uint8_t { large, small };
   void keep_up(Append append = Append::large) {
     const uint64_t allowed_bytes = tail_.capacity_bytes() / 8 * (append == Append::large ? 3 : 5);
     if (tail_.end() > safe_until_.load(std::memory_order_relaxed) + allowed_bytes) [[unlikely]] {
-      save_what_is_needed();
+      wait_until_safe(back_from(tail_.end(), allowed_bytes));
     }
   }
 
   void report(MetricsVisitor& visitor) const;
 
  private:
+  void wait_until_safe(Lsn position);
   void save_what_is_needed();
   void restart_at(Lsn position);
   std::shared_ptr<io::ScratchFile> current_file() const;
@@ -56,10 +59,11 @@ class SpilledHistory final : public btree::History {
   const std::string directory_;
   const uint64_t limit_bytes_;
 
-  io::Mutex saving_;
+  io::Event is_awaited_;
+  std::atomic<Lsn> stuck_at_ = max_lsn;  // H4: nobody waits for safe_until_ to move from here.
   bool failing_ = false;
   mutable Latch file_latch_;
-  std::shared_ptr<io::ScratchFile> file_;  // Whoever changes it holds both.
+  std::shared_ptr<io::ScratchFile> file_;  // Only the background task changes it.
   // The file holds [begin_, end_). begin_ rises before bytes are lost, and readers check it last.
   std::atomic<Lsn> origin_;
   std::atomic<Lsn> begin_;

@@ -66,6 +66,31 @@ TEST(SpilledHistory, ALargeWriteStopsToSaveItBeforeASmallOneHasTo) {
   });
 }
 
+TEST(SpilledHistory, WhileTheDiskHangsWritersGoOnAndOnlyTheOldSnapshotFails) {
+  using namespace std::chrono_literals;
+  io::Simulation simulation(1);
+  simulation.environment().disk().set_delay({1h, 1h});
+  simulation.run([&] {
+    log::Tail tail(Lsn{8}, 16 * KiB);
+    Snapshots snapshots(tail);
+    const Snapshots::Loan slot = snapshots.new_slot();
+    const Lsn snapshot = slot->pin(tail);
+    SpilledHistory history(simulation.environment(), tail, snapshots, "/", 8 * GiB);
+    page::GroupBuilder builder;
+    const Bytes group = builder.finish();
+    const io::Instant start = io::now();
+    while (tail.end() - snapshot < 1 * MiB) {
+      history.keep_up(SpilledHistory::Append::small);
+      log::Tail::Reservation space = must(tail.reserve(4 * KiB, io::no_deadline));
+      while (space.bytes() >= group.size()) tail.append(space, group);
+      tail.advance_durable(tail.end());
+    }
+    EXPECT_LT(io::now() - start, 3s);
+    std::string oldest(sizeof(page::GroupHeader), ' ');
+    EXPECT_CODE(history.read(snapshot, oldest), Code::snapshot_too_old);
+  });
+}
+
 // A simulated disk does not count temporary files, so what it has free stays the same.
 TEST(SpilledHistory, TheFileGrowsToThreeTimesWhatItLeavesFreeAndNoFurther) {
   io::Simulation simulation(1);
