@@ -126,6 +126,9 @@ class Transaction {
 
   // Sets the limits for the calls that follow, and forgets an earlier cancel().
   void begin_statement(const StatementLimits& limits = {});
+  // Says that nothing will happen before the next begin_statement(), as while a server waits for its client.
+  // A schema change that waits for this transaction then keeps nobody else waiting for long.
+  void note_idle();
   // Makes the current statement's calls fail with cancelled, waiting or not. From any thread.
   void cancel();
   // Whether the statement was cancelled or has timed out, for loops that make no other calls.

@@ -262,6 +262,7 @@ void Session::cancel() { state_->transaction.cancel(); }
 void Session::terminate() { state_->activity.terminate(); }
 
 void Session::become_idle() {
+  state_->transaction.note_idle();
   state_->activity.become_idle(state_->block.has_failed() ? ActivityState::idle_in_failed_transaction
                                : state_->block.is_open()  ? ActivityState::idle_in_transaction
                                                           : ActivityState::idle);

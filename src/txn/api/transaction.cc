@@ -81,7 +81,9 @@ Status Transaction::release(Savepoint savepoint) {
 void Transaction::begin_statement(const StatementLimits& limits) {
   session_->context().interrupt().begin_statement(limits);
   session_->context().gate().begin_statement();
+  session_->context().locker().set_idle(false);
 }
+void Transaction::note_idle() { session_->context().locker().set_idle(true); }
 void Transaction::cancel() { session_->context().cancel(); }
 Status Transaction::check_interrupt() const { return session_->context().interrupt().check(); }
 

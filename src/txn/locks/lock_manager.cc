@@ -19,6 +19,7 @@ LockerLoan LockManager::new_locker() {
   CHECK(locker->rows.empty() && locker->trees.empty());  // Its last user has released all.
   locker->tag = TransactionTag{};
   locker->banned_from = nullptr;  // A ban was meant for its last user.
+  locker->set_idle(false);
   const std::lock_guard guard(locker->latch);
   locker->priority = io::InheritedPriority::of_this_task();
   return locker;

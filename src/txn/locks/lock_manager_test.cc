@@ -339,6 +339,53 @@ TEST_F(LocksWithABan, ItIsLiftedWhenAPaymentWaitsForWhoeverItKeepsOut) {
   });
 }
 
+TEST_F(LocksWithABan, ItIsLiftedWhenTheRequestItselfWaitsForWhoeverItKeepsOut) {
+  TreeLock accounts;
+  const auto lock_accounts = [&](Client& client) {
+    return table_.locks.lock_tree(*client.locker, accounts, TreeMode::alter, LockWait::wait,
+                                  client.interrupt);
+  };
+  run([&](io::TaskGroup& others) {
+    Client slow(table_);
+    slow.locker->priority = nullptr;  // As if only long work waited for it, which lends none.
+    alice_.locker->tag = TransactionTag{1};
+    ban(slow, others);
+    ASSERT_OK(lock_accounts(slow));
+    others.spawn([&] {
+      let_others_run();
+      EXPECT_THAT(table_.locks.blockers_of(*slow.locker), ElementsAre(TransactionTag{1}));
+      EXPECT_OK(lock_accounts(bob_));
+      bob_.release();
+    });
+    slow.interrupt.begin_statement({.lock_timeout = 500ms});
+    EXPECT_OK(slow.lock_tree(TreeMode::write));
+    slow.release();
+    others.join();
+  });
+}
+
+TEST_F(LocksWithABan, ItIsLiftedWhenTheRequestWaitsOnlyForAnIdleTransaction) {
+  run([&](io::TaskGroup& others) {
+    Client earlier(table_);
+    ban(earlier, others);
+    // Each further attempt doubles the ban.
+    std::deque<Client> reports;
+    for (int attempt = 0; attempt < 8; ++attempt) {
+      ASSERT_OK(reports.emplace_back(table_).lock_tree(TreeMode::read));
+      if (attempt == 7) ASSERT_OK(carol_.lock_tree(TreeMode::read));
+      (attempt == 0 ? bob_ : reports[attempt - 1]).release();
+      ASSERT_OK(io::sleep_for(500ms));
+    }
+    carol_.release();
+    carol_.interrupt.begin_statement({.lock_timeout = 10s});
+    EXPECT_CODE(carol_.lock_tree(TreeMode::read), Code::lock_unavailable);
+    reports.back().locker->set_idle(true);
+    carol_.interrupt.begin_statement({.lock_timeout = 3s});
+    EXPECT_OK(carol_.lock_tree(TreeMode::read));
+    carol_.release();
+  });
+}
+
 TEST_F(Locks, ARequestThatStepsBackLetsPaymentsInButNotTheBatchesThatItHasBanned) {
   run([&](io::TaskGroup& others) {
     Traffic batches(table_, others, 4, TreeMode::write, 700ms);

@@ -111,6 +111,11 @@ void LockWaits::leave_graph(Locker& locker) {
   locker.long_wait = nullptr;
 }
 
+bool LockWaits::is_waited_for_by(Locker& locker, const Locker& waiter) {
+  const std::lock_guard guard(graph_latch_);
+  return waiter.long_wait != nullptr && all_in_the_way(*waiter.long_wait).contains(&locker);
+}
+
 void LockWaits::describe_wait(const Locker& locker, LockReport& report) {
   const std::lock_guard guard(graph_latch_);
   if (locker.long_wait == nullptr) return;
@@ -122,7 +127,9 @@ std::vector<TransactionTag> LockWaits::blockers_of(const Locker& locker) {
   std::vector<Locker*> blockers;
   {
     const std::lock_guard guard(graph_latch_);
-    if (locker.long_wait != nullptr) (*locker.long_wait)(blockers);
+    if (locker.long_wait == nullptr) return {};
+    (*locker.long_wait)(blockers);
+    if (Locker* const request = locker.kept_out_by) blockers.push_back(request);
   }
   return tags_of(blockers);
 }

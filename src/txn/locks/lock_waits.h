@@ -28,7 +28,8 @@ class LockWaits {
   Status wait(Locker& locker, const Interrupt& interrupt, absl::FunctionRef<bool()> try_take,
               ListBlockers list_blockers, const io::Deadline& next_try = io::no_deadline);
 
-  // Both see only long waits.
+  // These three see only long waits.
+  bool is_waited_for_by(Locker& locker, const Locker& waiter);  // Directly or not.
   void describe_wait(const Locker& locker, LockReport& report);
   std::vector<TransactionTag> blockers_of(const Locker& locker);
   // These may have been of any length.

@@ -77,12 +77,23 @@ struct alignas(cache_line_bytes) Locker {
     return where != asleep && where != io::worker_index();
   }
 
+  // Its own task says whether it is at work, or waits for its client.
+  void set_idle(bool is_idle) {
+    const uint32_t count = idle_changes.load(std::memory_order_relaxed);
+    if (means_idle(count) != is_idle) idle_changes.store(count + 1, std::memory_order_relaxed);
+  }
+  static bool means_idle(uint32_t changes) { return changes % 2 == 1; }
+
   // Both in the order in which they were taken, so that a savepoint is a pair of sizes.
   std::deque<RowHold> rows;
   std::vector<TreeHold> trees;  // Changed, or read by others, only under `latch`.
   uint32_t tree_holds_taken = 0;
   Latch latch;
-  std::atomic<const TreeLock*> banned_from = nullptr;  // Belongs to TreeLocks (TL4).
+  // These belong to TreeLocks (TL4).
+  std::atomic<const TreeLock*> banned_from = nullptr;
+  std::atomic<Locker*> banned_by = nullptr;
+  std::atomic<Locker*> kept_out_by = nullptr;  // While it waits under the ban.
+  std::atomic<uint32_t> idle_changes = 0;
   // It is queued for a tree, holds nothing, and has nobody behind it who does. So it is part of no cycle, and
   // those ahead of it look after whoever is in the way (TL6).
   std::atomic<bool> is_bystander = false;

@@ -17,11 +17,14 @@ constexpr int attempts_for_each_closure = 4;
 constexpr io::Duration slow_hold = 60ms;
 // For how long the slow are kept out. It doubles with every attempt that fails.
 constexpr io::Duration first_ban = 1s;
+// Holders whose clients have been silent for so long may be so for hours.
+constexpr io::Duration idle_hold = 2s;
 constexpr int most_doublings = 16;
 // A weak hold ends without telling anybody (TL1), so a strong request has to look.
 constexpr io::Duration look_interval_when_closed = 200us;
 constexpr io::Duration look_interval_when_open = 2ms;
 constexpr io::Duration look_interval_when_banned = 10ms;
+constexpr int looks_for_each_search = 10;  // For a cycle, which costs more.
 
 bool is_strong(TreeMode mode) { return mode >= TreeMode::alter; }
 
@@ -191,7 +194,7 @@ class TreeLocks::StrongRequest {
 
   void bear_with_holders() {
     const io::Instant now = io::now();
-    if (now >= bans_end_) lift_bans();
+    if (now >= bans_end_ || (!banned_.empty() && are_holders_idle(now))) lift_bans();
     if (now < stage_end_) return;
     if (claim().stage == Stage::closed) {
       open();
@@ -199,11 +202,25 @@ class TreeLocks::StrongRequest {
       return;
     }
     for (const Holder& holder : holders_) {  // TL4.
+      holder.locker->banned_by = &locker_;
       holder.locker->banned_from = &lock_;
       banned_.push_back(holder.locker);
     }
+    last_busy_ = now;
     bans_end_ = now + doubled(first_ban, attempts_ - 1);
     stage_end_ = io::no_deadline;
+  }
+
+  // Counting the changes also shows a statement that began and ended between two looks.
+  bool are_holders_idle(io::Instant now) {
+    uint64_t all_changes = 0;
+    for (const Holder& holder : holders_) {
+      const uint32_t changes = holder.locker->idle_changes.load(std::memory_order_relaxed);
+      if (!Locker::means_idle(changes)) last_busy_ = now;
+      all_changes += changes;
+    }
+    if (std::exchange(idle_changes_, all_changes) != all_changes) last_busy_ = now;
+    return now - last_busy_ >= idle_hold;
   }
 
   void lift_bans() {
@@ -224,6 +241,8 @@ class TreeLocks::StrongRequest {
   std::vector<Holder> listed_holders_;  // For list_blockers(), which each waiter behind us may call (TL6).
   std::optional<io::Instant> listed_at_;
   int attempts_ = 0;
+  uint64_t idle_changes_ = 0;
+  io::Instant last_busy_;  // Of any holder, while there are bans.
   io::Deadline stage_end_ = io::no_deadline;
   io::Deadline bans_end_ = io::no_deadline;
   io::Deadline next_look_ = io::no_deadline;
@@ -278,12 +297,20 @@ Status TreeLocks::wait_to_enter(Locker& locker, TreeLock& lock, TreeMode mode, L
       if (claim.stage == Stage::granted && conflict(claim.mode, mode)) blockers.push_back(claim.locker);
     }
   };
-  // A payment that waits for one of our rows, in another tree, shows in the priority that it lends us (TL4).
+  // TL4. A payment that waits for one of our rows, in another tree, shows in the priority that it lends us. A
+  // batch lends none, and if the request waits for that batch, nothing would move before the ban has run out.
+  int looks = 0;
+  const auto is_in_the_way_of = [&](const Locker& request) {
+    return (locker.priority != nullptr && locker.priority->is_lent()) ||
+           (++looks % looks_for_each_search == 0 && waits_.is_waited_for_by(locker, request));
+  };
   io::Deadline next_look = io::no_deadline;
   const auto try_take = [&] {
-    const bool watches = may_be_in_the_way && locker.banned_from == &lock && locker.priority != nullptr;
+    Locker* const request = locker.banned_from == &lock ? locker.banned_by.load() : nullptr;
+    locker.kept_out_by = request;
+    const bool watches = may_be_in_the_way && request != nullptr;
     next_look = watches ? io::after(look_interval_when_banned) : io::no_deadline;
-    if (watches && locker.priority->is_lent()) {
+    if (watches && is_in_the_way_of(*request)) {
       const std::lock_guard guard(latch_);
       locker.banned_from = nullptr;
       admit_waiters(lock);
@@ -291,6 +318,7 @@ Status TreeLocks::wait_to_enter(Locker& locker, TreeLock& lock, TreeMode mode, L
     return waiter.is_granted.load();
   };
   Status status = waits_.wait(locker, interrupt, try_take, list_blockers, next_look);
+  locker.kept_out_by = nullptr;
   if (status.ok()) return {};
   const std::lock_guard guard(latch_);
   if (waiter.is_granted) return {};

@@ -8,8 +8,9 @@
 //        tree open, for those who held it when it came. So payments pass an ALTER TABLE that waits for an
 //        idle transaction.
 //   TL4. It does not starve. If long transactions overlap, as reports do, then those who were too slow for
-//        one attempt are kept out until the next, unless a payment then waits for them. If that does not help
-//        either, the attempts grow longer.
+//        one attempt are kept out until the next. If that does not help either, the attempts grow longer.
+//        One who is kept out is let in if a payment or the request itself waits for it, and all are once the
+//        request waits only for idle transactions.
 //   TL5. A weak request that has to wait costs the same however many others wait.
 //   TL6. Nor do thousands of waiters each search through all lockers, or through all the strong requests
 //        ahead of them, as when every instance of an application runs the same migration at its start.
