@@ -55,6 +55,11 @@ TEST(CopyText, ReadsEscapesNullsAndALastLineWithoutNewline) {
             (Rows{{"1", std::nullopt}, {"\\N", "a\tbAAq"}, {"\\", "line\nbreak\\"}, {"", "last"}}));
 }
 
+TEST(CopyCsv, ALastLineThatOnlyLooksLikeTheEndMarkerIsNotDropped) {
+  EXPECT_EQ(decode("CSV", "1,2\n\\.\n"), (Rows{{"1", "2"}}));
+  EXPECT_THROW(decode("CSV", "1,2\n\\."), SqlError);  // It has too few fields.
+}
+
 TEST(CopyText, StopsAtTheEndMarker) { EXPECT_EQ(decode("", "1\t2\r\n\\.\r\njunk"), (Rows{{"1", "2"}})); }
 
 TEST(CopyText, RefusesBadLines) {

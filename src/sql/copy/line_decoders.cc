@@ -63,7 +63,8 @@ std::optional<size_t> LineCopyDecoder::decode_row(Bytes input) {
   const size_t used = found == Bytes::npos ? input.size() : searched_ + found + 1;
   const Bytes line = found == Bytes::npos ? input : without_carriage_return(input.substr(0, used - 1));
   searched_ = 0;
-  if (line == "\\.") {
+  // In CSV it is a value like any other, unless the line has an end.
+  if (line == "\\." && (found != Bytes::npos || format_.kind != CopyFormat::Kind::csv)) {
     ended_ = true;
     return std::nullopt;
   }

@@ -36,3 +36,7 @@ SELECT format_type(1042, -1), format_type(1042, NULL), format_type(1042, 7), for
 SELECT n, pg_size_pretty(n), pg_size_pretty(-n), pg_size_pretty(n + 0.5) FROM (SELECT (10240 * unit + offby)::bigint AS n FROM unnest('{1,1024,1048576,1073741824,1099511627776}'::bigint[]) unit, LATERAL unnest(ARRAY[0, -1, -unit / 2, -unit / 2 - 1, unit / 2]) offby) sizes ORDER BY 1
 SELECT pg_size_pretty(0::bigint), pg_size_pretty(-9223372036854775808), pg_size_pretty(1e30)
 SELECT a, b, age(a, b), age(a::timestamp, b::timestamp) FROM (SELECT '2023-12-30'::timestamptz + n * interval '397 hours 1.5 seconds' AS a FROM generate_series(0, 30) n) later, (SELECT '2024-01-31 12:00'::timestamptz + n * interval '29 days' AS b FROM generate_series(0, 5) n) earlier ORDER BY 1, 2
+
+-- A zone to the west needs a space after the day.
+SELECT '2020-01-01-05'::timestamptz
+SELECT '2020-01-01 -05'::timestamptz, '2020-01-01+05'::timestamptz
