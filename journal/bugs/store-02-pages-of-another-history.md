@@ -15,6 +15,8 @@ The manifest has the store's [point](../../docs/histories.md). The store takes r
 stops when one that has a primary does not. Keepers ignore its reports. A primary, a peer and a backup each ask for the point on every
 connection, since a store that was left running may hear of the new history later than they come to it.
 
+Siblings: a primary took the placement from a keeper of another history, and `verify` and `release-page` believed its store.
+
 ## Tests
 
 `test/storage/test_from_another_history.py`, `test/backup/test_copy_put_back.py`, `src/storage/histories_test.cc`.

@@ -1,6 +1,7 @@
 // Stores and backups that have seen what followed a copy, when that copy is put back (LI3).
 #include <gmock/gmock.h>
 
+#include "storage/backup/verify.h"
 #include "storage/repair/peers.h"
 #include "storage/testing/backup_story.h"
 
@@ -63,6 +64,34 @@ TEST(Histories, AStoreThatCannotHearTheKeepersIsUsedByNobodyAndStopsWhenItCan) {
     simulation.network().heal();
     pass(5s);
     EXPECT_THAT(fleet.machine(store).halt_reason().to_string(), HasSubstr("another history"));
+  });
+}
+
+TEST(Histories, APrimaryDoesNotTakeThePlacementOfAKeeperThatIsLeftOver) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    ASSERT_OK(fleet.write(100));
+    pass(3s);
+    CopyOfKeepers copy(fleet);
+    const size_t store = fleet.add_store();
+    ASSERT_TRUE(fleet.settle_on(4));
+    pass(15s);
+    fleet.crash(store);
+    const io::SimulatedDisk::Snapshot abandoned = fleet.machine(2).disk().snapshot();
+    copy.put_back();
+    ASSERT_OK(fleet.write(100));
+    pass(2s);
+
+    fleet.crash(2);
+    fleet.machine(2).disk().restore(abandoned);
+    ASSERT_OK(fleet.start(2));
+    fleet.fail_over();
+    pass(2s);
+    ASSERT_TRUE(fleet.balancer().placement());
+    EXPECT_FALSE(fleet.balancer().placement()->is_spread());
+    EXPECT_OK(fleet.check_all_pages());
+    const ReplicaReport report = must(verify_replicas(simulation.environment(), fleet.options(0).cluster,
+                                                      fleet.keepers(), Layout::tiny(), quietly));
+    EXPECT_THAT(report.problems, testing::Contains(HasSubstr("another history")));
   });
 }
 

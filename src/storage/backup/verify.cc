@@ -179,7 +179,8 @@ Status confirm_differences(io::Environment& environment, ClusterId cluster,
   for (const auto& [page, difference] : suspected) extents.insert(layout.extent_of(page.first));
   ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, cluster, keepers));
   ASSIGN_OR_RETURN(StoreSurvey survey,
-                   survey_stores(environment, cluster, keepers, end.durable, io::after(time_to_catch_up)));
+                   survey_stores(environment, cluster, keepers, end.durable, io::after(time_to_catch_up),
+                                 Peers::only_of(end.lineage)));
   for (StoreSurvey::Store& store : survey.stores) store.list.extents.assign(extents.begin(), extents.end());
 
   CopyComparer comparer(environment, cluster, layout, end.durable);
@@ -222,7 +223,8 @@ Result<ReplicaReport> verify_replicas(io::Environment& environment, ClusterId cl
                                       const ShowProgress& show) {
   ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, cluster, keepers));
   ASSIGN_OR_RETURN(const StoreSurvey survey,
-                   survey_stores(environment, cluster, keepers, end.durable, io::after(time_to_catch_up)));
+                   survey_stores(environment, cluster, keepers, end.durable, io::after(time_to_catch_up),
+                                 Peers::only_of(end.lineage)));
   CopyComparer comparer(environment, cluster, layout, end.durable);
   ReplicaReport report = comparer.run(survey, show);
   if (!comparer.differences().empty()) {

@@ -79,7 +79,7 @@ Result<Lsn> RemoteSource::find_end() {
     questions.spawn([&] {
       const Result<FleetView> view =
           KeeperLink(environment_, options_.cluster, keeper).describe(io::after(longest_question));
-      if (!view.ok()) return;
+      if (!view.ok() || !provenance().lineage().includes(view->own.point)) return;
       end = std::max(end, view->own.applied);
       ++answers;
     });

@@ -27,7 +27,7 @@ Balancer::Balancer(io::Environment& environment, const BalancerOptions& options,
     : options_(options),
       writer_(writer),
       pages_(pages),
-      roll_(environment, options.cluster, options.interval),
+      roll_(environment, options.cluster, writer.lineage(), options.interval),
       task_(environment) {
   task_.spawn([this] { run(); });
 }

@@ -22,7 +22,7 @@ void Roll::keep_asking(const io::Address& keeper) {
   KeeperLink link(environment_, cluster_, keeper);
   do {
     Result<FleetView> view = link.describe(io::after(longest_call));
-    if (!view.ok()) continue;
+    if (!view.ok() || !lineage_.includes(view->own.point)) continue;
     answered_at_ = io::now();
     note(view->own, answered_at_);
     for (const FleetView::Sighting& other : view->others) note(other.report, answered_at_ - other.silence);
@@ -32,7 +32,7 @@ void Roll::keep_asking(const io::Address& keeper) {
 }
 
 void Roll::note(const StoreReport& report, io::Instant heard_at) {
-  if (report.store.role == StoreRole::backup) return;
+  if (report.store.role == StoreRole::backup || !lineage_.includes(report.point)) return;
   const auto [entry, is_new] = stores_.try_emplace(report.store.address, Entry{report, heard_at});
   if (heard_at > entry->second.heard_at) entry->second = {report, heard_at};
 }

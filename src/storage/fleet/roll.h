@@ -1,5 +1,6 @@
 // Roll is what the keepers' nodes, taken together, have heard from the page stores. It asks each in a
 // task of its own, so that one that hangs delays nothing. It belongs to the worker that made it.
+// It takes no word from or about a node of another history, whose placement may well seem the newest (LI3).
 #pragma once
 
 #include <map>
@@ -17,8 +18,8 @@ class Roll {
     io::Instant heard_at;
   };
 
-  Roll(io::Environment& environment, ClusterId cluster, io::Duration interval)
-      : environment_(environment), cluster_(cluster), interval_(interval) {}
+  Roll(io::Environment& environment, ClusterId cluster, log::Lineage lineage, io::Duration interval)
+      : environment_(environment), cluster_(cluster), lineage_(std::move(lineage)), interval_(interval) {}
 
   void set_keepers(const std::vector<io::Address>& keepers);
 
@@ -36,6 +37,7 @@ class Roll {
 
   io::Environment& environment_;
   const ClusterId cluster_;
+  const log::Lineage lineage_;
   const io::Duration interval_;
   std::map<io::Address, Entry> stores_;
   std::map<io::Address, FleetView> views_;

@@ -11,6 +11,12 @@ constexpr io::Duration grudge = std::chrono::seconds(30);
 
 }  // namespace
 
+Peers::Vet Peers::only_of(log::Lineage lineage) {
+  return [lineage = std::move(lineage)](const log::TimelinePoint& point) {
+    return lineage.includes(point) ? Status() : error(Code::unavailable, "its pages are of another history");
+  };
+}
+
 Status Peers::ask_any(std::vector<io::Address> addresses, Request request) {
   if (addresses.empty()) return error(Code::unavailable, "no other storage node is known");
   std::ranges::rotate(addresses, addresses.begin() + static_cast<ptrdiff_t>(++turn_ % addresses.size()));

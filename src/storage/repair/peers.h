@@ -24,6 +24,9 @@ class Peers {
   Peers(io::Environment& environment, ClusterId cluster, Vet vet = nullptr)
       : environment_(environment), cluster_(cluster), vet_(std::move(vet)) {}
 
+  // For whoever only reads.
+  static Vet only_of(log::Lineage lineage);
+
   // Tries one after the other, until the request succeeds.
   Status ask_any(std::vector<io::Address> addresses, Request request);
   Status ask(const io::Address& address, Request request);

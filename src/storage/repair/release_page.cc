@@ -50,7 +50,8 @@ Result<std::unique_ptr<page::Page>> release_quarantined_page(io::Environment& en
   // A primary that has the page in its cache may go on changing it until it is fenced, so read it again.
   ASSIGN_OR_RETURN(const auto writer,
                    log::Writer::take_over(environment, options, io::after(release_patience)));
-  RETURN_IF_ERROR(read_quarantined_page(peers, writer->nodes(), id, writer->tail().start(), *page));
+  Peers own(environment, options.cluster, Peers::only_of(writer->lineage()));
+  RETURN_IF_ERROR(read_quarantined_page(own, writer->nodes(), id, writer->tail().start(), *page));
   RETURN_IF_ERROR(append_format(writer->tail(), *page));
   RETURN_IF_ERROR(writer->tail().wait_durable(page->lsn(), io::after(release_patience)));
   return page;
