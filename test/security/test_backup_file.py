@@ -40,10 +40,9 @@ def test_requests_for_pages_do_not_crash_a_storage_node(start_cluster):
     assert is_running(node["pid"])
 
 
-@known_bug("security 14")
 def test_two_reports_do_not_keep_the_next_primary_from_its_pages(start_cluster):
-    """A keeper's node remembers every report of a backup for 15 minutes, whatever its size, and sends them all with the
-    placement. Once that reply is over 32 MiB it cannot be sent, so no new primary learns where the pages are."""
+    """If a keeper's node sent them with the placement, that reply would be too large, and no new primary would learn where
+    the pages are."""
     cluster = start_cluster(storage_nodes=16, memory_nodes=0)
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, s text); INSERT INTO t SELECT i, repeat('x', 3000) FROM generate_series(1, 110000) i")
     eventually(lambda: cluster.status()["health"] == "healthy")

@@ -99,6 +99,9 @@ Result<std::string> Relay::answer(const io::Channel& channel, const io::Message&
     case FleetMessage::report: {
       ASSIGN_OR_RETURN(const auto report,
                        log::decode<StoreReport>(request.payload, "report of a page store"));
+      if (report.store.zone.size() > Placement::max_name_bytes)
+        return error(Code::invalid_argument, "the name of a zone cannot have {} bytes",
+                     report.store.zone.size());
       // A store's report lets log be freed. That of a backup only has it kept.
       if (report.store.role != StoreRole::backup)
         RETURN_IF_ERROR(channel.require(io::Right::report_as_store));

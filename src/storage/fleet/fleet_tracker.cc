@@ -10,6 +10,8 @@ namespace {
 constexpr io::Duration strangers_remembered_for = std::chrono::seconds(10);
 // Long enough for somebody to notice that the command has died, and to start it again.
 constexpr io::Duration backups_remembered_for = std::chrono::minutes(15);
+// Each part of a backup reports by itself, and one backup has at most a part for each shard.
+constexpr size_t most_backups_remembered = 2 * shard_count;
 
 // The highest position that a majority of `stores` have reached.
 template <typename PositionOf>
@@ -28,19 +30,22 @@ void FleetTracker::on_own_report(const StoreReport& report, const SharedPlacemen
 }
 
 void FleetTracker::on_report(const StoreReport& report, io::Instant now) {
-  others_[report.store.address] = {report, now};
+  (report.store.role == StoreRole::backup ? backups_ : others_)[report.store.address] = {report, now};
+  if (backups_.size() > most_backups_remembered)
+    backups_.erase(std::ranges::min_element(backups_, {}, [](const auto& entry) { return entry.second.at; }));
 }
 
 void FleetTracker::keep_only_history(const log::Lineage& lineage) {
-  std::erase_if(others_, [&](const auto& entry) { return !lineage.includes(entry.second.report.point); });
+  for (auto* reports : {&others_, &backups_})
+    std::erase_if(*reports, [&](const auto& entry) { return !lineage.includes(entry.second.report.point); });
 }
 
 void FleetTracker::forget_strangers(io::Instant now) {
   std::erase_if(others_, [&](const auto& entry) {
-    const bool is_backup = entry.second.report.store.role == StoreRole::backup;
-    return now - entry.second.at > (is_backup ? backups_remembered_for : strangers_remembered_for) &&
+    return now - entry.second.at > strangers_remembered_for &&
            !(placement_ && placement_->index_of(entry.first));
   });
+  std::erase_if(backups_, [&](const auto& entry) { return now - entry.second.at > backups_remembered_for; });
 }
 
 log::StoreProgress FleetTracker::progress(Lsn oldest) {
@@ -64,8 +69,7 @@ void FleetTracker::add_holders(log::StoreProgress& progress) const {
   for (const Placement::Store& store : placement_->stores) {
     const io::Address& address = store.identity.address;
     const auto heard = others_.find(address);
-    // Whoever may take a backup must not be able to speak for a store by giving its address.
-    const bool is_heard = heard != others_.end() && heard->second.report.store.role != StoreRole::backup;
+    const bool is_heard = heard != others_.end();
     reports.push_back(address == own_.store.address ? &own_ : is_heard ? &heard->second.report : &unheard_of);
   }
 
@@ -92,10 +96,12 @@ Lsn FleetTracker::wanted_from(Lsn oldest) const {
   if (!placement_ || std::ranges::any_of(placement_->stores, is_unheard_of)) return oldest;
 
   Lsn wanted = max_lsn;
-  for (const auto& [address, heard] : others_) {
-    // With the first it can restart, and with the second at least go on, without comparing its pages.
-    for (const Lsn position : {heard.report.replay_from, heard.report.applied}) {
-      if (position >= oldest) wanted = std::min(wanted, position);
+  for (const auto* reports : {&others_, &backups_}) {
+    for (const auto& [address, heard] : *reports) {
+      // With the first it can restart, and with the second at least go on, without comparing its pages.
+      for (const Lsn position : {heard.report.replay_from, heard.report.applied}) {
+        if (position >= oldest) wanted = std::min(wanted, position);
+      }
     }
   }
   return wanted;

@@ -8,6 +8,8 @@
 //   FT4. Log that has been freed lies before the checkpoint, also if this node has restarted while two
 //        holders of a shard are down. Otherwise it would not get its vote back, and without votes no
 //        primary could replace them.
+//   FT5. Whoever may take a backup can have log kept, and no more. Its reports are bounded (R7), take the
+//        place of no store's, and are passed on to nobody.
 #pragma once
 
 #include <map>
@@ -43,6 +45,7 @@ class FleetTracker {
   StoreReport own_;
   SharedPlacement placement_;
   std::map<io::Address, Heard> others_;
+  std::map<io::Address, Heard> backups_;
   Lsn checkpoint_{};
 };
 

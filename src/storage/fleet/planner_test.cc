@@ -64,6 +64,24 @@ class Planning : public testing::Test {
   Lsn end_{100};
 };
 
+TEST(FleetTracker, ReportsOfBackupsAreBoundedAndNeitherPassedOnNorTakenForAStores) {
+  FleetTracker tracker;
+  tracker.on_own_report({}, std::make_shared<Placement>());
+  const io::Address store{"store", 1};
+  tracker.on_report({.store = {StoreRole::pages_only, store}, .applied = Lsn{900}, .replay_from = Lsn{900}},
+                    {});
+  tracker.on_report({.store = {StoreRole::backup, store}, .applied = Lsn{100}, .replay_from = Lsn{100}}, {});
+  EXPECT_EQ(tracker.progress(Lsn{8}).wanted_from, Lsn{100});
+  for (uint16_t port = 1; port < 1000; ++port) {
+    tracker.on_report({.store = {StoreRole::backup, {"backup", port}}, .applied = Lsn{500}},
+                      io::Instant() + std::chrono::seconds(1));
+  }
+  EXPECT_EQ(tracker.progress(Lsn{8}).wanted_from, Lsn{500});
+  const FleetView view = tracker.view({});
+  ASSERT_EQ(view.others.size(), 1);
+  EXPECT_EQ(view.others[0].report.applied, Lsn{900});
+}
+
 TEST_F(Planning, TwentyFourStoresEndUpEvenWithEachCopyInAnotherZone) {
   for (int round = 0; round < 8; ++round) add_stores({"a", "b", "c"});
   settle();
