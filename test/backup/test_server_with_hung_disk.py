@@ -2,9 +2,8 @@
 
 The disk is a loop device, and hangs because the file system that holds its image is frozen.
 
-The server goes on sending "working" every second, and its callers wait for as long as it does. So each keeper's archiver,
-which comes to that server within three files, stays there for good. The log fills and the database refuses all writes,
-although two servers have room, and neither the error nor `status` names the archive. `backup` never gives up either.
+If the server went on sending "working" every second, its callers would wait for as long as it does. The log would fill,
+although two servers have room, and `backup` would never give up.
 
 docs/backup.md: the keepers "pass over one that is down or full"; a backup "gives up when it has been able to copy nothing
 for two minutes". The control freezes the whole process instead, which is passed over.
@@ -20,7 +19,7 @@ import pytest
 from chaos.disks import Volume
 from harness import SPILLWAY
 from harness.machines import SERVERS, Machines, create_cluster
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 
 pytestmark = needs_root
 
@@ -69,7 +68,6 @@ def try_to(machines, statement):
 
 
 @pytest.mark.parametrize("fault", [pytest.param(hung_process, id="control"), hung_disk])
-@known_bug("backup 2", case="hung_disk")
 def test_commits_go_on(machines, fault):
     with fault(machines):
         for batch in range(150):  # 150 MB of log.
@@ -81,7 +79,6 @@ def test_commits_go_on(machines, fault):
 
 
 @pytest.mark.parametrize("fault", [pytest.param(hung_process, id="control"), hung_disk])
-@known_bug("backup 2", case="hung_disk")
 def test_a_backup_gives_up_after_two_minutes(machines, fault):
     with fault(machines):
         subprocess.run([SPILLWAY, "backup", "--config", machines.config, "--to", f"{machines.servers}/daily/monday"], timeout=170)

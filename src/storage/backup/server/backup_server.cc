@@ -12,6 +12,7 @@ constexpr size_t bulk_reads_at_once = 12;
 // With three servers, the stores of a restore may be some seconds apart and still share what has been read.
 constexpr uint64_t archive_cache_bytes = 768 * MiB;
 constexpr io::Duration longest_transfer = 60s;
+constexpr size_t slowest_bytes_per_second = 256 * KiB;
 
 std::optional<io::Right> right_for(RepositoryMessage kind) {
   switch (kind) {
@@ -37,6 +38,21 @@ std::optional<io::Right> right_for(RepositoryMessage kind) {
       break;
   }
   return std::nullopt;
+}
+
+// BS3. An append holds up a keeper's checkpoint, and another server can take it. The other limits only end a
+// hang.
+io::Duration time_limit_of(RepositoryMessage kind, size_t request_bytes) {
+  if (right_for(kind) == io::Right::archive_log) return 10s + 1s * (request_bytes / slowest_bytes_per_second);
+  if (kind == RepositoryMessage::check_shard) return 1h;
+  const bool is_long =
+      is_bulk_read(kind) || kind == RepositoryMessage::seal_part || kind == RepositoryMessage::remove_part;
+  return is_long ? 10min : 30s;
+}
+
+Status refuse(io::Channel& channel, const Status& reason) {
+  const std::string refusal = encode_fields(reason.code(), std::string(reason.message()));
+  return channel.send({io::type_of(RepositoryMessage::refusal), refusal}, io::after(longest_transfer));
 }
 
 // BS1.
@@ -73,9 +89,21 @@ Status BackupServer::serve(io::Channel& channel) {
   const Status permitted =
       right ? channel.require(*right) : error(Code::invalid_argument, "unknown request {}", request.type);
 
+  const size_t appends = right == io::Right::archive_log ? 1 : 0;
+  // Each would wait with its chunks in memory, for as long as the keepers go on trying.
+  if (appends != 0 && overdue_appends_ != 0) return refuse(channel, error(Code::timed_out, "its disk hangs"));
+
+  bool is_overdue = false;
   io::TaskGroup heartbeat(environment_);
-  heartbeat.spawn([&] {
-    while (io::sleep_for(1s).ok()) channel.try_send({io::type_of(RepositoryMessage::working)});
+  heartbeat.spawn([&, limit = time_limit_of(kind, request.payload.size())] {
+    for (const io::Deadline deadline = io::after(limit); io::now() < deadline;) {
+      if (!io::sleep_for(1s).ok()) return;
+      channel.try_send({io::type_of(RepositoryMessage::working)});
+    }
+    is_overdue = true;
+    overdue_appends_ += appends;
+    refuse(channel, error(Code::timed_out, "its disk has not answered for {:.0f} s", io::to_seconds(limit)))
+        .ignore();
   });
   const size_t room = is_bulk_read(kind) ? 1 : 0;
   if (room != 0) RETURN_IF_ERROR(room_for_bulk_reads_.acquire(io::no_deadline));
@@ -83,13 +111,13 @@ Status BackupServer::serve(io::Channel& channel) {
   const Result<std::string> reply = permitted.ok() ? answer(kind, request.payload) : permitted;
   heartbeat.cancel_and_join();
 
-  if (reply.ok()) {
+  if (is_overdue) {
+    overdue_appends_ -= appends;
+  } else if (reply.ok()) {
     RETURN_IF_ERROR(
         channel.send({io::type_of(RepositoryMessage::result), *reply}, io::after(longest_transfer)));
   } else {
-    const std::string refusal = encode_fields(reply.status().code(), std::string(reply.status().message()));
-    RETURN_IF_ERROR(
-        channel.send({io::type_of(RepositoryMessage::refusal), refusal}, io::after(longest_transfer)));
+    RETURN_IF_ERROR(refuse(channel, reply.status()));
   }
   return channel.flush(io::after(longest_transfer));
 }

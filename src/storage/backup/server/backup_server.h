@@ -2,8 +2,13 @@
 //   BS1. No request reaches a file outside that directory.
 //   BS2. A storage node may read, as it must to be restored, and add to the archive. It can neither take a
 //        backup nor remove or overwrite anything.
+//   BS3. Every call is answered in time, even if the disk hangs (R11). One that is overdue is refused as
+//   timed
+//        out, though it may yet take effect. While an append is, further ones are refused at once.
 // It is made and destroyed in a task.
 #pragma once
+
+#include <atomic>
 
 #include "io/channel/channel_server.h"
 #include "storage/backup/repository/repository_protocol.h"
@@ -29,6 +34,7 @@ class BackupServer {
   ArchiveCache archive_cache_;
   LocalRepository repository_;
   io::Semaphore room_for_bulk_reads_;
+  std::atomic<size_t> overdue_appends_ = 0;
   std::unique_ptr<io::ChannelServer> server_;
 };
 

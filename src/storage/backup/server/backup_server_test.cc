@@ -54,6 +54,26 @@ TEST(BackupServer, ReadsAFileOfTheArchiveOnceForAllStoresOfARestore) {
   });
 }
 
+TEST(BackupServer, OneWhoseDiskHangsSaysSoAndTakesAppendsAgainWhenThatPasses) {
+  BackupStory::tell([](BackupStory& story) {
+    const auto server = make_remote_repository(story.simulation().environment(), {"server-0", 7300}, {});
+    const auto append = [&](uint64_t start) {
+      return server->append_to_archive("/" + ArchiveFileName{Lsn{start}}.to_string(), 0, "chunks");
+    };
+    story.server(0).disk().set_delay({2min, 2min});
+    const io::Instant began = io::now();
+    EXPECT_CODE(append(8), Code::timed_out);
+    EXPECT_CODE(append(16), Code::timed_out);
+    EXPECT_LT(io::now() - began, 12s);
+    EXPECT_CODE(server->read("/monday/label"), Code::timed_out);
+    EXPECT_LT(io::now() - began, 45s);
+
+    story.server(0).disk().set_delay({10us, 20us});
+    pass(2min);
+    EXPECT_OK(append(24));
+  });
+}
+
 TEST(BackupServer, OneThatFreezesInTheMiddleOfAnAppendCostsAnArchiverOnlySeconds) {
   BackupStory::tell([](BackupStory& story) {
     story.server(0).disk().set_delay({100ms, 100ms});
