@@ -10,6 +10,8 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 [what crosses the wire](what-crosses-the-wire.md), [the log protocol](log-protocol.md) and
 [where the time goes](where-the-time-goes.md).
 
+Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bugs/README.md).
+
 ## The starting points
 
 | Question | Answer |

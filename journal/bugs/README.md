@@ -1,0 +1,127 @@
+# Bugs
+
+One file for each bug that has been fixed since `8dac77e`: how it showed, its cause, the fix, the tests and the cost. A number is
+the one that the bug got in the review of that commit. Those without one were found later. The bugs that are still open are
+among the README's [known issues](../../README.md#known-issues).
+
+## The log and the orders
+
+| Bug | What went wrong |
+|---|---|
+| log 1 | [`replace-storage` answered with an old order, and said that a voter's directory may be deleted](log-01-old-order-reported.md) |
+| log 2 | [Six hours of failing takeovers ruined the cluster](log-02-history-overflow.md) |
+| log 4 | [A dead keeper's last report counted as room](log-04-dead-keeper-counted-as-room.md) |
+| log 7 | [A standby never learnt that a removed keeper had come back, and in the end could not take over](log-07-standby-missed-a-return.md) |
+| log 10 | [A standby that reached one keeper of three passed for one that could lead](log-10-standby-with-a-minority.md) |
+| log 11 | [`status` said Healthy while the primary was cut off from the page stores, or the log was full](log-11-status-blind.md) |
+| log 12 | [Nodes without a log lost the keepers once all of those had been replaced](log-12-stores-lost-the-keepers.md) |
+
+## Damaged and old disks
+
+| Bug | What went wrong |
+|---|---|
+| disks 1 | [One lost write brought back a transaction that had never committed](disks-01-lost-write-after-a-cut.md) |
+| disks 2 | [Damage in the primary's temporary files gave wrong answers, was committed, or killed the primary](disks-02-temporary-files-unchecked.md) |
+| disks 3 | [With five keepers, damage in log that never committed kept everybody from leading](disks-03-damaged-tail-of-five.md) |
+| disks 4 | [A cold copy that was put back beside a running primary was ruined](disks-04-cold-copy-ruined.md) |
+
+## The page store
+
+| Bug | What went wrong |
+|---|---|
+| store 1 | [`status` said Healthy just after a store had started on an empty disk](store-01-healthy-while-empty.md) |
+| store 2 | [A store with the pages of another history was believed, and served them](store-02-pages-of-another-history.md) |
+| store 3 | [Stores that restarted on full disks stopped short of the end of the log](store-03-restart-on-full-disks.md) |
+| store 4 | [A lost store was never replaced if the log had filled while another could not write](store-04-lost-beside-stalled.md) |
+| store 5 | [One manifest that could not be read kept the node from starting](store-05-unreadable-manifest.md) |
+| store 6 | [`verify` read neither indexes nor manifests](store-06-verify-was-blind.md) |
+| store 7 | [`status` said Healthy while a store could not write a byte](store-07-healthy-with-a-full-disk.md) |
+| store 8 | [The repairer could miss its wake-up](store-08-missed-wake-up.md) |
+| store 9 | [A drain outlived its store, and another was called done before its store had joined](store-09-drain-outlived-its-store.md) |
+|  | [Writes stay refused when drains and losses leave only one store, and that is as it should be](store-one-store-left.md) |
+|  | [A pause of the primary's machine made a read fail with "no storage node can be reached"](store-pause-taken-for-outage.md) |
+
+## Backups and the commands
+
+| Bug | What went wrong |
+|---|---|
+| backup 1 | [A second restore under the same cluster id mixed two histories](backup-01-restored-twice.md) |
+| backup 2 | [One backup server whose disk hung stopped all writes, and `backup` hung](backup-02-server-with-hung-disk.md) |
+| backup 7 | [A store that was restored to another position joined the cluster](backup-07-store-restored-elsewhere.md) |
+| backup 13 | [`verify` waited for ever for a frozen primary](backup-13-verify-hung.md) |
+| backup 14 | [Nodes that were restored with different zones disagreed for good, under Healthy](backup-14-restored-with-other-zones.md) |
+
+## The pool and the trees
+
+| Bug | What went wrong |
+|---|---|
+| pool 1 | [One damaged key on a memory node made a descending scan lose rows](pool-01-damaged-key-lost-rows.md) |
+| pool 2 | [The COMMIT of a batch never ended if one of its rows lay in a leaf that kept splitting](pool-02-commit-lost-every-race.md) |
+| pool 3 | [A small cache deadlocked for good under a crowd of clients](pool-03-cache-deadlock.md) |
+| pool 4 | [Sound data was reported as corrupt when a memory node was late](pool-04-false-corruption.md) |
+
+## Transactions and schema changes
+
+| Bug | What went wrong |
+|---|---|
+| txn 1 | [After a schema change, clients got the values of one column under the name of another](txn-01-columns-under-old-names.md) |
+| txn 2 | [A refused allocation left a session with a stale schema version, and it committed rows that a unique index lacked](txn-02-half-refreshed-schema.md) |
+| txn 3 | [READ COMMITTED lost an update, or made one twice, when a primary key was used again](txn-03-reused-primary-key.md) |
+| txn 4 | [REPEATABLE READ lost a committed update after its own rewrite of the table](txn-04-own-rewrite.md) |
+| txn 5 | [SKIP LOCKED skipped rows that nobody had locked while an index was being built](txn-05-skip-locked-beside-a-build.md) |
+| txn 6 | [A statement never began while other sessions ran DDL on other tables](txn-06-planned-for-ever.md) |
+| txn 7 | [A deadlock through a waiting ALTER TABLE was not detected, and could last for hours](txn-07-cycle-through-a-ban.md) |
+| txn 10 | [After ALTER TYPE, a check or a default meant something else](txn-10-alter-type-literals.md) |
+| txn 11 | [A reader got XX000 "tree N does not exist" as a rewrite of its table committed](txn-11-tree-gone-before-schema.md) |
+| txn 12 | [A sequence could repeat its numbers, and the catalog showed a default that was gone](txn-12-sequences.md) |
+
+## SQL
+
+| Bug | What went wrong |
+|---|---|
+| sql 1 | [A shallow statement made an expression or a plan that overflowed the stack](sql-01-deep-expressions-and-plans.md) |
+| sql 2 | [Naming a column for EXPLAIN ignored the timeout, and tripped the watchdog](sql-02-unstoppable-column-names.md) |
+| sql 4 | [A portal took its snapshot and its locks at Execute, and so showed rows that were rolled back](sql-04-portal-bound-too-late.md) |
+| sql 6 | [FOR UPDATE returned the new row beside a LATERAL item that was computed from the old one](sql-06-stale-lateral.md) |
+| sql 9 | [FOR UPDATE read what its own statement had written](sql-09-own-writes.md) |
+| sql 10 | [Volatile keys of GROUP BY and ORDER BY gave wrong groups and unsorted rows](sql-10-volatile-keys.md) |
+| sql 11 | [A grouping of long values failed instead of spilling](sql-11-long-groups.md) |
+| sql 12 | [Six small statements silently gave another answer than PostgreSQL](sql-12-small-differences.md) |
+|  | [COPY dropped a last CSV row of `\.`, and a date with a fourth field was accepted](sql-end-marker-and-dash.md) |
+
+## Clients and the library
+
+| Bug | What went wrong |
+|---|---|
+| clients 2 | [After a refusal of class 53 and ROLLBACK TO, the refused UPDATE was kept and a cursor skipped rows](clients-02-refused-statement-stays.md) |
+| clients 3 | [In the library, a put() or erase() that failed was committed all the same](clients-03-failed-call-committed.md) |
+|  | [Some random pipelines left another table than in PostgreSQL](clients-random-pipelines.md) |
+
+## Security
+
+| Bug | What went wrong |
+|---|---|
+| security 1 | [A dropped user who reconnected during the commit kept its rights](security-01-login-during-revocation.md) |
+| security 2 | [One unsigned value in etcd killed every database node](security-02-quadratic-json.md) |
+| security 3 | [Nested BEGIN ATOMIC overflowed the stack in the parser](security-03-nested-function-bodies.md) |
+| security 4 | [A few hundred bytes of SET (a, b, ...) = ... exhausted the memory of the machine](security-04-multiple-assignment.md) |
+| security 5 | [Repeated PASSWORD options tripped the watchdog](security-05-repeated-passwords.md) |
+| security 6 | [A pipeline of SET TRANSACTION tripped the watchdog](security-06-pipeline-without-preemption.md) |
+| security 12 | [A stranger could make any node take a gigabyte through its monitoring port](security-12-monitoring-port-memory.md) |
+| security 14 | [Two reports with the backup file kept the next primary from its pages](security-14-huge-reports.md) |
+
+## Found by checking the promises
+
+| Bug | What went wrong |
+|---|---|
+| promises 2 | [If the primary's own disk hung while a snapshot was open, all commits stopped](promises-02-hung-disk-stopped-commits.md) |
+| promises 3 | [If the primary's standard error did not drain, its clients hung](promises-03-stalled-standard-error.md) |
+|  | [The thread sanitizer reported a race between two lives of one descriptor](promises-false-race-on-descriptors.md) |
+
+## Found by the simulations
+
+| Bug | What went wrong |
+|---|---|
+| simulation 1 | [The primary sent stray bytes of its heap to memory nodes](simulation-01-heap-sent-to-memory-nodes.md) |
+| simulation 2 | [DROP INDEX, TRUNCATE and DROP TABLE starved beside clients that update in batches](simulation-02-drops-starved.md) |
+|  | [The simulation gave work of many groups the five seconds that are promised for one](simulation-five-seconds-for-many-groups.md) |
