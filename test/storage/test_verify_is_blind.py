@@ -3,14 +3,13 @@
 Here the damage is on all three nodes, as it would be after three faults with a clean `verify` after each."""
 import os
 import struct
-import time
 
 import psycopg
 import pytest
 
 from harness import eventually, load_cold_table
 
-from .tools import wait_for_checkpoint
+from .tools import wait_for_checkpoint, wait_for_health
 
 STORES = ["storage-0", "storage-1", "storage-2"]
 ROWS = 20_000
@@ -30,27 +29,27 @@ def damage_manifests(pages):
 def damage_an_index(pages):
     """That of the last run in the manifest's last edit, which ends with it. See docs/page-store.md."""
     manifest = (pages / "manifest-0").read_bytes()
-    header_size, = struct.unpack_from("<I", manifest, 4)
-    offset, size, _ = struct.unpack_from("<QII", manifest, 8 + header_size - 16)
+    places_size, = struct.unpack_from("<I", manifest, 28)  # After the frame, the magic, the version and the generation.
+    offset, size, _ = struct.unpack_from("<QII", manifest, 32 + places_size - 16)
     last_block, first_sector, _ = struct.unpack_from("<IBB", manifest, offset + size - 6)
     blocks = next(n for n in range(1, 999) if struct.unpack_from("<I", manifest, offset + size - 6 - 4 * n) == (4 * n,))
     index_offset, _ = struct.unpack_from("<II", manifest, offset + size - 6 - 4 * blocks - 8)
     flip_bit(pages / "blocks", last_block * 2**18 + first_sector * 4096 + index_offset % 2**18 + 8)
 
 
-@pytest.mark.parametrize("damage", [pytest.param(lambda pages: None, id="control"), damage_an_index, damage_manifests])
+@pytest.mark.parametrize("damage", [pytest.param(None, id="control"), damage_an_index, damage_manifests])
 def test_what_verify_calls_sound_survives_a_restart(start_cluster, damage):
     cluster = start_cluster(memory_nodes=0, log_limit="64MiB")
     load_cold_table(cluster, ROWS)
     wait_for_checkpoint(cluster, STORES)
     eventually(lambda: all(cluster.metrics(name)["spillway_log_bytes"] < 2**24 for name in STORES))  # The log is freed.
-    for name in STORES:
+    for name in STORES if damage else []:
         damage(cluster.directory / name / "pages")
 
     verdict = cluster.run("verify", check=False)
-    if verdict.returncode != 0:
-        return  # It has told the operator.
-    time.sleep(3)  # For any repair that it has set off.
+    assert (verdict.returncode != 0) == (damage is not None), verdict.stdout
+    verdict = eventually(lambda: (again := cluster.run("verify", check=False)).returncode == 0 and again)
+    wait_for_health(cluster)  # The repairs are on disk.
     cluster.run("down")
     cluster.run("up", "--timeout", "15", check=False)
     try:
