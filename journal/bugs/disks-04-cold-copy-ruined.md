@@ -15,9 +15,13 @@ Each answer to a fetch says how far the peer's log goes, and a keeper skips only
 peer has freed the position would not do: the copies need not end at one place. What else outlives such a copy is told apart by
 [timelines](../../docs/histories.md).
 
+The first version compared the answers with the checkpoint as it was when they arrived. The simulation found that a keeper with one silent peer then
+never skipped under load. It is now the one from before the question.
+
 ## Tests
 
 `test/log/test_cold_copy_beside_a_primary.py`, and `ACopyThatIsPutBackBesideAWriterIsNotGivenUp` in `src/log/keeper/histories_test.cc`.
+`ANodeSkipsFreedLogAlthoughTheCheckpointOutrunsItsPeersAnswers` is in `src/log/keeper/rejoin_test.cc`.
 
 ## Cost
 

@@ -58,8 +58,12 @@ PeerClient::Answer Mender::fetch(size_t lane, Lsn from, Lsn until) {
   const Acceptor& acceptor = replica_.acceptor();
   Members peers = acceptor.voting_peers();
   if (!peers.empty()) std::ranges::rotate(peers, peers.begin() + static_cast<ptrdiff_t>(lane % peers.size()));
-  return lanes_[lane].fetch(std::move(peers), {acceptor.adopted(), replica_.guidance().durable, from, until,
-                                               acceptor.state().lineage});
+  const Lsn checkpoint = replica_.guidance().checkpoint;
+  PeerClient::Answer answer = lanes_[lane].fetch(
+      std::move(peers),
+      {acceptor.adopted(), replica_.guidance().durable, from, until, acceptor.state().lineage});
+  answer.checkpoint = checkpoint;
+  return answer;
 }
 
 std::vector<Mender::Piece> Mender::fetch_pieces(Lsn from, Lsn until) {
@@ -158,8 +162,9 @@ Status Mender::do_without(Lsn position, const PeerClient::Answer& answer) {
                  fmt::join(replica_.acceptor().voting_peers(), ", "), position);
   }
   // M4. Example: every keeper has been put back from a copy, and the writer was left running. Nobody has
-  // the pages of its checkpoint, and a keeper that went there would give up a log that is sound.
-  if (std::max(answer.furthest, replica_.synced()) < checkpoint) {
+  // the pages of its checkpoint, and a keeper that went there would give up a log that is sound. The present
+  // checkpoint would not do for this: under load it has passed every answer by the time that arrives.
+  if (std::max(answer.furthest, replica_.synced()) < answer.checkpoint) {
     return error(Code::unavailable, "no log that answers reaches the writer's checkpoint at {}", checkpoint);
   }
   spdlog::info("no peer has the log at {} any more: going on from {}, with their pages", position,

@@ -4,7 +4,7 @@
 //   M2. Damaged log is given up only if a majority's checkpoint has made it needless, or if the peers
 //       show that it was never committed. The keeper then loses its vote until it has caught up.
 //   M3. A tail is fetched in several pieces at once, from all peers, and appended in order.
-//   M4. It skips only to a checkpoint that some keeper's log has reached, whatever the writer says.
+//   M4. It skips nothing unless some keeper's log has reached the checkpoint that the writer tells of.
 #pragma once
 
 #include <deque>

@@ -21,7 +21,8 @@ class PeerClient {
     Members absent;
     Members absent_and_admitted;
     size_t damaged_count = 0;
-    Lsn furthest{};  // Of the ends of the peers' logs.
+    Lsn furthest{};    // Of the ends of the peers' logs.
+    Lsn checkpoint{};  // The writer's, from before they were asked. The caller sets it.
   };
 
   PeerClient(io::Environment& environment, const KeeperOptions& options);

@@ -110,6 +110,21 @@ TEST_F(Rejoin, EachKeeperMayHaveAnotherBlockThatCannotBeRead) {
   });
 }
 
+TEST_F(Rejoin, ANodeSkipsFreedLogAlthoughTheCheckpointOutrunsItsPeersAnswers) {
+  run([&](SimulatedKeepers& keepers) {
+    keepers.set_checkpointing(true);
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.crash(2);
+    ASSERT_OK(primary.commit_bytes(3 * MiB));
+    network().cut(keepers.node(2).address.host,
+                  keepers.node(1).address.host);  // Each round ends with a timeout.
+    keepers.start(2);
+    for (const io::Deadline deadline = io::after(5s); io::now() < deadline; pass(1ms))
+      ASSERT_OK(primary.commit("busy"));
+    EXPECT_GT(keepers.metric(2, "log_end_bytes"), 3 * MiB);
+  });
+}
+
 TEST_F(Rejoin, AfterAPowerCutToAllNeedsEveryNodeAndSaysWhich) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& first = keepers.elect();
