@@ -5,7 +5,7 @@
 namespace spillway::io {
 
 Result<std::string> Disk::read_file(const std::string& path) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, open(path, {}));
+  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, open(path, {.read_only = true}));
   ASSIGN_OR_RETURN(const uint64_t size, file->size());
   std::string content(size, '\0');
   RETURN_IF_ERROR(file->read(0, content));

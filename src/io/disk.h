@@ -20,8 +20,9 @@
 namespace spillway::io {
 
 struct OpenOptions {
-  bool create = false;  // If it is missing.
-  bool direct = false;  // Bypasses the kernel's cache; everything must be aligned to block_size.
+  bool create = false;     // If it is missing.
+  bool direct = false;     // Bypasses the kernel's cache; everything must be aligned to block_size.
+  bool read_only = false;  // Then the file system may be so too.
 };
 
 struct ReadRequest {
@@ -75,6 +76,8 @@ class Disk {
   // Names without the directory, sorted. A symbolic link to another of them is left out, so that nothing is
   // listed twice.
   virtual Result<std::vector<std::string>> list(const std::string& directory) = 0;
+  // Whether the last name in the path is that of a symbolic link.
+  virtual bool is_link(const std::string& path) = 0;
   virtual Result<uint64_t> free_bytes(const std::string& directory) = 0;
 
   // For small files.

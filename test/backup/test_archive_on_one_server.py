@@ -1,25 +1,15 @@
-"""Keepers that have once fallen back on one backup server stay there, after the others are back.
-
-A keeper chooses a server only when it begins a file, which is every 64 MiB of log: days, on a quiet cluster. So after
-two servers were down for a moment, or merely came up later than the keepers, all three copies of what follows go to
-one machine. When that machine is lost, a restore exits with 0 and lacks those commits.
-
-docs/backup.md: "While three or more work, the copies of one stretch of the log are on different servers", and "The
-archive has three copies, which are on different servers unless one was down at the time".
-"""
+"""Two of three backup servers are down for a moment, and the third is lost later. No commit may have been only there."""
 import shutil
 import time
 
 import pytest
 
 from harness.machines import SERVERS, create_cluster
-from harness.marks import known_bug
 
 from .tools import is_archived, let_the_archive_catch_up, restore_and_ask
 
 
 @pytest.mark.parametrize("restarted", [pytest.param((), id="control"), pytest.param(SERVERS[1:], id="two_were_restarted")])
-@known_bug("backup 3", case="two_were_restarted")
 def test_what_was_archived_while_all_servers_worked_outlives_one_of_them(machines, restarted):
     backup, archive = f"{machines.servers}/daily/monday", f"{machines.servers}/archive"
     create_cluster(machines)

@@ -1,14 +1,7 @@
-"""`expire-backups --in DIR` follows a symbolic link out of DIR, and destroys the backup that it finds there.
-
-docs/backup.md: "A symbolic link beside them, such as `latest`, can be restored from, but is never a base, and expiry
-does not count it", and "It knows only the backups in that one directory". That holds only for a link whose target
-lies in the same directory.
-"""
+"""`expire-backups --in DIR` neither removes nor counts a backup to which a symbolic link leads out of DIR."""
 from harness import run_spillway
-from harness.marks import known_bug
 
 
-@known_bug("backup 4")
 def test_a_backup_in_another_directory_outlives_an_expiry_that_sees_a_link_to_it(start_cluster, tmp_path):
     cluster = start_cluster(memory_nodes=0, standbys=0)
     daily, kept_for_the_auditors = tmp_path / "daily", tmp_path / "vault" / "2026"
@@ -20,7 +13,6 @@ def test_a_backup_in_another_directory_outlives_an_expiry_that_sees_a_link_to_it
     run_spillway("check-backup", "--from", kept_for_the_auditors)
 
 
-@known_bug("backup 4")
 def test_a_link_to_another_directory_does_not_push_out_the_last_backup_of_this_one(start_cluster, tmp_path):
     cluster = start_cluster(memory_nodes=0, standbys=0)
     daily = tmp_path / "daily"

@@ -1,17 +1,10 @@
-"""A backup that has lost a file counts as one that can be restored, although its label names the file and a listing lacks it.
-
-An incremental backup on top of it is reported complete, and cannot be restored. Expiry then counts that one towards
---keep, and removes the last backup that works. Both exit with 0. docs/backup.md: it keeps "the newest --keep backups that
-can be restored". It also says that expiry "does not look inside the pieces", but here there is no piece to look inside.
-"""
+"""A backup that has lost a file is no base for an incremental one, and does not count towards --keep."""
 import pytest
 
 from harness import run_spillway
-from harness.marks import known_bug
 
 
 @pytest.mark.parametrize("is_lost", [pytest.param(False, id="control"), pytest.param(True, id="lost")])
-@known_bug("backup 8", case="lost")
 def test_some_backup_can_still_be_restored(start_cluster, tmp_path, is_lost):
     cluster = start_cluster(memory_nodes=0, standbys=0)
     cluster.sql("CREATE TABLE entry (id int); INSERT INTO entry VALUES (1)")

@@ -1,4 +1,4 @@
-"""One wrong clock makes `restore --until` go too far, or makes `expire-backups` remove the newest backup. Both exit with 0.
+"""One wrong clock must not make `restore --until` go too far, or `expire-backups` remove the newest backup.
 
 The process in question is started with a preloaded library that puts its wall clock back by an hour.
 """
@@ -9,7 +9,6 @@ import time
 import pytest
 
 from harness import SPILLWAY, eventually, run_spillway
-from harness.marks import known_bug
 
 from .tools import let_the_archive_catch_up, restore_and_ask
 
@@ -35,10 +34,9 @@ def run_with_slow_clock(tmp_path, seconds_behind):
 
 
 @BEHIND
-@known_bug("backup 5", case="3600")
 def test_one_keeper_of_three_cannot_bring_back_a_later_commit(start_cluster, tmp_path, run_with_slow_clock):
-    """The reader goes on as long as ANY keeper's copy has an early enough stamp, so the slowest clock overrules the two
-    that are right. docs/backup.md: "a restore has no commit from after the chosen time"."""
+    """The slowest clock must not overrule the two that are right.
+    docs/backup.md: "a restore has no commit from after the chosen time"."""
     backup, archive = tmp_path / "backup", tmp_path / "archive"
     cluster = start_cluster(memory_nodes=0, standbys=0, archive=archive)
     cluster.run("backup", "--to", backup)
@@ -58,9 +56,8 @@ def test_one_keeper_of_three_cannot_bring_back_a_later_commit(start_cluster, tmp
 
 
 @BEHIND
-@known_bug("backup 5", case="3600")
 def test_expiry_keeps_the_backup_that_is_furthest_on_in_the_log(start_cluster, tmp_path, run_with_slow_clock):
-    """Backups are ordered by the clock of whichever machine ran the command, although each names its position.
+    """Backups are ordered by their positions, and not by the clock of whichever machine ran the command.
     docs/backup.md: "from any machine"; it keeps "the newest --keep backups"."""
     cluster = start_cluster(memory_nodes=0, standbys=0)
     cluster.run("backup", "--to", tmp_path / "daily/first")

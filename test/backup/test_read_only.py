@@ -1,15 +1,11 @@
-"""A backup or an archive that cannot be written to can be neither restored nor checked.
-
-Every file is opened with O_RDWR, even to be read. So a snapshot, write-once storage, a read-only NFS export, or a disk
-that the kernel has remounted read-only gives "opening .../label: Read-only file system".
-"""
+"""A backup and an archive can be restored and checked where they cannot be written to, as in a snapshot."""
 import contextlib
 import subprocess
 
 import pytest
 
 from harness import eventually, run_spillway
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 
 from .tools import is_archived, restore_and_ask
 
@@ -27,7 +23,6 @@ def mounted(directory, at, mode):
 
 
 @pytest.mark.parametrize("mode", [pytest.param("rw", id="control"), "ro"])
-@known_bug("backup 10", case="ro")
 def test_a_backup_is_restored_from_a_read_only_file_system(start_cluster, tmp_path, mode):
     safe = tmp_path / "safe"
     cluster = start_cluster(memory_nodes=0, standbys=0, archive=safe / "archive")

@@ -1,22 +1,14 @@
-"""Commits that are made while the archive cannot be written all get the time at which it works again.
-
-The database goes on meanwhile, for up to 4 GiB of log, and all of that reaches the archive later. But no time within the
-outage can be restored: `--until` exits with 0 and has none of those commits, and a later time has the mistake too. The
-time that is printed looks like that of a cluster which was idle. docs/backup.md lists this ("What a node reads late
-counts as late"), but the result is a database that silently lacks acknowledged commits from long before the chosen time.
-"""
+"""Commits that are made while the archive cannot be written keep their own times, and not the one at which it works again."""
 import time
 
 import pytest
 
 from harness.machines import SERVERS, create_cluster
-from harness.marks import known_bug
 
 from .tools import let_the_archive_catch_up, restore_and_ask
 
 
 @pytest.mark.parametrize("down", [pytest.param((), id="control"), pytest.param(SERVERS, id="servers_out_of_reach")])
-@known_bug("backup 9", case="servers_out_of_reach")
 def test_a_restore_has_what_was_acknowledged_seconds_before_the_chosen_time_or_fails(machines, down):
     backup, archive = f"{machines.servers}/daily/monday", f"{machines.servers}/archive"
     create_cluster(machines)

@@ -1,13 +1,10 @@
-"""One file of the archive that cannot be read fails a restore, although two other keepers' copies have all of that log.
+"""A file of the archive that cannot be read, or a stray one, fails no restore that other keepers' copies cover.
 
-docs/backup.md calls only "a gap or damage that no other node's copy covers" an error. Damage that shows as wrong bytes is
-passed over. Damage that shows as an error from open() or read(), as a bad sector does, is not. Here a link that points
-to itself stands in for EIO. A stray file beside the keepers' directories has the same effect.
+A link that points to itself stands in for a bad sector.
 """
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 
 from .tools import restore_and_ask
 
@@ -26,8 +23,6 @@ def leave_a_note(file):
 
 
 @pytest.mark.parametrize("harm", [pytest.param(overwrite, id="control"), make_unreadable, leave_a_note])
-@known_bug("backup 11", case="make_unreadable")
-@known_bug("backup 11", case="leave_a_note")
 def test_two_intact_copies_of_the_archive_are_enough(start_cluster, tmp_path, harm):
     backup, archive = tmp_path / "backup", tmp_path / "archive"
     cluster = start_cluster(memory_nodes=0, standbys=0, archive=archive)

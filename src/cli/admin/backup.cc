@@ -1,6 +1,7 @@
 #include "cli/admin/backup.h"
 
 #include <absl/time/time.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include "cli/admin/bulk_work.h"
@@ -38,8 +39,12 @@ std::string_view describe(storage::BackupFate fate, bool is_dry_run) {
       return "kept, as the base of a later one";
     case storage::BackupFate::unfinished:
       return "kept, with its base and the log since it began; finish it, or it expires after a later one";
+    case storage::BackupFate::lacking_a_label:
+      return "kept, but not counted: a server lacks its label, so a restore needs all the others";
     case storage::BackupFate::broken:
-      return "kept, but it CANNOT BE RESTORED: a base or a server's part is missing";
+      return "kept, but it CANNOT BE RESTORED: a file, a base or a server's part is missing";
+    case storage::BackupFate::linked:
+      return "only a link, so it is left alone and not counted";
     case storage::BackupFate::expired:
       return is_dry_run ? "would be removed" : "removed";
   }
@@ -47,7 +52,7 @@ std::string_view describe(storage::BackupFate fate, bool is_dry_run) {
 }
 
 std::string describe(const storage::CatalogEntry& backup) {
-  if (!backup.is_complete) return "unfinished";
+  if (!backup.has_ended()) return "unfinished";
   return fmt::format(
       "{}, {}, {}{}", storage::format_time(backup.taken_at), format_size(backup.size_bytes),
       backup.plan.is_incremental() ? "on top of " + backup.plan.base_name : "full",
@@ -81,6 +86,10 @@ Status check_backup(const Access& access, const storage::RestoreSource& source) 
                    "{}. It can still be restored from the other copies, which are sound. The next backup "
                    "will be whole again",
                    check.loss.message());
+    }
+    if (!check.archive_damage.empty()) {
+      return error(Code::corrupt, "the archive can still be restored from its other copies, but {}",
+                   fmt::join(check.archive_damage, "; and "));
     }
     fmt::print("{} is sound{}. It restores {} of pages, as of {}.\n", source.backup,
                check.bases == 0 ? "" : ", and so is what it needs of its bases",

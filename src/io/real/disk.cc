@@ -168,7 +168,8 @@ Result<Descriptor> open_path(const std::string& path, int flags) {
 class FileSystemDisk final : public Disk {
  public:
   Result<std::unique_ptr<File>> open(const std::string& path, OpenOptions options) override {
-    const int flags = O_RDWR | (options.create ? O_CREAT : 0) | (options.direct ? O_DIRECT : 0);
+    const int flags = (options.read_only ? O_RDONLY : O_RDWR) | (options.create ? O_CREAT : 0) |
+                      (options.direct ? O_DIRECT : 0);
     ASSIGN_OR_RETURN(Descriptor file, open_path(path, flags));
     return std::make_unique<RealFile>(std::move(file), path);
   }
@@ -221,6 +222,11 @@ class FileSystemDisk final : public Disk {
     RETURN_IF_ERROR(check(-failure.value(), "listing", directory));
     std::ranges::sort(names);
     return names;
+  }
+
+  bool is_link(const std::string& path) override {
+    std::error_code failure;
+    return fs::is_symlink(path, failure);
   }
 
   Result<uint64_t> free_bytes(const std::string& directory) override {

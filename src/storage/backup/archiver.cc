@@ -4,9 +4,8 @@
 
 #include <algorithm>
 #include <mutex>
-#include <numeric>
 
-#include "storage/backup/rebuild/archive_reader.h"
+#include "log/groups.h"
 #include "storage/backup/repository/location.h"
 #include "storage/backup/server/local_repository.h"
 
@@ -23,7 +22,10 @@ constexpr io::Duration sync_interval = 200ms;
 // sync_interval would then reach it all at once, from three keepers, and commits would wait behind that.
 constexpr uint64_t largest_local_burst_bytes = 512 * KiB;
 constexpr io::Duration rest_after_failure = 1s;
-constexpr io::Duration hung_server_avoided_for = 30s;
+// The keepers do not hear of a new member at the same moment.
+constexpr io::Duration time_for_peers_to_settle = 10s;
+// A node has 15 s to stop.
+constexpr io::Duration longest_stop = 10s;
 
 }  // namespace
 
@@ -37,13 +39,17 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment, c
     const Status made = environment.disk().create_directories(archiver->directory_);
     if (!made.is(Code::disk_full)) RETURN_IF_ERROR(made.with_context("opening the archive"));
   }
-  archiver->task_.spawn_on(options.first_worker + 1, [&archiver = *archiver] { archiver.run(); });
+  archiver->times_.load();
+  for (const auto task : {&Archiver::run, &Archiver::run_second_copies, &Archiver::keep_times})
+    archiver->tasks_.spawn_on(options.first_worker + 1,
+                              [&archiver = *archiver, task] { (archiver.*task)(); });
   return archiver;
 }
 
 Archiver::Archiver(io::Environment& environment, const StoreOptions& options, Destination archive,
                    log::RedoFeed& feed)
-    : cluster_(options.cluster),
+    : environment_(environment),
+      cluster_(options.cluster),
       self_(options.self.address),
       file_bytes_(std::clamp<uint64_t>(options.log_limit_bytes / 4, 1, archive_file_bytes)),
       most_gathered_bytes_(std::min(options.log_limit_bytes / 32, 8 * MiB)),
@@ -51,151 +57,276 @@ Archiver::Archiver(io::Environment& environment, const StoreOptions& options, De
       archive_(std::move(archive)),
       directory_(path_in(archive_directory_of(archive_.path, cluster_), self_.to_string())),
       feed_(feed),
-      avoided_until_(archive_.repositories.size()),
-      task_(environment) {}
+      times_(environment.disk(), path_in(parent_of_path(options.directory), "archive-times"), cluster_),
+      writer_(archive_, directory_),
+      second_writer_(archive_, directory_),
+      peers_(feed.peers()),
+      tasks_(environment) {}
+
+// AV7.
+Archiver::~Archiver() {
+  if (tasks_.size() == 0) return;
+  is_stopping_ = true;
+  tasks_.join_until(io::after(longest_stop)).ignore();
+  tasks_.cancel_and_join();
+  if (io::is_cancelled()) return;
+  const Lsn durable = feed_.durable();
+  if (std::max(synced_, feed_.oldest()) >= durable) {
+    times_.remove_file();
+    return;
+  }
+  times_.note(durable);
+  times_.save().ignore();  // Then it is stamped late.
+  spdlog::error(
+      "this node has not archived the log from position {} to {}, and will after its next start. {}", synced_,
+      durable, trouble());
+}
 
 void Archiver::run() {
-  follow_lineage().ignore();  // There is nothing to write yet.
-  while (!io::is_cancelled()) {
-    const Status status = feed_.lineage() == lineage_ ? copy_next() : follow_lineage();
+  noting_times([&] {
+    const log::Lineage lineage = feed_.lineage();
+    gathered_ = ArchiveBatch::at(find_end(lineage, /*finds_strays=*/keeps_two_copies()));
+    const std::lock_guard lock(latch_);
+    lineage_ = lineage;
+  });
+  synced_at_ = io::now();
+  publish();
+  while (!io::is_cancelled() && !is_stopping_) {
+    const Status status = copy_next();
     if (io::is_cancelled()) break;
-    note_outcome(status);
-    if (!status.ok()) io::sleep_for(rest_after_failure).ignore();
+    // Only a write shows whether the trouble has passed.
+    if (!status.ok() || gathered_.chunks.empty()) note_outcome(trouble_, "cannot be written", status);
+    if (!status.ok()) noting_times([] { io::sleep_for(rest_after_failure).ignore(); });
   }
-  write_gathered().ignore();  // The log still has it, for the next start.
+  if (!io::is_cancelled()) archive_the_rest().ignore();  // The destructor says what is left.
+  has_ended_ = true;
+}
+
+Status Archiver::archive_the_rest() {
+  for (const Lsn end = feed_.durable(); gathered_.end < end;) RETURN_IF_ERROR(copy_next());
+  return write_gathered();
 }
 
 // AV4. Example: the node's directory has been put back from a copy, so its files go on beyond its log. They
 // are as good as its own until a new writer begins a timeline at the end of that log.
 Status Archiver::follow_lineage() {
   RETURN_IF_ERROR(write_gathered());
-  file_.reset();
+  writer_.end_file();
   log::Lineage lineage = feed_.lineage();
-  gathered_ = find_end(lineage);
-  const std::lock_guard lock(latch_);
-  lineage_ = std::move(lineage);
-  synced_ = gathered_;
+  noting_times([&] { gathered_ = ArchiveBatch::at(find_end(lineage, /*finds_strays=*/false)); });
   synced_at_ = io::now();
-  pass_on_progress();
+  for (Stray& stray : strays_) stray.end = std::min(stray.end, lineage_.agreement_with(lineage));
+  {
+    const std::lock_guard lock(latch_);
+    synced_ = std::min(synced_, gathered_.start);
+    lineage_ = std::move(lineage);
+  }
+  publish();
   return {};
 }
 
 // Any failure only makes the answer too low, and then some log is archived twice.
-Lsn Archiver::find_end(const log::Lineage& lineage) const {
-  std::vector<ArchiveFile> files;
-  for (const auto& repository : archive_.repositories) {
-    list_archive_of_node(*repository, archive_directory_of(archive_.path, cluster_), self_.to_string(), files)
-        .ignore();
+Lsn Archiver::find_end(const log::Lineage& lineage, bool finds_strays) {
+  const auto end_of_timeline = [&](const ArchiveFile& file) { return lineage.end_of(file.name.timeline.id); };
+  const auto intact_end = [&](const ArchiveFile& file) {
+    const Result<ArchiveExcerpt> intact =
+        file.repository->read_archive(file.path, {cluster_, file.name.start});
+    return intact.ok() ? std::optional(std::min(intact->end, end_of_timeline(file))) : std::nullopt;
+  };
+  std::optional<ArchiveFile> last;
+  std::vector<Stray> strays;
+  for (size_t server = 0; server < archive_.repositories.size(); ++server) {
+    ArchiveListing listing;
+    const Status listed = listing.add_node(*archive_.repositories[server],
+                                           archive_directory_of(archive_.path, cluster_), self_.to_string());
+    if (finds_strays && !listed.ok() && !listed.is(Code::not_found))
+      strays.push_back({no_lsn, max_lsn, server});
+    for (const ArchiveFile& file : listing.files) {
+      const Lsn start = file.name.start;
+      if (start >= end_of_timeline(file)) continue;
+      if (!last || file.name > last->name) last = file;
+      // Whether the node had made the second copy before it was restarted is not worth finding out.
+      if (finds_strays && feed_.oldest() < next_file_boundary(start) && server != servers_for(start).front())
+        strays.push_back({start, intact_end(file).value_or(max_lsn), server});
+    }
   }
-  const auto end_of = [&](const ArchiveFile& file) { return lineage.end_of(file.name.timeline.id); };
-  std::erase_if(files, [&](const ArchiveFile& file) { return file.name.start >= end_of(file); });
-  if (files.empty()) return {};
-  const ArchiveFile& last = *std::ranges::max_element(files, {}, &ArchiveFile::name);
+  if (!last) return {};
   // A process that was killed may have written it and not synced it.
-  if (!last.repository->sync_archive(last.path).ok()) return last.name.start;
-  const Result<ArchiveExcerpt> intact = last.repository->read_archive(last.path, {cluster_, last.name.start});
-  return intact.ok() ? std::min(intact->end, end_of(last)) : last.name.start;
+  const bool is_synced = last->repository->sync_archive(last->path).ok();
+  const Lsn end = is_synced ? intact_end(*last).value_or(last->name.start) : last->name.start;
+  for (const Stray& stray : strays) strays_.push_back({stray.start, std::min(stray.end, end), stray.server});
+  return end;
 }
 
 Status Archiver::copy_next() {
+  if (feed_.lineage() != lineage_) return follow_lineage();
   const bool is_behind = groups_.size() >= worthwhile_chunk_bytes;
   const uint64_t enough_bytes = is_behind ? most_gathered_bytes_ : burst_bytes_;
-  if (!chunks_.empty() &&
-      (ends_file() || chunks_.size() > enough_bytes || io::now() - synced_at_ >= sync_interval)) {
+  const std::string& chunks = gathered_.chunks;
+  if (!chunks.empty() &&
+      (ends_file(gathered_) || chunks.size() > enough_bytes || io::now() - synced_at_ >= sync_interval)) {
     return write_gathered();
   }
+  if (is_behind) times_.note(feed_.durable());  // AV6.
   const Status read =
-      feed_.read(gathered_, groups_, (chunks_.empty() ? io::now() : synced_at_) + sync_interval);
-  if (feed_.lineage() != lineage_) return {};
+      gather(gathered_, max_lsn, groups_, (chunks.empty() ? io::now() : synced_at_) + sync_interval);
   if (read.is(Code::not_found)) {
     RETURN_IF_ERROR(write_gathered());
-    file_.reset();
-    gathered_ = std::max(gathered_, feed_.oldest());  // AV1.
-    set_synced(gathered_);
-  }
-  if (read.ok()) {
-    groups_.resize(std::min<size_t>(groups_.size(), end_of_timeline_at(gathered_) - gathered_));
-    ArchiveChunk{gathered_, io::wall_time(), groups_}.write(cluster_, chunks_);
-    gathered_ += groups_.size();
+    gathered_ = ArchiveBatch::at(std::max(gathered_.end, feed_.oldest()));  // AV1.
+    writer_.end_file();
+    publish();
   }
   return read.ok() && groups_.size() >= worthwhile_chunk_bytes ? Status() : io::sleep_for(gathering_time);
+}
+
+Status Archiver::write_gathered() {
+  if (gathered_.chunks.empty()) return {};
+  const std::vector<size_t> servers = servers_for(gathered_.start);
+  const bool has_own_server = has_own_server_at(gathered_.start);
+  Result<size_t> server = size_t{0};
+  noting_times([&] { server = write(writer_, gathered_, servers); });
+  RETURN_IF_ERROR(server.status());
+
+  if (keeps_two_copies() && (!has_own_server || *server != servers.front())) {
+    if (strays_.empty() || strays_.back().end != gathered_.start || strays_.back().server != *server)
+      strays_.push_back({gathered_.start, gathered_.start, *server});
+    strays_.back().end = gathered_.end;
+  }
+  gathered_.start = gathered_.end;
+  gathered_.chunks.clear();
+  synced_at_ = io::now();
+  publish();
+  return {};
+}
+
+void Archiver::noting_times(absl::FunctionRef<void()> wait) {
+  io::TaskGroup watch(environment_);
+  watch.spawn([this] {
+    while (io::sleep_for(gathering_time).ok()) times_.note(feed_.durable());
+  });
+  wait();
+}
+
+void Archiver::keep_times() {
+  while (!has_ended_ && io::sleep_for(sync_interval).ok()) {
+    if (times_.has_backlog()) {
+      times_.save().ignore();  // It is tried again, and only a restart needs it.
+    } else {
+      times_.remove_file();
+    }
+  }
+}
+
+// A task of its own, so that servers which hang do not hold up the first copy.
+void Archiver::run_second_copies() {
+  for (io::Duration rest = sync_interval; keeps_two_copies() && io::sleep_for(rest).ok();) {
+    const bool is_last_round = has_ended_;
+    Status status;
+    while (status.ok() && !strays_.empty()) {
+      status = copy_stray();
+      if (io::is_cancelled()) return;
+      note_outcome(trouble_with_second_copies_, "cannot be written to a second server", status);
+    }
+    if (is_last_round) return;
+    rest = status.ok() ? sync_interval : rest_after_failure;
+  }
+}
+
+Status Archiver::copy_stray() {
+  Stray& stray = strays_.front();
+  ArchiveBatch batch = ArchiveBatch::at(std::max(stray.start, feed_.oldest()));
+  std::string groups;
+  while (batch.end < stray.end && batch.chunks.size() <= most_gathered_bytes_ && !ends_file(batch)) {
+    // Log that was archived before a restart can be read only when the node knows again that it is durable.
+    if (gather(batch, stray.end, groups, io::after(sync_interval)).ok()) continue;
+    if (batch.chunks.empty()) return io::sleep_for(gathering_time);
+    break;
+  }
+  if (!batch.chunks.empty()) {
+    std::vector<size_t> servers = servers_for(batch.start);
+    std::erase(servers, stray.server);
+    RETURN_IF_ERROR(write(second_writer_, batch, servers).status());
+  }
+  stray.start = batch.end;
+  if (stray.start >= stray.end) strays_.pop_front();
+  publish();
+  return {};
+}
+
+// Adds what one read yields, but nothing beyond `limit` or the end of the batch's file.
+Status Archiver::gather(ArchiveBatch& batch, Lsn limit, std::string& groups, io::Deadline deadline) {
+  RETURN_IF_ERROR(feed_.read(batch.end, groups, deadline));
+  if (feed_.lineage() != lineage_) return error(Code::unavailable, "the log has begun another timeline");
+  Bytes taken = Bytes(groups).substr(0, std::min(limit, end_of_timeline_at(batch.end)) - batch.end);
+  // AV5. Every keeper ends the file with the same group. What follows belongs on another server.
+  const size_t within =
+      log::whole_groups_size(taken.substr(0, next_file_boundary(batch.start) - batch.end - 1));
+  taken = taken.substr(0, within + log::first_group_size(taken.substr(within)));
+  times_.note(batch.end + groups.size());
+  times_.stamp(batch.end, taken, batch.chunks);
+  batch.end += taken.size();
+  return {};
 }
 
 Lsn Archiver::end_of_timeline_at(Lsn position) const {
   return lineage_.end_of(ArchivedTimeline::at(lineage_, position).id);
 }
 
-bool Archiver::ends_file() const {
-  return raw(gathered_) / file_bytes_ != raw(synced_) / file_bytes_ ||
-         gathered_ == end_of_timeline_at(synced_);
+Lsn Archiver::next_file_boundary(Lsn position) const {
+  return Lsn{(raw(position) / file_bytes_ + 1) * file_bytes_};
 }
 
-Status Archiver::write_gathered() {
-  if (chunks_.empty()) return {};
-  // After a failure the end of the file is in doubt, so the chunks go to a new one.
-  if (file_ && !append(file_->server, file_->path, file_->size).ok()) file_.reset();
-  if (!file_) RETURN_IF_ERROR(begin_file());
-  file_->size += chunks_.size();
-  if (ends_file()) file_.reset();
-  chunks_.clear();
-  set_synced(gathered_);
-  return {};
+bool Archiver::ends_file(const ArchiveBatch& batch) const {
+  return batch.end >= next_file_boundary(batch.start) || batch.end == end_of_timeline_at(batch.start);
 }
 
-// AV3. Each keeper begins at another server, so that their copies of one stretch do not share a machine.
-Status Archiver::begin_file() {
+Result<size_t> Archiver::write(ArchiveWriter& writer, const ArchiveBatch& batch,
+                               std::vector<size_t> servers) {
+  Result<size_t> server =
+      writer.write(batch, ArchivedTimeline::at(lineage_, batch.start), std::move(servers));
+  if (server.ok() && ends_file(batch)) writer.end_file();
+  return server;
+}
+
+// AV3. Its own comes first, which is another for each keeper, and moves on with each file.
+std::vector<size_t> Archiver::servers_for(Lsn position) const {
   const size_t rank =
       std::ranges::count_if(feed_.peers(), [this](const io::Address& peer) { return peer < self_; });
-  const size_t first = rank + raw(synced_) / file_bytes_;
-  const size_t count = archive_.repositories.size();
-  // A server that hangs costs seconds each time, so one that has done so comes last for a while.
-  std::vector<size_t> servers(count);
-  std::iota(servers.begin(), servers.end(), 0);
-  std::ranges::sort(servers, {}, [&](size_t server) {
-    return std::pair(io::now() < avoided_until_[server], (server + count - first % count) % count);
-  });
-  Status status;
-  for (const size_t server : servers) {
-    status = begin_file_on(server);
-    if (status.ok()) break;
+  std::vector<size_t> servers(archive_.repositories.size());
+  for (size_t index = 0; index < servers.size(); ++index)
+    servers[index] = (rank + raw(position) / file_bytes_ + index) % servers.size();
+  return servers;
+}
+
+// While a keeper is being replaced the ranks shift, so two may take the same server for their own.
+bool Archiver::has_own_server_at(Lsn position) {
+  if (std::vector<io::Address> peers = feed_.peers(); peers != peers_) {
+    peers_ = std::move(peers);
+    peers_settled_at_ = io::after(time_for_peers_to_settle);
   }
-  return status;
+  if (io::now() < peers_settled_at_) own_servers_from_ = std::max(own_servers_from_, times_.end());
+  return position >= own_servers_from_ && !peers_.empty() && peers_.size() < archive_.repositories.size();
 }
 
-Status Archiver::begin_file_on(size_t server) {
-  for (ArchiveFileName name{synced_, 0, ArchivedTimeline::at(lineage_, synced_)};; ++name.attempt) {
-    const std::string path = path_in(directory_, name.to_string());
-    const Status status = append(server, path, 0);
-    if (status.ok()) file_ = {server, path};
-    if (!status.is(Code::already_exists)) return status;
-  }
-}
-
-Status Archiver::append(size_t server, const std::string& path, uint64_t offset) {
-  Status status = archive_.repositories[server]->append_to_archive(path, offset, chunks_);
-  if (status.is(Code::timed_out)) avoided_until_[server] = io::after(hung_server_avoided_for);
-  return status;
-}
-
-void Archiver::note_outcome(const Status& status) {
-  if (status.ok() && !chunks_.empty()) return;  // Only a write shows whether the trouble has passed.
-  const std::string trouble =
-      status.ok()
-          ? ""
-          : fmt::format("the archive {}: {}", status.is(Code::disk_full) ? "is full" : "cannot be written",
-                        status.message());
+void Archiver::note_outcome(std::string& trouble, std::string_view failure, const Status& status) {
+  const std::string news =
+      status.ok() ? ""
+                  : fmt::format("the archive {}: {}", status.is(Code::disk_full) ? "is full" : failure,
+                                status.message());
   std::unique_lock lock(latch_);
-  const bool has_changed = std::exchange(trouble_, trouble).empty() != trouble.empty();
+  const bool has_changed = std::exchange(trouble, news).empty() != news.empty();
   pass_on_progress();
   lock.unlock();
-  if (has_changed && !status.ok()) spdlog::error("writes will be refused unless this passes: {}", trouble);
+  if (has_changed && !status.ok()) spdlog::error("writes will be refused unless this passes: {}", news);
   if (has_changed && status.ok()) spdlog::info("the archive is being written again");
 }
 
-void Archiver::set_synced(Lsn position) {
-  synced_at_ = io::now();
+void Archiver::publish() {
+  Lsn synced = gathered_.start;
+  for (const Stray& stray : strays_) synced = std::min(synced, stray.start);
+  times_.forget_until(std::max(synced, feed_.oldest()));
   const std::lock_guard lock(latch_);
-  synced_ = position;
+  synced_ = synced;
   pass_on_progress();
 }
 
@@ -211,13 +342,13 @@ void Archiver::pass_on_progress() {
   log::StoreProgress progress = progress_;
   progress.replay_from = std::min(progress.replay_from, archived);
   progress.checkpoint = std::min(progress.checkpoint, archived);
-  progress.is_held_by_archive = !trouble_.empty();
+  progress.is_held_by_archive = !trouble_.empty() || !trouble_with_second_copies_.empty();
   feed_.report(progress);
 }
 
 std::string Archiver::trouble() const {
   const std::lock_guard lock(latch_);
-  return trouble_;
+  return trouble_.empty() ? trouble_with_second_copies_ : trouble_;
 }
 
 Lsn Archiver::archived() const {

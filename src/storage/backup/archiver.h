@@ -5,13 +5,24 @@
 //   AV2. If the archive cannot be written, the log fills, and writes are refused (P4) for that reason.
 //   AV3. Given several backup servers, it deals its files out to them, and passes over one that fails.
 //   AV4. A file has log of one timeline, and says which. Files of another history count for nothing.
+//   AV5. Of three servers or more, log is let go only when two have it. Each keeper has its own server for a
+//        stretch of the log, so a majority make two. What a keeper has put on any other, it writes twice.
+//   AV6. A chunk bears the time at which the node saw it become durable, however late it is written.
+//   AV7. Before it is destroyed, it archives all that the node knows to be durable, or says that it could
+//   not.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <deque>
 #include <memory>
 
 #include "io/environment.h"
 #include "log/redo_feed.h"
-#include "storage/backup/repository/repository.h"
+#include "storage/backup/archiving/archive_writer.h"
+#include "storage/backup/archiving/durable_times.h"
+#include "storage/backup/repository/archive_files.h"
 #include "storage/common/store_options.h"
 
 namespace spillway::storage {
@@ -21,6 +32,7 @@ class Archiver final : public log::RedoFeed {
   // See Location for the form of `archive`.
   static Result<std::unique_ptr<Archiver>> open(io::Environment& environment, const StoreOptions& options,
                                                 const std::string& archive, log::RedoFeed& feed);
+  ~Archiver() override;
 
   Status read(Lsn from, std::string& groups, io::Deadline deadline) override {
     return feed_.read(from, groups, deadline);
@@ -39,29 +51,43 @@ class Archiver final : public log::RedoFeed {
   Lsn archived() const;
 
  private:
-  struct OpenFile {
-    size_t server = 0;
-    std::string path;
-    uint64_t size = 0;
+  // Log that needs a second copy (AV5).
+  struct Stray {
+    Lsn start;
+    Lsn end;
+    size_t server;
   };
 
   Archiver(io::Environment& environment, const StoreOptions& options, Destination archive,
            log::RedoFeed& feed);
 
   void run();
+  Status archive_the_rest();
   Status follow_lineage();
-  Lsn find_end(const log::Lineage& lineage) const;
-  Lsn end_of_timeline_at(Lsn position) const;
+  Lsn find_end(const log::Lineage& lineage, bool finds_strays);
   Status copy_next();
-  bool ends_file() const;
   Status write_gathered();
-  Status begin_file();
-  Status begin_file_on(size_t server);
-  Status append(size_t server, const std::string& path, uint64_t offset);
-  void note_outcome(const Status& status);
-  void set_synced(Lsn position);
+  // Runs something that may wait for the archive (AV6).
+  void noting_times(absl::FunctionRef<void()> wait);
+  void keep_times();
+
+  void run_second_copies();
+  Status copy_stray();
+
+  Status gather(ArchiveBatch& batch, Lsn limit, std::string& groups, io::Deadline deadline);
+  Lsn end_of_timeline_at(Lsn position) const;
+  Lsn next_file_boundary(Lsn position) const;
+  bool ends_file(const ArchiveBatch& batch) const;
+  Result<size_t> write(ArchiveWriter& writer, const ArchiveBatch& batch, std::vector<size_t> servers);
+  std::vector<size_t> servers_for(Lsn position) const;
+  bool keeps_two_copies() const { return archive_.repositories.size() >= 3; }
+  bool has_own_server_at(Lsn position);
+
+  void note_outcome(std::string& trouble, std::string_view failure, const Status& status);
+  void publish();
   void pass_on_progress();
 
+  io::Environment& environment_;
   const ClusterId cluster_;
   const io::Address self_;
   const uint64_t file_bytes_;
@@ -71,20 +97,28 @@ class Archiver final : public log::RedoFeed {
   const std::string directory_;
   log::RedoFeed& feed_;
 
-  std::vector<io::Instant> avoided_until_;  // For each repository.
-  std::optional<OpenFile> file_;
-  std::string chunks_;  // The log from synced_ to gathered_.
-  Lsn gathered_{};
+  // All tasks run on one worker, and these are theirs.
+  DurableTimes times_;
+  ArchiveWriter writer_;
+  ArchiveBatch gathered_;  // All before it is archived.
   io::Instant synced_at_;
   std::string groups_;
+  ArchiveWriter second_writer_;
+  std::deque<Stray> strays_;
+  std::vector<io::Address> peers_;
+  io::Instant peers_settled_at_;
+  Lsn own_servers_from_{};
+  bool has_ended_ = false;
 
+  std::atomic<bool> is_stopping_ = false;
   mutable Latch latch_;
-  log::Lineage lineage_;  // That of the log up to gathered_. Only the task changes it.
-  Lsn synced_{};
+  log::Lineage lineage_;  // That of the log that has been gathered. Only run() changes it.
+  Lsn synced_{};          // With all the copies that it needs.
   log::StoreProgress progress_;
   std::string trouble_;
+  std::string trouble_with_second_copies_;
 
-  io::TaskGroup task_;
+  io::TaskGroup tasks_;
 };
 
 }  // namespace spillway::storage

@@ -53,10 +53,16 @@ class ArchivingNode {
     return machine_.run([&]() -> Status {
       ASSIGN_OR_RETURN(const Destination archive, open_destination(machine_, "/archive", {}));
       const auto ignore = [](const ExcerptsByShard&) { return Status(); };
+      ASSIGN_OR_RETURN(const ArchivedLog log, ArchivedLog::open(archive, options_.cluster, {}, quietly));
       ASSIGN_OR_RETURN(const ArchiveEnd end,
-                       read_archive(machine_, archive, {}, {options_.cluster}, ignore, quietly));
+                       read_archive(machine_, log, {options_.cluster}, ignore, quietly));
       return end.position == model_.end() ? Status() : error(Code::corrupt, "it ends at {}", end.position);
     });
+  }
+
+  // It is stopped before it has read anything.
+  void start_and_stop() {
+    machine_.run([this] { must(Archiver::open(machine_, options_, "/archive", feed_)); });
   }
 
   io::SimulatedDisk& disk() { return machine_.disk(); }
@@ -105,6 +111,14 @@ TEST(Archiver, SoDoesLogWhoseFirstSyncFailed) {
   });
 }
 
+TEST(Archiver, AStopWaitsUntilAllDurableLogIsArchived) {
+  with_archiving_node([](ArchivingNode& node) {
+    for (int group = 0; group < 500; ++group) node.write();
+    node.start_and_stop();
+    EXPECT_OK(node.check_archive_has_all());
+  });
+}
+
 TEST(Archiver, ChunksWhoseSyncFailedAreNotLeftForARestartedNodeToTrust) {
   io::Simulation simulation(1);
   simulation.run([&] {
@@ -132,6 +146,7 @@ TEST(Archiver, AFullArchiveIsNamedToOperatorsAndToClients) {
         EXPECT_THAT(story.fleet().node(0).archive_trouble(), HasSubstr("the archive is full"));
 
         story.server(1).disk().set_capacity(1 * GiB);
+        story.server(2).disk().set_capacity(1 * GiB);
         pass(5s);
         EXPECT_OK(story.fleet().write(100));
         EXPECT_EQ(story.fleet().node(0).archive_trouble(), "");
@@ -152,6 +167,110 @@ TEST(Archiver, TheArchiveOutlivesTheLossOfAnyServer) {
         }
       },
       BackupStory::archiving_to(BackupStory::on_servers("/archive")));
+}
+
+const RestoreSource from_servers{"/backup", BackupStory::on_servers("/archive")};
+
+void with_archive_on_servers(absl::FunctionRef<void(BackupStory&)> story) {
+  BackupStory::tell(
+      [&](BackupStory& setting) {
+        must(setting.back_up_at_rest({.location = from_servers.backup}));
+        story(setting);
+      },
+      BackupStory::archiving_to(from_servers.archive));
+}
+
+void expect_archive_can_spare_any_server(BackupStory& story) {
+  for (const char* rest :
+       {"server-0:7300,server-1:7300", "server-0:7300,server-2:7300", "server-1:7300,server-2:7300"}) {
+    const Result<RestorePoint> point = story.rebuild({"/backup", fmt::format("spillway://{}/archive", rest)});
+    ASSERT_OK(point) << rest;
+    EXPECT_EQ(point->position, story.fleet().model().end()) << rest;
+  }
+}
+
+void restart_all_keepers(BackupStory& story) {
+  for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) story.fleet().crash(node);
+  for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) ASSERT_OK(story.fleet().start(node));
+  story.fleet().fail_over();
+}
+
+TEST(Archiver, TwoKeepersAreEnoughToPutAllLogOnTwoServersWhileTheThirdServerIsDown) {
+  for (const bool is_server_down : {false, true}) {
+    with_archive_on_servers([&](BackupStory& story) {
+      story.fleet().crash(2);
+      if (is_server_down) story.server(1).crash();
+      story.write_until_log_is_freed([&] { story.write(20); });
+      pass(1s);
+      if (is_server_down) story.start_server(1);
+      expect_archive_can_spare_any_server(story);
+    });
+  }
+}
+
+TEST(Archiver, LogThatOnlyOneServerCouldTakeIsCopiedOnceAnotherIsBack) {
+  for (const bool are_keepers_restarted : {false, true}) {
+    with_archive_on_servers([&](BackupStory& story) {
+      for (const size_t server : {1, 2}) story.server(server).crash();
+      story.write(20);
+      pass(10s);
+      size_t complaints = 0;
+      for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node)
+        complaints += story.fleet().node(node).archive_trouble().empty() ? 0 : 1;
+      EXPECT_GE(complaints, 2) << "only one keeper at a time has the remaining server for its own";
+      if (are_keepers_restarted) restart_all_keepers(story);
+      for (const size_t server : {1, 2}) story.start_server(server);
+      story.write(1);
+      pass(10s);
+      expect_archive_can_spare_any_server(story);
+    });
+  }
+}
+
+TEST(Archiver, LogIsNotLetGoWhileOnlyOneServerHasIt) {
+  with_archive_on_servers([](BackupStory& story) {
+    for (const size_t server : {1, 2})
+      story.server(server).disk().set_capacity(story.server(server).disk().used_bytes());
+    Status written;
+    for (int batch = 0; batch < 1000 && written.ok(); ++batch) written = story.fleet().write(100);
+    EXPECT_THAT(written.to_string(), HasSubstr("the archive is full"));
+  });
+}
+
+TEST(Archiver, LogThatIsArchivedAfterAnOutageKeepsItsTimesThoughTheKeepersWereRestarted) {
+  for (const bool are_keepers_restarted : {false, true}) {
+    with_archive_on_servers([&](BackupStory& story) {
+      for (size_t server = 0; server < BackupStory::server_count; ++server) story.server(server).pause();
+      std::map<io::WallTime, Lsn> ends;
+      for (int moment = 0; moment < 5; ++moment) {
+        story.write(5);
+        pass(50ms);
+        ends[io::wall_time()] = story.fleet().model().end();
+        pass(moment * 2s);
+      }
+      if (are_keepers_restarted) restart_all_keepers(story);
+      story.write(1);
+      for (size_t server = 0; server < BackupStory::server_count; ++server) story.server(server).resume();
+      pass(20s);
+      for (const auto& [time, end] : ends)
+        EXPECT_EQ(must(story.rebuild({from_servers.backup, from_servers.archive, time})).position, end);
+      EXPECT_THAT(BackupStory::paths_on(story.fleet().machine(0), "archive-times"), testing::IsEmpty());
+    });
+  }
+}
+
+TEST(Archiver, AServerWhoseDiskHangsIsPassedOver) {
+  with_archive_on_servers([](BackupStory& story) {
+    story.server(0).disk().set_delay({10min, 10min});
+    story.write(20);
+    pass(20s);
+    for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) {
+      const std::string directory = story.fleet().options(node).listen.to_string();
+      EXPECT_GT(BackupStory::bytes_on(story.server(1), directory) +
+                    BackupStory::bytes_on(story.server(2), directory),
+                1000);
+    }
+  });
 }
 
 }  // namespace

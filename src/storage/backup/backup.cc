@@ -55,8 +55,8 @@ Result<std::string> choose_base(const Destination& destination, const BackupOpti
   ASSIGN_OR_RETURN(const std::vector<CatalogEntry> backups,
                    list_backups(destination, parent_of_path(destination.path)));
   const auto newest = std::find_if(backups.rbegin(), backups.rend(), [&](const CatalogEntry& backup) {
-    return backup.is_complete && !backup.has_expiry_mark && backup.plan.cluster == options.cluster &&
-           can_be_base(backup.point, end);
+    return backup.is_complete && !backup.has_expiry_mark && !backup.is_link &&
+           backup.plan.cluster == options.cluster && can_be_base(backup.point, end);
   });
   return newest == backups.rend() ? std::string() : newest->name;
 }
@@ -73,8 +73,8 @@ Result<BackupPlan> make_plan(io::Environment& environment, const Destination& de
   ASSIGN_OR_RETURN(plan.base_name, choose_base(destination, options, end));
   if (plan.base_name.empty()) return plan;
 
-  ASSIGN_OR_RETURN(const std::vector<BackupLabel> base,
-                   read_labels(destination, path_in(parent_of_path(destination.path), plan.base_name)));
+  const std::string base_directory = path_in(parent_of_path(destination.path), plan.base_name);
+  ASSIGN_OR_RETURN(const std::vector<BackupLabel> base, read_labels(destination, base_directory));
   const BackupLabel& label = base.front();
   if (label.plan.cluster != plan.cluster || !can_be_base(label.point(), end)) {
     return error(Code::invalid_argument,
@@ -82,9 +82,8 @@ Result<BackupPlan> make_plan(io::Environment& environment, const Destination& de
                  plan.base_name);
   }
   for (const BackupLabel& part : base) {
-    ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                     destination.repositories[part.plan.part]->list(parent_of_path(destination.path)));
-    if (std::ranges::count(names, plan.base_name) != 0) continue;
+    ASSIGN_OR_RETURN(const bool is_link, destination.repositories[part.plan.part]->is_link(base_directory));
+    if (!is_link) continue;
     return error(Code::invalid_argument, "{} is only a link, which may be moved; name the base itself",
                  plan.base_name);
   }
@@ -215,7 +214,18 @@ class BackupCoordinator {
     return error(Code::unavailable, "not all parts have reached the end");
   }
 
+  // Its bases were whole when it began, but that may be days ago.
+  Status check_nothing_is_missing() const {
+    for (const auto& repository : destination_.repositories) {
+      const Result<BackupPart> part = BackupPart::open(*repository, destination_.path);
+      const Status whole = part.ok() ? part->check_has_all_pieces() : Status();
+      if (whole.is(Code::corrupt)) return error(Code::corrupt, "{}, so take another backup", whole.message());
+    }
+    return {};
+  }
+
   Result<BackupSummary> summarize() const {
+    RETURN_IF_ERROR(check_nothing_is_missing());
     ASSIGN_OR_RETURN(const std::vector<BackupLabel> labels, read_labels(destination_, destination_.path));
     BackupSummary summary{labels.front().position, labels.front().taken_at};
     for (const BackupLabel& label : labels) {

@@ -5,7 +5,8 @@
 #include <set>
 
 #include "storage/backup/common/parallel.h"
-#include "storage/backup/rebuild/archive_reader.h"
+#include "storage/backup/repository/archive_files.h"
+#include "storage/backup/repository/location.h"
 #include "storage/backup/server/local_repository.h"
 
 namespace spillway::storage {
@@ -16,26 +17,44 @@ constexpr io::Duration time_to_settle = std::chrono::minutes(1);
 // A day of a busy ledger is 90,000 files.
 constexpr size_t files_removed_at_once = 16;
 
-// Whether one machine has its part of the backup and of all its bases, complete, and under the names that a
-// restore will look for.
-bool has_chain(const std::vector<CatalogEntry>& backups, const CatalogEntry& first, size_t part) {
+// The shards of which one machine has all that the backup and its bases need, under the names that a restore
+// will look for. The redo of a base is never needed.
+ShardSet whole_shards(const std::vector<CatalogEntry>& backups, const CatalogEntry& first, size_t part) {
+  if (first.parts_lacking_redo.contains(part)) return {};
+  ShardSet shards = first.plan.for_part(part).shards();
   const CatalogEntry* backup = &first;
-  for (size_t links = 0; links < backups.size() && backup->is_complete && !backup->lost_parts.contains(part);
+  for (size_t links = 0; links < backups.size() && backup->has_ended() && !backup->lost_parts.contains(part);
        ++links) {
-    if (!backup->plan.is_incremental() || backup->parts_without_base.contains(part)) return true;
+    if (const auto lacking = backup->shards_lacking_pieces.find(part);
+        lacking != backup->shards_lacking_pieces.end())
+      shards = shards - lacking->second;
+    if (!backup->plan.is_incremental() || backup->parts_without_base.contains(part)) return shards;
     const auto base = std::ranges::find(backups, backup->plan.base_name, &CatalogEntry::name);
     if (base == backups.end() || base->plan.id != backup->plan.base) break;
     backup = &*base;
   }
-  return false;
+  return {};
 }
 
+// BE5.
 bool can_be_restored(const std::vector<CatalogEntry>& backups, const CatalogEntry& backup) {
   ShardSet found;
-  for (size_t part = 0; part < backup.plan.part_count; ++part) {
-    if (has_chain(backups, backup, part)) found = found | backup.plan.for_part(part).shards();
-  }
+  for (size_t part = 0; part < backup.plan.part_count; ++part)
+    found = found | whole_shards(backups, backup, part);
   return found == ShardSet::all();
+}
+
+// A backup was taken no earlier than those that it continues, whatever the clock of its command said.
+std::vector<io::WallTime> earliest_possible_times(const std::vector<CatalogEntry>& backups) {
+  std::vector<io::WallTime> times;
+  for (const CatalogEntry& backup : backups) {
+    io::WallTime time = backup.taken_at;
+    for (size_t earlier = 0; earlier < times.size(); ++earlier) {
+      if (backup.continues(backups[earlier])) time = std::max(time, times[earlier]);
+    }
+    times.push_back(time);
+  }
+  return times;
 }
 
 // BE4.
@@ -91,7 +110,7 @@ Result<ExpiryReport> mark_expired(const Destination& where, const ExpiryOptions&
       const CatalogEntry& backup = report.backups[index];
       if (report.fates[index] != BackupFate::expired) {
         marked.erase(backup.name);
-        if (backup.has_expiry_mark) RETURN_IF_ERROR(set_marks(where, backup.name, false));
+        if (backup.has_expiry_mark && !backup.is_link) RETURN_IF_ERROR(set_marks(where, backup.name, false));
       } else if (marked.insert(backup.name).second) {
         RETURN_IF_ERROR(set_marks(where, backup.name, true));
         is_settled = false;
@@ -118,8 +137,8 @@ Lsn oldest_needed_log(const ExpiryReport& report, ClusterId cluster, log::Timeli
     const CatalogEntry& backup = report.backups[index];
     const bool may_need_it =
         backup.point.history == history || backup.point.history == unknown || history == unknown;
-    if (report.fates[index] == BackupFate::expired || backup.plan.cluster != cluster || !may_need_it)
-      continue;
+    if (report.fates[index] == BackupFate::expired || backup.is_link) continue;
+    if (backup.plan.cluster != cluster || !may_need_it) continue;
     has_kept_backup |= report.fates[index] == BackupFate::kept;
     needed = std::min(needed, backup.is_complete ? backup.position : backup.plan.began_at);
   }
@@ -128,19 +147,25 @@ Lsn oldest_needed_log(const ExpiryReport& report, ClusterId cluster, log::Timeli
 
 Result<std::vector<ArchiveFile>> find_expired_files(const Destination& archive, ClusterId cluster,
                                                     const ExpiryReport& report) {
-  ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, list_archive(archive, cluster));
+  ArchiveListing listing;
+  for (const auto& repository : archive.repositories)
+    RETURN_IF_ERROR(listing.add_cluster(*repository, archive_directory_of(archive.path, cluster)));
+  const std::vector<ArchiveFile>& files = listing.files;
+  const auto series_of = [&](const ArchiveFile& file) {
+    return std::pair(parent_of_path(file.describe()), file.name.timeline.id);
+  };
   std::map<std::pair<std::string, log::TimelineId>, ArchiveFileName> newest;
-  for (const ArchiveFile& file : files) newest[{file.node, file.name.timeline.id}] = file.name;
+  for (const ArchiveFile& file : files) newest[series_of(file)] = file.name;
 
   std::vector<ArchiveFile> expired;
   for (const ArchiveFile& file : files) {
     const Lsn needed = oldest_needed_log(report, cluster, file.name.timeline.history);
     if (file.name.start >= needed) continue;
     if (file.name.start + archive_file_reach > needed) {
-      if (file.name == newest[{file.node, file.name.timeline.id}]) continue;  // It may still be growing.
-      ASSIGN_OR_RETURN(const ArchiveExcerpt rest,
-                       file.repository->read_archive(file.path, {cluster, needed}));
-      if (rest.end > needed || rest.stop != ArchiveExcerpt::Stop::end_of_file) continue;
+      if (file.name == newest[series_of(file)]) continue;  // It may still be growing.
+      const Result<ArchiveExcerpt> rest = file.repository->read_archive(file.path, {cluster, needed});
+      if (!rest.ok() && !is_unreadable(rest.status())) return rest.status();
+      if (!rest.ok() || rest->end > needed || rest->stop == ArchiveExcerpt::Stop::gap) continue;
     }
     expired.push_back(file);
   }
@@ -154,18 +179,24 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
     size_t count = 0;
     io::WallTime oldest = io::WallTime::max();
   };
+  const std::vector<io::WallTime> times = earliest_possible_times(backups);
   std::vector<BackupFate> fates(backups.size(), BackupFate::expired);
   for (size_t index = backups.size(); index-- > 0;) {
     const CatalogEntry& backup = backups[index];
     Kept kept;  // Only a backup that continues this one takes its place.
     for (size_t later = backups.size(); --later > index;) {
       if (fates[later] == BackupFate::kept && backups[later].continues(backup))
-        kept = {kept.count + 1, backups[later].taken_at};
+        kept = {kept.count + 1, times[later]};
     }
     const bool is_wanted =
         kept.count < std::max<size_t>(policy.keep_newest, 1) || kept.oldest > policy.keep_since;
-    if (!backup.is_complete) {
-      if (!backup.has_expiry_mark) fates[index] = BackupFate::unfinished;
+    if (backup.is_link) {
+      fates[index] = BackupFate::linked;
+    } else if (!backup.is_complete) {
+      // One that lacks a label does not count: its command may be about to take the other labels back.
+      const bool is_of_use = is_wanted && backup.lacks_only_a_label;
+      if (!backup.has_expiry_mark)
+        fates[index] = is_of_use ? BackupFate::lacking_a_label : BackupFate::unfinished;
     } else if (is_wanted && can_be_restored(backups, backup)) {
       fates[index] = BackupFate::kept;
     } else if (is_wanted && !backup.has_expiry_mark) {

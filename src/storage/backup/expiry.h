@@ -8,6 +8,8 @@
 //   BE4. An unfinished backup counts as kept until it is overtaken: one that is kept began after it last
 //        followed the log. Should it be taken up again just then, it looks for the mark after writing its
 //        label. So either it fails, or it is seen to be complete.
+//   BE5. Only a backup that is in this directory, and has every file that it needs, takes the place of
+//   another.
 #pragma once
 
 #include <string>
@@ -28,7 +30,7 @@ struct ExpiryPolicy {
   io::WallTime settled_before = io::WallTime::min();
 };
 
-enum class BackupFate : uint8_t { kept, kept_as_base, unfinished, broken, expired };
+enum class BackupFate : uint8_t { kept, kept_as_base, unfinished, lacking_a_label, broken, linked, expired };
 
 // One for each of `backups`, which are oldest first. It does no I/O.
 std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy);

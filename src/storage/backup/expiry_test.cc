@@ -66,6 +66,18 @@ TEST(ExpiryPolicy, ABaseThatWasRenamedIsKeptSinceRenamingItBackMendsTheChain) {
   EXPECT_THAT(decide_fates(backups, {1}), ElementsAre(kept_as_base, kept_as_base, kept, broken));
 }
 
+TEST(ExpiryPolicy, ALinkIsNeitherRemovedNorCountedButKeepsItsBase) {
+  std::vector backups{backup_of_day(1), backup_of_day(2), backup_of_day(3), backup_of_day(4, 2)};
+  backups[0].is_link = backups[3].is_link = true;
+  EXPECT_THAT(decide_fates(backups, {1}), ElementsAre(linked, kept_as_base, kept, linked));
+}
+
+TEST(ExpiryPolicy, ABackupFromASlowClockDoesNotEndTheWindow) {
+  std::vector backups{backup_of_day(1), backup_of_day(5), backup_of_day(6), backup_of_day(7)};
+  backups[2].taken_at = day(2);
+  EXPECT_THAT(decide_fates(backups, {1, day(4)}), ElementsAre(kept, kept, kept, kept));
+}
+
 Result<ExpiryReport> expire(BackupStory& story, const ExpiryOptions& options) {
   if (!story.tool().is_up()) story.tool().restart();
   return story.tool().run([&] { return expire_backups(story.tool(), options, quietly); });
@@ -116,6 +128,25 @@ TEST(Expiry, AnUnfinishedBackupGoesOnceALaterOneHasOvertakenIt) {
     pass(2min);
     EXPECT_THAT(must(expire(story, {"/backups"})).fates, ElementsAre(expired, expired, kept));
     EXPECT_THAT(must(story.tool().disk().list("/backups")), ElementsAre("3"));
+  });
+}
+
+TEST(Expiry, ABackupThatLacksAFileOrRestsOnOneThatLacksAPieceDoesNotCount) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(100);
+    for (const char* name : {"/backups/1", "/backups/2"}) must(story.back_up_at_rest({.location = name}));
+    must(story.back_up_at_rest({.location = "/backups/3", .is_incremental = true}));
+    const auto fates_without = [&](const char* file) {
+      const io::SimulatedDisk::Snapshot whole = story.tool().disk().snapshot();
+      CHECK_OK(story.tool().disk().remove(BackupStory::paths_on(story.tool(), file).front()));
+      const std::vector<BackupFate> fates = must(expire(story, {"/backups"})).fates;
+      story.tool().disk().restore(whole);
+      return fates;
+    };
+    EXPECT_THAT(fates_without("/2/pages-"), ElementsAre(kept, broken, broken));
+    EXPECT_THAT(fates_without("/3/pages-"), ElementsAre(expired, kept, broken));
+    EXPECT_THAT(fates_without("/3/redo-"), ElementsAre(expired, kept, broken));
+    EXPECT_THAT(fates_without("/2/redo-"), ElementsAre(expired, kept_as_base, kept));
   });
 }
 

@@ -93,6 +93,36 @@ TEST(LostServer, ABaseThatLacksOneOfItsLabelsIsNotTakenForAbandoned) {
   });
 }
 
+TEST(LostServer, ABackupThatLacksOneOfItsLabelsIsRestoredAndKeptForAsLongAsAnyOther) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(100);
+    must(story.back_up_at_rest({.location = daily("1"), .copies = 2}));
+    ASSERT_OK(story.server(1).disk().remove("/srv/daily/1/label"));
+    story.write(10);
+    must(story.back_up_at_rest({.location = daily("2")}));
+    pass(2min);
+    EXPECT_THAT(must(story.tool().run([&] {
+                  return expire_backups(story.tool(), {daily(""), "", {2}}, quietly);
+                })).fates,
+                ElementsAre(BackupFate::lacking_a_label, BackupFate::kept));
+    EXPECT_OK(story.rebuild({daily("1")}));
+    EXPECT_FALSE(must(check(story, "1")).loss.ok());
+    EXPECT_THAT(expire_all_but_one(story), ElementsAre(BackupFate::expired, BackupFate::kept));
+  });
+}
+
+TEST(LostServer, TheNextIncrementalBackupIsWholeAfterTheLossOfAPieceOrDamageToALabel) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(500);
+    must(story.back_up_at_rest({.location = daily("1"), .copies = 2}));
+    must(story.back_up_at_rest({.location = daily("2"), .is_incremental = true}));
+    ASSERT_OK(story.server(0).disk().remove(BackupStory::paths_on(story.server(0), "/1/pages-").front()));
+    story.server(1).disk().flip_bits("/srv/daily/2/label", 20);
+    EXPECT_EQ(must(story.back_up_at_rest({.location = daily("3"), .is_incremental = true})).base, "2");
+    EXPECT_OK(must(check(story, "3")).loss);
+  });
+}
+
 TEST(LostServer, ADamagedFileIsTakenFromTheOtherCopyAndNamedByTheCheck) {
   BackupStory::tell([](BackupStory& story) {
     story.write(500);

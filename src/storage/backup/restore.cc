@@ -6,6 +6,7 @@
 #include "io/random.h"
 #include "storage/backup/common/parallel.h"
 #include "storage/backup/first_placement.h"
+#include "storage/backup/rebuild/archive_damage.h"
 #include "storage/backup/server/local_repository.h"
 #include "storage/store/store_loader.h"
 
@@ -138,9 +139,11 @@ Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSour
   if (!archive) return check;
 
   const ArchiveQuery query{label.plan.cluster, label.position, source.until, label.plan.layout};
-  ASSIGN_OR_RETURN(const ArchiveEnd end, read_archive(
-                                             environment, *archive, label.point(), query,
-                                             [](const ExcerptsByShard&) { return Status(); }, show));
+  ASSIGN_OR_RETURN(const ArchivedLog log, ArchivedLog::open(*archive, query.cluster, label.point(), show));
+  const auto drop = [](const ExcerptsByShard&) { return Status(); };
+  ASSIGN_OR_RETURN(const ArchiveEnd end, read_archive(environment, log, query, drop, show));
+  ASSIGN_OR_RETURN(check.archive_damage,
+                   find_archive_damage(environment, log, query.from, end.position, show));
   check.end_of_archive = {end.position, std::max(end.time.value_or(label.taken_at), label.taken_at)};
   return check;
 }

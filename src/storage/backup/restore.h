@@ -43,11 +43,12 @@ struct BackupCheck {
   uint64_t quarantined_pages = 0;  // The log had redo that does not apply to them.
   size_t bases = 0;
   std::optional<RestorePoint> end_of_archive;
-  Status loss;  // If a part is lost, though the others have all its shards.
+  std::vector<std::string> archive_damage;  // Other copies cover it.
+  Status loss;                              // If a part is lost, though the others have all its shards.
 };
 
 // Builds every copy of every page where the backup lies, and throws it away. Of the archive it checks only
-// that it is intact and has no gap.
+// that every copy is intact, and that it has no gap.
 Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSource& source,
                                  const ShowProgress& show);
 

@@ -89,10 +89,8 @@ Result<storage::RestorePoint> Backups::restore(const storage::NodeOptions& node)
       .stores = {{{.address = node.listen}, storage::Node::pages_directory(node.directory)}},
       .redo_memory_bytes = random_.chance(0.5) ? 64 * KiB : 64 * MiB};
   const BackupServers& servers = cluster_.backup_servers();
-  // While one server was failing, the keepers may have put all their copies of some log on the one that was
-  // lost.
   if (servers.has_lost_a_disk()) ++tally_["restores without one server"];
-  if (servers.exist() && !servers.has_lost_a_disk()) {
+  if (servers.exist()) {
     options.source.archive = cluster_.archive();
     begun_at_ = bank_.model().now();
     io::sleep_for(1s).ignore();  // The archive is written five times a second.

@@ -14,6 +14,15 @@ struct Stamp {
   int64_t seen_at_ns;
 };
 
+// Whether the bytes are the beginning of a chunk, as at the end of a file that is being appended to.
+bool is_cut_short(ClusterId cluster, Bytes bytes) {
+  Decoder in(bytes);
+  in.get<uint32_t>();
+  const auto stamp = in.get<Stamp>();
+  const auto size = in.get<uint32_t>();
+  return !in.ok() || (stamp.cluster == cluster && size > bytes.size() - sizeof(Stamp) - 2 * sizeof(uint32_t));
+}
+
 }  // namespace
 
 void ArchiveChunk::write(ClusterId cluster, std::string& out) const {
@@ -88,11 +97,17 @@ Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query)
   if (query.layout.extent_pages == 0) return error(Code::invalid_argument, "an extent cannot be empty");
   ArchiveExcerpt excerpt{.end = query.from, .records = ExcerptsByShard(shard_count)};
   const Lsn before = query.before == no_lsn ? max_lsn : query.before;
-  while (std::optional<ArchiveChunk> chunk = ArchiveChunk::find(query.cluster, file)) {
-    if (excerpt.end >= before) break;
+  while (excerpt.end < before) {
+    const Bytes rest = file;
+    std::optional<ArchiveChunk> chunk = ArchiveChunk::find(query.cluster, file);
+    if (!chunk) {
+      if (!is_cut_short(query.cluster, rest)) excerpt.stop = Stop::damaged_end;
+      break;
+    }
     if (chunk->end() <= excerpt.end) continue;
     if (chunk->start > excerpt.end || chunk->seen_at > query.until) {
       excerpt.stop = chunk->start > excerpt.end ? Stop::gap : Stop::too_late;
+      excerpt.next_seen_at = chunk->seen_at;
       break;
     }
     chunk->groups = chunk->groups.substr(0, before - chunk->start);

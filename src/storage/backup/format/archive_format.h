@@ -70,15 +70,17 @@ struct ArchiveQuery {
 
 // What the file has from that position on, as far as it goes without a gap.
 struct ArchiveExcerpt {
-  enum class Stop : uint8_t { end_of_file, too_late, gap, last = gap };
+  // A file has a `gap` if an intact chunk follows the damage, and a `damaged_end` if none does.
+  enum class Stop : uint8_t { end_of_file, too_late, gap, damaged_end, last = damaged_end };
 
   Lsn end{};
   io::WallTime seen_at;  // Of the last chunk, if there was any.
   Stop stop = Stop::end_of_file;
   ExcerptsByShard records;
+  io::WallTime next_seen_at;  // Of the chunk that is too late.
 
   static Result<ArchiveExcerpt> of(Bytes file, const ArchiveQuery& query);
-  static auto fields(auto& e) { return std::tie(e.end, e.seen_at, e.stop, e.records); }
+  static auto fields(auto& e) { return std::tie(e.end, e.seen_at, e.stop, e.records, e.next_seen_at); }
 };
 
 }  // namespace spillway::storage

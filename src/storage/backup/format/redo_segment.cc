@@ -37,7 +37,8 @@ Result<uint64_t> write_segment(io::Disk& disk, const std::string& directory, Bac
 
 Result<ExcerptsByShard> read_segment(io::Disk& disk, const std::string& directory, BackupId backup,
                                      const SegmentName& name, const ShardSet& wanted) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk.open(path_in(directory, name.to_string()), {}));
+  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file,
+                   disk.open(path_in(directory, name.to_string()), {.read_only = true}));
   std::string head(sizeof(SegmentIndex) + sizeof(uint32_t), '\0');
   RETURN_IF_ERROR(file->read(backup_file_header_bytes, head));
   const auto index = load<SegmentIndex>(head.data());

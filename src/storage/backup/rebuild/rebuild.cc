@@ -70,8 +70,10 @@ class Rebuild {
     const ArchiveQuery query{label_.plan.cluster, label_.position, options_.until, label_.plan.layout,
                              options_.shards};
     const auto take = [this](const ExcerptsByShard& excerpts) { return sort(excerpts, max_lsn); };
-    ASSIGN_OR_RETURN(const ArchiveEnd end,
-                     read_archive(environment_, *options_.archive, label_.point(), query, take, show_));
+    ASSIGN_OR_RETURN(const ArchivedLog log,
+                     ArchivedLog::open(*options_.archive, query.cluster, label_.point(), show_));
+    ASSIGN_OR_RETURN(const ArchiveEnd end, read_archive(environment_, log, query, take, show_));
+    end_ = end.position;
     return RestorePoint{end.position, std::max(end.time.value_or(label_.taken_at), label_.taken_at),
                         end.timeline};
   }
@@ -210,8 +212,9 @@ class Rebuild {
                                          ExtentBuilder::OnBadRedo on_bad_redo) const {
     ExtentBuilder builder(part, extent, on_bad_redo);
     RETURN_IF_ERROR(builder.read_pieces());
-    RETURN_IF_ERROR(spools_[spool_of(extent)].replay(
-        extent, [&](const page::Record& record) { return builder.apply(record); }));
+    RETURN_IF_ERROR(spools_[spool_of(extent)].replay(extent, [&](const page::Record& record) {
+      return record.lsn < end_ ? builder.apply(record) : Status();
+    }));
     return builder.finish();
   }
 
@@ -223,6 +226,7 @@ class Rebuild {
   std::vector<std::atomic<bool>> is_out_of_reach_;  // For each part.
   std::array<SegmentName, shard_count> sorted_{};   // The backup's redo that the spools have without a gap.
   Status redo_failure_;
+  Lsn end_ = max_lsn;             // The spools may have later redo (AR1).
   std::deque<RedoSpool> spools_;  // Each has the redo of some shards.
 };
 

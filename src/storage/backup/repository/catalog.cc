@@ -21,6 +21,8 @@ Status describe_incomplete(const Repository& repository, const std::string& dire
   return error(Code::not_found, "{} holds no complete backup", repository.describe(directory));
 }
 
+bool is_damaged(const Status& reading) { return reading.is(Code::corrupt) || reading.is(Code::io_error); }
+
 Status check_place(const Destination& where, size_t index, const std::string& directory,
                    const BackupPlan& plan) {
   if (plan.part == index && plan.part_count == where.repositories.size()) return {};
@@ -66,6 +68,72 @@ Lsn end_of_segments(const std::vector<std::string>& names) {
   return end;
 }
 
+// The `names` are sorted.
+template <typename Name>
+std::vector<Name> missing_among(const std::vector<std::string>& names, std::vector<Name> wanted) {
+  std::erase_if(wanted,
+                [&](const Name& name) { return std::ranges::binary_search(names, name.to_string()); });
+  return wanted;
+}
+
+void note_missing_files(const BackupLabel& label, const std::vector<std::string>& names,
+                        CatalogEntry& entry) {
+  if (!missing_among(names, label.segments).empty()) entry.parts_lacking_redo.insert(label.plan.part);
+  for (const PieceName& piece : missing_among(names, label.pieces))
+    entry.shards_lacking_pieces[label.plan.part].insert(shard_of(piece.extent));
+}
+
+// Fills in what the labels say, if they make a backup that has ended (BL1).
+Status note_labels(const Destination& where, const std::string& directory, CatalogEntry& entry) {
+  std::vector<BackupLabel> labels;
+  ShardSet labelled;
+  bool has_unfinished_part = false;
+  Status damage;
+  for (size_t index = 0; index < where.repositories.size(); ++index) {
+    Result<std::optional<BackupLabel>> label = read_label_unless_lost(where, index, directory);
+    if (label.status().is(Code::not_found)) {
+      has_unfinished_part = true;
+    } else if (is_damaged(label.status())) {
+      damage = label.status();
+    } else {
+      ASSIGN_OR_RETURN(std::optional<BackupLabel> intact, std::move(label));
+      if (intact) labels.push_back(*std::move(intact));
+    }
+  }
+  for (const BackupLabel& label : labels) {
+    const Status agreement = check_agree(where, directory, labels.front(), label);
+    if (!agreement.ok()) return agreement.is(Code::not_found) ? Status() : agreement;
+    labelled = labelled | label.plan.shards();
+  }
+  const bool has_all_shards = labelled == ShardSet::all();
+  if (!has_all_shards && (has_unfinished_part || !damage.ok() || labels.empty())) return damage;
+
+  entry.lacks_only_a_label = has_unfinished_part;
+  entry.is_complete = !has_unfinished_part;
+  entry.position = labels.front().position;
+  entry.point = labels.front().point();
+  entry.lineage = labels.front().lineage;
+  entry.taken_at = labels.front().taken_at;
+  for (size_t index = 0; index < where.repositories.size(); ++index) entry.lost_parts.insert(index);
+  for (const BackupLabel& label : labels) {
+    entry.size_bytes += label.size_bytes;
+    entry.lost_parts.erase(label.plan.part);
+    // Only now: a listing from before the label was read may be one of a backup that was still being taken.
+    const Result<std::vector<std::string>> names = where.repositories[label.plan.part]->list(directory);
+    if (!names.status().is(Code::not_found)) RETURN_IF_ERROR(names.status());
+    note_missing_files(label, names.ok() ? *names : std::vector<std::string>(), entry);
+  }
+  return {};
+}
+
+Result<bool> is_link_on_any(const Destination& where, const std::string& path) {
+  for (const auto& repository : where.repositories) {
+    ASSIGN_OR_RETURN(const bool is_link, repository->is_link(path));
+    if (is_link) return true;
+  }
+  return false;
+}
+
 // Nothing if no machine has a backup of this format there.
 Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const std::string& directory) {
   CatalogEntry entry{last_name_of_path(directory)};
@@ -92,19 +160,7 @@ Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const s
   }
   if (!has_any_plan && !entry.has_expiry_mark) return std::optional<CatalogEntry>();
 
-  const Result<std::vector<BackupLabel>> labels = read_labels(where, directory);
-  if (labels.status().is(Code::not_found)) return std::optional(entry);
-  RETURN_IF_ERROR(labels.status());
-  entry.is_complete = true;
-  entry.position = labels->front().position;
-  entry.point = labels->front().point();
-  entry.lineage = labels->front().lineage;
-  entry.taken_at = labels->front().taken_at;
-  for (size_t index = 0; index < where.repositories.size(); ++index) entry.lost_parts.insert(index);
-  for (const BackupLabel& label : *labels) {
-    entry.size_bytes += label.size_bytes;
-    entry.lost_parts.erase(label.plan.part);
-  }
+  RETURN_IF_ERROR(note_labels(where, directory, entry));
   return std::optional(entry);
 }
 
@@ -122,12 +178,21 @@ Result<BackupLabel> read_label(Repository& repository, const std::string& direct
 
 Result<std::vector<BackupLabel>> read_labels(const Destination& where, const std::string& directory) {
   std::vector<BackupLabel> labels;
+  ShardSet labelled;
+  Status damage;
   for (size_t index = 0; index < where.repositories.size(); ++index) {
-    ASSIGN_OR_RETURN(std::optional<BackupLabel> label, read_label_unless_lost(where, index, directory));
+    Result<std::optional<BackupLabel>> read = read_label_unless_lost(where, index, directory);
+    if (is_damaged(read.status())) {
+      damage = read.status();
+      continue;
+    }
+    ASSIGN_OR_RETURN(std::optional<BackupLabel> label, std::move(read));
     if (!label) continue;
+    labelled = labelled | label->plan.shards();
     labels.push_back(*std::move(label));
     RETURN_IF_ERROR(check_agree(where, directory, labels.front(), labels.back()));
   }
+  if (labelled != ShardSet::all()) RETURN_IF_ERROR(damage);
   if (labels.empty()) return describe_incomplete(*where.repositories.front(), directory);
   return labels;
 }
@@ -151,14 +216,24 @@ Result<BackupPart> BackupPart::open(Repository& repository, const std::string& d
   return part;
 }
 
+Status BackupPart::check_has_all_pieces() const {
+  for (const auto& [directory, label] : chain) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, repository->list(directory));
+    if (const std::vector<PieceName> missing = missing_among(names, label.pieces); !missing.empty()) {
+      return error(Code::corrupt, "{} is missing",
+                   repository->describe(path_in(directory, missing.front().to_string())));
+    }
+  }
+  return {};
+}
+
 Result<OpenedBackup> open_backup(const Destination& where, const std::string& directory) {
   OpenedBackup backup;
   ShardSet found;
   for (size_t index = 0; index < where.repositories.size(); ++index) {
     Repository& repository = *where.repositories[index];
     const Result<std::optional<BackupLabel>> label = read_label_unless_lost(where, index, directory);
-    if (label.status().is(Code::not_found) || label.status().is(Code::invalid_argument))
-      return label.status();
+    if (label.status().is(Code::invalid_argument)) return label.status();
     Result<BackupPart> part = label.ok() ? BackupPart::open(repository, directory) : label.status();
     if (!part.ok()) {
       if (backup.loss.ok()) backup.loss = part.status();
@@ -183,11 +258,16 @@ Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const s
   }
   std::vector<CatalogEntry> entries;
   for (const std::string& name : names) {
-    ASSIGN_OR_RETURN(std::optional<CatalogEntry> entry, read_entry(where, path_in(directory, name)));
-    if (entry) entries.push_back(*std::move(entry));
+    const std::string path = path_in(directory, name);
+    ASSIGN_OR_RETURN(const bool is_link, is_link_on_any(where, path));
+    Result<std::optional<CatalogEntry>> read = read_entry(where, path);
+    if (is_link && !read.ok() && !may_pass(read.status())) continue;
+    ASSIGN_OR_RETURN(std::optional<CatalogEntry> entry, std::move(read));
+    if (entry) entries.emplace_back(*std::move(entry)).is_link = is_link;
   }
-  std::ranges::sort(entries, {},
-                    [](const CatalogEntry& entry) { return std::tie(entry.taken_at, entry.name); });
+  std::ranges::sort(entries, {}, [](const CatalogEntry& entry) {
+    return std::tie(entry.position, entry.taken_at, entry.name);
+  });
   return entries;
 }
 

@@ -1,6 +1,7 @@
 // Finds backups in repositories, and the bases on which they rest.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "storage/backup/repository/repository.h"
@@ -12,6 +13,7 @@ Result<BackupPlan> read_plan(Repository& repository, const std::string& director
 Result<BackupLabel> read_label(Repository& repository, const std::string& directory);
 
 // The labels of the parts that have not been lost. It fails as not_found unless the backup is complete (BL1).
+// A damaged label counts as the loss of its part, if the others have all shards.
 Result<std::vector<BackupLabel>> read_labels(const Destination& where, const std::string& directory);
 
 // One part of a complete backup, with all that it takes to build its pages.
@@ -26,6 +28,9 @@ struct BackupPart {
 
   const BackupLabel& label() const { return chain.front().label; }
   static Result<BackupPart> open(Repository& repository, const std::string& directory);
+
+  // By the names alone. Fails as corrupt, and names the first that it or one of its bases lacks.
+  Status check_has_all_pieces() const;
 };
 
 struct OpenedBackup {
@@ -33,7 +38,7 @@ struct OpenedBackup {
   Status loss;                    // Why some other part is not among them, if one is not.
 };
 
-// It does without a machine that does not answer, or that has lost its part or a base of it, if it can.
+// It does without a machine that does not answer, or that has lost its part, its label or a base, if it can.
 Result<OpenedBackup> open_backup(const Destination& where, const std::string& directory);
 
 // One of the backups in a directory.
@@ -42,24 +47,31 @@ struct CatalogEntry {
   BackupPlan plan;  // It names a base if that of any part does.
   bool is_complete = false;
   bool has_expiry_mark = false;
+  bool is_link = false;  // On any machine. The backup itself is in another directory.
+  // It is not complete, but the parts that have their labels have every shard.
+  bool lacks_only_a_label = false;
   std::set<size_t> parts_without_base;
   Lsn recorded{};            // How far any part has followed the log.
   log::TimelinePoint point;  // Of the log that it has, so far.
-  // The rest only if it is complete.
+  // The rest only if it is complete, or lacks only a label.
   std::set<size_t> lost_parts;
+  std::set<size_t> parts_lacking_redo;
+  std::map<size_t, ShardSet> shards_lacking_pieces;  // Of each part that lacks any.
   Lsn position{};
   io::WallTime taken_at;
   uint64_t size_bytes = 0;
   log::Lineage lineage;
 
+  bool has_ended() const { return is_complete || lacks_only_a_label; }
   // Whether it is of the same history as `other`, and so can take its place once it is later.
   bool continues(const CatalogEntry& other) const {
     return plan.cluster == other.plan.cluster && lineage.includes(other.point);
   }
 };
 
-// Oldest first. It passes over whatever is not a backup of this format, but fails at one whose plan
-// cannot be read, since nobody could then tell which others it needs.
+// Oldest first by the log, and not by the clocks of whoever took them. It passes over whatever is not a
+// backup of this format, but fails at one whose plan cannot be read, since nobody could then tell which
+// others it needs.
 Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const std::string& directory);
 
 }  // namespace spillway::storage

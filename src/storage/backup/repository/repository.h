@@ -70,6 +70,7 @@ class Repository {
   virtual std::string describe(const std::string& path) const = 0;
 
   virtual Result<std::vector<std::string>> list(const std::string& directory) = 0;
+  virtual Result<bool> is_link(const std::string& path) = 0;
   virtual Result<std::string> read(const std::string& path) = 0;
   virtual Result<std::vector<std::string>> read_pages(const std::string& directory,
                                                       const PieceChain& chain) = 0;

@@ -21,6 +21,7 @@ enum class RepositoryMessage : io::MessageType {
   set_expiry_mark,
   remove_part,
   remove_from_archive,
+  is_link,
 
   result = 64,
   refusal,  // A Code and a text.

@@ -15,7 +15,7 @@ constexpr io::Duration archive_cached_for = std::chrono::seconds(20);
 Result<ArchiveExcerpt> ArchiveCache::read(const std::string& path, const ArchiveQuery& query) {
   ArchiveQuery whole = query;
   whole.wanted = ShardSet::all();
-  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk_.open(path, {}));
+  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk_.open(path, {.read_only = true}));
   ASSIGN_OR_RETURN(const uint64_t file_bytes, file->size());
   const std::shared_ptr<Entry> entry = find_or_add(encode_fields(path, file_bytes, whole), file_bytes);
 
@@ -28,7 +28,7 @@ Result<ArchiveExcerpt> ArchiveCache::read(const std::string& path, const Archive
   const ArchiveExcerpt& all = entry->all_shards.value();
   reading.unlock();
 
-  ArchiveExcerpt excerpt{all.end, all.seen_at, all.stop, ExcerptsByShard(shard_count)};
+  ArchiveExcerpt excerpt{all.end, all.seen_at, all.stop, ExcerptsByShard(shard_count), all.next_seen_at};
   for (Shard shard = 0; shard < shard_count; ++shard) {
     if (query.wanted.contains(shard)) excerpt.records[shard] = all.records[shard];
   }

@@ -21,6 +21,7 @@ std::optional<io::Right> right_for(RepositoryMessage kind) {
     case RepositoryMessage::read_redo:
     case RepositoryMessage::read_archive:
     case RepositoryMessage::list:
+    case RepositoryMessage::is_link:
       return io::Right::read_backups;
     case RepositoryMessage::append_to_archive:
     case RepositoryMessage::sync_archive:
@@ -151,6 +152,8 @@ Result<std::string> BackupServer::answer(RepositoryMessage kind, Bytes request) 
   switch (kind) {
     case RepositoryMessage::list:
       return call(&Repository::list, request);
+    case RepositoryMessage::is_link:
+      return call(&Repository::is_link, request);
     case RepositoryMessage::read:
       return call(&Repository::read, request);
     case RepositoryMessage::read_pages:

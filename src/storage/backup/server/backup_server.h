@@ -2,9 +2,8 @@
 //   BS1. No request reaches a file outside that directory.
 //   BS2. A storage node may read, as it must to be restored, and add to the archive. It can neither take a
 //        backup nor remove or overwrite anything.
-//   BS3. Every call is answered in time, even if the disk hangs (R11). One that is overdue is refused as
-//   timed
-//        out, though it may yet take effect. While an append is, further ones are refused at once.
+//   BS3. Every call is answered in time, even if the disk hangs (R11). One that is overdue is refused
+//        as timed out, though it may yet take effect. While an append is, further ones are refused at once.
 // It is made and destroyed in a task.
 #pragma once
 

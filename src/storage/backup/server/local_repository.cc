@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <mutex>
 
 #include "io/tasks/preemption.h"
@@ -26,6 +27,12 @@ constexpr int32_t steps_to_open_image = 50;
 Status check_is_archive_file(const std::string& path) {
   if (ArchiveFileName::parse(last_name_of_path(path))) return {};
   return error(Code::invalid_argument, "{} is not the name of a file in an archive", path);
+}
+
+// Not /tmp, which may be memory.
+std::string temporary_directory_of_system() {
+  const char* const chosen = secure_getenv("TMPDIR");
+  return chosen != nullptr ? chosen : "/var/tmp";
 }
 
 }  // namespace
@@ -66,6 +73,8 @@ Status LocalRepository::append_to_archive(const std::string& path, uint64_t offs
   if (status.ok()) status = file->sync();
   // After a failed sync the chunks may read back and yet be lost, and a restarted node would trust them.
   if (!status.ok()) file->truncate(offset).ignore();
+  // A server that is full is tried again every few seconds, each time under another name.
+  if (!status.ok() && offset == 0) disk_.remove(path).ignore();
   return status;
 }
 
@@ -115,10 +124,10 @@ BackupPlan LocalRepository::adapt_plan(const std::string& directory, const Backu
   if (!ordered.is_incremental()) return ordered;
   const Result<BackupPart> base =
       BackupPart::open(*this, path_in(parent_of_path(directory), ordered.base_name));
-  if (base.ok() && base->label().plan.shards() == ordered.shards()) return ordered;
-  spdlog::warn(
-      "{} gets all its pages, since its base {}", directory,
-      base.ok() ? "has other shards" : fmt::format("is of no use here: {}", base.status().message()));
+  const Status usable = base.ok() ? base->check_has_all_pieces() : base.status();
+  if (usable.ok() && base->label().plan.shards() == ordered.shards()) return ordered;
+  spdlog::warn("{} gets all its pages, since its base {}", directory,
+               usable.ok() ? "has other shards" : fmt::format("is of no use here: {}", usable.message()));
   return ordered.without_base();
 }
 
@@ -149,7 +158,9 @@ Result<ShardCheck> LocalRepository::check_shard(const std::string& directory, Sh
   if (shard >= shard_count || !part.label().plan.shards().contains(shard)) {
     return error(Code::invalid_argument, "shard {} does not belong in {}", shard, directory);
   }
-  RebuildOptions options{.temporary_directory = directory, .redo_memory_bytes = redo_memory_for_check};
+  const bool is_writable = disk_.open_temporary(directory).ok();
+  RebuildOptions options{.temporary_directory = is_writable ? directory : temporary_directory_of_system(),
+                         .redo_memory_bytes = redo_memory_for_check};
   options.shards.insert(shard);
   ShardCheck check;
   const auto page = std::make_unique<page::Page>();
@@ -169,6 +180,7 @@ Result<ShardCheck> LocalRepository::check_shard(const std::string& directory, Sh
 }
 
 Status LocalRepository::set_expiry_mark(const std::string& directory, bool is_marked) {
+  if (disk_.is_link(directory)) return error(Code::not_permitted, "{} is only a link", directory);
   const std::string path = path_in(directory, expiry_mark_name);
   // The mark is empty, so it can be made even on a disk that is full, which is when expiry is needed most.
   const Status status = is_marked ? disk_.open(path, {.create = true}).status() : disk_.remove(path);

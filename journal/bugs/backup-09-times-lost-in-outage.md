@@ -1,0 +1,20 @@
+# Commits during an outage of the archive all got the time at which it ended
+
+## How it showed
+`--until` a time within the outage exited with 0, and had 1 of 100 rows that were acknowledged five seconds before.
+
+## Cause
+A chunk was stamped when it was read, and nothing was read while a write failed or hung. An archiver that merely lagged stamped
+late too.
+
+## Fix
+Whenever the archiver waits for the archive or is behind, it notes every 5 ms how far the log is durable, and it cuts its chunks by
+those notes (AV6). Notes that are older than 0.4 s go to the file `archive-times`, since restarting the keepers is a likely way to
+mend an archive.
+
+## Tests
+`test/backup/test_times_lost_in_outage.py`, and `LogThatIsArchivedAfterAnOutageKeepsItsTimesThoughTheKeepersWereRestarted`.
+
+## Cost
+The archive's format is the same. During an outage a keeper needs up to 96 MiB of memory for the notes, and 32 bytes of its disk
+for each. Archives from before this fix keep their late stamps. So does log whose keepers were all replaced within one outage.

@@ -1,0 +1,17 @@
+# One unreadable or stray file in the archive failed a restore that other copies covered
+
+## How it showed
+An error from opening one node's file ended the restore, and so did a `SHA256SUMS` beside the nodes' directories.
+
+## Cause
+The reader returned any error of any file, and took every name for a directory.
+
+## Fix
+A file or directory that cannot be read is named, and another copy is taken (AR3). It is not mistaken for the end of the archive:
+the restore fails unless some node's last file can be read and ends there (AR2). Expiry keeps such a file if it may be needed, and goes on.
+
+## Tests
+`test/backup/test_unreadable_archive_file.py`, and `AFileThatCannotBeReadIsNotTakenForTheEnd`.
+
+## Cost
+None known.

@@ -1,0 +1,48 @@
+// ArchiveWriter appends chunks to one node's files in an archive. One task may call it.
+//   AW1. Each write goes to the first server that takes it. So one that has failed is passed over for some
+//        seconds, and used again once it works.
+#pragma once
+
+#include <optional>
+
+#include "storage/backup/repository/repository.h"
+
+namespace spillway::storage {
+
+// Chunks without a gap, which belong in one file.
+struct ArchiveBatch {
+  Lsn start{};
+  Lsn end{};
+  std::string chunks;
+
+  static ArchiveBatch at(Lsn position) { return {position, position}; }
+};
+
+class ArchiveWriter {
+ public:
+  ArchiveWriter(const Destination& archive, std::string directory)
+      : archive_(archive), directory_(std::move(directory)), avoided_until_(archive.repositories.size()) {}
+
+  // The `servers` are indexes of repositories, the best first. Returns the one that has the batch durably.
+  Result<size_t> write(const ArchiveBatch& batch, const ArchivedTimeline& timeline,
+                       std::vector<size_t> servers);
+  void end_file() { file_.reset(); }
+
+ private:
+  struct OpenFile {
+    size_t server = 0;
+    std::string path;
+    uint64_t size = 0;
+    Lsn end{};
+  };
+
+  Status write_on(size_t server, const ArchiveBatch& batch, const ArchivedTimeline& timeline);
+  Status append(OpenFile file, const ArchiveBatch& batch);
+
+  const Destination& archive_;
+  const std::string directory_;
+  std::vector<io::Instant> avoided_until_;  // For each repository.
+  std::optional<OpenFile> file_;
+};
+
+}  // namespace spillway::storage

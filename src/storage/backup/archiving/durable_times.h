@@ -1,0 +1,55 @@
+// DurableTimes remembers when a keeper saw each stretch of its log become durable, until that is archived. So
+// log that reaches the archive hours late still bears its own time. The tasks of one worker may call it.
+//   DT1. No log is stamped with a time before the node knew it to be durable.
+//   DT2. Times that have to wait are kept in a file too, so that they outlast a restart of the node.
+#pragma once
+
+#include <deque>
+
+#include "io/disk.h"
+#include "storage/backup/format/archive_format.h"
+
+namespace spillway::storage {
+
+class DurableTimes {
+ public:
+  DurableTimes(io::Disk& disk, std::string path, ClusterId cluster)
+      : disk_(disk), path_(std::move(path)), cluster_(cluster) {}
+
+  // Call it first. If the file cannot be read, the log that it tells of is stamped late.
+  void load();
+  // The log is durable up to here now.
+  void note(Lsn end);
+  Lsn end() const { return marks_.empty() ? no_lsn : marks_.back().end; }
+  void forget_until(Lsn archived);
+
+  // Adds durable groups to `chunks`, as one chunk for each time.
+  void stamp(Lsn start, Bytes groups, std::string& chunks);
+
+  // Whether any log has waited for longer than it does while the archive works.
+  bool has_backlog() const;
+  // Only one task at a time may call these.
+  Status save();
+  void remove_file();
+
+ private:
+  struct Mark {
+    Lsn end;
+    io::WallTime seen_at;
+    io::Instant noted_at;
+  };
+
+  std::deque<Mark>::const_iterator first_beyond(Lsn position) const;
+
+  io::Disk& disk_;
+  const std::string path_;
+  const ClusterId cluster_;
+  std::deque<Mark> marks_;  // Their ends rise.
+
+  bool has_file_ = false;
+  Lsn saved_end_{};
+  uint64_t saved_bytes_ = 0;
+  size_t saved_marks_ = 0;
+};
+
+}  // namespace spillway::storage

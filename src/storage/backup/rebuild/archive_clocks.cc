@@ -1,0 +1,121 @@
+#include "storage/backup/rebuild/archive_clocks.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+namespace spillway::storage {
+namespace {
+
+constexpr io::Duration clocks_may_differ_by = std::chrono::seconds(1);
+
+using StampsByNode = std::map<std::string, io::WallTime>;
+
+// Of the byte at `position`. A node that has archived it twice saw it at the earlier time.
+Result<StampsByNode> stamps_at(const ArchivedLog& log, Lsn position) {
+  StampsByNode stamps;
+  for (const ArchiveFile& file : log.files_around(position)) {
+    ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log.probe(file, position, io::WallTime::min()));
+    if (excerpt.stop != ArchiveExcerpt::Stop::too_late) continue;
+    io::WallTime& stamp = stamps.try_emplace(file.node, excerpt.next_seen_at).first->second;
+    stamp = std::min(stamp, excerpt.next_seen_at);
+  }
+  return stamps;
+}
+
+std::string describe(const StampsByNode& stamps) {
+  std::vector<std::string> each;
+  for (const auto& [node, stamp] : stamps) each.push_back(fmt::format("{} at {}", node, format_time(stamp)));
+  return fmt::format("{}", fmt::join(each, ", "));
+}
+
+// Follows the copies of all nodes but the witness, up to the query's time.
+class OtherClocks {
+ public:
+  OtherClocks(const ArchivedLog& log, const ArchiveQuery& query, const std::string& witness)
+      : log_(log), query_(query), witness_(witness), reached_{query.from} {}
+
+  // Returns where one of them says that it is too late and none says otherwise, or else `end`.
+  Result<ArchiveEnd> follow_to(Lsn end) {
+    RETURN_IF_ERROR(skip_to_last_file_in_time(end));
+    while (reached_.position < end) {
+      const Lsn position = reached_.position;
+      is_too_late_ = false;
+      for (const ArchiveFile& file : log_.files_around(position) | std::views::reverse) {
+        if (reached_.position == position) RETURN_IF_ERROR(follow(file, position));
+      }
+      if (reached_.position != position) continue;
+      if (is_too_late_) break;
+      const auto next = std::ranges::find_if(log_.files, [&](const ArchiveFile& file) {
+        return file.name.start > position && file.node != witness_;
+      });
+      reached_.position = next == log_.files.end() ? end : next->name.start;
+    }
+    return reached_;
+  }
+
+ private:
+  Status skip_to_last_file_in_time(Lsn end) {
+    for (const ArchiveFile& file : log_.files | std::views::reverse) {
+      if (reached_.time || file.name.start <= query_.from) break;
+      if (file.name.start < end) RETURN_IF_ERROR(follow(file, file.name.start));
+    }
+    return {};
+  }
+
+  Status follow(const ArchiveFile& file, Lsn from) {
+    if (file.node == witness_) return {};
+    ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log_.probe(file, from, query_.until));
+    if (excerpt.end > from) reached_ = {excerpt.end, excerpt.seen_at};
+    is_too_late_ |= excerpt.stop == ArchiveExcerpt::Stop::too_late;
+    return {};
+  }
+
+  const ArchivedLog& log_;
+  const ArchiveQuery& query_;
+  const std::string& witness_;
+  ArchiveEnd reached_;
+  bool is_too_late_ = false;
+};
+
+}  // namespace
+
+Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const ArchiveQuery& query,
+                                            const ArchiveEnd& furthest, const std::string& witness) {
+  ASSIGN_OR_RETURN(ArchiveEnd agreed, OtherClocks(log, query, witness).follow_to(furthest.position));
+  if (agreed.position >= furthest.position) return furthest;
+  agreed.timeline = log.continuation.lineage.point_at(agreed.position).timeline;
+
+  const auto are_close = [&](io::WallTime one, io::WallTime other) {
+    return std::chrono::abs(other - one) <= clocks_may_differ_by;
+  };
+  ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, agreed.position));
+  if (const auto early = stamps.find(witness); early != stamps.end()) {
+    // Example: two keepers died before they had archived the last moment's commits, and did so after a
+    // restart.
+    const bool is_brief = agreed.time && furthest.time && are_close(*agreed.time, early->second) &&
+                          are_close(*agreed.time, *furthest.time);
+    if (is_brief || are_close(early->second, query.until)) return agreed;  // AK1.
+  }
+  return error(
+      Code::conflict,
+      "the nodes disagree on whether the log at position {} is from before that time. They saw it: {}. "
+      "If the clock of {} was behind, move its directory out of {}. If it was right, move the others' "
+      "directories out. Then restore again",
+      agreed.position, describe(stamps), witness, log.name);  // AK2.
+}
+
+Status check_backup_is_early_enough(const ArchivedLog& log, const ArchiveQuery& query) {
+  if (query.from == no_lsn) return {};
+  ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, back_from(query.from, 1)));
+  const auto is_later = [&](io::WallTime stamp) { return stamp - clocks_may_differ_by > query.until; };
+  if (std::ranges::count_if(stamps | std::views::values, is_later) < 2) return {};
+  return error(Code::invalid_argument,
+               "the backup has commits from after that time, although its label says otherwise; restore an "
+               "older one. The nodes saw its last: {}",
+               describe(stamps));
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,27 @@
+// Each node stamps its copy of the log by its own clock. These keep one wrong clock from deciding where a
+// restore to a chosen time ends.
+//   AK1. Log that only one node has seen by that time is not restored if another has stamped it later.
+//   AK2. If it would matter which of them is right, that is an error. The stamps cannot tell: a node whose
+//        clock is behind looks like the only one that was there, beside others that caught up afterwards.
+#pragma once
+
+#include "storage/backup/rebuild/archived_log.h"
+
+namespace spillway::storage {
+
+struct ArchiveEnd {
+  Lsn position{};
+  std::optional<io::WallTime> time;  // Of the last redo, if there was any.
+  log::TimelineId timeline{};        // Of the last byte.
+};
+
+// `furthest` is how far the log goes until the query's time by any clock, and `witness` is the node with that
+// clock. The result is no further.
+Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const ArchiveQuery& query,
+                                            const ArchiveEnd& furthest, const std::string& witness);
+
+// A backup is dated by the machine that ran the command. This fails if two nodes say that the log where the
+// query begins is later than its time.
+Status check_backup_is_early_enough(const ArchivedLog& log, const ArchiveQuery& query);
+
+}  // namespace spillway::storage

@@ -1,0 +1,100 @@
+#include "storage/backup/rebuild/archive_damage.h"
+
+#include <algorithm>
+#include <map>
+
+#include "storage/backup/common/parallel.h"
+
+namespace spillway::storage {
+namespace {
+
+constexpr size_t archive_files_checked_at_once = 6;
+
+// What a file has intact.
+struct FileCopy {
+  const ArchiveFile* file;
+  Lsn start;
+  Lsn end{};
+  bool is_damaged_at_end = false;
+};
+
+using CopiesByNode = std::map<std::string, std::vector<FileCopy>>;
+
+// `copies` are one node's, in order.
+bool has_position(const std::vector<FileCopy>& copies, Lsn position) {
+  auto copy = std::ranges::upper_bound(copies, position, {}, &FileCopy::start);
+  for (; copy != copies.begin() && position < std::prev(copy)->start + archive_file_reach; --copy) {
+    if (position < std::prev(copy)->end) return true;
+  }
+  return false;
+}
+
+// An append that a power cut has torn is no damage, if the node has written the same log again. Nor is that
+// of a file which ends before the log that is wanted.
+bool matters(const FileCopy& damaged, const std::vector<FileCopy>& copies, Lsn from) {
+  const auto is_newer = [&](const FileCopy& copy) {
+    return copy.start == from && copy.file->name > damaged.file->name;
+  };
+  return !has_position(copies, damaged.end) &&
+         !(damaged.end == from && std::ranges::any_of(copies, is_newer));
+}
+
+// A node passes over log only when that has been freed, so two others have archived it (AV1).
+std::optional<std::string> find_lost_copy(const CopiesByNode& nodes, Lsn position) {
+  std::vector<std::string> holders;
+  const std::string* passer = nullptr;
+  for (const auto& [node, copies] : nodes) {
+    if (has_position(copies, position)) {
+      holders.push_back(node);
+    } else if (copies.back().start > position) {
+      passer = &node;
+    }
+  }
+  if (holders.size() != 1 || passer == nullptr) return std::nullopt;
+  return fmt::format("files are missing or cut short: only {} has the log at position {}, and {} has not",
+                     holders.front(), position, *passer);
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> find_archive_damage(io::Environment& environment, const ArchivedLog& log,
+                                                     Lsn from, Lsn end, const ShowProgress& show) {
+  std::vector<FileCopy> copies;
+  for (const ArchiveFile& file : log.files) {
+    if (from < file.name.start + archive_file_reach)
+      copies.push_back({&file, std::max(file.name.start, from)});
+  }
+  ProgressMeter meter(show, "checking every copy of the archive", copies.size());
+  RETURN_IF_ERROR(for_each_in_parallel(
+      environment, copies.size(), archive_files_checked_at_once, [&](size_t index) -> Status {
+        FileCopy& copy = copies[index];
+        copy.end = copy.start;
+        meter.add(1);
+        if (copy.start > end) return {};
+        ASSIGN_OR_RETURN(const ArchiveExcerpt intact, log.probe(*copy.file, copy.start, io::WallTime::max()));
+        copy.end = intact.end;
+        copy.is_damaged_at_end = intact.stop != ArchiveExcerpt::Stop::end_of_file;
+        return {};
+      }));
+  CopiesByNode nodes;
+  for (const FileCopy& copy : copies) nodes[copy.file->node].push_back(copy);
+
+  std::vector<std::string> damage;
+  if (!log.lost_server.ok()) damage.emplace_back(log.lost_server.message());
+  for (const Status& failure : log.unreadable_directories) damage.emplace_back(failure.message());
+  for (const FileCopy& copy : copies) {
+    if (copy.is_damaged_at_end && matters(copy, nodes[copy.file->node], from))
+      damage.push_back(
+          fmt::format("{} is damaged or unreadable at position {}", copy.file->describe(), copy.end));
+  }
+  if (!damage.empty()) return damage;
+
+  std::optional<std::string> loss = find_lost_copy(nodes, from);
+  for (const FileCopy& copy : copies) {
+    if (!loss && copy.end < end) loss = find_lost_copy(nodes, copy.end);
+  }
+  if (loss) damage.push_back(*std::move(loss));
+  return damage;
+}
+
+}  // namespace spillway::storage

@@ -1,0 +1,170 @@
+// Archives that are written by hand, so that each copy has just the stamps and the damage of its story.
+#include "storage/backup/rebuild/archive_reader.h"
+
+#include <gmock/gmock.h>
+
+#include "storage/backup/rebuild/archive_damage.h"
+#include "storage/backup/server/local_repository.h"
+#include "storage/testing/backup_story.h"
+
+namespace spillway::storage {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Chunk n of the log has the positions from 100 n on.
+class HandmadeArchive {
+ public:
+  static constexpr uint64_t chunk_bytes = 100;
+
+  static void tell(absl::FunctionRef<void(HandmadeArchive&)> story) {
+    io::Simulation simulation(1);
+    simulation.run([&] {
+      HandmadeArchive archive(simulation.environment());
+      story(archive);
+    });
+  }
+
+  // Returns its path.
+  std::string add_file(const std::string& node, uint64_t first_chunk,
+                       const std::vector<io::Duration>& stamps) {
+    const Lsn start{first_chunk * chunk_bytes};
+    std::string chunks;
+    for (size_t index = 0; index < stamps.size(); ++index) {
+      ArchiveChunk{start + index * chunk_bytes, io::WallTime(stamps[index]), std::string(chunk_bytes, 'x')}
+          .write(cluster, chunks);
+    }
+    std::string path = fmt::format("{}/{}:1/{}", archive_directory_of("/archive", cluster), node,
+                                   ArchiveFileName{start}.to_string());
+    CHECK_OK(archive_.repositories.front()->append_to_archive(path, 0, chunks));
+    return path;
+  }
+
+  Result<uint64_t> chunks_until(io::Duration time, uint64_t chunks_in_backup = 0) {
+    const Lsn from{chunks_in_backup * chunk_bytes};
+    const auto drop = [](const ExcerptsByShard&) { return Status(); };
+    ASSIGN_OR_RETURN(const ArchiveEnd end,
+                     read_archive(machine_, open(), {cluster, from, io::WallTime(time)}, drop, quietly));
+    return raw(end.position) / chunk_bytes;
+  }
+
+  std::vector<std::string> damage() {
+    return must(
+        find_archive_damage(machine_, open(), no_lsn, Lsn{must(chunks_until(24h)) * chunk_bytes}, quietly));
+  }
+
+  io::SimulatedDisk& disk() { return machine_.disk(); }
+
+ private:
+  static constexpr ClusterId cluster{7};
+
+  explicit HandmadeArchive(io::Machine& machine)
+      : machine_(machine), archive_(must(open_destination(machine, "/archive", {}))) {}
+  ArchivedLog open() const { return must(ArchivedLog::open(archive_, cluster, {}, quietly)); }
+
+  io::Machine& machine_;
+  const Destination archive_;
+};
+
+TEST(ArchiveClocks, OneThatIsBehindIsNamedAndTakesNoRestoreTooFar) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("a", 0, {100s, 110s, 120s});
+    archive.add_file("b", 0, {100s, 110s, 120s});
+    archive.add_file("slow", 0, {40s, 50s, 60s});
+    for (const io::Duration time : {90s, 105s, 115s})
+      EXPECT_THAT(archive.chunks_until(time).status().to_string(),
+                  HasSubstr("If the clock of slow:1 was behind"));
+    EXPECT_EQ(must(archive.chunks_until(125s)), 3);
+  });
+}
+
+TEST(ArchiveClocks, OneThatIsAheadOrANodeThatCaughtUpLaterChangesNothing) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("a", 0, {100s, 110s, 120s});
+    archive.add_file("b", 0, {100s});
+    archive.add_file("b", 1, {110s, 120s});
+    archive.add_file("late", 0, {900s, 900s, 900s});
+    EXPECT_EQ(must(archive.chunks_until(115s)), 2);
+  });
+}
+
+TEST(ArchiveClocks, WhereTheyDifferByLittleTheLaterOnesDecide) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("a", 0, {100s, 109'900ms});
+    archive.add_file("b", 0, {100s, 110'100ms});
+    EXPECT_EQ(must(archive.chunks_until(110s)), 1);
+  });
+}
+
+TEST(ArchiveClocks, ANodeWhoseCopyIsTheOnlyOneIsBelieved) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("a", 0, {100s, 110s, 120s, 130s});
+    archive.add_file("b", 0, {100s});
+    archive.add_file("b", 3, {130s});
+    EXPECT_EQ(must(archive.chunks_until(115s)), 2);
+  });
+}
+
+TEST(ArchiveClocks, ABackupThatEndsAfterTheTimeIsRefusedWhateverItsLabelSays) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s, 110s, 120s});
+    EXPECT_CODE(archive.chunks_until(105s, /*chunks_in_backup=*/2), Code::invalid_argument);
+    EXPECT_EQ(must(archive.chunks_until(115s, /*chunks_in_backup=*/2)), 2);
+  });
+}
+
+TEST(ArchiveReader, AFileThatCannotBeReadIsNotTakenForTheEnd) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    std::vector<std::string> last_files;
+    for (const char* node : {"a", "b", "c"}) {
+      archive.add_file(node, 0, {100s});
+      last_files.push_back(archive.add_file(node, 1, {110s}));
+    }
+    for (const std::string& file : last_files) {
+      EXPECT_EQ(must(archive.chunks_until(24h)), 2);
+      archive.disk().make_unreadable(file, 0);
+    }
+    EXPECT_CODE(archive.chunks_until(24h), Code::corrupt);
+  });
+}
+
+TEST(ArchiveDamage, EachFileIsNamedThoughAnotherCopyCoversIt) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    std::vector<std::string> files;
+    for (const char* node : {"a", "b", "c", "d"}) files.push_back(archive.add_file(node, 0, {100s, 110s}));
+    EXPECT_THAT(archive.damage(), IsEmpty());
+    archive.disk().flip_bits(files[0], 50);
+    archive.disk().flip_bits(files[1], 200);
+    archive.disk().make_unreadable(files[2], 0);
+    EXPECT_THAT(archive.damage(), ElementsAre(HasSubstr(files[0]), HasSubstr(files[1]), HasSubstr(files[2])));
+  });
+}
+
+TEST(ArchiveDamage, AnAppendThatIsUnderWayOrWasTornAndWrittenAgainIsNone) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.disk().flip_bits(archive.add_file("a", 0, {100s, 110s}), 200);
+    archive.add_file("a", 1, {110s});
+    ASSERT_OK(must(archive.disk().open(archive.add_file("b", 0, {100s, 110s}), {}))->truncate(200));
+    EXPECT_THAT(archive.damage(), IsEmpty());
+  });
+}
+
+TEST(ArchiveDamage, OneNodeMayHaveAGapButTwoHaveLostFiles) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    std::vector<std::string> middles;
+    for (const char* node : {"a", "b", "c"}) {
+      archive.add_file(node, 0, {100s});
+      middles.push_back(archive.add_file(node, 1, {110s}));
+      archive.add_file(node, 2, {120s});
+    }
+    ASSERT_OK(archive.disk().remove(middles[0]));
+    EXPECT_THAT(archive.damage(), IsEmpty());
+    ASSERT_OK(archive.disk().remove(middles[1]));
+    EXPECT_THAT(archive.damage(), ElementsAre(HasSubstr("only c:1 has the log at position 100")));
+  });
+}
+
+}  // namespace
+}  // namespace spillway::storage

@@ -1,0 +1,31 @@
+// ArchivedLog is the files of an archive that continue one backup: every node's copies of that log.
+#pragma once
+
+#include <span>
+
+#include "storage/backup/common/progress_meter.h"
+#include "storage/backup/rebuild/archived_lineage.h"
+#include "storage/backup/repository/archive_files.h"
+
+namespace spillway::storage {
+
+struct ArchivedLog {
+  ClusterId cluster{};
+  std::string name;                // For people.
+  std::vector<ArchiveFile> files;  // Never empty, and in the order of their names.
+  ArchivedLineage continuation;
+  std::vector<Status> unreadable_directories;
+  Status lost_server;  // Of three or more, it does without one.
+
+  static Result<ArchivedLog> open(const Destination& archive, ClusterId cluster,
+                                  const log::TimelinePoint& backup, const ShowProgress& show);
+
+  // Those that may have the byte at `position`, by their names.
+  std::span<const ArchiveFile> files_around(Lsn position) const;
+  // Without what the file has beyond the end of its timeline.
+  Result<ArchiveExcerpt> read(const ArchiveFile& file, ArchiveQuery query) const;
+  // How far the file goes, without its records. One that cannot be read goes nowhere.
+  Result<ArchiveExcerpt> probe(const ArchiveFile& file, Lsn from, io::WallTime until) const;
+};
+
+}  // namespace spillway::storage

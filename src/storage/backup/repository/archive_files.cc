@@ -1,0 +1,35 @@
+#include "storage/backup/repository/archive_files.h"
+
+#include <algorithm>
+
+namespace spillway::storage {
+
+Status ArchiveListing::add_cluster(Repository& repository, const std::string& cluster_directory) {
+  const Result<std::vector<std::string>> nodes = repository.list(cluster_directory);
+  if (nodes.status().is(Code::not_found)) return {};
+  RETURN_IF_ERROR(nodes.status());
+  ArchiveListing more = *this;
+  for (const std::string& node : *nodes) {
+    Status listed = more.add_node(repository, cluster_directory, node);
+    if (!is_unreadable(listed)) RETURN_IF_ERROR(listed);
+    // Anything else is a file of somebody's own, such as a list of checksums.
+    if (!listed.ok() && io::Address::parse(node).ok())
+      more.unreadable_directories.push_back(std::move(listed));
+  }
+  *this = std::move(more);
+  return {};
+}
+
+Status ArchiveListing::add_node(Repository& repository, const std::string& cluster_directory,
+                                const std::string& node) {
+  const std::string directory = path_in(cluster_directory, node);
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, repository.list(directory));
+  for (const std::string& name : names) {
+    if (const std::optional<ArchiveFileName> parsed = ArchiveFileName::parse(name))
+      files.push_back({&repository, node, *parsed, path_in(directory, name)});
+  }
+  std::ranges::sort(files, {}, [](const ArchiveFile& file) { return std::tie(file.name, file.node); });
+  return {};
+}
+
+}  // namespace spillway::storage
