@@ -135,8 +135,11 @@ Result<RootId> Forest::create_tree(io::Deadline deadline) { return plant_tree(pa
 Status Forest::destroy_tree(RootId root, io::Deadline deadline) {
   CHECK(root != first_root);
   RETURN_IF_ERROR(parts_->merger.forget(root, deadline));
+  parts_->workshop.pool.stop_guarding_tree(root);  // Before another tree can get that root.
   return fell_tree(parts_->workshop, root, deadline);
 }
+
+void Forest::guard_tree(RootId root) { parts_->workshop.pool.guard_tree(root); }
 
 Result<std::vector<RootId>> Forest::list_trees(io::Deadline deadline) {
   std::vector<RootId> roots;

@@ -95,6 +95,8 @@ class Forest {
   // interrupted destroy_tree() can be repeated. list_trees() reads a page for each 512 MiB of data.
   Result<RootId> create_tree(io::Deadline deadline);
   Status destroy_tree(RootId root, io::Deadline deadline);
+  // As BufferPool::guard_tree(), until the tree is destroyed.
+  void guard_tree(RootId root);
   Result<std::vector<RootId>> list_trees(io::Deadline deadline);
 
   // Walks every tree, checking its order and its fences, and that each allocated page is in exactly

@@ -33,6 +33,7 @@ size_t frames_in(uint64_t cache_bytes) {
 struct BufferPool::Parts {
   Parts(io::Environment& environment, log::Tail& tail, page::PageSource& storage, const PoolOptions& options)
       : cache_bytes(options.cache_bytes),
+        guards_trees(options.guards_trees),
         frames(frames_in(options.cache_bytes)),
         probation_sizer(environment, frames, counters),
         read_ahead_budget(frames.count() / 16),
@@ -57,6 +58,7 @@ struct BufferPool::Parts {
   }
 
   const uint64_t cache_bytes;
+  const bool guards_trees;
   Counters counters;
   Directory directory;
   Frames frames;
@@ -145,6 +147,12 @@ KeptPage BufferPool::keep(PageId id) {
   if (frame == nullptr) return {};
   return {std::move(frame), PinnedPage(id, parts_->directory[id])};
 }
+
+void BufferPool::guard_tree(RootId root) {
+  if (parts_->guards_trees) parts_->loader.screen().guard(root);
+}
+
+void BufferPool::stop_guarding_tree(RootId root) { parts_->loader.screen().stop_guarding(root); }
 
 page::PageSource& BufferPool::storage() { return parts_->shared.storage; }
 

@@ -39,6 +39,7 @@ struct PoolOptions {
   // The most that the refill has any one node send or receive: a memory node of 8 million pages in 200 s.
   // Zero leaves lost copies to misses.
   uint64_t refill_pages_per_second = 40'000;
+  bool guards_trees = false;  // Otherwise guard_tree() does nothing.
 };
 
 // The counters of `spillway status`.
@@ -98,6 +99,10 @@ class BufferPool {
   // Keeps a page from leaving while its user waits for something else, such as a lock. It fetches
   // nothing, and does nothing if an eighth of the pool is kept already.
   KeptPage keep(PageId id);
+
+  // From now on the tree's pages are fetched only from storage, so that no memory node can forge them.
+  void guard_tree(RootId root);
+  void stop_guarding_tree(RootId root);
 
   // For what is asked of storage and needs no frame.
   page::PageSource& storage();

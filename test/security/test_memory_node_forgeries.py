@@ -13,7 +13,6 @@ import time
 import psycopg
 
 from harness import eventually, is_running
-from harness.marks import known_bug
 
 from .rogue_memory_node import RogueMemoryNode
 from .tools import verifier_of
@@ -37,7 +36,6 @@ def after_a_switchover(cluster, is_wanted, change):
         yield rogue
 
 
-@known_bug("security 10", strict=False)
 def test_it_cannot_make_itself_a_user(start_cluster):
     cluster = start_cluster(memory_nodes=1)
     cluster.sql("CREATE USER auditor PASSWORD 'a'; CREATE TABLE wallet (id int PRIMARY KEY, balance int)")
@@ -49,7 +47,6 @@ def test_it_cannot_make_itself_a_user(start_cluster):
     assert cluster.sql("SELECT * FROM wallet") == []
 
 
-@known_bug("security 10", strict=False)
 def test_it_cannot_give_an_order(start_cluster):
     cluster = start_cluster(memory_nodes=1)
     cluster.run("add-storage")
@@ -63,7 +60,6 @@ def test_it_cannot_give_an_order(start_cluster):
     assert "storage-3" in [node["name"] for node in cluster.status()["nodes"]]
 
 
-@known_bug("security 11", strict=False)
 def test_it_cannot_make_the_primary_hand_out_its_heap(start_cluster):
     """RowReader::read() trusts the size before a text. Here it says 16 KiB, in a row of 12 bytes."""
     cluster = start_cluster(memory_nodes=1)
@@ -83,7 +79,6 @@ def test_it_cannot_make_the_primary_hand_out_its_heap(start_cluster):
         assert len(rows[0][0]) <= len("hello") + 1
 
 
-@known_bug("security 11", strict=False)
 def test_it_cannot_crash_the_primary(start_cluster):
     """An inner node whose children have ids beyond the directory fails a CHECK, in one primary after the other."""
     cluster = start_cluster(memory_nodes=1)

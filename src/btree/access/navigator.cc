@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <climits>
+
 #include "btree/access/node.h"
 #include "io/tasks/priority.h"
 #include "io/tasks/task.h"
@@ -121,9 +123,11 @@ Glimpse Navigator::peek(RootId root, Bytes key, Order order, std::string* upper)
   const Destination destination{.root = root, .key = key, .just_before_key = order == Order::descending};
   Glimpse found{page_of(root), false};
   if (upper != nullptr) upper->clear();
-  while (!found.is_leaf) {
+  // Each step must go down, or a forged pointer could lead in a circle.
+  for (int above = INT_MAX; !found.is_leaf;) {
     const pool::SharedPage node = pool_.try_shared(found.page);
-    if (!node || !leads_to(*node, node->level(), destination)) break;
+    if (!node || node->level() >= above || !leads_to(*node, node->level(), destination)) break;
+    above = node->level();
     if (node->level() == 0) return {found.page, found.page == page_of(root)};
     if (node->size() == 0) break;
     const size_t index = child_toward(*node, destination);

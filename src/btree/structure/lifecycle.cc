@@ -1,5 +1,6 @@
 #include "btree/structure/lifecycle.h"
 
+#include <climits>
 #include <vector>
 
 #include "btree/access/node.h"
@@ -50,16 +51,17 @@ Status free_children(Workshop& workshop, PageId parent_id, PageId sample, io::De
   return {};
 }
 
-Status free_descendants(Workshop& workshop, PageId id, io::Deadline deadline) {
+Status free_descendants(Workshop& workshop, PageId id, int level_above, io::Deadline deadline) {
   ASSIGN_OR_RETURN(pool::SharedPage node, workshop.navigator.latch(id, pool::Need::scan(), deadline));
   const uint8_t level = node->level();
+  if (level >= level_above) return error(Code::corrupt, "page {} is not below its parent", id);
   std::vector<PageId> children;
   for (size_t i = 0; level > 0 && i < node->size(); ++i) children.push_back(child_at(*node, i));
   node.release();
 
   std::map<uint64_t, PageId> sample_by_region;
   for (const PageId child : children) {
-    if (level > 1) RETURN_IF_ERROR(free_descendants(workshop, child, deadline));
+    if (level > 1) RETURN_IF_ERROR(free_descendants(workshop, child, level, deadline));
     sample_by_region.emplace(Allocator::region_of(child), child);
   }
   for (const auto& [region, sample] : sample_by_region) {
@@ -85,7 +87,7 @@ Result<RootId> plant_tree(Workshop& workshop, io::Deadline deadline) {
 
 Status fell_tree(Workshop& workshop, RootId root, io::Deadline deadline) {
   RETURN_IF_ERROR(set_use_of_root(workshop, root, Use::doomed_root, deadline));
-  RETURN_IF_ERROR(free_descendants(workshop, page_of(root), deadline));
+  RETURN_IF_ERROR(free_descendants(workshop, page_of(root), INT_MAX, deadline));
   return set_use_of_root(workshop, root, Use::free, deadline);
 }
 

@@ -252,6 +252,8 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   RETURN_IF_ERROR(read);
   counters_.storage_read_times.record(io::now() - start);
   counters_.storage_reads.add();
+  if (!Screen::is_safe(*copy))
+    return error(Code::corrupt, "it is an inner node with a child that cannot exist");
 
   const Result<Frame*> taken = evictor_.take_frame(io::after(frame_patience));
   if (taken.status().is(Code::timed_out)) {
@@ -305,10 +307,14 @@ void Loader::take_copy(const memory::Operation& fetch, Holder holder, Bytes copy
   Frame* const frame = evictor_.try_take_frame();
   if (frame == nullptr) return end_fetch_for_want_of_a_frame(id);
   Verdict verdict = Verdict::wrong;
-  if (memory::read_copy(fetch, copy, frame->page)) {
-    verdict = install_and_wake(id, *frame, Origin::memory_node);
-  } else {
+  if (!memory::read_copy(fetch, copy, frame->page) || !Screen::is_safe(frame->page)) {
     frames_.give_back(*frame);
+  } else if (screen_.needs_storage(frame->page)) {
+    frames_.give_back(*frame);
+    ask_storage(id);
+    return;
+  } else {
+    verdict = install_and_wake(id, *frame, Origin::memory_node);
   }
   if (verdict == Verdict::installed) counters_.remote_reads.add();
   if (verdict != Verdict::wrong) return;

@@ -18,6 +18,7 @@
 #include "pool/local/guards.h"
 #include "pool/misses/install.h"
 #include "pool/misses/read_queue.h"
+#include "pool/misses/screen.h"
 #include "pool/misses/versions.h"
 #include "pool/misses/waiters.h"
 
@@ -45,6 +46,7 @@ class Loader : public memory::Listener {
   void prefetch(PageId id, const Need& need, Purpose purpose);
   void free(PageId id, Lsn lsn);
 
+  Screen& screen() { return screen_; }
   size_t queued_demands() const { return demands_.size(); }
 
   void on_answer(const memory::Operation& operation, memory::Holder holder, memory::Outcome outcome,
@@ -82,6 +84,7 @@ class Loader : public memory::Listener {
   log::Tail& tail_;
   page::PageSource& storage_;
   Counters& counters_;
+  Screen screen_;
   Waiters waiters_;
   ReadQueue demands_;
   ReadQueue background_reads_;

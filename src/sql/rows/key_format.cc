@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "sql/types/descriptor.h"
+#include "sql/types/error.h"
 #include "sql/types/integer_key.h"
 
 namespace spillway::sql {
@@ -50,11 +51,17 @@ void append_text_prefix(const KeyField& field, std::string_view beginning, std::
 
 void skip_key(const KeyField& field, Bytes& key) {
   if (field.nullable) {
+    if (key.empty()) fail_damaged_row();
     const bool is_null = key.front() != not_null;
     key.remove_prefix(1);
     if (is_null) return;
   }
-  key.remove_prefix(order_of(field.type).key_size(field.type, key, field.descending ? '\xff' : 0));
+  if (key.empty()) fail_damaged_row();
+  const size_t size = order_of(field.type).key_size(field.type, key, field.descending ? '\xff' : 0);
+  if (size > key.size()) fail_damaged_row();
+  key.remove_prefix(size);
 }
+
+void fail_damaged_row() { fail(sqlstate::data_corrupted, "a stored row or key is malformed"); }
 
 }  // namespace spillway::sql

@@ -29,4 +29,7 @@ void append_text_prefix(const KeyField& field, std::string_view beginning, std::
 // Removes one field from the front of `key`.
 void skip_key(const KeyField& field, Bytes& key);
 
+// XX001.
+[[noreturn, gnu::cold]] void fail_damaged_row();
+
 }  // namespace spillway::sql

@@ -1,10 +1,10 @@
 #include "sql/rows/row_format.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 #include "base/bytes.h"
+#include "sql/types/array.h"
 #include "sql/types/integer_key.h"
 
 namespace spillway::sql {
@@ -44,7 +44,10 @@ uint8_t blank_bytes_of(const RowField& field) {
 
 StoredField stored_field(const RowField& field) {
   return {field.column, storage_of(field.type), field.is_nullable,
-          field.is_retired ? blank_bytes_of(field) : uint8_t{0}};
+          field.is_retired ? blank_bytes_of(field) : uint8_t{0},
+          field.type.is_array && field.column != RowField::no_column
+              ? std::optional(storage_of(field.type.element()))
+              : std::nullopt};
 }
 
 std::vector<StoredField> stored_fields(const Table& table) {
@@ -59,14 +62,21 @@ void put(char*& at, T number) {
   at += sizeof number;
 }
 
-template <typename T>
-T take(const char*& at) {
-  return load<T>(std::exchange(at, at + sizeof(T)));
+[[gnu::always_inline]] inline Bytes take_front(Bytes& rest, size_t size) {
+  if (size > rest.size()) [[unlikely]] {
+    fail_damaged_row();
+  }
+  const Bytes front(rest.data(), size);
+  rest.remove_prefix(size);
+  return front;
 }
 
-Value take_bytes(const char*& at, size_t size) {
-  return Value::of_bytes({std::exchange(at, at + size), size});
+template <typename T>
+T take(Bytes& rest) {
+  return load<T>(take_front(rest, sizeof(T)).data());
 }
+
+Value take_bytes(Bytes& rest, size_t size) { return Value::of_bytes(take_front(rest, size)); }
 
 size_t most_stored_bytes(Value value) {
   constexpr size_t marker_and_header = 1 + sizeof(uint16_t) + sizeof(int64_t);
@@ -80,13 +90,14 @@ void put_sized(char*& at, Bytes bytes) {
   at = copy_bytes(at, bytes);
 }
 
-Value take_sized(const char*& at) {
+Value take_sized(Bytes& rest) {
   size_t size = 0;
-  for (int shift = 0;; shift += 7) {
-    const auto byte = take<uint8_t>(at);
+  for (int shift = 0; shift < 32; shift += 7) {
+    const auto byte = take<uint8_t>(rest);
     size |= size_t{byte & (more_size_bytes - 1U)} << shift;
-    if (byte < more_size_bytes) return take_bytes(at, size);
+    if (byte < more_size_bytes) return take_bytes(rest, size);
   }
+  fail_damaged_row();
 }
 
 void put_numeric(char*& at, Value value) {
@@ -102,11 +113,42 @@ void put_numeric(char*& at, Value value) {
   }
 }
 
-Value take_numeric(const char*& at) {
-  const auto scale = take<uint16_t>(at);
-  if (scale < long_numeric) return Value::of_scaled(Value::of_integer(take<int64_t>(at)), scale);
-  if (scale < wide_numeric) return Value::of_scaled(take_sized(at), scale - long_numeric);
-  return Value::of_scaled(take_bytes(at, wide_bytes), scale - wide_numeric);
+// Each operation on it takes its form for granted.
+bool is_valid_numeric(Value value) {
+  if (value.scale() > Numeric::max_scale) return false;
+  if (!value.has_bytes()) return !value.is_long_numeric();
+  if (!value.is_long_numeric()) return value.bytes().size() == wide_bytes;
+  const Bytes digits = value.bytes().substr(1);
+  return digits.size() <= Numeric::max_whole_digits + Numeric::max_scale && digits.front() != '0' &&
+         digits.find_first_not_of("0123456789") == Bytes::npos;
+}
+
+Value take_numeric(Bytes& rest) {
+  const auto scale = take<uint16_t>(rest);
+  if (scale < long_numeric) return Value::of_scaled(Value::of_integer(take<int64_t>(rest)), scale);
+  const Value value = scale < wide_numeric
+                          ? Value::of_scaled(take_sized(rest), scale - long_numeric)
+                          : Value::of_scaled(take_bytes(rest, wide_bytes), scale - wide_numeric);
+  if (!is_valid_numeric(value)) fail_damaged_row();
+  return value;
+}
+
+bool is_valid_element(Value element, Storage storage) {
+  if (element.is_null()) return true;
+  if (storage == Storage::numeric) return is_valid_numeric(element);
+  if (storage == Storage::sixteen_bytes) return element.has_bytes() && element.bytes().size() == wide_bytes;
+  return element.has_bytes() == (storage == Storage::sized);
+}
+
+// An array is stored as it lies in memory, with the offsets and sizes of its elements.
+[[gnu::noinline]] Value checked_array(Value value, Storage element_storage) {
+  if (value.bytes().empty()) return Value::null();  // The blank of a retired field.
+  const Array array(value);
+  if (!array.is_within_its_bytes()) fail_damaged_row();
+  for (size_t i = 0; i < array.size(); ++i) {
+    if (!is_valid_element(array[i], element_storage)) fail_damaged_row();
+  }
+  return value;
 }
 
 void put_field(char*& at, StoredField field, Value value) {
@@ -131,23 +173,23 @@ void put_field(char*& at, StoredField field, Value value) {
   }
 }
 
-[[gnu::always_inline]] inline Value take_field(const char*& at, StoredField field) {
-  if (field.nullable && take<uint8_t>(at) == 0) return Value::null();
+[[gnu::always_inline]] inline Value take_field(Bytes& rest, StoredField field) {
+  if (field.nullable && take<uint8_t>(rest) == 0) return Value::null();
   switch (field.storage) {
     case Storage::one_byte:
-      return Value::of_integer(take<int8_t>(at));
+      return Value::of_integer(take<int8_t>(rest));
     case Storage::two_bytes:
-      return Value::of_integer(take<int16_t>(at));
+      return Value::of_integer(take<int16_t>(rest));
     case Storage::four_bytes:
-      return Value::of_integer(take<int32_t>(at));
+      return Value::of_integer(take<int32_t>(rest));
     case Storage::eight_bytes:
-      return Value::of_integer(take<int64_t>(at));
+      return Value::of_integer(take<int64_t>(rest));
     case Storage::sixteen_bytes:
-      return take_bytes(at, wide_bytes);
+      return take_bytes(rest, wide_bytes);
     case Storage::sized:
-      return take_sized(at);
+      return field.element ? checked_array(take_sized(rest), *field.element) : take_sized(rest);
     case Storage::numeric:
-      return take_numeric(at);
+      return take_numeric(rest);
   }
   __builtin_unreachable();
 }
@@ -192,40 +234,47 @@ RowReader::RowReader(const Table& table, const std::vector<bool>& wanted)
     return field.column != RowField::no_column && wanted[field.column];
   };
   while (!fields_.empty() && !is_wanted(fields_.back())) fields_.pop_back();
+
+  std::vector<bool> is_read(table.columns.size());
+  for (const KeyStep step : key_steps_) is_read[step.column] = step.part != KeyRecovery::impossible;
+  for (StoredField& field : fields_) {
+    if (field.column == RowField::no_column || is_read[field.column]) continue;
+    field.is_first_of_column = is_read[field.column] = true;
+  }
 }
 
 void RowReader::read(Bytes key, Bytes value, Value* row) const {
   read_key(key, row);
-  const char* at = value.data();
-  const char* const end = at + value.size();
   auto field = fields_.begin();
-  for (; field != fields_.end() && at != end; ++field) {
-    const Value taken = take_field(at, *field);
+  for (; field != fields_.end() && !value.empty(); ++field) {
+    const Value taken = take_field(value, *field);
     if (field->column != RowField::no_column) [[likely]] {
       row[field->column] = taken;
     }
   }
   for (; field != fields_.end(); ++field) {
-    const std::string& backfill = table_->fields[field - fields_.begin()].backfill;
-    at = backfill.data();
-    if (!backfill.empty()) row[field->column] = take_field(at, *field);
+    Bytes backfill = table_->fields[field - fields_.begin()].backfill;
+    if (!backfill.empty()) {
+      row[field->column] = take_field(backfill, *field);
+    } else if (field->is_first_of_column) {
+      row[field->column] = Value::null();  // The row was forged, and what lies there points into another.
+    }
   }
 }
 
 void RowReader::read_key(Bytes key, Value* row) const {
-  const char* at = key.data();
   for (const auto [column, part] : key_steps_) {
+    if (key.empty()) fail_damaged_row();
     if (part == KeyRecovery::integer) {
+      const char* at = take_front(key, 1 + integer_key_bytes(key.front())).data();
       row[column] = Value::of_integer(take_integer_key(at));
     } else if (part == KeyRecovery::text) {
-      row[column] = take_bytes(at, std::strlen(at));
-      ++at;
+      row[column] = take_bytes(key, key.find('\0'));
+      key.remove_prefix(1);
     } else if (part == KeyRecovery::sixteen_bytes) {
-      row[column] = take_bytes(at, wide_bytes);
+      row[column] = take_bytes(key, wide_bytes);
     } else {
-      Bytes rest = key.substr(at - key.data());
-      skip_key({.type = table_->columns[column].type, .nullable = false}, rest);
-      at = rest.data();
+      skip_key({.type = table_->columns[column].type, .nullable = false}, key);
     }
   }
 }

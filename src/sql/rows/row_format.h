@@ -7,9 +7,11 @@
 //   W3. A column that outgrows its field, as from int to bigint, gets a second one at the end. Fields are
 //   read
 //       in order, so the later one counts in the rows that have it.
+//   W4. A row may have been forged (docs/security.md). No value that is read from it points outside it.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,7 +27,9 @@ struct StoredField {
   uint16_t column;
   Storage storage;
   bool nullable;
-  uint8_t blank_bytes = 0;  // Zero unless it is retired.
+  uint8_t blank_bytes = 0;              // Zero unless it is retired.
+  std::optional<Storage> element = {};  // Of an array that is read.
+  bool is_first_of_column = false;  // For a reader: neither the key nor an earlier field gives the column.
 };
 
 class RowFormat {

@@ -1,6 +1,10 @@
 #include "sql/rows/row_format.h"
 
+#include <random>
+
 #include "sql/testing/test_engine.h"
+#include "sql/types/array.h"
+#include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
 namespace {
@@ -49,6 +53,76 @@ TEST(RowFormat, ChangingANumberMovesNoOtherByte) {
   size_t changed = 0;
   for (size_t i = 0; i < poor.size(); ++i) changed += poor[i] != rich[i] ? 1 : 0;
   EXPECT_EQ(changed, sizeof(int64_t));
+}
+
+bool lies_within(Value value, Bytes bytes) {
+  const auto start = reinterpret_cast<uintptr_t>(bytes.data());
+  const auto at = reinterpret_cast<uintptr_t>(value.bytes().data());
+  return at >= start && at + value.bytes().size() <= start + bytes.size();
+}
+
+TEST(RowFormat, NoValueOfAForgedRowPointsOutsideIt) {
+  const std::pair<Type, std::string_view> samples[] = {
+      {TypeId::int8, "-70000"},
+      {TypeId::text, "some text"},
+      {TypeId::bytea, "\\x00ff00"},
+      {TypeId::uuid, "00112233-4455-6677-8899-aabbccddeeff"},
+      {TypeId::numeric, "1.5"},
+      {TypeId::numeric, "-1234567890123456789012345678901234.5670"},
+      {TypeId::numeric, "123456789012345678901234567890123456789012345678901234567890.5"},
+      {Type(TypeId::text).array(), "{a,NULL,bc}"},
+      {Type(TypeId::numeric).array(), "{1,1234567890123456789012345678901234.5}"},
+      {Type(TypeId::uuid).array(), "{00112233-4455-6677-8899-aabbccddeeff}"}};
+  std::mt19937 random(1);
+  // Of exactly its size, so that a sanitizer sees any read beyond it.
+  const auto forged = [&](const std::string& honest) {
+    std::vector<char> bytes(
+        honest.begin(), honest.begin() + static_cast<ptrdiff_t>(random() % 4 == 0 ? random() % honest.size()
+                                                                                  : honest.size()));
+    for (size_t changes = random() % 3; changes > 0 && !bytes.empty(); --changes)
+      bytes[random() % bytes.size()] = static_cast<char>(random());
+    return bytes;
+  };
+  for (const auto& [type, text] : samples) {
+    Table table{.columns = {{"k", type}, {"n", TypeId::int8}, {"v", type}}};
+    table.indexes.push_back(
+        {.kind = IndexKind::primary_key,
+         .columns = {{.column = 0, .is_nullable = false}, {.column = 1, .is_nullable = false}}});
+    table.fields = fresh_fields(table);
+    Arena arena;
+    const Value sample = parse_text(type, text, TimeContext(), arena);
+    const Value honest[] = {sample, Value::of_integer(7), sample};
+    std::string honest_key;
+    std::string honest_value;
+    RowFormat(table).encode_key(honest, honest_key);
+    RowFormat(table).encode_value(honest, honest_value);
+
+    size_t refused = 0;
+    for (int round = 0; round < 2000; ++round) {
+      const std::vector<char> key_bytes = forged(honest_key);
+      const std::vector<char> value_bytes = forged(honest_value);
+      const Bytes key(key_bytes.data(), key_bytes.size());
+      const Bytes value(value_bytes.data(), value_bytes.size());
+      Value row[] = {sample, sample, sample};  // What an earlier row has left.
+      try {
+        RowReader(table).read(key, value, row);
+      } catch (const SqlError& error) {
+        ASSERT_EQ(error.state, sqlstate::data_corrupted);
+        ++refused;
+        continue;
+      }
+      for (const Value read : {row[0], row[2]}) {
+        if (!read.has_bytes()) continue;
+        ASSERT_TRUE(lies_within(read, key) || lies_within(read, value)) << text;
+        for (size_t i = 0; type.is_array && i < Array(read).size(); ++i) {
+          ASSERT_TRUE(!Array(read)[i].has_bytes() || lies_within(Array(read)[i], value)) << text;
+        }
+        std::string shown;
+        append_text(type, read, TimeZone(), shown);
+      }
+    }
+    EXPECT_GT(refused, 0) << text;
+  }
 }
 
 TEST(RowFormat, ALargeValueIsStoredButALargeKeyIsRefused) {

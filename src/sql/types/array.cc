@@ -37,6 +37,18 @@ Value Array::pack(std::span<const Value> elements, Arena& arena, int32_t lower_b
   return Value::of_bytes({start, total_bytes});
 }
 
+bool Array::is_within_its_bytes() const {
+  if (bytes_.size() < sizeof(ArrayHeader) || size() > (bytes_.size() - sizeof(ArrayHeader)) / sizeof(Value))
+    return false;
+  for (size_t index = 0; index < size(); ++index) {
+    const auto element = load<Value>(bytes_.data() + sizeof(ArrayHeader) + index * sizeof(Value));
+    if (!element.has_bytes()) continue;
+    const auto offset = static_cast<uint64_t>(element.word_);
+    if (offset > bytes_.size() || element.bytes().size() > bytes_.size() - offset) return false;
+  }
+  return true;
+}
+
 size_t Array::size() const { return load<ArrayHeader>(bytes_.data()).count; }
 int32_t Array::lower_bound() const { return load<ArrayHeader>(bytes_.data()).lower_bound; }
 

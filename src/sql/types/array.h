@@ -17,6 +17,9 @@ class Array {
 
   static Value pack(std::span<const Value> elements, Arena& arena, int32_t lower_bound = 1);
 
+  // For one that comes from outside, before anything else is asked of it.
+  bool is_within_its_bytes() const;
+
   size_t size() const;
   // The subscript of its first element in SQL. Only the catalog's vectors start at another than 1.
   int32_t lower_bound() const;

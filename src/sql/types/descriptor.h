@@ -33,7 +33,8 @@ struct Required {
 struct TypeOrder {
   int (&compare)(Type type, Value left, Value right);
   void (&append_key)(Type type, Value value, std::string& key);
-  // Of the key at the front of `bytes`, each of which was XORed with `flip`.
+  // Of the key at the front of `bytes`, each of which was XORed with `flip`. They are not empty. If they hold
+  // no key, the answer means nothing and may be beyond their end.
   size_t (&key_size)(Type type, Bytes bytes, char flip);
   Required<KeyRecovery> recovery;
 };

@@ -16,7 +16,8 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::assemble(io::Environment& 
   const pool::PoolOptions pool_options{.cluster = options.cluster,
                                        .epoch = epoch,
                                        .lineage = parts->backend->lineage(),
-                                       .cache_bytes = options.local_cache_bytes};
+                                       .cache_bytes = options.local_cache_bytes,
+                                       .guards_trees = options.guards_first_tree};
   parts->pool = std::make_unique<pool::BufferPool>(environment, tail, parts->backend->pages(), pool_options);
   parts->pool->set_memory_nodes(options.memory_nodes);
   const EngineOptions engine_options{

@@ -26,7 +26,10 @@ struct ChunkedValue {
 inline constexpr Bytes row_prefix = "\x01";
 inline constexpr Bytes chunk_prefix = "\x02";
 
-inline Tag tag_of(Bytes stored_value) { return Tag{stored_value.back()}; }
+// Only a forged value is empty.
+inline Tag tag_of(Bytes stored_value) {
+  return stored_value.empty() ? Tag::erased : Tag{stored_value.back()};
+}
 inline Bytes payload_of(Bytes stored_value) { return {stored_value.data(), stored_value.size() - 1}; }
 inline Bytes key_of_row(Bytes stored_key) { return {stored_key.data() + 1, stored_key.size() - 1}; }
 
@@ -35,9 +38,11 @@ inline Bytes make_row_key(Bytes key, std::string& buffer) { return buffer.assign
 // The stored keys of the rows in a range. The buffers hold its bounds.
 page::KeySpan make_row_span(const KeyRange& range, std::string& lower, std::string& upper);
 
-// All zero for a value that has no chunks.
+// All zero for a value that has no chunks, or that claims what cannot be.
 inline ChunkedValue chunks_of(Bytes stored_value) {
-  return tag_of(stored_value) == Tag::chunked ? load<ChunkedValue>(stored_value.data()) : ChunkedValue{};
+  if (tag_of(stored_value) != Tag::chunked || stored_value.size() <= sizeof(ChunkedValue)) return {};
+  const auto chunks = load<ChunkedValue>(stored_value.data());
+  return chunks.size <= max_value_bytes ? chunks : ChunkedValue{};
 }
 
 inline bool fits_in_row(Bytes key, Bytes value) {

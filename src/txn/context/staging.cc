@@ -88,6 +88,7 @@ class Stager {
                    max_layers - 1);
     }
     ASSIGN_OR_RETURN(const RootId root, store_.create(interrupt_.deadline()));
+    if (draft_.tree->id() == first_tree) store_.forest().guard_tree(root);
     return &*layers.insert(place, Layer{.root = root, .first_step = step});
   }
 

@@ -159,6 +159,7 @@ void Committer::announce_changes() {
     tree.unsettle();
     if (!tree.exists()) context_.engine().catalog().add(context_.handle_of(tree));
     if (change.new_base != tree.base()) {
+      if (tree.id() == first_tree) context_.forest().guard_tree(change.new_base);
       const Bytes root = catalog_bytes_.copy(bytes_of(change.new_base));
       mutations_.push_back({catalog_root, catalog_bytes_.copy(base_key(tree.id())),
                             change.new_base == no_root ? std::nullopt : std::optional(root)});

@@ -41,12 +41,16 @@ void append_array_key(Type type, Value value, std::string& key) {
 }
 
 size_t array_key_size(Type type, Bytes key, char flip) {
-  size_t size = 0;
-  for (char marker = 0; (marker = static_cast<char>(key[size++] ^ flip)) != 0;) {
+  // Whatever comes next, something must follow it.
+  for (size_t size = 0; size < key.size();) {
+    const auto marker = static_cast<char>(key[size++] ^ flip);
+    if (marker == 0 && size == 1) return size;
+    if (size == key.size()) break;
+    if (marker == 0) return size + integer_key_size(type, key.substr(size), flip);
     if (marker == present_part)
       size += order_of(type.element()).key_size(type.element(), key.substr(size), flip);
   }
-  return size == 1 ? size : size + integer_key_size(type, key.substr(size), flip);
+  return key.size() + 1;
 }
 
 }  // namespace
