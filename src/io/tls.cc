@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
 #include <mutex>
 
@@ -25,6 +26,53 @@ Status openssl_error(Code code, std::string_view doing) {
   return error(code, "{}: {}", doing, reason.data());
 }
 
+// OpenSSL takes as much memory as a ClientHello announces, up to 128 KiB, before any of it has come. No
+// option lowers that, and anybody may send one. So this follows the records of a handshake, ahead of the
+// library.
+class HelloLimit {
+ public:
+  bool allows(Bytes received) {
+    return std::ranges::all_of(received,
+                               [this](char byte) { return allows_in_stream(static_cast<uint8_t>(byte)); });
+  }
+
+ private:
+  static constexpr size_t max_hello_bytes = 16 * KiB;
+  static constexpr uint8_t handshake_record = 22;
+  static constexpr uint8_t client_hello = 1;
+  static constexpr uint8_t client_key_exchange = 16;
+
+  // Records and messages alike begin with their type, and their header ends in their length.
+  template <int header_bytes, int length_bytes>
+  struct Framing {
+    // Whether the byte belongs to a body.
+    bool take(uint8_t byte) {
+      if (header_seen == 0 && left > 0) {
+        --left;
+        return true;
+      }
+      if (header_seen == 0) type = byte;
+      if (header_seen >= header_bytes - length_bytes) left = left << 8 | byte;
+      header_seen = (header_seen + 1) % header_bytes;
+      return false;
+    }
+
+    int header_seen = 0;
+    uint8_t type = 0;
+    size_t left = 0;
+  };
+
+  bool allows_in_stream(uint8_t byte) {
+    // In TLS 1.2 the later messages are encrypted, in records of the same type.
+    if (message_.type == client_key_exchange) return true;
+    if (record_.take(byte) && record_.type == handshake_record) message_.take(byte);
+    return message_.type != client_hello || message_.left <= max_hello_bytes;
+  }
+
+  Framing<5, 2> record_;
+  Framing<4, 3> message_;
+};
+
 // After the handshake only the writer sends, so the reader and the writer share just the session.
 class TlsSocket final : public Socket {
  public:
@@ -34,13 +82,15 @@ class TlsSocket final : public Socket {
   }
 
   Status shake_hands(Deadline deadline) {
+    HelloLimit limit;
+    HelloLimit* const limit_if_server = SSL_is_server(session_.get()) == 1 ? &limit : nullptr;
     while (true) {
       const Result<bool> done =
           attempt([&] { return SSL_do_handshake(session_.get()); }, Code::not_permitted);
       Status sent = send_records(deadline);  // After a failure, the alert that tells the peer why.
       if (!done.ok()) return done.status();
       if (*done || !sent.ok()) return sent;
-      RETURN_IF_ERROR(receive_records(deadline));
+      RETURN_IF_ERROR(receive_records(deadline, limit_if_server));
     }
   }
 
@@ -96,9 +146,12 @@ class TlsSocket final : public Socket {
     return plain_->write({records, size}, deadline);
   }
 
-  Status receive_records(Deadline deadline) {
+  Status receive_records(Deadline deadline, HelloLimit* limit = nullptr) {
     std::array<char, step_bytes> records;
     ASSIGN_OR_RETURN(const size_t size, plain_->read_some(records, deadline));
+    if (limit != nullptr && !limit->allows({records.data(), size})) {
+      return error(Code::not_permitted, "TLS: the ClientHello is too long");
+    }
     const std::lock_guard lock(latch_);
     CHECK(BIO_write(incoming_, records.data(), static_cast<int>(size)) > 0);
     return {};

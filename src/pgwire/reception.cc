@@ -30,6 +30,13 @@ MemoryRank rank_of(sql::Access access) {
   UNREACHABLE();
 }
 
+bool is_unusually_large(const Startup& startup) {
+  size_t bytes = startup.user.size() + startup.database.size();
+  for (const auto& setting : startup.settings)
+    bytes += sizeof setting + setting.first.size() + setting.second.size();
+  return bytes > 2 * KiB;
+}
+
 sql::Failure apply(const Startup& startup, sql::Settings& settings) {
   try {
     sql::check_utf8(startup.user);
@@ -59,8 +66,7 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
   const ChargedTo stranger(account.get());
   MemoryReservation unseen_memory;
   unseen_memory.resize(stack_bytes + (tls_ ? tls_bytes : 0));
-  // Turning the newcomer away instead would let strangers keep the administrator out.
-  if (!account->has_room(0, MemoryNeed::vital)) lobby_.evict_oldest();
+  make_room_among_strangers();
   Link link(std::move(socket), large_message_budget_, options_);
   const sql::Failure refusal = admit(link, engine, unseen_memory);
   if (!refusal) return;
@@ -68,6 +74,11 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
   log_refusal(link.socket().peer(), *refusal);
   link.replies().report(Severity::fatal, *refusal);
   link.send_replies().ignore();
+}
+
+// Turning the newcomer away instead would let strangers keep the administrator out.
+void Reception::make_room_among_strangers() {
+  if (!has_memory_for(0, MemoryNeed::vital)) lobby_.evict_oldest();
 }
 
 sql::Failure Reception::admit(Link& link, sql::Engine* engine, MemoryReservation& memory_as_stranger) {
@@ -84,6 +95,8 @@ sql::Failure Reception::admit(Link& link, sql::Engine* engine, MemoryReservation
   if (engine == nullptr) return failure(sqlstate::cannot_connect_now, "this node is a standby");
 
   const auto& startup = std::get<Startup>(*greeting);
+  // It has grown by what it has said. An ordinary client must not do this, since it may be the oldest itself.
+  if (is_unusually_large(startup)) make_room_among_strangers();
   // Before the account is read (U1).
   const sql::Revocations::Watch hang_up(engine->revocations(), startup.user,
                                         [&] { link.socket().shutdown(); });

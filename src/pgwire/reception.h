@@ -31,6 +31,7 @@ class Reception {
   void report(MetricsVisitor& visitor) const;
 
  private:
+  void make_room_among_strangers();
   sql::Failure admit(Link& link, sql::Engine* engine, MemoryReservation& memory_as_stranger);
   std::shared_ptr<UserMemory> memory_of(const sql::User& user);
   sql::Failure serve(Link& link, sql::Engine& engine, sql::Settings settings);

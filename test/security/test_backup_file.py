@@ -25,7 +25,6 @@ def send(call, frames):
             call._send_record(call._sending.encrypt_with_ad(b"", frames[at:at + 60000]))
 
 
-@known_bug("security 13")
 def test_requests_for_pages_do_not_crash_a_storage_node(start_cluster):
     """Each connection may have 1,024 requests under way, each with a task. 32,000 stacks exhaust vm.max_map_count,
     and map_stack() has a CHECK on that."""

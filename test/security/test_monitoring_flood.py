@@ -6,13 +6,11 @@ import contextlib
 
 import pytest
 
-from harness.marks import known_bug
 
 from .tools import connect_to
 
 
 @pytest.mark.parametrize("requests", [3000, 30], ids=["flood", "control"])
-@known_bug("security 15", case="flood")
 def test_requests_to_the_monitoring_port_do_not_stop_a_switchover(start_cluster, requests):
     cluster = start_cluster()
     monitor = cluster.primary()["metrics_url"].split("/")[2]

@@ -15,7 +15,6 @@ import pytest
 
 from clients.raw import frame
 from harness import allow_many_connections, peak_resident_bytes
-from harness.marks import known_bug
 
 from .tools import failure_of, verifier_of
 
@@ -24,7 +23,6 @@ MiB = 1 << 20
 
 @pytest.mark.parametrize("parameters", [[b"\xff" * 4] * 16000, [struct.pack("!I", 64000) + bytes(64000)]],
                          ids=["many parameters", "control: one of the same size"])
-@known_bug("security 9", case="many parameters")
 def test_a_readers_bind_messages_stay_within_its_share(start_cluster, parameters):
     allow_many_connections()
     cluster = start_cluster()
@@ -63,7 +61,6 @@ def test_the_parser_takes_no_more_than_is_set_aside_for_it(start_cluster):
 
 
 @pytest.mark.parametrize("lengths", [[1, 60_000_000], [60_000_000]], ids=["second Bind", "control: first Bind"])
-@known_bug("security 9", case="second Bind")
 def test_keys_that_are_worked_out_ahead_stay_within_the_share(start_cluster, lengths):
     """A third cause. Session::prefetch() evaluates the keys of a pipeline's later statements where the heap refuses
     nothing, and yields while it holds them. That is 57 MiB for each connection, of which a reader may have thousands."""
@@ -83,7 +80,6 @@ def test_keys_that_are_worked_out_ahead_stay_within_the_share(start_cluster, len
     assert peak_resident_bytes(primary) // MiB <= 16 + 512
 
 
-@known_bug("security 9")
 def test_regular_expressions_stay_within_the_share(start_cluster):
     """A fourth cause. A pattern is compiled where nothing is refused, and the task then gives way before its memory is
     looked at. So every connection holds one at the same time."""

@@ -10,7 +10,6 @@ import psycopg
 import pytest
 
 from harness import allow_many_connections, peak_resident_bytes
-from harness.marks import known_bug
 
 from .tools import connect_to, failure_of, startup_packet, verifier_of
 
@@ -33,7 +32,6 @@ def strangers(address, count, message):
 
 
 @pytest.mark.parametrize("parameters", [3300, 0], ids=["many parameters", "control: none"])
-@known_bug("security 8", case="many parameters")
 def test_startup_messages_stay_within_the_share_of_strangers(start_cluster, parameters):
     """A startup message of 10,000 bytes decodes into 280 KB, which is kept during the login. The strangers' share is
     looked at only when a socket is accepted, before it has sent anything."""
@@ -62,7 +60,6 @@ def test_requests_to_the_monitoring_port_take_little_memory(start_cluster, name,
         assert peak_resident_bytes(node["pid"]) // MiB <= promised // MiB
 
 
-@known_bug("security 8")
 def test_unfinished_tls_handshakes_stay_within_the_share_of_strangers(start_cluster):
     """OpenSSL buffers a ClientHello of up to 128 KiB, with malloc. The account assumes 16 KiB."""
     cluster = start_cluster(tls=True)

@@ -8,12 +8,10 @@ import time
 
 from harness import allow_many_connections, is_running
 from harness.intruder import Etcd, RoleFile
-from harness.marks import known_bug
 
 from .tools import connect_to
 
 
-@known_bug("security 13")
 def test_the_status_page_of_a_large_roster_does_not_crash_the_primary(start_cluster):
     allow_many_connections()
     cluster = start_cluster()

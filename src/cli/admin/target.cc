@@ -35,6 +35,21 @@ Status wait_until_silent(io::Environment& environment, const std::vector<NodeRec
   }
 }
 
+// Any stranger can keep a monitoring port from answering, so the primary may be among those that did not.
+Result<std::string> ask_silent_nodes(io::Environment& environment, ClusterId id,
+                                     const cluster::Survey& databases, const cluster::ControlRequest& request,
+                                     io::Deadline deadline) {
+  for (const cluster::Finding& node : databases.nodes) {
+    if (node.status.state != cluster::NodeState::down) continue;
+    const auto channel = cluster::open_control(environment, id, node.record.address);
+    if (!channel.ok()) continue;
+    Result<std::string> answer = cluster::send_request(**channel, request, deadline);
+    if (answer.ok() || answer.status().message() != cluster::not_the_primary(node.record.name).message())
+      return answer;
+  }
+  return error(Code::unavailable, "there is no primary; see `spillway status`");
+}
+
 }  // namespace
 
 Status Target::run(const TargetOptions& options, const std::function<Status(Target&)>& command) {
@@ -88,9 +103,7 @@ Result<std::vector<io::Address>> Target::keepers() {
 Result<std::string> Target::ask_primary(const cluster::ControlRequest& request, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const std::vector<NodeRecord> candidates, databases());
   const cluster::Survey found = cluster::take_survey(environment_, candidates, io::after(survey_time_limit));
-  if (found.primary() == nullptr) {
-    return error(Code::unavailable, "there is no primary; see `spillway status`");
-  }
+  if (found.primary() == nullptr) return ask_silent_nodes(environment_, cluster_, found, request, deadline);
   ASSIGN_OR_RETURN(const auto channel,
                    cluster::open_control(environment_, cluster_, found.primary()->record.address));
   if (deadline != io::no_deadline) return cluster::send_request(*channel, request, deadline);

@@ -15,6 +15,9 @@ constexpr uint64_t worrying_store_lag_bytes = 256 * MiB;
 // Anybody on the network may answer in a node's place. A primary needs about ten values for each other node.
 constexpr size_t max_status_bytes = 512 * KiB;
 constexpr size_t max_status_values = 20'000;
+// Of any other node, of which there may be a thousand.
+constexpr size_t max_plain_status_bytes = 8 * KiB;
+constexpr size_t max_plain_status_values = 200;
 
 Result<NodeStatus> ask(io::Environment& environment, const NodeRecord& node, io::Deadline deadline) {
   if (node.kind == NodeKind::etcd) {
@@ -28,10 +31,12 @@ Result<NodeStatus> ask(io::Environment& environment, const NodeRecord& node, io:
                         .status());
     return NodeStatus{.name = node.name, .state = NodeState::up};
   }
-  const HttpRequest request{
-      .server = node.monitor, .target = "/status", .max_answer_bytes = max_status_bytes};
+  const bool may_lead = node.kind == NodeKind::database;
+  const HttpRequest request{.server = node.monitor,
+                            .target = "/status",
+                            .max_answer_bytes = may_lead ? max_status_bytes : max_plain_status_bytes};
   ASSIGN_OR_RETURN(const std::string text, fetch(environment, request, deadline));
-  return parse_json<NodeStatus>(text, "status", max_status_values);
+  return parse_json<NodeStatus>(text, "status", may_lead ? max_status_values : max_plain_status_values);
 }
 
 // A deposed primary may not know it yet. The newest epoch settles who leads.

@@ -43,6 +43,10 @@ Result<std::string> send_request(io::Channel& channel, const ControlRequest& req
                 std::string(answer.payload));
 }
 
+Status not_the_primary(const std::string& name) {
+  return error(Code::unavailable, "{} is not the primary", name);
+}
+
 void serve_request(io::Environment& environment, io::Channel& channel,
                    const std::function<Result<std::string>(const ControlRequest&)>& carry_out) {
   const Result<ControlRequest> request = receive_request(channel);

@@ -51,6 +51,9 @@ Result<std::unique_ptr<io::Channel>> open_control(io::Environment& environment, 
 // invalid_argument if the node has refused it, and would do so again.
 Result<std::string> send_request(io::Channel& channel, const ControlRequest& request, io::Deadline deadline);
 
+// What a standby answers to a request for the primary. It has done nothing about it.
+Status not_the_primary(const std::string& name);
+
 void serve_request(io::Environment& environment, io::Channel& channel,
                    const std::function<Result<std::string>(const ControlRequest&)>& carry_out);
 

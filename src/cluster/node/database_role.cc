@@ -87,7 +87,8 @@ class DatabaseRole final : public Role {
                                   .local_cache_bytes = settings_.local_cache_bytes,
                                   .log_tail_bytes = settings_.log_tail_bytes,
                                   .temporary_directory = settings_.directory,
-                                  .bars_all_page_stores_at_first = true};
+                                  .bars_all_page_stores_at_first = true,
+                                  .guards_first_tree = true};
     ASSIGN_OR_RETURN(primary_, Primary::open(environment_, options, settings_.limits,
                                              settings_.temporary_file_bytes, start + take_over_time_limit));
     exchange_with_orders();
@@ -148,7 +149,7 @@ class DatabaseRole final : public Role {
       RETURN_IF_ERROR(watcher_.note_removal(request.removed));
       return fmt::format("{} has forgotten {}", node_.self.name, request.removed);
     }
-    if (!primary_) return error(Code::unavailable, "{} is not the primary", node_.self.name);
+    if (!primary_) return not_the_primary(node_.self.name);
     return request.kind == ControlKind::hand_over ? hand_over(request.successor)
                                                   : primary_->carry_out(request);
   }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
 #include "cluster/monitor/prometheus.h"
 #include "cluster/monitor/survey.h"
 #include "cluster/node/version.h"
@@ -61,7 +63,19 @@ void Presence::warn_if_removed() {
                self_.name, self_.is_keeper() ? ", or name it in replace-storage" : "");
 }
 
-HttpResponse Presence::answer(std::string_view path) const {
+// A survey has a task for each node, and anybody may ask for one. So one runs at a time, and it answers all
+// who had asked before it began.
+HttpResponse Presence::survey(const std::vector<NodeRecord>& nodes) {
+  const uint64_t begun_before = surveys_begun_;
+  const std::lock_guard turn(surveying_);
+  if (surveys_begun_ == begun_before) {
+    ++surveys_begun_;
+    last_survey_ = json_response(describe(take_survey(environment_, nodes, io::after(survey_time_limit))));
+  }
+  return last_survey_;
+}
+
+HttpResponse Presence::answer(std::string_view path) {
   if (path == "/metrics") return {.content_type = "text/plain; version=0.0.4", .body = metrics()};
   if (path == "/status") return json_response(status());
   if (path == "/health") {
@@ -74,9 +88,7 @@ HttpResponse Presence::answer(std::string_view path) const {
   }
   if (const std::vector<NodeRecord> nodes = role_.known_nodes(); !nodes.empty()) {
     if (path == "/") return {.content_type = "text/html; charset=utf-8", .body = std::string(status_page)};
-    if (path == "/cluster") {
-      return json_response(describe(take_survey(environment_, nodes, io::after(survey_time_limit))));
-    }
+    if (path == "/cluster") return survey(nodes);
   }
   return {.status = 404, .body = "try /metrics, /health or /status\n"};
 }

@@ -11,6 +11,7 @@
 #include "cluster/http/http.h"
 #include "cluster/node/role.h"
 #include "cluster/registry/registry.h"
+#include "io/tasks/sync.h"
 
 namespace spillway::cluster {
 
@@ -22,7 +23,8 @@ class Presence {
  private:
   void stay_registered();
   void warn_if_removed();
-  HttpResponse answer(std::string_view path) const;
+  HttpResponse answer(std::string_view path);
+  HttpResponse survey(const std::vector<NodeRecord>& nodes);
   NodeStatus status() const;
   std::string metrics() const;
 
@@ -32,6 +34,9 @@ class Presence {
   const io::Instant started_ = io::now();
   Registry registry_;
   bool registered_ = false;
+  io::Mutex surveying_;
+  uint64_t surveys_begun_ = 0;
+  HttpResponse last_survey_;
   HttpServer server_;
   io::TaskGroup tasks_;
 };

@@ -8,6 +8,8 @@ namespace spillway::pgwire {
 namespace {
 
 constexpr size_t max_packet_bytes = 10'000;
+// Each takes some 70 bytes during the login, however short it is. There are fewer settings than this.
+constexpr size_t max_settings = 128;
 constexpr uint32_t version_3 = 3 << 16;
 constexpr uint32_t cancel_code = 80877102;
 constexpr uint32_t tls_code = 80877103;
@@ -78,6 +80,9 @@ Result<Startup> decode_startup(uint32_t version, Bytes body, Replies& replies) {
     } else {
       startup.settings.emplace_back(name, value);
     }
+  }
+  if (startup.settings.size() + extensions.size() > max_settings) {
+    return error(Code::invalid_argument, "a startup packet may have at most {} parameters", max_settings);
   }
   if (startup.user.empty()) return error(Code::invalid_argument, "no user name specified in startup packet");
   if (startup.database.empty()) startup.database = startup.user;

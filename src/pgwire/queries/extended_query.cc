@@ -1,7 +1,10 @@
 #include "pgwire/queries/extended_query.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/memory_account.h"
 #include "pgwire/wire/failures.h"
+#include "sql/types/memory_charge.h"
 
 namespace spillway::pgwire {
 namespace {
@@ -43,6 +46,11 @@ sql::Failure check_room_for_a_name(const Prepared& prepared, const sql::Statemen
 }  // namespace
 
 sql::Failure ExtendedQuery::parse(Bytes body) {
+  if (!has_memory_to_decode(body)) return std::make_unique<sql::SqlError>(sql::out_of_memory_error());
+  const absl::Cleanup shrink = [this] {
+    parse_.shrink();
+    release_if_large(types_);
+  };
   if (!parse_.decode(body)) return malformed("Parse");
   if (parse_.statement.empty()) {
     prepared_.close_statement("");
@@ -65,6 +73,8 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
 }
 
 sql::Failure ExtendedQuery::bind(Bytes body) {
+  if (!has_memory_to_decode(body)) return std::make_unique<sql::SqlError>(sql::out_of_memory_error());
+  const absl::Cleanup shrink = [this] { bind_.shrink(); };
   if (!bind_.decode(body)) return malformed("Bind");
   const auto* statement = prepared_.statement(bind_.statement);
   if (statement == nullptr) return no_such_statement(bind_.statement);

@@ -1,5 +1,7 @@
 #include "pgwire/queries/pipeline_prefetcher.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "pgwire/wire/inbox.h"
 
 namespace spillway::pgwire {
@@ -18,6 +20,12 @@ void PipelinePrefetcher::look_through(Bytes messages) {
 
 // A driver that does not keep its statements sends a Parse before each Bind.
 void PipelinePrefetcher::prefetch(Bytes bind, Bytes last_parse) {
+  if (!has_memory_to_decode(bind) || !has_memory_to_decode(last_parse)) return;
+  const absl::Cleanup shrink = [this] {
+    bind_.shrink();
+    parse_.shrink();
+    release_if_large(types_);
+  };
   if (!bind_.decode(bind)) return;
   if (!last_parse.empty() && parse_.decode(last_parse) && parse_.statement == bind_.statement) {
     if (!parse_.resolve_types(types_)) session_.prefetch(parse_.text, types_, bind_.parameters);

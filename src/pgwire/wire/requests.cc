@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/memory_account.h"
 #include "sql/types/codecs/big_endian.h"
 
 namespace spillway::pgwire {
@@ -56,6 +57,21 @@ bool TextRequest::decode(Bytes body) {
   return is_exhausted(decoder);
 }
 
+bool has_memory_to_decode(Bytes body) {
+  constexpr size_t short_body_bytes = 1 * KiB;
+  constexpr size_t longest_list_bytes = (size_t{UINT16_MAX} + 1) * sizeof(sql::RawParameter);
+  return body.size() <= short_body_bytes ||
+         has_memory_for(std::min(8 * body.size(), longest_list_bytes), MemoryNeed::refusable);
+}
+
+void ParseRequest::shrink() { release_if_large(parameter_oids); }
+
+void BindRequest::shrink() {
+  release_if_large(parameters);
+  release_if_large(parameter_formats.codes);
+  release_if_large(result_formats.codes);
+}
+
 bool ParseRequest::decode(Bytes body) {
   Decoder decoder(body);
   statement = get_string(decoder);
@@ -85,6 +101,7 @@ bool BindRequest::decode(Bytes body) {
   const auto count = get_big_endian<uint16_t>(decoder);
   if (!parameter_formats.suit(count)) return false;
   parameters.clear();
+  parameters.reserve(std::min<size_t>(count, body.size() / sizeof(int32_t)));
   for (size_t i = 0; i < count && decoder.ok(); ++i) {
     parameters.push_back({get_nullable(decoder), parameter_formats.is_binary(i)});
   }

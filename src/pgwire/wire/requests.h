@@ -42,10 +42,21 @@ struct TextRequest {
   std::string_view text;
 };
 
+// A connection keeps its Parse and Bind for their buffers. Their lists may take eight times the bytes of the
+// message, so it asks this before it decodes one, and lets go of large ones afterwards.
+bool has_memory_to_decode(Bytes body);
+
+template <typename List>
+void release_if_large(List& list) {
+  constexpr size_t kept_bytes = 4096;
+  if (list.capacity() * sizeof(list[0]) > kept_bytes) List().swap(list);
+}
+
 struct ParseRequest {
   bool decode(Bytes body);
   // Gives the first OID that is of no supported type, if there is one.
   std::optional<uint32_t> resolve_types(std::vector<sql::Type>& types) const;
+  void shrink();
 
   std::string_view statement;
   std::string_view text;
@@ -54,6 +65,7 @@ struct ParseRequest {
 
 struct BindRequest {
   bool decode(Bytes body);
+  void shrink();
 
   std::string_view portal;
   std::string_view statement;

@@ -213,22 +213,25 @@ void Session::preload() const {
 void Session::prefetch(const Statement& statement, std::span<const RawParameter> parameters) {
   const Plan& plan = statement.plan();
   if (plan.hints.empty() || parameters.size() != plan.parameter_types.size()) return;
-  constexpr size_t longest_key_part_bytes = 4 * KiB;  // Nothing here could refuse the memory for more.
+  constexpr size_t longest_key_part_bytes = 4 * KiB;  // No key is longer.
   for (const uint32_t i : plan.hinted_parameters) {
     if (parameters[i].bytes && parameters[i].bytes->size() > longest_key_part_bytes) return;
   }
   Arena arena;
-  prefetch_values_.resize(parameters.size());
   const TimeContext time = state_->time();
   // No timeout or cancel request applies yet, and a key may be as dear to compute as a client likes.
   constexpr io::Duration most_for_a_hint = std::chrono::milliseconds(5);
   std::optional<io::Deadline> deadline;
   const auto check = [&] {
     if (!deadline) deadline = io::after(most_for_a_hint);
-    return io::now() < *deadline ? Status() : Status(Code::timed_out, "the hint is not worth more");
+    return io::now() < *deadline && !is_out_of_memory(grace_within_statement_bytes)
+               ? Status()
+               : Status(Code::timed_out, "the hint is not worth more");
   };
   const io::InterruptScope interruptible(check);
   try {
+    const auto refusal = MemoryRefusal::allowed();
+    prefetch_values_.resize(parameters.size());
     for (const uint32_t i : plan.hinted_parameters) {
       prefetch_values_[i] = read_parameter(plan.parameter_types[i], parameters[i], time, arena);
     }
@@ -236,6 +239,8 @@ void Session::prefetch(const Statement& statement, std::span<const RawParameter>
   } catch (const SqlError&) {
     return;  // bind() reports it.
   } catch (const Interrupted&) {
+    return;
+  } catch (const std::bad_alloc&) {
     return;
   }
 }

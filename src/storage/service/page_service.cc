@@ -12,7 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t max_requests_at_once = 1024;
+constexpr size_t max_requests_at_once = 1024;  // Of one connection.
 constexpr size_t max_request_bytes = 64;
 constexpr size_t paced_piece_bytes = 128 * KiB;
 constexpr io::Duration primary_patience = 20ms;
@@ -34,7 +34,7 @@ Bytes bytes_of_all(const std::vector<Item>& items) {
 
 }  // namespace
 
-void PageService::serve(io::Channel& channel, Answer answer) {
+void PageService::serve(io::Channel& channel, Answer answer, io::Semaphore& shared_room) {
   io::Semaphore room(max_requests_at_once);
   io::TaskGroup requests(environment_);
   while (room.acquire(io::no_deadline).ok()) {
@@ -43,8 +43,10 @@ void PageService::serve(io::Channel& channel, Answer answer) {
     Decoder in(message->payload.substr(0, max_request_bytes));
     Request request{channel, static_cast<MessageKind>(message->type), in.get<RequestId>(),
                     std::string(in.rest())};
-    requests.spawn([this, &room, answer, request = std::move(request)] {
+    if (!shared_room.acquire(io::no_deadline).ok()) return;
+    requests.spawn([this, &room, &shared_room, answer, request = std::move(request)] {
       handle(request, answer);
+      shared_room.release();
       room.release();
     });
   }

@@ -7,6 +7,7 @@
 
 #include <functional>
 
+#include "io/tasks/sync.h"
 #include "page/transfer/sender.h"
 #include "storage/common/redo_source.h"
 #include "storage/common/store_options.h"
@@ -35,8 +36,10 @@ class PageService {
   }
 
   // Each until the channel fails.
-  void serve_primary(io::Channel& channel) { serve(channel, &PageService::answer_primary); }
-  void serve_peer(io::Channel& channel) { serve(channel, &PageService::answer_peer); }
+  void serve_primary(io::Channel& channel) {
+    serve(channel, &PageService::answer_primary, room_for_primaries_);
+  }
+  void serve_peer(io::Channel& channel) { serve(channel, &PageService::answer_peer, room_for_peers_); }
   // It sends pages to memory nodes, on a primary's orders.
   page::PageSender& sender() { return sender_; }
 
@@ -51,7 +54,7 @@ class PageService {
   };
   using Answer = Status (PageService::*)(const Request&);
 
-  void serve(io::Channel& channel, Answer answer);
+  void serve(io::Channel& channel, Answer answer, io::Semaphore& shared_room);
   void handle(const Request& request, Answer answer);
   Status answer_primary(const Request& request);
   Status answer_peer(const Request& request);
@@ -86,6 +89,10 @@ class PageService {
   Pacer unhurried_copies_;
   // Likewise for backups and checks. Three stores together must give a backup 400 MiB a second.
   LogAwarePacer backups_and_checks_;
+  // Each request has a task, and a process can map only some 30,000 stacks. Peers cannot take a primary's
+  // room.
+  io::Semaphore room_for_primaries_{16'384};
+  io::Semaphore room_for_peers_{4096};
 
   Counter pages_sent_;
   Counter backup_bytes_;

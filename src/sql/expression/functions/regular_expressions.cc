@@ -12,6 +12,7 @@
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
 #include "sql/types/error.h"
+#include "sql/types/memory_charge.h"
 #include "sql/types/text_scanner.h"
 #include "sql/types/utf8.h"
 
@@ -158,6 +159,12 @@ struct CompiledPattern {
   RE2 expression;
 };
 
+// RE2 cannot be refused memory, and a preemption point yields before it looks. Thousands of connections would
+// then each hold a megabyte at once.
+void check_memory_after_library() {
+  if (is_out_of_memory(grace_within_statement_bytes)) throw out_of_memory_error();
+}
+
 std::shared_ptr<CompiledPattern> compile(Text pattern, bool is_case_sensitive) {
   if (pattern.size() > max_pattern_bytes) {
     fail(sqlstate::program_limit_exceeded, "regular expression is longer than {} bytes", max_pattern_bytes);
@@ -181,6 +188,7 @@ std::shared_ptr<CompiledPattern> compile(Text pattern, bool is_case_sensitive) {
       expression.error_code() == RE2::ErrorPatternTooLarge || expression.error_code() == RE2::ErrorRepeatSize;
   if (is_beyond_re2) unsupported(fmt::format("this regular expression ({})", expression.error()));
   if (!expression.ok()) fail_invalid(expression.error());
+  check_memory_after_library();
   return compiled;
 }
 
@@ -213,7 +221,9 @@ bool matches(Call call, Text text, Text pattern) {
   check_for_interrupts(static_cast<int32_t>(steps / 5));
   if (!is_case_sensitive) text = without_foreign_cases(text, call.arena());
   const auto refusal = MemoryRefusal::forbidden();
-  return RE2::PartialMatch({text.data(), text.size()}, compiled->expression) != is_negated;
+  const bool is_match = RE2::PartialMatch({text.data(), text.size()}, compiled->expression);
+  check_memory_after_library();
+  return is_match != is_negated;
 }
 
 }  // namespace

@@ -1,0 +1,22 @@
+# A flood of the monitoring port kept the administrator from giving orders
+
+## How it showed
+
+After 3,000 requests from a stranger, `switchover` said that there was no primary.
+
+## Cause
+
+Commands found the primary only through that port, within one second.
+
+## Fix
+
+If no node says there that it leads, a command sends its request over the control channel to each database node that did
+not answer. A standby refuses it and does nothing. `status` still believes the port, as docs/security.md says.
+
+## Tests
+
+`test/security/test_monitoring_flood.py`.
+
+## Cost
+
+While there is no primary, a command takes up to 2 s longer to say so for each database node that is frozen.
