@@ -38,6 +38,7 @@ been sent when its wait ended.
 A scanning statement that meets a row which was deleted and inserted again has to be tried again. It used to change the new row.
 
 Each row that a scan locks takes a look into the write set. If its table has had a deletion since the statement began, it also
-takes a descent and a walk over its leaf's edits since then. A write by primary key does neither. The primary keeps up to 2 MiB of
+takes a descent and a walk over its leaf's edits since then. On a busy machine, the best of 75 UPDATEs of 200,000 cached rows went from
+0.12 s to 0.14 s, and FOR UPDATE of them after a deletion from 0.11 s to 0.15 s. A write by primary key does neither. The primary keeps up to 2 MiB of
 keys. If a transaction that has spilled, or very many keys, were deleted and inserted again in a table while a statement scans it,
 a row of that table that has merely changed gives `40001`.
