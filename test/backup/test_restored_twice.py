@@ -141,3 +141,23 @@ def test_a_memory_node_does_not_serve_a_page_of_the_first_attempt(machines, with
     machines.kill(DATABASE)
     machines.start("database", DATABASE, "--clients", machines.address(DATABASE, 2))
     assert machines.sql("SELECT memo FROM entry") == [("owes 111",)]
+
+
+def test_a_primary_that_was_left_running_does_not_bring_the_first_attempt_back(machines):
+    """Its log continues the second attempt's from the very same position, and it still has all of that in memory."""
+    backup = f"{machines.servers}/daily/monday"
+    create_cluster(machines)
+    machines.sql("INSERT INTO entry VALUES (1, 'original')")
+    machines.operate("backup", "--to", backup)
+    machines.choose_cluster_id()
+    assert restore_cluster(machines, "--restore", backup)
+    machines.sql("INSERT INTO entry VALUES (2, 'from the attempt that was thrown away')")
+
+    machines.kill(*KEEPERS)
+    for number in KEEPERS:
+        shutil.rmtree(machines.disk(number))
+        machines.run_on(number, "storage", "--create", machines.addresses(KEEPERS), "--restore", backup)
+    for number in KEEPERS:
+        machines.start("storage", number)
+    wait_until_healthy(machines)
+    assert eventually(lambda: machines.sql("SELECT * FROM entry"), tolerate=psycopg.Error) == [(1, "original")]
