@@ -298,14 +298,17 @@ std::vector<size_t> Archiver::servers_for(Lsn position) const {
   return servers;
 }
 
-// While a keeper is being replaced the ranks shift, so two may take the same server for their own.
+// Whether no majority of the keepers can take the same server for their own. While one of them is being
+// replaced the ranks shift, so then they may.
 bool Archiver::has_own_server_at(Lsn position) {
   if (std::vector<io::Address> peers = feed_.peers(); peers != peers_) {
     peers_ = std::move(peers);
     peers_settled_at_ = io::after(time_for_peers_to_settle);
   }
   if (io::now() < peers_settled_at_) own_servers_from_ = std::max(own_servers_from_, times_.end());
-  return position >= own_servers_from_ && !peers_.empty() && peers_.size() < archive_.repositories.size();
+  const size_t keepers = peers_.size() + 1;
+  const size_t most_on_one_server = (keepers - 1) / archive_.repositories.size() + 1;
+  return position >= own_servers_from_ && most_on_one_server <= keepers / 2;
 }
 
 void Archiver::note_outcome(std::string& trouble, std::string_view failure, const Status& status) {

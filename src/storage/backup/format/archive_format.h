@@ -77,7 +77,7 @@ struct ArchiveExcerpt {
   io::WallTime seen_at;  // Of the last chunk, if there was any.
   Stop stop = Stop::end_of_file;
   ExcerptsByShard records;
-  io::WallTime next_seen_at;  // Of the chunk that is too late.
+  io::WallTime next_seen_at;  // Of the chunk that is too late, or follows the gap.
 
   static Result<ArchiveExcerpt> of(Bytes file, const ArchiveQuery& query);
   static auto fields(auto& e) { return std::tie(e.end, e.seen_at, e.stop, e.records, e.next_seen_at); }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 
 namespace spillway::storage {
 namespace {
@@ -105,6 +106,21 @@ Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const Archiv
       "If the clock of {} was behind, move its directory out of {}. If it was right, move the others' "
       "directories out. Then restore again",
       agreed.position, describe(stamps), witness, log.name);  // AK2.
+}
+
+Result<bool> goes_on_in_time(const ArchivedLog& log, const ArchiveQuery& query, Lsn position) {
+  std::set<std::string> looked_beyond;
+  std::set<std::string> in_time;
+  for (const ArchiveFile& file : log.files) {
+    const bool is_later = file.name.start > position;
+    if (file.name.start + archive_file_reach <= position) continue;
+    if (is_later && !looked_beyond.insert(file.node).second) continue;
+    ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log.probe(file, position, io::WallTime::min()));
+    if (excerpt.stop == ArchiveExcerpt::Stop::gap &&
+        excerpt.next_seen_at + clocks_may_differ_by < query.until)
+      in_time.insert(file.node);
+  }
+  return in_time.size() >= 2;
 }
 
 Status check_backup_is_early_enough(const ArchivedLog& log, const ArchiveQuery& query) {

@@ -20,6 +20,10 @@ struct ArchiveEnd {
 Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const ArchiveQuery& query,
                                             const ArchiveEnd& furthest, const std::string& witness);
 
+// Whether two nodes have log beyond `position` from before the query's time. A copy of `position` itself that
+// is too late is then from a node that caught up afterwards, and those that were on time have been lost.
+Result<bool> goes_on_in_time(const ArchivedLog& log, const ArchiveQuery& query, Lsn position);
+
 // A backup is dated by the machine that ran the command. This fails if two nodes say that the log where the
 // query begins is later than its time.
 Status check_backup_is_early_enough(const ArchivedLog& log, const ArchiveQuery& query);

@@ -46,7 +46,11 @@ class ArchiveReader {
     if (query_.until != io::WallTime::max()) {
       if (end_.position == query_.from) RETURN_IF_ERROR(check_backup_is_early_enough(log_, query_));
       ASSIGN_OR_RETURN(const ArchiveEnd agreed, confirm_by_another_clock(log_, query_, end_, last_node_));
-      if (is_too_late_ || agreed.position < end_.position) return agreed;
+      if (agreed.position < end_.position) return agreed;
+      if (is_too_late_) {
+        ASSIGN_OR_RETURN(goes_on_later_, goes_on_in_time(log_, query_, end_.position));
+        if (!goes_on_later_) return end_;
+      }
     }
     ASSIGN_OR_RETURN(const std::optional<std::string> hidden, find_what_may_hide_more());
     if (!goes_on_later_ && !hidden) return end_;

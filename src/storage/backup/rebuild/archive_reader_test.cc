@@ -115,6 +115,17 @@ TEST(ArchiveClocks, ABackupThatEndsAfterTheTimeIsRefusedWhateverItsLabelSays) {
   });
 }
 
+TEST(ArchiveReader, ALateCopyDoesNotHideThatThoseWhichWereOnTimeAreDamaged) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.disk().flip_bits(archive.add_file("a", 0, {100s, 110s, 120s}), 200);
+    archive.add_file("b", 0, {100s});
+    archive.add_file("b", 2, {120s});
+    archive.add_file("late", 0, {100s, 900s, 900s});
+    EXPECT_CODE(archive.chunks_until(130s), Code::corrupt);
+    EXPECT_EQ(must(archive.chunks_until(105s)), 1);
+  });
+}
+
 TEST(ArchiveReader, AFileThatCannotBeReadIsNotTakenForTheEnd) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     std::vector<std::string> last_files;
