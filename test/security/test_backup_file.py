@@ -26,8 +26,7 @@ def send(call, frames):
 
 
 def test_requests_for_pages_do_not_crash_a_storage_node(start_cluster):
-    """Each connection may have 1,024 requests under way, each with a task. 32,000 stacks exhaust vm.max_map_count,
-    and map_stack() has a CHECK on that."""
+    """Each connection may have 1,024 requests under way, each with a task. 32,000 stacks would exhaust vm.max_map_count."""
     cluster = start_cluster()
     node, stolen = cluster.node("storage-0"), RoleFile(cluster, "backup")
     future_page = frame(3, struct.pack("<QQQ", 1, 2, 1 << 50))  # read_latest_page waits for that version.

@@ -1,8 +1,5 @@
-"""Whoever can write one key in etcd, or answer on one node's monitoring port, kills the database nodes. No secret is needed.
-
-read_json() parses with a callback, to limit the depth. nlohmann's callback parser searches the whole enclosing array at
-the end of every object, so [{},{},...] takes quadratic time, with no preemption point. After 10 s the watchdog ends the
-process. docs/security.md says that whoever controls etcd cannot depose a primary or leave any effect once they stop."""
+"""Whoever can write one key in etcd, or answer on a node's monitoring port, needs no secret, and must stop no database
+node. An array of objects once took quadratic time to parse."""
 import contextlib
 import socket
 import threading
@@ -31,7 +28,7 @@ def dead_within(seconds, nodes):
 
 @pytest.mark.parametrize("value", [objects(350_000), "[" + "1," * 500_000 + "1]"], ids=["objects", "control: numbers"])
 def test_one_unsigned_value_in_etcd_stops_no_database_node(start_cluster, value):
-    """The value stays, so they also die at every start, until somebody deletes it."""
+    """The value stays, so a node that it killed would also die at every start."""
     cluster = start_cluster()
     nodes, etcd = database_nodes(cluster), Etcd(cluster)
     etcd._call("put", key=etcd.prefix + "leader", value=value)

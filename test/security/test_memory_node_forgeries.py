@@ -1,16 +1,12 @@
-"""What a memory node that has been taken over can do beyond changing the rows that it holds.
-
-docs/security.md says that it cannot "give an order" or "read from any other node", and that no role's file logs in to SQL.
-But users and orders lie in an ordinary page, which the primary takes from a memory node like any other. And rows and
-inner nodes from a memory node are used without any check of their sizes or pointers.
-
-The switchover only makes a primary read those pages again. An eviction or any failover does the same."""
+"""A memory node that has been taken over can do no more than change the rows that it holds (docs/security.md). The
+switchover only makes a primary read those pages again. An eviction or any failover does the same."""
 import contextlib
 import json
 import struct
 import time
 
 import psycopg
+import pytest
 
 from harness import eventually, is_running
 
@@ -61,7 +57,7 @@ def test_it_cannot_give_an_order(start_cluster):
 
 
 def test_it_cannot_make_the_primary_hand_out_its_heap(start_cluster):
-    """RowReader::read() trusts the size before a text. Here it says 16 KiB, in a row of 12 bytes."""
+    """The size before a text says 16 KiB, in a row of 12 bytes."""
     cluster = start_cluster(memory_nodes=1)
     cluster.sql("CREATE TABLE note (id int PRIMARY KEY, s bytea); INSERT INTO note VALUES (1, 'hello')")
 
@@ -79,19 +75,29 @@ def test_it_cannot_make_the_primary_hand_out_its_heap(start_cluster):
         assert len(rows[0][0]) <= len("hello") + 1
 
 
-def test_it_cannot_crash_the_primary(start_cluster):
-    """An inner node whose children have ids beyond the directory fails a CHECK, in one primary after the other."""
+# The level that a tree's root is given, and its entries.
+MALFORMED = {
+    "a child beyond the directory": lambda page: (1, dict.fromkeys(page.entries, struct.pack("<Q", 1 << 40))),
+    "its own child": lambda page: (2, dict.fromkeys(page.entries, struct.pack("<Q", page.id))),
+    "no first child": lambda page: (1, {max(page.entries): page.entries[max(page.entries)]}),
+}
+
+
+@pytest.mark.parametrize("forgery", MALFORMED)
+def test_it_cannot_crash_the_primary(start_cluster, forgery):
+    """The pages have fitting checksums, and hold what no primary would write."""
     cluster = start_cluster(memory_nodes=1)
     cluster.sql("CREATE TABLE big (id int PRIMARY KEY, s text); INSERT INTO big SELECT i, repeat('x', 100) FROM generate_series(1, 1000) i")
 
-    def misdirect(page):
-        page.entries = dict.fromkeys(page.entries, struct.pack("<Q", 1 << 40))
+    def malform(page):
+        page.level, page.entries = MALFORMED[forgery](page)
 
-    with after_a_switchover(cluster, lambda page: page.level == 1, misdirect):
+    with after_a_switchover(cluster, lambda page: page.level == 1, malform):
         nodes = {node["name"]: node["pid"] for node in cluster.status()["nodes"] if node["role"] in ("primary", "standby")}
         for _ in nodes:
-            with contextlib.suppress(psycopg.Error):
-                cluster.sql("SELECT * FROM big WHERE id = 500")
+            for query in "SELECT * FROM big WHERE id = 500", "SELECT s FROM generate_series(1, 900) i JOIN big ON id = i":
+                with contextlib.suppress(psycopg.Error):
+                    cluster.sql(f"SET statement_timeout = '1s'; {query}")
             time.sleep(1)
         assert [name for name, pid in nodes.items() if not is_running(pid)] == []
 

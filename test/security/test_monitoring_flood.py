@@ -1,7 +1,5 @@
-"""A stranger at the primary's monitoring port keeps the administrator from giving orders, and makes `status` say "Not serving".
-
-Commands find the primary through that port, within one second. It answers 250 requests a second in order of arrival, so
-3,000 requests, which take 0.2 s to send, hide the primary for 12 s. docs/operating.md says that the port changes nothing."""
+"""A stranger at the primary's monitoring port does not keep the administrator from giving orders. That port answers 250
+requests a second in order of arrival, so 3,000 requests silence it for 12 s."""
 import contextlib
 
 import pytest

@@ -1,4 +1,4 @@
-"""Any user who can log in, also a read-only one, kills the primary with one statement, and its successor with the next."""
+"""Each of these once let any user, also a read-only one, kill the primary."""
 import contextlib
 import os
 import socket
@@ -26,8 +26,7 @@ def nested_functions(depth):
 
 
 def test_nested_function_bodies_do_not_overflow_the_stack(start_cluster):
-    """nesting_bound() starts afresh at each semicolon, but BEGIN ATOMIC nests across semicolons. So libpg_query
-    recurses without limit on the task's stack, and the primary dies of SIGSEGV. 8 KB of text are enough."""
+    """BEGIN ATOMIC nests across semicolons, which the tokens alone do not show."""
     assert primary_survives(start_cluster(), nested_functions(400))
 
 
@@ -36,8 +35,7 @@ def test_control_a_little_nesting_is_refused_with_an_error(start_cluster):
 
 
 def test_repeated_password_options_do_not_trip_the_watchdog(start_cluster):
-    """Each PASSWORD option is hashed (4,096 rounds) while the statement is planned: before rights are checked, and
-    with no preemption point. The worker serves nobody for 10 s, and then the watchdog ends the process."""
+    """Hashing a password takes milliseconds, and cannot be interrupted."""
     options = "PASSWORD 'a' " * 100 + "IN ROLE pg_monitor, pg_monitor "  # The comma keeps nesting_bound() low.
     assert primary_survives(start_cluster(), "CREATE USER x " + options * 600)
 
@@ -53,10 +51,9 @@ def nested_assignments(depth):
                                        nested_assignments(6), nested_assignments(2)],
                          ids=["7 KB, flat", "350 bytes, nested", "control"])
 def test_a_multiple_assignment_takes_little_memory_and_time(start_cluster, statement):
-    """In SET (a, b, ...) = source, PostgreSQL's tree shares the source among the columns, and libpg_query writes it out once
-    for each. That is quadratic, or exponential when nested, in memory that is estimated from the number of tokens. The
-    worker serves nobody meanwhile, and no timeout applies. Each further level of nesting takes ten times as much, so
-    500 bytes exhaust any machine. DO NOT RAISE THESE SIZES on a machine that you need."""
+    """In SET (a, b, ...) = source, libpg_query writes the source out once for each column. That is quadratic, or
+    exponential when nested. If it is not stopped, each further level takes ten times as much, so DO NOT RAISE THESE SIZES
+    on a machine that you need."""
     cluster = start_cluster(database_workers=1)
     cluster.sql("CREATE USER auditor PASSWORD 'a'")
     primary = cluster.primary()["pid"]
@@ -84,8 +81,7 @@ def nested_joins(depth, source):
                                        "EXPLAIN ANALYZE " + nested_joins(20, "t")],
                          ids=["explained", "plain", "control"])
 def test_joins_in_nested_subqueries_do_not_overflow_the_stack(start_cluster, statement):
-    """Each of 70 levels may join 32 tables, and Operator::open() recurses through all of them. Only WITH and windows call
-    check_stack_depth(), whose reserve of 512 KiB is less than such a query takes. The primary dies of SIGSEGV."""
+    """Each of 70 levels may join 32 tables, and Operator::open() recurses through all of them."""
     cluster = start_cluster()
     cluster.sql("CREATE TABLE t (a int PRIMARY KEY); INSERT INTO t VALUES (1)")
     assert primary_survives(cluster, statement, timeout="30s")
@@ -93,8 +89,7 @@ def test_joins_in_nested_subqueries_do_not_overflow_the_stack(start_cluster, sta
 
 @pytest.mark.parametrize("repeats", [500, 2], ids=["500 times", "control"])
 def test_a_pipeline_of_settings_does_not_trip_the_watchdog(start_cluster, repeats):
-    """Each mode of a SET TRANSACTION searches all earlier changes, so 9,999 take a tenth of a second or more. Neither that
-    nor Bind and Execute pass a preemption point, so a pipeline that lies in the inbox runs through without one."""
+    """Each mode of a SET TRANSACTION searches all earlier changes, so 9,999 take a tenth of a second or more."""
     def parse(name, text):
         return frame(b"P", name + b"\0" + text.encode() + b"\0\0\0")
 

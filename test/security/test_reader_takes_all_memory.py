@@ -1,9 +1,4 @@
-"""A read-only user takes twice the whole budget, and keeps it with idle connections. Nobody can log in then, so the
-administrator cannot end those sessions either.
-
-A Bind is decoded outside Session::guarded(), where the heap refuses nothing, into a vector that the connection keeps:
-24 bytes or more for each NULL of 4 bytes. docs/memory.md: a reader gets 5/8 of 256 MiB, "other users go on", "a newcomer
-always finds some", and the administrator's room is kept from other users."""
+"""A read-only user stays within its share of memory, and locks nobody out."""
 import contextlib
 import os
 import socket
@@ -51,7 +46,7 @@ def test_a_readers_bind_messages_stay_within_its_share(start_cluster, parameters
 
 
 def test_the_parser_takes_no_more_than_is_set_aside_for_it(start_cluster):
-    """A second cause. libpg_query's memory is estimated at 128 bytes a token, but it takes up to 1,000."""
+    """For this form libpg_query takes up to 1,000 bytes a token."""
     cluster = start_cluster()
     cluster.sql("CREATE USER auditor PASSWORD 'a'")
     primary = cluster.primary()["pid"]
@@ -62,8 +57,8 @@ def test_the_parser_takes_no_more_than_is_set_aside_for_it(start_cluster):
 
 @pytest.mark.parametrize("lengths", [[1, 60_000_000], [60_000_000]], ids=["second Bind", "control: first Bind"])
 def test_keys_that_are_worked_out_ahead_stay_within_the_share(start_cluster, lengths):
-    """A third cause. Session::prefetch() evaluates the keys of a pipeline's later statements where the heap refuses
-    nothing, and yields while it holds them. That is 57 MiB for each connection, of which a reader may have thousands."""
+    """Session::prefetch() evaluates the keys of a pipeline's later statements, and may yield while it holds them. This one
+    has 57 MiB."""
     cluster = start_cluster()
     cluster.sql("CREATE TABLE t (s text PRIMARY KEY); CREATE USER auditor PASSWORD 'a'")
     primary = cluster.primary()["pid"]
@@ -81,8 +76,7 @@ def test_keys_that_are_worked_out_ahead_stay_within_the_share(start_cluster, len
 
 
 def test_regular_expressions_stay_within_the_share(start_cluster):
-    """A fourth cause. A pattern is compiled where nothing is refused, and the task then gives way before its memory is
-    looked at. So every connection holds one at the same time."""
+    """RE2 cannot be refused memory, and a task may give way between compiling a pattern and matching it."""
     allow_many_connections()
     cluster = start_cluster()
     cluster.sql(f"CREATE TABLE t (n int); INSERT INTO t VALUES (100); CREATE USER auditor PASSWORD '{verifier_of('a')}'")

@@ -1,8 +1,6 @@
-"""A user who reconnects while DROP USER or REVOKE is being committed keeps its old rights for as long as it likes.
-
-The change is announced to the user's sessions as soon as it is in the log, before it is durable. A login reads the
-account at the durable position. So a login that begins between the two misses the announcement and also reads the
-old account. Closing the user's connections is what makes a pool, or an intruder, reconnect at that very moment."""
+"""A user who reconnects while DROP USER or REVOKE is being committed does not keep its old rights. The change is announced
+before it is durable, and closing the user's connections is what makes a pool, or an intruder, reconnect at that very
+moment."""
 import contextlib
 import signal
 import threading

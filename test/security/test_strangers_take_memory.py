@@ -1,7 +1,4 @@
-"""Somebody with no password and no key takes a gigabyte of a node's memory, and on the primary stops payments and logins.
-
-docs/memory.md: the primary stays within local-cache + 512 MiB, clients that have not logged in get half of the small
-memory together, and the administrator's room is kept. docs/operating.md: a memory node takes capacity + 10% + 32 MiB."""
+"""Whoever has no password stays within the strangers' share of memory, and locks nobody out."""
 import contextlib
 import struct
 import time
@@ -33,8 +30,7 @@ def strangers(address, count, message):
 
 @pytest.mark.parametrize("parameters", [3300, 0], ids=["many parameters", "control: none"])
 def test_startup_messages_stay_within_the_share_of_strangers(start_cluster, parameters):
-    """A startup message of 10,000 bytes decodes into 280 KB, which is kept during the login. The strangers' share is
-    looked at only when a socket is accepted, before it has sent anything."""
+    """A startup message of 10,000 bytes would decode into 280 KB."""
     cluster = start_cluster()
     cluster.sql("CREATE TABLE payment (n int); CREATE USER till PASSWORD 'a' IN ROLE pg_write_all_data")
     primary, login = cluster.primary(), cluster.login()
@@ -52,7 +48,7 @@ def test_startup_messages_stay_within_the_share_of_strangers(start_cluster, para
 @pytest.mark.parametrize("name, promised", [("database-0", PROMISED_FOR_THE_PRIMARY), ("memory-0", (128 * 1.1 + 32) * MiB)],
                          ids=["database node", "memory node"])
 def test_requests_to_the_monitoring_port_take_little_memory(start_cluster, name, promised):
-    """The line that begins a chunk has no limit but the 8 MiB that are meant for etcd's answers, on 128 connections."""
+    """The line that begins a chunk never ends, on each of 120 connections."""
     cluster = start_cluster()
     node = cluster.node(name)
     request = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;" + b"a" * (8 * MiB - 8192)
@@ -61,7 +57,7 @@ def test_requests_to_the_monitoring_port_take_little_memory(start_cluster, name,
 
 
 def test_unfinished_tls_handshakes_stay_within_the_share_of_strangers(start_cluster):
-    """OpenSSL buffers a ClientHello of up to 128 KiB, with malloc. The account assumes 16 KiB."""
+    """OpenSSL would buffer a ClientHello of up to 128 KiB, with malloc."""
     cluster = start_cluster(tls=True)
     primary = cluster.primary()
     hello = b"\x01" + (131000).to_bytes(3, "big") + b"\x03\x03" + bytes(130000)
@@ -72,8 +68,8 @@ def test_unfinished_tls_handshakes_stay_within_the_share_of_strangers(start_clus
 
 
 def test_a_long_salt_does_not_multiply_in_logins(start_cluster):
-    """A writer may set its own verifier, whose salt may have megabytes. Each attempt to log in under that name then
-    holds several copies of it, and nothing refuses them. The attempts need no password."""
+    """A writer may set its own verifier. Each attempt to log in under that name holds copies of its salt, and needs no
+    password."""
     cluster = start_cluster()
     cluster.sql("CREATE USER till PASSWORD 'a' IN ROLE pg_write_all_data")
     primary = cluster.primary()

@@ -1,7 +1,5 @@
-"""A memory node with access to etcd crashes the primary. docs/security.md allows it only to slow the cluster.
-
-Each request for /cluster starts a task for every node, 128 requests may be under way, and anybody may send them. With some
-hundred registered nodes whose monitoring ports are silent, the stacks exhaust vm.max_map_count, and map_stack() has a CHECK on that."""
+"""A memory node with access to etcd may slow the cluster, but not crash the primary. A survey has a task for each
+registered node, anybody may ask for one, and a process can map only so many stacks."""
 import contextlib
 import socket
 import time

@@ -1,8 +1,6 @@
-"""A SELECT of a few kilobytes, from a user who may only read, overflows the stack of its task and kills the primary.
-
-The parser bounds the depth of the parse tree at 150, but the binder and the planner make far deeper trees out of it:
-62 levels of expression for one comparison of rows, and 31 or more levels of operators for one FROM list. The same
-statement then kills the standby that has taken over. An answer and an error such as 54001 are both correct."""
+"""The binder and the planner make far deeper trees than the parser: 62 levels of expression for one comparison of rows, and
+31 or more levels of operators for one FROM list. They must not overflow the stack. An answer and an error such as 54001 are
+both correct."""
 import psycopg
 import pytest
 
@@ -50,7 +48,7 @@ def test_a_deep_statement_does_not_kill_the_primary(cluster, make, harmless_dept
 
 
 def test_a_deep_check_does_not_make_every_insert_kill_the_primary(cluster):
-    """CREATE TABLE accepts and stores it, since only a write folds it. So the crash outlives restarts and failovers."""
+    """Only a write folds it, so a crash would outlive restarts and failovers."""
     primary = cluster.primary()
     with cluster.connect() as connection:
         try:

@@ -1,8 +1,5 @@
-"""A SELECT of 3 KB, from a user who may only read, ignores statement_timeout and has the watchdog end the primary after 10 s.
-
-The planner spells out an aggregate's argument (or a group's key) as the name of its column. That has no preemption point, each
-BETWEEN doubles the text, and each level above copies it again. docs/sql.md promises that a timeout ends a statement "well within
-a second, whether it is being parsed, planned or run". The bound here is on CPU time, so that a busy machine does not fail the test."""
+"""The planner spells out an aggregate's argument as the name of its column, and each BETWEEN doubles that text. A timeout
+must end it all the same. The bound here is on CPU time, so that a busy machine does not fail the test."""
 import os
 
 import psycopg
