@@ -73,6 +73,8 @@ class Database {
   Epoch epoch() const;
   // Succeeds once a newer primary has taken over; fails as timed out or cancelled until then.
   Status wait_until_deposed(io::Deadline deadline);
+  // Whether a majority of the storage nodes have answered it within the last moment.
+  bool holds_lease() const;
   // Gives up the log at once, so that another primary can open the database while transactions of this
   // one are still running. From then on it is as good as deposed (D2).
   void resign();

@@ -21,6 +21,7 @@ namespace spillway::io {
 struct ProcessFigures {
   int id = 0;
   uint64_t resident_bytes = 0;
+  uint64_t descriptor_limit = UINT64_MAX;  // Of open files and connections together.
 };
 
 class Environment : public WorkerSet {

@@ -28,7 +28,7 @@ constexpr Grant grant_of(Right right) {
       // `release-page` mends a page through the log, also when no primary can start without that page.
       return {"vote or write to the log", {database, administrator}};
     case Right::read_log:
-      return {"copy the log", {storage, administrator, backup}};
+      return {"copy the log", {database, storage, administrator, backup}};
     case Right::read_pages:
       return {"read pages as a primary", {database}};
     case Right::copy_pages:

@@ -37,7 +37,7 @@ void replicate(Decoder& in, const log::Mandate& mandate) {
     } else if (choice < 64) {
       tracker.begin_replacement(node, nodes[choice / nodes.size() % nodes.size()]).ignore();
     } else {
-      tracker.on_release(tracker.released() + choice);
+      tracker.on_release(tracker.released() + choice, {});
       tracker.begin_round({});
     }
     CHECK(durable_before <= tracker.durable() && tracker.durable() <= tracker.released());

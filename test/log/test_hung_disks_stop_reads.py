@@ -1,8 +1,7 @@
-"""The disks of two keepers hang, while the keepers go on answering, so the lease holds and reads could go on (P4).
+"""The disks of two keepers hang, while the keepers go on answering, so the lease holds and reads must go on (P4).
 
-But the primary never stops taking commits: it does so until 64 MiB of log are undurable, however long the log has stood still. Each commit ends in
-08007 after 4 s, its client reconnects, and makes the next. The pages that these have changed cannot be evicted, so in the end they are the whole
-cache. Then every read that misses, and every login, fails with "every page in the cache is in use or waits for the log"."""
+Each commit ends in 08007 after 4 s, and its client comes back with the next. The pages that these change cannot be evicted, so the
+primary has to stop taking them before they are the whole cache."""
 import contextlib
 import itertools
 import subprocess
@@ -12,7 +11,7 @@ import time
 import psycopg
 
 from chaos.disks import Volume
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig
 
 PRIMARY, ROWS = 11, 60_000
@@ -26,7 +25,6 @@ def keep_paying(rig, ids, end):
 
 
 @needs_root
-@known_bug("log 9")
 def test_reads_go_on(tmp_path):
     with contextlib.ExitStack() as stack:
         disks = {number: stack.enter_context(contextlib.closing(Volume(tmp_path / str(number), "300M"))) for number in (2, 3)}

@@ -1,11 +1,11 @@
 """One keeper is dead, and the other two cannot reach each other. The standby reaches both, and both are admitted, so it should
-lead (A5 in docs/promises.md). But one keeper is a commit behind the other, as one usually is when a primary dies. It may get those few
-bytes only from its peer, and never from the new writer. So no marker is ever committed, and nobody leads."""
+lead (A5 in docs/promises.md). One keeper is a commit behind the other, as one usually is when a primary dies, and can get those
+few bytes only through the new writer."""
 import time
 
 import pytest
 
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig, private_network
 
 PRIMARY, STANDBY = 11, 12
@@ -13,7 +13,6 @@ PRIMARY, STANDBY = 11, 12
 
 @needs_root
 @pytest.mark.parametrize("apart", [[], [(1, 2)]], ids=["control", "apart"])
-@known_bug("log 6b", case="apart")
 def test_a_failover_needs_no_link_between_the_keepers(apart):
     with private_network(), Rig() as rig:
         rig.add_keepers([1, 2, 3], "--log-limit", "64MiB")

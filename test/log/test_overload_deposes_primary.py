@@ -1,8 +1,7 @@
-"""While etcd is down, the clients' own work deposes a primary that is perfectly well and holds its lease.
+"""While etcd is down, the clients' own work must not depose a primary that holds its lease.
 
-Without etcd, the primary asks the keepers ten times a second whether it is cut off, and allows them 0.7 s. It asks from a worker that also
-runs clients, at their priority. With some thousands of short statements ready on that worker, each step of the question waits for all of
-them, it times out, and the primary closes every session: "neither etcd nor a majority of the storage nodes can be reached"."""
+Without etcd, a primary asks the keepers whether it is cut off, from a worker that also runs clients. With some thousands of short
+statements ready on that worker, the question times out."""
 import os
 import select
 import struct
@@ -11,7 +10,6 @@ import time
 import pytest
 
 from harness import allow_many_connections
-from harness.marks import known_bug
 
 
 def query(rows):
@@ -20,7 +18,6 @@ def query(rows):
 
 
 @pytest.mark.parametrize("etcd_is_down", [False, True], ids=["control", "without-etcd"])
-@known_bug("log 8", case="without-etcd", strict=False)
 def test_busy_clients_do_not_depose_the_primary(start_cluster, etcd_is_down):
     allow_many_connections()
     cluster = start_cluster(memory_nodes=0, database_workers=1)

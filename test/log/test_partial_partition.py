@@ -1,8 +1,6 @@
 """One keeper is dead, and the primary loses its link to a second. The standby still reaches both keepers that are left,
-and both are admitted, so it could take over at once (A5 in docs/promises.md). It never tries: the one keeper that the primary
-still reaches says "I hear a writer", so the log is never vacant for a majority. The primary stays too, since it reaches
-etcd. Nothing commits and nothing is read until an operator steps in."""
-from harness.marks import known_bug, needs_root
+and both are admitted, so it must take over (A5 in docs/promises.md), although one of them still hears the primary."""
+from harness.marks import needs_root
 from harness.rig import Rig, private_network
 
 PRIMARY, STANDBY = 11, 12
@@ -27,7 +25,6 @@ def test_control_the_standby_takes_over_if_the_primary_reaches_no_keeper():
 
 
 @needs_root
-@known_bug("log 6")
 def test_the_standby_takes_over_if_the_primary_reaches_only_a_minority():
     with private_network(), Rig() as rig:
         stop_the_primarys_majority(rig, [(PRIMARY, 2)])

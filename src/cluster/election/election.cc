@@ -42,14 +42,15 @@ bool Election::wins_turn(Candidate& candidate, log::Tenancy tenancy) {
   return decision == Candidate::Decision::take_over_without_claim;
 }
 
-Status Election::check_still_leading(Epoch epoch) {
+Status Election::check_still_leading(const Database& database) {
   const std::optional<Claim> claim = watcher_.claim();
-  if (claim && claim->epoch > epoch) {
+  if (claim && claim->epoch > database.epoch()) {
     return error(Code::fenced, "{} leads in epoch {}", claim->holder, claim->epoch);
   }
 
   const io::Instant asked = io::now();
-  if (claim || ask_for_tenancy().ok()) {
+  // The question waits in line with the clients' work, and the lease does not (R11).
+  if (claim || database.holds_lease() || ask_for_tenancy().ok() || database.holds_lease()) {
     isolated_since_.reset();
     return {};
   }

@@ -8,6 +8,7 @@
 #include "cluster/election/candidate.h"
 #include "cluster/registry/watcher.h"
 #include "io/tasks/wakeup.h"
+#include "spillway/database.h"
 
 namespace spillway::cluster {
 
@@ -29,7 +30,7 @@ class Election {
 
   // For a primary, which calls it several times a second. One that is cut off from the storage
   // nodes cannot be told by them that it was deposed, and would keep clients from its successor.
-  Status check_still_leading(Epoch epoch);
+  Status check_still_leading(const Database& database);
 
   std::vector<io::Address> storage_nodes() const;
   // Whether a majority of the keepers answer. The first asks them now; the second is as a standby last found.

@@ -109,7 +109,7 @@ class DatabaseRole final : public Role {
       const Status deposed = database.wait_until_deposed(io::after(check_interval));
       if (io::is_cancelled()) return {Code::cancelled, "it was asked to hand over, or to stop"};
       if (!deposed.is(Code::timed_out)) return {Code::fenced, "another node has taken over"};
-      RETURN_IF_ERROR(election_.check_still_leading(database.epoch()));
+      RETURN_IF_ERROR(election_.check_still_leading(database));
       exchange_with_orders();
     }
   }

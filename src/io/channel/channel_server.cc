@@ -14,7 +14,9 @@ using namespace std::chrono_literals;
 constexpr Duration handshake_time_limit = 5s;
 constexpr Duration farewell_time_limit = 1s;
 constexpr Duration pause_after_failed_accept = 100ms;
-constexpr size_t max_connections = 4096;
+constexpr size_t most_connections = 4096;
+// The rest is left for the node's files, and for the connections that it makes itself.
+constexpr uint64_t descriptors_per_connection = 2;
 
 }  // namespace
 
@@ -43,6 +45,8 @@ void ChannelServer::add_offer(Service service, Offer offer) {
 }
 
 void ChannelServer::accept_connections() {
+  const size_t max_connections =
+      std::min(most_connections, environment_.process().descriptor_limit / descriptors_per_connection);
   for (size_t worker = 0; !is_cancelled(); ++worker) {
     Result<std::unique_ptr<Socket>> socket = listener_->accept(no_deadline);
     if (!socket.ok()) {

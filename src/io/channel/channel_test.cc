@@ -5,6 +5,7 @@
 #include "base/testing/status_matchers.h"
 #include "base/units.h"
 #include "io/channel/channel_server.h"
+#include "io/sim/simulation.h"
 #include "io/tasks/sync.h"
 #include "io/testing/any_environment.h"
 
@@ -107,6 +108,28 @@ TEST_P(Channels, AnOversizedMessageFailsTheChannel) {
     const auto channel = call(environment, *server);
     ASSERT_OK(channel->send({.payload = "12345"}, no_deadline));
     EXPECT_CODE(channel->receive(no_deadline), Code::unavailable);
+  });
+}
+
+TEST(ChannelServer, LeavesHalfOfFewDescriptorsToTheRestOfTheNode) {
+  Simulation simulation(1);
+  simulation.run([&] {
+    Machine& host = simulation.add_machine("host");
+    host.set_descriptor_limit(40);
+    std::unique_ptr<ChannelServer> server = host.run([&] { return serve(host, echo); });
+    std::vector<std::unique_ptr<Socket>> strangers;
+    while (strangers.size() < 60)
+      strangers.push_back(must(host.network().connect(server->address(), no_deadline)));
+    ASSERT_OK(sleep_for(1s));
+
+    const auto is_held = [](const std::unique_ptr<Socket>& socket) {
+      std::array<char, 1> byte{};
+      Status status;
+      while (status.ok()) status = socket->read_exactly(byte, after(1ms));
+      return status.is(Code::timed_out);
+    };
+    EXPECT_LE(std::ranges::count_if(strangers, is_held), 21);
+    EXPECT_TRUE(call(host, *server)->is_open());
   });
 }
 

@@ -80,7 +80,11 @@ ProcessFigures RealEnvironment::process() const {
   uint64_t mapped_pages = 0;
   uint64_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  return {.id = getpid(), .resident_bytes = resident_pages * getpagesize()};
+  rlimit descriptors{.rlim_cur = RLIM_INFINITY};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return {.id = getpid(),
+          .resident_bytes = resident_pages * getpagesize(),
+          .descriptor_limit = descriptors.rlim_cur};
 }
 
 Worker& RealEnvironment::worker(size_t index) { return threads_[index]->worker(); }

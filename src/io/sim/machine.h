@@ -55,13 +55,15 @@ class Machine final : public Environment {
   const MachineClock& clock() const { return clock_; }
 
   void set_credentials(Credentials credentials) { credentials_ = std::move(credentials); }
+  // It is only reported. SimulatedDisk::set_out_of_descriptors makes calls fail.
+  void set_descriptor_limit(uint64_t limit) { process_.descriptor_limit = limit; }
 
   Network& network() override { return card_; }
   SimulatedDisk& disk() override { return disk_; }
   const Credentials& credentials() const override { return credentials_; }
   void populate(std::span<char>) override {}
   uint64_t random() override { return timeline_.random().next(); }
-  ProcessFigures process() const override { return {}; }
+  ProcessFigures process() const override { return process_; }
   size_t worker_count() const override { return workers_.size(); }
   Worker& worker(size_t index) override { return *workers_[index]; }
   void halt(const Status& reason) override;
@@ -75,6 +77,7 @@ class Machine final : public Environment {
   NetworkCard card_;
   SimulatedDisk disk_;
   Credentials credentials_;
+  ProcessFigures process_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<Instant> held_until_;
   bool up_ = true;

@@ -163,7 +163,17 @@ Status Keeper::on_elected(Session& session, const Elected& elected) {
   return {};
 }
 
-Status Keeper::on_append(Session& session, const Append& append, Bytes groups) {
+Status Keeper::on_append(Session& session, const Append& append, Bytes attachment) {
+  std::string large_group;
+  Bytes groups = attachment;
+  if (append.is_unfinished || (!attachment.empty() && !session.pieces.empty())) {
+    if (session.pieces.size() + attachment.size() > page::max_group_bytes) {
+      return error(Code::invalid_argument, "these pieces make more than any group");
+    }
+    session.pieces += attachment;
+    if (!append.is_unfinished) large_group.swap(session.pieces);
+    groups = large_group;
+  }
   ASSIGN_OR_RETURN(const size_t whole, checked_groups_size(groups));
   if (whole != groups.size()) return error(Code::invalid_argument, "an append ends inside a group");
   if (session.incarnation == Incarnation{}) {
@@ -173,7 +183,7 @@ Status Keeper::on_append(Session& session, const Append& append, Bytes groups) {
   if (!groups.empty()) {
     RETURN_IF_ERROR(replica_->append(append.epoch, append.start, groups, io::after(timing_.silence / 2)));
   }
-  if (std::exchange(session.round, append.round) != append.round) {
+  if (std::exchange(session.round, append.round) != append.round || append.is_unfinished) {
     feed_.note_writer(io::after(timing_.absence));
     try_send(session.channel, make_report(session.round));
   }

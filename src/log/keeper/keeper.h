@@ -45,6 +45,7 @@ class Keeper {
     Incarnation incarnation{};  // Set, like the epoch, once the writer has announced itself.
     Epoch epoch{};
     Round round{};
+    std::string pieces;  // Of a large group that is still arriving.
   };
 
   Keeper(io::Environment& environment, const KeeperOptions& options, std::unique_ptr<Replica> replica);
@@ -53,7 +54,7 @@ class Keeper {
   Status dispatch(Session& session, const io::Message& message);
   Status on_vote(Session& session, const Vote& vote);
   Status on_elected(Session& session, const Elected& elected);
-  Status on_append(Session& session, const Append& append, Bytes groups);
+  Status on_append(Session& session, const Append& append, Bytes attachment);
   void serve_peer(io::Channel& channel);
   Status answer_next_fetch(io::Channel& channel);
   void refuse(io::Channel& channel, const Status& reason);

@@ -94,6 +94,49 @@ TEST_F(Rejoin, TwoOfFiveGiveUpADamagedTailThatNeverCommitted) {
   }
 }
 
+TEST_F(Rejoin, KeepersThatRunOutOfDescriptorsWaitForOne) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.set_checkpointing(true);
+    ASSERT_OK(primary.commit_bytes(2 * MiB));  // So that segments are being recycled.
+    for (size_t index = 0; index < 3; ++index)
+      keepers.node(index).machine.disk().set_out_of_descriptors(true);
+    EXPECT_FALSE(primary.commit_bytes(1 * MiB).ok());
+
+    for (size_t index = 0; index < 3; ++index)
+      keepers.node(index).machine.disk().set_out_of_descriptors(false);
+    pass(3s);
+    for (size_t index = 0; index < 3; ++index) EXPECT_TRUE(keepers.is_admitted(index));
+    EXPECT_OK(primary.commit_bytes(2 * MiB));
+  });
+}
+
+TEST_F(Rejoin, AKeeperThatCannotReachItsPeerIsBroughtItsLogByTheWriter) {
+  for (const bool fails_over : {false, true}) {
+    run({.limit_bytes = 64 * MiB, .tail_bytes = 8 * MiB}, [&](SimulatedKeepers& keepers) {
+      SimulatedPrimary& first = keepers.elect();
+      const auto part_the_keepers = [&] {
+        network().cut(keepers.node(0).machine.name(), keepers.node(1).machine.name());
+      };
+      part_the_keepers();
+      keepers.cut(first, {1});
+      for (int count = 0; count < 12; ++count)
+        ASSERT_OK(first.commit(std::string(count * 180 * KiB + 1, 'x')));
+      keepers.crash(2);
+      if (fails_over) first.crash();
+      network().heal();
+      part_the_keepers();
+
+      SimulatedPrimary& primary = fails_over ? keepers.elect() : first;
+      pass(3s);
+      primary.commit("perhaps refused while the keeper catches up").ignore();
+      pass(3s);
+      EXPECT_OK(primary.commit("paid"));
+      EXPECT_EQ(keepers.durable_log(1), keepers.durable_log(0));
+    });
+  }
+}
+
 TEST_F(Rejoin, EachKeeperMayHaveAnotherBlockThatCannotBeRead) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& primary = keepers.elect();

@@ -134,6 +134,7 @@ Status Replica::heed(const Append& append) {
   }
   const io::Instant now = io::now();
   acceptor_.grant_lease(now);
+  if (append.is_cut_off) acceptor_.on_writer_cut_off();
   pace_.on_durable(append.durable, now);
   const Lsn durable_before = durable();
   guidance_ = {std::max(guidance_.durable, append.durable), std::max(guidance_.checkpoint, append.checkpoint),

@@ -1,5 +1,7 @@
 #include "log/keeper/segments.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <charconv>
 #include <mutex>
@@ -16,6 +18,7 @@ constexpr std::string_view spare_extension = ".spare";
 
 // Small enough that a commit's write does not queue for long behind one.
 constexpr size_t zeros_at_once = 256 * KiB;
+constexpr io::Duration wait_for_a_descriptor = std::chrono::milliseconds(50);
 
 std::optional<uint64_t> index_in(std::string_view name, std::string_view extension) {
   uint64_t index = 0;
@@ -52,8 +55,15 @@ Status Segments::open() {
   return sync_names();
 }
 
+// Without a descriptor for the directory no sync has been tried, so nothing is in doubt.
 Status Segments::sync_names() {
-  return environment_.halt_unless_synced("the log", environment_.disk().sync_directory(directory_));
+  Status synced = environment_.disk().sync_directory(directory_);
+  if (synced.is(Code::overloaded)) spdlog::error("the log cannot grow for now: {}", synced);
+  while (synced.is(Code::overloaded)) {
+    RETURN_IF_ERROR(io::sleep_for(wait_for_a_descriptor));
+    synced = environment_.disk().sync_directory(directory_);
+  }
+  return environment_.halt_unless_synced("the log", synced);
 }
 
 Status Segments::open_segment(uint64_t index) {

@@ -67,6 +67,8 @@ class Acceptor {
   void start_afresh(Incarnation incarnation);
 
   void grant_lease(io::Instant now);
+  // From now on standbys are told that there is no writer, until it grants the next lease.
+  void on_writer_cut_off() { writer_heard_until_ = {}; }
   void on_hang_up(Epoch epoch, io::Instant now);
   void on_resign(const Resign& resign);
   io::Duration lease_remaining(io::Instant now) const { return std::max(lease_end_, now) - now; }

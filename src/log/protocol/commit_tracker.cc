@@ -22,6 +22,8 @@ CommitTracker::CommitTracker(const Mandate& mandate, Lsn marker_end, io::Instant
     : epoch_(mandate.epoch()),
       inherited_end_(mandate.inherited_end()),
       marker_end_(marker_end),
+      elected_at_(now),
+      waiting_since_(now),
       released_(marker_end),
       durable_(mandate.durable),
       round_starts_{now},
@@ -46,8 +48,9 @@ void CommitTracker::begin_round(io::Instant now) {
   while (round_starts_.size() > rounds_remembered) round_starts_.pop_front();
 }
 
-void CommitTracker::on_release(Lsn end) {
+void CommitTracker::on_release(Lsn end, io::Instant now) {
   CHECK(end >= released_);
+  if (durable_ == released_) waiting_since_ = now;
   released_ = end;
 }
 
@@ -71,12 +74,15 @@ Status CommitTracker::on_report(const io::Address& node, const Report& report, i
   }
   if (report.synced > keeper.report.synced) keeper.at_work_until = now + longest_pause_at_work;
   keeper.report = report;
+  keeper.heard_at = now;
   keeper.contact = Contact::connected;
   note_round(keeper, report);
+  const Lsn durable_before = durable_;
   // Nobody frees log, or calls it durable, unless some writer has said so.
   durable_ = std::max(durable_, report.durable);
   checkpoint_ = std::max(checkpoint_, report.start);
   draw_conclusions();
+  if (durable_ > durable_before) waiting_since_ = now;
   CHECK(checkpoint_ <= durable_ && durable_ <= released_);  // R9.
   step_membership(now);
   return {};
@@ -140,6 +146,15 @@ Lsn CommitTracker::slowest_at_work(io::Instant now) const {
 
 io::Instant CommitTracker::lease_end() const {
   return membership_.majority([&](const io::Address& node) { return keeper(node).lease_end; });
+}
+
+io::Instant CommitTracker::majority_heard_at() const {
+  return std::max(elected_at_,
+                  membership_.majority([&](const io::Address& node) { return keeper(node).heard_at; }));
+}
+
+std::optional<io::Instant> CommitTracker::waiting_since() const {
+  return durable_ < released_ ? std::optional(waiting_since_) : std::nullopt;
 }
 
 // Example: A has room, B's disk is full, and C is dead. Were C's last report to count, commits would go on,

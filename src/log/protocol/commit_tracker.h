@@ -37,7 +37,7 @@ class CommitTracker {
 
   void begin_round(io::Instant now);
   // Before anything up to `end` is sent to any keeper.
-  void on_release(Lsn end);
+  void on_release(Lsn end, io::Instant now);
   Status on_report(const io::Address& node, const Report& report, io::Instant now);
   void on_disconnect(const io::Address& node);
 
@@ -50,6 +50,10 @@ class CommitTracker {
   // The same among the members that have lately taken some log. max_lsn if there is none.
   Lsn slowest_at_work(io::Instant now) const;
   io::Instant lease_end() const;
+  // When a majority had last answered, admitted or not.
+  io::Instant majority_heard_at() const;
+  // When the durable position began to stand still behind the log that was sent. Nothing if it has caught up.
+  std::optional<io::Instant> waiting_since() const;
   // By the keepers that can take log now.
   Space space(io::Instant now) const;
 
@@ -81,6 +85,7 @@ class CommitTracker {
     Report report;
     Contact contact = Contact::not_yet;
     io::Instant lease_end;
+    io::Instant heard_at;
     io::Instant at_work_until;
     Lsn may_have_acknowledged{};
     bool knows_latest_epoch = false;
@@ -98,6 +103,8 @@ class CommitTracker {
   const Epoch epoch_;
   const Lsn inherited_end_;
   const Lsn marker_end_;
+  const io::Instant elected_at_;
+  io::Instant waiting_since_;
   Lsn released_;
   Lsn durable_;
   Lsn checkpoint_{};

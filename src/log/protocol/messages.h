@@ -128,7 +128,7 @@ struct Elected {
   }
 };
 
-// Writer to keeper, with whole groups attached, or with none as a heartbeat.
+// Writer to keeper, with whole groups attached, or a piece of one, or with nothing as a heartbeat.
 struct Append {
   static constexpr MessageKind kind = MessageKind::append;
 
@@ -136,12 +136,15 @@ struct Append {
   Round round{};
   Lsn start{};  // Of the groups.
   Lsn durable{};
-  Lsn checkpoint{};   // Of a majority: the log before it may be freed (R9).
-  Lsn slowest{};      // The log after it is still of use to some member.
-  Lsn fetch_until{};  // If not zero, the writer no longer has what the keeper needs; its peers do.
+  Lsn checkpoint{};            // Of a majority: the log before it may be freed (R9).
+  Lsn slowest{};               // The log after it is still of use to some member.
+  Lsn fetch_until{};           // If not zero, the writer no longer has what the keeper needs; its peers do.
+  bool is_cut_off = false;     // No majority has answered the writer for a while, so it should be replaced.
+  bool is_unfinished = false;  // The attachment is a piece of one large group, and more of it follows.
 
   static auto fields(auto& m) {
-    return std::tie(m.epoch, m.round, m.start, m.durable, m.checkpoint, m.slowest, m.fetch_until);
+    return std::tie(m.epoch, m.round, m.start, m.durable, m.checkpoint, m.slowest, m.fetch_until,
+                    m.is_cut_off, m.is_unfinished);
   }
 };
 

@@ -11,12 +11,14 @@ namespace spillway::log {
 namespace {
 
 constexpr uint64_t max_unacknowledged_bytes = 8 * MiB;
+constexpr size_t group_piece_bytes = 256 * KiB;
 
 }  // namespace
 
 Link::Link(const Context& context, io::Address keeper)
-    : context_(context), keeper_(std::move(keeper)), task_(context.environment) {
-  task_.spawn([this] { run(); });
+    : context_(context), keeper_(std::move(keeper)), tasks_(context.environment) {
+  tasks_.spawn([this] { run(); });
+  tasks_.spawn([this] { relay_while_needed(); });
 }
 
 void Link::run() {
@@ -70,7 +72,7 @@ void Link::ship() {
   if (const auto due = tracker.admission_due(keeper_); due && *due != connection_.admitted) {
     if (try_send(*connection_.channel, Admit{context_.mandate.epoch(), *due})) connection_.admitted = *due;
   }
-  if (send_log() && connection_.round != tracker.round()) send_append({});
+  if (send_log() && connection_.round != tracker.round()) send_heartbeat();
 }
 
 // False if the channel has no room.
@@ -79,30 +81,107 @@ bool Link::send_log() {
   const Lsn durable = context_.tracker.durable();
   backlog_pace_.on_durable(durable, now);
   for (;;) {
+    if (!finish_large_group()) return false;
     const bool is_backlog = connection_.next < durable;
     if (is_backlog && !backlog_pace_.allows_piece(now)) return true;
     const Bytes groups = next_groups(is_backlog ? BacklogPace::piece_bytes : batch_bytes);
     if (groups.empty()) return true;
-    if (!send_append(groups)) return false;
+    if (!send_groups(groups)) return false;
     if (is_backlog) backlog_pace_.count(groups.size());
   }
 }
 
 void Link::announce_durable() {
-  if (connection_.has_reported && connection_.durable != context_.tracker.durable()) send_append({});
+  if (connection_.has_reported && connection_.durable != context_.tracker.durable()) send_heartbeat();
 }
 
-bool Link::send_append(Bytes groups) {
+bool Link::send_groups(Bytes groups) {
+  CHECK(connection_.large_group.empty());
+  if (groups.size() > batch_bytes) {
+    connection_.large_group = groups;  // L4.
+    connection_.large_group_start = connection_.next;
+  } else if (!send_append(connection_.next, groups)) {
+    return false;
+  }
+  connection_.next += groups.size();
+  return true;
+}
+
+bool Link::finish_large_group() {
+  while (!connection_.large_group.empty()) {
+    const Bytes rest = Bytes(connection_.large_group).substr(connection_.large_group_sent);
+    const Bytes piece = rest.substr(0, group_piece_bytes);
+    if (!send_append(connection_.large_group_start, piece, piece.size() < rest.size())) return false;
+    connection_.large_group_sent += piece.size();
+    if (piece.size() < rest.size()) continue;
+    std::string().swap(connection_.large_group);
+    connection_.large_group_sent = 0;
+  }
+  return true;
+}
+
+bool Link::send_append(Lsn start, Bytes bytes, bool is_unfinished) {
   const CommitTracker& tracker = context_.tracker;
   CHECK(connection_.has_reported);
-  CHECK(connection_.next + groups.size() <= tracker.released());  // CT3 counts on knowing all that was sent.
-  const Append append{context_.mandate.epoch(), tracker.round(),   connection_.next, tracker.durable(),
-                      tracker.checkpoint(),     tracker.slowest(), fetch_until()};
-  if (!try_send(*connection_.channel, append, groups)) return false;
-  connection_.next += groups.size();
+  CHECK(start + bytes.size() <= tracker.released());  // CT3 counts on knowing all that was sent.
+  const Append append{.epoch = context_.mandate.epoch(),
+                      .round = tracker.round(),
+                      .start = start,
+                      .durable = tracker.durable(),
+                      .checkpoint = tracker.checkpoint(),
+                      .slowest = tracker.slowest(),
+                      .fetch_until = fetch_until(),
+                      .is_cut_off = io::now() > tracker.majority_heard_at() + context_.options.timing.silence,
+                      .is_unfinished = is_unfinished};
+  if (!try_send(*connection_.channel, append, bytes)) return false;
   connection_.round = append.round;
   connection_.durable = append.durable;
   return true;
+}
+
+// L5. Example: C is dead, B lacks the last commit, and the link between A and B is cut. We reach both.
+void Link::relay_while_needed() {
+  const WriterOptions& options = context_.options;
+  for (Lsn seen = max_lsn; io::sleep_for(options.timing.silence / 4).ok(); seen = connection_.next) {
+    if (connection_.next != seen || !holds_up_commits()) continue;
+    PeerClient peers(context_.environment, {.cluster = options.cluster, .timing = options.timing});
+    while (holds_up_commits() && relay(peers)) {
+    }
+  }
+}
+
+bool Link::holds_up_commits() const {
+  const CommitTracker& tracker = context_.tracker;
+  const io::Instant now = io::now();
+  return connection_.has_reported && fetch_until() > connection_.next &&
+         tracker.membership().has_vote(keeper_) &&
+         now - tracker.waiting_since().value_or(now) > context_.options.timing.silence / 4;
+}
+
+// False if the peers have nothing to give, or the keeper cannot take it now.
+bool Link::relay(PeerClient& peers) {
+  const CommitTracker& tracker = context_.tracker;
+  const Lsn from = connection_.next;
+  const Lsn until = fetch_until();
+  Members others = tracker.membership().voting_members();
+  std::erase_if(others,
+                [&](const io::Address& node) { return node == keeper_ || !tracker.is_connected(node); });
+  std::string groups;
+  while (whole_groups_size(groups) == 0) {
+    const size_t wanted = std::min<size_t>(until - from, std::max(batch_bytes, first_group_size(groups)));
+    if (groups.size() >= wanted) return false;
+    const Fetch request{context_.mandate.epoch(), tracker.durable(), from + groups.size(), from + wanted,
+                        context_.mandate.lineage};
+    const std::string bytes = peers.fetch(others, request).bytes;
+    if (bytes.empty()) return false;
+    groups += bytes;
+  }
+  groups.resize(whole_groups_size(groups));
+  const Report& report = tracker.report_of(keeper_);
+  const bool can_take_it = connection_.has_reported && connection_.next == from &&
+                           from + groups.size() <= report.room &&
+                           from < report.synced + max_unacknowledged_bytes;
+  return can_take_it && finish_large_group() && send_groups(groups);
 }
 
 Lsn Link::fetch_until() const {

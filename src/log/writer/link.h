@@ -2,6 +2,9 @@
 //   L1. Sending never waits. What a keeper cannot take now it is sent later, or fetches from its peers.
 //   L2. It sends whole groups, without a gap, and no further than the keeper has room for.
 //   L3. Log that is durable already is sent at the pace of BacklogPace.
+//   L4. A large group travels in pieces, each of which is answered. So a slow link is not taken for a dead
+//   one. L5. While commits wait for a keeper that gets nothing from its peers, the log is brought from them
+//   to it.
 #pragma once
 
 #include <functional>
@@ -9,6 +12,7 @@
 #include <string>
 
 #include "io/channel/channel.h"
+#include "log/keeper/peer_client.h"
 #include "log/protocol/commit_tracker.h"
 #include "log/writer/backlog_pace.h"
 #include "log/writer/writer.h"
@@ -49,13 +53,22 @@ class Link {
     Incarnation admitted{};
     Round round{};
     Lsn durable{};
+    std::string large_group;  // While it is being sent. `next` is beyond it already.
+    Lsn large_group_start{};
+    size_t large_group_sent = 0;
   };
 
   void run();
   Status converse();
   void send_elected();
   bool send_log();
-  bool send_append(Bytes groups);
+  bool send_groups(Bytes groups);
+  bool finish_large_group();
+  bool send_heartbeat() { return send_append(connection_.next, {}); }
+  bool send_append(Lsn start, Bytes bytes, bool is_unfinished = false);
+  void relay_while_needed();
+  bool holds_up_commits() const;
+  bool relay(PeerClient& peers);
   Bytes next_groups(size_t most_bytes);
   Lsn fetch_until() const;
 
@@ -64,7 +77,7 @@ class Link {
   Connection connection_;
   BacklogPace backlog_pace_;
   bool is_lost_ = false;
-  io::TaskGroup task_;
+  io::TaskGroup tasks_;
 };
 
 }  // namespace spillway::log

@@ -18,6 +18,9 @@ constexpr io::Duration longest_hold = std::chrono::microseconds(500);
 // The next commit usually takes the durable position along before this has passed.
 constexpr io::Duration announcement_delay = std::chrono::milliseconds(1);
 
+// Less than a client waits for its commit, so that none comes back with a second one.
+constexpr io::Duration longest_standstill = std::chrono::seconds(3);
+
 SpaceLimit limit_for(const CommitTracker::Space& space) {
   switch (space.shortage) {
     case Shortage::log_limit:
@@ -102,7 +105,7 @@ void Replicator::release_batches() {
     }
     CHECK(batches_.empty() || batches_.back().end == tracker_.released());
     batches_.push_back({tail_.end(), io::now()});
-    tracker_.on_release(batches_.back().end);
+    tracker_.on_release(batches_.back().end, batches_.back().released_at);
     ship();
     io::yield_until_end_of_turn();
   }
@@ -171,6 +174,13 @@ void Replicator::update_space_limit(io::Instant now) {
     // Refusing a commit is kinder than taking it and not knowing its fate.
     const std::string obstacle = tracker_.obstacle();
     if (space_ && is_settled_) spdlog::error("commits must wait: {}", obstacle);
+    space_.reset();
+    tail_.set_space_limit({no_lsn, Code::unavailable, obstacle});
+  } else if (is_settled_ && now - tracker_.waiting_since().value_or(now) > longest_standstill) {
+    // The keepers answer, and their disks may hang. Each further commit would pin its pages in the cache,
+    // until no read found room there (P4).
+    const char* obstacle = "a majority of the storage nodes is not taking the log";
+    if (space_) spdlog::error("commits must wait: {}", obstacle);
     space_.reset();
     tail_.set_space_limit({no_lsn, Code::unavailable, obstacle});
   } else if (const CommitTracker::Space space = tracker_.space(now); space != space_) {

@@ -140,13 +140,29 @@ TEST_F(Failover, ChoosesAgainWhenTheOnlyHolderOfTheChosenLogDies) {
     SimulatedPrimary& second = keepers.add_primary();
     io::TaskGroup meanwhile(keepers.node(1).machine);
     meanwhile.spawn([&] {
-      pass(2s);
-      keepers.crash(0);
+      while (keepers.metric(1, "log_epoch") < 2) pass(1ms);
+      keepers.crash(0);  // Before the writer has brought its log to the others.
     });
     ASSERT_OK(second.take_over());
     EXPECT_EQ(second.writer().epoch(), Epoch{3});
     EXPECT_THAT(keepers.durable_log(1), ElementsAre());
   });
+}
+
+TEST_F(Failover, AGroupThatTravelsInPiecesSurvivesBrokenConnections) {
+  for (io::Duration moment = 0us; moment < 2ms; moment += 250us) {
+    run({.limit_bytes = 64 * MiB, .tail_bytes = 32 * MiB}, [&](SimulatedKeepers& keepers) {
+      SimulatedPrimary& primary = keepers.elect();
+      const std::string large(6 * MiB, 'l');
+      ASSERT_OK(primary.append(large));
+      pass(moment);
+      network().reset_connections(primary.machine().name());
+      ASSERT_OK(primary.commit("next"));
+      for (size_t node = 0; node < 3; ++node) {
+        EXPECT_TRUE(keepers.durable_log(node) == (std::vector<std::string>{large, "next"}));
+      }
+    });
+  }
 }
 
 TEST_F(Lease, EndsBeforeASuccessorCanCommit) {
@@ -211,6 +227,26 @@ TEST_F(Lease, AWriterThatConnectsAgainIsNeverCalledAbsent) {
     for (const io::Instant end = io::after(1s); io::now() < end; pass(5ms)) {
       ASSERT_TRUE(keepers.survey(0).has_writer);
     }
+  });
+}
+
+TEST_F(Lease, AWriterThatReachesOnlyAMinorityDoesNotKeepAStandbyAway) {
+  run([&](SimulatedKeepers& keepers) {
+    io::Machine& standby = keepers.add_primary().machine();
+    const auto ask = [&] {
+      return must(standby.run([&] {
+               return poll_keepers(standby, keepers.cluster, {keepers.node(0).address}, io::after(1s));
+             }))
+          .tenancy;
+    };
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.crash(2);
+    keepers.cut(primary, {1});
+    pass(3s);
+    EXPECT_EQ(ask(), Tenancy::vacant);
+    network().heal();
+    pass(3s);
+    EXPECT_EQ(ask(), Tenancy::led);
   });
 }
 

@@ -30,6 +30,8 @@ Database::Database(std::unique_ptr<txn::DatabaseParts> parts) : parts_(std::move
 Database::~Database() = default;
 
 Epoch Database::epoch() const { return parts_->backend->epoch(); }
+bool Database::holds_lease() const { return io::now() < parts_->backend->tail().lease_expiry(); }
+
 Status Database::wait_until_deposed(io::Deadline deadline) {
   return parts_->backend->wait_until_deposed(deadline);
 }
