@@ -1,12 +1,11 @@
-"""The example "Out again" in docs/moving-data.md: if the COPY from Spillway ends early, as it does in any failover, the
-second psql takes the end of its input for the end of the table. It commits a part, and the command exits with 0."""
+"""The example "Out again" in docs/moving-data.md, if the COPY from Spillway ends early, as it does in any failover. A psql
+at the end of a pipe would take that for the end of the table."""
 import os
 import subprocess
 
 import psycopg
 
 from harness import eventually
-from harness.marks import known_bug
 from postgres import Postgres
 
 from .test_postgres import example
@@ -14,7 +13,6 @@ from .test_postgres import example
 ROWS = 500_000
 
 
-@known_bug("clients 5", strict=False)
 def test_an_export_that_is_cut_short_commits_nothing(start_cluster):
     cluster = start_cluster()
     cluster.sql("CREATE TABLE payment (id int PRIMARY KEY, memo text)")

@@ -4,7 +4,6 @@ import contextlib
 import psycopg
 import pytest
 
-from harness.marks import known_bug
 from postgres import Postgres
 
 from .test_postgres import example
@@ -28,21 +27,17 @@ def attach(cluster):
 
 
 @pytest.mark.parametrize("name, locale", [("control", ""), ("english", "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'")], ids=["control", "english"])
-@known_bug("clients 1", case="english")
 def test_a_join_on_text_loses_no_rows(attach, name, locale):
-    """Spillway sorts text by bytes, but its catalog gives text columns the collation "default". A PostgreSQL whose own
-    default is not C therefore takes rows that Spillway has sorted to be in its own order, and feeds them to a merge
-    join. The join silently returns no rows."""
+    """Spillway sorts text by bytes. A PostgreSQL whose default collation is not C must not take rows that Spillway has
+    sorted to be in its own order, or its merge join silently loses them."""
     postgres = attach(name, locale)
     postgres.execute("CREATE TABLE customer (owner text PRIMARY KEY, city text); INSERT INTO customer VALUES ('alice'), ('bob')")
     report = postgres.execute("SELECT owner, balance FROM customer JOIN ledger.account USING (owner) ORDER BY owner")
     assert report.fetchall() == [("alice", 1), ("bob", 2)]
 
 
-@known_bug("clients 6")
 def test_postgres_does_what_spillway_lacks(attach):
-    """The guide says that PostgreSQL "sends the WHERE clause to Spillway, and does the rest itself", for "SQL that Spillway
-    does not have". It also sends aggregates, joins and its built-in functions, so these reports fail with 0A000."""
+    """Left to itself, postgres_fdw sends aggregates, joins and its built-in functions, which Spillway may not have."""
     postgres = attach("lacking")
     refused = []
     for report in ["SELECT stddev(amount) FROM ledger.payment",
@@ -53,3 +48,21 @@ def test_postgres_does_what_spillway_lacks(attach):
         except psycopg.errors.FeatureNotSupported as error:
             refused.append(error.diag.message_primary)
     assert refused == []
+
+
+def test_the_tables_behind_the_views_are_imported_with_our_collation(attach):
+    postgres = attach("direct", "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'")
+    postgres.execute("CREATE TABLE customer (owner text PRIMARY KEY); INSERT INTO customer VALUES ('alice'), ('bob')")
+    postgres.execute("CREATE SCHEMA by_hand; IMPORT FOREIGN SCHEMA public FROM SERVER spillway INTO by_hand")
+    postgres.execute("SET enable_hashjoin = off; SET enable_nestloop = off")
+    report = postgres.execute("SELECT owner, balance FROM customer JOIN by_hand.account USING (owner) ORDER BY owner")
+    assert report.fetchall() == [("alice", 1), ("bob", 2)]
+
+
+def test_comparisons_are_sent_to_spillway_and_functions_are_not(attach):
+    postgres = attach("conditions")
+    report = "SELECT id FROM ledger.payment WHERE wallet = 1 AND id < 20 AND sqrt(amount) > 4"
+    assert postgres.execute(report).fetchall() == [(19,)]
+    [sent] = [line for line, in postgres.execute("EXPLAIN VERBOSE " + report) if "Remote SQL" in line]
+    assert "wallet = 1" in sent and "id < 20" in sent
+    assert postgres.execute("SELECT balance FROM ledger.account WHERE regexp_replace(owner, 'o', '') = 'bb'").fetchall() == [(2,)]

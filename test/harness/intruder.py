@@ -5,6 +5,7 @@ that ours is the standard one."""
 import base64
 import contextlib
 import json
+import math
 import os
 import socket
 import struct
@@ -71,9 +72,10 @@ class Etcd:
 
 
 class Relay:
-    """Passes every connection on to `target`, and keeps all that it sees."""
+    """Passes every connection on to `target`, and keeps all that it sees. With a limit, it hangs up once it has seen that much."""
 
-    def __init__(self, target):
+    def __init__(self, target, cut_after_bytes=math.inf):
+        self._cut_after_bytes = cut_after_bytes
         self._target = host_and_port(target)
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
@@ -96,7 +98,7 @@ class Relay:
 
     def _pass_on(self, source, sink):
         with contextlib.suppress(OSError), source:
-            while data := source.recv(65536):
+            while len(self.seen) < self._cut_after_bytes and (data := source.recv(65536)):
                 self.seen += data
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_RDWR)

@@ -366,8 +366,10 @@ void fill_access_methods(RowWriter& writer) {
 }
 
 void fill_collations(RowWriter& writer) {
-  writer.add({{"oid", default_collation}, {"collname", "default"}, {"collnamespace", oids::catalog_schema}});
-  writer.add({{"oid", c_collation}, {"collname", "C"}, {"collnamespace", oids::catalog_schema}});
+  // IMPORT FOREIGN SCHEMA copies a column's collation by name. Told "default", a PostgreSQL would take rows
+  // that we have sorted by bytes to be in its own default order, and lose some of them in a merge join.
+  for (const int64_t oid : {default_collation, c_collation})
+    writer.add({{"oid", oid}, {"collname", "C"}, {"collnamespace", oids::catalog_schema}});
 }
 
 }  // namespace spillway::sql::system
