@@ -50,7 +50,10 @@ int main(int argc, char** argv) {
   cli::add_node_commands(commands);
   cli::add_credentials_command(commands);
 
-  Result<std::vector<std::string>> arguments = cli::expand_config_file({argv + 1, argv + argc});
+  const std::vector<std::string> given(argv + 1, argv + argc);
+  if (const std::string empty = cli::describe_empty_value(given); !empty.empty())
+    return complain(empty, exit_bad_usage);
+  Result<std::vector<std::string>> arguments = cli::expand_config_file(given);
   if (!arguments.ok()) return complain(arguments.status().message(), exit_bad_usage);
   try {
     std::ranges::reverse(*arguments);  // As the library wants them.

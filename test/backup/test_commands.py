@@ -1,18 +1,22 @@
-"""Small ways in which a command exits with 0, and has not done what it was asked to."""
+"""A command does not exit with 0 unless it has done what it was asked to."""
+import re
 import shutil
+import signal
+import socket
 import subprocess
 import time
+from pathlib import Path
+
+import pytest
 
 from harness import SPILLWAY, PortBlock, eventually, run_spillway
-from harness.marks import known_bug
 
 from .tools import is_archived, restore_and_ask
 
 
-@known_bug("backup 18")
 def test_up_makes_no_empty_database_of_a_killed_restore(tmp_path):
-    """A restore that is killed while it opens the backup, which takes a minute if a server is down, leaves an empty
-    directory. docs/backup.md: "If the command is killed, no node starts from what is left"."""
+    """A restore that is killed while it opens the backup, which takes a minute if a server is down, has written no
+    page yet. docs/backup.md: "If the command is killed, no node starts from what is left"."""
     with PortBlock() as ports:
         flags = ["--dir", tmp_path / "ledger", "--port", str(ports.first), "--memory-nodes", "0", "--database-workers", "2"]
         with subprocess.Popen([SPILLWAY, "restore", "--from", f"spillway://127.0.0.1:{ports.first + 400}/daily/monday", *flags]) as restore:
@@ -24,9 +28,41 @@ def test_up_makes_no_empty_database_of_a_killed_restore(tmp_path):
     assert not was_begun or up.returncode != 0, up.stdout
 
 
-@known_bug("backup 18")
+def test_no_keeper_is_started_or_created_on_a_killed_restore_but_it_can_be_run_again(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    cluster.run("backup", "--to", tmp_path / "backup")
+    with PortBlock() as ports, socket.create_server(("127.0.0.1", ports.first + 2)) as silent_server:
+        address = f"127.0.0.1:{ports.first}"
+        node = ["storage", "--cluster", "00000000000000aa", "--listen", address, "--dir", tmp_path / "keeper"]
+        with subprocess.Popen([SPILLWAY, *node, "--create", address, "--restore", f"spillway://127.0.0.1:{ports.first + 2}/monday"]) as restore:
+            silent_server.settimeout(60)
+            with silent_server.accept()[0]:
+                restore.kill()
+
+        assert "has not finished" in run_spillway(*node, "--create", address, check=False).stderr
+        assert "has not finished" in run_spillway(*node, check=False).stderr
+        run_spillway(*node, "--create", address, "--restore", tmp_path / "backup")
+    assert not (tmp_path / "keeper/unfinished-restore").exists()
+
+
+@pytest.mark.parametrize("empty", [["--restore", ""], ["--restore=", "--trust-disk"], ["--archive", ""], ["--secret-file", ""]])
+def test_a_flag_with_an_empty_value_is_refused(tmp_path, empty):
+    done = run_spillway("storage", "--cluster", "00000000000000aa", "--listen", "127.0.0.1:7100", "--dir", tmp_path / "keeper",
+                        "--create", "127.0.0.1:7100", *empty, check=False)
+    assert done.returncode == 2 and f"{empty[0]} is empty" in done.stderr
+    assert not (tmp_path / "keeper").exists()
+
+
+def test_the_guides_fill_a_nodes_directory_as_the_user_that_will_run_it():
+    """All their steps are run as root, whose files the node could not read."""
+    for guide in "operating.md", "backup.md":
+        text = (Path(__file__).parents[2] / "docs" / guide).read_text()
+        steps = re.findall(r"^ *(.*)spillway storage --config .* --(?:create|keepers) ", text, re.MULTILINE)
+        assert set(steps) == {"runuser -u spillway -- "}
+
+
 def test_an_empty_name_for_the_archive_is_not_taken_for_no_archive(start_cluster, tmp_path):
-    """As with `--from-archive "$ARCHIVE"` where that is not set. The archive and --until are both ignored."""
+    """As with `--from-archive "$ARCHIVE"` where that is not set. To ignore the archive and --until would lose rows."""
     cluster = start_cluster(memory_nodes=0, standbys=0, archive=tmp_path / "archive")
     cluster.sql("CREATE TABLE entry (memo text)")
     cluster.run("backup", "--to", tmp_path / "backup")
@@ -37,7 +73,6 @@ def test_an_empty_name_for_the_archive_is_not_taken_for_no_archive(start_cluster
     assert done.returncode != 0, f"{done.stdout}{rows}"
 
 
-@known_bug("backup 18")
 def test_down_does_not_claim_to_have_stopped_what_runs(start_cluster, tmp_path):
     """The pid files never change, so whatever cleans old files out of /var/tmp removes them from a running cluster."""
     cluster = start_cluster(memory_nodes=0, standbys=0)
@@ -53,9 +88,18 @@ def test_down_does_not_claim_to_have_stopped_what_runs(start_cluster, tmp_path):
             raise AssertionError(f"it still commits, after: {down.stdout}")
 
 
-@known_bug("backup 18")
+def test_down_notices_a_frozen_memory_node_that_has_lost_its_pid_file(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=1, standbys=0)
+    cluster.signal("memory-0", signal.SIGSTOP)
+    shutil.move(cluster.directory / "run/memory-0.pid", tmp_path)
+    down = cluster.run("down", check=False)
+    shutil.move(tmp_path / "memory-0.pid", cluster.directory / "run")
+    assert down.returncode == 1 and "still running" in down.stderr
+    cluster.run("down")
+
+
 def test_credentials_does_not_overwrite_the_key_of_a_node(tmp_path):
-    """It refuses to make a new master secret beside administrator.key, but not beside the file of any other role."""
+    """It refuses to make a new master secret beside the file of any role."""
     run_spillway("credentials", "--to", tmp_path / "ledger-keys")
     (tmp_path / "etc").mkdir()
     key = tmp_path / "etc/storage.key"

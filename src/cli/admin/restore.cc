@@ -5,6 +5,7 @@
 #include "cli/admin/bulk_work.h"
 #include "cli/local/create.h"
 #include "cli/node/directory_lock.h"
+#include "cli/node/unfinished_restore.h"
 #include "storage/backup/first_placement.h"
 
 namespace spillway::cli {
@@ -13,13 +14,17 @@ namespace {
 using storage::StoreRole;
 
 // The directory holds nothing before `fill` runs, and again if that fails.
-Status fill_or_empty(const std::string& directory, absl::FunctionRef<Status()> fill) {
+Status fill_or_empty(io::Disk& disk, const std::string& directory, absl::FunctionRef<Status()> fill) {
+  RETURN_IF_ERROR(mark_unfinished_restore(disk, directory));
   Status status = fill();
-  if (status.ok()) return {};
+  if (status.ok()) return unmark_unfinished_restore(disk, directory);
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
-    if (entry.path().filename() != "lost+found") std::filesystem::remove_all(entry.path(), ignored);
+    const std::string name = entry.path().filename();
+    if (name != "lost+found" && name != unfinished_restore_mark)
+      std::filesystem::remove_all(entry.path(), ignored);
   }
+  unmark_unfinished_restore(disk, directory).ignore();
   return status;
 }
 
@@ -87,7 +92,7 @@ Status restore(const RestoreRequest& request) {
       return error(Code::already_exists, "{} holds a cluster, so it is left alone", request.directory);
     }
     RETURN_IF_ERROR(check_room_for_cluster(environment, manifest));
-    return fill_or_empty(manifest.directory(),
+    return fill_or_empty(environment.disk(), manifest.directory(),
                          [&] { return restore_cluster(environment, request.source, manifest); });
   });
 }
@@ -101,9 +106,10 @@ Status restore_node(const Access& access, const storage::RestoreSource& source,
     ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(node.directory, io::now()));
     ASSIGN_OR_RETURN(std::vector<std::string> names, environment.disk().list(node.directory));
     std::erase(names, "lost+found");
+    std::erase(names, unfinished_restore_mark);
     if (!names.empty())
       return error(Code::already_exists, "{} is not empty, so it is left alone", node.directory);
-    return fill_or_empty(node.directory,
+    return fill_or_empty(environment.disk(), node.directory,
                          [&] { return restore_own_share(environment, options, node, fleet.keepers); });
   });
 }

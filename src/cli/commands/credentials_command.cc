@@ -16,7 +16,8 @@ struct CredentialsFlags {
 Status create_master_secret(io::Disk& disk, const std::string& directory, const std::string& path) {
   RETURN_IF_ERROR(disk.create_directories(directory));
   // Somebody has put the master secret away, as they should. A new one would lock out the nodes.
-  if (disk.read_file(role_file(directory, io::Principal::administrator)).ok()) {
+  for (const io::Principal principal : io::all_principals) {
+    if (disk.read_file(role_file(directory, principal)).status().is(Code::not_found)) continue;
     return error(Code::already_exists,
                  "{} holds role files, but not their master secret; name it with --secret-file", directory);
   }

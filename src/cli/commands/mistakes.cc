@@ -51,4 +51,15 @@ std::string describe_unknown_word(const CLI::App& app) {
                      expectation(word, known));
 }
 
+std::string describe_empty_value(const std::vector<std::string>& arguments) {
+  std::string_view previous = "spillway";
+  for (const std::string& word : arguments) {
+    if (word.empty()) return fmt::format("the value after {} is empty", previous);
+    if (word.starts_with("--") && word.find('=') == word.size() - 1)
+      return fmt::format("the value after {} is empty", word);
+    previous = word;
+  }
+  return "";
+}
+
 }  // namespace spillway::cli

@@ -2,6 +2,7 @@
 #include "cli/commands/commands.h"
 #include "cli/node/allocator.h"
 #include "cli/node/run_node.h"
+#include "cli/node/unfinished_restore.h"
 #include "cluster/node/database_role.h"
 #include "cluster/node/simple_roles.h"
 #include "io/real/environment.h"
@@ -84,11 +85,16 @@ Status run_storage(const StorageFlags& flags) {
     NodeProcess process = flags.process;
     process.self.keeps_log = options.keepers.empty();
     process.self.zone = options.zone;
-    return run_node(process, [&](io::Environment& environment, const NodeSettings&) {
-      return cluster::start_storage_role(environment, options);
-    });
+    return run_node(
+        process,
+        [&](io::Environment& environment, const NodeSettings&) -> Result<std::unique_ptr<cluster::Role>> {
+          RETURN_IF_ERROR(check_no_unfinished_restore(environment.disk(), options.directory));
+          return cluster::start_storage_role(environment, options);
+        });
   }
   io::RealEnvironment environment;
+  RETURN_IF_ERROR(
+      environment.run([&] { return check_no_unfinished_restore(environment.disk(), options.directory); }));
   RETURN_IF_ERROR(
       environment.run([&] { return storage::Node::create(environment, options, flags.founders); }));
   fmt::print("Created an empty database in {}. Now start the node without --create.\n", options.directory);

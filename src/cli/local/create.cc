@@ -1,6 +1,7 @@
 #include "cli/local/create.h"
 
 #include "cli/local/process.h"
+#include "cli/node/unfinished_restore.h"
 #include "storage/node.h"
 
 namespace spillway::cli {
@@ -34,6 +35,7 @@ Status make_certificates(io::Disk& disk, const Manifest& manifest) {
 Status check_room_for_cluster(io::Environment& environment, const Manifest& manifest) {
   ASSIGN_OR_RETURN(std::vector<std::string> names, environment.disk().list(manifest.directory()));
   std::erase(names, "lost+found");
+  std::erase(names, unfinished_restore_mark);
   if (!names.empty()) {
     return error(Code::already_exists, "{} is neither a cluster nor empty (it holds {}), so it is left alone",
                  manifest.directory(), names.front());

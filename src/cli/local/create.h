@@ -6,7 +6,7 @@
 
 namespace spillway::cli {
 
-// Refuses a directory that holds anything, and ports that are taken.
+// Refuses a directory that holds anything but the mark of a restore, and ports that are taken.
 Status check_room_for_cluster(io::Environment& environment, const Manifest& manifest);
 
 // Writes the secrets and an empty database, and last of all the manifest, which makes it a cluster.

@@ -20,6 +20,8 @@ constexpr io::Duration survey_time_limit = 1s;
 constexpr io::Duration start_time_limit = 60s;
 constexpr io::Duration settle_time_limit = 3s;
 constexpr io::Duration stop_time_limit = 20s;
+// A process that exits lets go of its locks one after another, and closing other files may come between.
+constexpr io::Duration exit_time_limit = 10s;
 
 Process process_of(const Manifest& manifest, const NodeRecord& node) {
   return {manifest.directory(), node.name};
@@ -118,11 +120,14 @@ Status Launcher::poll(const std::vector<NodeRecord>& nodes, io::Duration time_li
 }
 
 Status check_no_other_cluster_answers(io::Environment& environment, const Manifest& manifest) {
-  if (is_any_running(manifest, manifest.nodes())) return {};
+  const auto is_up = [&] {
+    return is_any_running(manifest, manifest.nodes()) || has_running_process(manifest.directory());
+  };
+  if (is_up()) return {};
   const Survey survey =
       cluster::take_survey(environment, manifest.nodes(NodeKind::database), io::after(survey_time_limit));
   // Another command may have started this cluster meanwhile.
-  if (is_any_running(manifest, manifest.nodes())) return {};
+  if (is_up()) return {};
   for (const cluster::Finding& node : survey.nodes) {
     if (node.status.state == NodeState::down) continue;
     return error(Code::unavailable,
@@ -134,8 +139,30 @@ Status check_no_other_cluster_answers(io::Environment& environment, const Manife
 
 // SIGINT, so that a primary does not hand over to a standby that is stopping too.
 Status stop_nodes(const Manifest& manifest, const std::vector<NodeRecord>& nodes) {
+  for (const NodeRecord& node : nodes) {
+    if (const Process process = process_of(manifest, node);
+        process.is_running() && !process.is_in_this_namespace()) {
+      return error(Code::unavailable,
+                   "{} runs in another container or on another machine; stop it from there", node.name);
+    }
+  }
   if (signal_and_wait(manifest, nodes, SIGINT) || signal_and_wait(manifest, nodes, SIGKILL)) return {};
   return error(Code::timed_out, "some processes of {} survive even SIGKILL", manifest.directory());
+}
+
+Status check_nothing_runs(const Manifest& manifest) {
+  const io::Deadline deadline = io::after(exit_time_limit);
+  while (has_running_process(manifest.directory())) {
+    if (io::now() > deadline) {
+      return error(
+          Code::unavailable,
+          "nodes of {0} are still running, and their pid files are gone from {1}. `spillway status` or "
+          "`fuser -v {0}` lists them; stop them with `kill -INT`",
+          manifest.directory(), manifest.path("run"));
+    }
+    RETURN_IF_ERROR(io::sleep_for(poll_interval));
+  }
+  return {};
 }
 
 }  // namespace spillway::cli

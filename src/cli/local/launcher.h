@@ -41,5 +41,7 @@ Status check_no_other_cluster_answers(io::Environment& environment, const Manife
 
 // Cleanly if they will, by force after a while.
 Status stop_nodes(const Manifest& manifest, const std::vector<cluster::NodeRecord>& nodes);
+// After all nodes have been stopped, since one that has lost its pid file is passed over.
+Status check_nothing_runs(const Manifest& manifest);
 
 }  // namespace spillway::cli

@@ -1,6 +1,6 @@
 // A cluster on one machine, as DIR/cluster.json records it. The rest of DIR:
 //   <node>/          a node's data, and nothing else, so that it can be wiped or rolled back
-//   logs/<node>.log  run/<node>.pid  password  secret  credentials/<role>.key  tls/
+//   logs/<node>.log  run/<node>.pid  run/<node>.namespace  password  secret  credentials/<role>.key  tls/
 #pragma once
 
 #include <cstdint>

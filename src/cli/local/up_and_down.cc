@@ -3,6 +3,7 @@
 #include "cli/local/create.h"
 #include "cli/local/launcher.h"
 #include "cli/node/directory_lock.h"
+#include "cli/node/unfinished_restore.h"
 #include "cluster/node/control.h"
 #include "io/real/environment.h"
 
@@ -33,6 +34,7 @@ Result<Manifest> create(const std::string& directory, const LocalSettings& setti
   io::RealEnvironment environment;
   return environment.run([&]() -> Result<Manifest> {
     ASSIGN_OR_RETURN(Manifest manifest, Manifest::plan(directory, settings, ClusterId{environment.random()}));
+    RETURN_IF_ERROR(check_no_unfinished_restore(environment.disk(), directory));
     RETURN_IF_ERROR(check_room_for_cluster(environment, manifest));
     RETURN_IF_ERROR(create_cluster(environment, manifest));
     return manifest;
@@ -114,6 +116,7 @@ Status down(const std::string& directory) {
   ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(directory, io::after(lock_time_limit)));
   ASSIGN_OR_RETURN(const Manifest manifest, Manifest::load(directory));
   RETURN_IF_ERROR(stop_cluster(manifest));
+  RETURN_IF_ERROR(check_nothing_runs(manifest));
   fmt::print("Spillway is down. Its data stays in {}.\n", manifest.directory());
   return {};
 }
