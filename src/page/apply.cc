@@ -81,8 +81,11 @@ Status apply_or_quarantine(const Record& record, Page& page) {
 
   PageEditor editor(page);
   if (replaces_page(record.kind) || before.kind() == Kind::blank) {
+    // A format fails after it has given the page its shape, if that is sound. With it, a leaf still fits its
+    // parent.
+    if (replaces_page(record.kind)) apply_payload(record, page);
     std::string empty_leaf;
-    write_shape(Encoder(empty_leaf), {});
+    write_shape(Encoder(empty_leaf), page.is_leaf() ? page.shape() : Shape());
     CHECK(editor.load_content(record.page, empty_leaf));
   } else {
     // After a gap the record itself may be good. Its edits name what they overwrite, so that is safe to try.

@@ -16,7 +16,7 @@ Status apply(const Record& record, Page& page);
 
 // For those who must get past a durable record whether it applies or not. The page takes the record's
 // version in any case. If apply() would fail, that error is returned, and the page is quarantined (G5)
-// with what can be saved: its earlier content, or nothing if it had none or was to be replaced.
+// with what can be saved: its earlier content, or no entry if it had none or was to be replaced.
 //   A3. The outcome depends only on the page and the record, so all copies of the page stay equal.
 // It copies the page first, so try apply() where there is a way to start again.
 Status apply_or_quarantine(const Record& record, Page& page);

@@ -75,8 +75,9 @@ PageId Navigator::leave_for_child(pool::SharedPage inner, const Destination& des
   return child;
 }
 
-// Returns an empty guard if it met a stale pointer.
-Result<pool::SharedPage> Navigator::descend(const Destination& destination, io::Deadline deadline) {
+// Returns an empty guard if it met a stale pointer, which it puts into `wrong_turn`.
+Result<pool::SharedPage> Navigator::descend(const Destination& destination, WrongTurn& wrong_turn,
+                                            io::Deadline deadline) {
   const pool::Need whole = pool::Need::whole();
   ASSIGN_OR_RETURN(pool::SharedPage page, latch(page_of(destination.root), whole, deadline));
   uint8_t level = page->level();
@@ -85,10 +86,15 @@ Result<pool::SharedPage> Navigator::descend(const Destination& destination, io::
   }
   if (level < destination.level) return error(Code::not_found, "tree {} is not that tall", destination.root);
   while (level > destination.level) {
+    const PageId parent = page->id();
+    const Lsn parent_version = page->lsn();
     const PageId child = leave_for_child(std::move(page), destination);
     --level;
     ASSIGN_OR_RETURN(page, latch(child, level == 0 ? destination.need : whole, deadline));
-    if (!leads_to(*page, level, destination)) return pool::SharedPage();
+    if (!leads_to(*page, level, destination)) {
+      wrong_turn = {parent, parent_version, child, page->lsn()};
+      return pool::SharedPage();
+    }
   }
   return page;
 }
@@ -107,9 +113,18 @@ Result<pool::SharedPage> Navigator::find(const Destination& destination, io::Dea
       return page;
     }
   }
+  WrongTurn turn;
   while (true) {
-    ASSIGN_OR_RETURN(pool::SharedPage page, descend(destination, deadline));
+    const WrongTurn previous = turn;
+    ASSIGN_OR_RETURN(pool::SharedPage page, descend(destination, turn, deadline));
     if (page) return page;
+    // A split or a merge changes parent and child in one group. So if neither has changed since the last
+    // attempt, no race was lost, and no attempt will fare better. That is so if one of them was released
+    // without some redo.
+    if (turn == previous) {
+      return error(Code::corrupt, "page {} does not fit its parent, page {}; run `spillway verify`",
+                   turn.child, turn.parent);
+    }
     RETURN_IF_ERROR(before_retry(deadline));
   }
 }

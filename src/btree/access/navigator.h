@@ -40,7 +40,7 @@ class Navigator {
 
   pool::ReadAheadBudget& read_ahead_budget() { return pool_.read_ahead_budget(); }
 
-  // Fails as not_found if the tree is not that tall.
+  // Fails as not_found if the tree is not that tall, and as corrupt if a page does not fit its parent.
   Result<pool::SharedPage> find(const Destination& destination, io::Deadline deadline);
   Result<PageId> find_id(const Destination& destination, io::Deadline deadline);
   // Empty unless the hint is right, and its page resident.
@@ -53,7 +53,18 @@ class Navigator {
   Result<pool::SharedPage> latch(PageId id, const pool::Need& need, io::Deadline deadline);
 
  private:
-  Result<pool::SharedPage> descend(const Destination& destination, io::Deadline deadline);
+  // A pointer to a child that was not in charge of the key, and the versions in which both pages were seen.
+  struct WrongTurn {
+    PageId parent{};
+    Lsn parent_version{};
+    PageId child{};
+    Lsn child_version{};
+
+    bool operator==(const WrongTurn&) const = default;
+  };
+
+  Result<pool::SharedPage> descend(const Destination& destination, WrongTurn& wrong_turn,
+                                   io::Deadline deadline);
   PageId leave_for_child(pool::SharedPage inner, const Destination& destination);
 
   pool::BufferPool& pool_;
