@@ -1,0 +1,31 @@
+"""A program outside this project is built against the library, by the text of docs/library.md."""
+import re
+import shutil
+from pathlib import Path
+
+from harness import SPILLWAY
+
+from .tools import run
+
+ROOT = Path(__file__).parents[2]
+
+
+def example(language):
+    return re.search(rf"```{language}\n(.*?)```", (ROOT / "docs" / "library.md").read_text(), re.DOTALL)[1]
+
+
+def test_the_example_builds_and_runs_as_another_project(tmp_path):
+    (tmp_path / "spillway").symlink_to(ROOT)
+    (tmp_path / "CMakeLists.txt").write_text(example("cmake"))
+    shutil.copy(ROOT / "examples/ledger.cc", tmp_path / "main.cc")
+    shutil.copy(ROOT / "examples/local_cluster.h", tmp_path)
+    run("bash", "-c", example("sh"), cwd=tmp_path)
+
+    # Compiling the engine again would take minutes, so its archives are borrowed, and only the program's own steps run.
+    build = tmp_path / "build"
+    steps = [step for step in run("ninja", "-t", "commands", cwd=build).splitlines() if "application.dir" in step]
+    for archive in set(re.findall(r" spillway/(src/\S+\.a)", steps[-1])):
+        (build / "spillway" / archive).symlink_to(SPILLWAY.parent.resolve() / archive)
+    for step in steps:
+        run("bash", "-c", step, cwd=build)
+    run(build / "application")
