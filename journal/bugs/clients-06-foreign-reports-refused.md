@@ -22,4 +22,5 @@ would have kept the comparisons back too, so that each report read the whole tab
 ## Cost
 
 A report through the views fetches the rows that it joins or aggregates, and compares `numeric` in PostgreSQL. The foreign
-tables are still there, in `ledger_direct`.
+tables are still there, in `ledger_direct`. A few leakproof conditions that Spillway lacks (`^@`, the `~<~` operators, comparisons
+with `real`) still need the `OFFSET 0`, as the guide says.
