@@ -4,6 +4,8 @@ import asyncio
 import asyncpg
 import pytest
 
+from harness import eventually
+
 from . import samples
 from .tools import parts
 
@@ -55,3 +57,36 @@ def test_a_cached_statement_notices_that_its_table_changed(dsn):
             assert tuple(await connection.fetchrow("SELECT * FROM t")) == (1, 2)
 
     with_pool(dsn, story)
+
+
+def with_prepared_query(dsn, connection, story, settings=None):
+    """prepare() ends in Flush, not in Sync, so the transaction that its Parse begins has no end of the client's making."""
+    async def main():
+        server = parts(dsn)
+        client = await asyncpg.connect(host=server["host"], port=server["port"], user=server["user"],
+                                       password=server["password"], server_settings=settings)
+        try:
+            await story(client, await client.prepare("SELECT a, now() FROM t"))
+        finally:
+            client.terminate()
+
+    connection.execute("CREATE TABLE t (a int); INSERT INTO t VALUES (1)")
+    asyncio.run(main())
+
+
+def test_a_statement_that_is_prepared_for_later_does_not_hold_its_table_or_its_time(dsn, connection):
+    async def story(_client, query):
+        connection.execute("SET lock_timeout = '20s'; ALTER TABLE t ADD COLUMN b int")
+        altered_at, = connection.execute("SELECT now()").fetchone()
+        assert (await query.fetchrow())["now"] >= altered_at
+
+    with_prepared_query(dsn, connection, story)
+
+
+def test_the_timeout_for_idle_transactions_spares_a_client_that_has_only_prepared(dsn, connection):
+    async def story(client, query):
+        state = f"SELECT 1 FROM pg_stat_activity WHERE pid = {client.get_server_pid()} AND state <> 'idle'"
+        eventually(lambda: not connection.execute(state).fetchall())
+        assert await query.fetchval() == 1
+
+    with_prepared_query(dsn, connection, story, {"idle_in_transaction_session_timeout": "200ms"})

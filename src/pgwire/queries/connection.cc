@@ -10,6 +10,9 @@ namespace spillway::pgwire {
 namespace sqlstate = sql::sqlstate;
 
 constexpr int32_t steps_of_a_message = 5;
+// asyncpg prepares a statement without a Sync, and may run it hours later. Its tables must not stay locked
+// until then, nor now() stand still.
+constexpr std::chrono::milliseconds patience_after_parse = std::chrono::seconds(1);
 
 Connection::Connection(Link& link, Turnstile& turnstile, sql::Engine& engine, sql::Settings settings,
                        CancelKey key)
@@ -53,8 +56,10 @@ void Connection::receive() {
   const bool in_transaction = session_.status() != sql::TransactionStatus::idle;
   // A client that stops between an Execute and its Sync holds its locks just as one does after BEGIN.
   const bool may_hold_locks = session_.is_in_transaction();
-  const auto patience =
-      may_hold_locks ? settings_.idle_in_transaction_timeout() : settings_.idle_session_timeout();
+  auto patience = may_hold_locks ? settings_.idle_in_transaction_timeout() : settings_.idle_session_timeout();
+  if (session_.has_only_prepared() && (patience.count() == 0 || patience > patience_after_parse)) {
+    patience = patience_after_parse;
+  }
   const Status received = link_.receive(patience.count() == 0 ? io::no_deadline : io::after(patience));
   preload();
   preload_stack(3 * KiB);  // What a statement takes.
@@ -67,6 +72,8 @@ void Connection::receive() {
     prefetcher_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));
+  } else if (session_.has_only_prepared()) {
+    session_.end_preparation();
   } else if (may_hold_locks) {
     responder_.end(failure(sqlstate::idle_in_transaction_session_timeout,
                            "terminating connection due to idle-in-transaction timeout"));

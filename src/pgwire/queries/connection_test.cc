@@ -199,6 +199,33 @@ TEST(Connection, AClientThatStopsBeforeItsSyncIsIdleInATransaction) {
   });
 }
 
+TEST(Connection, ATransactionThatHasOnlyParsedEndsWhenItsClientFallsSilent) {
+  with_table([](TestServer& server, TestClient& client) {
+    client.query("SET idle_in_transaction_session_timeout = '5s'");
+    client.send(parse_message("one", "DELETE FROM t") + parse_message("two", "SELECT id FROM t"));
+    EXPECT_EQ(client.replies(10s), "silence");
+    EXPECT_EQ(server.log_in().query("ALTER TABLE t ADD note int"), "C(ALTER TABLE) Z(I)");
+    client.send(bind_message("", "one") + execute_message() + sync);
+    EXPECT_EQ(client.replies(), "1 1 2 C(DELETE 3) Z(I)");
+  });
+}
+
+TEST(Connection, ASilenceAfterParseEndsNoTransactionThatHasDoneMore) {
+  with_table([](TestServer&, TestClient& client) {
+    const std::string parse = parse_message("", "SELECT id FROM t");
+    client.send(parse_message("", "DELETE FROM t") + bind_message("", "") + execute_message() + parse);
+    EXPECT_EQ(client.replies(10s), "silence");
+    client.send(sync);
+    EXPECT_EQ(client.replies(), "1 2 C(DELETE 3) 1 Z(I)");
+
+    EXPECT_EQ(client.query("BEGIN; DELETE FROM t"), "C(BEGIN) C(DELETE 0) Z(T)");
+    client.send(parse);
+    EXPECT_EQ(client.replies(10s), "silence");
+    client.send(sync);
+    EXPECT_EQ(client.replies(), "1 Z(T)");
+  });
+}
+
 TEST(ExtendedQuery, AStatementThatWaitsForAlterTableIsDescribedAndRunWithTheNewColumns) {
   with_table([](TestServer& server, TestClient& client) {
     TestClient migration = server.log_in();

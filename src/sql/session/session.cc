@@ -52,6 +52,7 @@ template <typename Action>
 Failure Session::guarded(Action action) {
   Failure failure;
   bool has_run_out = false;
+  has_only_prepared_ = false;
   try {
     const auto check = [&] {
       if (!is_out_of_memory(grace_within_statement_bytes) || state_->is_memory_waived) [[likely]] {
@@ -110,7 +111,9 @@ Failure Session::query(std::string_view text) {
 
 Failure Session::prepare(std::string_view text, std::span<const Type> parameter_types,
                          std::shared_ptr<Statement>& statement) {
+  const bool has_done_nothing_else = !is_in_transaction() || has_only_prepared_;
   return guarded([&] {
+    has_only_prepared_ = has_done_nothing_else;
     const MemoryWaiver waiver(*state_, parameter_types.empty() && MemoryWaiver::is_for(text));
     state_->activity.show_query(text);
     state_->begin_statement();
@@ -196,6 +199,12 @@ Failure Session::sync() {
 }
 
 void Session::fail() { state_->block.fail(); }
+
+void Session::end_preparation() {
+  CHECK(has_only_prepared());
+  state_->block.rollback();
+  state_->reset_timer();
+}
 
 void Session::disown_unconfirmed() {
   state_->block.abort();

@@ -117,6 +117,11 @@ class Session {
   Activity& activity();
   // Also true outside BEGIN, between a statement and its sync().
   bool is_in_transaction() const;
+  // Whether prepare() has begun the transaction, and nothing else has happened in it.
+  bool has_only_prepared() const { return has_only_prepared_ && is_in_transaction(); }
+  // Ends such a transaction. The statements stay, and the time that they took no longer counts toward a
+  // timeout.
+  void end_preparation();
 
   TransactionStatus status() const;
   // Null if no cursor has been declared with this name.
@@ -134,6 +139,7 @@ class Session {
   SimpleQuery simple_query_;
   std::vector<Value> prefetch_values_;
   std::string prefetch_key_;
+  bool has_only_prepared_ = false;
 };
 
 }  // namespace spillway::sql
