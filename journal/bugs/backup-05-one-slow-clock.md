@@ -10,7 +10,8 @@ The reader went on while any node's stamp was early enough. Backups were ordered
 ## Fix
 The end of a restore is confirmed by another node's copy, and redo beyond what that confirms is dropped (AK1). If the stamps differ
 by enough to matter, the restore fails and prints them (AK2). The majority is not simply believed: two nodes that archived late, beside
-one that was on time, leave the same stamps, and a restore would then silently lack commits.
+one that was on time, leave the same stamps, and a restore would then silently lack commits. Log that only one node has is judged by how far
+that node was behind just before.
 
 Backups are ordered by position, and for `--keep-days` none counts as older than one that it continues. A restore also asks the
 archive whether the backup itself ends after the chosen time.
@@ -22,5 +23,5 @@ archive whether the backup itself ends after the chosen time.
 A restore to a chosen time reads a few more files. After a slow clock it needs an operator, who moves one node's directory out of
 the archive. So does a time for which only two copies are left, one of them from a node that caught up later.
 
-Still open: log of which only the slow node has a copy is believed. And if the first backup within `--keep-days` is dated before those
+Still open: if the first backup within `--keep-days` is dated before those
 days, the one before it expires early.

@@ -1,6 +1,7 @@
 #include "storage/backup/expiry.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -76,6 +77,14 @@ TEST(ExpiryPolicy, ABackupFromASlowClockDoesNotEndTheWindow) {
   std::vector backups{backup_of_day(1), backup_of_day(5), backup_of_day(6), backup_of_day(7)};
   backups[2].taken_at = day(2);
   EXPECT_THAT(decide_fates(backups, {1, day(4)}), ElementsAre(kept, kept, kept, kept));
+}
+
+// The second was taken on day 5, so day 4 needs the first. Nothing in the labels shows that.
+TEST(ExpiryPolicy, NorDoesTheFirstBackupOfTheWindowIfItsClockWasDaysBehind) {
+  std::vector backups{backup_of_day(1), backup_of_day(5), backup_of_day(7)};
+  backups[1].taken_at = day(3);
+  const BackupFate first = decide_fates(backups, {1, day(4)}).front();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first, kept) << "known bug: backup 5b", "known bug");
 }
 
 Result<ExpiryReport> expire(BackupStory& story, const ExpiryOptions& options) {

@@ -57,6 +57,9 @@ class OtherClocks {
     return reached_;
   }
 
+  // Where the last of their chunks that was in time ends.
+  Lsn last_copy_end() const { return last_copy_end_; }
+
  private:
   Status skip_to_last_file_in_time(Lsn end) {
     for (const ArchiveFile& file : log_.files | std::views::reverse) {
@@ -69,7 +72,10 @@ class OtherClocks {
   Status follow(const ArchiveFile& file, Lsn from) {
     if (file.node == witness_) return {};
     ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log_.probe(file, from, query_.until));
-    if (excerpt.end > from) reached_ = {excerpt.end, excerpt.seen_at};
+    if (excerpt.end > from) {
+      reached_ = {excerpt.end, excerpt.seen_at};
+      last_copy_end_ = excerpt.end;
+    }
     is_too_late_ |= excerpt.stop == ArchiveExcerpt::Stop::too_late;
     return {};
   }
@@ -78,15 +84,52 @@ class OtherClocks {
   const ArchiveQuery& query_;
   const std::string& witness_;
   ArchiveEnd reached_;
+  Lsn last_copy_end_{};
   bool is_too_late_ = false;
 };
+
+// AK2.
+Status describe_dispute(const ArchivedLog& log, Lsn position, const StampsByNode& stamps,
+                        const std::string& witness) {
+  return error(
+      Code::conflict,
+      "the nodes' clocks disagree on where that time is in the log. They saw position {}: {}. If the "
+      "clock of {} was behind, move its directory out of {}. If it was right, move the others' "
+      "directories out. Then restore again",
+      position, describe(stamps), witness, log.name);
+}
+
+// The witness alone has the log from `shared` to `furthest`. Example: its clock is an hour behind, and the
+// others died just after the mistake, before they had archived it.
+Status check_lone_witness(const ArchivedLog& log, io::WallTime until, Lsn shared, io::WallTime shared_at,
+                          io::WallTime furthest, const std::string& witness) {
+  const Lsn position = back_from(shared, 1);
+  ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, position));
+  const auto own = stamps.find(witness);
+  if (own == stamps.end()) return {};
+  // By the earliest of the others, since a later one may only have caught up.
+  io::WallTime others = shared_at;
+  for (const auto& [node, stamp] : stamps) {
+    if (node != witness) others = std::min(others, stamp);
+  }
+  const io::Duration behind = others - own->second;
+  if (behind <= clocks_may_differ_by || furthest + behind <= until) return {};
+  return describe_dispute(log, position, stamps, witness);
+}
 
 }  // namespace
 
 Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const ArchiveQuery& query,
                                             const ArchiveEnd& furthest, const std::string& witness) {
-  ASSIGN_OR_RETURN(ArchiveEnd agreed, OtherClocks(log, query, witness).follow_to(furthest.position));
-  if (agreed.position >= furthest.position) return furthest;
+  OtherClocks others(log, query, witness);
+  ASSIGN_OR_RETURN(ArchiveEnd agreed, others.follow_to(furthest.position));
+  if (agreed.position >= furthest.position) {
+    if (agreed.time && furthest.time && others.last_copy_end() < furthest.position) {
+      RETURN_IF_ERROR(check_lone_witness(log, query.until, others.last_copy_end(), *agreed.time,
+                                         *furthest.time, witness));
+    }
+    return furthest;
+  }
   agreed.timeline = log.continuation.lineage.point_at(agreed.position).timeline;
 
   const auto are_close = [&](io::WallTime one, io::WallTime other) {
@@ -100,12 +143,7 @@ Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const Archiv
                           are_close(*agreed.time, *furthest.time);
     if (is_brief || are_close(early->second, query.until)) return agreed;  // AK1.
   }
-  return error(
-      Code::conflict,
-      "the nodes disagree on whether the log at position {} is from before that time. They saw it: {}. "
-      "If the clock of {} was behind, move its directory out of {}. If it was right, move the others' "
-      "directories out. Then restore again",
-      agreed.position, describe(stamps), witness, log.name);  // AK2.
+  return describe_dispute(log, agreed.position, stamps, witness);
 }
 
 Result<bool> goes_on_in_time(const ArchivedLog& log, const ArchiveQuery& query, Lsn position) {

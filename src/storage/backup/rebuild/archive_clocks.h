@@ -1,6 +1,7 @@
 // Each node stamps its copy of the log by its own clock. These keep one wrong clock from deciding where a
 // restore to a chosen time ends.
-//   AK1. Log that only one node has seen by that time is not restored if another has stamped it later.
+//   AK1. Log that only one node has seen by that time is not restored if another has stamped it later,
+//        or would have, to judge by the last log that both have.
 //   AK2. If it would matter which of them is right, that is an error. The stamps cannot tell: a node whose
 //        clock is behind looks like the only one that was there, beside others that caught up afterwards.
 #pragma once

@@ -107,6 +107,17 @@ TEST(ArchiveClocks, ANodeWhoseCopyIsTheOnlyOneIsBelieved) {
   });
 }
 
+TEST(ArchiveClocks, UnlessItWasBehindTheOthersJustBefore) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("a", 0, {100s});
+    archive.add_file("b", 0, {100s});
+    archive.add_file("slow", 0, {40s, 50s});
+    EXPECT_THAT(archive.chunks_until(105s).status().to_string(),
+                HasSubstr("If the clock of slow:1 was behind"));
+    EXPECT_EQ(must(archive.chunks_until(115s)), 2);
+  });
+}
+
 TEST(ArchiveClocks, ABackupThatEndsAfterTheTimeIsRefusedWhateverItsLabelSays) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s, 110s, 120s});
