@@ -22,6 +22,9 @@ A scanned row was known only by its key, and whatever lay there once it was lock
 At first a replaced row was passed over, as in PostgreSQL. The chaos workload `accounts`, which deletes a row and inserts it again to
 change it, then lost money: its waiting credits said `UPDATE 0`. An application may rely on the same, so that is an error instead.
 
+At first the commit also looked for reused keys among the versions in memory, which a spill drops. A large UPDATE that had
+replaced a single row then gave `40001` to every scan that waited for any of its rows. The draft now notes each key as it is reused.
+
 Rejected: one mark for each table would give `40001` to a hot row's updates whenever any other key moves. A mark in the row
 would change the stored format.
 
@@ -40,5 +43,5 @@ A scanning statement that meets a row which was deleted and inserted again has t
 Each row that a scan locks takes a look into the write set. If its table has had a deletion since the statement began, it also
 takes a descent and a walk over its leaf's edits since then. On a busy machine, the best of 75 UPDATEs of 200,000 cached rows went from
 0.12 s to 0.14 s, and FOR UPDATE of them after a deletion from 0.11 s to 0.15 s. A write by primary key does neither. The primary keeps up to 2 MiB of
-keys. If a transaction that has spilled, or very many keys, were deleted and inserted again in a table while a statement scans it,
-a row of that table that has merely changed gives `40001`.
+keys, and a transaction up to 1 MiB. If more than those 10,000 or so are deleted and inserted again while a statement scans
+a table, and some are that table's, a row of it that has merely changed gives `40001`.

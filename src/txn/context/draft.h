@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory_resource>
+#include <string>
 #include <vector>
 
 #include "base/bytes.h"
@@ -38,14 +39,17 @@ struct DraftRow {
     while (version != nullptr && version->step > step) version = version->older;
     return version;
   }
+};
 
-  bool was_erased_and_written_again() const {
-    if (newest == nullptr || tag_of(newest->stored_value()) == Tag::erased) return false;
-    for (const Version* version = newest->older; version != nullptr; version = version->older) {
-      if (tag_of(version->stored_value()) == Tag::erased) return true;
-    }
-    return false;
-  }
+// The keys that a draft has written where it had erased a row. They are noted at once, because a spill keeps
+// only the last version of each row.
+struct ReuseNotes {
+  std::map<std::string, Step, std::less<>> keys;  // With the step of the first reuse.
+  size_t bytes = 0;
+  Step last = Step{0};
+  Step unnamed_from = latest_step;  // If there were too many, the first step that `keys` no longer tells of.
+
+  bool names_all() const { return unnamed_from == latest_step; }
 };
 
 // No live view or savepoint lies between the steps that a layer holds, so each sees all or none.
@@ -81,8 +85,7 @@ struct Draft {
   KeyFilter spilled_keys;     // Of all layers, if it holds row locks.
   RootId loaded = no_root;    // A private tree below the layers of a replacement. It will be the base.
   bool has_erased = false;
-  bool has_reused_key =
-      false;                // It has written a row where it had erased one. A rollback does not reset this.
+  ReuseNotes reuses;
   bool superseded = false;  // By a later draft of the same tree.
 };
 

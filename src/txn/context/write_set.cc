@@ -6,11 +6,21 @@
 #include "base/check.h"
 #include "io/tasks/preemption.h"
 #include "txn/context/staging.h"
+#include "txn/trees/reused_keys.h"
 
 namespace spillway::txn {
 namespace {
 
 constexpr int32_t steps_to_free_a_block = 2000;
+
+void forget_reuses_after(ReuseNotes& notes, Step step) {
+  if (notes.last <= step) return;
+  notes.last = step;
+  if (notes.unnamed_from > step) notes.unnamed_from = latest_step;
+  std::erase_if(notes.keys, [&](const auto& note) { return note.second > step; });
+  notes.bytes = 0;
+  for (const auto& [key, first] : notes.keys) notes.bytes += ReusedKeys::bytes_for(key);
+}
 
 }  // namespace
 
@@ -36,6 +46,23 @@ void WriteSet::write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageI
   CHECK(draft->kind != Draft::Kind::drop);
   draft->has_erased |= tag == Tag::erased;
   add_version(*draft, stored_key, payload, tag, leaf_hint);
+}
+
+void WriteSet::note_reused_key(const Tree& tree, Bytes stored_key) {
+  Draft& draft = *current_draft(tree);
+  ReuseNotes& notes = draft.reuses;
+  // Nobody waits for a row of a tree that is being replaced.
+  if (draft.kind != Draft::Kind::changes || !notes.names_all() || notes.keys.contains(stored_key)) return;
+  notes.last = next_step();
+  notes.keys.emplace(stored_key, notes.last);
+  notes.bytes += ReusedKeys::bytes_for(stored_key);
+
+  size_t all_bytes = 0;
+  for (const Draft& each : drafts_) all_bytes += each.reuses.bytes;
+  if (all_bytes < ReusedKeys::generation_bytes) return;
+  for (const auto& [key, first] : notes.keys) notes.unnamed_from = std::min(notes.unnamed_from, first);
+  notes.keys.clear();
+  notes.bytes = 0;
 }
 
 void WriteSet::note_lock(Tree& tree, Bytes stored_key) {
@@ -85,6 +112,7 @@ bool WriteSet::roll_back_to(Step step) {
   for (auto* drafts : {&drafts_, &lock_notes_}) {
     for (Draft& draft : *drafts) has_dropped |= drop_layers_after(draft, step);
   }
+  for (Draft& draft : drafts_) forget_reuses_after(draft.reuses, step);
   while (!drafts_.empty() && drafts_.back().first_step > step) {
     const Tree& tree = *drafts_.back().tree;
     forget_rows(drafts_.back());

@@ -42,7 +42,7 @@ class WriteSet {
   Draft& begin_draft(Tree& tree, Draft::Kind kind);
 
   void write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint = btree::no_hint);
-  void note_reused_key(const Tree& tree) { current_draft(tree)->has_reused_key = true; }
+  void note_reused_key(const Tree& tree, Bytes stored_key);
   void note_lock(Tree& tree, Bytes stored_key);
   // Notes of locks included.
   std::vector<const Draft*> spilled_drafts_with_locks() const;

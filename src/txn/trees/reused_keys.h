@@ -3,8 +3,7 @@
 // another row before it. Any task may call it.
 //   RU1. A commit notes its keys before it releases their locks.
 //   RU2. Only the latest keys are kept. About a position before them it says `unknown`, and never `no`,
-//   unless
-//        the tree has had no key reused since.
+//        unless the tree has had no key reused since.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -15,35 +15,6 @@ constexpr int max_validation_rounds = 4;
 }  // namespace
 
 Result<Lsn> Committer::place(std::optional<Lsn> validate_since) {
-  const std::vector<Reuse> reuses = list_reuses();  // Staging keeps only the last version of each row.
-  ASSIGN_OR_RETURN(const Lsn position, place_directly_or_staged(validate_since));
-  ReusedKeys& reused_keys = context_.engine().reused_keys();
-  for (const auto& [tree, stored_key] : reuses) {
-    stored_key ? reused_keys.add(*tree, *stored_key, position) : reused_keys.add_unnamed(*tree, position);
-  }
-  return position;
-}
-
-// Nobody waits for a row of a tree that is being replaced, so only changes count.
-std::vector<Committer::Reuse> Committer::list_reuses() {
-  std::vector<Reuse> reuses;
-  size_t bytes = 0;
-  for (const Draft& draft : context_.writes().drafts()) {
-    if (!draft.has_reused_key || draft.kind != Draft::Kind::changes) continue;
-    bool are_all_named = draft.layers.empty();
-    for (auto row = draft.rows.begin(); row != draft.rows.end() && are_all_named; ++row) {
-      io::preemption_point().ignore();
-      if (!row->first.starts_with(row_prefix) || !row->second.was_erased_and_written_again()) continue;
-      reuses.push_back({draft.tree, std::string(row->first)});
-      bytes += ReusedKeys::bytes_for(row->first);
-      are_all_named = bytes < ReusedKeys::generation_bytes;
-    }
-    if (!are_all_named) reuses.push_back({draft.tree, std::nullopt});
-  }
-  return reuses;
-}
-
-Result<Lsn> Committer::place_directly_or_staged(std::optional<Lsn> validate_since) {
   const std::span<Draft> drafts = context_.writes().drafts();
   const auto is_staged = [](const Draft& draft) { return !draft.layers.empty(); };
   if (std::ranges::none_of(drafts, is_staged)) [[likely]] {
@@ -146,8 +117,11 @@ void Committer::add_rows(const Draft& draft, RootId root) {
 }
 
 void Committer::note_erasures(Lsn position) {
+  ReusedKeys& reused_keys = context_.engine().reused_keys();
   for (const Draft& draft : context_.writes().drafts()) {
     if (draft.has_erased) draft.tree->note_erasure(position);
+    if (!draft.reuses.names_all()) reused_keys.add_unnamed(*draft.tree, position);
+    for (const auto& [key, step] : draft.reuses.keys) reused_keys.add(*draft.tree, key, position);
   }
 }
 

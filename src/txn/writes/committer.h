@@ -42,14 +42,6 @@ class Committer {
     bool owns_new_base = false;  // It was made for this attempt.
   };
 
-  // A key that the transaction has erased and written again. Without a key, it stands for any of the tree's.
-  struct Reuse {
-    Tree* tree;
-    std::optional<std::string> stored_key;
-  };
-
-  std::vector<Reuse> list_reuses();
-  Result<Lsn> place_directly_or_staged(std::optional<Lsn> validate_since);
   Result<Lsn> attempt(std::optional<Lsn> validate_since);
   Status plan(Draft& draft);
   Result<bool> may_become_base(const Draft& draft);

@@ -246,7 +246,7 @@ Status Writer::erase(TreeId tree, Bytes key) {
 
 void Writer::write_value(Bytes value) {
   WriteSet& writes = context_.writes();
-  if (row_.found.is_own && !row_.found.exists) writes.note_reused_key(*row_.tree);
+  if (row_.found.is_own && !row_.found.exists) writes.note_reused_key(*row_.tree, row_.stored_key);
   size_t chunk_count = 0;
   if (fits_in_row(key_of_row(row_.stored_key), value)) [[likely]] {
     writes.write(*row_.tree, row_.stored_key, value, Tag::whole, row_.found.leaf);

@@ -66,10 +66,35 @@ TEST(RowIdentity, ARowThatMayHaveMovedIsAConflict) {
   EXPECT_EQ(behind("UPDATE k SET id = 9 WHERE id = 2", "UPDATE k SET id = id + 1 WHERE id < 3"), "40001");
 }
 
-TEST(RowIdentity, ACommitThatHasSpilledCannotNameTheKeysThatItHasReused) {
+TEST(RowIdentity, AKeyMayBeReusedAcrossASpill) {
   const std::string replace =
       fmt::format("DELETE FROM k WHERE id = 2; {}; INSERT INTO k VALUES (2, 500)", fill);
   EXPECT_EQ(behind(replace, credit_all, {.limits = txn::tiny_limits}), "40001");
+}
+
+TEST(RowIdentity, ACommitThatHasSpilledCastsNoDoubtOnTheRowsThatItHasOnlyUpdated) {
+  for (const std::string_view reuse : {
+           "DELETE FROM k WHERE id = 2; INSERT INTO k VALUES (2, 0)",
+           "INSERT INTO k VALUES (9, 0); DELETE FROM k WHERE id = 9; INSERT INTO k VALUES (9, 1)",
+           "SAVEPOINT s; DELETE FROM k; INSERT INTO k VALUES (1, 0); ROLLBACK TO s",
+       }) {
+    EXPECT_EQ(behind(fmt::format("{}; {}; UPDATE k SET v = 11 WHERE id = 1", fill, reuse),
+                     "UPDATE k SET v = v + 1 WHERE id <= 1 RETURNING *", {.limits = txn::tiny_limits}),
+              "1|12")
+        << reuse;
+  }
+}
+
+TEST(RowIdentity, AReusedKeyIsNoticedAmongTooManyToName) {
+  constexpr std::string_view replace = "DELETE FROM k WHERE id = 2; INSERT INTO k VALUES (2, 500)";
+  constexpr std::string_view add = "INSERT INTO k SELECT generate_series(100, 20000)";
+  const std::string many = fmt::format("{0}; DELETE FROM k WHERE id >= 100; {0}", add);
+  EXPECT_EQ(behind(fmt::format("{}; {}", replace, many), credit_all), "40001");
+  EXPECT_EQ(behind(fmt::format("{}; {}", many, replace), credit_all), "40001");
+  const std::string undone = fmt::format("SAVEPOINT s; {}; ROLLBACK TO s", many);
+  EXPECT_EQ(behind(fmt::format("{}; {}", replace, undone), credit_all), "40001");
+  EXPECT_EQ(behind(fmt::format("DELETE FROM k WHERE id = 3; UPDATE k SET v = 0; {}", undone), credit_all),
+            "1|1;2|1");
 }
 
 TEST(RowIdentity, AnUpdatedRowIsStillItselfWhileOtherKeysComeAndGo) {
