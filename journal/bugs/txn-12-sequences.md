@@ -24,4 +24,6 @@
 ## Cost
 
 A transaction that has called `nextval` by name holds up ALTER TABLE of the sequence's table, as a reader does. The default of a serial
-column costs what it did.
+column costs what it did. Such a call also waits for a transaction that has altered that table, so an INSERT into another table
+that shares the sequence can deadlock with a migration of both. PostgreSQL locks only the sequence. That would need a shared lock
+on something other than a tree, which the engine lacks; the README lists it.

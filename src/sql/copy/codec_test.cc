@@ -62,6 +62,16 @@ TEST(CopyCsv, ALastLineThatOnlyLooksLikeTheEndMarkerIsNotDropped) {
 
 TEST(CopyText, StopsAtTheEndMarker) { EXPECT_EQ(decode("", "1\t2\r\n\\.\r\njunk"), (Rows{{"1", "2"}})); }
 
+TEST(CopyLines, MayEndInACarriageReturnAloneIfAllDo) {
+  EXPECT_EQ(decode("", "1\t2\r3\ta\\\rb\\\nc\r\\.\rjunk"), (Rows{{"1", "2"}, {"3", "a\rb\nc"}}));
+  EXPECT_EQ(decode("CSV", "1,\"\n\r\"\r3,4"), (Rows{{"1", "\n\r"}, {"3", "4"}}));
+  EXPECT_EQ(decode("CSV", "1,2\r"), (Rows{{"1", "2"}}));
+  for (const Bytes data : {"1,2\r3,4\n", "1,2\r3,4\r\n", "1,2\n3,4\r5,6\n", "1,2\r\n3,4\r"}) {
+    EXPECT_EQ(state_of("CSV", data), "22P04") << data;
+    EXPECT_EQ(state_of("(DELIMITER ',')", data), "22P04") << data;
+  }
+}
+
 TEST(CopyText, RefusesBadLines) {
   for (const Bytes data :
        {"1\n", "1\t2\t3\n", "1\t2\r3\n", "1\t2\r\n3\t4\n", "1\t2\n3\t4\r\n", "1\t\\.x\n", "\n"}) {

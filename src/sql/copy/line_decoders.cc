@@ -46,21 +46,19 @@ bool ends_in_escape(Bytes text, bool begins_escaped) {
   return (backslashes % 2 == 1) != (backslashes == text.size() && begins_escaped);
 }
 
-[[noreturn]] void stray_carriage_return() {
-  SqlError error(sqlstate::bad_copy_file_format, "literal carriage return found in data");
-  error.hint = R"(Write it as \r, or in CSV quote the field.)";
+[[noreturn]] void fail_stray(char byte) {
+  SqlError error(sqlstate::bad_copy_file_format,
+                 fmt::format("literal {} found in data", byte == '\r' ? "carriage return" : "newline"));
+  error.hint = fmt::format(R"(Write it as \{}, or in CSV quote the field.)", byte == '\r' ? 'r' : 'n');
   throw error;
 }
 
 }  // namespace
 
 std::optional<size_t> LineCopyDecoder::decode_row(Bytes input) {
-  const size_t found = find_line_end(input.substr(searched_));
-  if (found == Bytes::npos && (!finished_ || input.empty())) {
-    searched_ = input.size();
-    return std::nullopt;
-  }
-  const size_t used = found == Bytes::npos ? input.size() : searched_ + found + 1;
+  const size_t found = line_ends_.size() == 1 ? search(input) : find_first_line_end(input);
+  if (found == Bytes::npos && (!finished_ || input.empty())) return std::nullopt;
+  const size_t used = found == Bytes::npos ? input.size() : found + 1;
   const Bytes line = found == Bytes::npos ? input : without_carriage_return(input.substr(0, used - 1));
   searched_ = 0;
   // In CSV it is a value like any other, unless the line has an end.
@@ -74,18 +72,37 @@ std::optional<size_t> LineCopyDecoder::decode_row(Bytes input) {
   return used;
 }
 
+size_t LineCopyDecoder::search(Bytes input) {
+  const size_t start = std::exchange(searched_, input.size());
+  const size_t found = find_line_end(input.substr(start));
+  return found == Bytes::npos ? found : start + found;
+}
+
+size_t LineCopyDecoder::find_first_line_end(Bytes input) {
+  size_t found = search(input);
+  if (found == Bytes::npos) return found;
+  if (input.substr(found) == "\r" && !finished_) {  // A newline may yet follow.
+    searched_ = found;
+    return Bytes::npos;
+  }
+  if (input.substr(found).starts_with("\r\n")) ++found;
+  line_ends_ = input[found] == '\n' ? "\n" : "\r";
+  stray_ = input[found] == '\n' ? '\r' : '\n';
+  return found;
+}
+
 Bytes LineCopyDecoder::without_carriage_return(Bytes line) {
   const bool has_one = line.ends_with('\r') && !protects_next_byte(line.substr(0, line.size() - 1));
-  if (has_one != has_carriage_returns_.value_or(has_one)) {
-    if (has_one) stray_carriage_return();
-    fail(sqlstate::bad_copy_file_format, "literal newline found in data");
-  }
+  if (has_one != has_carriage_returns_.value_or(has_one)) fail_stray(has_one ? '\r' : '\n');
   has_carriage_returns_ = has_one;
   return line.substr(0, line.size() - (has_one ? 1 : 0));
 }
 
 size_t TextCopyDecoder::find_line_end(Bytes input) {
-  for (size_t at = input.find('\n'); at != Bytes::npos; at = input.find('\n', at + 1)) {
+  const auto find = [&](size_t start) {
+    return line_ends_.size() == 1 ? input.find(line_ends_[0], start) : input.find_first_of(line_ends_, start);
+  };
+  for (size_t at = find(0); at != Bytes::npos; at = find(at + 1)) {
     if (ends_in_escape(input.substr(0, at), begins_escaped_)) continue;
     begins_escaped_ = false;
     return at;
@@ -99,7 +116,7 @@ bool TextCopyDecoder::protects_next_byte(Bytes line) const { return ends_in_esca
 // Most lines have no escapes, and their fields can stay where they are.
 void TextCopyDecoder::split(Bytes line) {
   if (line.find('\\') != Bytes::npos) return split_with_escapes(line);
-  if (line.find('\r') != Bytes::npos) stray_carriage_return();
+  if (line.find(stray_) != Bytes::npos) fail_stray(stray_);
   while (fields_.size() <= format_.columns.size()) {
     const Bytes field = line.substr(0, line.find(format_.delimiter));
     fields_.push_back(field == format_.null ? CopyField() : field);
@@ -114,7 +131,7 @@ void TextCopyDecoder::split_with_escapes(Bytes line) {
     const size_t start = scratch_.size();
     while (!line.empty() && line.front() != format_.delimiter) {
       const char byte = take(line);
-      if (byte == '\r') stray_carriage_return();
+      if (byte == stray_) fail_stray(byte);
       if (byte != '\\') {
         scratch_ += byte;
       } else if (!line.empty()) {
@@ -134,7 +151,7 @@ size_t CsvCopyDecoder::find_line_end(Bytes input) {
       in_quotes_ = !in_quotes_;
     } else if (in_quotes_) {
       escaped_ = byte == format_.escape;
-    } else if (byte == '\n') {
+    } else if (byte == line_ends_.front() || byte == line_ends_.back()) {
       return at;
     }
   }
@@ -147,7 +164,7 @@ void CsvCopyDecoder::split(Bytes line) {
     bool quoted = false;
     while (!line.empty() && line.front() != format_.delimiter) {
       const char byte = take(line);
-      if (byte == '\r') stray_carriage_return();
+      if (byte == stray_) fail_stray(byte);
       if (byte == format_.quote) {
         quoted = true;
         unquote(line);

@@ -1,4 +1,4 @@
-// The two formats of COPY that have a row on each line. All lines end in \n, or all in \r\n.
+// The two formats of COPY that have a row on each line. All lines end as the first does: in \n, \r\n or \r.
 #pragma once
 
 #include "sql/copy/decoder.h"
@@ -9,7 +9,7 @@ class LineCopyDecoder : public CopyDecoder {
  protected:
   using CopyDecoder::CopyDecoder;
 
-  // The first newline that ends a row, or npos. `input` is what the last call did not see.
+  // The first of `line_ends_` that ends a row, or npos. `input` is what the last call did not see.
   virtual size_t find_line_end(Bytes input) = 0;
   // Whether a carriage return after `line` would be data rather than part of the line's end.
   virtual bool protects_next_byte(Bytes line) const = 0;
@@ -17,9 +17,13 @@ class LineCopyDecoder : public CopyDecoder {
 
   // Holds the fields that had to be rewritten. They never grow, so one reservation keeps them in place.
   std::string scratch_;
+  Bytes line_ends_ = "\r\n";  // Only one of them, once the first line has shown which.
+  char stray_ = '\r';         // The other one. Within a line it must be escaped or quoted.
 
  private:
   std::optional<size_t> decode_row(Bytes input) final;
+  size_t find_first_line_end(Bytes input);
+  size_t search(Bytes input);
   Bytes without_carriage_return(Bytes line);
 
   size_t searched_ = 0;

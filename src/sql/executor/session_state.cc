@@ -54,9 +54,9 @@ void SessionState::fail_if_cancelled() const {
   if (const Status status = transaction.check_interrupt(); status.is(Code::cancelled)) fail(status);
 }
 
-void SessionState::begin_statement() {
+void SessionState::begin_statement(Message message) {
   const io::WallTime now = activity.begin_statement();
-  statement_start_ = timestamp_of(now);
+  if (message == Message::next) statement_start_ = timestamp_of(now);
   const bool begins_transaction = !block.is_open();
   if (begins_transaction) {
     follow_server_defaults();

@@ -34,7 +34,9 @@ class SessionState final : public FunctionHost {
   // For the gap between two statements of one query, where a cancel request must not be forgotten.
   void fail_if_cancelled() const;
   // Starts the timer, notes the time, and begins a transaction unless one is open.
-  void begin_statement();
+  // The statements of one message all have its time, as in PostgreSQL.
+  enum class Message : uint8_t { next, same };
+  void begin_statement(Message message = Message::next);
   TimeContext time() const { return {settings.time_zone(), block.start_time(), statement_start_}; }
 
   bool is_current(const Plan& plan) const;

@@ -21,7 +21,7 @@ constexpr size_t max_normalized_bytes = 32 * KiB;
 void SimpleQuery::run(std::string_view text) {
   session_.start_timer();
   split_and_check(text);
-  if (pieces_.size() <= 1) return run_statement(text, true);
+  if (pieces_.size() <= 1) return run_statement(text, 0);
 
   session_.pause_timer();
   for (size_t i = 0; i < pieces_.size(); ++i) {
@@ -31,7 +31,7 @@ void SimpleQuery::run(std::string_view text) {
       prefetch_if_cached(std::span(pieces_).subspan(i, std::min(statements_ahead, pieces_.size() - i)));
     }
     try {
-      run_statement(piece, i + 1 == pieces_.size());
+      run_statement(piece, i);
     } catch (SqlError& error) {
       if (error.position > 0) {
         error.position += static_cast<int>(character_count({text.data(), piece.data()}));
@@ -92,9 +92,9 @@ bool SimpleQuery::prefetch_if_cached(std::span<const std::string_view> pieces) {
   return true;
 }
 
-void SimpleQuery::run_statement(std::string_view text, bool is_last) {
+void SimpleQuery::run_statement(std::string_view text, size_t index) {
   const MemoryWaiver waiver(session_, MemoryWaiver::is_for(text));
-  session_.begin_statement();
+  session_.begin_statement(index == 0 ? SessionState::Message::next : SessionState::Message::same);
   if (pieces_.size() > 1) session_.block.make_implicit_block();
   const Plan& plan = session_.plan_and_lock([&]() -> const Plan& { return plan_with_literals(text); });
 
@@ -104,7 +104,7 @@ void SimpleQuery::run_statement(std::string_view text, bool is_last) {
   // Were the room for its completion refused, the client would take a commit for a failure.
   const auto refusal = MemoryRefusal::forbidden();
   // An error in the commit takes the place of the last statement's completion.
-  if (is_last) session_.block.commit_if_implicit();
+  if (index + 1 >= pieces_.size()) session_.block.commit_if_implicit();
   session_.activity.end_statement(plan.fingerprint, completion.rows.value_or(0));
   client.complete(completion);
 }

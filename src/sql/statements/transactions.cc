@@ -38,7 +38,7 @@ class EndTransaction final : public Command {
 
     const TransactionOptions options = session.block.options();
     const Completion completion = end(session.block);
-    session.begin_statement();
+    session.begin_statement(SessionState::Message::same);
     session.block.make_explicit();
     session.set_setting("transaction_isolation", name_of(options.isolation), true);
     session.set_setting("transaction_read_only", options.read_only ? "on" : "off", true);

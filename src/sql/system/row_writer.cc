@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "sql/catalog/schema.h"
+#include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/types/object_reference.h"
 
@@ -27,9 +28,10 @@ RowLayout::RowLayout(std::string_view declaration) {
   }
 }
 
+// Those of the plan: the session's own schema may have changed since a cursor was declared.
 std::vector<const Table*> RowWriter::tables() const {
   std::vector<const Table*> tables;
-  for (const auto& [id, table] : execution_.schema().tables()) tables.push_back(table.get());
+  for (const auto& [id, table] : execution_.plan().schema->tables()) tables.push_back(table.get());
   return tables;
 }
 
