@@ -74,3 +74,15 @@ def test_a_cursor_computes_and_prints_in_one_time_zone(wire):
     wire.query("CREATE TABLE event (at timestamptz); INSERT INTO event VALUES ('2020-01-01 20:00+00')")
     wire.query("BEGIN; SET LOCAL TIME ZONE 'UTC'; DECLARE c CURSOR FOR SELECT at, at::date FROM event; SET LOCAL TIME ZONE 'Asia/Tokyo'")
     assert wire.query("FETCH c") in ([("2020-01-02 05:00:00+09", "2020-01-02")], [("2020-01-01 20:00:00+00", "2020-01-01")])
+
+
+@pytest.mark.parametrize("write", ["UPDATE t SET v = v + 1 RETURNING *",
+                                   "WITH u AS (UPDATE t SET v = v + 1 RETURNING *) SELECT * FROM u",
+                                   "INSERT INTO t VALUES (1), (2), (3) ON CONFLICT (id) DO UPDATE SET v = t.v + 1 RETURNING *"],
+                         ids=["update", "with", "upsert"])
+def test_a_write_does_not_pass_over_rows_that_were_changed_after_its_bind(wire, write):
+    """A statement passes over what its transaction has written since its view, so a write must not take that at Bind."""
+    wire.query("BEGIN")
+    wire.parse(write).bind("p").sync()
+    wire.query("UPDATE t SET v = 100")
+    assert wire.execute("p").sync() == [("1", "101"), ("2", "101"), ("3", "101")]
