@@ -16,12 +16,17 @@ A replay waits after each batch until its hot pages are images, and goes on maki
 room all the same, and the flusher fails or hangs, it may take up to three times the buffer and its margin, or 3 GiB (W3). The promise still binds
 the writer. Every store also follows 256 KiB beyond its promise, for the markers of takeovers and for placements.
 
+That left two ways to stop short. A replay took its first small batch for the end of the log, but a batch is also small when a large commit
+comes next. It now ends only after two in a row, beyond where the log ended at its start. And a page that is busy for a whole batch left all that
+redo in the buffer beside its image, which can be twenty times what the first life needed. A replay that runs out of room now compacts its buffers.
+
 ## Tests
 
 `test/storage/test_restart_on_full_disk.py`, `test/log/test_restart_on_full_disks.py`, and
-`PageStore.AfterARestartWithItsFlusherStalledItAppliesAllThatItHadBefore`.
+`PageStore.AfterARestartWithItsFlusherStalledItAppliesAllThatItHadBefore`, which has a small batch early on.
+`PageStore.AReplayWithoutFlushesFitsHoweverBusyThePagesWere` replays 66 MiB with a buffer of 4 MiB.
 
 ## Cost
 
-A store that restarts and cannot flush may use three times its `--buffer`. A replay that needs more than that still stops; restart
-the node with a larger `--buffer` then.
+A store that restarts and cannot flush may use three times its `--buffer`, and for a moment a copy of one extent's buffer.
+It is held to the `--buffer` that it is started with, so one that was lowered meanwhile may be too small.

@@ -14,11 +14,13 @@ Pages were built with the indexes in memory. Nothing ever read a manifest while 
 A store reads an extent's indexes whenever it digests the extent. `verify` and the daily check have it read both manifests, by name and
 past the kernel's cache. If either differs from what was written, the next checkpoint comes at once and restates every extent.
 A keeper's control file had the same fault, and is read and mended by the same request.
+That request also fails if `blocks` or a segment of the log has been removed, which nothing noticed while the file was open.
+A `blocks` that was replaced is noticed only by its size.
 `verify` compares every pair of copies, and counts apart those that were alone at their version.
 
 ## Tests
 
-`test/storage/test_verify_is_blind.py`; in `src/storage/backup/verify_test.cc`, manifests that are damaged, unreadable or gone, control files likewise, and the count;
+`test/storage/test_verify_is_blind.py` and `test_files_out_of_reach.py`; in `src/storage/backup/verify_test.cc`, manifests that are damaged, unreadable or gone, control files likewise, and the count;
 `Repair.ManifestsThatAreDamagedOnDiskAreWrittenAgainWithinADay`.
 
 ## Cost

@@ -56,7 +56,8 @@ class RedoFeed {
   // Whether it is admitted and hears a writer, so that there is no timeline which it has yet to learn of.
   virtual bool is_led() const = 0;
   // Has the keeper read its control file, as a restart would. Fails if that was damaged, and mends it.
-  virtual Status check_control_file() = 0;
+  // Fails too if a file of the log has been removed.
+  virtual Status check_files() = 0;
 
   // The other storage nodes.
   virtual std::vector<io::Address> peers() const = 0;

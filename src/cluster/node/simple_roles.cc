@@ -58,6 +58,10 @@ std::string trouble_of_store(const storage::StoreFigures& store) {
         store.quarantined_pages == 1 ? "" : fmt::format(" and {} more", store.quarantined_pages - 1));
   }
   if (store.damaged_pages != 0) return fmt::format("has {} damaged pages to repair", store.damaged_pages);
+  if (store.has_lost_its_file) {
+    return "has had its file of pages removed or replaced; restart it while the others run, to copy its "
+           "pages";
+  }
   if (store.cannot_write) return "cannot write its pages; look at its disk, which may be full";
   if (store.has_damaged_manifest) return "has a damaged manifest to write again";
   if (store.doubtful_extents != 0) {

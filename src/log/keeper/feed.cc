@@ -47,8 +47,11 @@ Lsn Feed::durable() const {
   return io::run_task(environment_, keeper_worker_, [this] { return replica_.durable(); });
 }
 
-Status Feed::check_control_file() {
-  return io::run_task(environment_, keeper_worker_, [this] { return replica_.check_control_file(); });
+Status Feed::check_files() {
+  return io::run_task(environment_, keeper_worker_, [this]() -> Status {
+    RETURN_IF_ERROR(replica_.check_control_file());
+    return replica_.segments().check_names();
+  });
 }
 
 Status Feed::read(Lsn from, std::string& groups, io::Deadline deadline) {

@@ -26,7 +26,7 @@ class Feed final : public RedoFeed {
   bool admitted() const override { return admitted_.load(); }
   Lineage lineage() const override;
   bool is_led() const override { return admitted() && io::now() < led_until_.load(); }
-  Status check_control_file() override;
+  Status check_files() override;
   std::vector<io::Address> peers() const override;
 
  private:

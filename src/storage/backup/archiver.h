@@ -43,7 +43,7 @@ class Archiver final : public log::RedoFeed {
   bool admitted() const override { return feed_.admitted(); }
   log::Lineage lineage() const override { return feed_.lineage(); }
   bool is_led() const override { return feed_.is_led(); }
-  Status check_control_file() override { return feed_.check_control_file(); }
+  Status check_files() override { return feed_.check_files(); }
   std::vector<io::Address> peers() const override { return feed_.peers(); }
 
   // Any thread may call these. The first says why the archive cannot be written, if it cannot.

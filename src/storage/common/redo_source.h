@@ -58,8 +58,8 @@ class RedoSource {
 
   // Whether the store may answer a primary.
   virtual bool admitted() const = 0;
-  // That of the keeper on this node, if there is one.
-  virtual Status check_control_file() { return {}; }
+  // Those of the keeper on this node, if there is one.
+  virtual Status check_files() { return {}; }
   // The nodes that keep the log, other than this one.
   virtual std::vector<io::Address> keepers() const = 0;
 

@@ -66,6 +66,19 @@ Status Extent::adopt(Slot slot, std::unique_ptr<page::Page> page, Lsn applied) {
   return {};
 }
 
+// Whoever reads a buffer meanwhile keeps the old one, which like a frozen one no longer changes.
+bool Extent::compact_buffers() {
+  bool has_compacted = false;
+  const auto compact = [&](auto& buffer) {
+    if (!buffer || !buffer->is_worth_compacting()) return;
+    buffer = buffer->compacted();
+    has_compacted = true;
+  };
+  compact(active_);
+  if (!is_flushing_) std::ranges::for_each(frozen_, compact);
+  return has_compacted;
+}
+
 Extent::Frozen Extent::begin_flush(Lsn applied) {
   CHECK(can_flush() && is_loaded_);
   is_flushing_ = true;

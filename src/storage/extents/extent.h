@@ -83,6 +83,8 @@ class Extent {
   // Replaces the page's history with an image, made from `page` and the buffered redo after it.
   // Fails if a flush has taken some of that redo away; try again with a newer version.
   Status adopt(Slot slot, std::unique_ptr<page::Page> page, Lsn applied);
+  // Gives back the memory of redo that images have replaced. False if there was too little of it.
+  bool compact_buffers();
 
   // One flush at a time. After one that was abandoned, the next takes up its buffers.
   Frozen begin_flush(Lsn applied);

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t stream_bytes_per_index_byte = 3;
 // A hot page's redo is applied when it has reached this fraction of the longest chain.
 constexpr size_t hot_redo_divisor = 4;
+// A copy is worth making to win this fraction of the memory.
+constexpr uint64_t compaction_divisor = 8;
 
 }  // namespace
 
@@ -56,17 +58,22 @@ void RedoBuffer::add_to_hot_page(HotPage& hot, const page::Record& record, Lsn v
 }
 
 void RedoBuffer::extend(Chain& chain, Link& link, uint32_t offset) {
-  if (link.replaces_page) chain = {.kind = FragmentKind::formatted_redo};
+  if (link.replaces_page)
+    replaced_bytes_ += std::exchange(chain, {.kind = FragmentKind::formatted_redo}).bytes;
   link.previous = std::exchange(chain.last, offset);
   chain.bytes += link.size;
 }
 
 void RedoBuffer::set_image(Slot slot, const page::Page& page) {
   forget(slot);
-  chains_[slot] = {.last = static_cast<uint32_t>(hot_pages_.size()), .kind = FragmentKind::image};
   std::string image;
   page.write_image(image);
-  count(static_cast<int64_t>(hot_pages_.emplace_back(HotPage{.image = image}).memory_bytes()));
+  put_hot_page(slot, {.image = image});
+}
+
+void RedoBuffer::put_hot_page(Slot slot, HotPage hot) {
+  chains_[slot] = {.last = static_cast<uint32_t>(hot_pages_.size()), .kind = FragmentKind::image};
+  count(static_cast<int64_t>(hot_pages_.emplace_back(std::move(hot)).memory_bytes()));
 }
 
 void RedoBuffer::forget(Slot slot) {
@@ -75,7 +82,7 @@ void RedoBuffer::forget(Slot slot) {
     const HotPage dropped = std::move(hot_pages_[chains_[slot].last]);
     count(-static_cast<int64_t>(dropped.memory_bytes()));
   }
-  chains_[slot] = {};
+  replaced_bytes_ += std::exchange(chains_[slot], {}).bytes;
 }
 
 void RedoBuffer::build_index() {
@@ -88,6 +95,38 @@ void RedoBuffer::build_index() {
     copy_in(offset, bytes_of(link));
     offset += sizeof link + link.size;
   }
+}
+
+bool RedoBuffer::is_worth_compacting() const { return replaced_bytes_ > memory_bytes_ / compaction_divisor; }
+
+std::shared_ptr<RedoBuffer> RedoBuffer::compacted() const {
+  CHECK(!chains_.empty());
+  auto copy = std::make_shared<RedoBuffer>(layout_, since_, total_bytes_);
+  copy->created_ = created_;
+  copy->build_index();
+  std::vector<uint32_t> offsets;
+  std::string record;
+  for (Slot slot = 0; slot < layout_.extent_pages; ++slot) {
+    const Chain& chain = chains_[slot];
+    if (has_image(slot)) {
+      copy->put_hot_page(slot, hot_pages_[chain.last]);
+      continue;
+    }
+    for (uint32_t left = chain.bytes, offset = chain.last; left > 0;) {
+      const Link link = link_at(offsets.emplace_back(offset));
+      left -= link.size;
+      offset = link.previous;
+    }
+    for (; !offsets.empty(); offsets.pop_back()) {
+      Link link = link_at(offsets.back());
+      record.resize(link.size);
+      copy_out(offsets.back() + sizeof link, link.size, record.data());
+      copy->extend(copy->chains_[slot], link, copy->stream_bytes_);
+      copy->append(bytes_of(link));
+      copy->append(record);
+    }
+  }
+  return copy;
 }
 
 void RedoBuffer::collect(Slot slot, PageHistory& history) const {

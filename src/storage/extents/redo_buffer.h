@@ -31,6 +31,9 @@ class RedoBuffer {
   void forget(Slot slot);
   // Before collecting every page, which would otherwise read through the stream once for each.
   void build_index();
+  // Records stay in the stream when an image or a format has replaced them. The copy is without them.
+  bool is_worth_compacting() const;
+  std::shared_ptr<RedoBuffer> compacted() const;
 
   void collect(Slot slot, PageHistory& history) const;
   // Reading the stream in order is far cheaper than missing on each link.
@@ -78,8 +81,9 @@ class RedoBuffer {
     size_t memory_bytes() const { return image.capacity() + redo.capacity(); }
   };
 
+  void put_hot_page(Slot slot, HotPage hot);
   void add_to_hot_page(HotPage& hot, const page::Record& record, Lsn version);
-  static void extend(Chain& chain, Link& link, uint32_t offset);
+  void extend(Chain& chain, Link& link, uint32_t offset);
   void collect_without_index(Slot slot, PageHistory& history) const;
   Link link_at(size_t offset) const;
   size_t room_in_chunk() const { return chunks_.size() * chunk_bytes - stream_bytes_; }
@@ -90,10 +94,11 @@ class RedoBuffer {
 
   const Layout layout_;
   const Lsn since_;
-  const io::Instant created_ = io::now();
+  io::Instant created_ = io::now();
   uint64_t& total_bytes_;
   uint64_t memory_bytes_ = 0;
   uint32_t stream_bytes_ = 0;
+  uint32_t replaced_bytes_ = 0;
   char* end_ = nullptr;  // Of the stream, in the last chunk.
   std::vector<std::unique_ptr<Chunk>> chunks_;
   std::vector<Chain> chains_;  // The index: one for each page, or none.

@@ -25,7 +25,7 @@ class Relay final : public RedoSource {
   Result<Lsn> find_end() override;
   void report(const StoreReport& report, const SharedPlacement& placement) override;
   bool admitted() const override { return feed_.admitted(); }
-  Status check_control_file() override { return feed_.check_control_file(); }
+  Status check_files() override { return feed_.check_files(); }
   std::vector<io::Address> keepers() const override { return feed_.peers(); }
 
   // Any thread may call it.

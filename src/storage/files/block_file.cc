@@ -20,6 +20,8 @@ constexpr uint64_t min_spare_blocks = 16;
 // The file system keeps all reads and writes of the file waiting while it punches a hole.
 constexpr uint32_t max_blocks_per_hole = 32;
 
+std::string path_in(const std::string& directory) { return directory + "/blocks"; }
+
 uint64_t bits(size_t first, size_t count) { return count == 0 ? 0 : ~uint64_t{0} >> (64 - count) << first; }
 
 size_t longest_gap(uint64_t free) {
@@ -107,8 +109,7 @@ uint64_t BlockFile::Lease::sectors_of(const Allocation& allocation, size_t index
 Result<std::unique_ptr<BlockFile>> BlockFile::open(io::Environment& environment, const std::string& directory,
                                                    size_t block_bytes) {
   CHECK(block_bytes % sector_bytes == 0 && block_bytes / sector_bytes <= max_sectors_per_block);
-  ASSIGN_OR_RETURN(auto file,
-                   environment.disk().open(directory + "/blocks", {.create = true, .direct = true}));
+  ASSIGN_OR_RETURN(auto file, environment.disk().open(path_in(directory), {.create = true, .direct = true}));
   ASSIGN_OR_RETURN(const uint64_t size, file->size());
   return std::unique_ptr<BlockFile>(new BlockFile(environment, directory, std::move(file), block_bytes,
                                                   static_cast<uint32_t>(size / block_bytes)));
@@ -146,6 +147,22 @@ void BlockFile::share_disk_with_log() {
 }
 
 Status BlockFile::sync() { return environment_.halt_unless_synced("the pages", file_->sync()); }
+
+Status BlockFile::check_name() {
+  const std::lock_guard resizing(resizing_);
+  const auto named = environment_.disk().open(path_in(directory_), {.direct = true});
+  if (named.ok()) {
+    ASSIGN_OR_RETURN(const uint64_t named_bytes, (*named)->size());
+    ASSIGN_OR_RETURN(const uint64_t own_bytes, file_->size());
+    has_lost_its_name_ = named_bytes != own_bytes;
+  } else if (named.status().is(Code::not_found)) {
+    has_lost_its_name_ = true;
+  } else {
+    return named.status();
+  }
+  if (!has_lost_its_name_) return {};
+  return error(Code::io_error, "{} has been removed or replaced; see `spillway status`", path_in(directory_));
+}
 
 // The tightest fit leaves whole blocks for large runs, and the lowest block leaves the file's end free.
 std::optional<BlockFile::Sectors> BlockFile::take(size_t count) {

@@ -78,6 +78,11 @@ class BlockFile {
   // A failure halts the node.
   Status sync();
 
+  // Fails if the file has been removed, or replaced by one of another size. It still works, until a restart.
+  Status check_name();
+  // Whether the last check found that.
+  bool has_lost_its_name() const { return has_lost_its_name_; }
+
   // Punches a few MiB of holes, if far more is free than will soon be needed again. False if not.
   Result<bool> trim();
 
@@ -119,6 +124,7 @@ class BlockFile {
   io::Mutex resizing_;
   BlockSet holes_;  // Under resizing_.
   std::atomic<uint64_t> backed_blocks_;
+  std::atomic<bool> has_lost_its_name_ = false;
 
   Latch latch_;
   std::vector<uint64_t> free_sectors_;  // A bit for each sector of each block.

@@ -130,7 +130,15 @@ Result<ManifestFiles> ManifestFiles::open(io::Environment& environment, const St
     ManifestFiles files(environment, options.directory,
                         {.cluster = options.cluster, .layout = options.layout, .owner = options.self});
     RETURN_IF_ERROR(files.load());
-    if (!files.edits_.empty() || !files.has_met_read_error_ || attempt == attempts_to_read) return files;
+    if (!files.edits_.empty() || !files.has_met_read_error_) return files;
+    if (attempt == attempts_to_read) {
+      if (files.failure_to_open_.ok()) return files;
+      return error(
+          Code::io_error,  // M5.
+          "neither manifest can be read: {}. Nothing has been changed. Put that right, or empty this "
+          "node if the others have its pages",
+          files.failure_to_open_.message());
+    }
     RETURN_IF_ERROR(io::sleep_for(rest_after_failed_read));
   }
 }
@@ -144,6 +152,7 @@ Status ManifestFiles::load() {
   };
   for (size_t copy = 0; copy < copy_count; ++copy) {
     Result<Header> header = open_copy(copy);
+    if (!files_[copy]) failure_to_open_ = header.status();
     if (is_damage(header.status())) {
       note_damage(copy, header.status());
       continue;

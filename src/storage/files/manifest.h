@@ -7,6 +7,8 @@
 //   M2. After write() succeeds both copies are the same, so damage to one loses nothing.
 //   M3. Every extent is stated in full by one of the edits that the header lists.
 //   M4. A copy that cannot be read is a damaged one. Whole sectors are written, which mends bad ones too.
+//   M5. A store does not start empty while a copy cannot be opened. That says nothing of what is in it: wrong
+//       permissions, as after a careless move of the directories, would otherwise empty every store at once.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -123,6 +125,7 @@ class ManifestFiles {
   const std::string directory_;
   Manifest found_;
   std::array<std::unique_ptr<io::File>, copy_count> files_;  // Null if it has to be opened again.
+  Status failure_to_open_;
   bool has_met_read_error_ = false;
   bool are_whole_ = true;
   bool must_restate_all_ = false;  // The bytes of earlier edits may be nowhere any more.

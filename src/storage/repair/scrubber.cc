@@ -22,9 +22,10 @@ void scrub(PageReader& reader, ExtentId id) {
 
 }  // namespace
 
-Status check_files(Checkpointer& checkpointer, RedoSource& source) {
+Status check_files(BlockFile& file, Checkpointer& checkpointer, RedoSource& source) {
   const Status manifests = checkpointer.check_manifests();
-  RETURN_IF_ERROR(source.check_control_file());
+  RETURN_IF_ERROR(file.check_name());
+  RETURN_IF_ERROR(source.check_files());
   return manifests;
 }
 
@@ -41,11 +42,11 @@ void scrub_doubtful_extents(ExtentTable& table, PageReader& reader) {
   }
 }
 
-void scrub_continually(ExtentTable& table, PageReader& reader, Checkpointer& checkpointer, RedoSource& source,
-                       uint64_t seed) {
+void scrub_continually(ExtentTable& table, PageReader& reader, BlockFile& file, Checkpointer& checkpointer,
+                       RedoSource& source, uint64_t seed) {
   // In a random order, so that frequent restarts do not leave the same extents out.
   for (io::Random random(seed); io::sleep_for(pause_between_rounds).ok();) {
-    check_files(checkpointer, source).ignore();
+    check_files(file, checkpointer, source).ignore();
     std::vector<ExtentId> ids;
     for (const auto& [id, extent] : table.extents()) ids.push_back(id);
     std::ranges::shuffle(ids, random);

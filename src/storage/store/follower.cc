@@ -22,18 +22,19 @@ constexpr uint64_t replay_memory_factor = 3;
 // For the hot pages of one batch. The disk that they are read from may hang.
 constexpr io::Duration longest_wait_for_images = 50ms;
 
+bool is_small(const RedoBatch& batch) { return batch.end - batch.start < worthwhile_batch_bytes; }
+
 }  // namespace
 
 Status Follower::follow_log() {
   while (!io::is_cancelled()) {
     if (!has_room()) {
-      table_.changed.wait(io::after(rest_after_failure)).ignore();
+      if (!is_replaying_ || !compact_buffers()) table_.changed.wait(io::after(rest_after_failure)).ignore();
     } else if (Status applied = apply_next(); applied.is(Code::conflict)) {
       return applied;
     } else if (!applied.ok()) {
       io::sleep_for(rest_after_failure).ignore();
-    } else if (batch_.end - batch_.start < worthwhile_batch_bytes) {
-      if (table_.buffered_bytes() <= buffer_bytes_) is_replaying_ = false;
+    } else if (is_small(batch_)) {
       table_.reader_waiting.wait(io::after(gathering_time)).ignore();
     } else if (is_replaying_ && table_.has_hot_pages()) {
       // Redo for a page that is an image takes no room. If a replay ran ahead of the making of images, log
@@ -52,6 +53,19 @@ bool Follower::has_room() const {
                                        StoreOptions::max_buffer_bytes);
   return is_replaying_ && (flusher_.is_failing() || flusher_.is_stalled()) &&
          table_.buffered_bytes() < most_bytes;  // W3.
+}
+
+bool Follower::compact_buffers() {
+  std::vector<ExtentId> ids;
+  for (const auto& [id, extent] : table_.extents()) ids.push_back(id);
+  bool has_compacted = false;
+  for (const ExtentId id : ids) {
+    if (!table_.extents().contains(id) || !table_.extents().at(id)->compact_buffers()) continue;
+    has_compacted = true;
+    io::yield();
+  }
+  if (has_compacted) checkpointer_.send_report();
+  return has_compacted;
 }
 
 Status Follower::apply_next() {
@@ -73,7 +87,18 @@ Status Follower::apply_next() {
     return applied;
   }
   checkpointer_.send_report();
+  note_whether_replay_has_ended();
   return {};
+}
+
+// One small batch proves nothing: the group after it may have been too large to join it. Nor do two while the
+// keepers are still finding out how far the log has come.
+void Follower::note_whether_replay_has_ended() {
+  const bool are_both_small = std::exchange(was_batch_small_, is_small(batch_)) && is_small(batch_);
+  if (are_both_small && table_.applied() >= table_.target().value_or(max_lsn) &&
+      table_.buffered_bytes() <= buffer_bytes_) {
+    is_replaying_ = false;
+  }
 }
 
 void Follower::condense_hot_pages() {

@@ -1,9 +1,9 @@
 // Follower takes durable redo from the log into the extents' buffers. It runs on the store's worker.
 //   W1. It waits while the buffers are full. The log then holds the redo, and slows the writer.
 //   W2. No page is left with a long chain of redo to replay at each read: it is given an image.
-//   W3. What an earlier life promised to apply, and the writer has therefore written, a replay applies too,
-//   even
-//       if nothing can be flushed. It may take more memory than the first time, and has three times as much.
+//   W3. What an earlier life promised to apply, and the writer has therefore written, a replay applies
+//       too, even if nothing can be flushed. It sheds the redo that its images have replaced. A busy page may
+//       still be in two buffers, one of a flush that failed, so a replay has three times the memory.
 #pragma once
 
 #include "storage/common/redo_source.h"
@@ -31,7 +31,9 @@ class Follower {
 
  private:
   bool has_room() const;
+  bool compact_buffers();
   Status apply_next();
+  void note_whether_replay_has_ended();
   Status condense(PageId id);
 
   const uint64_t buffer_bytes_;
@@ -42,6 +44,7 @@ class Follower {
   RedoSource& source_;
   RedoBatch batch_;
   bool is_replaying_ = true;  // Until it is at the end of the log with room to spare.
+  bool was_batch_small_ = false;
   io::Signal all_condensed_;
 };
 

@@ -82,7 +82,7 @@ PageStore::PageStore(io::Environment& environment, StoreOptions options, std::un
       repairer_(environment, options_, *table_, reader_, source),
       copier_(environment, options_, *table_, *file_, source),
       service_(environment, options_, *table_, reader_, source,
-               [this, &source] { return check_files(checkpointer_, source); }),
+               [this, &source] { return check_files(*file_, checkpointer_, source); }),
       figures_(take_figures()),
       tasks_(environment) {}
 
@@ -103,8 +103,9 @@ void PageStore::start(RedoSource& source) {
   tasks_.spawn([this] { checkpointer_.run(); });
   tasks_.spawn([this] { repairer_.run(); });
   tasks_.spawn([this] { copier_.run(); });
-  tasks_.spawn(
-      [this, &source] { scrub_continually(*table_, reader_, checkpointer_, source, environment_.random()); });
+  tasks_.spawn([this, &source] {
+    scrub_continually(*table_, reader_, *file_, checkpointer_, source, environment_.random());
+  });
   tasks_.spawn([this] { scrub_doubtful_extents(*table_, reader_); });
   tasks_.spawn([this, &source] { learn_end_of_log(source); });
   tasks_.spawn([this] { keep_figures_fresh(); });
@@ -140,6 +141,7 @@ StoreFigures PageStore::take_figures() const {
       .is_checkpoint_overdue =
           table_->applied() - checkpoint > options_.log_limit_bytes / 100 * overdue_lag_percent,
       .has_damaged_manifest = !checkpointer_.has_whole_manifests(),
+      .has_lost_its_file = file_->has_lost_its_name(),
       .applied = table_->applied(),
       .checkpoint = checkpoint,
       .buffered_bytes = table_->buffered_bytes(),

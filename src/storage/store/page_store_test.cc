@@ -238,6 +238,15 @@ TEST(PageStore, WithItsFlusherStalledItServesAllThatItPromisedToApply) {
   });
 }
 
+Status restart_without_flusher(SimulatedStores& stores) {
+  stores.crash(0);
+  stores.feed(0).hold(true);
+  RETURN_IF_ERROR(stores.start(0));
+  stores.store(0).set_flusher_paused(true);
+  stores.feed(0).hold(false);
+  return {};
+}
+
 // A busy page takes little room while the log comes in small pieces, and far more in a replay.
 TEST(PageStore, AfterARestartWithItsFlusherStalledItAppliesAllThatItHadBefore) {
   with_stores([](SimulatedStores& stores) {
@@ -251,19 +260,48 @@ TEST(PageStore, AfterARestartWithItsFlusherStalledItAppliesAllThatItHadBefore) {
     for (uint64_t change = 0; change < 40'000; ++change) {
       stores.append(stores.model().change(PageId{change / 4000}));
       if (change % 20 == 0) pass(3ms);
+      if (change == 10) stores.feed(0).end_batch_here();  // A small batch need not be the end of the log.
     }
     for (PageId id{10}; stores.model().end() + page::page_bytes < stores.feed(0).progress().can_apply_until;
          id = id + 1)
       write(id);
 
-    stores.crash(0);
-    stores.feed(0).hold(true);
-    ASSERT_OK(stores.start(0));
-    stores.store(0).set_flusher_paused(true);
-    stores.feed(0).hold(false);
+    ASSERT_OK(restart_without_flusher(stores));
     EXPECT_OK(stores.check_all_pages(0));
     EXPECT_EQ(stores.metric(0, "store_flushes_total"), 0);
   });
+}
+
+// Each page takes a few KiB the first time, and a whole batch in the replay: twenty times as much.
+TEST(PageStore, AReplayWithoutFlushesFitsHoweverBusyThePagesWere) {
+  StoreOptions options = SimulatedStores::small_options();
+  options.buffer_bytes = 4 * MiB;
+  const auto story = [](SimulatedStores& stores) {
+    stores.crash(1);
+    stores.crash(2);
+    stores.store(0).set_flusher_paused(true);
+    const auto append = [&](Bytes group) { stores.feed(0).append(group); };
+    for (PageId id{}; raw(id) < 420; id = id + 1) {
+      const Lsn start = stores.model().end();
+      append(stores.model().format(id, 20));
+      pass(3ms);
+      while (stores.model().end() - start < MemoryFeed::batch_bytes) append(stores.model().format(id, 20));
+      append(stores.model().change(id));
+      stores.feed(0).end_batch_here();
+      pass(3ms);
+    }
+    ASSERT_OK(stores.check_all_pages(0));
+    ASSERT_LT(stores.metric(0, "store_buffered_bytes"), stores.options().buffer_bytes);
+
+    ASSERT_OK(restart_without_flusher(stores));
+    EXPECT_OK(stores.check_all_pages(0));
+
+    stores.store(0).set_flusher_paused(false);
+    ASSERT_TRUE(stores.await_checkpoint(0));
+    ASSERT_OK(restart_without_flusher(stores));
+    EXPECT_OK(stores.check_all_pages(0));
+  };
+  with_stores(story, options);
 }
 
 // Redo takes less room in a buffer than in the log, and none for a hot page. A limit that followed the

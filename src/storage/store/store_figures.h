@@ -13,6 +13,7 @@ struct StoreFigures {
   bool cannot_write = false;           // Its flushes or checkpoints fail or hang.
   bool is_checkpoint_overdue = false;  // The log may soon be freed beyond it.
   bool has_damaged_manifest = false;
+  bool has_lost_its_file = false;  // That of the pages was removed or replaced while it was open.
   Lsn applied{};
   Lsn checkpoint{};
   uint64_t buffered_bytes = 0;

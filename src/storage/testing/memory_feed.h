@@ -13,6 +13,8 @@ namespace spillway::storage {
 
 class MemoryFeed final : public log::RedoFeed {
  public:
+  static constexpr size_t batch_bytes = 160 * KiB;
+
   explicit MemoryFeed(std::vector<io::Address> peers) : peers_(std::move(peers)) {}
 
   void append(Bytes group) {
@@ -25,6 +27,8 @@ class MemoryFeed final : public log::RedoFeed {
     held_ = held;
     changed_.notify();
   }
+  // As a keeper does before a group that is too large to join the batch.
+  void end_batch_here() { batch_ends_.insert(Lsn{log_.size()}); }
   void free_up_to(Lsn position) { oldest_ = std::max(oldest_, position); }
   void admit(bool admitted) { admitted_ = admitted; }
   const log::StoreProgress& progress() const { return progress_; }
@@ -36,6 +40,7 @@ class MemoryFeed final : public log::RedoFeed {
     size_t end = raw(from);
     while (end < log_.size() && end - raw(from) < batch_bytes) {
       end += load<page::GroupHeader>(&log_[end]).size;
+      if (batch_ends_.contains(Lsn{end})) break;
     }
     groups = log_.substr(raw(from), end - raw(from));
     return {};
@@ -46,15 +51,14 @@ class MemoryFeed final : public log::RedoFeed {
   bool admitted() const override { return admitted_; }
   log::Lineage lineage() const override { return {}; }
   bool is_led() const override { return false; }
-  Status check_control_file() override { return {}; }
+  Status check_files() override { return {}; }
   std::vector<io::Address> peers() const override { return peers_; }
 
  private:
-  static constexpr size_t batch_bytes = 160 * KiB;
-
   const std::vector<io::Address> peers_;
   std::string log_;
   std::set<Lsn> starts_;
+  std::set<Lsn> batch_ends_;
   Lsn oldest_{};
   bool held_ = false;
   bool admitted_ = true;
