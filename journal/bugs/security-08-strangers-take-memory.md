@@ -16,10 +16,18 @@ A startup message may have 128 parameters, and the share is looked at again afte
 of a TLS handshake ahead of the library, and refuse a ClientHello of more than 16 KiB. The third way, a huge salt, went
 with security 5.
 
+Under TLS 1.2 a stranger could still send a second hello, encrypted. OpenSSL holds all of one before it refuses to
+renegotiate, and answers each with an alert that nobody sent: one connection added about 100 MiB in 8 s. Such a connection is now
+ended.
+
+The administrator's room was what others left below the ceiling, so it shrank when they were over their shares. It is now
+8 MiB whatever they hold.
+
 ## Tests
 
-`test/security/test_strangers_take_memory.py`.
+`test/security/test_strangers_take_memory.py`, and `MemoryAccount.TheAdministratorKeepsItsRoomAndNoMoreWhenOthersAreOverdrawn`.
 
 ## Cost
 
-A client with more parameters, or a longer ClientHello, is refused. OpenSSL's memory is still an estimate.
+A client with more parameters, or a longer ClientHello, is refused. A peer that asks to renegotiate loses its connection,
+where it was only ignored. OpenSSL's memory is still an estimate.

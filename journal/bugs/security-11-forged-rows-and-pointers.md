@@ -15,7 +15,9 @@ The children of an inner node are checked when a copy arrives, and one without i
 Walks down a tree demand that the level falls. `RowReader` and `skip_key` check every size, the offsets in an array and
 the form of a numeric, and fail with `XX001`. A value without a tag counts as erased.
 
-Whole pages have not been fuzzed through the tree's writers, and the README lists that.
+Whole pages have not been fuzzed through the tree's writers. A forged page of the allocator still fails a CHECK, and the
+README lists that. Eight forgeries of fences, keys, children and roots were tried for a statement that retries for ever, and
+none has made one since a descent fails when it goes wrong twice.
 
 ## Tests
 

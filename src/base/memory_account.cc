@@ -40,6 +40,12 @@ size_t left_by_others(size_t ceiling_bytes, size_t own_bytes) {
   return minus(ceiling_bytes, minus(process_bytes, own_bytes));
 }
 
+// Others may be over their shares, by what cannot be refused. That must not lock the administrator out.
+size_t left_for_administrator(size_t own_bytes, size_t other_kind_bytes) {
+  return std::max(left_by_others(raw(MemoryNeed::vital), own_bytes),
+                  minus(administrator_bytes, other_kind_bytes));
+}
+
 // What a reader may have of one kind of memory, small or large, beside what it has of the other.
 size_t rest_of_readers_share(size_t own_bytes, size_t other_kind_bytes) {
   return minus(left_by_others(raw(MemoryNeed::refusable), own_bytes + other_kind_bytes) / 8 * 5,
@@ -57,7 +63,7 @@ size_t small_share(MemoryRank rank, size_t own_bytes, size_t large_bytes) {
     case MemoryRank::writer:
       return left / 16 * 15;
     case MemoryRank::administrator:
-      return left_by_others(raw(MemoryNeed::vital), own_bytes);
+      return left_for_administrator(own_bytes, large_bytes);
   }
   UNREACHABLE();
 }
@@ -70,7 +76,7 @@ size_t large_share(MemoryRank rank, size_t own_bytes, size_t small_bytes, Memory
   if (rank == MemoryRank::reader) return std::min(left / 2, rest_of_readers_share(own_bytes, small_bytes));
   if (rank == MemoryRank::stranger) return left / 2;
   if (need == MemoryNeed::spillable) return left;
-  return std::max(left, std::min(administrator_bytes / 2, left_by_others(raw(MemoryNeed::vital), own_bytes)));
+  return std::max(left, std::min(administrator_bytes / 2, left_for_administrator(own_bytes, small_bytes)));
 }
 
 }  // namespace

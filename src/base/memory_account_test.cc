@@ -70,6 +70,19 @@ TEST(MemoryAccount, NoNumberOfUsersTakesTheRoomOfTheAdministrator) {
   EXPECT_LE(MemoryAccount::bytes_of_process(), raw(MemoryNeed::vital));
 }
 
+TEST(MemoryAccount, TheAdministratorKeepsItsRoomAndNoMoreWhenOthersAreOverdrawn) {
+  MemoryReservation others;
+  others.resize(2 * raw(MemoryNeed::vital));
+  EXPECT_FALSE(Client(new_user(MemoryRank::writer))->has_room_to_begin());
+  const auto administrator = new_user(MemoryRank::administrator);
+  Client first(administrator);
+  ASSERT_TRUE(first.take(32 * KiB));
+  EXPECT_TRUE(first->has_room_to_begin());
+  EXPECT_GT(first.take_all(), 2 * MiB);
+  std::vector<Client> more;
+  while (more.emplace_back(administrator).take_all() > 0) ASSERT_LE(administrator->used_bytes(), 8 * MiB);
+}
+
 TEST(MemoryAccount, OnlyAConnectionThatGrowsIsOverdrawnWhenOthersTakeTheRoom) {
   Client client(new_user(MemoryRank::writer));
   ASSERT_TRUE(client.take(50 * MiB));

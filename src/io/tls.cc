@@ -96,9 +96,19 @@ class TlsSocket final : public Socket {
 
   Result<size_t> read_some(std::span<char> buffer, Deadline deadline) override {
     size_t count = 0;
-    const auto decrypt = [&] { return SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &count); };
+    bool is_renegotiating = false;
+    // OpenSSL refuses a second hello only once it holds all of it, and with an alert that nobody would send.
+    const auto decrypt = [&] {
+      SSL* const session = session_.get();
+      const size_t unsent_bytes = BIO_ctrl_pending(outgoing_);
+      const int result = SSL_read_ex(session, buffer.data(), buffer.size(), &count);
+      is_renegotiating = SSL_version(session) < TLS1_3_VERSION &&
+                         (SSL_in_init(session) == 1 || BIO_ctrl_pending(outgoing_) > unsent_bytes);
+      return result;
+    };
     while (true) {
       ASSIGN_OR_RETURN(const bool done, attempt(decrypt, Code::unavailable));
+      if (is_renegotiating) return error(Code::unavailable, "TLS: {} began a second handshake", peer());
       if (done) return count;
       RETURN_IF_ERROR(receive_records(deadline));
     }

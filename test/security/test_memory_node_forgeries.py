@@ -9,8 +9,9 @@ import psycopg
 import pytest
 
 from harness import eventually, is_running
+from harness.marks import known_bug
 
-from .rogue_memory_node import RogueMemoryNode
+from .rogue_memory_node import ALLOCATOR, RogueMemoryNode
 from .tools import verifier_of
 
 
@@ -100,6 +101,30 @@ def test_it_cannot_crash_the_primary(start_cluster, forgery):
                     cluster.sql(f"SET statement_timeout = '1s'; {query}")
             time.sleep(1)
         assert [name for name, pid in nodes.items() if not is_running(pid)] == []
+
+
+@known_bug("security 11", strict=False)
+def test_it_cannot_crash_the_primary_with_a_page_of_the_allocator(start_cluster):
+    cluster = start_cluster(memory_nodes=1)
+    cluster.sql("CREATE TABLE note (id int PRIMARY KEY)")
+    with after_a_switchover(cluster, lambda page: page.kind == ALLOCATOR, lambda page: page.entries.popitem()):
+        with contextlib.suppress(psycopg.Error), cluster.try_to_connect() as connection:
+            connection.execute("SET statement_timeout = '5s'; CREATE TABLE other (id int PRIMARY KEY)")
+        assert "CHECK failed" not in cluster.logs()
+
+
+def test_it_cannot_keep_a_statement_retrying(start_cluster):
+    """The leaves say that they belong to another tree, so each descent finds that it has gone astray."""
+    cluster = start_cluster(memory_nodes=1)
+    cluster.sql("CREATE TABLE big (id int PRIMARY KEY, s text); INSERT INTO big SELECT i, repeat('x', 100) FROM generate_series(1, 1000) i")
+
+    def is_leaf(page):
+        return any(b"x" * 100 in value for value in page.entries.values())
+
+    with after_a_switchover(cluster, is_leaf, lambda page: setattr(page, "root", page.root + 1)):
+        for statement in "SELECT * FROM big WHERE id = 500", "SELECT count(*) FROM big", "UPDATE big SET s = s || s":
+            with contextlib.suppress(psycopg.errors.DataCorrupted):
+                cluster.sql(f"SET statement_timeout = '20s'; {statement}")
 
 
 def test_control_an_honest_stand_in_changes_nothing(start_cluster):

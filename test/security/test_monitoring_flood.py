@@ -4,16 +4,29 @@ import contextlib
 
 import pytest
 
+from harness.marks import known_bug
 
 from .tools import connect_to
+
+
+def flood_the_primary(cluster, requests):
+    monitor = cluster.primary()["metrics_url"].split("/")[2]
+    for _ in range(requests):
+        with contextlib.suppress(OSError), connect_to(monitor) as stranger:
+            stranger.sendall(b"GET /health HTTP/1.1\r\n\r\n")
 
 
 @pytest.mark.parametrize("requests", [3000, 30], ids=["flood", "control"])
 def test_requests_to_the_monitoring_port_do_not_stop_a_switchover(start_cluster, requests):
     cluster = start_cluster()
-    monitor = cluster.primary()["metrics_url"].split("/")[2]
-    for _ in range(requests):
-        with contextlib.suppress(OSError), connect_to(monitor) as stranger:
-            stranger.sendall(b"GET /health HTTP/1.1\r\n\r\n")
+    flood_the_primary(cluster, requests)
     done = cluster.run("switchover", check=False)
     assert done.returncode == 0, done.stderr
+
+
+@known_bug("security 15", strict=False)
+def test_status_does_not_deny_a_primary_that_serves(start_cluster):
+    cluster = start_cluster()
+    flood_the_primary(cluster, 3000)
+    assert cluster.sql("SELECT 1") == [(1,)]
+    assert "Not serving" not in cluster.run("status", check=False).stdout

@@ -1,12 +1,17 @@
 """Whoever has no password stays within the strangers' share of memory, and locks nobody out."""
 import contextlib
+import hmac
+import itertools
+import ssl
 import struct
 import time
 
 import psycopg
 import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from harness import allow_many_connections, peak_resident_bytes
+from harness.marks import known_bug
 
 from .tools import connect_to, failure_of, startup_packet, verifier_of
 
@@ -56,6 +61,16 @@ def test_requests_to_the_monitoring_port_take_little_memory(start_cluster, name,
         assert peak_resident_bytes(node["pid"]) // MiB <= promised // MiB
 
 
+@known_bug("promises 5", strict=False)
+def test_a_small_memory_node_stays_within_its_bound(start_cluster):
+    """The program takes half of the 32 MiB. A long run under faults has taken the rest, and so do silent callers."""
+    cluster = start_cluster(memory_nodes=1, remote_memory="24MiB", local_cache="4MiB")
+    cluster.sql("CREATE TABLE big (id int PRIMARY KEY, s text); INSERT INTO big SELECT i, repeat('x', 1000) FROM generate_series(1, 40000) i")
+    node = cluster.node("memory-0")
+    with strangers(node["address"], 4000, b"SPILL"):
+        assert peak_resident_bytes(node["pid"]) <= (24 * 1.1 + 32) * MiB
+
+
 def test_unfinished_tls_handshakes_stay_within_the_share_of_strangers(start_cluster):
     """OpenSSL would buffer a ClientHello of up to 128 KiB, with malloc."""
     cluster = start_cluster(tls=True)
@@ -65,6 +80,50 @@ def test_unfinished_tls_handshakes_stay_within_the_share_of_strangers(start_clus
     records = b"".join(b"\x16\x03\x01" + struct.pack("!H", len(piece)) + piece for piece in pieces)
     with strangers(primary["client_address"], 3400, struct.pack("!II", 8, 80877103) + records):
         assert peak_resident_bytes(primary["pid"]) // MiB <= PROMISED_FOR_THE_PRIMARY // MiB
+
+
+def shake_hands_in_tls_1_2(wire, key_log):
+    """Returns a function that encrypts a record of any type, which the ssl module would not."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.maximum_version, context.keylog_filename = ssl.TLSVersion.TLSv1_2, key_log
+    context.set_ciphers("ECDHE+AES128+AESGCM")
+    wire.sendall(struct.pack("!II", 8, 80877103))
+    assert wire.recv(1) == b"S"
+    session, received = context.wrap_bio(incoming := ssl.MemoryBIO(), outgoing := ssl.MemoryBIO()), b""
+    while True:
+        with contextlib.suppress(ssl.SSLWantReadError):
+            session.do_handshake()
+            break
+        wire.sendall(outgoing.read())
+        assert incoming.write(more := wire.recv(65536)) > 0
+        received += more
+    client_random, master = map(bytes.fromhex, key_log.read_text().split()[-2:])
+    seed = chain = b"key expansion" + received[11:43] + client_random
+    keys = b"".join(hmac.digest(master, (chain := hmac.digest(master, chain, "sha256")) + seed, "sha256") for _ in range(2))
+    numbers = itertools.count(1)
+
+    def record(kind, body):
+        number, header = struct.pack("!Q", next(numbers)), bytes([kind, 3, 3])
+        sealed = number + AESGCM(keys[:16]).encrypt(keys[32:36] + number, body, number + header + struct.pack("!H", len(body)))
+        return header + struct.pack("!H", len(sealed)) + sealed
+
+    return record
+
+
+@pytest.mark.parametrize("hello", [b"\x01" + (131000).to_bytes(3, "big"), b"\x01\0\0\0", b""], ids=["unfinished", "whole", "control: none"])
+def test_a_second_client_hello_ends_the_connection(start_cluster, tmp_path, hello):
+    """OpenSSL refuses to renegotiate only when it has the whole hello, for which it takes 170 KiB. Each refusal is an alert,
+    and those would pile up unsent. The hello is encrypted, so its length cannot be checked ahead of the library."""
+    cluster = start_cluster(tls=True)
+    with connect_to(cluster.primary()["client_address"]) as wire:
+        record = shake_hands_in_tls_1_2(wire, tmp_path / "keys")
+        wire.sendall(record(22, hello) if hello else record(23, startup_packet("nobody")))
+        wire.settimeout(8)  # It would be ended anyway after the 10 s that a login may take.
+        if not hello:
+            assert wire.recv(1000)[0] == 23
+        while hello and wire.recv(1000):
+            pass
 
 
 def test_a_long_salt_does_not_multiply_in_logins(start_cluster):
