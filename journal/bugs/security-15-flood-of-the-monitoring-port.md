@@ -13,10 +13,14 @@ Commands found the primary only through that port, within one second.
 If no node says there that it leads, a command sends its request over the control channel to each database node that did
 not answer. A standby refuses it and does nothing. `status` still believes the port, as docs/security.md says.
 
+At first a command that had found the primary in that way waited for ever if it then froze. It now watches the node as it
+does any primary, and gives it up only if its control channel is silent too. So a flood does not end a long `verify` either.
+
 ## Tests
 
 `test/security/test_monitoring_flood.py`.
 
 ## Cost
 
-While there is no primary, a command takes up to 2 s longer to say so for each database node that is frozen.
+While there is no primary, a command takes up to 2 s longer to say so for each database node that is frozen. It takes 2 s
+longer to give up a primary that has frozen.

@@ -1,6 +1,9 @@
 """A stranger at the primary's monitoring port does not keep the administrator from giving orders. That port answers 250
 requests a second in order of arrival, so 3,000 requests silence it for 12 s."""
 import contextlib
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -22,6 +25,24 @@ def test_requests_to_the_monitoring_port_do_not_stop_a_switchover(start_cluster,
     flood_the_primary(cluster, requests)
     done = cluster.run("switchover", check=False)
     assert done.returncode == 0, done.stderr
+
+
+def test_a_switchover_ends_if_the_flooded_primary_freezes(start_cluster):
+    """The frozen standby keeps the primary busy with the request from the first second to the third. If the freeze misses
+    that time, the command ends all the same."""
+    cluster = start_cluster()
+    primary, standby = cluster.primary()["name"], cluster.nodes("standby")[0]["name"]
+    flood_the_primary(cluster, 3000)
+    cluster.signal(standby, signal.SIGSTOP)
+    with ThreadPoolExecutor(1) as operator:
+        switchover = operator.submit(cluster.run, "switchover", check=False)
+        time.sleep(2)
+        cluster.signal(primary, signal.SIGSTOP)
+        cluster.signal(standby, signal.SIGCONT)
+        try:
+            print(switchover.result(timeout=50).stderr)
+        finally:
+            cluster.signal(primary, signal.SIGCONT)
 
 
 @known_bug("security 15", strict=False)

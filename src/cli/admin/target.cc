@@ -22,32 +22,38 @@ constexpr int silences_after_failover = 3;
 constexpr int silences_without_failover = 30;
 
 // A frozen node keeps its connections open, so only asking shows that its answer will not come.
-Status wait_until_silent(io::Environment& environment, const std::vector<NodeRecord>& databases,
-                         const std::string& name) {
+Status wait_until_silent(io::Environment& environment, ClusterId id, const std::vector<NodeRecord>& databases,
+                         const NodeRecord& asked) {
   for (int silences = 0;;) {
     const io::Deadline deadline = io::after(survey_time_limit);
     const cluster::Survey survey = cluster::take_survey(environment, databases, deadline);
     RETURN_IF_ERROR(io::sleep_until(deadline));
-    const cluster::Finding* const node = survey.find(name);
+    const cluster::Finding* const node = survey.find(asked.name);
     silences = node != nullptr && node->status.state != cluster::NodeState::down ? 0 : silences + 1;
-    if (silences >= (survey.primary() != nullptr ? silences_after_failover : silences_without_failover))
-      return {};
+    if (silences < (survey.primary() != nullptr ? silences_after_failover : silences_without_failover))
+      continue;
+    // Any stranger can keep a monitoring port from answering.
+    if (!cluster::open_control(environment, id, asked.address).ok()) return {};
+    silences = 0;
   }
 }
 
-// Any stranger can keep a monitoring port from answering, so the primary may be among those that did not.
-Result<std::string> ask_silent_nodes(io::Environment& environment, ClusterId id,
-                                     const cluster::Survey& databases, const cluster::ControlRequest& request,
-                                     io::Deadline deadline) {
-  for (const cluster::Finding& node : databases.nodes) {
-    if (node.status.state != cluster::NodeState::down) continue;
-    const auto channel = cluster::open_control(environment, id, node.record.address);
-    if (!channel.ok()) continue;
-    Result<std::string> answer = cluster::send_request(**channel, request, deadline);
-    if (answer.ok() || answer.status().message() != cluster::not_the_primary(node.record.name).message())
-      return answer;
-  }
-  return error(Code::unavailable, "there is no primary; see `spillway status`");
+// Without a deadline it waits for as long as the node lives.
+Result<std::string> ask(io::Environment& environment, ClusterId id, const std::vector<NodeRecord>& databases,
+                        const NodeRecord& node, io::Channel& channel, const cluster::ControlRequest& request,
+                        io::Deadline deadline) {
+  if (deadline != io::no_deadline) return cluster::send_request(channel, request, deadline);
+  bool is_silent = false;
+  io::TaskGroup watch(environment);
+  watch.spawn(
+      [&] {
+        is_silent = wait_until_silent(environment, id, databases, node).ok();
+        if (is_silent) channel.close();
+      },
+      io::StackSize::large);
+  Result<std::string> answer = cluster::send_request(channel, request, deadline);
+  if (answer.ok() || !is_silent) return answer;
+  return error(Code::unavailable, "{} has stopped answering; see `spillway status`", node.name);
 }
 
 }  // namespace
@@ -103,23 +109,22 @@ Result<std::vector<io::Address>> Target::keepers() {
 Result<std::string> Target::ask_primary(const cluster::ControlRequest& request, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const std::vector<NodeRecord> candidates, databases());
   const cluster::Survey found = cluster::take_survey(environment_, candidates, io::after(survey_time_limit));
-  if (found.primary() == nullptr) return ask_silent_nodes(environment_, cluster_, found, request, deadline);
-  ASSIGN_OR_RETURN(const auto channel,
-                   cluster::open_control(environment_, cluster_, found.primary()->record.address));
-  if (deadline != io::no_deadline) return cluster::send_request(*channel, request, deadline);
-
-  const std::string& name = found.primary()->record.name;
-  bool is_silent = false;
-  io::TaskGroup watch(environment_);
-  watch.spawn(
-      [&] {
-        is_silent = wait_until_silent(environment_, candidates, name).ok();
-        if (is_silent) channel->close();
-      },
-      io::StackSize::large);
-  Result<std::string> answer = cluster::send_request(*channel, request, deadline);
-  if (answer.ok() || !is_silent) return answer;
-  return error(Code::unavailable, "{} has stopped answering; see `spillway status`", name);
+  if (const cluster::Finding* primary = found.primary()) {
+    ASSIGN_OR_RETURN(const auto channel,
+                     cluster::open_control(environment_, cluster_, primary->record.address));
+    return ask(environment_, cluster_, candidates, primary->record, *channel, request, deadline);
+  }
+  // Its monitoring port may be flooded, so the primary may be among those that did not answer.
+  for (const cluster::Finding& node : found.nodes) {
+    if (node.status.state != cluster::NodeState::down) continue;
+    const auto channel = cluster::open_control(environment_, cluster_, node.record.address);
+    if (!channel.ok()) continue;
+    Result<std::string> answer =
+        ask(environment_, cluster_, candidates, node.record, **channel, request, deadline);
+    if (answer.ok() || answer.status().message() != cluster::not_the_primary(node.record.name).message())
+      return answer;
+  }
+  return error(Code::unavailable, "there is no primary; see `spillway status`");
 }
 
 Result<NodeRecord> Target::plan_local_node(const NodeRecord& wanted) {
