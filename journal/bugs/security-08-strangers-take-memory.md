@@ -21,7 +21,7 @@ renegotiate, and answers each with an alert that nobody sent: one connection add
 ended.
 
 The administrator's room was what others left below the ceiling, so it shrank when they were over their shares. It is now
-8 MiB whatever they hold.
+8 MiB whatever other users hold.
 
 ## Tests
 

@@ -26,6 +26,7 @@ constexpr size_t unwatched_connection_bytes = 1 * MiB;
 constexpr size_t unwatched_reader_bytes = 8 * MiB;
 
 alignas(cache_line_bytes) constinit std::atomic<size_t> process_bytes = 0;
+constinit std::atomic<size_t> unowned_bytes = 0;  // The part of those that is charged to no user.
 
 // Accounts are used again and never freed. Whoever frees an account's last block may still be looking
 // at it when another thread finds it empty.
@@ -40,10 +41,11 @@ size_t left_by_others(size_t ceiling_bytes, size_t own_bytes) {
   return minus(ceiling_bytes, minus(process_bytes, own_bytes));
 }
 
-// Others may be over their shares, by what cannot be refused. That must not lock the administrator out.
+// Other users may be over their shares, by what cannot be refused. That must not lock the administrator out.
 size_t left_for_administrator(size_t own_bytes, size_t other_kind_bytes) {
-  return std::max(left_by_others(raw(MemoryNeed::vital), own_bytes),
-                  minus(administrator_bytes, other_kind_bytes));
+  const size_t left = left_by_others(raw(MemoryNeed::vital), own_bytes);
+  const bool would_have_room = unowned_bytes <= raw(MemoryNeed::vital) - administrator_bytes;
+  return would_have_room ? std::max(left, minus(administrator_bytes, other_kind_bytes)) : left;
 }
 
 // What a reader may have of one kind of memory, small or large, beside what it has of the other.
@@ -217,6 +219,7 @@ void MemoryReservation::resize(size_t bytes) {
   const size_t before = std::exchange(bytes_, bytes);
   if (account_ == nullptr) {
     process_bytes += bytes - before;
+    unowned_bytes += bytes - before;
   } else if (bytes > before) {
     account_->charge(bytes - before);
   } else {

@@ -71,8 +71,12 @@ TEST(MemoryAccount, NoNumberOfUsersTakesTheRoomOfTheAdministrator) {
 }
 
 TEST(MemoryAccount, TheAdministratorKeepsItsRoomAndNoMoreWhenOthersAreOverdrawn) {
-  MemoryReservation others;
-  others.resize(2 * raw(MemoryNeed::vital));
+  const MemoryAccount::Handle reader = MemoryAccount::open(new_user(MemoryRank::reader));
+  MemoryReservation overdraft;
+  {
+    const ChargedTo connection(reader.get());
+    overdraft.resize(2 * raw(MemoryNeed::vital));
+  }
   EXPECT_FALSE(Client(new_user(MemoryRank::writer))->has_room_to_begin());
   const auto administrator = new_user(MemoryRank::administrator);
   Client first(administrator);
