@@ -14,10 +14,13 @@ The server said "working" every second whatever became of the call, and callers 
 Each kind of call has a time limit, after which the server refuses it as timed out. Callers treat that like a frozen server. While an append
 is overdue, further ones are refused at once, so that they do not gather in the server's memory.
 
+An archive in a local directory has no other server to turn to, so there the log must fill. But nothing named the archive. A write that has
+waited for 10 s now counts as its trouble, for `status` and for the refusal.
+
 ## Tests
 
 `test/backup/test_server_with_hung_disk.py`, and `OneWhoseDiskHangsSaysSoAndTakesAppendsAgainWhenThatPasses` in
-`src/storage/backup/server/backup_server_test.cc`.
+`src/storage/backup/server/backup_server_test.cc`. `ALocalDiskThatHangsIsNamedToo` is in `src/storage/backup/archiver_test.cc`.
 
 ## Cost
 

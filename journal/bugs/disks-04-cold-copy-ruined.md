@@ -18,6 +18,9 @@ peer has freed the position would not do: the copies need not end at one place. 
 The first version compared the answers with the checkpoint as it was when they arrived. The simulation found that a keeper with one silent peer then
 never skipped under load. It is now the one from before the question.
 
+The primary itself then waited for the keepers to catch up, which they could not, and its heartbeats kept the standby from trying. It now
+stops when every keeper has restarted without durable log that it no longer has either.
+
 ## Tests
 
 `test/log/test_cold_copy_beside_a_primary.py`, and `ACopyThatIsPutBackBesideAWriterIsNotGivenUp` in `src/log/keeper/histories_test.cc`.
@@ -25,4 +28,4 @@ never skipped under load. It is now the one from before the question.
 
 ## Cost
 
-None known.
+Putting back every keeper now takes effect without a restart of the primary, also if it was a mistake.

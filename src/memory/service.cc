@@ -38,7 +38,7 @@ Result<Welcome> Service::greet(const Hello& hello, const log::Lineage& lineage) 
   RETURN_IF_ERROR(io::check_epoch_ceiling(hello.epoch));
   RETURN_IF_ERROR(check_epoch(hello.epoch));
   newest_epoch_ = hello.epoch;
-  if (!lineage.includes(point_)) {
+  if (point_.position > lineage.end_of(point_.timeline)) {  // Also if it has forgotten that timeline.
     spdlog::warn("giving up {} pages, which are of another history than the new primary's", cache_.size());
     cache_.clear();
     point_ = {};

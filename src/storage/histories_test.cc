@@ -16,6 +16,12 @@ class CopyOfKeepers {
     restart([&](size_t node) { disks_.push_back(fleet_.machine(node).disk().snapshot()); });
   }
 
+  // As a snapshot of the disks is taken, which begins no timeline.
+  void take_again_while_they_run() {
+    model_ = fleet_.model();
+    for (size_t node = 0; node < disks_.size(); ++node) disks_[node] = fleet_.machine(node).disk().snapshot();
+  }
+
   void put_back() {
     restart([&](size_t node) { fleet_.machine(node).disk().restore(disks_[node]); });
     fleet_.model() = model_;
@@ -32,7 +38,7 @@ class CopyOfKeepers {
   }
 
   SimulatedFleet& fleet_;
-  const PageModel model_;
+  PageModel model_;
   std::vector<io::SimulatedDisk::Snapshot> disks_;
 };
 
@@ -110,6 +116,110 @@ TEST(Histories, AnUnfinishedBackupIsNotContinuedInAnother) {
     ASSERT_OK(story.fleet().write(300));
     EXPECT_THAT(story.back_up_at_rest({.location = "/monday"}).status().to_string(),
                 HasSubstr("another history"));
+  });
+}
+
+TEST(Histories, NorIsOneWhosePagesAreAheadOfTheRedoThatItHasSaved) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(500);
+    CopyOfKeepers copy(story.fleet());
+    story.tool().disk().set_delay({20ms, 20ms});
+    story.begin_backup({.location = "/monday"});
+    const auto pieces = [&] { return BackupStory::paths_on(story.tool(), "/monday/pages-").size(); };
+    while (pieces() == 0) pass(1ms);
+    copy.take_again_while_they_run();
+    story.write(100);
+    while (pieces() < 22) pass(1ms);  // Of 25, nine at a time.
+    ASSERT_FALSE(story.outcome());
+    story.tool().crash();
+    story.tool().restart();
+    copy.put_back();
+    ASSERT_OK(story.fleet().write(300));
+    EXPECT_THAT(story.back_up_at_rest({.location = "/monday"}).status().to_string(),
+                HasSubstr("another history"));
+  });
+}
+
+TEST(Histories, ThePointOfACopyCoversPagesThatChangedAfterItsLinkWasMade) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    Provenance provenance;
+    provenance.follow(fleet.writer().lineage());
+    Peers peers(simulation.environment(), fleet.options(0).cluster,
+                std::bind_front(&Provenance::accept_pages_of, &provenance));
+    Lsn newest{};
+    const auto take = [&](const page::Page& page, Bytes) {
+      newest = std::max(newest, page.lsn());
+      return Status();
+    };
+    for (int round = 0; round < 2; ++round) {
+      ASSERT_OK(fleet.write(500));
+      ASSERT_OK(peers.ask(fleet.address(0), [&](PeerLink& link) {
+        return link.copy_extent({ExtentId{0}, fleet.model().end()}, Layout::tiny(), take);
+      }));
+      EXPECT_LT(newest, provenance.point().position);
+    }
+    ASSERT_OK(fleet.write(2000));
+    const auto page = std::make_unique<page::Page>();
+    const auto& [id, latest] = *fleet.model().pages().begin();
+    ASSERT_OK(peers.ask(fleet.address(0),
+                        [&](PeerLink& link) { return link.read_latest_page(id, latest.lsn(), *page); }));
+    EXPECT_LT(page->lsn(), provenance.point().position);
+  });
+}
+
+TEST(Histories, ARestoreToATimeBeforeACopyWasPutBackHasWhatWasThereAtThatTime) {
+  for (const bool restarts_meanwhile : {false, true}) {
+    const RestoreSource source{"/monday", BackupStory::on_servers("/archive")};
+    BackupStory::tell(
+        [&](BackupStory& story) {
+          CopyOfKeepers copy(story.fleet());
+          story.write(100);
+          must(story.back_up_at_rest({.location = source.backup}));
+          std::map<io::WallTime, Lsn> states;
+          const auto write_and_note = [&] {
+            story.write(100);
+            pass(2s);
+            states[io::wall_time()] = story.fleet().model().end();
+            pass(2s);
+          };
+          write_and_note();
+          copy.take_again_while_they_run();
+          write_and_note();
+          for (int start = 0; restarts_meanwhile && start < 3; ++start) {
+            const CopyOfKeepers restart(story.fleet());
+            write_and_note();
+          }
+          copy.put_back();
+          ASSERT_OK(story.fleet().write(100));
+          pass(2s);
+          for (const auto& [time, end] : states) {
+            const Result<RestorePoint> point = story.rebuild({source.backup, source.archive, time});
+            ASSERT_OK(point.status());
+            EXPECT_EQ(point->position, end);
+          }
+        },
+        BackupStory::archiving_to(source.archive));
+  }
+}
+
+TEST(Histories, ABackupFromATimelineThatIsForgottenIsNoBase) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(100);
+    CopyOfKeepers copy(story.fleet());
+    story.write(1);
+    must(story.back_up_at_rest({.location = "/daily/abandoned"}));
+    copy.put_back();
+    ASSERT_OK(story.fleet().write(100));
+    for (size_t start = 0; start < log::Lineage::max_timelines; ++start) {
+      const CopyOfKeepers restart(story.fleet());
+      ASSERT_OK(story.fleet().write(1));
+    }
+    ASSERT_NE(story.fleet().writer().lineage().timelines.front().start, no_lsn);
+    EXPECT_THAT(
+        story.back_up_at_rest({.location = "/daily/later", .is_incremental = true, .base = "abandoned"})
+            .status()
+            .to_string(),
+        HasSubstr("history"));
   });
 }
 

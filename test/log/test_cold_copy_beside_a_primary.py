@@ -1,5 +1,5 @@
-"""All keepers' directories are put back from a cold copy, and the primary was not stopped first. That is beyond A1, so it may refuse
-to serve. But each keeper hears of a checkpoint beyond its log, whose pages no peer has, and must not give up its log for those.
+"""All keepers' directories are put back from a cold copy, and the primary was not stopped first. It must make way for a primary of
+the copy. And each keeper hears of a checkpoint beyond its log, whose pages no peer has, and must not give up its log for those.
 In the control the database nodes are stopped first."""
 import shutil
 import signal
@@ -40,6 +40,8 @@ def test_a_copy_that_was_put_back_is_not_ruined(stopped):
             (rig.directory / f"copy-{number}").rename(rig.data[number])
             rig.start(number)
         time.sleep(5)
+        if not stopped:
+            assert rig.sql_somewhere(DATABASES, "SELECT v FROM t WHERE id = 0", timeout_s=25) == [("in the copy",)]
         for number in rig.processes.keys() - {99}:
             rig.kill(number)
         for number in KEEPERS + DATABASES:

@@ -91,6 +91,49 @@ TEST_F(Histories, AKeeperOfAnotherHistoryNeitherJoinsNorLeadsNorDeposes) {
   });
 }
 
+// A keeper saves how far the log is durable only now and then, so its tail may be all that tells.
+TEST_F(Histories, NorDoesOneThatLostPowerBeforeItHadSavedThatItsCommitsAreDurable) {
+  run([&](SimulatedKeepers& keepers) {
+    commit_and_stop(keepers, "common");
+    const Copy fork = copy_all(keepers);
+    SimulatedPrimary& old = keepers.elect();
+    ASSERT_OK(old.commit("owes 999"));
+    ASSERT_OK(old.commit("and more"));
+    pass(20ms);
+    old.crash();
+    const Copy abandoned = copy_all(keepers);
+    pass(100ms);
+    ASSERT_LE(keepers.survey(2).report.durable, keepers.survey(2).lineage.timelines.back().start);
+    put_back(keepers, fork);
+    commit_and_stop(keepers, "owes 111");
+
+    put_back(keepers, abandoned, {2});  // It has the same epoch, and the longer log.
+    commit_and_stop(keepers, "after a failover");
+    EXPECT_FALSE(keepers.is_admitted(2));
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("common", "owes 111", "after a failover"));
+  });
+}
+
+TEST_F(Histories, NorDoesItKeepThatTailUnderALaterWriter) {
+  run([&](SimulatedKeepers& keepers) {
+    commit_and_stop(keepers, "common");
+    const Copy fork = copy_all(keepers);
+    SimulatedPrimary& old = keepers.elect();
+    ASSERT_OK(old.commit("owes 999"));
+    pass(20ms);
+    old.crash();
+    const Copy abandoned = copy_all(keepers);
+    put_back(keepers, fork);
+    commit_and_stop(keepers, "owes 111");
+    ASSERT_OK(keepers.elect().commit("after a failover"));
+
+    put_back(keepers, abandoned, {2});
+    pass(2s);
+    EXPECT_FALSE(keepers.is_admitted(2));
+    EXPECT_THAT(keepers.durable_log(2), testing::Not(testing::Contains("owes 999")));
+  });
+}
+
 TEST_F(Histories, APeerOfAnotherHistoryIsSentNoLogThoughItsEpochIsTheSame) {
   run([&](SimulatedKeepers& keepers) {
     const Copy restored = copy_all(keepers);
@@ -117,6 +160,8 @@ TEST_F(Histories, ACopyThatIsPutBackBesideAWriterIsNotGivenUp) {
     pass(1s);
     keepers.set_checkpointing(false);
     put_back(keepers, copy);
+    // It no longer has what the copy lacks, and while it stayed no standby would try.
+    EXPECT_CODE(old.writer().wait_until_fenced(io::after(5s)), Code::fenced);
     pass(5s);
     old.crash();
     ASSERT_OK(keepers.elect().commit("after it"));

@@ -90,7 +90,7 @@ Status Replica::adopt(const Elected& elected) {
     return error(Code::invalid_argument, "a writer needs an epoch and a membership");
   }
   const std::lock_guard guard(stepping_);
-  RETURN_IF_ERROR(acceptor_.check_history(elected, durable()));
+  RETURN_IF_ERROR(acceptor_.check_history(elected, received(), durable()));
   if (elected.epoch() < acceptor_.state().promised) return check_follows(elected.epoch());
   if (elected.epoch() != acceptor_.adopted()) {
     RETURN_IF_ERROR(begin_epoch(elected));

@@ -29,12 +29,15 @@ void Acceptor::promise(Epoch epoch, WriterId writer, io::Instant now) {
   writer_heard_until_ = now + timing_.absence;
 }
 
-Status Acceptor::check_history(const Elected& elected, Lsn durable) const {
+Status Acceptor::check_history(const Elected& elected, Lsn end, Lsn durable) const {
   const Lineage& own = state_.lineage;
   const bool is_predecessor =
       elected.epoch() < state_.promised && own.end_of(elected.lineage.current()) != no_lsn;
   if (is_predecessor) return {};  // It is fenced by its epoch.
-  if (!elected.lineage.includes(own.point_at(durable)) ||
+  // What is not known to be durable is kept too, as far as the epochs agree. Another history has the same
+  // ones.
+  const Lsn kept = std::min(end, state_.history.agreement_with(elected.history).value_or(durable));
+  if (!elected.lineage.includes(own.point_at(std::max(durable, kept))) ||
       (elected.epoch() == adopted() && elected.lineage.current() != own.current())) {
     return error(Code::conflict,
                  "this storage node and the writer of epoch {} are of different histories, as after "

@@ -49,7 +49,7 @@ class Acceptor {
   bool has_writer(io::Instant now) const { return now < writer_heard_until_; }
 
   // AC5. Fails as a conflict.
-  Status check_history(const Elected& elected, Lsn durable) const;
+  Status check_history(const Elected& elected, Lsn end, Lsn durable) const;
   bool vouches() const { return vouches_; }
   // Before the promise to that writer, if there is one to be made.
   void note_new_timeline(const Elected& elected);

@@ -185,6 +185,14 @@ bool CommitTracker::has_lost_inheritance() const {
   });
 }
 
+bool CommitTracker::has_lost_log_before(Lsn oldest) const {
+  return std::ranges::all_of(membership_.voting_members(), [&](const io::Address& node) {
+    const Lsn end = report_of(node).received;  // The writer can always send its own marker.
+    return is_connected(node) && !is_voting(node) && end < std::min(oldest, durable_) &&
+           end != inherited_end_;
+  });
+}
+
 std::string CommitTracker::obstacle() const {
   std::vector<std::string> reasons;
   for (const io::Address& node : membership_.voting_members()) {

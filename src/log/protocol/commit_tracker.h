@@ -61,6 +61,9 @@ class CommitTracker {
   std::optional<Incarnation> admission_due(const io::Address& node) const;
   // Whether no keeper that can still be reached holds the inherited log.
   bool has_lost_inheritance() const;
+  // Whether every keeper has forgotten durable log from before `oldest`, the first that the writer could
+  // send.
+  bool has_lost_log_before(Lsn oldest) const;
   bool is_connected(const io::Address& node) const { return keeper(node).contact == Contact::connected; }
   bool is_voting(const io::Address& node) const { return is_connected(node) && keeper(node).votes(); }
   // The last report of `node`, or an empty one.

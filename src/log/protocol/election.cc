@@ -9,8 +9,14 @@ namespace {
 
 LogTip tip_of(const Ballot& ballot) { return ballot.history.tip_at(ballot.report.synced); }
 
-// Of two durable logs of one history, one is a prefix of the other.
+// Of two durable logs of one history, one is a prefix of the other. And they are the same as far as their
+// epochs are (EH1), which tells even if a keeper has not yet saved how far its log is durable.
 bool are_of_one_history(const Ballot& one, const Ballot& other) {
+  const Lsn shared = std::min(
+      {one.report.synced, other.report.synced, one.history.agreement_with(other.history).value_or(no_lsn)});
+  if (!one.lineage.includes(other.lineage.point_at(shared)) &&
+      !other.lineage.includes(one.lineage.point_at(shared)))
+    return false;
   return one.lineage.includes(other.durable_point()) || other.lineage.includes(one.durable_point());
 }
 

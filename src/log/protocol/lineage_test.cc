@@ -1,5 +1,6 @@
 #include "log/protocol/lineage.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace spillway::log {
@@ -46,6 +47,16 @@ TEST(Lineage, StaysSmallAndStillKnowsItsOwnPast) {
   EXPECT_EQ(lineage.timelines.size(), Lineage::max_timelines);
   EXPECT_TRUE(lineage.includes(early));
   EXPECT_FALSE(lineage.includes(restarted({}, 0, 5000).point_at(Lsn{8})));
+}
+
+TEST(Lineage, DoesNotIncludeWhatFollowedACopyHoweverLongAgoThatWasPutBack) {
+  const Lineage original = restarted({}, 0, 1);
+  Lineage lineage = restarted(original, 700, 2);
+  for (uint64_t start = 1; start <= Lineage::max_timelines; ++start)
+    lineage = restarted(lineage, 1000 + 8 * start, start + 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lineage.includes(original.point_at(Lsn{800})))
+                              << "known bug: forgotten timelines",
+                          "known bug");
 }
 
 }  // namespace

@@ -118,6 +118,8 @@ void Replicator::keep_time() {
     if (woken.is(Code::cancelled) || (woken.ok() && !io::sleep_for(announcement_delay).ok())) return;
     if (const io::Instant now = io::now(); now >= next_round_at) {
       next_round_at = now + options_.timing.heartbeat;
+      // Example: a copy has been put back beside us. We cannot fill it up, and would keep any successor away.
+      if (tracker_.has_lost_log_before(tail_.oldest())) stop_as_left_over();
       tracker_.begin_round(now);
       update_space_limit(now);
       ship();
@@ -151,7 +153,11 @@ Status Replicator::on_report(const io::Address& keeper, const Report& report) {
 void Replicator::on_other_history(const io::Address& keeper) {
   strangers_.insert(keeper);
   const auto is_stranger = [&](const io::Address& node) { return strangers_.contains(node); };
-  if (fenced_.is_set() || !tracker_.membership().majority(is_stranger)) return;
+  if (tracker_.membership().majority(is_stranger)) stop_as_left_over();
+}
+
+void Replicator::stop_as_left_over() {
+  if (fenced_.is_set()) return;
   spdlog::warn("the storage nodes have been given another history, so this writer stops");
   tail_.fail(error(Code::fenced, "the storage nodes hold another history than this writer's"));
   fenced_.set();

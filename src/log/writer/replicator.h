@@ -65,6 +65,7 @@ class Replicator {
   void keep_time();
   Status on_report(const io::Address& keeper, const Report& report);
   void on_other_history(const io::Address& keeper);
+  void stop_as_left_over();
   void on_durable(io::Instant now);
   void update_space_limit(io::Instant now);
   void ship();

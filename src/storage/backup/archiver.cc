@@ -24,6 +24,8 @@ constexpr uint64_t largest_local_burst_bytes = 512 * KiB;
 constexpr io::Duration rest_after_failure = 1s;
 // The keepers do not hear of a new member at the same moment.
 constexpr io::Duration time_for_peers_to_settle = 10s;
+// A backup server says by itself that its disk hangs (BS3).
+constexpr io::Duration longest_wait_for_local_disk = 10s;
 // A node has 15 s to stop.
 constexpr io::Duration longest_stop = 10s;
 
@@ -34,6 +36,7 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment, c
   ASSIGN_OR_RETURN(Destination destination, open_destination(environment, archive, io::Duration::zero()));
   std::unique_ptr<Archiver> archiver(new Archiver(environment, options, std::move(destination), feed));
   if (!Location::names_servers(archive)) {
+    archiver->is_local_ = true;
     // A path that is wrong should show at once. A full disk is no reason not to keep the log.
     archiver->burst_bytes_ = std::min(archiver->burst_bytes_, largest_local_burst_bytes);
     const Status made = environment.disk().create_directories(archiver->directory_);
@@ -202,7 +205,13 @@ Status Archiver::write_gathered() {
 void Archiver::noting_times(absl::FunctionRef<void()> wait) {
   io::TaskGroup watch(environment_);
   watch.spawn([this] {
-    while (io::sleep_for(gathering_time).ok()) times_.note(feed_.durable());
+    io::Deadline overdue_at = is_local_ ? io::after(longest_wait_for_local_disk) : io::no_deadline;
+    while (io::sleep_for(gathering_time).ok()) {
+      times_.note(feed_.durable());
+      if (io::now() < overdue_at) continue;
+      overdue_at = io::no_deadline;
+      note_outcome(trouble_, "cannot be written", error(Code::timed_out, "its disk hangs"));  // AV2.
+    }
   });
   wait();
 }

@@ -93,6 +93,7 @@ class Archiver final : public log::RedoFeed {
   const uint64_t file_bytes_;
   const uint64_t most_gathered_bytes_;
   uint64_t burst_bytes_;  // The same, while it keeps up with the log.
+  bool is_local_ = false;
   const Destination archive_;
   const std::string directory_;
   log::RedoFeed& feed_;

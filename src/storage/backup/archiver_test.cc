@@ -35,6 +35,19 @@ class ArchivingNode {
     machine_.restart();
   }
 
+  // Returns whether the keeper has been told by then that the archive holds its log.
+  bool hang_for(io::Duration duration) {
+    machine_.start([this] {
+      const auto archiver = must(Archiver::open(machine_, options_, "/archive", feed_));
+      pass(1s);
+      disk().set_delay({1h, 1h});
+      write();
+      io::sleep_until(io::no_deadline).ignore();
+    });
+    pass(duration);
+    return feed_.progress().is_held_by_archive;
+  }
+
   // As a process does that is killed between its write and its sync.
   void leave_unsynced(const std::string& group) {
     const std::string directory =
@@ -117,6 +130,11 @@ TEST(Archiver, AStopWaitsUntilAllDurableLogIsArchived) {
     node.start_and_stop();
     EXPECT_OK(node.check_archive_has_all());
   });
+}
+
+TEST(Archiver, ALocalDiskThatHangsIsNamedToo) {
+  io::Simulation simulation(1);
+  simulation.run([&] { EXPECT_TRUE(ArchivingNode(simulation).hang_for(15s)); });
 }
 
 TEST(Archiver, ChunksWhoseSyncFailedAreNotLeftForARestartedNodeToTrust) {

@@ -45,8 +45,9 @@ Result<std::optional<BackupPlan>> find_unfinished(const Destination& destination
 }
 
 // An incremental backup goes by versions, and in another history the same version is another page.
+// So a timeline that the log has forgotten does not get the benefit of the doubt.
 bool can_be_base(const log::TimelinePoint& backup, const LogEnd& end) {
-  return end.lineage.includes(backup) && backup.position <= end.synced;
+  return backup.position <= std::min(end.lineage.end_of(backup.timeline), end.synced);
 }
 
 Result<std::string> choose_base(const Destination& destination, const BackupOptions& options,

@@ -139,7 +139,8 @@ Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSour
   if (!archive) return check;
 
   const ArchiveQuery query{label.plan.cluster, label.position, source.until, label.plan.layout};
-  ASSIGN_OR_RETURN(const ArchivedLog log, ArchivedLog::open(*archive, query.cluster, label.point(), show));
+  ASSIGN_OR_RETURN(const ArchivedLog log,
+                   ArchivedLog::open(*archive, query.cluster, label.point(), show, query.until));
   const auto drop = [](const ExcerptsByShard&) { return Status(); };
   ASSIGN_OR_RETURN(const ArchiveEnd end, read_archive(environment, log, query, drop, show));
   ASSIGN_OR_RETURN(check.archive_damage,

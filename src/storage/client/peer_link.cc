@@ -11,14 +11,18 @@ constexpr io::Duration time_to_digest = std::chrono::seconds(20);
 }  // namespace
 
 Result<PeerLink> PeerLink::connect(io::Environment& environment, const io::Address& address,
-                                   ClusterId cluster) {
+                                   ClusterId cluster, Vet vet) {
   ASSIGN_OR_RETURN(auto channel, io::Channel::connect(environment, address, cluster, io::Service::page_peer,
                                                       io::after(time_to_connect), page_channel_limits));
-  return PeerLink(std::move(channel));
+  PeerLink link(std::move(channel), std::move(vet));
+  RETURN_IF_ERROR(link.vet_point(time_to_connect));
+  return link;
 }
 
-Result<log::TimelinePoint> PeerLink::read_point() {
-  return ask_for_point(*channel_, io::after(time_to_connect));
+Status PeerLink::vet_point(io::Duration patience) {
+  if (!vet_) return {};
+  ASSIGN_OR_RETURN(const log::TimelinePoint point, ask_for_point(*channel_, io::after(patience)));
+  return vet_(point);
 }
 
 Result<Placement> PeerLink::read_placement(Lsn position) {
@@ -84,7 +88,7 @@ Status PeerLink::receive_pages(ExtentId extent, const Layout& layout, TakePage t
   const auto page = std::make_unique<page::Page>();
   for (PageId least = layout.first_page(extent);; least = page->id() + 1) {
     ASSIGN_OR_RETURN(const Reply reply, receive());
-    if (reply.kind == MessageKind::data) return {};
+    if (reply.kind == MessageKind::data) return vet_point();
     RETURN_IF_ERROR(page->read_image(reply.content));
     if (page->id() < least || layout.extent_of(page->id()) != extent || page->is_slice()) {
       return error(Code::corrupt, "page {} does not belong here in a copy of extent {}", page->id(), extent);
@@ -97,7 +101,7 @@ Status PeerLink::read_latest_page(PageId id, Lsn at_least, page::Page& out) {
   RETURN_IF_ERROR(send(MessageKind::read_latest_page, bytes_of(PageRequest{id, at_least})));
   ASSIGN_OR_RETURN(const Reply reply, receive());
   RETURN_IF_ERROR(out.read_image(reply.content));
-  if (out.id() == id && out.lsn() >= at_least) return {};
+  if (out.id() == id && out.lsn() >= at_least) return vet_point();
   return error(Code::corrupt, "asked for page {} at {}, got page {} at {}", id, at_least, out.id(),
                out.lsn());
 }

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -17,10 +18,12 @@ class PeerLink {
  public:
   using TakePage = absl::FunctionRef<Status(const page::Page& page, Bytes image)>;
 
-  static Result<PeerLink> connect(io::Environment& environment, const io::Address& address,
-                                  ClusterId cluster);
+  using Vet = std::function<Status(const log::TimelinePoint& of_peer)>;
 
-  Result<log::TimelinePoint> read_point();
+  // `vet` is shown the store's point at once, and again at the end of each request that has brought pages:
+  // the store has moved on meanwhile, and the pages with it (PV1).
+  static Result<PeerLink> connect(io::Environment& environment, const io::Address& address, ClusterId cluster,
+                                  Vet vet = nullptr);
 
   // These tell the state at `position`, or at any later time.
   Result<Placement> read_placement(Lsn position);
@@ -38,14 +41,17 @@ class PeerLink {
   Status check_files();
 
  private:
-  explicit PeerLink(std::unique_ptr<io::Channel> channel) : channel_(std::move(channel)) {}
+  PeerLink(std::unique_ptr<io::Channel> channel, Vet vet)
+      : channel_(std::move(channel)), vet_(std::move(vet)) {}
 
+  Status vet_point(io::Duration patience = std::chrono::seconds(3));
   Status send(MessageKind kind, Bytes request);
   Result<Reply> receive(io::Duration patience = std::chrono::seconds(3));
   Result<std::vector<Lsn>> receive_versions(const Layout& layout);
   Status receive_pages(ExtentId extent, const Layout& layout, TakePage take);
 
   std::unique_ptr<io::Channel> channel_;
+  Vet vet_;
   RequestId request_{};
 };
 

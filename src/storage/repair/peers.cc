@@ -52,13 +52,7 @@ Status Peers::try_request(const io::Address& address, Peer& peer, Request reques
 }
 
 Result<PeerLink> Peers::take_link(const io::Address& address, Peer& peer) {
-  if (peer.idle_links.empty()) {
-    ASSIGN_OR_RETURN(PeerLink link, PeerLink::connect(environment_, address, cluster_));
-    if (!vet_) return link;
-    ASSIGN_OR_RETURN(const log::TimelinePoint point, link.read_point());
-    RETURN_IF_ERROR(vet_(point));
-    return link;
-  }
+  if (peer.idle_links.empty()) return PeerLink::connect(environment_, address, cluster_, vet_);
   PeerLink link = std::move(peer.idle_links.back());
   peer.idle_links.pop_back();
   return link;

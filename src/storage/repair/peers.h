@@ -8,7 +8,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <functional>
 #include <map>
 #include <vector>
 
@@ -19,7 +18,7 @@ namespace spillway::storage {
 class Peers {
  public:
   using Request = absl::FunctionRef<Status(PeerLink&)>;
-  using Vet = std::function<Status(const log::TimelinePoint& of_peer)>;
+  using Vet = PeerLink::Vet;
 
   Peers(io::Environment& environment, ClusterId cluster, Vet vet = nullptr)
       : environment_(environment), cluster_(cluster), vet_(std::move(vet)) {}

@@ -77,26 +77,31 @@ Status RedoRecorder::resume_provenance(const std::vector<std::string>& files,
     const Result<log::TimelinePoint> saved = decode_point_file(file);
     RETURN_IF_ERROR(saved.status().with_context(path));
     point = *saved;
-    saved_timeline_ = point.timeline;
+    saved_point_ = point;
   }
   if (has_redo) point.position = std::max(point.position, recorded_);
   source_.provenance().resume_from(point);
   return {};
 }
 
-// Within a timeline, the names of the segments tell the position.
-Status RedoRecorder::save_new_timeline() {
+// Unless the one on disk is of the present timeline, and reaches `at_least`.
+Status RedoRecorder::save_point(Lsn at_least) {
+  const auto is_saved = [&] {
+    return saved_point_ && saved_point_->timeline == source_.provenance().point().timeline &&
+           saved_point_->position >= at_least;
+  };
+  if (is_saved()) return {};  // The recorder must not queue behind the copier.
   const std::lock_guard one_at_a_time(saving_point_);
+  if (is_saved()) return {};
   const log::TimelinePoint point = source_.provenance().point();
-  if (point.timeline == saved_timeline_) return {};
   RETURN_IF_ERROR(save_backup_file(environment_.disk(), directory_, point_file_name, encode_fields(point)));
-  saved_timeline_ = point.timeline;
+  saved_point_ = point;
   return {};
 }
 
 Status RedoRecorder::accept_pages_of(const log::TimelinePoint& store) {
   RETURN_IF_ERROR(source_.provenance().accept_pages_of(store));
-  return save_new_timeline();
+  return save_point(store.position);  // The redo up to there may not be saved for seconds.
 }
 
 Result<log::Lineage> RedoRecorder::confirm_lineage() {
@@ -142,7 +147,7 @@ Status RedoRecorder::save() {
   if (recorded_ == segments_.back().end) return {};
   is_saving_ = true;
   const absl::Cleanup done = [this] { is_saving_ = false; };
-  RETURN_IF_ERROR(save_new_timeline());
+  RETURN_IF_ERROR(save_point(no_lsn));  // Within a timeline, the names of the segments tell the position.
   const SegmentName name{segments_.back().end, recorded_};
   RETURN_IF_ERROR(write_segment(environment_.disk(), directory_, plan_.id, name, unsaved_).status());
   // A power cut that lost this name and kept a later one would leave a gap, and make all pieces stale.
@@ -163,8 +168,7 @@ Status RedoRecorder::skip_freed_log() {
   if (!end->lineage.includes(source_.provenance().point())) return {};
   source_.provenance().follow(end->lineage);
   source_.provenance().advance_to(end->durable);
-  saved_timeline_.reset();  // The segments that tell the position are about to go.
-  RETURN_IF_ERROR(save_new_timeline());
+  RETURN_IF_ERROR(save_point(end->durable));  // The segments that tell the position are about to go.
   return start_at(end->durable);
 }
 

@@ -33,7 +33,7 @@ class RedoRecorder {
   const std::vector<SegmentName>& segments() const { return segments_; }
   std::vector<io::Address> keepers() const { return source_.keepers(); }
   bool has_heard_a_keeper() const { return source_.provenance().has_followed(); }
-  // Before pages are copied from a store.
+  // Before pages from a store are kept.
   Status accept_pages_of(const log::TimelinePoint& store);
   // That of the log now. It fails unless that includes all that the part has.
   Result<log::Lineage> confirm_lineage();
@@ -43,7 +43,7 @@ class RedoRecorder {
                const std::vector<io::Address>& keepers);
 
   Status resume_provenance(const std::vector<std::string>& files, const log::TimelinePoint& base);
-  Status save_new_timeline();
+  Status save_point(Lsn at_least);
   Status start_at(Lsn position);
   Status take(const RedoBatch& batch);
   Status skip_freed_log();
@@ -58,7 +58,7 @@ class RedoRecorder {
 
   std::vector<SegmentName> segments_;  // Never empty, once it is open.
   Lsn recorded_{};
-  std::optional<log::TimelineId> saved_timeline_;
+  std::optional<log::TimelinePoint> saved_point_;
   io::Mutex saving_point_;
   ExcerptsByShard unsaved_ = ExcerptsByShard(shard_count);
   uint64_t unsaved_bytes_ = 0;

@@ -1,8 +1,30 @@
 #include "storage/backup/rebuild/archived_lineage.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 namespace spillway::storage {
+namespace {
+
+std::string describe_branch(const ArchivedTimeline& first, const std::vector<ArchivedTimeline>& timelines) {
+  std::vector<uint64_t> ids;
+  for (const log::TimelineId id : branch_of(first.id, timelines)) ids.push_back(raw(id));
+  return fmt::format("from position {} (timelines {:016x})", first.start, fmt::join(ids, ", "));
+}
+
+}  // namespace
+
+std::set<log::TimelineId> branch_of(log::TimelineId first, const std::vector<ArchivedTimeline>& timelines) {
+  std::set<log::TimelineId> branch{first};
+  for (size_t size_before = 0; size_before != branch.size();) {
+    size_before = branch.size();
+    for (const ArchivedTimeline& timeline : timelines) {
+      if (branch.contains(timeline.parent)) branch.insert(timeline.id);
+    }
+  }
+  return branch;
+}
 
 Result<ArchivedLineage> ArchivedLineage::find(const log::TimelinePoint& backup,
                                               std::vector<ArchivedTimeline> timelines) {
@@ -20,10 +42,9 @@ Result<ArchivedLineage> ArchivedLineage::find(const log::TimelinePoint& backup,
     if (const auto other = std::find_if(std::next(next), timelines.end(), goes_on);
         other != timelines.end()) {
       return error(Code::invalid_argument,
-                   "its log was continued twice after this backup: from position {} as timeline {:016x}, and "
-                   "from {} as {:016x}. Restore a later backup, or move the files that have the unwanted "
-                   "timeline in their names out of the archive",
-                   next->start, raw(next->id), other->start, raw(other->id));
+                   "its log was continued twice after this backup: {}, and {}. Restore a later backup, or "
+                   "move the files that have any of the unwanted timelines in their names out of the archive",
+                   describe_branch(*next, timelines), describe_branch(*other, timelines));
     }
     lineage.history = next->history;
     lineage.timelines.push_back({next->id, next->start});

@@ -1,6 +1,7 @@
 // An archive may hold several histories of one cluster id. This finds the one that goes on from a backup.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "storage/backup/format/archive_format.h"
@@ -19,5 +20,8 @@ struct ArchivedLineage {
   static Result<ArchivedLineage> find(const log::TimelinePoint& backup,
                                       std::vector<ArchivedTimeline> timelines);
 };
+
+// `first`, and all that went on from it.
+std::set<log::TimelineId> branch_of(log::TimelineId first, const std::vector<ArchivedTimeline>& timelines);
 
 }  // namespace spillway::storage

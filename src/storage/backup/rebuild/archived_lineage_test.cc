@@ -32,6 +32,14 @@ TEST(ArchivedLineage, DoesNotChooseBetweenTwoContinuations) {
   EXPECT_THAT(found.status().to_string(), testing::HasSubstr("continued twice"));
 }
 
+// One that was left in the archive without its parent would look like log beyond a gap.
+TEST(ArchivedLineage, NamesEveryTimelineThatHasToBeMovedAway) {
+  const auto found = ArchivedLineage::find(
+      backup, {timeline(1, 2, 700), timeline(1, 3, 700), timeline(2, 4, 800), timeline(4, 5, 900)});
+  EXPECT_THAT(found.status().to_string(),
+              testing::HasSubstr("0000000000000002, 0000000000000004, 0000000000000005"));
+}
+
 TEST(ArchivedLineage, ATimelineThatIsMissingAltogetherIsAGap) {
   EXPECT_EQ(must(ArchivedLineage::find(backup, {timeline(100, 1, 300), timeline(2, 3, 900)})).goes_on_at,
             Lsn{900});

@@ -3,9 +3,65 @@
 #include <algorithm>
 
 namespace spillway::storage {
+namespace {
+
+// By every node that has its beginning.
+Result<bool> began_after(const ArchivedLog& log, const ArchivedTimeline& timeline, io::WallTime time) {
+  bool is_too_late = false;
+  for (const ArchiveFile& file : log.files_around(timeline.start)) {
+    if (file.name.timeline.id != timeline.id) continue;
+    ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log.probe(file, timeline.start, time));
+    if (excerpt.end > timeline.start) return false;
+    is_too_late |= excerpt.stop == ArchiveExcerpt::Stop::too_late;
+  }
+  return is_too_late;
+}
+
+// Whether its parent's log has also gone on in another way. After a mere restart it has not.
+Result<bool> is_fork(const ArchivedLog& log, const ArchivedTimeline& timeline,
+                     const std::vector<ArchivedTimeline>& timelines) {
+  const auto is_rival = [&](const ArchivedTimeline& other) {
+    return other.parent == timeline.parent && other.id != timeline.id;
+  };
+  if (std::ranges::any_of(timelines, is_rival)) return true;
+  for (const ArchiveFile& file : log.files) {
+    if (file.name.timeline.id != timeline.parent || file.name.start + archive_file_reach <= timeline.start)
+      continue;
+    if (file.name.start >= timeline.start) return true;
+    ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log.probe(file, timeline.start, io::WallTime::max()));
+    if (excerpt.end > timeline.start || excerpt.stop == ArchiveExcerpt::Stop::gap) return true;
+  }
+  return false;
+}
+
+// Example: a copy from noon is put back at two. Were its timeline followed, a restore to one o'clock would
+// end at noon. Any other late timeline stays, since it shows how far its parent must reach.
+Result<std::vector<ArchivedTimeline>> without_later_forks(const ArchivedLog& log, Lsn from,
+                                                          io::WallTime until,
+                                                          std::vector<ArchivedTimeline> timelines) {
+  if (until == io::WallTime::max()) return timelines;
+  std::vector<ArchivedTimeline> candidates;
+  std::ranges::copy_if(timelines, std::back_inserter(candidates), [&](const ArchivedTimeline& timeline) {
+    return timeline.start >= from && timeline.id != log::TimelineId{};
+  });
+  for (const ArchivedTimeline& timeline : std::vector(candidates)) {
+    if (std::ranges::count(candidates, timeline) == 0) continue;
+    ASSIGN_OR_RETURN(const bool is_later, began_after(log, timeline, until));
+    if (!is_later) continue;
+    ASSIGN_OR_RETURN(const bool has_forked, is_fork(log, timeline, candidates));
+    if (!has_forked) continue;
+    const std::set<log::TimelineId> branch = branch_of(timeline.id, timelines);
+    for (auto* list : {&timelines, &candidates})
+      std::erase_if(*list, [&](const ArchivedTimeline& other) { return branch.contains(other.id); });
+  }
+  return timelines;
+}
+
+}  // namespace
 
 Result<ArchivedLog> ArchivedLog::open(const Destination& archive, ClusterId cluster,
-                                      const log::TimelinePoint& backup, const ShowProgress& show) {
+                                      const log::TimelinePoint& backup, const ShowProgress& show,
+                                      io::WallTime until) {
   const std::string directory = archive_directory_of(archive.path, cluster);
   ArchivedLog log{cluster, archive.repositories.front()->describe(directory)};
   ArchiveListing listing;
@@ -20,8 +76,10 @@ Result<ArchivedLog> ArchivedLog::open(const Destination& archive, ClusterId clus
   log.files = std::move(listing.files);
   log.unreadable_directories = std::move(listing.unreadable_directories);
 
-  std::vector<ArchivedTimeline> timelines;
-  for (const ArchiveFile& file : log.files) timelines.push_back(file.name.timeline);
+  std::set<ArchivedTimeline> all;
+  for (const ArchiveFile& file : log.files) all.insert(file.name.timeline);
+  ASSIGN_OR_RETURN(std::vector<ArchivedTimeline> timelines,
+                   without_later_forks(log, backup.position, until, {all.begin(), all.end()}));
   Result<ArchivedLineage> continuation = ArchivedLineage::find(backup, std::move(timelines));
   RETURN_IF_ERROR(continuation.status().with_context(log.name));
   log.continuation = *std::move(continuation);

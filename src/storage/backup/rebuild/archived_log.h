@@ -17,8 +17,10 @@ struct ArchivedLog {
   std::vector<Status> unreadable_directories;
   Status lost_server;  // Of three or more, it does without one.
 
+  // A copy that was put back after `until` does not count: the log is the one that there was at that time.
   static Result<ArchivedLog> open(const Destination& archive, ClusterId cluster,
-                                  const log::TimelinePoint& backup, const ShowProgress& show);
+                                  const log::TimelinePoint& backup, const ShowProgress& show,
+                                  io::WallTime until = io::WallTime::max());
 
   // Those that may have the byte at `position`, by their names.
   std::span<const ArchiveFile> files_around(Lsn position) const;

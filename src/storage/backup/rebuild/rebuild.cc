@@ -71,7 +71,7 @@ class Rebuild {
                              options_.shards};
     const auto take = [this](const ExcerptsByShard& excerpts) { return sort(excerpts, max_lsn); };
     ASSIGN_OR_RETURN(const ArchivedLog log,
-                     ArchivedLog::open(*options_.archive, query.cluster, label_.point(), show_));
+                     ArchivedLog::open(*options_.archive, query.cluster, label_.point(), show_, query.until));
     ASSIGN_OR_RETURN(const ArchiveEnd end, read_archive(environment_, log, query, take, show_));
     end_ = end.position;
     return RestorePoint{end.position, std::max(end.time.value_or(label_.taken_at), label_.taken_at),
