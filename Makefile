@@ -59,7 +59,7 @@ address-test thread-test: %-test: build-%/build.ninja
 	ctest --test-dir build-$* -j$(JOBS) --output-on-failure --timeout $(TEST_SECONDS)
 
 cluster-test: all-packages all
-	$(PYTHON) -m pytest test -q -n $$(( ($(JOBS) + 7) / 8 ))
+	$(PYTHON) -m pytest test -q -n $$(( ($(JOBS) + 5) / 6 ))
 
 # 100,000 seeds of the whole cluster: see test/simulation/README.md.
 FIRST_SEED ?= 1

@@ -1,4 +1,5 @@
 import contextlib
+import shutil
 
 import pytest
 
@@ -12,6 +13,13 @@ def pytest_configure(config):
 
 def pytest_itemcollected(item):
     expect_known_bugs(item)
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    """pytest would keep these for three runs, and the disks and backups of one run come to 17 GB."""
+    yield tmp_path
+    shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture
