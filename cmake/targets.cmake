@@ -26,7 +26,7 @@ function(spillway_library name)
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE spillway_${name}_testing GTest::gmock_main)
-    spillway_add_sharded_test(${name}_test 4)
+    spillway_add_sharded_test(${name}_test 8)
   endif()
 endfunction()
 
