@@ -17,14 +17,14 @@ def test_what_was_archived_while_all_servers_worked_outlives_one_of_them(machine
 
     machines.kill(*restarted)
     machines.sql("INSERT INTO entry VALUES (1, 'while they were down')")
-    let_the_archive_catch_up()
+    let_the_archive_catch_up(machines, or_fail=True)
     for number in restarted:
         machines.start("backup-server", number)
     for id in range(2, 47):  # Ample time to notice that they are back.
         machines.sql(f"INSERT INTO entry VALUES ({id}, 'they are back')")
         time.sleep(1 if restarted else 0)
     machines.sql("INSERT INTO entry VALUES (47, 'long after')")
-    let_the_archive_catch_up()
+    let_the_archive_catch_up(machines)
     print("The last commit is on", [number for number in SERVERS if is_archived(machines.disk(number), "long after")])
 
     machines.kill(SERVERS[0])

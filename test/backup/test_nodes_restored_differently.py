@@ -7,7 +7,10 @@ import time
 
 import pytest
 
+from harness import eventually
 from harness.machines import DATABASE, KEEPERS, create_cluster
+
+from .tools import wait_until_healthy
 
 STORES = (4, 5, 6)
 
@@ -47,8 +50,8 @@ def test_a_store_that_differs_does_not_serve(machines, backup_of_some):
     machines.kill(KEEPERS[0])  # No primary has started, and its log has said why.
     restore(machines, KEEPERS[0], "monday")
     machines.start("storage", KEEPERS[0])
-    time.sleep(5)
-    if backup_of_some != "monday" and all(machines.processes[number].poll() for number in STORES):
-        return
-    print(machines.operate("status").stdout)
-    assert machines.sql("SELECT balance, count(*) FROM account GROUP BY balance") == [(100, 40000)]
+    if backup_of_some == "monday":
+        wait_until_healthy(machines)
+        assert machines.sql("SELECT balance, count(*) FROM account GROUP BY balance") == [(100, 40000)]
+    else:
+        eventually(lambda: all(machines.processes[number].poll() for number in STORES))

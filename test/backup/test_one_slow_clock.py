@@ -23,6 +23,7 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   return result;
 }
 """
+KEEPERS = ["storage-0", "storage-1", "storage-2"]
 BEHIND = pytest.mark.parametrize("seconds_behind", [pytest.param(0, id="control"), 3600])
 
 
@@ -45,11 +46,11 @@ def test_one_keeper_of_three_cannot_bring_back_a_later_commit(start_cluster, tmp
     eventually(lambda: cluster.status()["health"] == "healthy")
 
     cluster.sql("CREATE TABLE entry (id int); INSERT INTO entry VALUES (1), (2), (3)")
-    let_the_archive_catch_up()
+    let_the_archive_catch_up(cluster, "database-0", KEEPERS)
     [(before_the_mistake,)] = cluster.sql("SELECT now()::text")
     time.sleep(3)
     cluster.sql("DELETE FROM entry")
-    let_the_archive_catch_up()
+    let_the_archive_catch_up(cluster, "database-0", KEEPERS)
 
     done, rows = restore_and_ask("SELECT count(*) FROM entry", "--from", backup, "--from-archive", archive, "--until", before_the_mistake)
     assert done.returncode != 0 or rows == [(3,)], f"asked for {before_the_mistake}: {done.stdout}"

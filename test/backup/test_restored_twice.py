@@ -47,18 +47,18 @@ def test_the_archive_has_the_commits_of_the_second_attempt(machines, with_new_id
     machines.sql("INSERT INTO entry VALUES (1, 'original')")
     machines.operate("backup", "--to", f"{daily}/monday")
     source = ("--restore", f"{daily}/monday", "--from-archive", archive)
-    let_the_archive_catch_up()
+    let_the_archive_catch_up(machines)
 
     machines.choose_cluster_id()
     assert restore_cluster(machines, *source)
     machines.sql("INSERT INTO entry VALUES (2, 'from the attempt that was thrown away')")
-    let_the_archive_catch_up()
+    let_the_archive_catch_up(machines)
 
     restore_cluster_again(machines, with_new_id, *source)
     assert machines.sql("SELECT * FROM entry") == [(1, "original")]
     machines.operate("backup", "--to", f"{daily}/tuesday")
     machines.sql("INSERT INTO entry VALUES (3, 'acknowledged')")
-    let_the_archive_catch_up()
+    let_the_archive_catch_up(machines)
     wait_until_healthy(machines)
     print(machines.operate("check-backup", "--from", f"{daily}/tuesday", "--from-archive", archive).stdout)
 
@@ -101,7 +101,7 @@ def test_the_second_attempt_can_free_its_log(machines, with_new_id):
     machines.choose_cluster_id()
     assert restore_cluster(machines, "--restore", backup)
     machines.sql("INSERT INTO entry VALUES (-1, 'from the attempt that was thrown away')")
-    let_the_archive_catch_up()
+    let_the_archive_catch_up(machines)
 
     restore_cluster_again(machines, with_new_id, "--restore", backup)
     for first in range(0, 50_000, 500):  # 50 MB of log.

@@ -16,7 +16,7 @@ def test_a_restore_has_what_was_acknowledged_seconds_before_the_chosen_time_or_f
 
     machines.kill(*down)
     machines.sql("INSERT INTO entry VALUES (0)")
-    let_the_archive_catch_up()
+    let_the_archive_catch_up(machines, or_fail=True)
     for id in range(1, 100):
         machines.sql(f"INSERT INTO entry VALUES ({id})")
     time.sleep(5)
@@ -25,7 +25,7 @@ def test_a_restore_has_what_was_acknowledged_seconds_before_the_chosen_time_or_f
     machines.sql("DELETE FROM entry")
     for number in down:
         machines.start("backup-server", number)
-    time.sleep(5)
+    let_the_archive_catch_up(machines)
 
     done, rows = restore_and_ask("SELECT count(*) FROM entry", "--from", backup, "--from-archive", archive,
                                  "--until", before_the_mistake, "--secret-file", machines.key("backup"))

@@ -1,8 +1,8 @@
 import json
 import shutil
-import time
 
 from harness import Cluster, eventually, run_spillway
+from harness.machines import DATABASE, KEEPERS
 
 
 def is_archived(directory, text):
@@ -31,5 +31,12 @@ def wait_until_healthy(machines):
     eventually(lambda: status_of(machines)["health"] == "healthy")
 
 
-def let_the_archive_catch_up():
-    time.sleep(2)  # It is written five times a second.
+def let_the_archive_catch_up(cluster, primary=DATABASE, keepers=KEEPERS, or_fail=False):
+    """Until each keeper says that it has archived all that was committed before the call or, with `or_fail`, that it cannot."""
+    end = cluster.metrics(primary)["spillway_log_end_bytes"]
+
+    def has_caught_up(keeper):
+        return keeper["spillway_store_applied_position"] >= end and (
+            keeper["spillway_archive_lag_bytes"] == 0 or or_fail and keeper["spillway_archive_failing"])
+
+    eventually(lambda: all(has_caught_up(cluster.metrics(keeper)) for keeper in keepers), tolerate=OSError)

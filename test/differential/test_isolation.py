@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor, TimeoutError as StillWaiting
 import psycopg
 import pytest
 
+from harness import eventually
+
 READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE = "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"
 CONFLICT, DEADLOCK = "40001", "40P01"
 
@@ -15,6 +17,7 @@ class Transaction:
     """Statements give their rows as a dictionary, their row count, or their SQLSTATE."""
 
     def __init__(self, dsn, level):
+        self.dsn = dsn
         self.connection = psycopg.connect(dsn, autocommit=True)
         self.thread = ThreadPoolExecutor(1)
         self.failure = None
@@ -37,7 +40,10 @@ class Transaction:
 
     def blocks_on(self, action, *arguments):
         """Checks that the action waits, and returns a function that waits for its result."""
+        question = f"SELECT cardinality(pg_blocking_pids({self.connection.info.backend_pid})) > 0"
         future = self.thread.submit(action, self, *arguments)
+        with psycopg.connect(self.dsn, autocommit=True) as observer:
+            eventually(lambda: future.done() or observer.execute(question).fetchone()[0])
         with pytest.raises(StillWaiting):
             future.result(timeout=0.3)
         return future.result

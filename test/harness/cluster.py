@@ -30,6 +30,13 @@ def run_spillway(*arguments, check=True):
     return done
 
 
+def read_metrics(url):
+    """By name with labels, as Prometheus writes them."""
+    with urllib.request.urlopen(url, timeout=30) as page:
+        samples = (line.rsplit(" ", 1) for line in page.read().decode().splitlines() if line[:1] != "#")
+    return {series: float(value) for series, value in samples}
+
+
 class Cluster:
     """A cluster in a temporary directory: `with Cluster(standbys=2, slow_storage=True) as cluster`.
 
@@ -100,9 +107,7 @@ class Cluster:
             return page.read().decode()
 
     def metrics(self, name):
-        """By name with labels, as Prometheus writes them."""
-        samples = (line.rsplit(" ", 1) for line in self.fetch(name, "/metrics").splitlines() if line[:1] != "#")
-        return {series: float(value) for series, value in samples}
+        return read_metrics(self.node(name)["metrics_url"])
 
     def logs(self):
         logs = sorted((self.directory / "logs").glob("*.log"))

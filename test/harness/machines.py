@@ -1,10 +1,11 @@
 """Separate nodes and three backup servers, set up as docs/backup.md tells. Each node has an address of its own."""
 import os
+import socket
 import subprocess
 
 import psycopg
 
-from .cluster import SPILLWAY, run_spillway
+from .cluster import SPILLWAY, read_metrics, run_spillway
 from .ports import PortBlock
 from .waiting import eventually
 
@@ -23,6 +24,8 @@ class Machines:
                            "--advertise-client-urls", f"http://{self.address(ETCD)}"])
         for number in SERVERS:
             self.start("backup-server", number)
+        for number in SERVERS:  # A test may rewrite the configuration at once, and a server that read it just then would have no key.
+            eventually(lambda: self._listens(number))
 
     def choose_cluster_id(self):
         self._cluster = os.urandom(8).hex()
@@ -75,12 +78,20 @@ class Machines:
     def operate(self, command, *flags, check=True):
         return run_spillway(command, "--config", self.config, *flags, check=check)
 
+    def metrics(self, number):
+        return read_metrics(f"http://{self.address(number, 1)}/metrics")
+
     def sql(self, text):
         host, port = self.address(DATABASE, 2).split(":")
         with eventually(lambda: psycopg.connect(host=host, port=port, user="spillway", autocommit=True),
                         tolerate=psycopg.OperationalError) as connection:
             cursor = connection.execute(text)
             return cursor.fetchall() if cursor.description else None
+
+    def _listens(self, number):
+        host, port = self.address(number).split(":")
+        with socket.socket() as probe:
+            return probe.connect_ex((host, int(port))) == 0
 
     def _words(self, role, number, flags):
         return [role, "--config", self.config, "--listen", self.address(number), "--dir", self.disk(number), *flags]

@@ -8,6 +8,13 @@ def _is_given_to_outgoing_connections(first, count):
     return first + count > lowest and first <= highest
 
 
+def _check_is_free(port):
+    """On every address, since nodes also listen on 127.0.1.N and 127.0.2.N, and the socket of a killed one closes a little after it."""
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        probe.bind(("", port))
+
+
 class PortBlock:
     """Consecutive free ports that no other test will pick, even one in another process."""
 
@@ -35,7 +42,7 @@ class PortBlock:
         try:
             self._claim.bind(f"\0spillway-test-ports-{first}")
             for port in range(first, first + self.SIZE):
-                socket.create_server(("127.0.0.1", port)).close()
+                _check_is_free(port)
         except OSError:
             return False
         return True

@@ -85,6 +85,7 @@ def test_damage_to_the_archive_is_covered_by_another_copy_or_refused(start_clust
     cluster = start_cluster(memory_nodes=0, standbys=0, archive=archive)
     cluster.run("backup", "--to", backup)
     cluster.sql("CREATE TABLE entry (id int PRIMARY KEY, memo text)")
+    eventually(lambda: len(list(archive.glob("*/*"))) == 3)
     nodes, memos = list(archive.glob("*/*")), [f"row number {id}".encode() for id in range(5)]
     for id, memo in enumerate(memos):  # Each in a chunk of its own, on every node.
         cluster.sql("INSERT INTO entry VALUES (%s, %s)", (id, memo.decode()))

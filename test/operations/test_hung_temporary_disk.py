@@ -56,7 +56,7 @@ def test_commits_go_on_while_the_primarys_disk_hangs(tmp_path, has_report):
                     f"commit {number} has had no answer for 20 s. The cluster is {cluster.status()['health']}, in epoch {cluster.status()['epoch']}")
 
 
-@known_bug("hung spill")
+@known_bug("hung spill", strict=False)  # On a stalled machine the timeout may come before the first spill.
 def test_a_sort_that_spills_to_a_hung_disk_heeds_its_timeout(tmp_path):
     with cluster_on_a_volume(tmp_path) as (cluster, disk), cluster.connect() as report:
         report.execute("SET work_mem = '1MB'; SET statement_timeout = '1s'")

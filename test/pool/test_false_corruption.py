@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, eventually
 
 STORES = ["storage-0", "storage-1", "storage-2"]
 
@@ -26,10 +26,13 @@ def stores_that_send_a_page_a_second(cluster):
     processes = []
     try:
         for name in STORES:
-            command = Path(f"/proc/{cluster.node(name)['pid']}/cmdline").read_text().split("\0")[:-1]
+            node = cluster.node(name)
+            votes = f'spillway_storage_node_voting{{node="{node["address"]}"}}'
+            command = Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")[:-1]
             cluster.kill(name)
+            eventually(lambda: not cluster.metrics("database-0")[votes])
             processes.append(subprocess.Popen([*command, "--slow-pages-per-second=3"], stderr=subprocess.DEVNULL))
-            time.sleep(2)
+            eventually(lambda: cluster.metrics("database-0")[votes])
         yield [process.pid for process in processes]
     finally:
         for process in processes:

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from harness import SPILLWAY, eventually, load_cold_table
+from harness import SPILLWAY, eventually, load_cold_table, read_metrics
 
 
 @pytest.mark.parametrize("fault", [pytest.param(signal.SIGKILL, id="control"), pytest.param(signal.SIGSTOP, id="frozen")])
@@ -14,13 +14,9 @@ def test_verify_ends_after_a_failover(start_cluster, fault):
     primary = cluster.primary()
     with subprocess.Popen([SPILLWAY, "verify", "--dir", cluster.directory], stderr=subprocess.PIPE, text=True) as verify:
         try:
-            eventually(lambda: has_called(verify.pid, primary["address"]))
+            eventually(lambda: read_metrics(primary["metrics_url"])["spillway_outlined_pages_total"])  # Its check has begun.
             cluster.signal(primary["name"], fault)
             eventually(lambda: cluster.primary()["name"] != primary["name"])
             assert verify.wait(timeout=75) == 1
         finally:
             verify.kill()
-
-
-def has_called(pid, address):
-    return f"pid={pid}," in subprocess.run(["ss", "-Htnp", "dst", address], capture_output=True, text=True).stdout
