@@ -37,6 +37,9 @@
 #ifndef PAST_MARKER
 #define PAST_MARKER(size) (LAST(PREFIX(mine, size)) == epoch)
 #endif
+#ifndef IS_DURABLE
+#define IS_DURABLE(size) MAJORITY(REACHED(size))
+#endif
 #ifndef PROOF
 #define PROOF(heard, voting) (MAJORITY((heard) & (voting)) || (heard) == EVERYONE)
 #endif
@@ -56,6 +59,9 @@ byte admitted;   /* These have a vote. */
 byte forgetful;  /* These have lost something, and have not been admitted since. */
 byte restarts;
 short committed; /* The longest log that any client has been told is durable. */
+#ifdef REUSE
+byte settled;    /* The latest writer that has served clients. What they found absent must stay absent. */
+#endif
 
 /* What each writer knows of the keepers' running incarnations. A restart erases it here, which stands
  * for the writer's comparing incarnations later. */
@@ -101,9 +107,14 @@ inline replicate(k) {
 inline advance_durable() {
   size = LENGTH;
   do
-  :: size > 0 && !MAJORITY(REACHED(size)) -> size--
+  :: size > 0 && !IS_DURABLE(size) -> size--
   :: else -> break
   od;
+#ifdef REUSE
+  /* Without REUSE, commit() sees this too, since each marker differs from all that it shuts out. */
+  assert(size <= SIZE(committed) || ENTRY(mine, SIZE(committed) + 1) >= settled);
+  settled = (size > 0 && epoch > settled -> epoch : settled);
+#endif
   commit(PREFIX(mine, size))
 }
 

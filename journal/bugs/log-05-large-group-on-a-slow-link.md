@@ -15,7 +15,8 @@ puts them together, so its log still holds only whole groups.
 
 ## Tests
 
-`test/log/test_large_group_on_a_slow_link.py`, and `Failover.AGroupThatTravelsInPiecesSurvivesBrokenConnections`.
+`test/log/test_large_group_on_a_slow_link.py`, `Failover.ALargeGroupOnASlowLinkArrivesAndLetsNoStandbyIn`, and
+`Failover.AGroupThatTravelsInPiecesSurvivesBrokenConnections`.
 
 ## Cost
 

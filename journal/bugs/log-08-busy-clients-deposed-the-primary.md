@@ -14,7 +14,7 @@ A primary that holds its lease is not cut off, and does not ask.
 
 ## Tests
 
-`test/log/test_overload_deposes_primary.py`.
+`test/log/test_overload_deposes_primary.py`, and `Leading.APrimaryWhoseQuestionsGoUnansweredStaysForAsLongAsItsLease`.
 
 ## Cost
 

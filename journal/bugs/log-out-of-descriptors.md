@@ -11,11 +11,13 @@ connections whatever the limit on descriptors was, so strangers could use them a
 
 ## Fix
 
-The keeper waits for a descriptor. A channel server takes no more connections than half the limit.
+The keeper waits for a descriptor. A channel server takes no more connections than half the limit. Nor is a control
+file taken for damaged because there is no descriptor to open it again, after which no promise could be saved.
 
 ## Tests
 
-`Rejoin.KeepersThatRunOutOfDescriptorsWaitForOne`, and `ChannelServer.LeavesHalfOfFewDescriptorsToTheRestOfTheNode`.
+`Rejoin.KeepersThatRunOutOfDescriptorsWaitForOne`, `ControlFile.IsNotTakenForDamagedForWantOfADescriptor`, and
+`ChannelServer.LeavesHalfOfFewDescriptorsToTheRestOfTheNode`.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "io/epoch_ceiling.h"
+#include "log/groups.h"
 #include "log/protocol/acceptor.h"
 #include "log/protocol/commit_tracker.h"
 #include "log/testing/keeper_story.h"
@@ -166,6 +167,74 @@ TEST_F(Trap, AnInheritedTailIsNotTrustedBeforeTheMarkerIsCommitted) {
   EXPECT_EQ(tracker.durable(), Lsn{0});
   ASSERT_OK(report(0, Lsn{108}));
   EXPECT_EQ(tracker.durable(), Lsn{108});
+}
+
+TEST_F(Trap, AReusedMarkerCountsOnlyOnceAMajorityHasItInTheNewEpoch) {
+  const Members members{{"a", 1}, {"b", 1}, {"c", 1}, {"d", 1}, {"e", 1}};
+  const Mandate mandate{.history = {{{Epoch{1}, Lsn{0}}, {Epoch{3}, Lsn{100}}}},
+                        .membership = {.epoch = Epoch{3}, .voters = members}};
+  CommitTracker tracker(mandate, Lsn{108}, {});
+  const auto report = [&](size_t node, Lsn durable) {
+    return tracker.on_report(members[node],
+                             {.incarnation = Incarnation{node + 1},
+                              .standing = Standing::admitted,
+                              .promised = Epoch{3},
+                              .adopted = Epoch{3},
+                              .start = durable,
+                              .durable = durable,
+                              .synced = Lsn{108},
+                              .received = Lsn{108}},
+                             {});
+  };
+  // This keeper did not vote, and knows that the marker was committed as that of epoch 2. Another may hold a
+  // transaction behind it, which could still win an election after our clients had found it absent.
+  ASSERT_OK(report(0, Lsn{108}));
+  ASSERT_OK(report(1, Lsn{0}));
+  EXPECT_LT(tracker.durable(), Lsn{108});
+  ASSERT_OK(report(2, Lsn{0}));
+  EXPECT_EQ(tracker.durable(), Lsn{108});
+}
+
+TEST_F(Trap, WhatAWriterWithAReusedMarkerFoundAbsentStaysAbsent) {
+  run({.nodes = 5}, [&](SimulatedKeepers& keepers) {
+    const auto name = [&](size_t node) { return keepers.node(node).machine.name(); };
+    // Nodes 3 and 4 lack a commit, and can fetch it from no peer.
+    SimulatedPrimary& first = keepers.elect();
+    keepers.cut(first, {3, 4});
+    ASSERT_OK(first.commit("paid"));
+    pass(100ms);
+    first.crash();
+    for (const size_t ahead : {0, 1, 2}) {
+      for (const size_t behind : {3, 4}) network().cut(name(ahead), name(behind));
+    }
+
+    // We play the second writer. Its marker is committed, which node 0 is not told. Node 2 gets more.
+    const Ballot ballot = keepers.survey(0);
+    const Lsn end = ballot.report.synced;
+    for (const size_t node : {0, 1, 2}) {
+      const auto channel = keepers.connect(node);
+      const Elected elected{WriterId{99}, ballot.history.continued(Epoch{2}, end, end), ballot.membership,
+                            keepers.node(node).address, ballot.lineage};
+      ASSERT_OK(send(*channel, elected, io::after(1s)));
+      const Append append{.epoch = Epoch{2}, .start = end, .durable = node == 0 ? end : end + marker_bytes};
+      ASSERT_TRUE(
+          try_send(*channel, append, std::string(epoch_marker()) + (node == 2 ? group_of("ghost") : "")));
+      pass(100ms);
+    }
+
+    SimulatedPrimary& third = keepers.add_primary();
+    keepers.cut(third, {2});
+    network().slow_down(name(1), {5ms, 5ms});  // Too slow to be among the votes.
+    ASSERT_OK(third.take_over());
+    ASSERT_EQ(third.writer().tail().start(), end + marker_bytes);
+    ASSERT_OK(third.confirm_read());
+    third.crash();
+
+    SimulatedPrimary& fourth = keepers.add_primary();
+    keepers.cut(fourth, {0, 1});
+    ASSERT_OK(fourth.take_over());
+    EXPECT_THAT(keepers.durable_log(2), ElementsAre("paid"));
+  });
 }
 
 TEST_F(Trap, ARecoveryReadIsAnsweredOnlyByAKeeperThatIsFenced) {

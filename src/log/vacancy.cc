@@ -19,12 +19,12 @@ class Pollster {
 
   Result<Poll> outcome() {
     RETURN_IF_ERROR(answered_.wait_until(io::no_deadline, [&] {
-      return majority_says({Answer::vacant}) || majority_says({Answer::led}) ||
-             nodes_that(Answer::awaited).empty();
+      return is_vacant() || majority_says({Answer::led}) || nodes_that(Answer::awaited).empty();
     }));
-    if (majority_says({Answer::vacant})) return Poll{Tenancy::vacant, membership_.voters};
+    if (is_vacant()) return Poll{Tenancy::vacant, membership_.voters};
     if (majority_says({Answer::led})) return Poll{Tenancy::led, membership_.voters};
-    if (majority_says({Answer::led, Answer::vacant})) return Poll{Tenancy::doubtful, membership_.voters};
+    if (majority_says({Answer::led, Answer::yielding, Answer::vacant}))
+      return Poll{Tenancy::doubtful, membership_.voters};
     Members silent = nodes_that(Answer::none);
     if (!membership_.voters.empty())
       std::erase_if(silent, [&](const io::Address& node) { return !membership_.has_vote(node); });
@@ -33,19 +33,46 @@ class Pollster {
   }
 
  private:
-  enum class Answer : uint8_t { awaited, none, led, vacant };
+  enum class Answer : uint8_t {
+    awaited,
+    none,
+    led,
+    yielding,  // It names no writer, though it has just granted a lease: as a rule, to one that is cut off.
+    vacant,
+  };
+
+  static Answer answer_in(const Ballot& ballot) {
+    if (ballot.has_writer) return Answer::led;
+    return ballot.lease_remaining > io::Duration(0) ? Answer::yielding : Answer::vacant;
+  }
 
   void ask(const io::Address& node) {
     if (!answers_.try_emplace(node, Answer::awaited).second) return;
     tasks_.spawn([this, node] {
       const Result<Ballot> ballot = survey(environment_, cluster_, node, deadline_);
-      answers_[node] = !ballot.ok() ? Answer::none : ballot->has_writer ? Answer::led : Answer::vacant;
+      answers_[node] = ballot.ok() ? answer_in(*ballot) : Answer::none;
+      if (ballot.ok()) standings_[node] = ballot->report.standing;
       if (ballot.ok() && ballot->membership.is_newer_than(membership_)) {
         membership_ = ballot->membership;
         for (const io::Address& member : membership_.voting_members()) ask(member);
       }
       answered_.notify();
     });
+  }
+
+  // A writer that is cut off gives way only to one that is better off. Else a standby would always be in the
+  // middle of a takeover when the missing keeper came back, and depose a primary that could have gone on.
+  bool is_vacant() const {
+    return majority_says({Answer::vacant}) ||
+           (majority_says({Answer::yielding, Answer::vacant}) && could_win());
+  }
+
+  bool could_win() const {
+    const auto has_answered = [&](const io::Address& node) { return standings_.contains(node); };
+    const auto votes = [&](const io::Address& node) {
+      return has_answered(node) && standings_.at(node) == Standing::admitted;
+    };
+    return membership_.majority(votes) || std::ranges::all_of(membership_.voting_members(), has_answered);
   }
 
   bool majority_says(std::initializer_list<Answer> any_of) const {
@@ -67,6 +94,7 @@ class Pollster {
   const io::Deadline deadline_;
   Membership membership_;
   std::map<io::Address, Answer> answers_;
+  std::map<io::Address, Standing> standings_;
   io::Signal answered_;
   io::TaskGroup tasks_;
 };

@@ -79,8 +79,9 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
 bool ControlFile::is_whole() {
   if (sequence_ == 0) return true;
   Result<std::unique_ptr<io::File>> file = environment_.disk().open(path(), {.direct = true});
-  const bool exists = file.ok();
-  if (exists) file_ = *std::move(file);
+  // Without a descriptor to spare, the file that is open already is all that can be checked.
+  const bool exists = file.ok() || file.status().is(Code::overloaded);
+  if (file.ok()) file_ = *std::move(file);
   bool is_sound = true;
   for (size_t index = 0; index < copy_count; ++index) {
     const Result<Copy> copy = exists ? load_copy(index) : Copy();
@@ -96,7 +97,9 @@ Status ControlFile::create() {
   ASSIGN_OR_RETURN(file_, disk.open(path(), {.create = true, .direct = true}));
   RETURN_IF_ERROR(file_->allocate(0, copy_count * copy_size));
   RETURN_IF_ERROR(environment_.halt_unless_synced("the log", file_->sync()));
-  RETURN_IF_ERROR(environment_.halt_unless_synced("the log", disk.sync_directory(directory_)));
+  const Status synced = disk.sync_directory(directory_);
+  if (synced.is(Code::overloaded)) return synced;  // There was no descriptor, so no sync has been tried.
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the log", synced));
   is_allocated_ = true;
   return {};
 }

@@ -50,5 +50,22 @@ TEST(ControlFile, OneOfVersion1ThatFailedTakeoversHaveFilledHasRoomAgain) {
   });
 }
 
+TEST(ControlFile, IsNotTakenForDamagedForWantOfADescriptor) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    io::Machine& machine = simulation.add_machine("keeper");
+    machine.run([&] {
+      ASSERT_OK(machine.disk().create_directories("/log"));
+      ControlFile control(machine, ClusterId{1}, "/log");
+      const ControlState state{.segment_bytes = MiB};
+      ASSERT_OK(control.save(state));
+
+      machine.disk().set_out_of_descriptors(true);
+      EXPECT_TRUE(control.is_whole());
+      EXPECT_OK(control.save(state)) << "no promise could be given";
+    });
+  });
+}
+
 }  // namespace
 }  // namespace spillway::log

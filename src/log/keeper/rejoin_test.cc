@@ -1,5 +1,8 @@
 // Nodes that come back, and nodes that are replaced (P5).
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ostream_sink.h>
+
+#include <sstream>
 
 #include "log/testing/keeper_story.h"
 
@@ -224,6 +227,23 @@ TEST_F(Rejoin, GoesAheadWithoutTheLastNodeOnTheOperatorsWord) {
     }
     ASSERT_OK(keepers.elect().commit("next"));
     EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid", "next"));
+  });
+}
+
+TEST_F(Rejoin, TheOperatorsWordIsNotTakenForADiskThatIsKnownToBeLostAndHeIsTold) {
+  run([&](SimulatedKeepers& keepers) {
+    keepers.elect().crash();
+    keepers.crash(0);
+    keepers.wipe(0);
+    std::ostringstream said;
+    const auto usual_logger = spdlog::default_logger();
+    spdlog::set_default_logger(
+        std::make_shared<spdlog::logger>("test", std::make_shared<spdlog::sinks::ostream_sink_mt>(said)));
+    keepers.node(0).trust_disk = true;
+    keepers.start(0);
+    spdlog::set_default_logger(usual_logger);
+    EXPECT_FALSE(keepers.is_admitted(0));
+    EXPECT_THAT(said.str(), HasSubstr("--trust-disk is ignored"));
   });
 }
 

@@ -78,9 +78,10 @@ Status CommitTracker::on_report(const io::Address& node, const Report& report, i
   keeper.contact = Contact::connected;
   note_round(keeper, report);
   const Lsn durable_before = durable_;
-  // Nobody frees log, or calls it durable, unless some writer has said so.
-  durable_ = std::max(durable_, report.durable);
-  checkpoint_ = std::max(checkpoint_, report.start);
+  // Nobody frees log, or calls it durable, unless some writer has said so. But a marker that we have reused
+  // may be durable as an earlier writer's, which shuts out nothing that that writer sent after it (CT1).
+  durable_ = std::max(durable_, std::min(report.durable, inherited_end_));
+  checkpoint_ = std::max(checkpoint_, std::min(report.start, durable_));
   draw_conclusions();
   if (durable_ > durable_before) waiting_since_ = now;
   CHECK(checkpoint_ <= durable_ && durable_ <= released_);  // R9.
@@ -148,9 +149,15 @@ io::Instant CommitTracker::lease_end() const {
   return membership_.majority([&](const io::Address& node) { return keeper(node).lease_end; });
 }
 
-io::Instant CommitTracker::majority_heard_at() const {
-  return std::max(elected_at_,
-                  membership_.majority([&](const io::Address& node) { return keeper(node).heard_at; }));
+// Example: A is admitted, B has restarted, and C is beyond our reach. We hear a majority, but can never admit
+// B.
+io::Instant CommitTracker::proof_heard_at() const {
+  const io::Instant admitted_majority = membership_.majority(
+      [&](const io::Address& node) { return keeper(node).votes() ? keeper(node).heard_at : io::Instant(); });
+  io::Instant everyone = io::no_deadline;
+  for (const io::Address& node : membership_.voting_members())
+    everyone = std::min(everyone, keeper(node).heard_at);
+  return std::max({elected_at_, admitted_majority, everyone});
 }
 
 std::optional<io::Instant> CommitTracker::waiting_since() const {

@@ -50,8 +50,8 @@ class CommitTracker {
   // The same among the members that have lately taken some log. max_lsn if there is none.
   Lsn slowest_at_work(io::Instant now) const;
   io::Instant lease_end() const;
-  // When a majority had last answered, admitted or not.
-  io::Instant majority_heard_at() const;
+  // When those keepers had last answered that a writer cannot do without: an admitted majority, or all.
+  io::Instant proof_heard_at() const;
   // When the durable position began to stand still behind the log that was sent. Nothing if it has caught up.
   std::optional<io::Instant> waiting_since() const;
   // By the keepers that can take log now.

@@ -139,7 +139,7 @@ struct Append {
   Lsn checkpoint{};            // Of a majority: the log before it may be freed (R9).
   Lsn slowest{};               // The log after it is still of use to some member.
   Lsn fetch_until{};           // If not zero, the writer no longer has what the keeper needs; its peers do.
-  bool is_cut_off = false;     // No majority has answered the writer for a while, so it should be replaced.
+  bool is_cut_off = false;     // Too few have answered the writer for a while, so it should be replaced.
   bool is_unfinished = false;  // The attachment is a piece of one large group, and more of it follows.
 
   static auto fields(auto& m) {

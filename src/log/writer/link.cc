@@ -131,7 +131,7 @@ bool Link::send_append(Lsn start, Bytes bytes, bool is_unfinished) {
                       .checkpoint = tracker.checkpoint(),
                       .slowest = tracker.slowest(),
                       .fetch_until = fetch_until(),
-                      .is_cut_off = io::now() > tracker.majority_heard_at() + context_.options.timing.silence,
+                      .is_cut_off = io::now() > tracker.proof_heard_at() + context_.options.timing.silence,
                       .is_unfinished = is_unfinished};
   if (!try_send(*connection_.channel, append, bytes)) return false;
   connection_.round = append.round;

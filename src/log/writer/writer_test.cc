@@ -165,6 +165,22 @@ TEST_F(Failover, AGroupThatTravelsInPiecesSurvivesBrokenConnections) {
   }
 }
 
+TEST_F(Failover, ALargeGroupOnASlowLinkArrivesAndLetsNoStandbyIn) {
+  run({.limit_bytes = 128 * MiB, .tail_bytes = 64 * MiB}, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    pass(1s);
+    // A connection carries one window in that time.
+    network().slow_down(primary.machine().name(), {140ms, 140ms});
+    const io::Instant began = io::now();
+    const Lsn end = must(primary.append(std::string(15 * MiB, 'l')));
+    for (; primary.writer().tail().durable() < end; pass(50ms)) {
+      ASSERT_LT(io::now() - began, 30s);
+      for (size_t node = 0; node < 3; ++node) ASSERT_TRUE(keepers.survey(node).has_writer);
+    }
+    EXPECT_GT(io::now() - began, Timing().silence) << "the link is too fast to show anything";
+  });
+}
+
 TEST_F(Lease, EndsBeforeASuccessorCanCommit) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& first = keepers.elect();
@@ -248,6 +264,34 @@ TEST_F(Lease, AWriterThatReachesOnlyAMinorityDoesNotKeepAStandbyAway) {
     pass(3s);
     EXPECT_EQ(ask(), Tenancy::led);
   });
+}
+
+TEST_F(Lease, NorDoesOneThatCannotAdmitTheKeepersThatItReaches) {
+  // The writer reaches nodes 0 and 1, and needs node 2 to admit those of them that have restarted.
+  for (const size_t restarted : {1, 2}) {
+    run([&](SimulatedKeepers& keepers) {
+      SimulatedPrimary& standby = keepers.add_primary();
+      const auto ask = [&] {
+        return must(standby.machine().run([&] {
+                 return poll_keepers(standby.machine(), keepers.cluster, {keepers.node(0).address},
+                                     io::after(1s));
+               }))
+            .tenancy;
+      };
+      SimulatedPrimary& primary = keepers.elect();
+      keepers.cut(primary, {2});
+      keepers.cut(standby, {2});
+      for (size_t index = 0; index < restarted; ++index) keepers.restart(index);
+      pass(3s);
+      ASSERT_FALSE(primary.commit("refused").ok());
+      EXPECT_NE(ask(), Tenancy::vacant) << "this standby would be no better off";
+
+      network().heal();
+      keepers.cut(primary, {2});
+      EXPECT_EQ(ask(), Tenancy::vacant);
+      EXPECT_OK(standby.take_over());
+    });
+  }
 }
 
 TEST_F(Lease, TellsAStandbyWhetherTheLogIsVacant) {

@@ -1,0 +1,39 @@
+#include "cluster/election/election.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "base/testing/status_matchers.h"
+#include "io/sim/simulation.h"
+#include "txn/testing/test_database.h"
+
+namespace spillway::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Its questions to etcd and to the keepers fail, as they do when they wait behind thousands of clients.
+TEST(Leading, APrimaryWhoseQuestionsGoUnansweredStaysForAsLongAsItsLease) {
+  spdlog::set_level(spdlog::level::off);
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    io::Environment& environment = simulation.environment();
+    txn::TestDatabase database(environment);
+    const io::Instant lease_end = io::after(20s);
+    database.storage().end_leases_at(lease_end);
+    database.crash();
+    database.recover();
+    Registry registry(environment, {{"etcd", 2379}}, txn::test_cluster);
+    Watcher watcher(environment, registry, "/roster.json");
+    Election election(environment, {"primary", txn::test_cluster, {{"keeper", 7000}}}, registry, watcher);
+
+    while (election.check_still_leading(*database).ok()) {
+      ASSERT_LT(io::now(), lease_end + 5s);
+      ASSERT_OK(io::sleep_for(100ms));
+    }
+    EXPECT_GT(io::now(), lease_end);
+  });
+}
+
+}  // namespace
+}  // namespace spillway::cluster
