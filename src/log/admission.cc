@@ -128,6 +128,11 @@ void Admission::refuse_for_ever(Status reason) {
   update_free_until();
 }
 
+bool Admission::lacks_majority() const {
+  const std::lock_guard guard(latch_);
+  return space_.code == Code::unavailable;
+}
+
 Status Admission::explain_silence() const {
   const std::lock_guard guard(latch_);
   if (space_.code == Code::unavailable) return {space_.code, space_.cause};

@@ -52,6 +52,8 @@ class Admission {
   // Of the primary's own buffer, which cannot drop what is not yet durable.
   void set_buffer_limit(Lsn limit);
   void refuse_for_ever(Status reason);
+  // Whether the Writer has said that no majority takes the log.
+  bool lacks_majority() const;
   // Why nothing becomes durable or is confirmed, as far as the Writer has said.
   Status explain_silence() const;
 

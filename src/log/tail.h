@@ -55,6 +55,8 @@ class Tail {
   io::Instant lease_expiry() const { return io::Instant(io::Duration(lease_expiry_ns_.value())); }
   // Whether the lease ran out longer ago than a stall would explain.
   bool is_cut_off() const;
+  // Whether the lease has run out, or nothing has become durable for some seconds although it holds.
+  bool lacks_majority() const { return admission_.lacks_majority(); }
   Lsn end() const { return Lsn{end_.value()}; }
   size_t capacity_bytes() const { return capacity_bytes_; }
   size_t max_reservation_bytes() const;

@@ -64,6 +64,18 @@ TEST(BufferPool, TheWaitForAFrameOutlastsAStallOfTheLogButNotAnOutage) {
   });
 }
 
+TEST(BufferPool, NorALogThatStandsStillAlthoughTheLeaseHolds) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    rig.storage().pause();
+    for (uint64_t id = 0; id < 32; ++id) ASSERT_OK(rig.pages().change(PageId{id}, 0));
+    rig.storage().tail().set_space_limit({no_lsn, Code::unavailable, "the disks hang"});
+    EXPECT_CODE(rig.pool().pin(PageId{100}, Need::whole(), io::after(400ms)), Code::timed_out);
+    const Status waited = rig.pool().pin(PageId{100}, Need::whole(), io::after(1s)).status();
+    EXPECT_CODE(waited, Code::unavailable);
+    EXPECT_NE(waited.message().find("the disks hang"), std::string_view::npos);
+  });
+}
+
 TEST(BufferPool, OneFrameAmongManyThatArePinnedIsEnoughForAMiss) {
   SimulatedPool::run({.frames = 256, .refill_pages_per_second = 0}, [](SimulatedPool& rig) {
     std::vector<PinnedPage> pins;

@@ -1,9 +1,8 @@
-"""While the keepers' disks do not finish their writes, a read that misses gets neither an answer nor an error.
+"""While the keepers' disks do not finish their writes, a read that misses still gets an answer or an error.
 
 The keepers go on answering, so the lease stays valid, but nothing becomes durable. The pages that commits have changed cannot
-be evicted. Once they fill the cache, a miss polls for a frame (Evictor::poll_for_frame), and gives up only if the lease has
-run out. So it waits for as long as the disks do, also if its client has gone. With the keepers frozen instead, which is the
-control, the same read gets class 53."""
+be evicted. Once they fill the cache, a miss polls for a frame (Evictor::poll_for_frame), and used to give up only if the lease
+had run out. The control has the keepers frozen instead."""
 import contextlib
 import shutil
 import signal
@@ -16,7 +15,7 @@ import pytest
 
 from chaos.disks import Volume
 from harness import Cluster
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 
 pytestmark = needs_root
 KEEPERS, ROWS, WRITERS = ["storage-0", "storage-1", "storage-2"], 20_000, 40
@@ -48,7 +47,6 @@ def attempt(connection, sql):
 
 
 @pytest.mark.parametrize("fault", [frozen_keepers, hung_disks])
-@known_bug("promises 4", case="hung_disks")
 def test_a_read_ends_although_nothing_becomes_durable(tmp_path, fault):
     with contextlib.closing(Volume(tmp_path / "disk", "1G")) as disk, Cluster(local_cache="2MiB", log_limit="64MiB", standbys=0) as cluster:
         cluster.run("down")

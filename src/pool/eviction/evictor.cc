@@ -26,6 +26,8 @@ Result<Frame*> Evictor::poll_for_frame(io::Deadline deadline) {
   constexpr io::Duration pause = std::chrono::microseconds(200);
   // Short enough for a client to hear within 5 s.
   constexpr io::Duration longest_standstill = std::chrono::seconds(4);
+  constexpr io::Duration patience_without_majority = std::chrono::milliseconds(500);
+  const io::Instant began = io::now();
   io::Deadline next_check = io::after(longest_standstill);
   uint64_t evictions = counters_.evictions.value();
   while (io::now() < deadline) {
@@ -35,6 +37,9 @@ Result<Frame*> Evictor::poll_for_frame(io::Deadline deadline) {
     RETURN_IF_ERROR(tail_.failure());
     // Without a majority the pages that wait for the log stay for as long as the outage lasts.
     if (tail_.is_cut_off()) return tail_.explain_silence();
+    // So they do while the keepers' disks hang. Other pages may still come and go, so readers get a chance.
+    if (io::now() - began > patience_without_majority && tail_.lacks_majority())
+      return tail_.explain_silence();
     if (io::now() < next_check) continue;
     const uint64_t evictions_before = std::exchange(evictions, counters_.evictions.value());
     if (evictions == evictions_before) {  // E4.
