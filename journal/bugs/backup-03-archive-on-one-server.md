@@ -17,6 +17,9 @@ and is not let go before (AV5). After a restart the keeper finds such files by w
 
 The simulation now restores through the archive also after a server has lost its disk.
 
+The writer of the second copies did not begin a new file with a new timeline if the old one ended just where it stood, and readers would
+have passed over what followed (AW2). That was found by reading, and `LogOfANewTimelineIsNotAddedToAFileOfTheOld` shows it.
+
 ## Tests
 `test/backup/test_archive_on_one_server.py`, and in `archiver_test.cc` the three tests about two servers.
 `AFullArchiveIsNamedToOperatorsAndToClients` expected all to be well once one of three servers had room. That state is this bug, so

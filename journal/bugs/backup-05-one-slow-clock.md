@@ -16,12 +16,15 @@ that node was behind just before.
 Backups are ordered by position, and for `--keep-days` none counts as older than one that it continues. A restore also asks the
 archive whether the backup itself ends after the chosen time.
 
+That left the first backup within `--keep-days`: if it was dated before those days, the one before it expired early. So the command
+now asks the keepers for the time, and dates a backup no earlier than two of them say.
+
 ## Tests
-`test/backup/test_one_slow_clock.py`, the tests `ArchiveClocks`, and `ABackupFromASlowClockDoesNotEndTheWindow`.
+`test/backup/test_one_slow_clock.py`, the tests `ArchiveClocks`, `ABackupFromASlowClockDoesNotEndTheWindow`, and
+`NorIsTheFirstBackupOfTheWindowDatedBeforeItByASlowClock`.
 
 ## Cost
 A restore to a chosen time reads a few more files. After a slow clock it needs an operator, who moves one node's directory out of
 the archive. So does a time for which only two copies are left, one of them from a node that caught up later.
 
-Still open: if the first backup within `--keep-days` is dated before those
-days, the one before it expires early.
+Stores answer one more request, `read_clock`. Backups that were taken before this fix keep their dates.

@@ -12,9 +12,14 @@ Whenever the archiver waits for the archive or is behind, it notes every 5 ms ho
 those notes (AV6). Notes that are older than 0.4 s go to the file `archive-times`, since restarting the keepers is a likely way to
 mend an archive.
 
+Those notes are lost with a keeper's disk. So a keeper that begins with an empty one marks the log that it has only caught up on (DT3),
+and a restore that would end at log of which there are no other copies fails.
+
 ## Tests
 `test/backup/test_times_lost_in_outage.py`, and `LogThatIsArchivedAfterAnOutageKeepsItsTimesThoughTheKeepersWereRestarted`.
+`ATimeThatAllKeepersHaveLostWithinOneOutageIsRefused` wipes the keepers one by one.
 
 ## Cost
-The archive's format is the same. During an outage a keeper needs up to 96 MiB of memory for the notes, and 32 bytes of its disk
-for each. Archives from before this fix keep their late stamps. So does log whose keepers were all replaced within one outage.
+The archive has a new kind of chunk, without groups. During an outage a keeper needs up to 128 MiB of memory for the notes, and 32 bytes
+of its disk for each. Archives from before this fix keep their late stamps. If all keepers are replaced within one outage, no time
+within it can be restored.

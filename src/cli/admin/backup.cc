@@ -42,7 +42,7 @@ std::string_view describe(storage::BackupFate fate, bool is_dry_run) {
     case storage::BackupFate::lacking_a_label:
       return "kept, but not counted: a server lacks its label, so a restore needs all the others";
     case storage::BackupFate::broken:
-      return "kept, but it CANNOT BE RESTORED: a file, a base or a server's part is missing";
+      return "kept, but it CANNOT BE RESTORED: a file, a base or a server's part is missing or cut short";
     case storage::BackupFate::linked:
       return "only a link, so it is left alone and not counted";
     case storage::BackupFate::expired:

@@ -43,6 +43,9 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment, c
     if (!made.is(Code::disk_full)) RETURN_IF_ERROR(made.with_context("opening the archive"));
   }
   archiver->times_.load();
+  // The page store is opened after us, so a node that is new or has lost its disk has no pages yet.
+  const Result<std::vector<std::string>> pages = environment.disk().list(options.directory);
+  archiver->times_.set_catching_up(!pages.ok() || pages->empty());
   for (const auto task : {&Archiver::run, &Archiver::run_second_copies, &Archiver::keep_times})
     archiver->tasks_.spawn_on(options.first_worker + 1,
                               [&archiver = *archiver, task] { (archiver.*task)(); });
@@ -170,7 +173,7 @@ Status Archiver::copy_next() {
       (ends_file(gathered_) || chunks.size() > enough_bytes || io::now() - synced_at_ >= sync_interval)) {
     return write_gathered();
   }
-  if (is_behind) times_.note(feed_.durable());  // AV6.
+  if (is_behind || times_.is_catching_up()) note_time();  // AV6.
   const Status read =
       gather(gathered_, max_lsn, groups_, (chunks.empty() ? io::now() : synced_at_) + sync_interval);
   if (read.is(Code::not_found)) {
@@ -202,12 +205,18 @@ Status Archiver::write_gathered() {
   return {};
 }
 
+void Archiver::note_time() {
+  const bool has_caught_up = feed_.admitted();
+  times_.note(feed_.durable());
+  if (has_caught_up) times_.set_catching_up(false);
+}
+
 void Archiver::noting_times(absl::FunctionRef<void()> wait) {
   io::TaskGroup watch(environment_);
   watch.spawn([this] {
     io::Deadline overdue_at = is_local_ ? io::after(longest_wait_for_local_disk) : io::no_deadline;
     while (io::sleep_for(gathering_time).ok()) {
-      times_.note(feed_.durable());
+      note_time();
       if (io::now() < overdue_at) continue;
       overdue_at = io::no_deadline;
       note_outcome(trouble_, "cannot be written", error(Code::timed_out, "its disk hangs"));  // AV2.

@@ -67,6 +67,7 @@ class Archiver final : public log::RedoFeed {
   Lsn find_end(const log::Lineage& lineage, bool finds_strays);
   Status copy_next();
   Status write_gathered();
+  void note_time();
   // Runs something that may wait for the archive (AV6).
   void noting_times(absl::FunctionRef<void()> wait);
   void keep_times();

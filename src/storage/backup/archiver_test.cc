@@ -245,6 +245,51 @@ TEST(Archiver, LogThatOnlyOneServerCouldTakeIsCopiedOnceAnotherIsBack) {
   }
 }
 
+TEST(ArchiveWriter, LogOfANewTimelineIsNotAddedToAFileOfTheOld) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    const Destination archive = must(open_destination(simulation.environment(), "/archive", {}));
+    ArchiveWriter writer(archive, "/archive/node");
+    const ArchivedTimeline first{log::TimelineId{1}, {}, log::TimelineId{2}, Lsn{0}};
+    const ArchivedTimeline second{log::TimelineId{1}, first.id, log::TimelineId{3}, Lsn{100}};
+    must(writer.write({Lsn{0}, Lsn{100}, "old"}, first, {0}));
+    must(writer.write({Lsn{100}, Lsn{200}, "new"}, second, {0}));
+    EXPECT_THAT(must(simulation.environment().disk().list("/archive/node")),
+                testing::ElementsAre(ArchiveFileName{Lsn{0}, 0, first}.to_string(),
+                                     ArchiveFileName{Lsn{100}, 0, second}.to_string()));
+  });
+}
+
+TEST(Archiver, ATimeThatAllKeepersHaveLostWithinOneOutageIsRefused) {
+  with_archive_on_servers([](BackupStory& story) {
+    pass(1s);
+    for (size_t server = 0; server < BackupStory::server_count; ++server) story.server(server).pause();
+    story.write(5);
+    pass(5s);
+    const io::WallTime time = io::wall_time();
+    pass(5s);
+    for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) {
+      story.fleet().crash(node);
+      story.fleet().machine(node).disk().wipe();
+      ASSERT_OK(story.fleet().start(node));
+      pass(30s);
+    }
+    restart_all_keepers(story);
+    story.write(1);
+    for (size_t server = 0; server < BackupStory::server_count; ++server) story.server(server).resume();
+    pass(40s);
+    ASSERT_EQ(must(story.rebuild(from_servers)).position, story.fleet().model().end());
+    EXPECT_CODE(story.rebuild({from_servers.backup, from_servers.archive, time}), Code::conflict);
+
+    const io::WallTime later = io::wall_time();
+    const Lsn end = story.fleet().model().end();
+    pass(5s);
+    story.write(5);
+    pass(1s);
+    EXPECT_EQ(must(story.rebuild({from_servers.backup, from_servers.archive, later})).position, end);
+  });
+}
+
 TEST(Archiver, LogIsNotLetGoWhileOnlyOneServerHasIt) {
   with_archive_on_servers([](BackupStory& story) {
     for (const size_t server : {1, 2})

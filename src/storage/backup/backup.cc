@@ -54,7 +54,7 @@ Result<std::string> choose_base(const Destination& destination, const BackupOpti
                                 const LogEnd& end) {
   if (!options.is_incremental || !options.base.empty()) return options.base;
   ASSIGN_OR_RETURN(const std::vector<CatalogEntry> backups,
-                   list_backups(destination, parent_of_path(destination.path)));
+                   list_backups(destination, parent_of_path(destination.path), FileCheck::none));
   const auto newest = std::find_if(backups.rbegin(), backups.rend(), [&](const CatalogEntry& backup) {
     return backup.is_complete && !backup.has_expiry_mark && !backup.is_link &&
            backup.plan.cluster == options.cluster && can_be_base(backup.point, end);
@@ -190,13 +190,18 @@ class BackupCoordinator {
       // Any later answer will do as well. It is lower if a new writer has cut off what never became durable.
       ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment_, plan_.cluster, options_.keepers));
       least_end_ = std::min(least_end_, end.synced);
+      live_keepers_ = end.keepers;
     }
     if (recorded >= least_end_) return recorded;
     return error(Code::unavailable, "the log is not known to be durable up to position {}", least_end_);
   }
 
   Result<BackupSummary> seal_parts(Lsn position) {
-    sealed_at_ = io::wall_time();
+    // If this machine's clock is behind, expiry would take the backup for one from before `--keep-days`.
+    const Result<io::WallTime> keepers_time = read_keepers_clocks(environment_, plan_.cluster, live_keepers_);
+    if (!keepers_time.ok()) least_end_ = max_lsn;  // So that it looks for the keepers again.
+    RETURN_IF_ERROR(keepers_time.status());
+    sealed_at_ = std::max(io::wall_time(), *keepers_time);
     RETURN_IF_ERROR(for_each_in_parallel(environment_, states_.size(), states_.size(), [&](size_t part) {
       return destination_.repositories[part]->seal_part(destination_.path,
                                                         {command_, states_[part].copy, position, sealed_at_});
@@ -249,6 +254,7 @@ class BackupCoordinator {
   bool is_plan_accepted_ = false;
   std::vector<uint64_t> surveyed_copies_;
   Lsn least_end_ = max_lsn;
+  std::vector<io::Address> live_keepers_;
 
   PartState sum_;
   io::Instant moved_at_ = io::now();

@@ -103,7 +103,7 @@ Result<ExpiryReport> mark_expired(const Destination& where, const ExpiryOptions&
   policy.settled_before = io::wall_time() - time_to_settle;
   for (std::set<std::string> marked;;) {
     ExpiryReport report;
-    ASSIGN_OR_RETURN(report.backups, list_backups(where, where.path));
+    ASSIGN_OR_RETURN(report.backups, list_backups(where, where.path, FileCheck::sizes));
     report.fates = decide_fates(report.backups, policy);
     bool is_settled = true;
     for (size_t index = 0; index < report.backups.size() && !options.is_dry_run; ++index) {

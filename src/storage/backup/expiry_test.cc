@@ -1,7 +1,6 @@
 #include "storage/backup/expiry.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -79,14 +78,6 @@ TEST(ExpiryPolicy, ABackupFromASlowClockDoesNotEndTheWindow) {
   EXPECT_THAT(decide_fates(backups, {1, day(4)}), ElementsAre(kept, kept, kept, kept));
 }
 
-// The second was taken on day 5, so day 4 needs the first. Nothing in the labels shows that.
-TEST(ExpiryPolicy, NorDoesTheFirstBackupOfTheWindowIfItsClockWasDaysBehind) {
-  std::vector backups{backup_of_day(1), backup_of_day(5), backup_of_day(7)};
-  backups[1].taken_at = day(3);
-  const BackupFate first = decide_fates(backups, {1, day(4)}).front();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first, kept) << "known bug: backup 5b", "known bug");
-}
-
 Result<ExpiryReport> expire(BackupStory& story, const ExpiryOptions& options) {
   if (!story.tool().is_up()) story.tool().restart();
   return story.tool().run([&] { return expire_backups(story.tool(), options, quietly); });
@@ -156,6 +147,51 @@ TEST(Expiry, ABackupThatLacksAFileOrRestsOnOneThatLacksAPieceDoesNotCount) {
     EXPECT_THAT(fates_without("/3/pages-"), ElementsAre(expired, kept, broken));
     EXPECT_THAT(fates_without("/3/redo-"), ElementsAre(expired, kept, broken));
     EXPECT_THAT(fates_without("/2/redo-"), ElementsAre(expired, kept_as_base, kept));
+  });
+}
+
+void cut_short(io::Machine& machine, std::string_view name, uint64_t lost_bytes) {
+  const auto file = must(machine.disk().open(BackupStory::paths_on(machine, name).front(), {}));
+  CHECK_OK(file->truncate(must(file->size()) - std::min(lost_bytes, must(file->size()))));
+}
+
+TEST(Expiry, NorDoesOneWithAFileThatIsCutShort) {
+  BackupStory::tell([](BackupStory& story) {
+    const std::string directory = "spillway://server-0:7300/backups";
+    story.write(1000);
+    for (const char* name : {"/1", "/2"}) must(story.back_up_at_rest({.location = directory + name}));
+    const io::SimulatedDisk::Snapshot whole = story.server(0).disk().snapshot();
+    for (const char* file : {"/2/pages-", "/2/redo-"}) {
+      for (const uint64_t lost_bytes : {uint64_t{1}, 4 * KiB, 1 * GiB}) {
+        cut_short(story.server(0), file, lost_bytes);
+        ASSERT_THAT(must(expire(story, {directory})).fates, ElementsAre(kept, broken)) << file << lost_bytes;
+        story.server(0).disk().restore(whole);
+      }
+    }
+  });
+}
+
+TEST(Expiry, ABackupOnTopOfAPieceThatIsCutShortGetsAllItsPages) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(100);
+    must(story.back_up_at_rest({.location = "/backups/1"}));
+    cut_short(story.tool(), "/1/pages-", 100);
+    must(story.back_up_at_rest({.location = "/backups/2", .is_incremental = true}));
+    EXPECT_THAT(must(expire(story, {"/backups"})).fates, ElementsAre(expired, kept));
+    EXPECT_OK(story.rebuild({"/backups/2"}));
+  });
+}
+
+TEST(Expiry, NorIsTheFirstBackupOfTheWindowDatedBeforeItByASlowClock) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(10);
+    must(story.back_up_at_rest({.location = "/backups/1"}));
+    story.tool().set_clock_drift(-500'000);
+    pass(1min);
+    const io::WallTime window = io::wall_time();
+    story.write(10);
+    must(story.back_up_at_rest({.location = "/backups/2"}));
+    EXPECT_THAT(must(expire(story, {"/backups", "", {1, window}})).fates, ElementsAre(kept, kept));
   });
 }
 

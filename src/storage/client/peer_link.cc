@@ -75,6 +75,15 @@ Status PeerLink::check_files() {
   return receive(time_to_digest).status();
 }
 
+Result<io::WallTime> PeerLink::read_clock() {
+  RETURN_IF_ERROR(send(MessageKind::read_clock, {}));
+  ASSIGN_OR_RETURN(const Reply reply, receive());
+  Decoder in(reply.content);
+  const io::WallTime time{io::Duration(in.get<int64_t>())};
+  RETURN_IF_ERROR(in.finish("reading of a clock"));
+  return time;
+}
+
 Result<std::vector<Lsn>> PeerLink::receive_versions(const Layout& layout) {
   ASSIGN_OR_RETURN(const Reply reply, receive());
   Decoder in(reply.content);

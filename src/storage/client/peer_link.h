@@ -39,6 +39,7 @@ class PeerLink {
   // The page may be a quarantined one.
   Status read_latest_page(PageId id, Lsn at_least, page::Page& out);
   Status check_files();
+  Result<io::WallTime> read_clock();
 
  private:
   PeerLink(std::unique_ptr<io::Channel> channel, Vet vet)

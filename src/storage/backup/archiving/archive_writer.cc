@@ -35,14 +35,15 @@ Result<size_t> ArchiveWriter::write(const ArchiveBatch& batch, const ArchivedTim
 }
 
 Status ArchiveWriter::write_on(size_t server, const ArchiveBatch& batch, const ArchivedTimeline& timeline) {
-  if (file_ && file_->server == server && file_->end == batch.start) {
+  if (file_ && file_->server == server && file_->end == batch.start && file_->timeline == timeline) {
     Status status = append(*file_, batch);
     if (status.ok()) return {};
     file_.reset();  // Its end is in doubt, so the chunks go to a new one.
     if (status.is(Code::timed_out)) return status;
   }
   for (ArchiveFileName name{batch.start, 0, timeline};; ++name.attempt) {
-    Status status = append({server, path_in(directory_, name.to_string())}, batch);
+    Status status = append(
+        {.server = server, .path = path_in(directory_, name.to_string()), .timeline = timeline}, batch);
     if (!status.is(Code::already_exists)) return status;
   }
 }

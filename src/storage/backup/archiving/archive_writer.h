@@ -1,6 +1,7 @@
 // ArchiveWriter appends chunks to one node's files in an archive. One task may call it.
 //   AW1. Each write goes to the first server that takes it. So one that has failed is passed over for some
 //        seconds, and used again once it works.
+//   AW2. A file has one timeline. A reader would take log of the next one in it for abandoned.
 #pragma once
 
 #include <optional>
@@ -34,6 +35,7 @@ class ArchiveWriter {
     std::string path;
     uint64_t size = 0;
     Lsn end{};
+    ArchivedTimeline timeline;
   };
 
   Status write_on(size_t server, const ArchiveBatch& batch, const ArchivedTimeline& timeline);

@@ -8,13 +8,14 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration longest_usual_wait = std::chrono::milliseconds(400);
-// 96 MiB, and six hours of commits without a pause. Beyond that, the times grow coarser.
+// 128 MiB, and six hours of commits without a pause. Beyond that, the times grow coarser.
 constexpr size_t most_marks = size_t{1} << 22;
 constexpr size_t spare_marks_in_file = 10'000;
+constexpr Bytes caught_up_on = "c";
 
 }  // namespace
 
-// The file is a series of chunks without groups.
+// The file is a series of chunks without groups. Those of log that was caught up on have one byte instead.
 void DurableTimes::load() {
   const Result<std::string> file = disk_.read_file(path_);
   has_file_ = !file.status().is(Code::not_found);
@@ -22,7 +23,8 @@ void DurableTimes::load() {
   Bytes unread = *file;
   while (const std::optional<ArchiveChunk> chunk = ArchiveChunk::find(cluster_, unread)) {
     if (chunk->start > end())
-      marks_.push_back({chunk->start, chunk->seen_at, io::now() - longest_usual_wait});
+      marks_.push_back(
+          {chunk->start, chunk->seen_at, io::now() - longest_usual_wait, chunk->groups == caught_up_on});
   }
   saved_end_ = end();
   saved_bytes_ = file->size();
@@ -35,7 +37,7 @@ void DurableTimes::note(Lsn end) {
     for (size_t kept = 0; kept < most_marks / 2; ++kept) marks_[kept] = marks_[2 * kept + 1];  // DT1.
     marks_.resize(most_marks / 2);
   }
-  marks_.push_back({end, io::wall_time(), io::now()});
+  marks_.push_back({end, io::wall_time(), io::now(), is_catching_up_});
 }
 
 void DurableTimes::forget_until(Lsn archived) { marks_.erase(marks_.begin(), first_beyond(archived)); }
@@ -50,6 +52,7 @@ void DurableTimes::stamp(Lsn start, Bytes groups, std::string& chunks) {
     const Mark& mark = *first_beyond(start + (log::first_group_size(groups) - 1));  // DT1.
     const Bytes seen = groups.substr(0, log::whole_groups_size(groups.substr(0, mark.end - start)));
     CHECK(!seen.empty());
+    if (mark.is_caught_up_on) ArchiveChunk{start, mark.seen_at}.write(cluster_, chunks);
     ArchiveChunk{start, mark.seen_at, seen}.write(cluster_, chunks);
     start += seen.size();
     groups.remove_prefix(seen.size());
@@ -68,7 +71,7 @@ Status DurableTimes::save() {
   std::string chunks;
   size_t count = 0;
   for (auto mark = first_beyond(is_anew ? no_lsn : saved_end_); mark != marks_.end(); ++mark, ++count)
-    ArchiveChunk{mark->end, mark->seen_at}.write(cluster_, chunks);
+    ArchiveChunk{mark->end, mark->seen_at, mark->is_caught_up_on ? caught_up_on : ""}.write(cluster_, chunks);
 
   if (is_anew) {
     RETURN_IF_ERROR(disk_.replace_file(path_, chunks));

@@ -1,8 +1,10 @@
 #include "storage/backup/common/log_end.h"
 
+#include <algorithm>
 #include <map>
 
 #include "log/vacancy.h"
+#include "storage/client/peer_link.h"
 
 namespace spillway::storage {
 namespace {
@@ -39,9 +41,26 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
     RETURN_IF_ERROR(refusal);
     return error(Code::unavailable, "no majority of the storage nodes is up");
   }
-  Lsn durable{};
-  for (const auto& [keeper, report] : reports) durable = std::max(durable, report.durable);
-  return LogEnd{durable, latest.end, lineage};
+  LogEnd end{.synced = latest.end, .lineage = lineage};
+  for (const auto& [keeper, report] : reports) {
+    end.durable = std::max(end.durable, report.durable);
+    end.keepers.push_back(keeper);
+  }
+  return end;
+}
+
+Result<io::WallTime> read_keepers_clocks(io::Environment& environment, ClusterId cluster,
+                                         const std::vector<io::Address>& keepers) {
+  std::vector<io::WallTime> times;
+  for (const io::Address& keeper : keepers) {
+    Result<PeerLink> link = PeerLink::connect(environment, keeper, cluster);
+    const Result<io::WallTime> time = link.ok() ? link->read_clock() : link.status();
+    if (time.ok()) times.push_back(*time);
+  }
+  const size_t needed = keepers.size() > 1 ? 2 : 1;
+  if (times.size() < needed) return error(Code::unavailable, "too few of the keepers tell the time");
+  std::ranges::sort(times, std::greater());
+  return times[needed - 1];
 }
 
 }  // namespace spillway::storage

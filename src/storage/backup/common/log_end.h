@@ -13,11 +13,17 @@ struct LogEnd {
   // After every commit that has been acknowledged. It becomes durable too, unless the writer fails.
   Lsn synced{};
   log::Lineage lineage;
+  std::vector<io::Address> keepers;  // Those that answered.
 };
 
 // For tools. It needs a majority of the keepers, and changes nothing. Some of `keepers` may have been
 // replaced while a backup ran, so it also asks those that the others name.
 Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
                                const std::vector<io::Address>& keepers);
+
+// A time that two of the keepers' clocks have reached, so that no one wrong clock decides it. It fails as
+// unavailable if fewer answer, unless there is only one.
+Result<io::WallTime> read_keepers_clocks(io::Environment& environment, ClusterId cluster,
+                                         const std::vector<io::Address>& keepers);
 
 }  // namespace spillway::storage

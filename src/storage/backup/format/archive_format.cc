@@ -1,6 +1,7 @@
 #include "storage/backup/format/archive_format.h"
 
 #include <charconv>
+#include <utility>
 
 #include "base/checksum.h"
 #include "io/tasks/preemption.h"
@@ -97,17 +98,19 @@ Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query)
   if (query.layout.extent_pages == 0) return error(Code::invalid_argument, "an extent cannot be empty");
   ArchiveExcerpt excerpt{.end = query.from, .records = ExcerptsByShard(shard_count)};
   const Lsn before = query.before == no_lsn ? max_lsn : query.before;
-  while (excerpt.end < before) {
+  for (bool follows_empty_chunk = false; excerpt.end < before;) {
     const Bytes rest = file;
     std::optional<ArchiveChunk> chunk = ArchiveChunk::find(query.cluster, file);
     if (!chunk) {
       if (!is_cut_short(query.cluster, rest)) excerpt.stop = Stop::damaged_end;
       break;
     }
+    const bool was_caught_up_on = std::exchange(follows_empty_chunk, chunk->groups.empty());
     if (chunk->end() <= excerpt.end) continue;
     if (chunk->start > excerpt.end || chunk->seen_at > query.until) {
       excerpt.stop = chunk->start > excerpt.end ? Stop::gap : Stop::too_late;
       excerpt.next_seen_at = chunk->seen_at;
+      excerpt.next_was_caught_up_on = was_caught_up_on;
       break;
     }
     chunk->groups = chunk->groups.substr(0, before - chunk->start);

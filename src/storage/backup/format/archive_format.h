@@ -18,6 +18,7 @@ inline constexpr uint64_t archive_file_bytes = 64 * MiB;
 // So no file reaches further than this beyond its start.
 inline constexpr uint64_t archive_file_reach = archive_file_bytes + 2 * page::max_group_bytes;
 
+// One without groups says that the time of the next is only when a node with an empty disk caught up on it.
 struct ArchiveChunk {
   Lsn start{};
   io::WallTime seen_at;  // By then, on the node's clock, all of it was durable.
@@ -78,9 +79,12 @@ struct ArchiveExcerpt {
   Stop stop = Stop::end_of_file;
   ExcerptsByShard records;
   io::WallTime next_seen_at;  // Of the chunk that is too late, or follows the gap.
+  bool next_was_caught_up_on = false;
 
   static Result<ArchiveExcerpt> of(Bytes file, const ArchiveQuery& query);
-  static auto fields(auto& e) { return std::tie(e.end, e.seen_at, e.stop, e.records, e.next_seen_at); }
+  static auto fields(auto& e) {
+    return std::tie(e.end, e.seen_at, e.stop, e.records, e.next_seen_at, e.next_was_caught_up_on);
+  }
 };
 
 }  // namespace spillway::storage

@@ -89,6 +89,18 @@ Result<Bytes> body_of_backup_file(Bytes file) {
   return body;
 }
 
+Status check_end_of_backup_file(io::File& file) {
+  ASSIGN_OR_RETURN(const uint64_t size, file.size());
+  if (size >= backup_file_header_bytes + trailer_bytes) {
+    std::string trailer(trailer_bytes, '\0');
+    RETURN_IF_ERROR(file.read(size - trailer_bytes, trailer));
+    const auto body_bytes = load<uint64_t>(trailer.data());
+    const uint64_t framed_bytes = backup_file_header_bytes + body_bytes + trailer_bytes;
+    if (body_bytes != 0 && body_bytes < size && io::align_up(framed_bytes) == size) return {};
+  }
+  return error(Code::corrupt, "it is damaged: it has been cut short");
+}
+
 bool is_draft(std::string_view name) { return name.ends_with(draft_suffix); }
 
 std::string numbered_name(std::string_view word, uint64_t first, uint64_t second) {

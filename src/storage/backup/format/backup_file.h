@@ -43,6 +43,9 @@ Status save_backup_file(io::Disk& disk, const std::string& directory, std::strin
 // Fails as corrupt if the file is damaged, and as invalid_argument if it is of another format version.
 Result<Bytes> body_of_backup_file(Bytes file);
 
+// Whether the file ends as its frame says, which takes one small read. Fails as corrupt if it does not.
+Status check_end_of_backup_file(io::File& file);
+
 // Whether it is what a writer leaves behind when it is interrupted.
 bool is_draft(std::string_view name);
 

@@ -14,12 +14,15 @@ constexpr io::Duration clocks_may_differ_by = std::chrono::seconds(1);
 
 using StampsByNode = std::map<std::string, io::WallTime>;
 
+enum class Copies : uint8_t { all, not_caught_up_on };
+
 // Of the byte at `position`. A node that has archived it twice saw it at the earlier time.
-Result<StampsByNode> stamps_at(const ArchivedLog& log, Lsn position) {
+Result<StampsByNode> stamps_at(const ArchivedLog& log, Lsn position, Copies copies = Copies::all) {
   StampsByNode stamps;
   for (const ArchiveFile& file : log.files_around(position)) {
     ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log.probe(file, position, io::WallTime::min()));
     if (excerpt.stop != ArchiveExcerpt::Stop::too_late) continue;
+    if (copies == Copies::not_caught_up_on && excerpt.next_was_caught_up_on) continue;
     io::WallTime& stamp = stamps.try_emplace(file.node, excerpt.next_seen_at).first->second;
     stamp = std::min(stamp, excerpt.next_seen_at);
   }
@@ -159,6 +162,17 @@ Result<bool> goes_on_in_time(const ArchivedLog& log, const ArchiveQuery& query, 
       in_time.insert(file.node);
   }
   return in_time.size() >= 2;
+}
+
+Status check_some_node_was_on_time(const ArchivedLog& log, Lsn position) {
+  ASSIGN_OR_RETURN(const StampsByNode witnesses, stamps_at(log, position, Copies::not_caught_up_on));
+  if (!witnesses.empty()) return {};
+  ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, position));
+  return error(
+      Code::conflict,
+      "the archive cannot tell where that time is in the log. It has position {} only from nodes that "
+      "caught up on it later: {}. Choose a time after those, or one before the archive failed",
+      position, describe(stamps));
 }
 
 Status check_backup_is_early_enough(const ArchivedLog& log, const ArchiveQuery& query) {

@@ -25,6 +25,11 @@ Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const Archiv
 // is too late is then from a node that caught up afterwards, and those that were on time have been lost.
 Result<bool> goes_on_in_time(const ArchivedLog& log, const ArchiveQuery& query, Lsn position);
 
+// For a restore that ends at `position` because all copies of it are too late. This fails if they were all
+// caught up on (DT3). Example: the keepers were replaced one by one while the archive was down, and their
+// times went with them.
+Status check_some_node_was_on_time(const ArchivedLog& log, Lsn position);
+
 // A backup is dated by the machine that ran the command. This fails if two nodes say that the log where the
 // query begins is later than its time.
 Status check_backup_is_early_enough(const ArchivedLog& log, const ArchiveQuery& query);

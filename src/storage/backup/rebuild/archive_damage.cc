@@ -9,12 +9,15 @@ namespace spillway::storage {
 namespace {
 
 constexpr size_t archive_files_checked_at_once = 6;
+// A keeper may take this long to pass over a server that hangs.
+constexpr io::Duration longest_lead_of_one_node = std::chrono::seconds(30);
 
 // What a file has intact.
 struct FileCopy {
   const ArchiveFile* file;
   Lsn start;
   Lsn end{};
+  io::WallTime last_seen_at;
   bool is_damaged_at_end = false;
 };
 
@@ -55,6 +58,33 @@ std::optional<std::string> find_lost_copy(const CopiesByNode& nodes, Lsn positio
                      holders.front(), position, *passer);
 }
 
+// No log is durable on one node alone, so the others' newest files are missing, or they have stopped
+// archiving.
+Result<std::optional<std::string>> find_lone_end(const ArchivedLog& log, const std::vector<FileCopy>& copies,
+                                                 Lsn from, Lsn end) {
+  const std::optional<std::string> none;
+  if (copies.empty()) return none;
+  const FileCopy& last = *std::ranges::max_element(
+      copies, {}, [](const FileCopy& copy) { return copy.end > copy.start ? copy.end : no_lsn; });
+  const std::string& node = last.file->node;
+  const auto is_of_another = [&](const ArchiveFile& file) { return file.node != node; };
+  if (std::ranges::none_of(log.files, is_of_another)) return none;  // The only keeper, or its own disk.
+  Lsn shared = from;
+  for (const FileCopy& copy : copies) {
+    if (is_of_another(*copy.file)) shared = std::max(shared, copy.end);
+  }
+  for (const FileCopy& copy : copies) {
+    if (shared >= end || copy.start > shared || copy.end <= shared) continue;
+    ASSIGN_OR_RETURN(const ArchiveExcerpt first, log.probe(*copy.file, shared, io::WallTime::min()));
+    if (last.last_seen_at - first.next_seen_at <= longest_lead_of_one_node) continue;
+    return std::optional(
+        fmt::format("files are missing or cut short: only {} has the log from position {} on, "
+                    "which is since {}",
+                    node, shared, format_time(first.next_seen_at)));
+  }
+  return none;
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> find_archive_damage(io::Environment& environment, const ArchivedLog& log,
@@ -73,6 +103,7 @@ Result<std::vector<std::string>> find_archive_damage(io::Environment& environmen
         if (copy.start > end) return {};
         ASSIGN_OR_RETURN(const ArchiveExcerpt intact, log.probe(*copy.file, copy.start, io::WallTime::max()));
         copy.end = intact.end;
+        copy.last_seen_at = intact.seen_at;
         copy.is_damaged_at_end = intact.stop != ArchiveExcerpt::Stop::end_of_file;
         return {};
       }));
@@ -81,7 +112,7 @@ Result<std::vector<std::string>> find_archive_damage(io::Environment& environmen
 
   std::vector<std::string> damage;
   if (!log.lost_server.ok()) damage.emplace_back(log.lost_server.message());
-  for (const Status& failure : log.unreadable_directories) damage.emplace_back(failure.message());
+  for (const auto& [node, failure] : log.unreadable_directories) damage.emplace_back(failure.message());
   for (const FileCopy& copy : copies) {
     if (copy.is_damaged_at_end && matters(copy, nodes[copy.file->node], from))
       damage.push_back(
@@ -92,6 +123,9 @@ Result<std::vector<std::string>> find_archive_damage(io::Environment& environmen
   std::optional<std::string> loss = find_lost_copy(nodes, from);
   for (const FileCopy& copy : copies) {
     if (!loss && copy.end < end) loss = find_lost_copy(nodes, copy.end);
+  }
+  if (!loss) {
+    ASSIGN_OR_RETURN(loss, find_lone_end(log, copies, from, end));
   }
   if (loss) damage.push_back(*std::move(loss));
   return damage;

@@ -49,7 +49,7 @@ class ArchiveReader {
       if (agreed.position < end_.position) return agreed;
       if (is_too_late_) {
         ASSIGN_OR_RETURN(goes_on_later_, goes_on_in_time(log_, query_, end_.position));
-        if (!goes_on_later_) return end_;
+        if (!goes_on_later_) RETURN_IF_ERROR(check_some_node_was_on_time(log_, end_.position));
       }
     }
     ASSIGN_OR_RETURN(const std::optional<std::string> hidden, find_what_may_hide_more());
@@ -61,22 +61,30 @@ class ArchiveReader {
   }
 
  private:
-  // AR2. What cannot be read is not missed, if some node's last file can be, and ends here.
+  // AR2. What one node has that cannot be read is not missed, if another's last file can be, and ends here.
+  // That of two nodes takes two others: they were a majority, and may have gone on while the third was away.
   Result<std::optional<std::string>> find_what_may_hide_more() const {
-    std::optional<std::string> failure;
-    if (!log_.unreadable_directories.empty()) failure = log_.unreadable_directories.front().message();
+    std::map<std::string, std::string> failures;  // By node.
+    for (const auto& [node, failure] : log_.unreadable_directories) failures[node] = failure.message();
     const std::span<const ArchiveFile> around = log_.files_around(end_.position);
     for (const ArchiveFile& file : around) {
-      if (const auto found = unreadable_.find(&file); found != unreadable_.end()) failure = found->second;
+      if (const auto found = unreadable_.find(&file); found != unreadable_.end())
+        failures[file.node] = found->second;
     }
     std::set<std::string> nodes;
+    size_t witnesses = 0;
     for (const ArchiveFile& file : around | std::views::reverse) {
-      if (!failure || end_.position == no_lsn || !nodes.insert(file.node).second) continue;
+      if (failures.empty() || !nodes.insert(file.node).second) continue;
+      const Lsn from = end_.position == no_lsn ? no_lsn : back_from(end_.position, 1);
       ASSIGN_OR_RETURN(const ArchiveExcerpt last,
-                       log_.probe(file, back_from(end_.position, 1), io::WallTime::max()));
-      if (last.end >= end_.position) failure.reset();
+                       log_.probe(file, std::max(from, file.name.start), io::WallTime::max()));
+      if (last.end < end_.position || last.end == file.name.start) continue;
+      ++witnesses;
+      failures.erase(file.node);
     }
-    return failure;
+    if (is_too_late_) witnesses = std::max<size_t>(witnesses, 1);
+    if (witnesses >= std::min<size_t>(failures.size(), 2)) return std::optional<std::string>();
+    return std::optional(failures.begin()->second);
   }
 
   // A node's next file nearly always begins where its last one ends, so some of them are read meanwhile.
@@ -131,7 +139,7 @@ class ArchiveReader {
 
 Result<ArchiveEnd> read_archive(io::Environment& environment, const ArchivedLog& log,
                                 const ArchiveQuery& query, TakeRedo take, const ShowProgress& show) {
-  for (const Status& failure : log.unreadable_directories)
+  for (const auto& [node, failure] : log.unreadable_directories)
     show(fmt::format("looking for another copy: {}", failure.message()));
   ArchiveReader reader(environment, log, query, take, show);
   for (bool has_read = true; has_read;) {

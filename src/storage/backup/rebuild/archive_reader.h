@@ -4,9 +4,9 @@
 //   AR2. A gap or damage before that time is an error, never taken for the end of the archive, unless
 //        no node has anything intact after it.
 //   AR3. Damage costs only the chunks that it touches, or the file if that cannot be read, and any node's
-//   copy of those will do. AR4. Where it ends depends on the files alone, so nodes that are restored one by
-//   one end alike. AR5. Of three servers or more, it does without one that does not answer, and says so. The
-//   keepers put
+//        copy of those will do.
+//   AR4. Where it ends depends on the files alone, so nodes that are restored one by one end alike.
+//   AR5. Of three servers or more, it does without one that does not answer, and says so. The keepers put
 //        their copies of a stretch on different ones.
 //   AR6. It yields only log that continues the backup's, whatever other histories the archive holds.
 #pragma once

@@ -2,6 +2,7 @@
 #include "storage/backup/rebuild/archive_reader.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "storage/backup/rebuild/archive_damage.h"
 #include "storage/backup/server/local_repository.h"
@@ -144,12 +145,27 @@ TEST(ArchiveReader, AFileThatCannotBeReadIsNotTakenForTheEnd) {
       archive.add_file(node, 0, {100s});
       last_files.push_back(archive.add_file(node, 1, {110s}));
     }
-    for (const std::string& file : last_files) {
-      EXPECT_EQ(must(archive.chunks_until(24h)), 2);
+    archive.disk().make_unreadable(last_files[0], 0);
+    EXPECT_EQ(must(archive.chunks_until(24h)), 2);
+    for (const std::string& file : {last_files[1], last_files[2]}) {
       archive.disk().make_unreadable(file, 0);
+      EXPECT_CODE(archive.chunks_until(24h), Code::corrupt);
     }
-    EXPECT_CODE(archive.chunks_until(24h), Code::corrupt);
   });
+}
+
+TEST(ArchiveReader, ANodeThatWasAwayDoesNotSayWhereTheUnreadableFilesOfTheOthersEnd) {
+  for (const bool has_caught_up : {false, true}) {
+    HandmadeArchive::tell([&](HandmadeArchive& archive) {
+      archive.add_file("away", 0, {100s});
+      if (has_caught_up) archive.add_file("away", 1, {900s, 900s});
+      for (const char* node : {"a", "b"}) {
+        EXPECT_EQ(must(archive.chunks_until(105s)), 1);
+        archive.disk().make_unreadable(archive.add_file(node, 0, {100s, 110s, 120s}), 0);
+      }
+      EXPECT_CODE(archive.chunks_until(130s), Code::corrupt);
+    });
+  }
 }
 
 TEST(ArchiveDamage, EachFileIsNamedThoughAnotherCopyCoversIt) {
@@ -185,6 +201,28 @@ TEST(ArchiveDamage, OneNodeMayHaveAGapButTwoHaveLostFiles) {
     EXPECT_THAT(archive.damage(), IsEmpty());
     ASSERT_OK(archive.disk().remove(middles[1]));
     EXPECT_THAT(archive.damage(), ElementsAre(HasSubstr("only c:1 has the log at position 100")));
+  });
+}
+
+TEST(ArchiveDamage, OneNodeMayBeAMomentAheadButNotMore) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s});
+    archive.add_file("c", 1, {500s, 500'100ms});
+    EXPECT_THAT(archive.damage(), IsEmpty());
+    archive.add_file("c", 3, {600s});
+    EXPECT_THAT(archive.damage(), ElementsAre(HasSubstr("only c:1 has the log from position 100")));
+  });
+}
+
+// It looks like the gap of a node that was away, and nothing records which it is.
+TEST(ArchiveDamage, AFileThatOneNodeHasLostIsNamed) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b"}) archive.add_file(node, 0, {100s, 110s, 120s});
+    archive.add_file("c", 0, {100s});
+    ASSERT_OK(archive.disk().remove(archive.add_file("c", 1, {110s})));
+    archive.add_file("c", 2, {120s});
+    const std::vector<std::string> damage = archive.damage();
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(damage.empty()) << "known bug: backup 15b", "known bug");
   });
 }
 

@@ -87,7 +87,7 @@ Result<ArchivedLog> ArchivedLog::open(const Destination& archive, ClusterId clus
     return file.name.start >= log.continuation.lineage.end_of(file.name.timeline.id);
   });
   if (!log.files.empty()) return log;
-  if (!log.unreadable_directories.empty()) return log.unreadable_directories.front();
+  if (!log.unreadable_directories.empty()) return log.unreadable_directories.begin()->second;
   return error(Code::not_found, "there is no archive of the backup's cluster in {}", log.name);
 }
 

@@ -1,6 +1,7 @@
 // ArchivedLog is the files of an archive that continue one backup: every node's copies of that log.
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "storage/backup/common/progress_meter.h"
@@ -14,8 +15,8 @@ struct ArchivedLog {
   std::string name;                // For people.
   std::vector<ArchiveFile> files;  // Never empty, and in the order of their names.
   ArchivedLineage continuation;
-  std::vector<Status> unreadable_directories;
-  Status lost_server;  // Of three or more, it does without one.
+  std::map<std::string, Status> unreadable_directories;  // By node.
+  Status lost_server;                                    // Of three or more, it does without one.
 
   // A copy that was put back after `until` does not count: the log is the one that there was at that time.
   static Result<ArchivedLog> open(const Destination& archive, ClusterId cluster,

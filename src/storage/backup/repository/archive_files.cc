@@ -14,7 +14,7 @@ Status ArchiveListing::add_cluster(Repository& repository, const std::string& cl
     if (!is_unreadable(listed)) RETURN_IF_ERROR(listed);
     // Anything else is a file of somebody's own, such as a list of checksums.
     if (!listed.ok() && io::Address::parse(node).ok())
-      more.unreadable_directories.push_back(std::move(listed));
+      more.unreadable_directories.emplace(node, std::move(listed));
   }
   *this = std::move(more);
   return {};

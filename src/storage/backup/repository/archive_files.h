@@ -1,6 +1,8 @@
 // Finds the files of an archive.
 #pragma once
 
+#include <map>
+
 #include "storage/backup/repository/repository.h"
 
 namespace spillway::storage {
@@ -21,7 +23,7 @@ inline bool is_unreadable(const Status& status) {
 
 struct ArchiveListing {
   std::vector<ArchiveFile> files;  // In the order of their names.
-  std::vector<Status> unreadable_directories;
+  std::map<std::string, Status> unreadable_directories;
 
   // These add what one machine has of a cluster, or of one of its nodes. After a failure they have added
   // nothing.

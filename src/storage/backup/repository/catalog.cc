@@ -84,7 +84,8 @@ void note_missing_files(const BackupLabel& label, const std::vector<std::string>
 }
 
 // Fills in what the labels say, if they make a backup that has ended (BL1).
-Status note_labels(const Destination& where, const std::string& directory, CatalogEntry& entry) {
+Status note_labels(const Destination& where, const std::string& directory, FileCheck files,
+                   CatalogEntry& entry) {
   std::vector<BackupLabel> labels;
   ShardSet labelled;
   bool has_unfinished_part = false;
@@ -118,8 +119,10 @@ Status note_labels(const Destination& where, const std::string& directory, Catal
   for (const BackupLabel& label : labels) {
     entry.size_bytes += label.size_bytes;
     entry.lost_parts.erase(label.plan.part);
+    if (files == FileCheck::none) continue;
     // Only now: a listing from before the label was read may be one of a backup that was still being taken.
-    const Result<std::vector<std::string>> names = where.repositories[label.plan.part]->list(directory);
+    const Result<std::vector<std::string>> names =
+        where.repositories[label.plan.part]->list_whole_files(directory);
     if (!names.status().is(Code::not_found)) RETURN_IF_ERROR(names.status());
     note_missing_files(label, names.ok() ? *names : std::vector<std::string>(), entry);
   }
@@ -135,7 +138,8 @@ Result<bool> is_link_on_any(const Destination& where, const std::string& path) {
 }
 
 // Nothing if no machine has a backup of this format there.
-Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const std::string& directory) {
+Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const std::string& directory,
+                                               FileCheck files) {
   CatalogEntry entry{last_name_of_path(directory)};
   bool has_any_plan = false;
   for (size_t index = 0; index < where.repositories.size(); ++index) {
@@ -160,7 +164,7 @@ Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const s
   }
   if (!has_any_plan && !entry.has_expiry_mark) return std::optional<CatalogEntry>();
 
-  RETURN_IF_ERROR(note_labels(where, directory, entry));
+  RETURN_IF_ERROR(note_labels(where, directory, files, entry));
   return std::optional(entry);
 }
 
@@ -218,9 +222,9 @@ Result<BackupPart> BackupPart::open(Repository& repository, const std::string& d
 
 Status BackupPart::check_has_all_pieces() const {
   for (const auto& [directory, label] : chain) {
-    ASSIGN_OR_RETURN(const std::vector<std::string> names, repository->list(directory));
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, repository->list_whole_files(directory));
     if (const std::vector<PieceName> missing = missing_among(names, label.pieces); !missing.empty()) {
-      return error(Code::corrupt, "{} is missing",
+      return error(Code::corrupt, "{} is missing or cut short",
                    repository->describe(path_in(directory, missing.front().to_string())));
     }
   }
@@ -248,7 +252,8 @@ Result<OpenedBackup> open_backup(const Destination& where, const std::string& di
   return backup.loss;
 }
 
-Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const std::string& directory) {
+Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const std::string& directory,
+                                               FileCheck files) {
   std::set<std::string> names;
   for (const auto& repository : where.repositories) {
     const Result<std::vector<std::string>> listed = repository->list(directory);
@@ -260,7 +265,7 @@ Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const s
   for (const std::string& name : names) {
     const std::string path = path_in(directory, name);
     ASSIGN_OR_RETURN(const bool is_link, is_link_on_any(where, path));
-    Result<std::optional<CatalogEntry>> read = read_entry(where, path);
+    Result<std::optional<CatalogEntry>> read = read_entry(where, path, files);
     if (is_link && !read.ok() && !may_pass(read.status())) continue;
     ASSIGN_OR_RETURN(std::optional<CatalogEntry> entry, std::move(read));
     if (entry) entries.emplace_back(*std::move(entry)).is_link = is_link;

@@ -29,7 +29,7 @@ struct BackupPart {
   const BackupLabel& label() const { return chain.front().label; }
   static Result<BackupPart> open(Repository& repository, const std::string& directory);
 
-  // By the names alone. Fails as corrupt, and names the first that it or one of its bases lacks.
+  // By their names and sizes. Fails as corrupt, and names the first that it or one of its bases lacks.
   Status check_has_all_pieces() const;
 };
 
@@ -69,9 +69,13 @@ struct CatalogEntry {
   }
 };
 
+// Whether to find out which redo and pieces each backup lacks, which means opening all its files.
+enum class FileCheck : uint8_t { none, sizes };
+
 // Oldest first by the log, and not by the clocks of whoever took them. It passes over whatever is not a
 // backup of this format, but fails at one whose plan cannot be read, since nobody could then tell which
 // others it needs.
-Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const std::string& directory);
+Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const std::string& directory,
+                                               FileCheck files);
 
 }  // namespace spillway::storage

@@ -26,6 +26,9 @@ class RemoteRepository final : public Repository {
   Result<std::vector<std::string>> list(const std::string& directory) override {
     return ask<std::vector<std::string>>(RepositoryMessage::list, directory);
   }
+  Result<std::vector<std::string>> list_whole_files(const std::string& directory) override {
+    return ask<std::vector<std::string>>(RepositoryMessage::list_whole_files, directory);
+  }
   Result<bool> is_link(const std::string& path) override {
     return ask<bool>(RepositoryMessage::is_link, path);
   }

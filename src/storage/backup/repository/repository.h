@@ -70,6 +70,8 @@ class Repository {
   virtual std::string describe(const std::string& path) const = 0;
 
   virtual Result<std::vector<std::string>> list(const std::string& directory) = 0;
+  // The pieces and segments of a part that has a label, in order, without those that have been cut short.
+  virtual Result<std::vector<std::string>> list_whole_files(const std::string& directory) = 0;
   virtual Result<bool> is_link(const std::string& path) = 0;
   virtual Result<std::string> read(const std::string& path) = 0;
   virtual Result<std::vector<std::string>> read_pages(const std::string& directory,

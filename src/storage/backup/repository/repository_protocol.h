@@ -22,6 +22,7 @@ enum class RepositoryMessage : io::MessageType {
   remove_part,
   remove_from_archive,
   is_link,
+  list_whole_files,
 
   result = 64,
   refusal,  // A Code and a text.

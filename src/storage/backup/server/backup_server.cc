@@ -21,6 +21,7 @@ std::optional<io::Right> right_for(RepositoryMessage kind) {
     case RepositoryMessage::read_redo:
     case RepositoryMessage::read_archive:
     case RepositoryMessage::list:
+    case RepositoryMessage::list_whole_files:
     case RepositoryMessage::is_link:
       return io::Right::read_backups;
     case RepositoryMessage::append_to_archive:
@@ -46,8 +47,8 @@ std::optional<io::Right> right_for(RepositoryMessage kind) {
 io::Duration time_limit_of(RepositoryMessage kind, size_t request_bytes) {
   if (right_for(kind) == io::Right::archive_log) return 10s + 1s * (request_bytes / slowest_bytes_per_second);
   if (kind == RepositoryMessage::check_shard) return 1h;
-  const bool is_long =
-      is_bulk_read(kind) || kind == RepositoryMessage::seal_part || kind == RepositoryMessage::remove_part;
+  const bool is_long = is_bulk_read(kind) || kind == RepositoryMessage::seal_part ||
+                       kind == RepositoryMessage::remove_part || kind == RepositoryMessage::list_whole_files;
   return is_long ? 10min : 30s;
 }
 
@@ -152,6 +153,8 @@ Result<std::string> BackupServer::answer(RepositoryMessage kind, Bytes request) 
   switch (kind) {
     case RepositoryMessage::list:
       return call(&Repository::list, request);
+    case RepositoryMessage::list_whole_files:
+      return call(&Repository::list_whole_files, request);
     case RepositoryMessage::is_link:
       return call(&Repository::is_link, request);
     case RepositoryMessage::read:

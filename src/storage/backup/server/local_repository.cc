@@ -3,12 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <mutex>
 
 #include "io/tasks/preemption.h"
 #include "io/tasks/run_task.h"
+#include "storage/backup/common/parallel.h"
 #include "storage/backup/rebuild/rebuild.h"
+#include "storage/backup/repository/archive_files.h"
 #include "storage/backup/repository/location.h"
 #include "storage/backup/repository/remote_repository.h"
 
@@ -22,6 +25,7 @@ constexpr io::Duration command_presumed_alive_for = 2s;
 constexpr io::Duration part_abandoned_after = 1h;
 // Several shards are checked at once, so each gets a fraction of what a restore takes.
 constexpr uint64_t redo_memory_for_check = 64 * MiB;
+constexpr size_t files_measured_at_once = 16;
 constexpr int32_t steps_to_open_image = 50;
 
 Status check_is_archive_file(const std::string& path) {
@@ -46,6 +50,38 @@ LocalRepository::LocalRepository(io::Environment& environment, ArchiveCache* arc
 LocalRepository::~LocalRepository() {
   tasks_.cancel_and_join();
   if (!jobs_.empty()) io::run_task(environment_, 0, [this] { jobs_.clear(); });
+}
+
+// A part may have 100,000 files, so none is read as long as their sizes add up to that in the label.
+Result<std::vector<std::string>> LocalRepository::list_whole_files(const std::string& directory) {
+  ASSIGN_OR_RETURN(std::vector<std::string> names, disk_.list(directory));
+  std::erase_if(names,
+                [](const std::string& name) { return !PieceName::parse(name) && !SegmentName::parse(name); });
+  const auto keep_only = [&](absl::FunctionRef<Status(io::File&)> check) -> Status {
+    std::vector<Status> checks(names.size());
+    RETURN_IF_ERROR(
+        for_each_in_parallel(environment_, names.size(), files_measured_at_once, [&](size_t index) {
+          const Result<std::unique_ptr<io::File>> file =
+              disk_.open(path_in(directory, names[index]), {.read_only = true});
+          checks[index] = file.ok() ? check(**file) : file.status();
+          return is_unreadable(checks[index]) ? Status() : checks[index];
+        }));
+    std::vector<std::string> kept;
+    for (size_t index = 0; index < names.size(); ++index) {
+      if (checks[index].ok()) kept.push_back(std::move(names[index]));
+    }
+    names = std::move(kept);
+    return {};
+  };
+  std::atomic<uint64_t> bytes = 0;
+  RETURN_IF_ERROR(keep_only([&](io::File& file) -> Status {
+    ASSIGN_OR_RETURN(const uint64_t size, file.size());
+    bytes += size;
+    return {};
+  }));
+  const Result<BackupLabel> label = read_label(*this, directory);
+  if (!label.ok() || label->size_bytes != bytes) RETURN_IF_ERROR(keep_only(check_end_of_backup_file));
+  return names;
 }
 
 Result<ExcerptsByShard> LocalRepository::read_redo(const std::string& directory, BackupId backup,

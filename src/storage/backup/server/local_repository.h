@@ -1,9 +1,8 @@
 // LocalRepository is the repository on this machine's disk. The parts that it is taking live on worker 0.
 //   LR1. A part goes on for a while without its command. So when that is killed and run again, the log has
 //        been recorded meanwhile, and nothing needs to be copied twice.
-//   LR2. If it has lost the base of an incremental backup, or a piece of that, it takes its part in full. So
-//   the next backup
-//        after the loss of a disk is whole again, of whichever kind it is.
+//   LR2. If it has lost the base of an incremental backup, or a piece of that, it takes its part in full.
+//        So the next backup after the loss of a disk is whole again, of whichever kind it is.
 #pragma once
 
 #include <map>
@@ -24,6 +23,7 @@ class LocalRepository final : public Repository {
   Result<std::vector<std::string>> list(const std::string& directory) override {
     return disk_.list(directory);
   }
+  Result<std::vector<std::string>> list_whole_files(const std::string& directory) override;
   Result<bool> is_link(const std::string& path) override { return disk_.is_link(path); }
   Result<std::string> read(const std::string& path) override { return disk_.read_file(path); }
   Result<std::vector<std::string>> read_pages(const std::string& directory,
