@@ -19,11 +19,14 @@ moves only once, and without any such loss a dozen turns still take over 5 s. Wh
 
 The check was wrong, and is replaced (`test/simulation/cluster/throttling.h`). Everything keeps its 5 s while the flushers stall,
 or while the log delays nobody. Reads, and commits that have no place or no fold to wait for, keep them always. For a schema
-change, a commit beside a fold, and a request that locks rows, the 5 s begin anew each time that the log has delayed a group, up to
+change, a commit beside a fold, and a request that locks rows, the 5 s stand still while the log holds a group back (`log_throttling`), up to
 the 60 s of L1. The outage now lasts until such work has its answer, so work that the outage itself holds up is still found.
 
 Requests that lock rows were added after 1,500 seeds that all had the smallest log, SQL clients and an outage. In one, a payment
 queued behind a slowed large commit. In another, `FOR UPDATE` of 200 rows moved row after row out of an overlay.
+
+At first the 5 s began anew with each delay, however short. That excused too much. With a planted bug that made some delayed groups
+oversleep by 7 s, the original check failed 63 of 80 seeds, that one 53, and the present one 63.
 
 ## Tests
 
@@ -31,4 +34,5 @@ queued behind a slowed large commit. In another, `FOR UPDATE` of 200 rows moved 
 
 ## Cost
 
-None known.
+The check cannot tell work that is passed over from work that is slowed, while the log holds groups back. So on the code of 8dac77e
+it passes seeds 9002130 and 9017370, which showed the starving DROP. That bug has tests of its own.

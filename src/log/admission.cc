@@ -148,6 +148,11 @@ void Admission::report(MetricsVisitor& visitor) const {
     if (space_.code != Code::unavailable && room < least_useful_room_bytes) return true;
     return stuck_since_ <= io::now() - patience && stuck_at_ == space_.refuse_from;
   }();
+  const bool is_throttling = [this] {
+    const std::lock_guard guard(latch_);
+    return paid_at_ > io::now() || (stuck_since_ != io::no_deadline && io::now() < stuck_since_ + patience);
+  }();
+  visitor.gauge("log_throttling", "One while a commit waits for log space or for its turn", is_throttling);
   visitor.gauge("log_full", "One while the log has no room for a commit", is_full);
 }
 

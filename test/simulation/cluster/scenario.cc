@@ -151,18 +151,16 @@ Status Scenario::serve_through_outage() {
   const absl::Cleanup end_outage = [this] { bank_.set_must_keep_serving(false); };
   const io::Instant start = io::now();
   const bool stalls_flushers = setup_.outage == Outage::all_flushers;
-  std::optional<double> delays;
   const auto watch_the_log = [&] {
     if (stalls_flushers || bank_.leader() == nullptr) return;
     Readings readings(*bank_.leader());
-    const std::optional<double> before = std::exchange(delays, readings.level("commits_throttled_total"));
-    if (!before || *delays <= *before) return;
+    if (readings.level("log_throttling") == 0) return;
     bank_.throttling().note_delay(bank_.time(), readings.level("overlay_folds_in_background") > 0);
   };
   const auto watch_until = [&](io::Duration passed, bool rushes) -> Status {
     while (io::now() < start + passed) {
       if (rushes) bank_.rush_for(2ms);
-      io::sleep_for(50ms).ignore();
+      io::sleep_for(Throttling::look_interval).ignore();
       watch_the_log();
       if (io::now() < start + longest_wait_in_outage) continue;
       RETURN_IF_ERROR(bank_.check_no_answer_is_overdue());
