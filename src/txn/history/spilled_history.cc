@@ -4,6 +4,8 @@
 
 #include <mutex>
 
+#include "io/tasks/priority.h"
+
 namespace spillway::txn {
 namespace {
 
@@ -35,10 +37,11 @@ SpilledHistory::SpilledHistory(io::Environment& environment, const log::Tail& ta
   });
 }
 
-void SpilledHistory::wait_until_safe(Lsn position) {
+void SpilledHistory::wait_until_safe(Lsn position, Append append) {
+  const bool is_short = append == Append::small && !io::is_long_work();
   Lsn reached = safe_until_;
   io::Deadline patience_ends = io::after(longest_standstill);
-  while (reached < position && reached != stuck_at_.load()) {
+  while (reached < position && reached != stuck_at_.load() && !(is_short && is_crawling_.load())) {
     is_awaited_.set();
     if (!io::sleep_for(poll_interval).ok()) return;
     if (const Lsn before = std::exchange(reached, safe_until_.load()); reached != before) {
@@ -58,7 +61,7 @@ void SpilledHistory::save_what_is_needed() {
     const Status saved = save_until(log_end);
     if (!saved.ok()) {
       if (!failing_) spdlog::warn("old snapshots will fail, since their history cannot be saved: {}", saved);
-      restart_at(log_end);
+      restart_at(tail_.end());
     }
     failing_ = !saved.ok();
   }
@@ -89,6 +92,8 @@ Status SpilledHistory::save_until(Lsn position) {
     replace_file(std::make_shared<io::ScratchFile>(std::move(file), limit_bytes_));
   }
   std::string buffer;
+  const io::Instant start = io::now();
+  const Lsn first = end_;
   for (Lsn from = end_; from < position; from = end_) {
     buffer.resize(std::min({position - from, write_bytes, limit_bytes_}));
     if (!tail_.read(from, buffer)) return error(Code::overloaded, "the log moved on too fast");
@@ -98,8 +103,19 @@ Status SpilledHistory::save_until(Lsn position) {
     RETURN_IF_ERROR(file_->append(buffer));
     end_ = to;
     safe_until_ = to;
+    judge_pace(to - first, io::now() - start);
   }
   return {};
+}
+
+// A verdict stands until there is a new one, so that commits do not wait afresh for each save.
+void SpilledHistory::judge_pace(uint64_t bytes, io::Duration time) {
+  const double least_bytes_per_second = static_cast<double>(tail_.capacity_bytes()) / 8;
+  if (static_cast<double>(bytes) >= least_bytes_per_second * io::to_seconds(time)) {
+    is_crawling_ = false;
+  } else if (time >= longest_standstill && !is_crawling_.exchange(true)) {
+    spdlog::warn("old snapshots may fail, since the disk of {} is too slow for their history", directory_);
+  }
 }
 
 Status SpilledHistory::check_room_until(Lsn position) const {

@@ -7,6 +7,8 @@
 //       snapshot, and the node needs that disk for its sorts and its roster.
 //   H4. Only the background task waits for the disk. A commit waits for that task, and only while it makes
 //       progress. If the disk hangs, the log moves on without it, and it is the old snapshots that fail.
+//   H5. Nor does a disk that crawls set the pace of short commits. Bulk work may need its own snapshot, and
+//   waits.
 #pragma once
 
 #include <atomic>
@@ -38,19 +40,20 @@ class SpilledHistory final : public btree::History {
   void keep_up(Append append = Append::large) {
     const uint64_t allowed_bytes = tail_.capacity_bytes() / 8 * (append == Append::large ? 3 : 5);
     if (tail_.end() > safe_until_.load(std::memory_order_relaxed) + allowed_bytes) [[unlikely]] {
-      wait_until_safe(back_from(tail_.end(), allowed_bytes));
+      wait_until_safe(back_from(tail_.end(), allowed_bytes), append);
     }
   }
 
   void report(MetricsVisitor& visitor) const;
 
  private:
-  void wait_until_safe(Lsn position);
+  void wait_until_safe(Lsn position, Append append);
   void save_what_is_needed();
   void restart_at(Lsn position);
   std::shared_ptr<io::ScratchFile> current_file() const;
   void replace_file(std::shared_ptr<io::ScratchFile> file);
   Status save_until(Lsn position);
+  void judge_pace(uint64_t bytes, io::Duration time);
   Status check_room_until(Lsn position) const;
 
   io::Environment& environment_;
@@ -60,7 +63,8 @@ class SpilledHistory final : public btree::History {
   const uint64_t limit_bytes_;
 
   io::Event is_awaited_;
-  std::atomic<Lsn> stuck_at_ = max_lsn;  // H4: nobody waits for safe_until_ to move from here.
+  std::atomic<Lsn> stuck_at_ = max_lsn;    // H4: nobody waits for safe_until_ to move from here.
+  std::atomic<bool> is_crawling_ = false;  // H5.
   bool failing_ = false;
   mutable Latch file_latch_;
   std::shared_ptr<io::ScratchFile> file_;  // Only the background task changes it.

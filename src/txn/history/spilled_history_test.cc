@@ -91,6 +91,36 @@ TEST(SpilledHistory, WhileTheDiskHangsWritersGoOnAndOnlyTheOldSnapshotFails) {
   });
 }
 
+TEST(SpilledHistory, ADiskThatCrawlsDoesNotSetThePaceOfShortCommits) {
+  using namespace std::chrono_literals;
+  io::Simulation simulation(1);
+  simulation.environment().disk().set_delay({100ms, 100ms});  // About 1 MiB in a second.
+  simulation.run([&] {
+    log::Tail tail(Lsn{8}, 32 * MiB);
+    Snapshots snapshots(tail);
+    const Snapshots::Loan slot = snapshots.new_slot();
+    const Lsn snapshot = slot->pin(tail);
+    SpilledHistory history(simulation.environment(), tail, snapshots, "/", 8 * GiB);
+    page::GroupBuilder builder;
+    builder.begin_format(PageId{1}, {});
+    builder.add_entry({"key", std::string(2000, 'x')});
+    const Bytes group = builder.finish();
+    io::Duration waited{};
+    while (tail.end() - snapshot < 100 * MiB) {
+      ASSERT_OK(io::sleep_for(5ms));
+      const io::Instant start = io::now();
+      history.keep_up(SpilledHistory::Append::small);
+      waited += io::now() - start;
+      log::Tail::Reservation space = must(tail.reserve(128 * KiB, io::no_deadline));
+      while (space.bytes() >= group.size()) tail.append(space, group);
+      tail.advance_durable(tail.end());
+    }
+    EXPECT_LT(io::to_seconds(waited), 4);
+    std::string oldest(sizeof(page::GroupHeader), ' ');
+    EXPECT_CODE(history.read(snapshot, oldest), Code::snapshot_too_old);
+  });
+}
+
 // A simulated disk does not count temporary files, so what it has free stays the same.
 TEST(SpilledHistory, TheFileGrowsToThreeTimesWhatItLeavesFreeAndNoFurther) {
   io::Simulation simulation(1);
