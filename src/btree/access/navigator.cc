@@ -122,6 +122,7 @@ Result<pool::SharedPage> Navigator::find(const Destination& destination, io::Dea
     // attempt, no race was lost, and no attempt will fare better. That is so if one of them was released
     // without some redo.
     if (turn == previous) {
+      misfits_.add();
       return error(Code::corrupt, "page {} does not fit its parent, page {}; run `spillway verify`",
                    turn.child, turn.parent);
     }

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/metrics.h"
 #include "btree/access/history.h"
 #include "btree/access/mutation.h"
 #include "pool/buffer_pool.h"
@@ -52,6 +53,9 @@ class Navigator {
 
   Result<pool::SharedPage> latch(PageId id, const pool::Need& need, io::Deadline deadline);
 
+  // How often find() has failed because a page does not fit its parent.
+  uint64_t misfits() const { return misfits_.value(); }
+
  private:
   // A pointer to a child that was not in charge of the key, and the versions in which both pages were seen.
   struct WrongTurn {
@@ -68,6 +72,7 @@ class Navigator {
   PageId leave_for_child(pool::SharedPage inner, const Destination& destination);
 
   pool::BufferPool& pool_;
+  Counter misfits_;
 };
 
 // What a loop does when it has lost a race: lets the winner go on, and minds the deadline.

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 // Longer than a commit waits to be refused, or a lone client's trouble would come and go.
 constexpr io::Duration memory_of_trouble = 6s;
+// Damage stays when statements stop meeting it, but nothing tells us when its table has been dropped.
+constexpr io::Duration memory_of_damage = 60s;
 
 Result<std::string> to_answer(const Result<Order>& order) {
   RETURN_IF_ERROR(order.status());
@@ -120,6 +122,8 @@ void Primary::report(MetricsVisitor& visitor) const {
 std::string Primary::trouble(Readings& readings) const {
   if (io::now() < refusing_until_ || readings.level("log_full") != 0)
     return "refuses commits: the log is full";
+  if (io::now() < damaged_until_)
+    return "fails statements: a page does not fit its parent; run `spillway verify`";
   if (!database_->knows_page_stores()) return "is finding out which storage nodes hold the pages";
   // Stores that have much log to apply slow commits too, however much room the log has.
   return io::now() < throttling_until_ ? "slows commits: storage is not keeping up with the log" : "";
@@ -136,6 +140,7 @@ void Primary::sample_commits() {
       return latest.level(counter) > earlier.level(counter);
     };
     if (has_risen("commits_refused_total")) refusing_until_ = io::after(memory_of_trouble);
+    if (has_risen("node_misfits_total")) damaged_until_ = io::after(memory_of_damage);
     const uint64_t throttled =
         latest.level("commits_throttled_total") - earlier.level("commits_throttled_total");
     if (is_throttling_felt(throttled, recent)) throttling_until_ = io::after(memory_of_trouble);

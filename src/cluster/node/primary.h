@@ -53,6 +53,7 @@ class Primary {
   std::array<uint64_t, 4> recent_log_ends_{};  // One for each second, the oldest first.
   io::Instant refusing_until_;
   io::Instant throttling_until_;
+  io::Instant damaged_until_;
   io::TaskGroup tasks_;
 };
 
