@@ -22,5 +22,6 @@ would have kept the comparisons back too, so that each report read the whole tab
 ## Cost
 
 A report through the views fetches the rows that it joins or aggregates, and compares `numeric` in PostgreSQL. The foreign
-tables are still there, in `ledger_direct`. A few leakproof conditions that Spillway lacks (`^@`, the `~<~` operators, comparisons
-with `real`) still need the `OFFSET 0`, as the guide says.
+tables are still there, in `ledger_direct`. We tried every leakproof operator and function of one argument in PostgreSQL 15 on our types.
+`^@` and the `~<~` operators, which mean what we have under other names, now work. Conditions with `real`, three of the SHA functions and
+some casts that are written as functions still need the `OFFSET 0`. They are among the README's known issues.

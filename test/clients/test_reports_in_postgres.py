@@ -4,6 +4,7 @@ import contextlib
 import psycopg
 import pytest
 
+from harness.marks import known_bug
 from postgres import Postgres
 
 from .test_postgres import example
@@ -66,3 +67,21 @@ def test_comparisons_are_sent_to_spillway_and_functions_are_not(attach):
     [sent] = [line for line, in postgres.execute("EXPLAIN VERBOSE " + report) if "Remote SQL" in line]
     assert "wallet = 1" in sent and "id < 20" in sent
     assert postgres.execute("SELECT balance FROM ledger.account WHERE regexp_replace(owner, 'o', '') = 'bb'").fetchall() == [(2,)]
+
+
+def test_every_comparison_of_text_that_passes_the_views_is_answered_as_in_postgres(attach, cluster):
+    cluster.sql("CREATE TABLE label (id int PRIMARY KEY, free text, padded char(4))")
+    cluster.sql("""INSERT INTO label VALUES (1, 'b', 'b'), (2, 'b ', E'b\\t'), (3, 'Zoe', 'Zoe'), (4, 'é', 'é'), (5, '', ''),
+                   (6, NULL, NULL), (7, 'bob', 'bob')""")
+    postgres = attach("operators", "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'")
+    postgres.execute("CREATE TABLE here AS TABLE ledger.label")
+    for column in ["free", "padded"]:
+        for operator in ["^@", "~<~", "~<=~", "~>~", "~>=~"]:
+            report = f"SELECT id FROM {{}} WHERE {column} {operator} 'b' ORDER BY id".format
+            assert postgres.execute(report("ledger.label")).fetchall() == postgres.execute(report("here")).fetchall()
+
+
+@known_bug("foreign conditions")
+def test_no_condition_that_spillway_lacks_passes_the_views(attach):
+    postgres = attach("leakproof")
+    assert postgres.execute("SELECT id FROM ledger.payment WHERE amount < 1.5::real").fetchall() == [(1,)]

@@ -159,6 +159,24 @@ int64_t position(Text text, Text sought) {
 
 bool starts_with(Text text, Text prefix) { return text.starts_with(prefix); }
 
+// ~<~ and its kin compare bytes, as every comparison of text does here.
+template <typename Holds>
+bool compare_bytes(Text left, Text right) {
+  return Holds()(left, right);
+}
+
+template <typename Holds>
+bool compare_without_padding(Text left, Text right) {
+  const auto unpadded = [](Text text) { return text.substr(0, text.find_last_not_of(' ') + 1); };
+  return Holds()(unpadded(left), unpadded(right));
+}
+
+template <typename Holds>
+void add_comparison_of_bytes(std::string_view symbol, Routines& all) {
+  all.push_back({symbol, {TypeId::text, TypeId::text}, boolean, strict<compare_bytes<Holds>>});
+  all.push_back({symbol, {bpchar, bpchar}, boolean, strict<compare_without_padding<Holds>>});
+}
+
 std::string replace(Text text, Text sought, Text replacement) {
   std::string replaced;
   for (size_t found = 0; !sought.empty() && (found = find_bytes(text, sought)) != Text::npos;) {
@@ -250,11 +268,16 @@ Routines string_routines() {
       {"sha256", {bytea}, bytea, strict<sha256>},
       {"split_part", {TypeId::text, TypeId::text, int4}, TypeId::text, strict<split_part>},
       {"starts_with", {TypeId::text, TypeId::text}, boolean, strict<starts_with>},
+      {"^@", {TypeId::text, TypeId::text}, boolean, strict<starts_with>},
       {"strpos", {TypeId::text, TypeId::text}, int4, strict<position>},
       {"substring", {TypeId::text, TypeId::text}, TypeId::text, nullptr},
       {"substring", {TypeId::text, TypeId::text, TypeId::text}, TypeId::text, nullptr},
       {"upper", {TypeId::text}, TypeId::text, strict<change_case<absl::ascii_toupper>>},
   };
+  add_comparison_of_bytes<std::less<>>("~<~", all);
+  add_comparison_of_bytes<std::less_equal<>>("~<=~", all);
+  add_comparison_of_bytes<std::greater<>>("~>~", all);
+  add_comparison_of_bytes<std::greater_equal<>>("~>=~", all);
   for (const std::string_view name : {"length", "char_length", "character_length"}) {
     all.push_back({name, {TypeId::text}, int4, strict<length>});
     all.push_back({name, {bpchar}, int4, strict<unpadded_length>});
