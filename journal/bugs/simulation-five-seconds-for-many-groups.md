@@ -18,7 +18,7 @@ moves only once, and without any such loss a dozen turns still take over 5 s. Wh
 ## Fix
 
 The check was wrong, and is replaced (`test/simulation/cluster/throttling.h`). Everything keeps its 5 s while the flushers stall,
-or while the log delays nobody. Reads, and commits that have no place or no fold to wait for, keep them always. For a schema
+or while the log delays nobody. Reads (with one exception, below), and commits that have no place or no fold to wait for, keep them always. For a schema
 change, a commit beside a fold, and a request that locks rows, the 5 s stand still while the log holds a group back (`log_throttling`), up to
 the 60 s of L1. The outage now lasts until such work has its answer, so work that the outage itself holds up is still found.
 
@@ -27,6 +27,9 @@ queued behind a slowed large commit. In another, `FOR UPDATE` of 200 rows moved 
 
 At first the 5 s began anew with each delay, however short. That excused too much. With a planted bug that made some delayed groups
 oversleep by 7 s, the original check failed 63 of 80 seeds, that one 53, and the present one 63.
+
+One more such seed had a reader wait 6 s for a table whose index an open transaction had dropped, while the log slowed that
+transaction's UPDATE. That wait is PostgreSQL's too. So a reader of that table counts as queueing, while such a transaction is open.
 
 ## Tests
 

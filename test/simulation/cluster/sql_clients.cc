@@ -1,5 +1,6 @@
 #include "sql_clients.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
@@ -83,7 +84,10 @@ std::string SqlClients::await_replies(Session& session, const std::string& state
   const io::Instant asked_at = bank_.time();
   std::string replies = session.connection->replies(Throttling::longest_silence);
   while (replies.ends_with("silence") && bank_.must_keep_serving()) {
-    const io::Duration left = bank_.throttling().answer_is_due(work, asked_at) - bank_.time();
+    // A transaction that has altered the wallets keeps even readers out until it ends, as in PostgreSQL.
+    const bool is_kept_out = changes_to_wallets_ > 0 && statements.starts_with(select_wallets);
+    const io::Duration left =
+        bank_.throttling().answer_is_due(is_kept_out ? Work::locking : work, asked_at) - bank_.time();
     if (left <= 0s) break;
     ++throttled_statements_;
     replies.resize(replies.size() - std::string_view("silence").size());
@@ -194,6 +198,9 @@ Status SqlClients::alter_and_rewrite(Session& session) {
   const std::string change = std::array<std::string, 3>{
       "", fmt::format("ALTER TABLE wallets ADD COLUMN c{} int; ", number),
       "DROP INDEX by_writer; CREATE INDEX by_writer ON wallets (writer); "}[random.below(3)];
+  const size_t changes = change.empty() ? 0 : 1;
+  changes_to_wallets_ += changes;
+  const absl::Cleanup end_change = [&] { changes_to_wallets_ -= changes; };
   ASSIGN_OR_RETURN(
       const Balances balances,
       read(session, number, fmt::format("BEGIN; {}{} FOR UPDATE", change, select_wallets), setup_.wallets));

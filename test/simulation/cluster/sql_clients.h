@@ -65,6 +65,7 @@ class SqlClients {
   io::Machine& machine_;
   bool is_closed_ = false;
   size_t throttled_statements_ = 0;
+  size_t changes_to_wallets_ = 0;  // Open transactions that alter that table.
   io::Event is_migrating_;
 };
 

@@ -3,10 +3,10 @@
 //
 // Some requests are answered only after many groups. A schema change writes them itself. A large commit that
 // has its place waits for its folds. Whoever locks rows may have to spill, to move each row out of an
-// overlay, or to queue behind such work. For those alone the 5 s of L2 stand still while the log holds a
-// group back, up to the 60 s of L1. All other time counts, so a short delay now and then excuses no starving.
-// The outage lasts until they have their answers, so they cannot sit it out. Reads and other commits get no
-// more time.
+// overlay, or to queue behind such work, as may a reader of a table that it has altered. For those alone the
+// 5 s of L2 stand still while the log holds a group back, up to the 60 s of L1. All other time counts, so a
+// short delay now and then excuses no starving. The outage lasts until they have their answers, so they
+// cannot sit it out. Other reads and commits get no more time.
 #pragma once
 
 #include <algorithm>
