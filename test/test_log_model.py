@@ -33,7 +33,7 @@ BROKEN_RULES = {
     "a reused marker is cut": ("reused markers and four writers", "KEEPS_MARKER(k)=false"),
     "a reused marker is durable on an earlier writer's word": (
         "reused markers and three writers",
-        "IS_DURABLE(size)=(MAJORITY(REACHED(size))||(size)<=SIZE(committed)&&PAST_MARKER(size))"),
+        "IS_DURABLE(size)=(MAJORITY(REACHED(size))||size==1&&ENTRY(mine,1)==epoch&&committed>0)"),
     "a restarted keeper votes": ("a restart or a lost disk", "PROOF(heard,voting)=MAJORITY(heard)"),
     "one round of votes": ("a restart or a lost disk", "AFTER_NEWCOMER(k)=(heard|ONLY(k))"),
     "admission without a proof": ("a restart or a lost disk", "CLEARED(k)=true"),

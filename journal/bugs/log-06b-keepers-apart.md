@@ -13,6 +13,9 @@ Log that the writer does not have in memory came only from a keeper's peers.
 While commits wait, and a keeper that should be fetching gets nowhere, the writer fetches that log and sends it on (L5).
 That covers inherited log, and also log that has left the memory of a running primary.
 
+Still open: a keeper that lacks log which its peer has freed needs that peer's pages, and the writer does not bring those.
+`Rejoin.AlsoIfItsPeerHasFreedWhatItLacks` shows it, as an expected failure.
+
 ## Tests
 
 `test/log/test_keepers_apart.py`, and `Rejoin.AKeeperThatCannotReachItsPeerIsBroughtItsLogByTheWriter`.
