@@ -176,8 +176,14 @@ Status Archiver::copy_next() {
   if (is_behind || times_.is_catching_up()) note_time();  // AV6.
   const Status read =
       gather(gathered_, max_lsn, groups_, (chunks.empty() ? io::now() : synced_at_) + sync_interval);
+  if (read.ok() && passed_over_from_ != max_lsn) {
+    std::string notice;  // So that a check can tell the gap from a file that has been lost.
+    ArchiveChunk{std::exchange(passed_over_from_, max_lsn), io::wall_time()}.write(cluster_, notice);
+    gathered_.chunks.insert(0, notice);
+  }
   if (read.is(Code::not_found)) {
     RETURN_IF_ERROR(write_gathered());
+    passed_over_from_ = std::min(passed_over_from_, gathered_.end);
     gathered_ = ArchiveBatch::at(std::max(gathered_.end, feed_.oldest()));  // AV1.
     writer_.end_file();
     publish();

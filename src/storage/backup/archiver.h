@@ -102,7 +102,8 @@ class Archiver final : public log::RedoFeed {
   // All tasks run on one worker, and these are theirs.
   DurableTimes times_;
   ArchiveWriter writer_;
-  ArchiveBatch gathered_;  // All before it is archived.
+  ArchiveBatch gathered_;           // All before it is archived.
+  Lsn passed_over_from_ = max_lsn;  // Until the archive has been told of that gap.
   io::Instant synced_at_;
   std::string groups_;
   ArchiveWriter second_writer_;

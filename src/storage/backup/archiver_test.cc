@@ -290,6 +290,32 @@ TEST(Archiver, ATimeThatAllKeepersHaveLostWithinOneOutageIsRefused) {
   });
 }
 
+TEST(Archiver, ACheckTellsAFileThatIsLostFromTheGapOfANodeThatWasAway) {
+  with_archive_on_servers([](BackupStory& story) {
+    const auto find_damage = [&] {
+      pass(1min);
+      return must(story.tool().run([&] { return check_backup(story.tool(), from_servers, quietly); }))
+          .archive_damage;
+    };
+    story.write(20);
+    pass(1s);
+    story.fleet().crash(2);
+    story.write(20);
+    story.write_until_log_is_freed([&] { story.write(20); });
+    ASSERT_OK(story.fleet().start(2));
+    story.write_until_log_is_freed([&] { story.write(20); });
+    EXPECT_THAT(find_damage(), testing::IsEmpty());
+
+    // The file just before that gap, and any second copy of it.
+    const std::string node = story.fleet().address(2).to_string();
+    for (size_t server = 0; server < BackupStory::server_count; ++server) {
+      for (const std::string& path : BackupStory::paths_on(story.server(server), node + "/0000000000000000"))
+        ASSERT_OK(story.server(server).disk().remove(path));
+    }
+    EXPECT_THAT(find_damage(), testing::ElementsAre(HasSubstr(node + " lacks the log")));
+  });
+}
+
 TEST(Archiver, LogIsNotLetGoWhileOnlyOneServerHasIt) {
   with_archive_on_servers([](BackupStory& story) {
     for (const size_t server : {1, 2})

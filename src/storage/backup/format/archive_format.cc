@@ -98,19 +98,28 @@ Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query)
   if (query.layout.extent_pages == 0) return error(Code::invalid_argument, "an extent cannot be empty");
   ArchiveExcerpt excerpt{.end = query.from, .records = ExcerptsByShard(shard_count)};
   const Lsn before = query.before == no_lsn ? max_lsn : query.before;
-  for (bool follows_empty_chunk = false; excerpt.end < before;) {
+  Lsn first_start = max_lsn;
+  Lsn empty_chunk_at = max_lsn;
+  bool has_read_groups = false;
+  while (excerpt.end < before) {
     const Bytes rest = file;
     std::optional<ArchiveChunk> chunk = ArchiveChunk::find(query.cluster, file);
     if (!chunk) {
       if (!is_cut_short(query.cluster, rest)) excerpt.stop = Stop::damaged_end;
       break;
     }
-    const bool was_caught_up_on = std::exchange(follows_empty_chunk, chunk->groups.empty());
+    if (chunk->groups.empty()) {
+      if (first_start == max_lsn) first_start = chunk->start;
+      empty_chunk_at = chunk->start;
+      continue;
+    }
+    if (!std::exchange(has_read_groups, true) && first_start < chunk->start)
+      excerpt.passed_over_bytes = chunk->start - first_start;
     if (chunk->end() <= excerpt.end) continue;
     if (chunk->start > excerpt.end || chunk->seen_at > query.until) {
       excerpt.stop = chunk->start > excerpt.end ? Stop::gap : Stop::too_late;
       excerpt.next_seen_at = chunk->seen_at;
-      excerpt.next_was_caught_up_on = was_caught_up_on;
+      excerpt.next_was_caught_up_on = empty_chunk_at == chunk->start;
       break;
     }
     chunk->groups = chunk->groups.substr(0, before - chunk->start);

@@ -18,7 +18,8 @@ inline constexpr uint64_t archive_file_bytes = 64 * MiB;
 // So no file reaches further than this beyond its start.
 inline constexpr uint64_t archive_file_reach = archive_file_bytes + 2 * page::max_group_bytes;
 
-// One without groups says that the time of the next is only when a node with an empty disk caught up on it.
+// One without groups says that the node did not see the log from its position up to the next chunk. If there
+// is none between, the time of the next is only when a node with an empty disk caught up on it.
 struct ArchiveChunk {
   Lsn start{};
   io::WallTime seen_at;  // By then, on the node's clock, all of it was durable.
@@ -80,10 +81,12 @@ struct ArchiveExcerpt {
   ExcerptsByShard records;
   io::WallTime next_seen_at;  // Of the chunk that is too late, or follows the gap.
   bool next_was_caught_up_on = false;
+  uint64_t passed_over_bytes = 0;  // The node says that it never had so much of the log before the file.
 
   static Result<ArchiveExcerpt> of(Bytes file, const ArchiveQuery& query);
   static auto fields(auto& e) {
-    return std::tie(e.end, e.seen_at, e.stop, e.records, e.next_seen_at, e.next_was_caught_up_on);
+    return std::tie(e.end, e.seen_at, e.stop, e.records, e.next_seen_at, e.next_was_caught_up_on,
+                    e.passed_over_bytes);
   }
 };
 

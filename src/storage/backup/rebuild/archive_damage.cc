@@ -18,6 +18,7 @@ struct FileCopy {
   Lsn start;
   Lsn end{};
   io::WallTime last_seen_at;
+  uint64_t passed_over_bytes = 0;
   bool is_damaged_at_end = false;
 };
 
@@ -56,6 +57,26 @@ std::optional<std::string> find_lost_copy(const CopiesByNode& nodes, Lsn positio
   if (holders.size() != 1 || passer == nullptr) return std::nullopt;
   return fmt::format("files are missing or cut short: only {} has the log at position {}, and {} has not",
                      holders.front(), position, *passer);
+}
+
+// A node that passes over log says so in its next file, unless that is from before there were timelines.
+// `copies` are one node's, in order. The newest are left out: a listing may have missed the file before them.
+std::optional<std::string> find_unexplained_gap(const std::vector<FileCopy>& copies, Lsn from) {
+  Lsn reached = from;
+  for (const FileCopy& copy : copies) {
+    if (copy.end == copy.start) continue;
+    const auto explains_gap = [&](const FileCopy& other) {
+      return other.start == copy.start && other.passed_over_bytes >= copy.start - reached;
+    };
+    if (copy.start > reached && copy.file->name.timeline != ArchivedTimeline() &&
+        copy.last_seen_at + longest_lead_of_one_node < io::wall_time() &&
+        std::ranges::none_of(copies, explains_gap)) {
+      return fmt::format("a file is missing or cut short: {} lacks the log from position {} up to {}",
+                         copy.file->node, reached, copy.file->describe());
+    }
+    reached = std::max(reached, copy.end);
+  }
+  return std::nullopt;
 }
 
 // No log is durable on one node alone, so the others' newest files are missing, or they have stopped
@@ -104,6 +125,7 @@ Result<std::vector<std::string>> find_archive_damage(io::Environment& environmen
         ASSIGN_OR_RETURN(const ArchiveExcerpt intact, log.probe(*copy.file, copy.start, io::WallTime::max()));
         copy.end = intact.end;
         copy.last_seen_at = intact.seen_at;
+        copy.passed_over_bytes = intact.passed_over_bytes;
         copy.is_damaged_at_end = intact.stop != ArchiveExcerpt::Stop::end_of_file;
         return {};
       }));
@@ -123,6 +145,9 @@ Result<std::vector<std::string>> find_archive_damage(io::Environment& environmen
   std::optional<std::string> loss = find_lost_copy(nodes, from);
   for (const FileCopy& copy : copies) {
     if (!loss && copy.end < end) loss = find_lost_copy(nodes, copy.end);
+  }
+  for (const auto& [node, own] : nodes) {
+    if (!loss) loss = find_unexplained_gap(own, from);
   }
   if (!loss) {
     ASSIGN_OR_RETURN(loss, find_lone_end(log, copies, from, end));

@@ -214,13 +214,12 @@ TEST(ArchiveDamage, OneNodeMayBeAMomentAheadButNotMore) {
   });
 }
 
-// It looks like the gap of a node that was away, and nothing records which it is.
-TEST(ArchiveDamage, AFileThatOneNodeHasLostIsNamed) {
+// It looks like a node that has been stopped for good.
+TEST(ArchiveDamage, TheNewestFileThatOneNodeHasLostIsNamed) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
-    for (const char* node : {"a", "b"}) archive.add_file(node, 0, {100s, 110s, 120s});
+    for (const char* node : {"a", "b"}) archive.add_file(node, 0, {100s, 900s});
     archive.add_file("c", 0, {100s});
-    ASSERT_OK(archive.disk().remove(archive.add_file("c", 1, {110s})));
-    archive.add_file("c", 2, {120s});
+    ASSERT_OK(archive.disk().remove(archive.add_file("c", 1, {900s})));
     const std::vector<std::string> damage = archive.damage();
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(damage.empty()) << "known bug: backup 15b", "known bug");
   });

@@ -28,9 +28,13 @@ Result<ArchiveExcerpt> ArchiveCache::read(const std::string& path, const Archive
   const ArchiveExcerpt& all = entry->all_shards.value();
   reading.unlock();
 
-  ArchiveExcerpt excerpt{all.end,          all.seen_at,
-                         all.stop,         ExcerptsByShard(shard_count),
-                         all.next_seen_at, all.next_was_caught_up_on};
+  ArchiveExcerpt excerpt{all.end,
+                         all.seen_at,
+                         all.stop,
+                         ExcerptsByShard(shard_count),
+                         all.next_seen_at,
+                         all.next_was_caught_up_on,
+                         all.passed_over_bytes};
   for (Shard shard = 0; shard < shard_count; ++shard) {
     if (query.wanted.contains(shard)) excerpt.records[shard] = all.records[shard];
   }
