@@ -11,10 +11,16 @@ among the README's [known issues](../../README.md#known-issues).
 | log 1 | [`replace-storage` answered with an old order, and said that a voter's directory may be deleted](log-01-old-order-reported.md) |
 | log 2 | [Six hours of failing takeovers ruined the cluster](log-02-history-overflow.md) |
 | log 4 | [A dead keeper's last report counted as room](log-04-dead-keeper-counted-as-room.md) |
+| log 5 | [One DELETE deposed the primary, or stopped the log for good, on a slow link](log-05-large-group-on-a-slow-link.md) |
+| log 6 | [A primary that reached only a minority was never replaced](log-06-primary-with-a-minority.md) |
+| log 6b | [Nobody could lead if one keeper was down and the other two could not reach each other](log-06b-keepers-apart.md) |
 | log 7 | [A standby never learnt that a removed keeper had come back, and in the end could not take over](log-07-standby-missed-a-return.md) |
+| log 8 | [While etcd was down, busy clients deposed a healthy primary](log-08-busy-clients-deposed-the-primary.md) |
+| log 9 | [When the keepers' disks hung, commits filled the cache, and reads failed](log-09-hung-disks-stopped-reads.md) |
 | log 10 | [A standby that reached one keeper of three passed for one that could lead](log-10-standby-with-a-minority.md) |
 | log 11 | [`status` said Healthy while the primary was cut off from the page stores, or the log was full](log-11-status-blind.md) |
 | log 12 | [Nodes without a log lost the keepers once all of those had been replaced](log-12-stores-lost-the-keepers.md) |
+|  | [A keeper halted when it ran out of descriptors](log-out-of-descriptors.md) |
 
 ## Damaged and old disks
 
@@ -47,9 +53,22 @@ among the README's [known issues](../../README.md#known-issues).
 |---|---|
 | backup 1 | [A second restore under the same cluster id mixed two histories](backup-01-restored-twice.md) |
 | backup 2 | [One backup server whose disk hung stopped all writes, and `backup` hung](backup-02-server-with-hung-disk.md) |
+| backup 3 | [All copies of the archive were on one server, and a restore without it lacked commits](backup-03-archive-on-one-server.md) |
+| backup 4 | [Expiry followed a symbolic link, and destroyed a backup in another directory](backup-04-expiry-followed-links.md) |
+| backup 5 | [One slow clock took a restore too far, or had the newest backup expired](backup-05-one-slow-clock.md) |
+| backup 6 | [A clean stop left the last commits out of the archive](backup-06-clean-stop.md) |
 | backup 7 | [A store that was restored to another position joined the cluster](backup-07-store-restored-elsewhere.md) |
+| backup 8 | [A backup that had lost a piece pushed out the last good one](backup-08-missing-piece.md) |
+| backup 9 | [Commits during an outage of the archive all got the time at which it ended](backup-09-times-lost-in-outage.md) |
+| backup 10 | [Nothing could be restored or checked from a read-only file system](backup-10-read-only.md) |
+| backup 11 | [One unreadable or stray file in the archive failed a restore that other copies covered](backup-11-unreadable-archive-file.md) |
+| backup 12 | [A backup with two copies could not be restored without one server's label](backup-12-lost-label.md) |
 | backup 13 | [`verify` waited for ever for a frozen primary](backup-13-verify-hung.md) |
 | backup 14 | [Nodes that were restored with different zones disagreed for good, under Healthy](backup-14-restored-with-other-zones.md) |
+| backup 15 | [check-backup passed with two of the archive's three copies ruined](backup-15-check-overlooked-damage.md) |
+| backup 16 | [The recipes for moving a table committed a part of it, and exited with 0](backup-16-part-of-a-table-moved.md) |
+| backup 17 | [`down` killed other processes if the cluster ran in another PID namespace](backup-17-down-killed-strangers.md) |
+| backup 18 | [Several commands exited with 0 though they had not done what was asked](backup-18-commands-that-misled.md) |
 
 ## The pool and the trees
 
@@ -88,13 +107,19 @@ among the README's [known issues](../../README.md#known-issues).
 | sql 11 | [A grouping of long values failed instead of spilling](sql-11-long-groups.md) |
 | sql 12 | [Six small statements silently gave another answer than PostgreSQL](sql-12-small-differences.md) |
 |  | [COPY dropped a last CSV row of `\.`, and a date with a fourth field was accepted](sql-end-marker-and-dash.md) |
+|  | [The time of a message, a cursor over the catalog and the line ends of COPY differed from PostgreSQL's](sql-message-time-catalog-cursor-line-ends.md) |
 
 ## Clients and the library
 
 | Bug | What went wrong |
 |---|---|
+| clients 1 | [A join on text through `postgres_fdw` silently lost its rows](clients-01-foreign-join-lost-rows.md) |
 | clients 2 | [After a refusal of class 53 and ROLLBACK TO, the refused UPDATE was kept and a cursor skipped rows](clients-02-refused-statement-stays.md) |
 | clients 3 | [In the library, a put() or erase() that failed was committed all the same](clients-03-failed-call-committed.md) |
+| clients 4 | [After `release-page`, statements on the table spun for ever](clients-04-descent-spun-after-release.md) |
+| clients 6 | [Reports that need what Spillway lacks failed through `postgres_fdw` too](clients-06-foreign-reports-refused.md) |
+| clients 7 | [No document said how to build against the library](clients-07-no-way-to-build-against-the-library.md) |
+|  | [A statement that asyncpg had prepared for later kept its table locked](clients-prepared-for-later.md) |
 |  | [Some random pipelines left another table than in PostgreSQL](clients-random-pipelines.md) |
 
 ## Security
@@ -107,8 +132,14 @@ among the README's [known issues](../../README.md#known-issues).
 | security 4 | [A few hundred bytes of SET (a, b, ...) = ... exhausted the memory of the machine](security-04-multiple-assignment.md) |
 | security 5 | [Repeated PASSWORD options tripped the watchdog](security-05-repeated-passwords.md) |
 | security 6 | [A pipeline of SET TRANSACTION tripped the watchdog](security-06-pipeline-without-preemption.md) |
+| security 8 | [Strangers took the primary's memory before they had logged in](security-08-strangers-take-memory.md) |
+| security 9 | [A read-only user took all memory, and locked out the administrator](security-09-reader-takes-all-memory.md) |
+| security 10 | [A memory node that was taken over made itself a user, and gave orders](security-10-forged-users-and-orders.md) |
+| security 11 | [A forged row made the primary hand out its heap, and a forged pointer crashed it](security-11-forged-rows-and-pointers.md) |
 | security 12 | [A stranger could make any node take a gigabyte through its monitoring port](security-12-monitoring-port-memory.md) |
+| security 13 | [Too many tasks failed a CHECK in a storage node, or in the primary](security-13-too-many-tasks.md) |
 | security 14 | [Two reports with the backup file kept the next primary from its pages](security-14-huge-reports.md) |
+| security 15 | [A flood of the monitoring port kept the administrator from giving orders](security-15-flood-of-the-monitoring-port.md) |
 
 ## Found by checking the promises
 
@@ -116,6 +147,7 @@ among the README's [known issues](../../README.md#known-issues).
 |---|---|
 | promises 2 | [If the primary's own disk hung while a snapshot was open, all commits stopped](promises-02-hung-disk-stopped-commits.md) |
 | promises 3 | [If the primary's standard error did not drain, its clients hung](promises-03-stalled-standard-error.md) |
+| promises 4 | [While most keepers' disks hung, reads and large commits got neither an answer nor an error](promises-04-hung-log-disks.md) |
 |  | [The thread sanitizer reported a race between two lives of one descriptor](promises-false-race-on-descriptors.md) |
 
 ## Found by the simulations
@@ -125,3 +157,12 @@ among the README's [known issues](../../README.md#known-issues).
 | simulation 1 | [The primary sent stray bytes of its heap to memory nodes](simulation-01-heap-sent-to-memory-nodes.md) |
 | simulation 2 | [DROP INDEX, TRUNCATE and DROP TABLE starved beside clients that update in batches](simulation-02-drops-starved.md) |
 |  | [The simulation gave work of many groups the five seconds that are promised for one](simulation-five-seconds-for-many-groups.md) |
+|  | [Tests could fail by chance, and one red test keeps every fix from landing](simulation-tests-that-failed-by-chance.md) |
+
+## Others
+
+| Bug | What went wrong |
+|---|---|
+|  | [Copied pages could be ahead of the point that was saved with them](histories-pages-ahead-of-point.md) |
+|  | [A restore to a time before a copy was put back ended where the copy was taken](histories-restore-stops-at-fork.md) |
+|  | [A keeper that had lost power kept the last commits of another history](histories-tail-of-another.md) |
