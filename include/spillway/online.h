@@ -4,6 +4,8 @@
 // else. Their calls fail when its statement is cancelled or times out.
 #pragma once
 
+#include <chrono>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
@@ -24,7 +26,7 @@ class LogFollower;
 class StepReader;
 }  // namespace txn
 
-// The rows of a tree and all that others commit to it afterwards, read from the log. Writers do nothing for
+// The rows of a tree and all that others commit to it afterwards, read from the log. Writers do no work for
 // it, and it needs no snapshot that grows old. It advances in steps. Each ends at a committed state of the
 // tree, with the transaction's own writes on top.
 //   CF1. A step gives exactly the rows that differ between its two ends, each of them once.
@@ -72,8 +74,8 @@ class ChangeFeed {
 
   struct Step {
     size_t parts;  // Ranges of keys, which different tasks may read.
-    // It takes in all that was committed before it began. If the feed has fallen far behind, that takes
-    // several.
+    // It ends a lap: the feed has taken in all that was committed before the lap's first step began. A lap
+    // has one step, unless the feed has fallen far behind.
     bool reaches_present;
   };
 
@@ -90,6 +92,15 @@ class ChangeFeed {
   Result<bool> is_busy() const;
   // Between begin_step() and end_step().
   Changes changes(size_t part);
+
+  // For a reader that cannot keep up. The tree's writers then wait at the end of commit(), where they hold no
+  // locks. A commit is bulk work if it writes 256 rows or 128 KiB to the tree.
+  uint64_t bulk_commits() const;  // It only rises.
+  // A step can take long, so the hold can be set to begin later. Each call replaces the last.
+  void hold_bulk_writers(std::chrono::nanoseconds after = {});
+  void pause_writers(std::chrono::nanoseconds for_a_row, std::chrono::nanoseconds at_most);
+  // Ends both of these, as does the feed's own end.
+  void let_writers_go();
 
   // ---- For one task at a time
 

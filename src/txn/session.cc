@@ -78,6 +78,7 @@ Status Session::commit(const std::function<void()>& on_placed) {
     // A load that commits a few megabytes at a time is bulk work too. A payment never waits here.
     engine.tail().bulk_pace().after_commit(committer_.row_bytes(), *placed, begun_at, context_.deadline());
   }
+  committer_.yield_to_builds();
   return placed.status();
 }
 

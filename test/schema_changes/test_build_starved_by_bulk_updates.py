@@ -1,9 +1,8 @@
-"""CREATE INDEX and ADD CHECK never end beside a few clients that update the table in large batches, although the batches change
-no column that they use.
+"""CREATE INDEX and ADD CHECK must end beside a few clients that update the table in large batches.
 
 The build reads every row of a large commit as of its own position in the log. Once it lags, each read undoes all later changes
-of that leaf, so it gets slower the more it lags. It also needs a moment at which no large commit is being folded. Nothing holds
-the writers back meanwhile. While these cases fail, the history's temporary file grows by about 100 MB a second."""
+of that leaf, so it gets slower the more it lags. It also needs a moment at which no large commit is being folded. So it has to
+hold those writers back."""
 import random
 import threading
 import time
@@ -11,7 +10,6 @@ import time
 import pytest
 
 from harness import Cluster
-from harness.marks import known_bug
 
 CLIENTS = 3
 ROWS = 20_000
@@ -22,8 +20,6 @@ ROWS = 20_000
     pytest.param(CLIENTS, "CREATE INDEX ON item (kind)", id="create_index"),
     pytest.param(CLIENTS, "ALTER TABLE item ADD CHECK (kind >= 0)", id="add_check"),
 ])
-@known_bug("txn 9", case="create_index", strict=False)
-@known_bug("txn 9", case="add_check", strict=False)
 def test_a_schema_change_ends_beside_bulk_updates(writers, change):
     with Cluster(local_cache="64MiB", remote_memory="1GiB") as cluster, cluster.connect() as migration:
         migration.execute("CREATE TABLE item (id int PRIMARY KEY, version int, kind int, body text)")
@@ -51,7 +47,6 @@ def test_a_schema_change_ends_beside_bulk_updates(writers, change):
             print(f"{len(batches)} batches were committed")
 
 
-@known_bug("txn 9", strict=False)
 def test_a_schema_change_ends_beside_changes_that_it_cannot_keep_up_with():
     """Small commits can do it too, if the check costs more for each row than an update does.
     Without them it takes under a second."""

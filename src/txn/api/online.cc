@@ -46,6 +46,15 @@ Result<bool> ChangeFeed::is_busy() const {
   return !follower_->tree().is_settled();
 }
 
+uint64_t ChangeFeed::bulk_commits() const { return follower_->back_pressure().bulk_commits(); }
+void ChangeFeed::hold_bulk_writers(std::chrono::nanoseconds after) {
+  follower_->back_pressure().hold_bulk_writers_from(io::after(after));
+}
+void ChangeFeed::pause_writers(std::chrono::nanoseconds for_a_row, std::chrono::nanoseconds at_most) {
+  follower_->back_pressure().pause_writers(for_a_row, at_most);
+}
+void ChangeFeed::let_writers_go() { follower_->back_pressure().lift(); }
+
 ChangeFeed::Changes ChangeFeed::changes(size_t part) {
   const auto refusal = MemoryRefusal::forbidden();
   return Changes(std::make_unique<txn::StepReader>(*follower_, part));

@@ -32,6 +32,7 @@ LogFollower::LogFollower(Context& context, Tree& tree)
 }
 
 LogFollower::~LogFollower() {
+  back_pressure().lift();
   slot_->unpin();
   context_.gate().depend_on(std::max(position(), step_.after.position));
 }
@@ -85,6 +86,7 @@ Result<ChangeFeed::Step> LogFollower::begin_step(size_t wanted_parts) {
   has_edited_chunks_ = false;
   step_.new_overlays.clear();
   const Lsn end = engine_.tail().end();
+  if (position() >= lap_end_) lap_end_ = end;
   step_.before.position = position();
   step_.after.position = end;
   if (base_ != no_root) {
@@ -94,7 +96,8 @@ Result<ChangeFeed::Step> LogFollower::begin_step(size_t wanted_parts) {
     drop_ignored_rows();
   }
   RETURN_IF_ERROR(cut_into_parts(wanted_parts));
-  return ChangeFeed::Step{.parts = step_.bounds.size() - 1, .reaches_present = step_.after.position == end};
+  return ChangeFeed::Step{.parts = step_.bounds.size() - 1,
+                          .reaches_present = step_.after.position >= lap_end_};
 }
 
 Status LogFollower::compare_layouts() {

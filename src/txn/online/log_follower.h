@@ -43,6 +43,7 @@ class LogFollower {
 
   Context& context() const { return context_; }
   const Tree& tree() const { return tree_; }
+  BackPressure& back_pressure() const { return tree_.back_pressure(); }
 
   void ignore_changes_within(std::vector<ChangeFeed::ByteSpan> spans) { ignored_ = std::move(spans); }
   Result<ChangeFeed::Step> begin_step(size_t wanted_parts);
@@ -66,7 +67,7 @@ class LogFollower {
 
   Context& context_;
   Engine& engine_;
-  const Tree& tree_;
+  Tree& tree_;
   const RootId base_;  // no_root if the transaction has made or replaced the tree, and so sees no commit.
 
   Latch latch_;
@@ -76,6 +77,7 @@ class LogFollower {
 
   std::vector<ChangeFeed::ByteSpan> ignored_;
   Step step_;
+  Lsn lap_end_ = no_lsn;            // Where the log ended when the present lap began.
   bool has_edited_chunks_ = false;  // In this step.
   std::string groups_;
   BumpAllocator copies_;

@@ -86,6 +86,41 @@ TEST_F(Online, StepsTellExactlyWhatSmallAndLargeCommitsHaveChanged) {
   });
 }
 
+TEST_F(Online, AHeldWriterHasNoLocksAndWaitsNoLongerThanItsStatementOrTheFeed) {
+  tell([&] {
+    const TreeId tree = commit_new_tree();
+    Client owner = client();
+    std::optional<ChangeFeed> feed(must(owner.start().follow_tree(tree)));
+    Client writer = client();
+    const std::function<void()> ways_out[] = {
+        [&] { CHECK_OK(io::sleep_for(10s)); },
+        [&] { writer.cancel(); },
+        [&] { feed->let_writers_go(); },
+        [&] { feed.reset(); },
+    };
+    size_t value_bytes = 10;
+    for (const auto& way_out : ways_out) {
+      feed->hold_bulk_writers();
+      const Rows rows = numbered_rows(0, 300, ++value_bytes);
+      bool has_returned = false;
+      meanwhile([&] {
+        writer.start().begin_statement({.timeout = 10s});
+        EXPECT_OK(writer.put_all(rows, tree));
+        EXPECT_OK(writer.commit());
+        has_returned = true;
+      });
+      ASSERT_OK(io::sleep_for(1s));
+      EXPECT_TRUE(committed_rows(tree) == rows);
+      commit_rows({*rows.begin()}, tree);
+      EXPECT_FALSE(has_returned);
+      way_out();
+      ASSERT_OK(io::sleep_for(10ms));
+      EXPECT_TRUE(has_returned);
+      join_others();
+    }
+  });
+}
+
 TEST_F(Online, SplitKeysCutATreeIntoRangesOfSimilarSize) {
   tell([&] {
     const TreeId tree = commit_new_tree();

@@ -16,6 +16,7 @@
 #include "base/latch.h"
 #include "spillway/keys.h"
 #include "txn/locks/tree_locks.h"
+#include "txn/trees/back_pressure.h"
 #include "txn/trees/spilled_locks.h"
 #include "txn/trees/tree_store.h"
 
@@ -28,6 +29,7 @@ class Tree {
   TreeId id() const { return id_; }
   TreeLock& lock() { return lock_; }
   SpilledLocks& spilled_locks() { return spilled_locks_; }
+  BackPressure& back_pressure() { return back_pressure_; }
 
   // As last committed. It stands still for a holder of the lock in mode `write`.
   RootId base() const { return base_.load(); }
@@ -94,6 +96,7 @@ class Tree {
   std::atomic<Lsn> settled_from_ = no_lsn;
   std::atomic<size_t> folds_ = 0;
   std::atomic<Lsn> creation_ = no_lsn;
+  BackPressure back_pressure_;
   TreeLock lock_;
   SpilledLocks spilled_locks_;
 

@@ -40,6 +40,8 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
 
   Result<Lsn> placed = planned.ok() ? validate_and_write(validate_since) : planned;
   if (placed.ok()) note_erasures(*placed);
+  if (!placed.ok()) written_.clear();
+  for (const Written& written : written_) written.tree->back_pressure().note(written.commit);
   if (placed.ok() && !changes_.empty()) context_.engine().publish(*placed);
   for (const TreeChange& change : changes_) {
     if (placed.ok()) {
@@ -106,13 +108,19 @@ Result<bool> Committer::is_empty(const Tree& tree) {
 }
 
 void Committer::add_rows(const Draft& draft, RootId root) {
+  BackPressure::Commit commit{.is_staged = !draft.layers.empty()};
   for (const auto& [key, row] : draft.rows) {
     if (mutations_.size() > mutations_of_a_small_commit) io::preemption_point().ignore();
     if (row.newest == nullptr) continue;
     const Bytes value = row.newest->stored_value();
-    row_bytes_ += key.size() + value.size();
+    ++commit.rows;
+    commit.bytes += key.size() + value.size();
     mutations_.push_back(
         {root, key, tag_of(value) == Tag::erased ? std::nullopt : std::optional(value), row.leaf_hint});
+  }
+  row_bytes_ += commit.bytes;
+  if (draft.tree->back_pressure().concerns(commit)) [[unlikely]] {
+    written_.push_back({context_.handle_of(*draft.tree), commit});
   }
 }
 
@@ -209,6 +217,13 @@ void Committer::abandon(const TreeChange& change) {
 void Committer::forget_dropped_trees() {
   for (const TreeId tree : dropped_trees_) context_.engine().catalog().remove(tree);
   dropped_trees_.clear();
+}
+
+void Committer::yield_to_builds() {
+  for (const Written& written : written_) {
+    written.tree->back_pressure().wait_after(written.commit, context_.tail(), context_.interrupt());
+  }
+  written_.clear();
 }
 
 void Committer::await_folds() {

@@ -30,6 +30,8 @@ class Committer {
   // After the locks have been released: waits while the commit's overlays are folded, unless storage
   // refuses that. A client thus cannot pile them up.
   void await_folds();
+  // Likewise: waits for the builds that cannot keep up with commits like this one.
+  void yield_to_builds();
   // Of the rows in the last commit's own group.
   size_t row_bytes() const { return row_bytes_; }
 
@@ -40,6 +42,11 @@ class Committer {
     RootId new_base;  // no_root if it is dropped.
     RootId overlay = no_root;
     bool owns_new_base = false;  // It was made for this attempt.
+  };
+
+  struct Written {
+    TreeHandle tree;
+    BackPressure::Commit commit;
   };
 
   Result<Lsn> attempt(std::optional<Lsn> validate_since);
@@ -60,6 +67,7 @@ class Committer {
   BumpAllocator catalog_bytes_;
   std::vector<TreeHandle> overlaid_trees_;
   std::vector<TreeId> dropped_trees_;
+  std::vector<Written> written_;  // Only where back pressure may concern it.
 };
 
 }  // namespace spillway::txn

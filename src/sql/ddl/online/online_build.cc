@@ -9,6 +9,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/online/change_recorder.h"
 #include "sql/ddl/online/helper_tasks.h"
+#include "sql/ddl/online/writer_throttle.h"
 
 namespace spillway::sql {
 namespace {
@@ -46,6 +47,7 @@ class OnlineBuild {
         derivation_(derivation),
         progress_(progress),
         feed_(or_fail(transaction_.follow_tree(table))),
+        throttle_(feed_),
         helpers_(execution) {}
 
   std::vector<TreeId> run(LockMode final_mode, std::span<const TreeId> replaced) {
@@ -122,6 +124,7 @@ class OnlineBuild {
     CHECK(mode >= LockMode::sole_writer);  // OB2.
     require(is_ready_.wait(io::no_deadline));
     progress_.phase = BuildPhase::waiting_for_lock;
+    throttle_.note_lock_request();
     require(transaction_.lock_tree_before_dropping(table_, mode, replaced));
 
     uint64_t hold = ++holds_;
@@ -141,6 +144,7 @@ class OnlineBuild {
     } else {
       next_hold_limit_ = 2 * limit;
     }
+    throttle_.note_failed_attempt();
     progress_.phase = BuildPhase::catching_up;
     return false;
   }
@@ -160,8 +164,10 @@ class OnlineBuild {
     }
   }
 
-  // Up to the present. The caller holds the mutex.
+  // One lap: up to the moment of the call. The caller holds the mutex.
   void take_in_changes() {
+    throttle_.begin_lap();
+    const io::Instant start = io::now();
     for (ChangeFeed::Step step{}; !step.reaches_present; feed_.end_step()) {
       step = or_fail(feed_.begin_step(parts_of_a_step));
       ++step_;
@@ -171,6 +177,7 @@ class OnlineBuild {
       };
       step.parts == 1 ? record(0) : helpers_.run_all(step.parts, record);
     }
+    throttle_.end_lap(io::now() - start);
   }
 
   // ---- The task that builds, and its helpers
@@ -182,6 +189,7 @@ class OnlineBuild {
     if (is_ordered) choose_boundaries();  // Samples would have come out of order.
     progress_.phase = BuildPhase::loading;
     io::Duration previous = run_round(EntryBatch::Trees::empty);
+    throttle_.begin_rounds();
     progress_.phase = BuildPhase::catching_up;
     while (true) {
       next_round_.reset();
@@ -192,6 +200,7 @@ class OnlineBuild {
       if (hold != not_held && !is_busy && hold_.compare_exchange_strong(hold, finished))
         return is_over_.set();
 
+      throttle_.note_round(time, is_busy);
       const bool is_short = time <= patience_.for_a_round();
       if (is_short && !is_busy) is_ready_.set();
       if (!is_short && !is_busy && time >= previous) patience_.note_setback();
@@ -260,6 +269,7 @@ class OnlineBuild {
   BuildRegistry::Progress& progress_;
 
   ChangeFeed feed_;
+  WriterThrottle throttle_;
   std::vector<TreeLoader> trees_;
   std::vector<std::string> split_keys_;
   std::atomic<size_t> next_range_ = 0;

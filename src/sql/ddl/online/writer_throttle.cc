@@ -1,0 +1,102 @@
+#include "sql/ddl/online/writer_throttle.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "base/check.h"
+
+namespace spillway::sql {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr io::Duration longest_short_lap = 250ms;
+// A feed that lags reads each row as of a moment long past, and so gets slower the more it lags.
+constexpr io::Duration longest_lap_beside_bulk_work = 1s;
+constexpr io::Duration longest_wait_for_folds = 1s;
+// One setback may be a memory node that has frozen for a moment.
+constexpr int setbacks_to_hold_bulk_writers = 2;
+constexpr int setbacks_to_pause_writers = 3;
+constexpr io::Duration first_pause_for_a_row = 1ms;
+constexpr int growth_of_pause = 4;
+constexpr io::Duration longest_wait_for_lock = 24h;
+
+}  // namespace
+
+void WriterThrottle::begin_lap() {
+  const std::lock_guard guard(latch_);
+  if (!holds_bulk_writers_) feed_.hold_bulk_writers(longest_lap_beside_bulk_work);
+}
+
+void WriterThrottle::end_lap(io::Duration time) {
+  const std::lock_guard guard(latch_);
+  if (time >= longest_lap_beside_bulk_work) hold_bulk_writers();
+  judge(laps_, time);
+  if (time <= longest_short_lap && !is_about_to_end()) {  // WT1, WT4.
+    holds_bulk_writers_ = false;
+    pause_for_a_row_ = {};
+  }
+  if (!holds_bulk_writers_) feed_.let_writers_go();
+}
+
+void WriterThrottle::begin_rounds() {
+  const std::lock_guard guard(latch_);
+  about_to_end_until_ = io::no_deadline;
+}
+
+void WriterThrottle::note_round(io::Duration time, bool is_folding) {
+  const std::lock_guard guard(latch_);
+  if (!is_folding) folding_since_.reset();
+  if (!is_about_to_end()) return;
+  judge(rounds_, time);
+  // The folds of a few bulk writers overlap, so a moment without one does not come by itself.
+  if (is_folding && !folding_since_) folding_since_ = io::now();
+  if (is_folding && io::now() - *folding_since_ > longest_wait_for_folds) hold_bulk_writers();
+}
+
+void WriterThrottle::note_lock_request() {
+  const std::lock_guard guard(latch_);
+  about_to_end_until_ = io::after(wait_for_lock_);
+}
+
+// The lock comes just as the last batch commits, and that is too much for a last round. So the next attempt
+// needs all bulk writers at rest together: the first must still be held when the last one commits.
+void WriterThrottle::note_failed_attempt() {
+  const std::lock_guard guard(latch_);
+  about_to_end_until_ = io::no_deadline;
+  wait_for_lock_ = std::min(2 * wait_for_lock_, longest_wait_for_lock);
+  hold_bulk_writers();
+}
+
+void WriterThrottle::hold_bulk_writers() {
+  holds_bulk_writers_ = true;
+  feed_.hold_bulk_writers();
+}
+
+void WriterThrottle::judge(Trend& trend, io::Duration time) {
+  const Result<bool> is_folding = feed_.is_busy();
+  const uint64_t bulk_commits = feed_.bulk_commits();
+  const bool sees_bulk_work =
+      std::exchange(trend.bulk_commits, bulk_commits) != bulk_commits || !is_folding.ok() || *is_folding;
+  // What is committed or folded during one lap is taken in by the next.
+  constexpr int laps_with_its_traces = 3;
+  trend.since_bulk_work = sees_bulk_work ? 0 : std::min(trend.since_bulk_work + 1, laps_with_its_traces);
+
+  const io::Duration previous = std::exchange(trend.previous, time);
+  const bool is_setback = time > longest_short_lap && time > previous - previous / 8;
+  const bool is_without_bulk_work = trend.since_bulk_work == laps_with_its_traces;
+  trend.setbacks = is_setback ? trend.setbacks + 1 : 0;
+  trend.setbacks_without_bulk_work =
+      is_setback && is_without_bulk_work ? trend.setbacks_without_bulk_work + 1 : 0;
+
+  if (trend.setbacks >= setbacks_to_hold_bulk_writers) hold_bulk_writers();  // WT2.
+  if (trend.setbacks_without_bulk_work < setbacks_to_pause_writers) return;  // WT3.
+  // A pause as long as a lap leaves each writer one commit in it, so the laps stop growing.
+  pause_for_a_row_ = std::clamp(growth_of_pause * pause_for_a_row_, first_pause_for_a_row, time);
+  CHECK(holds_bulk_writers_);  // WT2.
+  feed_.pause_writers(pause_for_a_row_, time);
+  trend.setbacks_without_bulk_work = 1;  // The next lap does not show its effect yet.
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,59 @@
+// WriterThrottle decides which writers are slowed so that a build ends. Any task may call it. A lap of the
+// feed, like a round of the build, takes in what was committed during the one before. So the build keeps up
+// if they are short, or are getting shorter.
+//   WT1. While it keeps up and nothing is in the way of its end, nobody is slowed.
+//   WT2. Bulk writers come first. Each is held after its next commit, so all of them come to rest.
+//   WT3. Others are made to pause only if the build loses ground several times with no bulk work in sight.
+//   WT4. Nobody is slowed for long while the build waits for its lock. It may be waiting for an idle
+//        transaction, and even for one whose client is waiting for the commit that is being held.
+#pragma once
+
+#include <optional>
+
+#include "base/latch.h"
+#include "io/tasks/clock.h"
+#include "spillway/online.h"
+
+namespace spillway::sql {
+
+class WriterThrottle {
+ public:
+  explicit WriterThrottle(ChangeFeed& feed) : feed_(feed) {}
+
+  void begin_lap();
+  void end_lap(io::Duration time);
+
+  // From here on only the writers stand between the build and its end.
+  void begin_rounds();
+  void note_round(io::Duration time, bool is_folding);
+  void note_lock_request();
+  // The last round took too long, and the table is let go.
+  void note_failed_attempt();
+
+ private:
+  // Of the laps, or of the rounds.
+  struct Trend {
+    io::Duration previous{};
+    uint64_t bulk_commits = 0;
+    int since_bulk_work = 0;
+    int setbacks = 0;  // In a row.
+    int setbacks_without_bulk_work = 0;
+  };
+
+  // These need the latch.
+  void hold_bulk_writers();
+  void judge(Trend& trend, io::Duration time);
+  bool is_about_to_end() const { return io::now() < about_to_end_until_; }
+
+  ChangeFeed& feed_;
+  Latch latch_;
+  Trend laps_;
+  Trend rounds_;
+  bool holds_bulk_writers_ = false;
+  io::Duration pause_for_a_row_{};
+  io::Deadline about_to_end_until_ = io::Instant::min();
+  io::Duration wait_for_lock_ = std::chrono::seconds(1);  // WT4.
+  std::optional<io::Instant> folding_since_;
+};
+
+}  // namespace spillway::sql

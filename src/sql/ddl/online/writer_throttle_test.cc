@@ -1,0 +1,145 @@
+#include <deque>
+
+#include "sql/testing/test_engine.h"
+#include "txn/testing/story.h"
+
+namespace spillway::sql {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view create_table =
+    "CREATE TABLE t (id int PRIMARY KEY, v int, memo text); "
+    "INSERT INTO t SELECT n, 0, repeat('m', 100) FROM generate_series(0, 2000) n";
+constexpr std::string_view payment = "UPDATE t SET v = v + 1 WHERE id = 2000";
+
+std::string batch(int number) { return fmt::format("UPDATE t SET v = v + 1 WHERE id / 500 = {}", number); }
+
+std::string check_that_takes(std::string_view seconds) {
+  return fmt::format("ALTER TABLE t ADD CHECK (pg_sleep(least(v, 1) * {}) IS NOT NULL)", seconds);
+}
+
+// A session that runs one transaction again and again.
+class Writer {
+ public:
+  Writer(TestEngine& engine, std::string statements, io::Duration rest) : tasks_(engine.environment()) {
+    tasks_.spawn([=, this, &engine] { write(engine, statements, rest); }, io::StackSize::large);
+  }
+  ~Writer() {
+    is_over_ = true;
+    tasks_.join();
+  }
+
+  io::Duration longest_commit{};
+
+ private:
+  void write(TestEngine& engine, const std::string& statements, io::Duration rest) {
+    TestSession sql(engine);
+    while (!is_over_) {
+      sql.must("BEGIN; " + statements);
+      const io::Instant start = io::now();
+      sql.must("COMMIT");
+      longest_commit = std::max(longest_commit, io::now() - start);
+      CHECK_OK(io::sleep_for(rest));
+    }
+  }
+
+  bool is_over_ = false;
+  io::TaskGroup tasks_;
+};
+
+TEST(WriterThrottle, ABuildEndsBesideBatchesThatOutrunItAndPaymentsAreNotSlowed) {
+  for (const txn::Limits& limits : {txn::Limits(), txn::tiny_limits}) {
+    const auto story = [](TestEngine& engine) {
+      TestSession ddl(engine);
+      ddl.must(create_table);
+      const Writer first(engine, batch(0), 130ms);
+      const Writer second(engine, batch(1) + "; SELECT pg_sleep(0.3)", 0ms);
+      const Writer third(engine, batch(2) + "; SELECT pg_sleep(1.7)", 0ms);
+      const Writer payer(engine, std::string(payment), 50ms);
+      ddl.must("SET statement_timeout = '40s'");
+      EXPECT_EQ(ddl(check_that_takes("0.001")), "ALTER TABLE");
+      CHECK_OK(io::sleep_for(10ms));  // Those who were held return.
+      EXPECT_GT(first.longest_commit, 100ms);
+      EXPECT_LT(payer.longest_commit, 1ms);
+    };
+    with_engine(story, {}, {.limits = limits});
+  }
+}
+
+TEST(WriterThrottle, ABuildEndsAlthoughSomeLargeCommitIsAlwaysBeingFolded) {
+  for (const char* change : {"CREATE INDEX ON t (id, v)", "ALTER TABLE t ALTER v TYPE numeric"}) {
+    const auto story = [&](TestEngine& engine) {
+      TestSession ddl(engine);
+      ddl.must(create_table);
+      engine.database().storage().tail().bulk_pace().set_slowest(Lsn{});  // This slows the folds down.
+      std::deque<Writer> writers;
+      for (int number = 0; number < 16; ++number) {
+        const std::string rewrite = fmt::format(
+            "UPDATE t SET v = v + 1, memo = repeat(md5(v::text), 30) WHERE id >= {0} AND id < {0} + {1}",
+            125 * number, 40 + 5 * number);
+        writers.emplace_back(engine, rewrite, 0ms);
+      }
+      CHECK_OK(io::sleep_for(1s));
+      ddl.must("SET statement_timeout = '10s'");
+      EXPECT_THAT(ddl(change), testing::AnyOf("CREATE INDEX", "ALTER TABLE"));
+    };
+    with_engine(story, {}, {.limits = txn::tiny_limits});
+  }
+}
+
+TEST(WriterThrottle, ABuildEndsBesideSmallCommitsThatOutrunIt) {
+  with_engine([](TestEngine& engine) {
+    TestSession ddl(engine);
+    ddl.must("CREATE TABLE t (id serial PRIMARY KEY, v int)");
+    const Writer inserter(engine, "INSERT INTO t (v) VALUES (1); SELECT pg_sleep(0.02)", 0ms);
+    CHECK_OK(io::sleep_for(100ms));
+    ddl.must("SET statement_timeout = '300s'");
+    EXPECT_EQ(ddl(check_that_takes("0.03")), "ALTER TABLE");
+    EXPECT_GT(inserter.longest_commit, 1ms);
+  });
+}
+
+TEST(WriterThrottle, NobodyIsSlowedForABuildThatKeepsUpAndWaitsForAnIdleTransaction) {
+  with_engine([](TestEngine& engine) {
+    TestSession ddl(engine);
+    TestSession holder(engine);
+    ddl.must(create_table);
+    holder.must("BEGIN; UPDATE t SET v = 1 WHERE id = 1999");
+    const Writer bulk(engine, batch(0), 200ms);
+    const Writer payer(engine, std::string(payment), 20ms);
+    ddl.start_blocked("CREATE INDEX ON t (v)");
+    CHECK_OK(io::sleep_for(5s));
+    EXPECT_LT(bulk.longest_commit, 1ms);
+    EXPECT_LT(payer.longest_commit, 1ms);
+    holder.must("COMMIT");
+    EXPECT_EQ(ddl.finish(), "CREATE INDEX");
+  });
+}
+
+// One client may have both connections, and be unable to end the transaction before the batch returns.
+TEST(WriterThrottle, AHeldWriterIsLetGoIfTheBuildWaitsForAnIdleTransaction) {
+  with_engine([](TestEngine& engine) {
+    TestSession ddl(engine);
+    TestSession holder(engine);
+    TestSession bulk(engine);
+    ddl.must(create_table);
+    holder.must("BEGIN; UPDATE t SET v = 0 WHERE id = 1999");
+    ddl.start_blocked(check_that_takes("0.01"));
+    bulk.must("SET statement_timeout = '60s'");
+    io::Duration longest{};
+    for (int number = 0; number < 30; ++number) {
+      const io::Instant start = io::now();
+      bulk.must(batch(0));
+      longest = std::max(longest, io::now() - start);
+      CHECK_OK(io::sleep_for(1s));
+    }
+    EXPECT_GT(longest, 1s);
+    EXPECT_LT(longest, 30s);
+    holder.must("COMMIT");
+    EXPECT_EQ(ddl.finish(), "ALTER TABLE");
+  });
+}
+
+}  // namespace
+}  // namespace spillway::sql
