@@ -10,7 +10,8 @@ To begin, read [the main job](main-job-and-target.md), [the page directory](dire
 [what crosses the wire](what-crosses-the-wire.md), [the log protocol](log-protocol.md) and
 [where the time goes](where-the-time-goes.md).
 
-Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bugs/README.md).
+Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bugs/README.md), and
+[one entry](cost-of-the-fixes.md) sums up what those fixes cost.
 
 ## The starting points
 

@@ -1,0 +1,44 @@
+# What the fixes since `8dac77e` cost
+
+Each [bug's file](bugs/README.md) ends with its own cost. This entry has what was measured of them together, and what an
+operator or an application will notice.
+
+## Speed
+
+`bench/main_job/run --systems spillway --workloads uniform-flat-out --seconds 20 --warmup 5`, on a virtual machine with 32 EPYC
+cores that ran nothing else. The two commits took turns. `757631a` has most of the fixes, but not the last dozen commits of them.
+
+| | `8dac77e` | `757631a` |
+|---|---|---|
+| Thousands of transactions a second | 227, 211, 236 | 140, 212, 212 |
+| p99, ms | 4.8, 5.5, 4.7 | 8.8, 5.1, 6.8 |
+| The primary's CPU for each transaction, us | 56, 61, 54 | 88, 62, 60 |
+| Loading, s | 37, 39, 37 | 50, 50, 44 |
+
+In the run with 140, the machine's cores waited 107 s for their host; in the others, 6 s at most. The median rate is 7% lower, and
+lies just within the range of the old runs. Loading takes a fifth to a third longer, in every run. We have not looked for the cause.
+
+## Formats and protocols
+
+| What changed | What an operator does |
+|---|---|
+| The channels (format 3), the memory protocol (4), the log's messages, and the calls of backup servers | Stop all nodes and backup servers, upgrade them and the commands, and start them again |
+| The keepers' control file, the stores' manifest, a backup's label, and the names and chunks of the archive | Nothing: the old ones are read. `8dac77e` cannot read the new, so the way back is a backup from before |
+| `pg_collation` calls the default collation `C` | Import foreign tables again, by [the new recipe](../docs/moving-data.md#reports-in-postgresql) |
+| An empty value on the command line is an error | Leave the flag out |
+| A database node's key may read the log | Nothing. It could already read every page |
+
+## Availability
+
+| When | What happens now |
+|---|---|
+| Only one of three or more backup servers works | Writes are refused once the log is full. They used to go on with one copy of the archive |
+| Nothing has become durable for 3 s | Commits are refused, and so is a read that finds the cache full. They used to wait |
+| The primary's disk hangs or crawls | Old snapshots fail with `72000`. Commits used to wait |
+| A store starts | Healthy comes only after it has flushed and shown what it holds |
+| A store or a keeper is of another history | It is not used, until it is emptied or restored again |
+| A backup was continued in two ways, or a clock was slow | A restore refuses until the operator moves one side's files away |
+| A build cannot keep up with its table's writers | They are slowed, bulk ones first |
+| A drop meets four large commits in a row | Payments on that table wait for the rest of the last fold |
+| A scanning statement meets a row that was deleted and inserted again | It gets `40001` under READ COMMITTED too |
+| `nextval` is called by name | It waits for a transaction that has altered the sequence's table |
