@@ -3,13 +3,16 @@
 The build reads every row of a large commit as of its own position in the log. Once it lags, each read undoes all later changes
 of that leaf, so it gets slower the more it lags. It also needs a moment at which no large commit is being folded. So it has to
 hold those writers back."""
+import contextlib
 import random
 import threading
 import time
 
+import psycopg
 import pytest
 
 from harness import Cluster
+from harness.marks import known_bug
 
 CLIENTS = 3
 ROWS = 20_000
@@ -47,7 +50,9 @@ def test_a_schema_change_ends_beside_bulk_updates(writers, change):
             print(f"{len(batches)} batches were committed")
 
 
-def test_a_schema_change_ends_beside_changes_that_it_cannot_keep_up_with():
+@pytest.mark.parametrize("writers_timeout_ms", [pytest.param(0, id="patient"), pytest.param(100, id="impatient")])
+@known_bug("impatient writers", case="impatient", strict=False)
+def test_a_schema_change_ends_beside_changes_that_it_cannot_keep_up_with(writers_timeout_ms):
     """Small commits can do it too, if the check costs more for each row than an update does.
     Without them it takes under a second."""
     change = "ALTER TABLE item ADD CHECK (length(upper(repeat(version::text, 20000))) > 0)"
@@ -58,9 +63,11 @@ def test_a_schema_change_ends_beside_changes_that_it_cannot_keep_up_with():
 
         def update(client):
             with cluster.connect() as connection:
+                connection.execute(f"SET statement_timeout = {writers_timeout_ms}")
                 while not stop.is_set():
                     first = client * 10_000 + random.randrange(9000)
-                    connection.execute(f"UPDATE item SET version = version + 1 WHERE id >= {first} AND id < {first + 1000}")
+                    with contextlib.suppress(psycopg.errors.QueryCanceled):
+                        connection.execute(f"UPDATE item SET version = version + 1 WHERE id >= {first} AND id < {first + 1000}")
 
         clients = [threading.Thread(target=update, args=(client,)) for client in range(CLIENTS)]
         for client in clients:
