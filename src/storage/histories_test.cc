@@ -1,6 +1,8 @@
 // Stores and backups that have seen what followed a copy, when that copy is put back (LI3).
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "storage/backup/expiry.h"
 #include "storage/backup/verify.h"
 #include "storage/repair/peers.h"
 #include "storage/testing/backup_story.h"
@@ -70,6 +72,26 @@ TEST(Histories, AStoreThatCannotHearTheKeepersIsUsedByNobodyAndStopsWhenItCan) {
     simulation.network().heal();
     pass(5s);
     EXPECT_THAT(fleet.machine(store).halt_reason().to_string(), HasSubstr("another history"));
+  });
+}
+
+TEST(Histories, NorIsItNamedToMemoryNodesBeforeThePrimaryHasAskedForItsHistory) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    const size_t store = fleet.add_store();
+    ASSERT_TRUE(fleet.settle_on(4));
+    pass(3s);
+    CopyOfKeepers copy(fleet);
+    ASSERT_OK(fleet.write(300));
+    pass(1s);
+    for (const io::Address& keeper : fleet.keepers())
+      simulation.network().cut(keeper.host, fleet.address(store).host);
+    simulation.network().cut(fmt::format("primary-{}", fleet.options(0).cluster), fleet.address(store).host);
+    copy.put_back();
+    pass(1s);
+    size_t named = 0;
+    for (uint64_t page = 0; page < SimulatedFleet::page_count; ++page)
+      named += std::ranges::count(fleet.pages().locate(PageId{page}).stores, fleet.address(store));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(named, 0) << "known bug: unchecked store", "known bug");
   });
 }
 
@@ -221,6 +243,34 @@ TEST(Histories, ABackupFromATimelineThatIsForgottenIsNoBase) {
             .to_string(),
         HasSubstr("history"));
   });
+}
+
+// Of a backup of what followed a copy, once the copy has been put back, started so often, and backed up.
+BackupFate fate_of_abandoned_backup(size_t starts) {
+  BackupFate fate{};
+  BackupStory::tell([&](BackupStory& story) {
+    story.write(100);
+    CopyOfKeepers copy(story.fleet());
+    story.write(1);
+    must(story.back_up_at_rest({.location = "/daily/abandoned"}));
+    copy.put_back();
+    ASSERT_OK(story.fleet().write(100));
+    for (size_t start = 0; start < starts; ++start) {
+      const CopyOfKeepers restart(story.fleet());
+      ASSERT_OK(story.fleet().write(1));
+    }
+    must(story.back_up_at_rest({.location = "/daily/later"}));
+    fate = must(story.tool().run([&] {
+             return expire_backups(story.tool(), {"/daily"}, quietly);
+           })).fates.front();
+  });
+  return fate;
+}
+
+TEST(Histories, ABackupOfAnotherDoesNotExpireHoweverOftenTheClusterIsStarted) {
+  ASSERT_EQ(fate_of_abandoned_backup(1), BackupFate::kept);
+  const BackupFate fate = fate_of_abandoned_backup(log::Lineage::max_timelines);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fate, BackupFate::kept) << "known bug: forgotten timelines", "known bug");
 }
 
 }  // namespace

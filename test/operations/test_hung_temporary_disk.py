@@ -2,9 +2,10 @@
 
 Once a snapshot is 32 MiB of log old, its history goes to such a file. That can be given up, and then only the old snapshot fails."""
 import contextlib
+import re
 import shutil
-import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -14,15 +15,6 @@ from harness import Cluster
 from harness.marks import known_bug, needs_root
 
 pytestmark = needs_root
-
-
-@contextlib.contextmanager
-def frozen(disk):
-    subprocess.run(["fsfreeze", "--freeze", disk.root], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["fsfreeze", "--unfreeze", disk.root], check=True)
 
 
 @contextlib.contextmanager
@@ -50,16 +42,26 @@ def test_commits_go_on_while_the_primarys_disk_hangs(tmp_path, has_report):
                 till.execute(f"INSERT INTO payment SELECT g, repeat('x', 3500) FROM generate_series({number * 4}, {number * 4 + 3}) g")
             except psycopg.OperationalError:  # A failover would be a remedy too.
                 till = cluster.connect()
-        with ThreadPoolExecutor(1) as pool, frozen(disk):
+        with ThreadPoolExecutor(1) as pool, disk.hung():
             for number in range(8000):  # Over 110 MB of log, in short transactions
                 assert wait([pool.submit(pay, number)], timeout=20).done, (
                     f"commit {number} has had no answer for 20 s. The cluster is {cluster.status()['health']}, in epoch {cluster.status()['epoch']}")
 
 
-@known_bug("hung spill", strict=False)  # On a stalled machine the timeout may come before the first spill.
+def waits_for_a_frozen_disk(pid):
+    return any(re.search("percpu_rwsem|sb_start_write", path.read_text()) for path in Path(f"/proc/{pid}/task").glob("*/wchan"))
+
+
+@known_bug("hung spill")
 def test_a_sort_that_spills_to_a_hung_disk_heeds_its_timeout(tmp_path):
+    """On a stalled machine the timeout may come before the first spill. That shows nothing, so the sort is sent again."""
     with cluster_on_a_volume(tmp_path) as (cluster, disk), cluster.connect() as report:
+        primary = cluster.primary()["pid"]
         report.execute("SET work_mem = '1MB'; SET statement_timeout = '1s'")
-        with ThreadPoolExecutor(1) as pool, frozen(disk):
-            sort = pool.submit(report.execute, "SELECT md5(g::text) FROM generate_series(1, 100000) g ORDER BY 1")
-            assert wait([sort], timeout=6).done
+        with ThreadPoolExecutor(1) as pool, disk.hung():
+            for _ in range(30):
+                sort = pool.submit(report.execute, "SELECT md5(g::text) FROM generate_series(1, 100000) g ORDER BY 1")
+                assert wait([sort], timeout=6).done
+                if waits_for_a_frozen_disk(primary):
+                    return
+            pytest.fail("no sort has reached the disk")

@@ -1,6 +1,7 @@
 """A memory node that has been taken over can do no more than change the rows that it holds (docs/security.md). The
 switchover only makes a primary read those pages again. An eviction or any failover does the same."""
 import contextlib
+import dataclasses
 import json
 import struct
 import time
@@ -111,6 +112,32 @@ def test_it_cannot_crash_the_primary_with_a_page_of_the_allocator(start_cluster)
         with contextlib.suppress(psycopg.Error), cluster.try_to_connect() as connection:
             connection.execute("SET statement_timeout = '5s'; CREATE TABLE other (id int PRIMARY KEY)")
         assert "CHECK failed" not in cluster.logs()
+
+
+@known_bug("redirected writes", strict=False)  # A forged copy may lose the race against storage.
+def test_it_cannot_steer_a_write_to_a_page_of_users(start_cluster):
+    """A table's root points to a leaf of users that no login has read, and the copy of that leaf claims to be the table's."""
+    cluster = start_cluster(memory_nodes=1)
+    cluster.sql("CREATE TABLE big (id int PRIMARY KEY, s text); INSERT INTO big SELECT i, repeat('x', 100) FROM generate_series(1, 1000) i")
+    verifier, users = verifier_of("a"), [f"clerk{number:03}{'z' * 50}" for number in range(400)]
+    cluster.sql(";".join(f"CREATE USER {user} PASSWORD '{verifier}'" for user in users))
+
+    def is_victim(page):
+        return page.level == 0 and b"\x01u" + users[200].encode() in page.entries
+
+    with RogueMemoryNode(cluster, lambda page: None) as rogue:
+        eventually(lambda: rogue.holds(is_victim), timeout_s=15)
+        victim = next(filter(is_victim, list(rogue.pages.values())))
+        root = eventually(lambda: next((page for page in list(rogue.pages.values()) if page.level == 1 and page.root != victim.root), None))
+        eventually(lambda: cluster.counters()["checkpoint_lag_bytes"] < 4096)
+        rogue.give(dataclasses.replace(root, entries={b"": struct.pack("<Q", victim.id)}))
+        rogue.give(dataclasses.replace(victim, root=root.id, lower=b"", upper=b"", entries={}))
+        cluster.run("switchover", check=False)
+        with contextlib.suppress(psycopg.Error):
+            cluster.sql("INSERT INTO big VALUES (5000, 'astray')")
+    cluster.run("down")
+    cluster.up()
+    psycopg.connect(**cluster.login() | {"user": users[200], "password": "a"}).close()
 
 
 def test_it_cannot_keep_a_statement_retrying(start_cluster):

@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from harness.marks import known_bug
+from harness.wire import Wire
 
 
 def test_a_default_does_not_pass_to_another_sequence_of_the_same_name(connect):
@@ -97,3 +98,24 @@ def test_a_shared_sequence_gives_numbers_while_its_table_is_altered(connect):
     migration.execute("BEGIN; ALTER TABLE debit ADD note text")
     connection.execute("SET lock_timeout = '100ms'")
     assert connection.execute("INSERT INTO credit DEFAULT VALUES").rowcount == 1
+
+
+@known_bug("rename beside a portal")
+def test_a_table_can_be_renamed_while_a_portal_on_it_is_bound(connect):
+    wire = Wire(connect())
+    wire.query("CREATE TABLE old_name (id int); INSERT INTO old_name VALUES (1)")
+    wire.query("BEGIN")
+    wire.parse("SELECT * FROM old_name").bind("p").sync()
+    answers = wire.query("ALTER TABLE old_name RENAME TO new_name"), wire.execute("p").sync()
+    wire.close()
+    assert answers == ([], [("1",)])
+
+
+@known_bug("chain stays read-only")
+def test_a_chain_after_a_failed_read_only_transaction_may_write(connect):
+    connection = connect()
+    connection.execute("BEGIN READ ONLY")
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        connection.execute("SELECT 1 / 0")
+    connection.execute("ROLLBACK AND CHAIN")
+    assert connection.execute("SHOW transaction_read_only").fetchall() == [("off",)]

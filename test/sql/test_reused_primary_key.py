@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from harness import eventually
+from harness.marks import known_bug
 
 
 def run_behind(cluster, blocker, statement):
@@ -59,3 +60,14 @@ def test_one_statement_updates_a_row_once(cluster):
         other.execute("DELETE FROM account WHERE id = 2")
         count = run_behind(cluster, other, "UPDATE account SET id = id + 1, balance = balance + 10")
     assert (count, cluster.sql("SELECT * FROM account")) in [(1, [(2, "bob", 110)]), (None, [(1, "bob", 100)])]
+
+
+@known_bug("many reused keys", case="many")
+@pytest.mark.parametrize("keys", [50_000, 100], ids=["many", "control"])
+def test_a_row_that_has_merely_changed_is_not_refused(cluster, keys):
+    create_accounts(cluster)
+    fill = f"INSERT INTO account SELECT 2 + n, 'other', 0 FROM generate_series(1, {keys}) n"
+    cluster.sql(fill)
+    with cluster.connect() as other:
+        other.execute(f"BEGIN; DELETE FROM account WHERE id > 2; {fill}; UPDATE account SET balance = 0 WHERE id = 1")
+        assert run_behind(cluster, other, "UPDATE account SET balance = balance + 10 WHERE owner = 'bob'") == 1

@@ -1,5 +1,6 @@
 // Commits, failover and leases, told as stories of real keepers on simulated machines.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "log/testing/keeper_story.h"
 #include "log/vacancy.h"
@@ -178,6 +179,20 @@ TEST_F(Failover, ALargeGroupOnASlowLinkArrivesAndLetsNoStandbyIn) {
       for (size_t node = 0; node < 3; ++node) ASSERT_TRUE(keepers.survey(node).has_writer);
     }
     EXPECT_GT(io::now() - began, Timing().silence) << "the link is too fast to show anything";
+  });
+}
+
+TEST_F(Lease, IsKeptWhileALargeGroupIsSentOnASlowLink) {
+  run({.limit_bytes = 128 * MiB, .tail_bytes = 64 * MiB}, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    network().slow_down(primary.machine().name(), {140ms, 140ms});
+    pass(5s);
+    ASSERT_OK(primary.confirm_read(400ms));
+    const Lsn end = must(primary.append(std::string(15 * MiB, 'l')));
+    size_t waits = 0;
+    for (int read = 0; read < 600 && primary.writer().tail().durable() < end; ++read, pass(50ms))
+      waits += !primary.confirm_read(400ms).ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waits, 0) << "known bug: reads on a slow link", "known bug");
   });
 }
 

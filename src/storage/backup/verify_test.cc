@@ -1,5 +1,7 @@
 #include "storage/backup/verify.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "page/page_editor.h"
 #include "storage/store/store_loader.h"
 #include "storage/testing/backup_story.h"
@@ -88,6 +90,18 @@ TEST(Verify, NamesDamageToTheManifestsAndHasItMended) {
       EXPECT_EQ(fleet.node(1).store_figures().pages, fleet.model().pages().size());
     });
   }
+}
+
+TEST(Verify, NamesAFileOfPagesThatWasReplacedByAnotherOfItsSize) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    ASSERT_OK(fleet.write(1000));
+    pass(20s);
+    io::SimulatedDisk& disk = fleet.machine(1).disk();
+    const std::string path = "/node/pages/blocks";
+    ASSERT_OK(disk.replace_file(path, std::string(must(disk.read_file(path)).size(), '\0')));
+    const size_t problems = verify(simulation, fleet).problems.size();
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(problems, 0) << "known bug: replaced blocks", "known bug");
+  });
 }
 
 TEST(Verify, NamesDamageToTheKeepersControlFilesAndHasItMended) {

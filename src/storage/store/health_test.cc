@@ -1,4 +1,6 @@
 // S5, R14: what a store says of itself, at every moment at which somebody might ask.
+#include <gtest/gtest-spi.h>
+
 #include "storage/testing/store_story.h"
 
 namespace spillway::storage {
@@ -39,6 +41,21 @@ TEST(StoreHealth, AStoreThatReachesNoKeeperHasNotCaughtUp) {
     const size_t store = fleet.add_store();
     pass(60s);
     EXPECT_FALSE(fleet.node(store).is_admitted());
+  });
+}
+
+TEST(StoreHealth, NorIsOneWellThatIsCutOffFromThemLater) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    const size_t store = fleet.add_store();
+    ASSERT_TRUE(fleet.settle_on(4));
+    pass(20s);
+    for (const io::Address& keeper : fleet.keepers())
+      simulation.network().cut(keeper.host, fleet.address(store).host);
+    ASSERT_OK(fleet.write(100));
+    pass(60s);
+    const StoreFigures figures = fleet.node(store).store_figures();
+    ASSERT_LT(figures.applied, fleet.model().end());
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_well(figures)) << "known bug: cut-off store", "known bug");
   });
 }
 

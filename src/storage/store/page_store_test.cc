@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "storage/testing/store_story.h"
 
 namespace spillway::storage {
@@ -300,6 +302,30 @@ TEST(PageStore, AReplayWithoutFlushesFitsHoweverBusyThePagesWere) {
     ASSERT_TRUE(stores.await_checkpoint(0));
     ASSERT_OK(restart_without_flusher(stores));
     EXPECT_OK(stores.check_all_pages(0));
+  };
+  with_stores(story, options);
+}
+
+TEST(PageStore, AReplayWithoutFlushesFitsAfterTheBufferWasLowered) {
+  StoreOptions options = SimulatedStores::small_options();
+  options.buffer_bytes = 128 * MiB;
+  const auto story = [](SimulatedStores& stores) {
+    stores.crash(1);
+    stores.crash(2);
+    stores.store(0).set_flusher_paused(true);
+    for (PageId id{}; stores.model().end() < Lsn{72 * MiB}; id = id + 1) {
+      stores.append(stores.model().format(id, 100));
+      pass(1ms);
+    }
+    pass(10s);
+    ASSERT_EQ(stores.store(0).figures().applied, stores.model().end());
+
+    stores.options().buffer_bytes = 1 * MiB;
+    ASSERT_OK(restart_without_flusher(stores));
+    pass(60s);
+    const Lsn applied = stores.store(0).figures().applied;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(applied, stores.model().end()) << "known bug: lowered buffer",
+                            "known bug");
   };
   with_stores(story, options);
 }
