@@ -123,6 +123,43 @@ TEST(Histories, APrimaryDoesNotTakeThePlacementOfAKeeperThatIsLeftOver) {
   });
 }
 
+// Damage keeps it from flushing, and its peers are out of reach until they have restarted.
+TEST(Histories, AStoreWithNoRoomForRedoStillLearnsOfANewTimelineAndIsRepaired) {
+  NodeOptions options = SimulatedFleet::small_options();
+  options.log_limit_bytes = 64 * MiB;
+  const auto story = [](io::Simulation& simulation, SimulatedFleet& fleet) {
+    ASSERT_OK(fleet.write(2000));
+    pass(30s);
+    for (const size_t peer : {1, 2})
+      simulation.network().cut(fleet.address(0).host, fleet.address(peer).host);
+    io::Machine& machine = fleet.machine(0);
+    const std::string path = Node::pages_directory(SimulatedFleet::node_directory) + "/blocks";
+    const uint64_t size = machine.run([&] { return must(must(machine.disk().open(path, {}))->size()); });
+    for (uint64_t offset = 10; offset < size; offset += 512) machine.disk().flip_bits(path, offset);
+    const auto lag_bytes = [&] { return fleet.model().end() - fleet.node(0).store_figures().applied; };
+    for (int round = 0; lag_bytes() < 4 * MiB; ++round) {
+      ASSERT_LT(round, 100);
+      ASSERT_OK(fleet.write(3000));
+    }
+
+    for (const size_t peer : {1, 2}) {
+      fleet.crash(peer);
+      ASSERT_OK(fleet.start(peer));
+    }
+    fleet.fail_over();
+    ASSERT_OK(fleet.write(20));
+    pass(2s);
+    simulation.network().heal();
+    pass(60s);
+    EXPECT_EQ(fleet.node(0).store_figures().damaged_pages, 0);
+    fleet.crash(2);
+    pass(2s);
+    EXPECT_OK(fleet.write(20));
+    EXPECT_OK(fleet.check_all_pages());
+  };
+  with_fleet(story, options);
+}
+
 TEST(Histories, AnUnfinishedBackupIsNotContinuedInAnother) {
   BackupStory::tell([](BackupStory& story) {
     story.write(500);

@@ -15,6 +15,7 @@ constexpr io::Duration gathering_time = 2ms;
 
 constexpr io::Duration longest_wait = 10s;
 constexpr io::Duration rest_after_failure = 20ms;
+constexpr io::Duration time_between_looks_at_log = 1s;
 
 // The promise binds commits. The markers of takeovers, and placements in the spare room, go beyond it.
 constexpr uint64_t log_beyond_promise_bytes = 256 * KiB;
@@ -29,6 +30,7 @@ bool is_small(const RedoBatch& batch) { return batch.end - batch.start < worthwh
 Status Follower::follow_log() {
   while (!io::is_cancelled()) {
     if (!has_room()) {
+      learn_timelines_for_repairs();
       if (!is_replaying_ || !compact_buffers()) table_.changed.wait(io::after(rest_after_failure)).ignore();
     } else if (Status applied = apply_next(); applied.is(Code::conflict)) {
       return applied;
@@ -66,6 +68,18 @@ bool Follower::compact_buffers() {
   }
   if (has_compacted) checkpointer_.send_report();
   return has_compacted;
+}
+
+// Only a read tells of a new timeline. Without that we would refuse the pages of every peer that has entered
+// it (PV2), and it takes those pages to flush a damaged extent and make room.
+void Follower::learn_timelines_for_repairs() {
+  if (io::now() < next_look_at_log_) return;
+  const auto is_damaged = [](const auto& entry) { return !entry.second->damaged().empty(); };
+  if (std::ranges::any_of(table_.extents(), is_damaged)) {
+    RedoBatch unused;
+    source_.read(table_.applied(), ShardSet(), unused, io::after(rest_after_failure)).ignore();
+  }
+  next_look_at_log_ = io::after(time_between_looks_at_log);
 }
 
 Status Follower::apply_next() {

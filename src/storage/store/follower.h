@@ -32,6 +32,7 @@ class Follower {
  private:
   bool has_room() const;
   bool compact_buffers();
+  void learn_timelines_for_repairs();
   Status apply_next();
   void note_whether_replay_has_ended();
   Status condense(PageId id);
@@ -45,6 +46,7 @@ class Follower {
   RedoBatch batch_;
   bool is_replaying_ = true;  // Until it is at the end of the log with room to spare.
   bool was_batch_small_ = false;
+  io::Instant next_look_at_log_;
   io::Signal all_condensed_;
 };
 
