@@ -90,6 +90,7 @@ among the README's [known issues](../../README.md#known-issues).
 | txn 5 | [SKIP LOCKED skipped rows that nobody had locked while an index was being built](txn-05-skip-locked-beside-a-build.md) |
 | txn 6 | [A statement never began while other sessions ran DDL on other tables](txn-06-planned-for-ever.md) |
 | txn 7 | [A deadlock through a waiting ALTER TABLE was not detected, and could last for hours](txn-07-cycle-through-a-ban.md) |
+| txn 9 | [Index builds, checks and rewrites never ended beside writers that outran them](txn-09-build-starved-by-writers.md) |
 | txn 10 | [After ALTER TYPE, a check or a default meant something else](txn-10-alter-type-literals.md) |
 | txn 11 | [A reader got XX000 "tree N does not exist" as a rewrite of its table committed](txn-11-tree-gone-before-schema.md) |
 | txn 12 | [A sequence could repeat its numbers, and the catalog showed a default that was gone](txn-12-sequences.md) |
@@ -166,3 +167,4 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Copied pages could be ahead of the point that was saved with them](histories-pages-ahead-of-point.md) |
 |  | [A restore to a time before a copy was put back ended where the copy was taken](histories-restore-stops-at-fork.md) |
 |  | [A keeper that had lost power kept the last commits of another history](histories-tail-of-another.md) |
+|  | [A store of another history could be named as a source of pages, and expiry trusted forgotten timelines](histories-unchecked-store.md) |

@@ -1,6 +1,5 @@
 // Stores and backups that have seen what followed a copy, when that copy is put back (LI3).
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "storage/backup/expiry.h"
 #include "storage/backup/verify.h"
@@ -91,7 +90,8 @@ TEST(Histories, NorIsItNamedToMemoryNodesBeforeThePrimaryHasAskedForItsHistory) 
     size_t named = 0;
     for (uint64_t page = 0; page < SimulatedFleet::page_count; ++page)
       named += std::ranges::count(fleet.pages().locate(PageId{page}).stores, fleet.address(store));
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(named, 0) << "known bug: unchecked store", "known bug");
+    EXPECT_EQ(named, 0);
+    EXPECT_FALSE(fleet.pages().locate(PageId{0}).stores.empty());
   });
 }
 
@@ -306,8 +306,7 @@ BackupFate fate_of_abandoned_backup(size_t starts) {
 
 TEST(Histories, ABackupOfAnotherDoesNotExpireHoweverOftenTheClusterIsStarted) {
   ASSERT_EQ(fate_of_abandoned_backup(1), BackupFate::kept);
-  const BackupFate fate = fate_of_abandoned_backup(log::Lineage::max_timelines);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fate, BackupFate::kept) << "known bug: forgotten timelines", "known bug");
+  EXPECT_EQ(fate_of_abandoned_backup(log::Lineage::max_timelines), BackupFate::kept);
 }
 
 }  // namespace

@@ -148,7 +148,11 @@ void PageClient::read_outlines(const page::OutlineQuery& query) {
 PageClient::Location PageClient::locate(PageId id) {
   const std::lock_guard lock(latch_);
   std::vector<io::Address> stores = placement_ ? placement_->addresses(holders_of(id)) : nodes_;
-  std::erase_if(stores, [this](const io::Address& store) { return strangers_.contains(store); });
+  // C4. A link has a channel only once the store at its end has shown its history.
+  std::erase_if(stores, [this](const io::Address& store) {
+    const auto link = links_.find(store);
+    return lineage_ && (link == links_.end() || link->second->replica.channel() == nullptr);
+  });
   if (!placement_) return {stores, PageId{UINT64_MAX}};
   const uint64_t extent_pages = placement_->extent_pages;
   return {stores, PageId{round_down(raw(id), extent_pages) + extent_pages}};

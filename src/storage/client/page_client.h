@@ -106,7 +106,7 @@ class PageClient final : public page::PageSource {
   io::Duration usual_latency_;
   io::Instant last_reply_at_;
   std::vector<io::Address> nodes_;
-  std::set<io::Address> strangers_;  // C4.
+  std::set<io::Address> strangers_;  // Those whose other history has been logged (C4).
   SharedPlacement placement_;        // Null unless the pages are spread.
   std::map<io::Address, std::unique_ptr<Link>> links_;
   std::vector<Replica*> replicas_;  // In the order of the placement's stores, or else of the nodes.

@@ -63,9 +63,10 @@ struct CatalogEntry {
   log::Lineage lineage;
 
   bool has_ended() const { return is_complete || lacks_only_a_label; }
-  // Whether it is of the same history as `other`, and so can take its place once it is later.
+  // Whether it is of the same history as `other`, and so can take its place once it is later. A timeline
+  // that has been forgotten may have been another history's, so it does not count.
   bool continues(const CatalogEntry& other) const {
-    return plan.cluster == other.plan.cluster && lineage.includes(other.point);
+    return plan.cluster == other.plan.cluster && other.point.position <= lineage.end_of(other.point.timeline);
   }
 };
 
