@@ -26,3 +26,26 @@ none has made one since a descent fails when it goes wrong twice.
 ## Cost
 
 A comparison for each field that is read, and a pass over each array and long numeric. It was not measured.
+
+## Later: redirected writes
+
+A forged root of a table pointed to a leaf of users, and a forged copy of that leaf named the table. An INSERT went there,
+and the stores quarantined the page. `DROP TABLE` needed only the pointer, and freed the page. The screen went by the tree
+that a copy named. Learning ids as inner nodes arrive from storage stopped the INSERT, but not the DROP.
+
+Now the pool knows the id of every page of a guarded tree. A new primary reads those trees' inner nodes, a split adds an
+id, and freeing removes it. Such a page comes only from storage, is not freed with another tree, and is not given out
+whatever a map says. A merge checks that its pages name its tree. The leaves below an inner node that is damaged when the
+primary opens stay unknown until the next one does.
+
+`test_it_cannot_steer_a_write_to_a_page_of_users` has the INSERT and the DROP. The checks in the merge and in the allocator
+have no forgery of their own as a test. A table with such a pointer keeps its pages when it is dropped, and the log says why.
+
+It costs one atomic load for each copy, split and freed page, and those few reads from storage at a takeover. Neither was measured.
+
+Pages of other tables are not protected, and the README lists that: the primary cannot keep the ids of all trees. It would
+take a map that names each page's tree and comes from storage, which is a new format.
+
+The allocator's pages are still taken from memory nodes. Asking storage for them by id made their test pass, but was not
+kept: a split would wait for storage whenever its map had left the cache, and a list of the trees for every map. Nor would it
+end all such crashes, since a forged pointer to a free page also fails a CHECK when its tree is destroyed.

@@ -139,7 +139,15 @@ Status Forest::destroy_tree(RootId root, io::Deadline deadline) {
   return fell_tree(parts_->workshop, root, deadline);
 }
 
-void Forest::guard_tree(RootId root) { parts_->workshop.pool.guard_tree(root); }
+void Forest::guard_tree(RootId root) {
+  parts_->workshop.pool.guard_tree(root);
+  parts_->workshop.pool.guard_page(page_of(root), root);
+}
+
+Status Forest::guard_stored_tree(RootId root, io::Deadline deadline) {
+  guard_tree(root);
+  return guard_pages(parts_->workshop, root, deadline);
+}
 
 Result<std::vector<RootId>> Forest::list_trees(io::Deadline deadline) {
   std::vector<RootId> roots;

@@ -154,6 +154,12 @@ void BufferPool::guard_tree(RootId root) {
 
 void BufferPool::stop_guarding_tree(RootId root) { parts_->loader.screen().stop_guarding(root); }
 
+void BufferPool::guard_page(PageId id, RootId root) { parts_->loader.screen().add_page(id, root); }
+
+void BufferPool::stop_guarding_page(PageId id) { parts_->loader.screen().remove_page(id); }
+
+bool BufferPool::is_guarded(PageId id) const { return parts_->loader.screen().is_guarded(id); }
+
 page::PageSource& BufferPool::storage() { return parts_->shared.storage; }
 
 void BufferPool::set_memory_nodes(const std::vector<memory::Member>& members) {

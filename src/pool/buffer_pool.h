@@ -103,6 +103,10 @@ class BufferPool {
   // From now on the tree's pages are fetched only from storage, so that no memory node can forge them.
   void guard_tree(RootId root);
   void stop_guarding_tree(RootId root);
+  // A copy may lie about its tree, so the pool must be told each page that joins or leaves a guarded one.
+  void guard_page(PageId id, RootId root);  // It does nothing unless that tree is guarded.
+  void stop_guarding_page(PageId id);
+  bool is_guarded(PageId id) const;
 
   // For what is asked of storage and needs no frame.
   page::PageSource& storage();

@@ -114,8 +114,8 @@ def test_it_cannot_crash_the_primary_with_a_page_of_the_allocator(start_cluster)
         assert "CHECK failed" not in cluster.logs()
 
 
-@known_bug("redirected writes", strict=False)  # A forged copy may lose the race against storage.
-def test_it_cannot_steer_a_write_to_a_page_of_users(start_cluster):
+@pytest.mark.parametrize("statement", ["INSERT INTO big VALUES (5000, 'astray')", "DROP TABLE big"], ids=["insert", "drop"])
+def test_it_cannot_steer_a_write_to_a_page_of_users(start_cluster, statement):
     """A table's root points to a leaf of users that no login has read, and the copy of that leaf claims to be the table's."""
     cluster = start_cluster(memory_nodes=1)
     cluster.sql("CREATE TABLE big (id int PRIMARY KEY, s text); INSERT INTO big SELECT i, repeat('x', 100) FROM generate_series(1, 1000) i")
@@ -134,10 +134,37 @@ def test_it_cannot_steer_a_write_to_a_page_of_users(start_cluster):
         rogue.give(dataclasses.replace(victim, root=root.id, lower=b"", upper=b"", entries={}))
         cluster.run("switchover", check=False)
         with contextlib.suppress(psycopg.Error):
-            cluster.sql("INSERT INTO big VALUES (5000, 'astray')")
+            cluster.sql(statement)
+        if statement.startswith("DROP"):
+            with contextlib.suppress(AssertionError):  # The pages are freed in the background, which should refuse.
+                eventually(lambda: "does not belong to the tree" in cluster.logs(), timeout_s=15)
     cluster.run("down")
     cluster.up()
     psycopg.connect(**cluster.login() | {"user": users[200], "password": "a"}).close()
+
+
+@known_bug("redirected writes", strict=False)  # A forged copy may lose the race against storage.
+def test_it_cannot_steer_a_drop_to_a_page_of_another_table(start_cluster):
+    cluster = start_cluster(memory_nodes=1)
+    for table, letter in ("big", "x"), ("other", "y"):
+        cluster.sql(f"CREATE TABLE {table} (id int PRIMARY KEY, s text)")
+        cluster.sql(f"INSERT INTO {table} SELECT i, repeat('{letter}', 100) FROM generate_series(1, 1000) i")
+
+    with RogueMemoryNode(cluster, lambda page: None) as rogue:
+        def find(is_wanted):
+            return eventually(lambda: next(filter(is_wanted, list(rogue.pages.values())), None))
+
+        def leaf_with(letter):
+            return find(lambda page: page.id != page.root and any(letter * 100 in value for value in page.entries.values()))
+
+        eventually(lambda: cluster.counters()["checkpoint_lag_bytes"] < 4096)
+        leaf, victim = leaf_with(b"x"), leaf_with(b"y")
+        root = find(lambda page: page.id == leaf.root)
+        rogue.give(dataclasses.replace(root, entries={b"": struct.pack("<Q", victim.id)}))
+        cluster.run("switchover", check=False)
+        cluster.sql("DROP TABLE big")
+        time.sleep(5)  # The pages are freed in the background.
+    assert cluster.sql("SELECT count(s) FROM other") == [(1000,)]
 
 
 def test_it_cannot_keep_a_statement_retrying(start_cluster):

@@ -63,9 +63,11 @@ Status Allocator::write_first_pages(RootId first_root, io::Deadline deadline) {
 std::optional<Allocator::Claim> Allocator::take_available() {
   const std::lock_guard guard(latch_);
   for (auto region = available_.begin(); region != available_.end(); region = available_.erase(region)) {
-    if (const size_t index = region->second._Find_first(); index < pages_per_region) {
+    for (size_t index = region->second._Find_first(); index < pages_per_region;
+         index = region->second._Find_next(index)) {
       region->second.reset(index);
-      return Claim(*this, PageId{region->first * pages_per_region + index});
+      const PageId id{region->first * pages_per_region + index};
+      if (!pool_.is_guarded(id)) return Claim(*this, id);  // Otherwise the map was forged.
     }
   }
   return std::nullopt;
@@ -143,6 +145,7 @@ void Allocator::record(std::span<const PageId> ids, Use use, PageGroup& group) {
     if (use_in(map, id) == Use::free) ++totals.used_pages;
     if (use == Use::free) {
       --totals.used_pages;
+      pool_.stop_guarding_page(id);
       // Whoever claims it now must latch the map too, and so comes after this group in the log.
       make_available(id);
     }

@@ -13,6 +13,12 @@ namespace {
 constexpr io::Duration time_to_free_a_page = std::chrono::microseconds(4);
 constexpr size_t max_children = page::Page::capacity_bytes / page::Page::footprint(0, sizeof(PageId));
 
+// A tree that is felled is no longer guarded, so only a forged pointer or map leads to such a page.
+Status check_may_be_freed(Workshop& workshop, PageId id) {
+  if (!workshop.pool.is_guarded(id) && !Allocator::is_own_page(id)) return {};
+  return error(Code::corrupt, "page {} does not belong to the tree that is being destroyed", id);
+}
+
 Status set_use_of_root(Workshop& workshop, RootId root, Use use, io::Deadline deadline) {
   const PageId id = page_of(root);
   PageGroup group = workshop.new_group(deadline);
@@ -21,6 +27,7 @@ Status set_use_of_root(Workshop& workshop, RootId root, Use use, io::Deadline de
   if (present != Use::root && present != Use::doomed_root) {
     return error(Code::not_found, "there is no tree {}", root);
   }
+  RETURN_IF_ERROR(check_may_be_freed(workshop, id));
   if (present == use) return {};
   if (use == Use::free) group.redo().free(id);
   workshop.allocator.record({&id, 1}, use, group);
@@ -38,6 +45,7 @@ Status free_children(Workshop& workshop, PageId parent_id, PageId sample, io::De
                                     Allocator::redo_bytes_for_many_pages));
   group.latch();
   const page::Page& parent = group[parent_id];
+  RETURN_IF_ERROR(check_may_be_freed(workshop, parent_id));
   std::vector<PageId> freed;
   group.redo().begin_change(parent_id, parent.lsn(), no_root);
   for (size_t i = 0; i < parent.size(); ++i) {
@@ -46,6 +54,8 @@ Status free_children(Workshop& workshop, PageId parent_id, PageId sample, io::De
     group.redo().erase(parent.key(i), parent.value(i));
   }
   for (const PageId id : freed) group.redo().free(id);
+  group.latch_busy_pages();  // So that none of them joins a guarded tree after the check.
+  for (const PageId id : freed) RETURN_IF_ERROR(check_may_be_freed(workshop, id));
   workshop.allocator.record(freed, Use::free, group);
   group.commit();
   return {};
@@ -71,7 +81,30 @@ Status free_descendants(Workshop& workshop, PageId id, int level_above, io::Dead
   return io::sleep_for(time_to_free_a_page * children.size());
 }
 
+Status guard_descendants(Workshop& workshop, RootId root, PageId id, int level_above, io::Deadline deadline) {
+  Result<pool::SharedPage> latched = workshop.navigator.latch(id, pool::Need::whole(), deadline);
+  // A damaged page must not keep the database from opening.
+  if (latched.status().is(Code::corrupt) || latched.status().is(Code::not_found)) return {};
+  ASSIGN_OR_RETURN(pool::SharedPage node, std::move(latched));
+  const uint8_t level = node->level();
+  if (level == 0 || level >= level_above || !is_node(*node, root, level)) return {};
+  std::vector<PageId> children;
+  for (size_t i = 0; i < node->size(); ++i) children.push_back(child_at(*node, i));
+  node.release();
+
+  for (const PageId child : children) {
+    workshop.pool.guard_page(child, root);
+    if (level > 1) RETURN_IF_ERROR(guard_descendants(workshop, root, child, level, deadline));
+  }
+  return {};
+}
+
 }  // namespace
+
+Status guard_pages(Workshop& workshop, RootId root, io::Deadline deadline) {
+  if (!workshop.pool.is_guarded(page_of(root))) return {};
+  return guard_descendants(workshop, root, page_of(root), INT_MAX, deadline);
+}
 
 Result<RootId> plant_tree(Workshop& workshop, io::Deadline deadline) {
   ASSIGN_OR_RETURN(Allocator::Claim claim, workshop.allocator.claim(deadline));

@@ -126,6 +126,8 @@ Result<bool> Merger::merge(const Destination& node, const Siblings& siblings, io
   const page::Page& parent = group[siblings.parent];
   const page::Page& left = group[siblings.left];
   const page::Page& right = group[siblings.right];
+  if (!is_node(left, node.root, node.level) || !is_node(right, node.root, node.level))
+    return false;  // Forged.
   // Only this task frees nodes of a living tree, so splits alone can have got in between.
   const Bytes boundary = right.fences().lower;
   if (!is_node(parent, node.root, node.level + 1) || !parent.fences().contains(left.fences().lower) ||
@@ -161,6 +163,7 @@ Result<bool> Merger::pull_only_child_up(RootId root_id, io::Deadline deadline) {
   RETURN_IF_ERROR(prepare_to_retire(child_id, {page_of(root_id)}, group));
   if (only_child(group[page_of(root_id)]) != child_id) return false;
   const page::Page& child = group[child_id];
+  if (!is_node(child, root_id, child.level())) return false;  // The pointer was forged.
   group.redo().begin_format(page_of(root_id), child.shape(), page::Ancestry::of(child.lsn()));
   copy_entries(child, 0, group.redo());
   free_node(child_id, workshop_.allocator, group);

@@ -58,6 +58,7 @@ Result<Splitter::Overflow> Splitter::split_below_parent(const Destination& node,
   redo.truncate(left, *separator);
   redo.begin_change(parent.id(), parent.lsn(), no_root);
   redo.insert(*separator, bytes_of(right_id));
+  workshop_.pool.guard_page(claim.id(), node.root);
   workshop_.allocator.record(std::move(claim), Use::part, group);
   group.commit();
   splits_.add();
@@ -78,6 +79,7 @@ Status Splitter::push_root_down(const Destination& node, Chooser choose, io::Dea
   copy_entries(root, 0, redo);
   redo.begin_format(root.id(), {.level = static_cast<uint8_t>(node.level + 1), .root = node.root});
   redo.add_entry({"", bytes_of(child_id)});
+  workshop_.pool.guard_page(claim.id(), node.root);
   workshop_.allocator.record(std::move(claim), Use::part, group);
   group.commit();
   return {};

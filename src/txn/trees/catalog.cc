@@ -46,7 +46,8 @@ Catalog::Catalog(btree::Forest& forest, Epoch epoch)
     : forest_(forest), next_id_((raw(epoch) << 32) + raw(first_tree) + 1) {}
 
 Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
-  forest_.guard_tree(catalog_root);  // Or a forged entry could put any tree in the first one's place.
+  // Or a forged entry could put any tree in the first one's place.
+  RETURN_IF_ERROR(forest_.guard_stored_tree(catalog_root, deadline));
   ASSIGN_OR_RETURN(std::vector<CatalogEntry> entries, read_entries(forest_, {}, max_lsn, deadline));
   if (entries.empty()) {
     ASSIGN_OR_RETURN(const RootId root, forest_.create_tree(deadline));
@@ -61,7 +62,7 @@ Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
   Recovered recovered{.roots_in_use = {catalog_root}};
   for (const CatalogEntry& entry : entries) {
     recovered.roots_in_use.push_back(entry.root);
-    if (entry.tree == first_tree) forest_.guard_tree(entry.root);
+    if (entry.tree == first_tree) RETURN_IF_ERROR(forest_.guard_stored_tree(entry.root, deadline));
     if (!entry.is_overlay) {
       add(std::make_shared<Tree>(entry.tree, entry.root));
     } else if (TreeHandle tree = find(entry.tree)) {
