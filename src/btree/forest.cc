@@ -1,5 +1,6 @@
 #include "btree/forest.h"
 
+#include "btree/access/node.h"
 #include "btree/access/split_keys.h"
 #include "btree/batch_writer.h"
 #include "btree/structure/lifecycle.h"

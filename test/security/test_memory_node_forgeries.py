@@ -131,13 +131,14 @@ def test_it_cannot_steer_a_write_to_a_page_of_users(start_cluster, statement):
         root = eventually(lambda: next((page for page in list(rogue.pages.values()) if page.level == 1 and page.root != victim.root), None))
         eventually(lambda: cluster.counters()["checkpoint_lag_bytes"] < 4096)
         rogue.give(dataclasses.replace(root, entries={b"": struct.pack("<Q", victim.id)}))
-        rogue.give(dataclasses.replace(victim, root=root.id, lower=b"", upper=b"", entries={}))
+        if statement.startswith("INSERT"):  # A drop does not read the leaves.
+            rogue.give(dataclasses.replace(victim, root=root.id, lower=b"", upper=b"", entries={}))
         cluster.run("switchover", check=False)
         with contextlib.suppress(psycopg.Error):
             cluster.sql(statement)
         if statement.startswith("DROP"):
             with contextlib.suppress(AssertionError):  # The pages are freed in the background, which should refuse.
-                eventually(lambda: "does not belong to the tree" in cluster.logs(), timeout_s=15)
+                eventually(lambda: "does not belong to the tree" in cluster.logs(), timeout_s=5)
     cluster.run("down")
     cluster.up()
     psycopg.connect(**cluster.login() | {"user": users[200], "password": "a"}).close()
