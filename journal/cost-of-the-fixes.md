@@ -6,7 +6,7 @@ operator or an application will notice.
 ## Speed
 
 `bench/main_job/run --systems spillway --workloads uniform-flat-out --seconds 20 --warmup 5`, on a virtual machine with 32 EPYC
-cores that ran nothing else. The two commits took turns. `757631a` has most of the fixes, but not the last dozen commits of them.
+cores that ran nothing else. The two commits took turns. `757631a` has most of the fixes, but not the later ones.
 
 | | `8dac77e` | `757631a` |
 |---|---|---|

@@ -24,4 +24,4 @@ its lineage still has the other's timeline.
 ## Cost
 
 A store that the primary cannot reach is not asked to refill memory nodes; it could not have been given the order either. A backup
-that is followed by 256 starts of the whole cluster before the next one stays until it is removed by hand.
+that is followed by 256 starts of the whole cluster before the next one stays until it is removed by hand, and keeps its archived log from expiring.

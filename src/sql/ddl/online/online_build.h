@@ -8,9 +8,8 @@
 //        the trees agree with the table as the transaction will commit it.
 //   OB3. Until it returns, the trees belong to nothing. A failure or a crash leaves none of their pages in
 //        use.
-//   OB4. It ends whatever others write. For that, and despite OB1, it slows the writers that it cannot keep
-//   up
-//        with (writer_throttle.h).
+//   OB4. It ends whatever others write, unless their timeouts cut every wait short (a known issue). For
+//        that, and despite OB1, it slows the writers that it cannot keep up with (writer_throttle.h).
 #pragma once
 
 #include <vector>
