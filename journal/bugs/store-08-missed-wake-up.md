@@ -14,7 +14,7 @@ It looks for work once more after hanging up. The store's other waits without a 
 
 ## Tests
 
-`Repair.DamageThatIsFoundAsARepairEndsIsMendedToo`.
+`RepairRace.DamageThatIsFoundAsARepairEndsIsMendedToo`.
 
 ## Cost
 
