@@ -22,6 +22,7 @@ struct Endpoint {
   Address address;
   std::deque<Segment> incoming;
   size_t incoming_bytes = 0;
+  Instant wire_is_free_at;                // When all that was sent to it has left, if bandwidth is limited.
   std::optional<Instant> hangup_arrival;  // When it learns that the other end has closed.
   bool closed = false;
   Signal changed;

@@ -22,6 +22,11 @@ void SimulatedNetwork::heal() {
   }
 }
 
+void SimulatedNetwork::limit_bandwidth(const std::string& host, uint64_t bytes_per_second) {
+  bandwidths_.erase(host);
+  if (bytes_per_second > 0) bandwidths_[host] = bytes_per_second;
+}
+
 void SimulatedNetwork::reset_connections(const std::string& host) {
   for (const auto& connection : live_connections()) {
     if (connection->ends[0].address.host != host && connection->ends[1].address.host != host) continue;
@@ -35,6 +40,14 @@ void SimulatedNetwork::reset_connections(const std::string& host) {
 bool SimulatedNetwork::carries(const std::string& from, const std::string& to) const {
   return from == to || !(isolated_.contains(from) || isolated_.contains(to) ||
                          (!cuts_.empty() && cuts_.contains({from, to})));
+}
+
+uint64_t SimulatedNetwork::bandwidth(const std::string& from, const std::string& to) const {
+  uint64_t least = 0;
+  for (const auto& [host, limit] : bandwidths_) {
+    if (from != to && (host == from || host == to) && (least == 0 || limit < least)) least = limit;
+  }
+  return least;
 }
 
 Duration SimulatedNetwork::draw_delay(const std::string& from, const std::string& to) {

@@ -30,6 +30,10 @@ class SimulatedNetwork {
   void set_delay(Delay delay) { delay_ = delay; }
   // Added to everything that the host sends or receives. Delay{} ends it.
   void slow_down(const std::string& host, Delay extra) { extra_delays_[host] = extra; }
+  // Each of the host's connections then carries only so much in each direction. Zero ends the limit.
+  void limit_bandwidth(const std::string& host, uint64_t bytes_per_second);
+
+  bool carries(const std::string& from, const std::string& to) const;
 
   // Breaks all of the host's connections, losing what is under way.
   void reset_connections(const std::string& host);
@@ -39,7 +43,8 @@ class SimulatedNetwork {
   friend class SimulatedListener;
   friend class SimulatedSocket;
 
-  bool carries(const std::string& from, const std::string& to) const;
+  // Zero if there is no limit.
+  uint64_t bandwidth(const std::string& from, const std::string& to) const;
   Duration draw_delay(const std::string& from, const std::string& to);
   std::shared_ptr<Connection> add_connection(const Address& client, const Address& server);
   std::vector<std::shared_ptr<Connection>> live_connections();
@@ -49,6 +54,7 @@ class SimulatedNetwork {
   Timeline& timeline_;
   Delay delay_{std::chrono::microseconds(20), std::chrono::microseconds(200)};
   std::map<std::string, Delay> extra_delays_;
+  std::map<std::string, uint64_t> bandwidths_;
   std::set<std::pair<std::string, std::string>> cuts_;
   std::set<std::string> isolated_;
   Signal healed_;

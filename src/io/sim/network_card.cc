@@ -9,6 +9,7 @@ namespace spillway::io {
 namespace {
 
 constexpr size_t window_bytes = 1 * MiB;
+constexpr size_t narrow_segment_bytes = 16 * KiB;
 constexpr double chance_of_short_read = 0.1;
 
 Status cancelled() { return {Code::cancelled, "cancelled"}; }
@@ -56,11 +57,7 @@ class SimulatedSocket final : public Socket {
         RETURN_IF_ERROR(wait_for_change(hangup, deadline));
         continue;
       }
-      const Bytes part = bytes.substr(0, window_bytes - theirs_.incoming_bytes);
-      if (!theirs_.closed) theirs_.incoming.push_back({draw_arrival(), std::string(part)});
-      theirs_.incoming_bytes += part.size();
-      theirs_.changed.notify();
-      bytes.remove_prefix(part.size());
+      bytes.remove_prefix(send_segment(bytes.substr(0, window_bytes - theirs_.incoming_bytes)));
     }
     return {};
   }
@@ -93,6 +90,22 @@ class SimulatedSocket final : public Socket {
   bool hears_peer() const { return network_.carries(theirs_.address.host, ours_.address.host); }
   Instant draw_arrival() { return time() + network_.draw_delay(ours_.address.host, theirs_.address.host); }
   Status closed() const { return error(Code::unavailable, "the connection with {} was closed", peer()); }
+
+  // Returns how many of the bytes it has taken.
+  size_t send_segment(Bytes bytes) {
+    Duration queueing{};
+    if (const uint64_t bandwidth = network_.bandwidth(ours_.address.host, theirs_.address.host)) {
+      bytes = bytes.substr(0, narrow_segment_bytes);
+      theirs_.wire_is_free_at =
+          std::max(theirs_.wire_is_free_at, time()) +
+          Duration(std::chrono::seconds(bytes.size())) / static_cast<int64_t>(bandwidth);
+      queueing = theirs_.wire_is_free_at - time();
+    }
+    if (!theirs_.closed) theirs_.incoming.push_back({draw_arrival() + queueing, std::string(bytes)});
+    theirs_.incoming_bytes += bytes.size();
+    theirs_.changed.notify();
+    return bytes.size();
+  }
 
   Instant next_arrival() const {
     if (!hears_peer()) return no_deadline;

@@ -46,6 +46,42 @@ TEST(Simulation, TheSeedDecidesTheRun) {
   EXPECT_NE(order_of_events(1), order_of_events(2));
 }
 
+TEST(Simulation, ALinkCarriesNoMoreThanItsBandwidth) {
+  Simulation simulation(1);
+  simulation.run([&] {
+    Link link(simulation);
+    simulation.network().limit_bandwidth("far", 100'000);
+    const Instant start = now();
+    std::string bytes(300'000, 'a');
+    ASSERT_OK(link.near_end->write(bytes, no_deadline));
+    for (size_t left = bytes.size(); left > 0;) left -= must(link.far_end->read_some(bytes, no_deadline));
+    EXPECT_GE(now() - start, 3s);
+    EXPECT_LT(now() - start, 3010ms);
+  });
+}
+
+TEST(Simulation, AHungDiskAnswersOnlyWhenItGoesOnOrThePowerIsCut) {
+  Simulation simulation(1);
+  simulation.run([&] {
+    Machine& machine = simulation.add_machine("machine");
+    std::vector<Status> outcomes;
+    const auto write_while_it_hangs = [&] {
+      machine.disk().set_hung(true);
+      machine.start([&] { outcomes.push_back(machine.disk().replace_file("file", "content")); });
+      ASSERT_OK(sleep_for(1min));
+    };
+    write_while_it_hangs();
+    EXPECT_THAT(outcomes, testing::IsEmpty());
+    machine.disk().set_hung(false);
+    ASSERT_OK(sleep_for(1s));
+    write_while_it_hangs();
+    machine.crash();
+    ASSERT_THAT(outcomes, testing::SizeIs(2));
+    EXPECT_OK(outcomes[0]);
+    EXPECT_CODE(outcomes[1], Code::cancelled);
+  });
+}
+
 TEST(Simulation, AOneWayCutHoldsBytesBackUntilItIsHealed) {
   Simulation simulation(1);
   simulation.run([&] {
