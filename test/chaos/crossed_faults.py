@@ -39,7 +39,8 @@ class CrossedFaults(FurtherFaults):
     @contextmanager
     def extend_the_chain_of_backups(self):
         """An incremental backup on top of all earlier ones, across the faults that follow. If they defeat it, the same
-        command must finish it. Then what is no longer needed expires, and the backup must still restore."""
+        command must finish it once the cluster is whole. Then what is no longer needed expires, and the backup must still
+        restore."""
         chain = self._rig.archive.with_name("chain")
         backup, start = chain / f"at-{time.monotonic_ns()}", time.monotonic()
         command = ("backup", "--to", backup, "--incremental")
@@ -48,6 +49,9 @@ class CrossedFaults(FurtherFaults):
             yield
         if (taken := taking.result()).returncode:
             self._note(f"again, after {taken.stderr.strip()[-200:]}")
+            # The keepers and etcd may have been launched a moment ago, and a backup that finds no majority does not begin.
+            self._rig.wait_until_whole()
+            within(60, self._are_all_keepers_listed, pause_s=0.2)
             taken = self._rig.operate(*command)
         end = time.monotonic()
         if self._succeeded("backup failed", taken) and all(
@@ -167,6 +171,9 @@ class CrossedFaults(FurtherFaults):
 
     def _status(self):
         return json.loads(self._rig.operate("status", "--json").stdout or "{}")
+
+    def _are_all_keepers_listed(self):
+        return {node.name for node in self._rig.storage} <= {node["name"] for node in self._status().get("nodes", [])}
 
     def _deny_health(self, status, circumstance):
         self._note(f"{status.get('health')} while {circumstance}")
