@@ -38,6 +38,11 @@ def check_reads_alone(history):
         for action, key, value in transaction.steps if action == "read" and not longest[key].startswith(value)]
 
 
+def check_endings(history):
+    """For clients that wait far longer than any fault lasts, and whose connections no fault can end without their knowing."""
+    return [Violation("never ended", transaction.to_json()) for transaction in history if transaction.was_silent]
+
+
 def _elements(text):
     return list(map(int, text.split()))
 

@@ -37,24 +37,25 @@ class Dialogue:
         if record.outcome != ACKNOWLEDGED and self.connection.is_open():
             try:
                 self.ask("ROLLBACK")
-            except (Lost, Refused):
+            except (Lost, Refused) as failure:
+                record.note_silence(failure)
                 self.connection.close()
         return record
 
 
-def _tell_stories(stories, pause_s, dsns, draws, tokens, stopping):
+def _tell_stories(stories, pause_s, dsns, timeout_s, draws, tokens, stopping):
     connection = None
     while not stopping.is_set():
         time.sleep(draws.uniform(0, 2 * pause_s))
         if not (connection and connection.is_open()):
             try:
-                connection = Connection.to_leader(draws.sample(dsns, len(dsns)), timeout_s=40)
+                connection = Connection.to_leader(draws.sample(dsns, len(dsns)), timeout_s)
             except Lost:
                 continue
         yield Dialogue(dsns, connection, draws, next(tokens)).tell(draws.choice(stories))
 
 
-def make_clients(workload, dsns, seed):
+def make_clients(workload, dsns, seed, timeout_s):
     tokens = itertools.count(1)
-    return [functools.partial(_tell_stories, stories, pause_s, dsns, random.Random(f"{seed}/{number}"), tokens)
+    return [functools.partial(_tell_stories, stories, pause_s, dsns, timeout_s, random.Random(f"{seed}/{number}"), tokens)
             for number, (stories, pause_s) in enumerate(workload.CLIENTS)]

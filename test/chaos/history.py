@@ -2,6 +2,8 @@
 import dataclasses
 import json
 
+from .connection import Silent
+
 ACKNOWLEDGED, REFUSED, UNKNOWN = "acknowledged", "refused", "unknown"
 
 
@@ -16,11 +18,17 @@ class Transaction:
     style: str = None
     sqlstate: str = None
     message: str = None
+    was_silent: bool = None  # The client gave up on a connection that was still open.
 
     def note_failure(self, failure, may_commit):
         """Only a request that could commit leaves the outcome open, and only by silence or by saying so."""
         self.sqlstate, self.message = getattr(failure, "sqlstate", None), str(failure)
         self.outcome = UNKNOWN if may_commit and self.sqlstate in (None, "08007") else REFUSED
+        self.note_silence(failure)
+
+    def note_silence(self, failure):
+        if isinstance(failure, Silent):
+            self.was_silent = True
 
     def appends(self):
         return [(key, element) for action, key, element in self.steps if action == "append"]

@@ -117,17 +117,20 @@ def possible_faults(shape, further, crossed, compound, lasting, operators):
     return names + operators * [*AllFaults.OPERATORS, *AllFaults.OPERATORS_WITHOUT_ARCHIVE * (not shape.archives)]
 
 
-def run(spillway, directory, seed, seconds, rate, names, longest_s, shape, workloads):
+def run(spillway, directory, seed, seconds, rate, names, longest_s, shape, workloads, patience_s):
     with Rig(spillway, directory, shape, Volume if is_privileged() else Directory) as rig:
         if missing := rig.wait_until_whole():
             raise RuntimeError(f"the cluster did not start: {missing}")
-        trial = Trial(rig.dsns, shape.scale, directory, workloads)
+        trial = Trial(rig.dsns, shape.scale, directory, workloads, patience_s)
         trial.load()
         archive = shape.archives and Archive(rig, trial)
         faults, start = RandomFaults(rig, trial, seed, names, longest_s), time.monotonic()
-        with trial.recording(seed), trial.ledger.paying(rate):
-            faults.run(seconds)
-            seconds = round(time.monotonic() - start)
+        with contextlib.ExitStack() as recording:
+            recording.enter_context(trial.recording(seed))
+            with trial.ledger.paying(rate):
+                faults.run(seconds)
+                seconds = round(time.monotonic() - start)
+                recording.close()  # What is under way must end beside the payments, and not only once they have stopped.
         if archive:
             archive.restore(faults.episodes, random.Random(seed))
         trial.judge()

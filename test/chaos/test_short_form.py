@@ -1,4 +1,6 @@
-"""A fixed handful of faults of each family, on real nodes. It judges answers, never speed. `make chaos` is the full form."""
+"""A fixed handful of faults of each family, on real nodes. It judges answers, and that they come, never speed.
+
+`make chaos` is the full form."""
 import json
 import os
 import subprocess
@@ -32,6 +34,12 @@ def test_every_promise_holds_under_faults(family, tmp_path):
 def test_indexes_snapshots_bulk_loads_and_users_hold_too(tmp_path):
     workloads = ["accounts", "cargo", "savings", "users"]
     summary = run_faults(tmp_path, ["kill_primary", "kill_all_memory"], "--workloads", *workloads)
+    assert all(summary[name] for name in workloads)
+
+
+def test_schema_changes_spilled_locks_and_old_snapshots_hold_and_each_statement_ends(tmp_path):
+    workloads = ["daybook", "stocktaking", "migrations"]
+    summary = run_faults(tmp_path, ["kill_primary", "kill_all_memory"], "--patience=300", "--workloads", *workloads)
     assert all(summary[name] for name in workloads)
 
 

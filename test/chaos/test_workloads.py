@@ -1,5 +1,7 @@
 """The checks of the workloads, on records made by hand."""
 from . import accounts, daybook, migrations, users
+from .checker import check_endings
+from .connection import Lost, Refused, Silent
 from .history import ACKNOWLEDGED, REFUSED, UNKNOWN
 from .test_checker import during
 
@@ -61,6 +63,15 @@ def test_a_build_has_the_fate_that_its_client_was_told_and_its_index_agrees_with
     assert not found(" 7")
     assert found("") == {"acknowledged but lost"} and found(" 7", is_read_by_index=False) == {"half applied"}
     assert found(" 7", index="b") == found(" 7", ["views", "wallet", {"table": "a", "index": "b"}]) == {"views disagree"}
+
+
+def test_a_statement_has_never_ended_if_its_client_gave_up_on_an_open_connection():
+    def found(failure):
+        (transaction := during(0, 1)).note_failure(failure, may_commit=False)
+        return {violation.kind for violation in check_endings([transaction])}
+
+    assert found(Silent("no answer")) == {"never ended"}
+    assert not found(Lost("the connection has ended")) and not found(Refused("40001", "a conflict"))
 
 
 def test_an_old_snapshot_of_the_daybook_neither_grows_nor_has_half_a_transaction():

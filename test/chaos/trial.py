@@ -8,7 +8,7 @@ import time
 
 from . import (accounts, cargo, clients, daybook, dialogues, lists, lockers, migrations, receipts, recorder, revocations, savings, stocktaking,
                tariffs, users)
-from .checker import Violation, check, check_reads_alone
+from .checker import Violation, check, check_endings, check_reads_alone
 from .connection import Connection, Lost, Refused
 from .history import ACKNOWLEDGED, Transaction, read_history
 from .ledger import Ledger
@@ -17,11 +17,14 @@ from .ledger import Ledger
 WORKLOADS = {"accounts": accounts, "cargo": cargo, "savings": savings, "users": users,
              "tariffs": tariffs, "lockers": lockers, "receipts": receipts, "revocations": revocations,
              "daybook": daybook, "stocktaking": stocktaking, "migrations": migrations}
+_USUAL_PATIENCE_S = 40
 _CRASH = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called).*", re.IGNORECASE)
 
 
 class Trial:
-    def __init__(self, dsns, scale, directory, workloads=()):
+    def __init__(self, dsns, scale, directory, workloads=(), patience_s=None):
+        """With `patience_s`, the workloads' clients wait that long for each answer, and it is a breach if none comes."""
+        self._patience_s = patience_s
         self.directory, self.violations, self.history = directory, [], []
         self.ledger = Ledger(dsns, scale, directory)
         self._dsns, self._record, self._backups = dsns, directory / "history.jsonl", []
@@ -36,10 +39,11 @@ class Trial:
 
     @contextlib.contextmanager
     def recording(self, seed, large_commits=True):
+        """The workloads stop one by one, the last first. So a change of the schema must end while the others still write."""
         with contextlib.ExitStack() as recordings:
             recordings.enter_context(recorder.recording(clients.make_clients(self._dsns, seed, large_commits), self._record))
             for name in self._workloads:
-                storytellers = dialogues.make_clients(WORKLOADS[name], self._dsns, seed)
+                storytellers = dialogues.make_clients(WORKLOADS[name], self._dsns, seed, self._patience_s or _USUAL_PATIENCE_S)
                 recordings.enter_context(recorder.recording(storytellers, self.directory / f"{name}.jsonl"))
             yield
 
@@ -116,7 +120,8 @@ class Trial:
         final = _patiently(lambda: self._ask_leader(WORKLOADS[name].read_final))
         (self.directory / f"{name}-final.json").write_text(json.dumps(final))
         self._workloads[name].update(transaction.outcome for transaction in history)
-        self.violations += [Violation(kind, f"{name}: {evidence}") for kind, evidence in WORKLOADS[name].check(history, final)]
+        violations = WORKLOADS[name].check(history, final) + (check_endings(history) if self._patience_s else [])
+        self.violations += [Violation(kind, f"{name}: {evidence}") for kind, evidence in violations]
 
     def _ask_leader(self, ask):
         with contextlib.closing(Connection.to_leader(self._dsns)) as connection:
