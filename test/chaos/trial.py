@@ -120,7 +120,7 @@ class Trial:
         final = _patiently(lambda: self._ask_leader(WORKLOADS[name].read_final))
         (self.directory / f"{name}-final.json").write_text(json.dumps(final))
         self._workloads[name].update(transaction.outcome for transaction in history)
-        violations = WORKLOADS[name].check(history, final) + (check_endings(history) if self._patience_s else [])
+        violations = [*WORKLOADS[name].check(history, final), *(check_endings(history) if self._patience_s else [])]
         self.violations += [Violation(kind, f"{name}: {evidence}") for kind, evidence in violations]
 
     def _ask_leader(self, ask):
