@@ -1,29 +1,51 @@
-# A memory node that was taken over made itself a user, and gave orders
+# A memory or storage node that was taken over made itself a user, and gave orders
 
 ## How it showed
 
-With only its own key, it added a row to its copy of the first tree's page. After a switchover it logged in as a writer,
-and had a storage node drained.
+With only its own key, a memory node added a row to its copy of the first tree's page. After a switchover it logged in as a writer,
+and had a storage node drained. A storage node did the like by changing a name in its files.
 
 ## Cause
 
-Users and orders lie in pages that were fetched from memory nodes like any other.
+Users and orders lie in pages like any other, and a checksum is all that a page has.
 
 ## Fix
 
 The pool takes no page of a guarded tree from a memory node (`pool/misses/screen.h`). A database node guards the list of
-trees, the first tree, and the layers in which a large transaction keeps its changes to that. A page names its tree, and
-whoever comes to it checks that name, so a forgery under another name is never used.
+trees, the first tree, and the layers in which a large transaction keeps its changes to that.
 
-A storage node can still forge these rows. That needs a signature on them, with a key that survives a restore into
-another cluster and a change of the secret, and a way to sign the rows that exist. It is not done, and the README lists
-it.
+Against storage nodes, each user and the row of orders have a signature in a row beside them (`sql/catalog/seal.h`). It covers the key,
+so a record cannot be moved. Older versions still read the rows. It is a signature and not an HMAC so that a node can
+remember the former secret's public key, and a change of the secret adopts no forgery.
+
+Saved data has no seals, so somebody must say when unsealed rows count. [security.md](../../docs/security.md#users-and-orders-are-sealed)
+has the rule. These were rejected:
+
+- A row that says "sealed", or the lineage's history: one storage node can strip the first, and name another in its ballot.
+- Reading these pages from a majority: one keeper's log may win an election, and is then copied to the others.
+- Always asking the operator: every upgrade and restore would lock the ledger's clients out.
+- Signing the cluster's id too: a second restore under the same id would lose its users. Clusters with one secret share all keys anyway.
+
+## What cannot be had
+
+- **Refusing a forgery at the first start.** New database nodes before a restored old backup see exactly what they would see
+  before a forger who has stripped the seals. One of the two has to be believed, and old backups must restore.
+- **Hiding the verifiers from storage nodes.** A backup alone, with no secret, must give a cluster that checks the old passwords. A
+  storage node has all that a backup has.
+- **Refusing every old row.** Let keepers A and B hold a `DROP USER`, and let the primary and B fail. If A denies having it, A and C look
+  exactly as if it had never been sent, and a successor must go on from them. Surviving one liar takes four keepers, or database nodes
+  that may not be lost.
+
+The replay of a row that was replaced long ago could be narrowed, and is not: the database nodes would have to share a durable record of
+every change of a user, and give it up whenever an operator puts a copy back, which one keeper can make them believe. (replayed seals)
 
 ## Tests
 
-`test_it_cannot_make_itself_a_user` and `test_it_cannot_give_an_order` in `test/security/`.
+`test_it_cannot_make_itself_a_user` and `test_it_cannot_give_an_order` in `test/security/`, all of `test_storage_node_forgeries.py` there, and
+`Orders.OneThatAStorageNodeHasAlteredIsNotCarriedOut`.
 
 ## Cost
 
 A miss on one of these few pages is a read from storage, and fails if no page store has it. They also hold the
-sequences.
+sequences. Each login checks one signature. The takeover that adopts users or orders writes to the log, and so fails while that is full. Going back
+to rows from before the present seal takes `--adopt-users`, and so do users that an older version has changed since.

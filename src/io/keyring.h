@@ -28,6 +28,7 @@ class Keyring {
   const AgreementKey& agreement_key() const { return agreement_key_; }
   const PublicKey& agreement_key_of(Principal principal) const;
 
+  PublicKey signing_key() const { return signing_key_.public_key(); }
   std::string sign(Bytes message) const { return signing_key_.sign(message); }
   bool is_signed_by(Principal signer, Bytes message, Bytes signature) const;
 

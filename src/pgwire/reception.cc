@@ -101,8 +101,7 @@ sql::Failure Reception::admit(Link& link, sql::Engine* engine, MemoryReservation
   const sql::Revocations::Watch hang_up(engine->revocations(), startup.user,
                                         [&] { link.socket().shutdown(); });
   sql::User user;
-  if (sql::Failure refusal =
-          authenticator_.authenticate(link, engine->database(), startup.user, deadline, user)) {
+  if (sql::Failure refusal = authenticator_.authenticate(link, *engine, startup.user, deadline, user)) {
     return refusal;
   }
   stay.reset();

@@ -1,8 +1,12 @@
-"""A storage node that has been taken over cannot log in (docs/security.md)."""
-import psycopg
+"""A storage node that has been taken over cannot make up a user (docs/security.md). Orders are in order_book_test.cc."""
+import secrets
+import shutil
 
-from harness.marks import known_bug
-from storage.tools import wait_for_checkpoint
+import psycopg
+import pytest
+
+from harness import Cluster, eventually
+from storage.tools import command_of, start_by_hand, wait_for_checkpoint
 
 from .tools import failure_of
 
@@ -11,17 +15,72 @@ CREATED = "b" * 33
 FORGED = "".join("bc"[0x11EDC6F41 >> bit & 1] for bit in range(32, -1, -1))
 
 
-@known_bug("security 10")
-def test_it_cannot_make_a_user_that_nobody_has_created(start_cluster):
-    """Orders lie in the same tree. Each storage node is given the forgery, since the primary may ask any of them."""
-    cluster = start_cluster()
-    cluster.sql(f"CREATE USER {CREATED} PASSWORD 'a' IN ROLE pg_write_all_data")
-    stores = [f"storage-{i}" for i in range(3)]
-    wait_for_checkpoint(cluster, stores)
+def stop_and_forge(cluster):
+    """Each storage node is given the forgery, since the primary may ask any of them. The seal is moved along with the record."""
+    cluster.sql(f"CREATE USER {CREATED} PASSWORD 'a' IN ROLE pg_write_all_data; CREATE USER till PASSWORD 'a'")
+    wait_for_checkpoint(cluster, [f"storage-{i}" for i in range(3)])
+    for node in cluster.directory.glob("**/database-*/roster.json"):
+        eventually(lambda: '"seal": ""' not in node.read_text())
     cluster.run("down")
     for path in cluster.directory.glob("**/storage-*/**/*"):
         if path.is_file() and CREATED.encode() in (content := path.read_bytes()):
             path.write_bytes(content.replace(CREATED.encode(), FORGED.encode()))
+
+
+def logs_in(cluster, user):
+    cluster.connect().close()
+    login = cluster.login() | {"user": user, "password": "a"}
+    failure = failure_of(lambda: psycopg.connect(**login).close())
+    assert failure is None or "password authentication failed" in failure
+    return failure is None
+
+
+def empty(cluster, name):
+    [directory] = [path for path in cluster.directory.glob(f"**/{name}") if path.is_dir()]
+    shutil.rmtree(directory)
+    directory.mkdir(mode=0o700)
+
+
+def change_secret(cluster):
+    (cluster.directory / "secret").write_text(secrets.token_hex(32))
+
+
+@pytest.mark.parametrize("meanwhile", [
+    pytest.param(lambda cluster: None, id="nothing"),
+    pytest.param(lambda cluster: empty(cluster, "etcd-0"), id="etcd is wiped"),
+    pytest.param(lambda cluster: [empty(cluster, f"database-{i}") for i in range(2)], id="the database nodes are replaced"),
+    pytest.param(change_secret, id="the secret is changed"),
+])
+def test_it_cannot_make_a_user_that_nobody_has_created(start_cluster, meanwhile):
+    """To a primary, the forgery looks like a user from before there were seals. One of the two has never led."""
+    cluster = start_cluster()
+    stop_and_forge(cluster)
+    meanwhile(cluster)
     cluster.up()
-    login = cluster.login() | {"user": FORGED, "password": "a"}
-    assert failure_of(lambda: psycopg.connect(**login).close())
+    for _ in range(2):
+        assert not logs_in(cluster, FORGED)
+        assert logs_in(cluster, "till")
+        assert cluster.sql("SELECT rolname FROM pg_roles WHERE rolname <> 'spillway'") == [("till",)]
+        cluster.run("switchover")
+    cluster.sql(f"CREATE USER {FORGED} PASSWORD 'a'")
+    assert logs_in(cluster, FORGED)
+
+
+def test_the_operator_can_have_unsealed_users_adopted(start_cluster):
+    cluster = start_cluster(standbys=0)
+    stop_and_forge(cluster)
+    cluster.up()
+    command = command_of(cluster, "database-0")
+    cluster.kill("database-0")
+    start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
+    assert logs_in(cluster, FORGED)
+
+
+def test_users_outlive_a_restore_with_a_new_secret(start_cluster, tmp_path):
+    cluster = start_cluster(standbys=0)
+    cluster.sql("CREATE USER till PASSWORD 'a'")
+    cluster.run("backup", "--to", tmp_path / "monday")
+    restored = Cluster(standbys=0)
+    restored.run("restore", "--from", tmp_path / "monday", *restored.flags())
+    with restored:
+        assert logs_in(restored, "till")

@@ -185,7 +185,8 @@ void add_database(Commands& commands) {
   add_address(command, "--clients", flags->process.self.clients, "Where PostgreSQL clients connect")
       ->required();
   command
-      .add_option("--dir", flags->process.directory, "For temporary files; nothing in it needs to survive")
+      .add_option("--dir", flags->process.directory,
+                  "For temporary files and what it knows of the cluster; it holds no data")
       ->required()
       ->type_name("DIR");
   add_size(command, "--local-cache", settings.local_cache_bytes, "The memory that it gives to pages")
@@ -197,6 +198,8 @@ void add_database(Commands& commands) {
   command
       .add_option("--password-file", flags->password_file, "Of the user \"spillway\"; needed beyond loopback")
       ->type_name("FILE");
+  command.add_flag("--adopt-users", settings.adopts_users,
+                   "For one start: trusts the users and orders that lack the cluster's seal");
   add_count(command, "--max-connections", settings.clients.max_connections, 1, 1 << 20, "Of clients")
       ->capture_default_str();
   CLI::Option* certificate = command

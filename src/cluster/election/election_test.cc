@@ -24,7 +24,7 @@ TEST(Leading, APrimaryWhoseQuestionsGoUnansweredStaysForAsLongAsItsLease) {
     database.crash();
     database.recover();
     Registry registry(environment, {{"etcd", 2379}}, txn::test_cluster);
-    Watcher watcher(environment, registry, "/roster.json");
+    Watcher watcher(environment, registry, "/roster.json", {});
     Election election(environment, {"primary", txn::test_cluster, {{"keeper", 7000}}}, registry, watcher);
 
     while (election.check_still_leading(*database).ok()) {

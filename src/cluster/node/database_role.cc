@@ -26,7 +26,8 @@ class DatabaseRole final : public Role {
         node_(node),
         settings_(settings),
         registry_(environment, node.etcd, node.cluster),
-        watcher_(environment, registry_, settings.directory + "/roster.json"),
+        watcher_(environment, registry_, settings.directory + "/roster.json",
+                 {node.cluster, sql::Seal::name_for(environment.credentials())}),
         election_(environment, {node.self.name, node.cluster, settings.storage_nodes}, registry_, watcher_),
         clients_(std::move(clients)),
         control_(std::move(control)),
@@ -89,8 +90,11 @@ class DatabaseRole final : public Role {
                                   .temporary_directory = settings_.directory,
                                   .bars_all_page_stores_at_first = true,
                                   .guards_first_tree = true};
-    ASSIGN_OR_RETURN(primary_, Primary::open(environment_, options, settings_.limits,
-                                             settings_.temporary_file_bytes, start + take_over_time_limit));
+    const std::string former_seal = settings_.adopts_users && takeovers_ == 0 ? "" : watcher_.known_seal();
+    ASSIGN_OR_RETURN(primary_,
+                     Primary::open(environment_, options, settings_.limits, settings_.temporary_file_bytes,
+                                   former_seal, start + take_over_time_limit));
+    watcher_.note_sealed();
     exchange_with_orders();
     clients_->lead(primary_->engine());
     watcher_.advertise(node_.self.name, primary_->database().epoch());

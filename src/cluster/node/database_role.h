@@ -1,6 +1,6 @@
 // A database node: a standby that turns clients away, until the election lets it lead; then the
 // primary, until it is deposed or told to hand over; then a standby again, in the same process.
-// It keeps nothing on disk that matters: its directory holds temporary files and the roster.
+// It keeps no data on disk: its directory holds temporary files and the roster.
 #pragma once
 
 #include <functional>
@@ -22,6 +22,7 @@ struct DatabaseSettings {
   uint64_t temporary_file_bytes = sql::EngineOptions().temporary_file_bytes;
   std::vector<io::Address> storage_nodes;
   pgwire::ServerOptions clients;
+  bool adopts_users = false;  // In its first term, whatever seal they bear.
 
   // The simulation makes these small, to reach in milliseconds what otherwise takes gigabytes.
   uint64_t log_tail_bytes = DatabaseOptions().log_tail_bytes;

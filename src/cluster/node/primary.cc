@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/node/adoption.h"
 #include "sql/activity/monitor.h"
 #include "txn/api/database_parts.h"
 
@@ -28,9 +29,11 @@ bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits) {
 
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
-                                               io::Deadline deadline) {
+                                               std::string_view former_seal, io::Deadline deadline) {
   ASSIGN_OR_RETURN(std::unique_ptr<Database> database,
                    txn::DatabaseParts::open(environment, options, limits, deadline));
+  RETURN_IF_ERROR(adopt_users_and_orders(*database, environment.credentials(), former_seal)
+                      .with_context("sealing users and orders"));
   ASSIGN_OR_RETURN(std::unique_ptr<sql::Engine> engine,
                    sql::Engine::open(environment, *database,
                                      {.temporary_directory = options.temporary_directory,

@@ -23,9 +23,10 @@ bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits);
 
 class Primary {
  public:
+  // See adoption.h for `former_seal`.
   static Result<std::unique_ptr<Primary>> open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
-                                               io::Deadline deadline);
+                                               std::string_view former_seal, io::Deadline deadline);
 
   Primary(io::Environment& environment, std::unique_ptr<Database> database,
           std::unique_ptr<sql::Engine> engine, std::unique_ptr<OrderBook> orders);

@@ -13,8 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// In the first tree, beside SQL's catalog and users, whose keys begin with other letters.
-constexpr Bytes orders_key = "orders";
+constexpr Bytes orders_key = OrderBook::keys.begin;
 constexpr uint64_t orders_remembered = 32;
 
 constexpr io::Duration step_interval = 100ms;
@@ -64,6 +63,7 @@ OrderBook::OrderBook(io::Environment& environment, ClusterId cluster, Database& 
     : environment_(environment),
       cluster_(cluster),
       database_(database),
+      seal_(environment.credentials()),
       known_memory_nodes_(memory_nodes),
       used_memory_nodes_(std::move(memory_nodes)),
       task_(environment) {}
@@ -279,7 +279,7 @@ Status OrderBook::load_if_in_doubt() {
   RETURN_IF_ERROR(begin(transaction));
   // A plain read would miss a commit of ours that has failed as unknown, and is not durable yet.
   std::string text;
-  ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, orders_key, text));
+  ASSIGN_OR_RETURN(const bool found, seal_.get_for_update(transaction, orders_key, text));
   ASSIGN_OR_RETURN(OrdersRow row, parse_json<OrdersRow>(found ? text : "{}", "row of orders"));
   orders_ = row.cluster == cluster_ ? std::move(row.orders) : std::vector<Order>();
   is_in_doubt_ = false;
@@ -305,7 +305,7 @@ Status OrderBook::save(const Order& order) {
 
   Transaction transaction(database_);
   RETURN_IF_ERROR(begin(transaction));
-  RETURN_IF_ERROR(transaction.put(first_tree, orders_key, to_text(row)));
+  RETURN_IF_ERROR(seal_.put(transaction, orders_key, to_text(row)));
   const Status committed = transaction.commit();
   is_in_doubt_ = committed.is(Code::outcome_unknown);
   changed_.notify();

@@ -2,7 +2,8 @@
 // them for their users, and journal/orders.md says why they are kept here.
 //   OB1. An order is checked before it is written, and is durable before its first step.
 //   OB2. The orders are one row of the database. So only the fenced primary changes them, the next primary
-//        finds them, and nothing that is written to etcd can give, repeat or undo one (R12).
+//        finds them, and nothing that is written to etcd can give, repeat or undo one (R12). The row is
+//        sealed, so a storage node cannot make one up.
 //   OB3. No two outstanding orders are about the same node.
 //   OB4. An order that has ended never changes again. One that removed a node is never forgotten.
 //   OB5. An order that has ended is history, and its nodes may have come or gone since. Once a later order
@@ -21,11 +22,15 @@
 #include "cluster/registry/node_record.h"
 #include "io/tasks/signal.h"
 #include "io/tasks/sync.h"
+#include "sql/catalog/seal.h"
 
 namespace spillway::cluster {
 
 class OrderBook {
  public:
+  // Of its one row in the first tree, beside SQL's catalog and users, whose keys begin with other letters.
+  static constexpr KeyRange keys{"orders", "p"};
+
   // It goes on with the orders that earlier primaries left. `memory_nodes` are those that the database has.
   static Result<std::unique_ptr<OrderBook>> open(io::Environment& environment, ClusterId cluster,
                                                  Database& database,
@@ -68,6 +73,7 @@ class OrderBook {
   io::Environment& environment_;
   const ClusterId cluster_;
   Database& database_;
+  const sql::Seal seal_;
 
   io::Mutex changing_;  // Held from reading the orders until what follows from them is durable.
   std::vector<Order> orders_;

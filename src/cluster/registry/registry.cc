@@ -87,15 +87,17 @@ Result<Claim> Registry::read_claim() {
     return Claim{.revision = entry->revision};
   }
   const Result<Claim> claim = read_json(entry->value, "claim", [&](const Json& json) {
-    return Claim{.holder = json.at("holder"), .epoch = json.at("epoch"), .revision = entry->revision};
+    return Claim{.holder = json.at("holder"),
+                 .epoch = json.at("epoch"),
+                 .revision = entry->revision,
+                 .is_sealed = json.value("sealed", false)};
   });
   return claim.ok() ? *claim : Claim{.revision = entry->revision};
 }
 
 Result<bool> Registry::replace_claim(const Claim& previous, const std::string& holder, Epoch epoch) {
-  return etcd_.put_if_unchanged(leader_key_,
-                                signed_values_.sign(leader_key_, {{"holder", holder}, {"epoch", epoch}}),
-                                previous.revision);
+  const Json claim{{"holder", holder}, {"epoch", epoch}, {"sealed", previous.is_sealed || epoch != Epoch{}}};
+  return etcd_.put_if_unchanged(leader_key_, signed_values_.sign(leader_key_, claim), previous.revision);
 }
 
 }  // namespace spillway::cluster

@@ -23,6 +23,7 @@ struct Claim {
   std::string holder;  // Empty if there is no claim.
   Epoch epoch{};       // Zero while the holder is still taking over.
   Revision revision{};
+  bool is_sealed = false;  // A primary with this secret has sealed the users and orders.
 };
 
 class Registry {
@@ -40,7 +41,7 @@ class Registry {
   Result<bool> has_removal_notice(const std::string& name);
 
   Result<Claim> read_claim();
-  // False if somebody else has made a claim since `previous` was read.
+  // False if somebody else has made a claim since `previous` was read. Whoever has an epoch has sealed.
   Result<bool> replace_claim(const Claim& previous, const std::string& holder, Epoch epoch);
 
  private:

@@ -18,9 +18,20 @@
 
 namespace spillway::cluster {
 
+// Which seal a cluster's users and orders bear (sql::Seal).
+struct Sealing {
+  ClusterId cluster{};
+  std::string seal;
+
+  bool operator==(const Sealing&) const = default;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Sealing, cluster, seal)
+
 struct Roster {
   std::map<std::string, NodeRecord> records;
   std::map<std::string, Intent> intents;
+  Sealing sealing;
 
   void merge(const Roster& news);
 
@@ -36,6 +47,6 @@ struct Roster {
   bool operator==(const Roster&) const = default;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, sealing)
 
 }  // namespace spillway::cluster

@@ -20,10 +20,12 @@ Roster load_roster(io::Disk& disk, const std::string& path) {
 
 }  // namespace
 
-Watcher::Watcher(io::Environment& environment, Registry& registry, std::string roster_path)
+Watcher::Watcher(io::Environment& environment, Registry& registry, std::string roster_path,
+                 Sealing own_sealing)
     : environment_(environment),
       registry_(registry),
       roster_path_(std::move(roster_path)),
+      own_sealing_(std::move(own_sealing)),
       roster_(load_roster(environment.disk(), roster_path_)),
       saved_roster_(roster_),
       tasks_(environment) {
@@ -44,8 +46,13 @@ void Watcher::look() {
 Status Watcher::refresh_claim() {
   ASSIGN_OR_RETURN(const Claim claim, registry_.read_claim());
   claim_ = claim;
+  if (claim.is_sealed) note_sealed();
   if (claim.epoch >= own_claim_.epoch) return {};
   return registry_.replace_claim(claim, own_claim_.holder, own_claim_.epoch).status();
+}
+
+std::string Watcher::known_seal() const {
+  return roster_.sealing.cluster == own_sealing_.cluster ? roster_.sealing.seal : "";
 }
 
 void Watcher::note_intents(const std::map<std::string, Intent>& intents) {

@@ -15,8 +15,8 @@ namespace spillway::cluster {
 
 class Watcher {
  public:
-  // Looks once before it returns.
-  Watcher(io::Environment& environment, Registry& registry, std::string roster_path);
+  // Looks once before it returns. `own_sealing` is what this node's secret gives.
+  Watcher(io::Environment& environment, Registry& registry, std::string roster_path, Sealing own_sealing);
 
   const Roster& roster() const { return roster_; }
   // None while etcd does not answer.
@@ -24,6 +24,11 @@ class Watcher {
 
   // Has the claim name us, unless it names a newer epoch. Zero stops that.
   void advertise(const std::string& holder, Epoch epoch) { own_claim_ = {.holder = holder, .epoch = epoch}; }
+
+  // The seal that users and orders bear, or empty if this node has never heard of one. It knows from its own
+  // terms and from the claim, and never forgets: unsealed rows would then be adopted.
+  std::string known_seal() const;
+  void note_sealed() { roster_.sealing = own_sealing_; }
 
   // Never suspends. They are saved with the next look.
   void note_intents(const std::map<std::string, Intent>& intents);
@@ -40,6 +45,7 @@ class Watcher {
   io::Environment& environment_;
   Registry& registry_;
   const std::string roster_path_;
+  const Sealing own_sealing_;
   Roster roster_;
   Roster saved_roster_;
   io::Mutex saving_;

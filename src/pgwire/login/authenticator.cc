@@ -40,13 +40,14 @@ Authenticator::Authenticator(const ServerOptions& options, const io::TlsContext*
   }
 }
 
-sql::Failure Authenticator::authenticate(Link& link, Database& database, const std::string& name,
+sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, const std::string& name,
                                          io::Deadline deadline, sql::User& user) const {
   if (tls_ != nullptr && !link.is_encrypted() && !link.socket().peer().is_loopback()) {
     return failure(sqlstate::invalid_authorization_specification, "this server requires TLS");
   }
   // Even the administrator is looked up, because the read confirms that this node leads (A3).
-  const Result<std::optional<sql::Account>> stored = sql::find_account(database, name);
+  const Result<std::optional<sql::Account>> stored =
+      sql::find_account(engine.database(), engine.seal(), name);
   if (!stored.ok()) {
     return failure(sqlstate::cannot_connect_now, "the database is unavailable: {}",
                    stored.status().message());

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "pgwire/wire/link.h"
+#include "sql/session/engine.h"
 #include "sql/users/accounts.h"
 
 namespace spillway::pgwire {
@@ -18,7 +19,7 @@ class Authenticator {
   // `tls` is null, or outlives it.
   Authenticator(const ServerOptions& options, const io::TlsContext* tls);
 
-  [[nodiscard]] sql::Failure authenticate(Link& link, Database& database, const std::string& name,
+  [[nodiscard]] sql::Failure authenticate(Link& link, const sql::Engine& engine, const std::string& name,
                                           io::Deadline deadline, sql::User& user) const;
 
  private:

@@ -20,7 +20,8 @@ void for_each_record(Transaction& transaction, RecordKind kind,
 
 }  // namespace
 
-Catalog::Catalog(Database& database) : database_(database) {
+Catalog::Catalog(Database& database, const io::Credentials& credentials)
+    : database_(database), seal_(credentials) {
   Transaction transaction(database);
   or_fail(transaction.begin({.isolation = Isolation::read_committed}));
 

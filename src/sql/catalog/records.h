@@ -10,7 +10,7 @@
 
 namespace spillway::sql {
 
-// The first byte of a key. Users have 'u'.
+// The first byte of a key. Users have 'u', and their seals 'z'.
 enum class RecordKind : char {
   counter = 'c',
   name = 'n',

@@ -22,6 +22,7 @@ class ActivityRegistry;
 class Catalog;
 class PlanCache;
 class Revocations;
+class Seal;
 class Workspace;
 
 struct EngineOptions {
@@ -38,6 +39,7 @@ class Engine {
   ~Engine();
 
   Database& database() const { return database_; }
+  const Seal& seal() const;
   Revocations& revocations() const;
   const ActivityMonitor& monitor() const { return *monitor_; }
 

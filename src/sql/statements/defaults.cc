@@ -23,7 +23,7 @@ void check_role(std::string_view role, Execution& execution) {
   }
   if (role.empty() || role == administrator_name) return;
   // The lock keeps a DROP ROLE from leaving these defaults to the next user of that name.
-  if (!or_fail(lock_account(execution.transaction(), role))) {
+  if (!or_fail(lock_account(execution, role))) {
     fail(sqlstate::undefined_object, R"(role "{}" does not exist)", role);
   }
 }

@@ -274,7 +274,7 @@ void fill_dependencies(RowWriter& writer) {
 }
 
 std::vector<User> all_roles(Execution& execution) {
-  std::vector<User> roles = or_fail(list_users(execution.transaction()));
+  std::vector<User> roles = or_fail(list_users(execution));
   roles.insert(roles.begin(), {std::string(administrator_name), Access::administrator});
   return roles;
 }

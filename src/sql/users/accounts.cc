@@ -1,18 +1,17 @@
 #include "sql/users/accounts.h"
 
 #include "base/codec.h"
+#include "sql/executor/session_state.h"
 #include "sql/types/name.h"
 
 namespace spillway::sql {
 namespace {
 
-constexpr Bytes first_key = "u";
-constexpr Bytes end_key = "v";
 constexpr int access_bits = 4;  // The privileges have the rest of the first byte.
 
 // A longer name can come only from a startup message. Cut here, it still matches no account.
 std::string key_of(std::string_view name) {
-  return std::string(first_key).append(name.substr(0, max_name_bytes + 1));
+  return std::string(account_keys.begin).append(name.substr(0, max_name_bytes + 1));
 }
 
 Result<std::optional<Account>> decode(std::string_view name, Bytes value) {
@@ -26,44 +25,51 @@ Result<std::optional<Account>> decode(std::string_view name, Bytes value) {
   return Account{{std::string(name), access, static_cast<uint8_t>(rights >> access_bits)}, *password};
 }
 
+const Seal& seal_of(Execution& execution) { return execution.session().catalog.catalog().seal(); }
+
 }  // namespace
 
-Result<std::optional<Account>> find_account(Database& database, std::string_view name) {
+Result<std::optional<Account>> find_account(Database& database, const Seal& seal, std::string_view name) {
   Transaction transaction(database);
   RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
   // A plain read would miss a DROP USER that has been announced already, but is not durable yet (U1).
   ASSIGN_OR_RETURN(const View latest, transaction.view(ViewPurpose::locking));
   std::string value;
-  ASSIGN_OR_RETURN(const bool found, latest.get(first_tree, key_of(name), value));
+  ASSIGN_OR_RETURN(const bool found, seal.get(latest, key_of(name), value));
   return found ? decode(name, value) : std::nullopt;
 }
 
-Result<std::optional<Account>> lock_account(Transaction& transaction, std::string_view name) {
+Result<std::optional<Account>> lock_account(Execution& execution, std::string_view name) {
+  Transaction& transaction = execution.transaction();
   RETURN_IF_ERROR(transaction.lock_key(first_tree, key_of(name)));
   std::string value;
-  ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, key_of(name), value));
+  ASSIGN_OR_RETURN(const bool found, seal_of(execution).get_for_update(transaction, key_of(name), value));
   return found ? decode(name, value) : std::nullopt;
 }
 
-Status put_account(Transaction& transaction, const Account& account) {
+Status put_account(Execution& execution, const Account& account) {
   const auto rights = static_cast<uint8_t>(account.user.privileges << access_bits |
                                            static_cast<uint8_t>(account.user.access));
   std::string value;
   Encoder(value).put(rights).put_raw(account.password.to_string());
-  return transaction.put(first_tree, key_of(account.user.name), value);
+  return seal_of(execution).put(execution.transaction(), key_of(account.user.name), value);
 }
 
-Status erase_account(Transaction& transaction, std::string_view name) {
-  return transaction.erase(first_tree, key_of(name));
+Status erase_account(Execution& execution, std::string_view name) {
+  return Seal::erase(execution.transaction(), key_of(name));
 }
 
-Result<std::vector<User>> list_users(Transaction& transaction) {
-  ASSIGN_OR_RETURN(Cursor cursor, transaction.scan(first_tree, {first_key, end_key}));
+Result<std::vector<User>> list_users(Execution& execution) {
+  ASSIGN_OR_RETURN(const View view, execution.transaction().view());
+  ASSIGN_OR_RETURN(Cursor cursor, view.scan(first_tree, account_keys));
   std::vector<User> users;
   while (true) {
     ASSIGN_OR_RETURN(const bool found, cursor.next());
     if (!found) return users;
-    ASSIGN_OR_RETURN(const auto account, decode(cursor.key().substr(first_key.size()), cursor.value()));
+    ASSIGN_OR_RETURN(const bool counts, seal_of(execution).counts(view, cursor.key(), cursor.value()));
+    if (!counts) continue;
+    ASSIGN_OR_RETURN(const auto account,
+                     decode(cursor.key().substr(account_keys.begin.size()), cursor.value()));
     users.push_back(account.value().user);
   }
 }

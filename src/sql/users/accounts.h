@@ -1,5 +1,6 @@
 // The users that CREATE USER made. They are rows of the engine's first tree, beside the catalog, so
-// they change with their transaction and survive a failover like any other row.
+// they change with their transaction and survive a failover like any other row. Only those count that
+// bear the database nodes' seal.
 #pragma once
 
 #include <optional>
@@ -7,10 +8,15 @@
 #include <vector>
 
 #include "spillway/transaction.h"
+#include "sql/catalog/seal.h"
 #include "sql/settings/user.h"
 #include "sql/users/password.h"
 
 namespace spillway::sql {
+
+class Execution;
+
+inline constexpr KeyRange account_keys{"u", "v"};
 
 struct Account {
   User user;
@@ -19,12 +25,12 @@ struct Account {
 
 // In a transaction of its own, which sees every commit that has its place in the log. The answer is confirmed
 // (R5, R6).
-Result<std::optional<Account>> find_account(Database& database, std::string_view name);
+Result<std::optional<Account>> find_account(Database& database, const Seal& seal, std::string_view name);
 
 // Locks the name, whether or not it is taken.
-Result<std::optional<Account>> lock_account(Transaction& transaction, std::string_view name);
-Status put_account(Transaction& transaction, const Account& account);
-Status erase_account(Transaction& transaction, std::string_view name);
-Result<std::vector<User>> list_users(Transaction& transaction);
+Result<std::optional<Account>> lock_account(Execution& execution, std::string_view name);
+Status put_account(Execution& execution, const Account& account);
+Status erase_account(Execution& execution, std::string_view name);
+Result<std::vector<User>> list_users(Execution& execution);
 
 }  // namespace spillway::sql

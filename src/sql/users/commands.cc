@@ -103,7 +103,7 @@ std::optional<Account> locked(Execution& execution, std::string_view name) {
   if (name == administrator_name) {
     fail(sqlstate::reserved_name, R"(user "{}" is set in the nodes' configuration, not by SQL)", name);
   }
-  return or_fail(lock_account(execution.transaction(), name));
+  return or_fail(lock_account(execution, name));
 }
 
 Account existing(Execution& execution, std::string_view name) {
@@ -135,7 +135,7 @@ std::unique_ptr<Command> plan_user_statement(const ast::CreateRoleStmt& statemen
     if (locked(execution, user.name)) {
       fail(sqlstate::duplicate_object, R"(role "{}" already exists)", user.name);
     }
-    or_fail(put_account(execution.transaction(), {user, verifier_of(password)}));
+    or_fail(put_account(execution, {user, verifier_of(password)}));
   });
 }
 
@@ -146,7 +146,7 @@ std::unique_ptr<Command> plan_user_statement(const ast::AlterRoleStmt& statement
     if (name != execution.settings().user().name) require_administrator(execution);
     Account account = existing(execution, name);
     if (options.password) account.password = verifier_of(*options.password);
-    or_fail(put_account(execution.transaction(), account));
+    or_fail(put_account(execution, account));
   });
 }
 
@@ -162,7 +162,7 @@ std::unique_ptr<Command> plan_user_statement(const ast::GrantRoleStmt& statement
       const User before = account.user;
       for (const std::string& role : roles) change_membership(account.user, role, is_grant);
       if (account.user == before) continue;
-      or_fail(put_account(execution.transaction(), account));
+      or_fail(put_account(execution, account));
       execution.session().block.note_revocation(name);
     }
   });
@@ -175,7 +175,7 @@ std::unique_ptr<Command> plan_user_statement(const ast::DropRoleStmt& statement,
     require_administrator(execution);
     for (const std::string& name : names) {
       if (may_be_missing && !locked(execution, name)) continue;
-      or_fail(erase_account(execution.transaction(), existing(execution, name).user.name));
+      or_fail(erase_account(execution, existing(execution, name).user.name));
       or_fail(erase_defaults_of_user(execution.transaction(), name));
       execution.session().block.note_revocation(name);
     }
