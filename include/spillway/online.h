@@ -94,7 +94,8 @@ class ChangeFeed {
   Changes changes(size_t part);
 
   // For a reader that cannot keep up. The tree's writers then wait at the end of commit(), where they hold no
-  // locks. A commit is bulk work if it writes 256 rows or 128 KiB to the tree.
+  // locks. A commit is bulk work if it writes 256 rows or 128 KiB to the tree. Once a timeout or a
+  // cancel request has ended such a wait, later ones begin before the commit, which can then fail.
   uint64_t bulk_commits() const;  // It only rises.
   // A step can take long, so the hold can be set to begin later. Each call replaces the last.
   void hold_bulk_writers(std::chrono::nanoseconds after = {});

@@ -30,5 +30,4 @@ Bans were rejected. They name sessions that are slow, not those that write much,
 
 This is a cost against promise C4, that a change blocks nobody while it goes through the rows. A bulk writer's COMMIT can now wait for as
 long as the build needs to catch up. Small commits are slowed too if they alone outrun it. [The rules](../../docs/schema-changes.md#when-a-build-cannot-keep-up)
-say when. A writer whose `statement_timeout` cuts every wait short is slowed only that much, and may still keep a build from ending.
-That stays open, as "impatient writers" in the README, with a case that is expected to fail.
+say when. Writers that cut every wait short are [another bug](waits-impatient-writers.md).

@@ -12,7 +12,6 @@ import psycopg
 import pytest
 
 from harness import Cluster
-from harness.marks import known_bug
 
 CLIENTS = 3
 ROWS = 20_000
@@ -51,7 +50,6 @@ def test_a_schema_change_ends_beside_bulk_updates(writers, change):
 
 
 @pytest.mark.parametrize("writers_timeout_ms", [pytest.param(0, id="patient"), pytest.param(100, id="impatient")])
-@known_bug("impatient writers", case="impatient", strict=False)
 def test_a_schema_change_ends_beside_changes_that_it_cannot_keep_up_with(writers_timeout_ms):
     """Small commits can do it too, if the check costs more for each row than an update does.
     Without them it takes under a second."""

@@ -100,6 +100,7 @@ TEST_F(Online, AHeldWriterHasNoLocksAndWaitsNoLongerThanItsStatementOrTheFeed) {
     };
     size_t value_bytes = 10;
     for (const auto& way_out : ways_out) {
+      feed->let_writers_go();  // Otherwise the wait that was cut short would move the next one (BP4).
       feed->hold_bulk_writers();
       const Rows rows = numbered_rows(0, 300, ++value_bytes);
       bool has_returned = false;
@@ -118,6 +119,41 @@ TEST_F(Online, AHeldWriterHasNoLocksAndWaitsNoLongerThanItsStatementOrTheFeed) {
       EXPECT_TRUE(has_returned);
       join_others();
     }
+  });
+}
+
+TEST_F(Online, WritersThatCutTheirWaitsShortSoonCommitNothingUntilTheyAreLetGo) {
+  tell([&] {
+    const TreeId tree = commit_new_tree();
+    Client owner = client();
+    ChangeFeed feed = must(owner.start().follow_tree(tree));
+    size_t value_bytes = 10;
+    // Each has a session of its own, as behind a pool of connections.
+    const auto write = [&](size_t count, std::chrono::milliseconds timeout) {
+      Client writer = client();
+      const Rows rows = numbered_rows(0, count, ++value_bytes);
+      writer.start().begin_statement({.timeout = timeout});
+      EXPECT_OK(writer.put_all(rows, tree));
+      const Status committed = writer.commit();
+      EXPECT_EQ(committed.ok(), committed_rows(tree).begin()->second == rows.begin()->second);
+      return committed;
+    };
+
+    feed.hold_bulk_writers();
+    EXPECT_OK(write(300, 100ms));
+    for (int round = 0; round < 5; ++round) EXPECT_CODE(write(300, 100ms), Code::timed_out);
+    const io::Instant start = io::now();
+    EXPECT_OK(write(1, 100ms));
+    EXPECT_LT(io::now() - start, 50ms);
+    EXPECT_OK(write(300, 10s));  // It holds its locks for 200 ms, and waits for the rest after its commit.
+
+    feed.let_writers_go();
+    EXPECT_OK(write(300, 100ms));
+
+    feed.pause_writers(10ms, 10s);
+    EXPECT_OK(write(100, 100ms));
+    EXPECT_CODE(write(100, 100ms), Code::timed_out);
+    EXPECT_OK(write(1, 100ms));
   });
 }
 

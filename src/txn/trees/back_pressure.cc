@@ -19,18 +19,38 @@ void BackPressure::pause_writers(io::Duration for_a_row, io::Duration at_most) {
 void BackPressure::lift() {
   hold_start_ = io::no_deadline;
   pause_for_a_row_ = io::Duration::zero();
+  longest_wait_cut_short_ = io::Duration::zero();
 }
 
-void BackPressure::wait_after(const Commit& commit, log::Tail& tail, const Interrupt& interrupt) const {
-  const io::Instant start = io::now();
-  while (interrupt.check().ok() && io::now() < tail.lease_expiry()) {  // BP2.
-    io::Instant next_look = io::after(time_between_looks);
-    if (!commit.is_bulk() || io::now() < hold_start_.load()) {
-      const io::Duration pause = pause_for_a_row_.load() * static_cast<int64_t>(commit.rows);
-      next_look = std::min(next_look, start + std::min(pause, longest_pause_.load()));
-    }
-    if (next_look <= io::now() || !io::sleep_until(next_look).ok()) return;
+Status BackPressure::wait_before(const Commit& commit, io::Duration& waited, log::Tail& tail,
+                                 const Interrupt& interrupt) const {
+  const io::Duration cut_short = longest_wait_cut_short_;
+  if (cut_short == io::Duration::zero() || length_of_wait(commit) <= cut_short) return {};
+  return wait(commit, waited, 2 * cut_short, tail, interrupt);
+}
+
+void BackPressure::wait_after(const Commit& commit, io::Duration waited, log::Tail& tail,
+                              const Interrupt& interrupt) {
+  if (wait(commit, waited, io::Duration::max(), tail, interrupt).ok()) return;
+  longest_wait_cut_short_ = std::max({longest_wait_cut_short_.load(), waited, time_between_looks});
+}
+
+io::Duration BackPressure::length_of_wait(const Commit& commit) const {
+  if (commit.is_bulk() && io::now() >= hold_start_.load()) return io::Duration::max();
+  return std::min(pause_for_a_row_.load() * static_cast<int64_t>(commit.rows), longest_pause_.load());
+}
+
+Status BackPressure::wait(const Commit& commit, io::Duration& waited, io::Duration at_most, log::Tail& tail,
+                          const Interrupt& interrupt) const {
+  const io::Instant start = io::now() - waited;
+  while (io::now() < tail.lease_expiry()) {  // BP2.
+    const io::Duration left = std::min(length_of_wait(commit), at_most) - waited;
+    if (left <= io::Duration::zero()) break;
+    RETURN_IF_ERROR(interrupt.check());
+    RETURN_IF_ERROR(io::sleep_for(std::min(left, time_between_looks)));
+    waited = io::now() - start;
   }
+  return {};
 }
 
 }  // namespace spillway::txn

@@ -1,9 +1,13 @@
 // BackPressure slows the writers of one tree for the sake of whoever follows it (ChangeFeed). The follower
 // decides when. Any thread may call it.
-//   BP1. A writer waits only after its commit, when it holds no lock. So it is part of no cycle of waits.
+//   BP1. A writer waits after its commit, when it holds no lock. So it is part of no cycle of waits.
 //   BP2. The wait ends with a cancel request, with the statement's time, and when storage is away. The commit
 //        stands all the same.
 //   BP3. Unless the follower has asked for pauses, a small commit only reads one word here.
+//   BP4. Writers that always cut that wait short would not be slowed. So once one has, and until the pressure
+//        is lifted, longer waits begin before the commit, for twice as long as that one had lasted. Whoever
+//        is as impatient then commits nothing. That part has an end of its own, since the writer holds its
+//        locks.
 #pragma once
 
 #include <atomic>
@@ -39,12 +43,21 @@ class BackPressure {
     return commit.is_bulk() || pause_for_a_row_.load(std::memory_order_relaxed) != io::Duration::zero();
   }
   void note(const Commit& commit) { bulk_commits_ += commit.is_bulk() ? 1 : 0; }
-  void wait_after(const Commit& commit, log::Tail& tail, const Interrupt& interrupt) const;
+  // Both are parts of one wait, of which `waited` has passed. The first fails if it is interrupted.
+  Status wait_before(const Commit& commit, io::Duration& waited, log::Tail& tail,
+                     const Interrupt& interrupt) const;
+  void wait_after(const Commit& commit, io::Duration waited, log::Tail& tail, const Interrupt& interrupt);
 
  private:
+  // Of the whole wait, as things stand.
+  io::Duration length_of_wait(const Commit& commit) const;
+  Status wait(const Commit& commit, io::Duration& waited, io::Duration at_most, log::Tail& tail,
+              const Interrupt& interrupt) const;
+
   std::atomic<io::Duration> pause_for_a_row_{};
   std::atomic<io::Duration> longest_pause_{};
   std::atomic<io::Deadline> hold_start_ = io::no_deadline;
+  std::atomic<io::Duration> longest_wait_cut_short_{};  // BP4.
   std::atomic<uint64_t> bulk_commits_ = 0;
 };
 

@@ -34,6 +34,11 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
   for (Draft& draft : context_.writes().drafts()) {
     if (!draft.superseded && planned.ok()) planned = plan(draft);
   }
+  for (Written& written : written_) {
+    if (!planned.ok()) break;
+    planned = written.tree->back_pressure().wait_before(written.commit, written.waited, context_.tail(),
+                                                        context_.interrupt());
+  }
   if (!changes_.empty()) [[unlikely]] {
     announce_changes();
   }
@@ -221,7 +226,8 @@ void Committer::forget_dropped_trees() {
 
 void Committer::yield_to_builds() {
   for (const Written& written : written_) {
-    written.tree->back_pressure().wait_after(written.commit, context_.tail(), context_.interrupt());
+    written.tree->back_pressure().wait_after(written.commit, written.waited, context_.tail(),
+                                             context_.interrupt());
   }
   written_.clear();
 }

@@ -47,6 +47,7 @@ class Committer {
   struct Written {
     TreeHandle tree;
     BackPressure::Commit commit;
+    io::Duration waited{};
   };
 
   Result<Lsn> attempt(std::optional<Lsn> validate_since);
