@@ -35,10 +35,13 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | Only one of three or more backup servers works | Writes are refused once the log is full. They used to go on with one copy of the archive |
 | Nothing has become durable for 3 s | Commits are refused, and so is a read that finds the cache full. They used to wait |
 | The primary's disk hangs or crawls | Old snapshots fail with `72000`. Commits used to wait |
+| The disk of temporary files does not answer for 30 s | The sort, build or restore that uses it fails. It used to wait |
+| A local disk does not answer a command about backups for two minutes | The command gives up. It used to wait |
 | A store starts | Healthy comes only after it has flushed and shown what it holds |
 | A store or a keeper is of another history | It is not used, until it is emptied or restored again |
 | A backup was continued in two ways, or a clock was slow | A restore refuses until the operator moves one side's files away |
 | A build cannot keep up with its table's writers | They are slowed, bulk ones first |
+| A writer that is slowed for a build cuts its wait short | Later waits begin before the commit, with locks held. Writers with as short a timeout get `57014` |
 | A drop meets four large commits in a row | Payments on that table wait for the rest of the last fold |
 | A scanning statement meets a row that was deleted and inserted again | It gets `40001` under READ COMMITTED too |
 | `nextval` is called by name | It waits for a transaction that has altered the sequence's table |

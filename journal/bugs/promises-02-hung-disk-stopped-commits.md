@@ -17,7 +17,7 @@ Only the background task touches the disk. A commit wakes it and waits while it 
 A disk that only crawled still counted as making progress, and set the pace of every payment. So short commits also stop waiting
 (H5) once a save has taken 2 s at less than an eighth of the tail in a second, which is 16 MiB. Bulk work still waits.
 
-A statement that itself spills to a hung disk still waits for it. That is among the README's known issues.
+A statement that itself spills to a hung disk is [another bug](waits-hung-spill.md).
 
 ## Tests
 

@@ -41,7 +41,6 @@ No limit, workload or seed was changed.
 | `test_nodes_restored_differently.py` | It gave the stores 5 s to stop. Now it waits until they have, and nothing else passes |
 | `test_false_corruption.py` | It gave a restarted keeper 2 s before killing the next. Now it waits for its vote. The other pauses set the order of events, and stay |
 | `test_verify_hangs.py` | It looked for the call with `ss`, which took 0.57 s under load, of a check that took 1 s. Now it reads the primary's count of checked pages. A race remains, of one poll against the rest of the check |
-| The expected failure "hung spill" | A stall of the machine would let it pass, so its mark is not strict |
 | `test_overload_deposes_primary.py` | Nothing: see row 4 |
 | `test_commit_starves.py` | Nothing. If its 4 s are too short for the load to build up, it passes |
 | A multiple assignment ends within 2 s | Nothing. That is the limit that it checks. Under a load of 100 it took at most 0.48 s, even without a timeout |

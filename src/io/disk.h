@@ -5,6 +5,9 @@
 //   D3. After a failed sync the file's content is unknown, and a later success means nothing.
 //   D4. Disk operations have no deadline and ignore cancellation, since the device owns the buffer
 //       until it has finished. A full disk is reported as disk_full, a missing file as not_found.
+//   D5. But what can be done without is not waited for. open_temporary(), free_bytes() and the calls of a
+//       temporary file may fail when the task is cancelled or interrupted, and as io_error if the disk hangs.
+//   D6. A disk that hangs holds up only the tasks that call it, and never their workers.
 #pragma once
 
 #include <cstdint>

@@ -1,12 +1,13 @@
-"""A backup server whose disk hangs is passed over. A directory on the machine itself is waited for, without a limit."""
+"""A backup server whose disk hangs is passed over. Nor is a directory on the machine itself waited for without a limit."""
 import contextlib
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from chaos.disks import Volume
 from harness import SPILLWAY, Cluster, eventually
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from storage.tools import command_of, start_by_hand
 
 pytestmark = needs_root
@@ -18,7 +19,11 @@ def disk(tmp_path):
         yield volume
 
 
-@known_bug("hung local disk")
+def state_of(thread):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return (thread / "stat").read_text().rpartition(")")[2].split()[0]
+
+
 def test_a_backup_to_a_hung_disk_gives_up(disk):
     """A server gets 10 s for a write."""
     with Cluster(memory_nodes=0, standbys=0) as cluster, contextlib.ExitStack() as after_the_thaw, disk.hung():
@@ -26,7 +31,6 @@ def test_a_backup_to_a_hung_disk_gives_up(disk):
         assert backup.wait(timeout=20) != 0
 
 
-@known_bug("hung local disk")
 def test_a_keeper_starts_while_the_disk_of_its_archive_hangs(disk):
     with Cluster(memory_nodes=0, standbys=0, archive=disk.data / "archive") as cluster:
         command = command_of(cluster, "storage-0")
@@ -34,3 +38,16 @@ def test_a_keeper_starts_while_the_disk_of_its_archive_hangs(disk):
         with disk.hung():
             start_by_hand(cluster, "storage-0", command)
             eventually(lambda: cluster.node("storage-0")["state"] == "up", timeout_s=20)
+
+
+def test_a_node_whose_start_waits_for_a_hung_disk_stops_when_it_is_told_to(disk):
+    """The kernel keeps the thread that waits, so the process cannot be reaped. But all the others end."""
+    with Cluster(memory_nodes=0, standbys=0) as cluster:
+        command = [*command_of(cluster, "storage-0"), "--dir", disk.data / "new"]
+        cluster.kill("storage-0")
+        with contextlib.ExitStack() as after_the_thaw, disk.hung():
+            node = after_the_thaw.enter_context(subprocess.Popen(command))
+            after_the_thaw.callback(node.kill)
+            eventually(lambda: any(state_of(thread) == "D" for thread in Path(f"/proc/{node.pid}/task").iterdir()))
+            node.terminate()
+            eventually(lambda: state_of(Path(f"/proc/{node.pid}")) == "Z", timeout_s=60)

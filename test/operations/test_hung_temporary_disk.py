@@ -11,10 +11,12 @@ import psycopg
 import pytest
 
 from chaos.disks import Volume
-from harness import Cluster
-from harness.marks import known_bug, needs_root
+from harness import Cluster, eventually
+from harness.marks import needs_root
 
 pytestmark = needs_root
+
+LARGE_SORT = "SELECT md5(g::text) FROM generate_series(1, 100000) g ORDER BY 1"
 
 
 @contextlib.contextmanager
@@ -52,7 +54,6 @@ def waits_for_a_frozen_disk(pid):
     return any(re.search("percpu_rwsem|sb_start_write", path.read_text()) for path in Path(f"/proc/{pid}/task").glob("*/wchan"))
 
 
-@known_bug("hung spill")
 def test_a_sort_that_spills_to_a_hung_disk_heeds_its_timeout(tmp_path):
     """On a stalled machine the timeout may come before the first spill. That shows nothing, so the sort is sent again."""
     with cluster_on_a_volume(tmp_path) as (cluster, disk), cluster.connect() as report:
@@ -60,8 +61,42 @@ def test_a_sort_that_spills_to_a_hung_disk_heeds_its_timeout(tmp_path):
         report.execute("SET work_mem = '1MB'; SET statement_timeout = '1s'")
         with ThreadPoolExecutor(1) as pool, disk.hung():
             for _ in range(30):
-                sort = pool.submit(report.execute, "SELECT md5(g::text) FROM generate_series(1, 100000) g ORDER BY 1")
+                sort = pool.submit(report.execute, LARGE_SORT)
                 assert wait([sort], timeout=6).done
                 if waits_for_a_frozen_disk(primary):
                     return
             pytest.fail("no sort has reached the disk")
+
+
+@pytest.mark.parametrize("function, reason", [("pg_cancel_backend", "user request"), ("pg_terminate_backend", "administrator command")])
+def test_a_statement_that_waits_for_a_hung_disk_can_be_ended_and_gives_up_its_locks(tmp_path, function, reason):
+    with cluster_on_a_volume(tmp_path) as (cluster, disk), cluster.connect() as report:
+        primary, session = cluster.primary()["pid"], report.info.backend_pid
+        report.execute("CREATE TABLE account (id int PRIMARY KEY); INSERT INTO account VALUES (1); SET work_mem = '1MB'")
+        report.execute("BEGIN; DELETE FROM account")
+        with ThreadPoolExecutor(2) as pool, disk.hung():
+            sort = pool.submit(report.execute, LARGE_SORT)
+            eventually(lambda: waits_for_a_frozen_disk(primary))
+            cluster.sql(f"SELECT {function}({session})")
+            assert reason in str(sort.exception(timeout=20))
+            assert pool.submit(cluster.sql, "DELETE FROM account RETURNING id").result(timeout=20) == [(1,)]
+        assert len(cluster.sql(LARGE_SORT)) == 100_000
+
+
+def test_the_lead_goes_to_and_fro_while_the_disks_hang_and_a_statement_waits_for_them(tmp_path):
+    with cluster_on_a_volume(tmp_path) as (cluster, disk), cluster.connect() as report:
+        first = cluster.primary()
+        report.execute("SET work_mem = '1MB'")
+        with ThreadPoolExecutor(1) as pool, disk.hung():
+            pool.submit(report.execute, LARGE_SORT)
+            eventually(lambda: waits_for_a_frozen_disk(first["pid"]))
+            cluster.run("switchover")
+            eventually(lambda: cluster.run("switchover", "--to", first["name"], check=False).returncode == 0)
+            assert cluster.primary()["name"] == first["name"]
+
+
+def test_memory_nodes_join_while_the_roster_cannot_be_saved(tmp_path):
+    """The first makes the primary write its roster. It must go on looking at etcd, or it never hears of the second."""
+    with cluster_on_a_volume(tmp_path) as (cluster, disk), disk.hung():
+        for _ in range(2):
+            assert "has joined" in cluster.run("add-memory").stdout

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "cli/admin/disk_watch.h"
 #include "cli/node/access.h"
 #include "cli/node/allocator.h"
 #include "io/real/environment.h"
@@ -18,10 +19,12 @@ inline size_t workers_for_bulk_work() { return std::clamp<size_t>(io::available_
 inline void show_progress(const std::string& line) { fmt::print(stderr, "{}\n", line); }
 
 inline Status run_bulk_work(const Access& access, const std::function<Status(io::Environment&)>& work) {
-  ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(access));
-  keep_freed_memory_for_reuse();
-  io::RealEnvironment environment({.workers = workers_for_bulk_work(), .credentials = credentials});
-  return environment.run([&] { return work(environment); });
+  return DiskWatch::run("Run the command again when it does", [&](DiskWatch&) -> Status {
+    ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(access));
+    keep_freed_memory_for_reuse();
+    io::RealEnvironment environment({.workers = workers_for_bulk_work(), .credentials = credentials});
+    return environment.run([&] { return work(environment); });
+  });
 }
 
 }  // namespace spillway::cli

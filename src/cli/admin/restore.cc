@@ -6,6 +6,7 @@
 #include "cli/local/create.h"
 #include "cli/node/directory_lock.h"
 #include "cli/node/unfinished_restore.h"
+#include "io/real/disk_call.h"
 #include "storage/backup/first_placement.h"
 
 namespace spillway::cli {
@@ -13,13 +14,18 @@ namespace {
 
 using storage::StoreRole;
 
+// A command that was just killed keeps its directory for a moment.
+constexpr io::Duration time_to_get_directory = std::chrono::seconds(2);
+
 // The directory holds nothing before `fill` runs, and again if that fails.
 Status fill_or_empty(io::Disk& disk, const std::string& directory, absl::FunctionRef<Status()> fill) {
   RETURN_IF_ERROR(mark_unfinished_restore(disk, directory));
   Status status = fill();
   if (status.ok()) return unmark_unfinished_restore(disk, directory);
   std::error_code ignored;
+  const io::DiskCall listing;
   for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
+    const io::DiskCall removing;
     const std::string name = entry.path().filename();
     if (name != "lost+found" && name != unfinished_restore_mark)
       std::filesystem::remove_all(entry.path(), ignored);
@@ -87,7 +93,8 @@ Status restore(const RestoreRequest& request) {
     ASSIGN_OR_RETURN(const Manifest manifest,
                      Manifest::plan(request.directory, request.settings, ClusterId{environment.random()}));
     RETURN_IF_ERROR(environment.disk().create_directories(request.directory));
-    ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(request.directory, io::now()));
+    ASSIGN_OR_RETURN(const DirectoryLock lock,
+                     DirectoryLock::take(request.directory, io::after(time_to_get_directory)));
     if (Manifest::load(request.directory).ok()) {
       return error(Code::already_exists, "{} holds a cluster, so it is left alone", request.directory);
     }
@@ -103,7 +110,8 @@ Status restore_node(const Access& access, const storage::RestoreSource& source,
   ASSIGN_OR_RETURN(options.stores, list_stores(fleet, node));
   return run_bulk_work(access, [&](io::Environment& environment) -> Status {
     RETURN_IF_ERROR(environment.disk().create_directories(node.directory));
-    ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(node.directory, io::now()));
+    ASSIGN_OR_RETURN(const DirectoryLock lock,
+                     DirectoryLock::take(node.directory, io::after(time_to_get_directory)));
     ASSIGN_OR_RETURN(std::vector<std::string> names, environment.disk().list(node.directory));
     std::erase(names, "lost+found");
     std::erase(names, unfinished_restore_mark);

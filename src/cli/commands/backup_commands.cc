@@ -13,18 +13,32 @@ namespace {
 
 constexpr const char* backup_group = "Backups";
 
+// A place that is out of order from the start is refused soon, as a server that cannot be reached is.
+constexpr std::chrono::seconds time_to_make_directory{15};
+
 // A backup server keeps two commands apart by itself. On this machine's disk, a lock does.
-Status back_up_alone(Target& target, const BackupRequest& request) {
-  if (storage::Location::names_servers(request.location)) return back_up(target, request);
+Status back_up_locally(Target& target, const BackupRequest& request, DiskWatch& watch) {
+  watch.set_patience(time_to_make_directory);
   RETURN_IF_ERROR(target.environment().disk().create_directories(request.location));
+  watch.set_patience(DiskWatch::usual_patience);
   ASSIGN_OR_RETURN(const DirectoryLock lock,
                    DirectoryLock::take(request.location, io::after(std::chrono::seconds(2))));
   return back_up(target, request);
 }
 
+Status run_backup(const TargetOptions& options, const BackupRequest& request) {
+  if (storage::Location::names_servers(request.location))
+    return Target::run(options, [&](Target& target) { return back_up(target, request); });
+  return DiskWatch::run(
+      "What has been copied is kept: run the same command again to go on", [&](DiskWatch& watch) {
+        return Target::run(options, [&](Target& target) { return back_up_locally(target, request, watch); });
+      });
+}
+
 void add_backup(Commands& commands) {
+  const auto options = std::make_shared<TargetOptions>();
   const auto request = std::make_shared<BackupRequest>();
-  CLI::App& command = commands.add_for_target(
+  CLI::App& command = commands.add(
       {backup_group,
        "backup",
        "Take a consistent, checksummed backup while the cluster runs, or go on with an unfinished one",
@@ -32,7 +46,8 @@ void add_backup(Commands& commands) {
         "spillway backup --dir /var/tmp/ledger --to /backups/tuesday --incremental",
         "spillway backup --config admin.toml --to spillway://10.0.5.1:7300,10.0.5.2:7300/daily/monday "
         "--copies 2"}},
-      [request](Target& target) { return back_up_alone(target, *request); });
+      [options, request] { return run_backup(*options, *request); });
+  add_target_flags(command, *options);
   command.add_option("--to", request->location, "A new or empty directory, here or on backup servers")
       ->required()
       ->type_name("PLACE");

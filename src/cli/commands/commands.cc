@@ -62,10 +62,14 @@ CLI::App& Commands::add_for_target(const Description& description, std::function
   const auto options = std::make_shared<TargetOptions>();
   CLI::App& command =
       add(description, [options, action = std::move(action)] { return Target::run(*options, action); });
-  command.add_option("--dir", options->directory, "The directory of a cluster made by `spillway up`")
-      ->type_name("DIR");
-  add_access_flags(command, options->access);
+  add_target_flags(command, *options);
   return command;
+}
+
+void add_target_flags(CLI::App& command, TargetOptions& options) {
+  command.add_option("--dir", options.directory, "The directory of a cluster made by `spillway up`")
+      ->type_name("DIR");
+  add_access_flags(command, options.access);
 }
 
 CLI::Option* add_size(CLI::App& command, const std::string& flag, uint64_t& bytes, const std::string& help) {

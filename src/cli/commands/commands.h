@@ -51,6 +51,7 @@ CLI::Option* add_address(CLI::App& command, const std::string& flag, io::Address
                          const std::string& help);
 CLI::Option* add_addresses(CLI::App& command, const std::string& flag, std::vector<io::Address>& addresses,
                            const std::string& help);
+void add_target_flags(CLI::App& command, TargetOptions& options);
 void add_access_flags(CLI::App& command, Access& access);
 void add_credential_flags(CLI::App& command, Access& access, const std::string& group);
 // Returns the flag that names the backup.

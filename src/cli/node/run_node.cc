@@ -49,6 +49,21 @@ Status wait_until_free(io::Network& network, const io::Address& address) {
   }
 }
 
+// Signals are obeyed only after the start, which may wait for a disk that hangs. So one that is pending
+// starts the time limit for the stop.
+Status start_on(io::Environment& environment, size_t worker, absl::FunctionRef<Status()> start) {
+  Status status;
+  io::TaskGroup starting(environment);
+  starting.spawn_on(worker, [&] { status = start(); }, io::StackSize::large);
+  for (bool is_told_to_stop = false; !starting.join_until(io::after(100ms)).ok();) {
+    sigset_t pending;
+    if (is_told_to_stop || sigpending(&pending) != 0) continue;
+    is_told_to_stop = sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGINT) == 1;
+    if (is_told_to_stop) alarm(stop_time_limit_s);
+  }
+  return status;
+}
+
 // The role is started and destroyed by tasks of the last worker. Worker 0 of a storage node carries the
 // log, so it is spared the housekeeping.
 class RunningNode {
@@ -62,7 +77,7 @@ class RunningNode {
   }
 
   Status start(const NodeProcess& process, const StartRole& start_role) {
-    return on_its_worker([&]() -> Status {
+    return start_on(environment_, environment_.worker_count() - 1, [&]() -> Status {
       const cluster::NodeSettings settings{process.access.cluster, process.access.etcd, process.self};
       for (const io::Address& address :
            {settings.self.address, settings.self.monitor, settings.self.clients}) {
@@ -202,7 +217,7 @@ Status run_backup_server(const NodeProcess& process) {
 
   std::optional<DirectoryLock> lock;
   std::unique_ptr<storage::BackupServer> server;
-  RETURN_IF_ERROR(environment.run([&]() -> Status {
+  RETURN_IF_ERROR(start_on(environment, 0, [&]() -> Status {
     RETURN_IF_ERROR(wait_until_free(environment.network(), process.self.address));
     RETURN_IF_ERROR(environment.disk().create_directories(process.directory));
     ASSIGN_OR_RETURN(DirectoryLock taken,

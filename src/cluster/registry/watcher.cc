@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <mutex>
 
 namespace spillway::cluster {
 namespace {
 
 constexpr io::Duration interval = std::chrono::milliseconds(300);
+constexpr io::Duration longest_save = std::chrono::seconds(3);
 // A node's start waits for one look, and a takeover for a fresh claim.
 constexpr size_t most_put_back_at_once = 32;
 
@@ -29,7 +29,9 @@ Watcher::Watcher(io::Environment& environment, Registry& registry, std::string r
       roster_(load_roster(environment.disk(), roster_path_)),
       saved_roster_(roster_),
       tasks_(environment) {
+  tasks_.spawn([this] { keep_saving(); });
   look();
+  save_within(longest_save).ignore();
   tasks_.spawn([this] {
     while (io::sleep_for(interval).ok()) look();
   });
@@ -37,9 +39,7 @@ Watcher::Watcher(io::Environment& environment, Registry& registry, std::string r
 
 void Watcher::look() {
   if (!refresh_claim().ok() || !refresh_roster().ok()) claim_.reset();
-  if (const Status saved = save_roster(); !saved.ok() && !io::is_cancelled() && complaints_.allows()) {
-    spdlog::warn("cannot save the roster, so a restart will need etcd: {}", saved);
-  }
+  if (roster_ != saved_roster_) save_soon();
   if (claim_) post_notices().ignore();
 }
 
@@ -63,18 +63,38 @@ void Watcher::note_intents(const std::map<std::string, Intent>& intents) {
 
 Status Watcher::note_removal(const std::string& name) {
   roster_.intents[name] = Intent::remove;
-  RETURN_IF_ERROR(save_roster());
+  Status saved = save_within(longest_save);
   post_notices().ignore();
-  return {};
+  return saved;
 }
 
-Status Watcher::save_roster() {
-  const std::lock_guard guard(saving_);
-  if (roster_ == saved_roster_) return {};
-  Roster saving = roster_;
-  RETURN_IF_ERROR(environment_.disk().replace_file(roster_path_, to_text(saving, 2)));
-  saved_roster_ = std::move(saving);
-  return {};
+void Watcher::save_soon() {
+  ++saves_asked_for_;
+  saving_.notify();
+}
+
+Status Watcher::save_within(io::Duration patience) {
+  save_soon();
+  const auto has_ended = [this, asked = saves_asked_for_] { return saves_done_ >= asked; };
+  if (saving_.wait_until(io::after(patience), has_ended).ok()) return last_save_;
+  return error(Code::timed_out, "the disk of {} does not answer", roster_path_);
+}
+
+void Watcher::keep_saving() {
+  // Unbounded: it waits for work.
+  while (saving_.wait_until(io::no_deadline, [this] { return saves_done_ < saves_asked_for_; }).ok()) {
+    const uint64_t asked = saves_asked_for_;
+    Roster saving = roster_;
+    last_save_ = saving == saved_roster_ ? Status()
+                                         : environment_.disk().replace_file(roster_path_, to_text(saving, 2));
+    if (last_save_.ok()) {
+      saved_roster_ = std::move(saving);
+    } else if (!io::is_cancelled() && complaints_.allows()) {
+      spdlog::warn("cannot save the roster, so a restart will need etcd: {}", last_save_);
+    }
+    saves_done_ = asked;
+    saving_.notify();
+  }
 }
 
 Status Watcher::post_notices() {

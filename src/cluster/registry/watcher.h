@@ -1,5 +1,6 @@
 // Watcher keeps a database node's picture of etcd fresh, so that nobody else ever waits for etcd.
 // It saves the roster to disk, and so a node that starts while etcd is down still finds the others.
+// A task of its own does that, so the picture stays fresh while the disk hangs.
 // Only tasks of the worker that made it may call it.
 #pragma once
 
@@ -9,7 +10,7 @@
 
 #include "cluster/registry/registry.h"
 #include "io/log_throttle.h"
-#include "io/tasks/sync.h"
+#include "io/tasks/signal.h"
 
 namespace spillway::cluster {
 
@@ -32,14 +33,16 @@ class Watcher {
 
   // Never suspends. They are saved with the next look.
   void note_intents(const std::map<std::string, Intent>& intents);
-  // Saves it at once.
+  // Saves it at once, or fails within seconds.
   Status note_removal(const std::string& name);
 
  private:
   void look();
   Status refresh_claim();
   Status refresh_roster();
-  Status save_roster();
+  void save_soon();
+  Status save_within(io::Duration patience);
+  void keep_saving();
   Status post_notices();
 
   io::Environment& environment_;
@@ -48,7 +51,10 @@ class Watcher {
   const Sealing own_sealing_;
   Roster roster_;
   Roster saved_roster_;
-  io::Mutex saving_;
+  uint64_t saves_asked_for_ = 0;
+  uint64_t saves_done_ = 0;
+  Status last_save_;
+  io::Signal saving_;
   io::LogThrottle complaints_{std::chrono::minutes(1)};
   std::map<std::string, Intent> posted_notices_;
   std::optional<Claim> claim_;

@@ -3,14 +3,14 @@
 #include <fcntl.h>
 #include <sanitizer/linux_syscall_hooks.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 
 #include <algorithm>
-#include <cstring>
 #include <filesystem>
 
 #include "io/real/descriptor.h"
+#include "io/real/disk_call.h"
 #include "io/real/ring.h"
+#include "io/real/temporary_files.h"
 #include "io/tasks/task.h"
 
 namespace spillway::io {
@@ -19,21 +19,18 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr mode_t owner_only = 0600;
-constexpr size_t max_bytes_read_in_place = 8 * block_size;
-
-// `result` is a count, or an errno negated.
-Status check(int result, std::string_view action, const std::string& path) {
-  if (result >= 0) return {};
-  Code code = Code::io_error;
-  if (result == -ENOSPC || result == -EDQUOT) code = Code::disk_full;
-  if (result == -EMFILE || result == -ENFILE) code = Code::overloaded;
-  if (result == -ENOENT) code = Code::not_found;
-  return error(code, "{} {}: {}", action, path, std::strerror(-result));
-}
+constexpr size_t most_threads = 64;
 
 template <typename Prepare>
 int perform(Prepare prepare) {
+  const DiskCall counted;
   return Ring::of_this_task().perform(prepare);
+}
+
+// For what the ring cannot do. On the worker, a hung disk would stop all its tasks, whatever they are about.
+void perform_aside(BlockingCalls& calls, absl::FunctionRef<void()> call) {
+  const DiskCall counted;
+  calls.run(call);
 }
 
 bool is_link_to_neighbour(const fs::directory_entry& entry) {
@@ -47,8 +44,8 @@ bool is_link_to_neighbour(const fs::directory_entry& entry) {
 
 class RealFile final : public File {
  public:
-  RealFile(Descriptor file, std::string path, bool is_temporary = false)
-      : file_(std::move(file)), path_(std::move(path)), is_temporary_(is_temporary) {}
+  RealFile(BlockingCalls& calls, Descriptor file, std::string path)
+      : calls_(calls), file_(std::move(file)), path_(std::move(path)) {}
 
   // Closing a removed file frees its blocks, which takes too long to do on a worker.
   ~RealFile() override {
@@ -63,13 +60,11 @@ class RealFile final : public File {
   }
 
   Status read(uint64_t offset, std::span<char> buffer) override {
-    if (is_temporary_ && buffer.size() <= max_bytes_read_in_place && read_from_kernel_cache(offset, buffer))
-      return {};
     while (!buffer.empty()) {
       const int result = perform([&](io_uring_sqe* entry) {
         io_uring_prep_read(entry, file_.number(), buffer.data(), buffer.size(), offset);
       });
-      RETURN_IF_ERROR(check(result, "reading", path_));
+      RETURN_IF_ERROR(check_disk_call(result, "reading", path_));
       if (result == 0) return error(Code::corrupt, "{} ends before byte {}", path_, offset);
       offset += result;
       buffer = buffer.subspan(result);
@@ -78,6 +73,7 @@ class RealFile final : public File {
   }
 
   Status read_many(std::span<const ReadRequest> requests) override {
+    const DiskCall counted;
     std::vector<Completion> completions(requests.size());
     for (size_t i = 0; i < requests.size(); ++i) {
       const auto& [offset, buffer] = requests[i];
@@ -88,7 +84,7 @@ class RealFile final : public File {
     for (Completion& completion : completions) completion.arrived.wait_ignoring_cancellation();
     for (size_t i = 0; i < requests.size(); ++i) {
       const int count = completions[i].result;
-      RETURN_IF_ERROR(check(count, "reading", path_));
+      RETURN_IF_ERROR(check_disk_call(count, "reading", path_));
       RETURN_IF_ERROR(read(requests[i].offset + count, requests[i].buffer.subspan(count)));
     }
     return {};
@@ -103,7 +99,7 @@ class RealFile final : public File {
     const auto prepare = [&](io_uring_sqe* entry) {
       io_uring_prep_fsync(entry, file_.number(), IORING_FSYNC_DATASYNC);
     };
-    return check(perform(prepare), "syncing", path_);
+    return check_disk_call(perform(prepare), "syncing", path_);
   }
 
   Status allocate(uint64_t offset, uint64_t bytes) override {
@@ -111,7 +107,7 @@ class RealFile final : public File {
       io_uring_prep_fallocate(entry, file_.number(), 0, static_cast<off_t>(offset),
                               static_cast<off_t>(bytes));
     };
-    return check(perform(prepare), "allocating", path_);
+    return check_disk_call(perform(prepare), "allocating", path_);
   }
 
   Status punch_hole(uint64_t offset, uint64_t bytes) override {
@@ -119,16 +115,21 @@ class RealFile final : public File {
       io_uring_prep_fallocate(entry, file_.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                               static_cast<off_t>(offset), static_cast<off_t>(bytes));
     };
-    return check(perform(prepare), "punching a hole in", path_);
+    return check_disk_call(perform(prepare), "punching a hole in", path_);
   }
 
   Status truncate(uint64_t size) override {
-    return check(ftruncate(file_.number(), static_cast<off_t>(size)) == 0 ? 0 : -errno, "truncating", path_);
+    int result = 0;
+    perform_aside(calls_,
+                  [&] { result = ftruncate(file_.number(), static_cast<off_t>(size)) == 0 ? 0 : -errno; });
+    return check_disk_call(result, "truncating", path_);
   }
 
   Result<uint64_t> size() override {
     struct stat facts{};
-    RETURN_IF_ERROR(check(fstat(file_.number(), &facts) == 0 ? 0 : -errno, "measuring", path_));
+    int result = 0;
+    perform_aside(calls_, [&] { result = fstat(file_.number(), &facts) == 0 ? 0 : -errno; });
+    RETURN_IF_ERROR(check_disk_call(result, "measuring", path_));
     return static_cast<uint64_t>(facts.st_size);
   }
 
@@ -139,30 +140,24 @@ class RealFile final : public File {
         io_uring_prep_write(entry, file_.number(), bytes.data(), bytes.size(), offset);
         entry->rw_flags = flags;
       });
-      RETURN_IF_ERROR(check(result == 0 ? -EIO : result, "writing", path_));
+      RETURN_IF_ERROR(check_disk_call(result == 0 ? -EIO : result, "writing", path_));
       offset += result;
       bytes.remove_prefix(result);
     }
     return {};
   }
 
-  // A system call costs far less than the turn of a busy worker that the ring would take.
-  bool read_from_kernel_cache(uint64_t offset, std::span<char> buffer) {
-    const iovec part{buffer.data(), buffer.size()};
-    return preadv2(file_.number(), &part, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(buffer);
-  }
-
+  BlockingCalls& calls_;
   Descriptor file_;
   const std::string path_;
-  const bool is_temporary_;
 };
 
 Result<Descriptor> open_path(const std::string& path, int flags) {
-  const mode_t mode = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE ? owner_only : 0;
+  const mode_t mode = (flags & O_CREAT) != 0 ? owner_only : 0;
   const int result = perform([&](io_uring_sqe* entry) {
     io_uring_prep_openat(entry, AT_FDCWD, path.c_str(), flags | O_CLOEXEC, mode);
   });
-  RETURN_IF_ERROR(check(result, "opening", path));
+  RETURN_IF_ERROR(check_disk_call(result, "opening", path));
   return Descriptor(result);
 }
 
@@ -172,31 +167,35 @@ class FileSystemDisk final : public Disk {
     const int flags = (options.read_only ? O_RDONLY : O_RDWR) | (options.create ? O_CREAT : 0) |
                       (options.direct ? O_DIRECT : 0);
     ASSIGN_OR_RETURN(Descriptor file, open_path(path, flags));
-    return std::make_unique<RealFile>(std::move(file), path);
+    return std::make_unique<RealFile>(calls_, std::move(file), path);
   }
 
   Result<std::unique_ptr<File>> open_temporary(const std::string& directory) override {
-    ASSIGN_OR_RETURN(Descriptor file, open_path(directory, O_RDWR | O_TMPFILE));
-    return std::make_unique<RealFile>(std::move(file), "a temporary file in " + directory, true);
+    return temporary_files_.open(directory);
   }
 
   Status rename(const std::string& from, const std::string& to) override {
     const auto prepare = [&](io_uring_sqe* entry) { io_uring_prep_rename(entry, from.c_str(), to.c_str()); };
-    return check(perform(prepare), "renaming", from);
+    return check_disk_call(perform(prepare), "renaming", from);
   }
 
   Status remove(const std::string& path) override {
     const auto prepare = [&](io_uring_sqe* entry) { io_uring_prep_unlink(entry, path.c_str(), 0); };
-    return check(perform(prepare), "removing", path);
+    return check_disk_call(perform(prepare), "removing", path);
   }
 
   // Syncs the parent even if the directory exists: whoever made it may have died before doing so.
   Status create_directories(const std::string& directory) override {
     std::error_code failure;
     const fs::path parent = (fs::absolute(directory, failure) / "..").lexically_normal();
-    if (!fs::exists(parent, failure)) RETURN_IF_ERROR(create_directories(parent));
-    fs::create_directory(directory, failure);
-    RETURN_IF_ERROR(check(-failure.value(), "creating", directory));
+    bool has_parent = false;
+    perform_aside(calls_, [&] { has_parent = fs::exists(parent, failure); });
+    if (!has_parent) RETURN_IF_ERROR(create_directories(parent));
+    // On a file system that is frozen, making a directory waits even if it is there already.
+    perform_aside(calls_, [&] {
+      if (!fs::is_directory(directory, failure)) fs::create_directory(directory, failure);
+    });
+    RETURN_IF_ERROR(check_disk_call(-failure.value(), "creating", directory));
     return sync_directory(parent);
   }
 
@@ -204,38 +203,43 @@ class FileSystemDisk final : public Disk {
     const auto prepare = [&](io_uring_sqe* entry) {
       io_uring_prep_unlink(entry, directory.c_str(), AT_REMOVEDIR);
     };
-    return check(perform(prepare), "removing", directory);
+    return check_disk_call(perform(prepare), "removing", directory);
   }
 
   Status sync_directory(const std::string& directory) override {
     ASSIGN_OR_RETURN(const Descriptor opened, open_path(directory, O_RDONLY | O_DIRECTORY));
     const auto prepare = [&](io_uring_sqe* entry) { io_uring_prep_fsync(entry, opened.number(), 0); };
-    return check(perform(prepare), "syncing", directory);
+    return check_disk_call(perform(prepare), "syncing", directory);
   }
 
   Result<std::vector<std::string>> list(const std::string& directory) override {
     std::error_code failure;
     std::vector<std::string> names;
-    for (fs::directory_iterator entry(directory, failure), end; !failure && entry != end;
-         entry.increment(failure)) {
-      if (!is_link_to_neighbour(*entry)) names.push_back(entry->path().filename());
-    }
-    RETURN_IF_ERROR(check(-failure.value(), "listing", directory));
+    perform_aside(calls_, [&] {
+      for (fs::directory_iterator entry(directory, failure), end; !failure && entry != end;
+           entry.increment(failure)) {
+        if (!is_link_to_neighbour(*entry)) names.push_back(entry->path().filename());
+      }
+    });
+    RETURN_IF_ERROR(check_disk_call(-failure.value(), "listing", directory));
     std::ranges::sort(names);
     return names;
   }
 
   bool is_link(const std::string& path) override {
     std::error_code failure;
-    return fs::is_symlink(path, failure);
+    bool is_link = false;
+    perform_aside(calls_, [&] { is_link = fs::is_symlink(path, failure); });
+    return is_link;
   }
 
   Result<uint64_t> free_bytes(const std::string& directory) override {
-    std::error_code failure;
-    const fs::space_info space = fs::space(directory, failure);
-    RETURN_IF_ERROR(check(-failure.value(), "measuring", directory));
-    return space.available;
+    return temporary_files_.free_bytes(directory);
   }
+
+ private:
+  BlockingCalls calls_{most_threads};
+  TemporaryFiles temporary_files_;
 };
 
 }  // namespace

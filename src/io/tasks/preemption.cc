@@ -23,7 +23,12 @@ Status preemption_point_before_long_step() {
   Task* task = Worker::running_task();
   if (task == nullptr) return {};
   task->worker.put_aside();
-  return task->interrupt_scope != nullptr ? task->interrupt_scope->check() : Status();
+  return check_for_interrupt();
+}
+
+Status check_for_interrupt() {
+  const Task* task = Worker::running_task();
+  return task != nullptr && task->interrupt_scope != nullptr ? task->interrupt_scope->check() : Status();
 }
 
 InterruptScope::InterruptScope(absl::FunctionRef<Status()> check) : check_(check) {

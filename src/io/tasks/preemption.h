@@ -45,6 +45,9 @@ inline Status preemption_point(int32_t steps = 1) {
 // would all go ahead of a payment that came after them.
 Status preemption_point_before_long_step();
 
+// Runs the check of the task's InterruptScope, for a wait that nothing else would end.
+Status check_for_interrupt();
+
 // While it lives, the preemption points of this task ask `check` whether to go on. The innermost
 // scope counts.
 class InterruptScope {

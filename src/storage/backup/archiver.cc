@@ -26,6 +26,7 @@ constexpr io::Duration rest_after_failure = 1s;
 constexpr io::Duration time_for_peers_to_settle = 10s;
 // A backup server says by itself that its disk hangs (BS3).
 constexpr io::Duration longest_wait_for_local_disk = 10s;
+constexpr io::Duration longest_wait_at_start = 3s;
 // A node has 15 s to stop.
 constexpr io::Duration longest_stop = 10s;
 
@@ -37,10 +38,8 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment, c
   std::unique_ptr<Archiver> archiver(new Archiver(environment, options, std::move(destination), feed));
   if (!Location::names_servers(archive)) {
     archiver->is_local_ = true;
-    // A path that is wrong should show at once. A full disk is no reason not to keep the log.
     archiver->burst_bytes_ = std::min(archiver->burst_bytes_, largest_local_burst_bytes);
-    const Status made = environment.disk().create_directories(archiver->directory_);
-    if (!made.is(Code::disk_full)) RETURN_IF_ERROR(made.with_context("opening the archive"));
+    RETURN_IF_ERROR(archiver->make_directory().with_context("opening the archive"));
   }
   archiver->times_.load();
   // The page store is opened after us, so a node that is new or has lost its disk has no pages yet.
@@ -67,7 +66,16 @@ Archiver::Archiver(io::Environment& environment, const StoreOptions& options, De
       writer_(archive_, directory_),
       second_writer_(archive_, directory_),
       peers_(feed.peers()),
+      making_directory_(environment),
       tasks_(environment) {}
+
+// A path that is wrong should show at once. A disk that is full or hangs is no reason not to keep the log.
+Status Archiver::make_directory() {
+  const auto made = std::make_shared<Status>();
+  making_directory_.spawn([this, made] { *made = environment_.disk().create_directories(directory_); });
+  const bool has_answered = making_directory_.join_until(io::after(longest_wait_at_start)).ok();
+  return has_answered && !made->is(Code::disk_full) ? *made : Status();
+}
 
 // AV7.
 Archiver::~Archiver() {

@@ -61,6 +61,7 @@ class Archiver final : public log::RedoFeed {
   Archiver(io::Environment& environment, const StoreOptions& options, Destination archive,
            log::RedoFeed& feed);
 
+  Status make_directory();
   void run();
   Status archive_the_rest();
   Status follow_lineage();
@@ -121,6 +122,7 @@ class Archiver final : public log::RedoFeed {
   std::string trouble_;
   std::string trouble_with_second_copies_;
 
+  io::TaskGroup making_directory_;
   io::TaskGroup tasks_;
 };
 
