@@ -53,13 +53,15 @@ sql::Failure apply(const Startup& startup, sql::Settings& settings) {
 
 }  // namespace
 
-Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_acceptor, size_t workers)
-    : options_(std::move(options)),
+Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_acceptor,
+                     io::WorkerSet& workers)
+    : workers_(workers),
+      options_(std::move(options)),
       tls_(std::move(tls_acceptor)),
       authenticator_(options_, tls()),
       large_message_budget_(options_.large_message_budget_bytes),
       sessions_(options_.max_connections),
-      turnstiles_(workers) {}
+      turnstiles_(workers.worker_count()) {}
 
 void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine) {
   const MemoryAccount::Handle account = MemoryAccount::open(memory_of_strangers_);
@@ -67,7 +69,7 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
   MemoryReservation unseen_memory;
   unseen_memory.resize(stack_bytes + (tls_ ? tls_bytes : 0));
   make_room_among_strangers();
-  Link link(std::move(socket), large_message_budget_, options_);
+  Link link(workers_, std::move(socket), large_message_budget_, options_);
   const sql::Failure refusal = admit(link, engine, unseen_memory);
   if (!refusal) return;
   (refusal->state == sqlstate::invalid_password ? wrong_passwords_ : other_refusals_).add();

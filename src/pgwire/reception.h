@@ -21,7 +21,7 @@ namespace spillway::pgwire {
 
 class Reception {
  public:
-  Reception(ServerOptions options, std::optional<io::TlsContext> tls, size_t workers);
+  Reception(ServerOptions options, std::optional<io::TlsContext> tls, io::WorkerSet& workers);
 
   // Returns when the client is gone. With a null engine, as on a standby, it is turned away.
   void receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine);
@@ -38,6 +38,7 @@ class Reception {
   void log_refusal(const io::Address& peer, const sql::SqlError& refusal);
   const io::TlsContext* tls() const { return tls_ ? &*tls_ : nullptr; }
 
+  io::WorkerSet& workers_;
   const ServerOptions options_;
   const std::optional<io::TlsContext> tls_;
   const Authenticator authenticator_;

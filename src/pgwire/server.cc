@@ -29,7 +29,7 @@ struct Server::Parts {
       : environment(environment),
         max_sockets(options.max_connections + spare_sockets),
         listener(std::move(listener)),
-        reception(options, std::move(tls), environment.worker_count()),
+        reception(options, std::move(tls), environment),
         sockets_of_worker(environment.worker_count()),
         tasks(environment) {}
 

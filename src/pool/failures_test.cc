@@ -250,5 +250,24 @@ TEST_P(RandomFaults, EveryReadSeesTheLatestChangeAndNoneWaitsLong) {
 
 INSTANTIATE_TEST_SUITE_P(, RandomFaults, testing::Range<uint64_t>(0, 100));
 
+TEST(Outage, AllWhoQueueForTheVersionsOfPagesHearOfItWithinSeconds) {
+  SimulatedPool::run({}, [](SimulatedPool& story) {
+    story.take_over();
+    story.storage().set_stores_silent(true);
+    const io::Instant start = io::now();
+    io::TaskGroup clients(story.primary());
+    for (uint64_t page = 1; page <= 20; ++page) {
+      clients.spawn([&, page] {
+        EXPECT_CODE(story.pool().pin(PageId{page}, Need::whole(), io::no_deadline).status(),
+                    Code::unavailable);
+      });
+    }
+    clients.join();
+    EXPECT_LT(io::now() - start, std::chrono::seconds(5));
+    story.storage().set_stores_silent(false);
+    EXPECT_OK(story.pages().check_all());
+  });
+}
+
 }  // namespace
 }  // namespace spillway::pool

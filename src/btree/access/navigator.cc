@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "btree/access/node.h"
+#include "io/tasks/preemption.h"
 #include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 
@@ -52,6 +53,7 @@ PageList siblings_to_read_ahead(const page::Page& parent, size_t index, bool bac
 Status before_retry(io::Deadline deadline) {
   io::yield();
   if (io::is_cancelled()) return error(Code::cancelled, "cancelled while working on a tree");
+  RETURN_IF_ERROR(io::check_for_interrupt());
   return io::now() < deadline ? Status() : error(Code::timed_out, "timed out while working on a tree");
 }
 

@@ -81,8 +81,13 @@ void Allocator::make_available(PageId id) {
 
 Result<Allocator::Claim> Allocator::claim(io::Deadline deadline) {
   if (std::optional<Claim> claim = take_available()) return *std::move(claim);
-  RETURN_IF_ERROR(search_mutex_.lock_until(deadline));
-  const std::lock_guard guard(search_mutex_, std::adopt_lock);
+  std::optional<Result<Claim>> found;
+  const Status searched = searches_.run(deadline, [&] { return found.emplace(search(deadline)).status(); });
+  if (!found) return searched;
+  return *std::move(found);
+}
+
+Result<Allocator::Claim> Allocator::search(io::Deadline deadline) {
   // A commit waits for this search, so it grows the database rather than read thousands of maps.
   for (size_t maps_to_read = 16;;) {
     if (std::optional<Claim> claim = take_available()) return *std::move(claim);

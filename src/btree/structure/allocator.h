@@ -14,7 +14,7 @@
 
 #include "btree/access/page_group.h"
 #include "btree/structure/region_map.h"
-#include "io/tasks/sync.h"
+#include "io/tasks/interruptible.h"
 
 namespace spillway::btree {
 
@@ -69,6 +69,7 @@ class Allocator {
   std::optional<Claim> take_available();
   void make_available(PageId id);
   Status write_first_pages(RootId first_root, io::Deadline deadline);
+  Result<Claim> search(io::Deadline deadline);
   Status read_map(uint64_t region, io::Deadline deadline);
   Status add_region(io::Deadline deadline);
 
@@ -77,7 +78,7 @@ class Allocator {
   std::atomic<uint64_t> used_pages_ = 0;
   std::atomic<uint64_t> regions_ = 0;
 
-  io::Mutex search_mutex_;  // Held while looking for more free pages.
+  io::AttemptQueue searches_;  // For more free pages.
   Latch latch_;
   uint64_t unread_regions_ = 0;  // The regions below this one. Changed under both.
   std::map<uint64_t, std::bitset<pages_per_region>> available_;

@@ -37,6 +37,9 @@ class InProcessStorage : public page::PageSource {
   // The primary gets each page so long after it has been read.
   void delay_answers(io::Duration delay) { answer_delay_ = delay; }
 
+  // Each read then fails after 4 s, as when no store answers.
+  void set_stores_silent(bool are_silent) { are_stores_silent_ = are_silent; }
+
   // For the primary and for memory nodes together.
   uint64_t pages_read() const { return pages_read_.value(); }
 
@@ -53,6 +56,7 @@ class InProcessStorage : public page::PageSource {
  private:
   void start(Lsn position, size_t tail_capacity_bytes);
   void follow_tail();
+  Status reach_stores() const;
   Status read_images(std::span<const page::WantedPage> pages, std::vector<std::string>& images);
 
   io::Environment& environment_;
@@ -62,6 +66,7 @@ class InProcessStorage : public page::PageSource {
   Latch latch_;
   std::map<PageId, page::Page> pages_;
   Counter pages_read_;
+  std::atomic<bool> are_stores_silent_ = false;
   io::Duration read_time_{0};
   io::Duration transfer_delay_{0};
   io::Duration answer_delay_{0};

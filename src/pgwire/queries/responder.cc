@@ -6,6 +6,7 @@
 #include "base/memory_account.h"
 #include "io/tasks/task.h"
 #include "pgwire/wire/failures.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::pgwire {
 namespace {
@@ -32,8 +33,10 @@ sql::Failure Responder::flush(Moment moment) {
   } else {
     session_->activity().show_wait(sql::WaitEvent::client_write);
   }
-  const Status sent = link_.send_replies();
-  if (moment == Moment::midway) session_->activity().show_wait(sql::WaitEvent::none);
+  const Status sent =
+      moment == Moment::within_statement ? link_.send_replies_interruptibly() : link_.send_replies();
+  if (moment != Moment::end_of_round_trip) session_->activity().show_wait(sql::WaitEvent::none);
+  if (!sent.ok() && !link_.is_broken()) sql::throw_interrupted(sent);
   if (!sent.ok()) {
     end(link_failure(sent));
     return link_failure(sent);
@@ -116,7 +119,7 @@ void Responder::send_farewell() {
 }
 
 void Responder::flush_or_throw() {
-  if (const sql::Failure failed = flush()) throw sql::SqlError(*failed);
+  if (const sql::Failure failed = flush(Moment::within_statement)) throw sql::SqlError(*failed);
 }
 
 void Responder::end_and_throw(sql::Failure reason) {

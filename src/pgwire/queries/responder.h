@@ -17,7 +17,7 @@ namespace spillway::pgwire {
 
 class Responder final : public sql::Client {
  public:
-  enum class Moment : uint8_t { midway, end_of_round_trip };
+  enum class Moment : uint8_t { within_statement, midway, end_of_round_trip };
 
   Responder(Link& link, const sql::Settings& settings, Prepared& prepared)
       : link_(link), replies_(link.replies()), settings_(settings), prepared_(prepared) {}

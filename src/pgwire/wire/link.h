@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "io/tasks/task.h"
 #include "io/tls.h"
 #include "pgwire/wire/inbox.h"
 #include "pgwire/wire/options.h"
@@ -13,8 +14,12 @@ namespace spillway::pgwire {
 
 class Link {
  public:
-  Link(std::unique_ptr<io::Socket> socket, MemoryBudget& budget, const ServerOptions& options)
-      : socket_(std::move(socket)), options_(options), inbox_(budget, options.stall_timeout) {}
+  Link(io::WorkerSet& workers, std::unique_ptr<io::Socket> socket, MemoryBudget& budget,
+       const ServerOptions& options)
+      : workers_(workers),
+        socket_(std::move(socket)),
+        options_(options),
+        inbox_(budget, options.stall_timeout) {}
 
   io::Socket& socket() { return *socket_; }
   Inbox& inbox() { return inbox_; }
@@ -34,20 +39,40 @@ class Link {
 
   // Once a session exists, only its Responder may call this (W1).
   Status send_replies() {
+    if (write_) [[unlikely]] {
+      finish_write();
+    }
     if (write_failure_.ok()) {
       write_failure_ = socket().write(replies_.bytes(), io::after(options_.stall_timeout));
     }
     replies_.clear();
     return write_failure_;
   }
+  // The same from within a statement, which must heed its timeout even if the client has stopped reading.
+  // After an interrupt the link is not broken: the write goes on, and later ones wait for it.
+  Status send_replies_interruptibly();
+  bool is_broken() const { return !write_failure_.ok(); }
 
  private:
+  struct Write {
+    explicit Write(io::WorkerSet& workers) : task(workers) {}
+
+    Replies replies;
+    Status outcome;
+    io::TaskGroup task;
+  };
+
+  Status await_write();
+  void finish_write();
+
+  io::WorkerSet& workers_;
   std::unique_ptr<io::Socket> socket_;
   bool is_encrypted_ = false;
   const ServerOptions& options_;
   Inbox inbox_;
   Replies replies_;
   Status write_failure_;  // Part of a message may be gone, so nothing can follow it.
+  std::unique_ptr<Write> write_;
 };
 
 }  // namespace spillway::pgwire

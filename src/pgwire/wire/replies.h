@@ -39,6 +39,7 @@ class Replies {
   Bytes bytes() const { return buffer_; }
   void preload() const { preload_buffer(buffer_); }
   void clear() { buffer_.clear(); }
+  void swap(Replies& other) noexcept { buffer_.swap(other.buffer_); }
   void cut_back_to(size_t bytes) { buffer_.resize(bytes); }
   // For a client that may now be idle for long.
   void shrink();

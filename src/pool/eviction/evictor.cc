@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "io/tasks/preemption.h"
+
 namespace spillway::pool {
 
 using memory::Holder;
@@ -34,6 +36,7 @@ Result<Frame*> Evictor::poll_for_frame(io::Deadline deadline) {
     const size_t waiting = waiting_;
     RETURN_IF_ERROR(io::sleep_for(pause * (1 + waiting / 32)));
     if (Frame* frame = try_take_frame(std::max<size_t>(1024 / waiting, 32))) return frame;
+    RETURN_IF_ERROR(io::check_for_interrupt());
     RETURN_IF_ERROR(tail_.failure());
     // Without a majority the pages that wait for the log stay for as long as the outage lasts.
     if (tail_.is_cut_off()) return tail_.explain_silence();

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "io/tasks/interruptible.h"
 
 namespace spillway::pool {
 
@@ -29,10 +30,12 @@ bool FrameBudget::try_take(size_t frames) {
 }
 
 Status FrameBudget::wait_and_take(size_t frames, io::Deadline deadline) {
-  RETURN_IF_ERROR(first_in_line_.lock_until(deadline));
+  RETURN_IF_ERROR(io::wait_interruptibly(
+      deadline, [this](io::Deadline until) { return first_in_line_.lock_until(until); }));
   const std::lock_guard lock(first_in_line_, std::adopt_lock);
   while (!try_take(frames)) {
-    RETURN_IF_ERROR(given_back_.wait(deadline));
+    RETURN_IF_ERROR(
+        io::wait_interruptibly(deadline, [this](io::Deadline until) { return given_back_.wait(until); }));
     given_back_.reset();
   }
   return {};

@@ -16,11 +16,11 @@ bool Versions::is_known(PageId id) {
 
 Status Versions::learn(PageId id, io::Deadline deadline) {
   if (is_known(id)) return {};
-  io::Mutex& mutex = learning_[raw(id) / pages_per_range % learning_.size()];
-  RETURN_IF_ERROR(mutex.lock_until(deadline));
-  const std::lock_guard only_learner(mutex, std::adopt_lock);
-  if (is_known(id)) return {};
+  io::AttemptQueue& learners = learning_[raw(id) / pages_per_range % learning_.size()];
+  return learners.run(deadline, [&] { return is_known(id) ? Status() : read_range_of(id, deadline); });
+}
 
+Status Versions::read_range_of(PageId id, io::Deadline deadline) {
   const PageId first{round_down(raw(id), pages_per_range)};
   std::vector<Lsn> versions(pages_per_range);
   RETURN_IF_ERROR(storage_.read_versions(first, settled_end_, versions, deadline));

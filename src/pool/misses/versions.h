@@ -7,7 +7,7 @@
 #include <array>
 #include <atomic>
 
-#include "io/tasks/sync.h"
+#include "io/tasks/interruptible.h"
 #include "page/page_source.h"
 #include "pool/local/directory.h"
 
@@ -30,6 +30,8 @@ class Versions {
   void note_in_use(PageId id);
 
  private:
+  Status read_range_of(PageId id, io::Deadline deadline);
+
   bool is_known(PageId id);
 
   Directory& directory_;
@@ -37,7 +39,7 @@ class Versions {
   const Lsn settled_end_;
   std::atomic<PageId> end_{};
   // So that the many misses in one range ask for it once.
-  std::array<io::Mutex, 64> learning_;
+  std::array<io::AttemptQueue, 64> learning_;
 };
 
 }  // namespace spillway::pool

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "io/tasks/interruptible.h"
+
 namespace spillway::pool {
 
 Status Waiters::wait(PageId id, std::unique_lock<PageLatch> page_latch, io::Deadline deadline) {
@@ -11,7 +13,8 @@ Status Waiters::wait(PageId id, std::unique_lock<PageLatch> page_latch, io::Dead
   bucket.waiters.push_back(waiter);
   lock.unlock();
   page_latch.unlock();
-  const Status waited = waiter.wakeup.wait(deadline);
+  const Status waited =
+      io::wait_interruptibly(deadline, [&](io::Deadline until) { return waiter.wakeup.wait(until); });
   if (waited.ok()) return std::move(waiter.outcome);
   lock.lock();
   if (!waiter.wakeup.woken()) bucket.waiters.erase(waiter);

@@ -18,41 +18,45 @@ Int128 Counter::take(int64_t step) {
         return std::exchange(next_, next_ + step);
       }
     }
-    reserve_block(step);
+    // Unbounded: each attempt ends, and an outage ends all that wait (AQ1).
+    or_fail(storing_.run(io::no_deadline, [&] { return reserve_block(step); }));
   }
 }
 
-void Counter::reserve_block(int64_t step) {
-  const std::lock_guard storing(storing_);
+Status Counter::reserve_block(int64_t step) {
   std::unique_lock held(latch_);
-  if (reserved_ > 0) return;
+  if (reserved_ > 0) return {};
   const Int128 end = next_ + Int128{step} * block_;
   held.unlock();
-  store(end);
+  RETURN_IF_ERROR(store(end));
   held.lock();
   reserved_ = std::exchange(block_, std::min(2 * block_, largest_block));
+  return {};
 }
 
 void Counter::restart_at(Int128 next) {
-  const std::lock_guard storing(storing_);
-  std::unique_lock held(latch_);
-  reserved_ = 0;
-  held.unlock();
-  store(next);
-  held.lock();
-  next_ = next;
-  block_ = first_block;
+  const auto restart = [&]() -> Status {
+    std::unique_lock held(latch_);
+    reserved_ = 0;
+    held.unlock();
+    RETURN_IF_ERROR(store(next));
+    held.lock();
+    next_ = next;
+    block_ = first_block;
+    return {};
+  };
+  or_fail(storing_.run(io::no_deadline, restart));  // Unbounded: as in take().
 }
 
-void Counter::store(Int128 next_after_crash) {
+Status Counter::store(Int128 next_after_crash) {
   Transaction transaction(database_);
-  or_fail(transaction.begin({.isolation = Isolation::read_committed}));
-  or_fail(
+  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
+  RETURN_IF_ERROR(
       transaction.put(first_tree, record_key(RecordKind::counter, id_), encode_counter(next_after_crash)));
-  const Status committed = transaction.commit();
+  Status committed = transaction.commit();
   // Whatever became of this commit, the client's own transaction has not been committed.
-  if (committed.is(Code::outcome_unknown)) fail(Status(Code::unavailable, std::string(committed.message())));
-  or_fail(committed);
+  if (committed.is(Code::outcome_unknown)) return {Code::unavailable, std::string(committed.message())};
+  return committed;
 }
 
 }  // namespace spillway::sql

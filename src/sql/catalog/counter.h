@@ -7,7 +7,7 @@
 #include <cstdint>
 
 #include "base/latch.h"
-#include "io/tasks/sync.h"
+#include "io/tasks/interruptible.h"
 #include "sql/catalog/table.h"
 #include "sql/types/numeric.h"
 
@@ -32,13 +32,13 @@ class Counter {
   static constexpr int64_t first_block = 32;
   static constexpr int64_t largest_block = 1 << 16;
 
-  void reserve_block(int64_t step);
-  void store(Int128 next_after_crash);
+  Status reserve_block(int64_t step);
+  Status store(Int128 next_after_crash);
 
   Database& database_;
   const ObjectId id_;
 
-  io::Mutex storing_;
+  io::AttemptQueue storing_;
   int64_t block_ = first_block;
 
   Latch latch_;

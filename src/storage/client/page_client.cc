@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "io/tasks/preemption.h"
 #include "storage/client/outline_reader.h"
 
 namespace spillway::storage {
@@ -204,6 +205,7 @@ Status PageClient::await_answer(Call& call, std::unique_lock<Latch>& lock, io::D
     }
     if (call.failure.is(Code::conflict) || call.failure.is(Code::corrupt)) return call.failure;
     if (waited.is(Code::cancelled)) return waited;
+    RETURN_IF_ERROR(io::check_for_interrupt());
     if (io::now() - std::max(call.start, last_reply_at_) > longest_outage) {
       return error(Code::unavailable, "no storage node can be reached");
     }

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "io/tasks/interruptible.h"
 
 namespace spillway::txn {
 namespace {
@@ -38,7 +39,14 @@ TreeStore::Pin::~Pin() {
 void TreeStore::start_reclaiming(std::vector<RootId> in_use) {
   std::ranges::sort(in_use);
   tasks_.spawn([this, in_use = std::move(in_use)] {
-    if (!retry_until_done("list the trees", [&] { return discard_orphans(in_use); }).ok()) return;
+    const auto list = [&] {
+      Status listed = discard_orphans(in_use);
+      const std::lock_guard guard(latch_);
+      listing_failure_ = listed;
+      ++listings_;
+      return listed;
+    };
+    if (!retry_until_done("list the trees", list).ok()) return;
     orphans_known_.set();
     while (io::sleep_for(reclaim_interval).ok()) {
       retry_until_done("free the pages of a tree", [this] { return destroy_unused(); }).ignore();
@@ -47,8 +55,24 @@ void TreeStore::start_reclaiming(std::vector<RootId> in_use) {
 }
 
 Result<RootId> TreeStore::create(io::Deadline deadline) {
-  RETURN_IF_ERROR(orphans_known_.wait(deadline));
+  if (!orphans_known_.is_set()) [[unlikely]] {
+    RETURN_IF_ERROR(await_listing(deadline));
+  }
   return forest_.create_tree(deadline);
+}
+
+// The listing is repeated for ever, and a commit that waits for it holds its locks and cannot be cancelled.
+Status TreeStore::await_listing(io::Deadline deadline) {
+  std::unique_lock guard(latch_);
+  const uint64_t listings_before = listings_;
+  guard.unlock();
+  return io::wait_interruptibly(deadline, [&](io::Deadline until) {
+    Status waited = orphans_known_.wait(until);
+    const std::lock_guard again(latch_);
+    if (waited.ok() || listings_ == listings_before || listing_failure_.ok()) return waited;
+    return error(listing_failure_.is(Code::timed_out) ? Code::unavailable : listing_failure_.code(),
+                 "listing the trees: {}", listing_failure_.message());
+  });
 }
 
 void TreeStore::discard(RootId root, Lsn unused_from) {

@@ -38,7 +38,7 @@ class TreeStore {
             Snapshots& snapshots)
       : forest_(forest), tail_(tail), history_(history), snapshots_(snapshots), tasks_(environment) {}
 
-  // Until this has listed the trees that the last primary left, create() waits.
+  // Until this has listed the trees that the last primary left, create() waits. It fails if an attempt does.
   void start_reclaiming(std::vector<RootId> in_use);
 
   btree::Forest& forest() { return forest_; }
@@ -66,6 +66,7 @@ class TreeStore {
     Lsn unused_from;
   };
 
+  Status await_listing(io::Deadline deadline);
   Status discard_orphans(std::span<const RootId> in_use);
   Status destroy_unused();
 
@@ -75,6 +76,8 @@ class TreeStore {
   Snapshots& snapshots_;
   io::Event orphans_known_;
   mutable Latch latch_;
+  uint64_t listings_ = 0;
+  Status listing_failure_;  // Of the last of them.
   std::vector<Discarded> discarded_;
   std::multiset<RootId> pinned_;
   io::TaskGroup tasks_;

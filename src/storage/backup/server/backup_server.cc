@@ -95,9 +95,10 @@ Status BackupServer::serve(io::Channel& channel) {
   // Each would wait with its chunks in memory, for as long as the keepers go on trying.
   if (appends != 0 && overdue_appends_ != 0) return refuse(channel, error(Code::timed_out, "its disk hangs"));
 
+  const io::Duration limit = time_limit_of(kind, request.payload.size());
   bool is_overdue = false;
   io::TaskGroup heartbeat(environment_);
-  heartbeat.spawn([&, limit = time_limit_of(kind, request.payload.size())] {
+  heartbeat.spawn([&] {
     for (const io::Deadline deadline = io::after(limit); io::now() < deadline;) {
       if (!io::sleep_for(1s).ok()) return;
       channel.try_send({io::type_of(RepositoryMessage::working)});
@@ -108,7 +109,8 @@ Status BackupServer::serve(io::Channel& channel) {
         .ignore();
   });
   const size_t room = is_bulk_read(kind) ? 1 : 0;
-  if (room != 0) RETURN_IF_ERROR(room_for_bulk_reads_.acquire(io::no_deadline));
+  // By then it has been refused. Behind reads that hang, those who have left would pile up.
+  if (room != 0) RETURN_IF_ERROR(room_for_bulk_reads_.acquire(io::after(limit + longest_transfer)));
   const absl::Cleanup give_room_back = [&] { room_for_bulk_reads_.release(room); };
   const Result<std::string> reply = permitted.ok() ? answer(kind, request.payload) : permitted;
   heartbeat.cancel_and_join();

@@ -1,0 +1,68 @@
+// R11: whatever a statement waits for, it can be ended, and it hears of an outage within seconds.
+#include <gmock/gmock.h>
+
+#include "pgwire/testing/test_server.h"
+
+namespace spillway::pgwire {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+void cancel(TestServer& server, const TestClient& client) {
+  TestClient canceller = server.connect();
+  canceller.send(client.cancel_packet());
+  canceller.drain();
+}
+
+TEST(Waits, AStatementWhoseClientDoesNotReadEndsWithItsTimeoutOrACancelRequest) {
+  for (const bool has_timeout : {true, false}) {
+    with_server({}, [&](TestServer& server) {
+      TestClient deaf = server.log_in();
+      TestClient other = server.log_in();
+      deaf.query("CREATE TABLE t (id int PRIMARY KEY)");
+      if (has_timeout) deaf.query("SET statement_timeout = '3s'");
+      deaf.query("BEGIN; INSERT INTO t VALUES (1)");
+      deaf.send(query_message("SELECT repeat('x', 100000) FROM generate_series(1, 1000)"));
+      other.send(query_message("INSERT INTO t VALUES (1)"));
+      EXPECT_EQ(other.replies(2900ms), "silence");
+      if (!has_timeout) cancel(server, deaf);
+      EXPECT_EQ(other.replies(500ms), "C(INSERT 0 1) Z(I)");
+
+      EXPECT_TRUE(deaf.replies().ends_with("x) E(ERROR 57014) Z(E)"));
+      EXPECT_EQ(deaf.query("ROLLBACK"), "C(ROLLBACK) Z(I)");
+    });
+  }
+}
+
+TEST(Waits, AStatementThatWaitsForAPageEndsWithACancelRequest) {
+  with_server({}, [](TestServer& server) {
+    TestClient client = server.log_in();
+    client.query("CREATE TABLE t (id int PRIMARY KEY, memo text)");
+    client.send(query_message("INSERT INTO t SELECT id, repeat('x', 3000) FROM generate_series(1, 3000) id"));
+    ASSERT_EQ(client.replies(60s), "C(INSERT 0 3000) Z(I)");
+    server.database.storage().delay_answers(3s);
+    client.send(query_message("SELECT count(memo) FROM t"));
+    ASSERT_THAT(client.replies(200ms), EndsWith("silence"));
+    cancel(server, client);
+    EXPECT_THAT(client.replies(500ms), EndsWith("E(ERROR 57014) Z(I)"));
+  });
+}
+
+TEST(Waits, ClientsThatQueueForASequenceAllHearSoonThatTheLogStandsStill) {
+  with_server({}, [](TestServer& server) {
+    server.log_in().query("CREATE TABLE t (id serial PRIMARY KEY)");
+    std::vector<TestClient> clients;
+    while (clients.size() < 20) clients.push_back(server.log_in());
+    server.database.storage().pause();
+    const io::Instant start = io::now();
+    for (TestClient& client : clients) client.send(query_message("INSERT INTO t DEFAULT VALUES"));
+    for (TestClient& client : clients) EXPECT_THAT(client.replies(200s), HasSubstr("E(ERROR 53000)"));
+    EXPECT_LT(io::now() - start, 10s);
+    server.database.storage().resume();
+  });
+}
+
+}  // namespace
+}  // namespace spillway::pgwire
