@@ -75,6 +75,7 @@ fuzz: build-fuzzer/build.ninja
 lint: all-packages
 	tools/format --check
 	tools/check-layers
+	tools/check-waits
 	tools/check-docs
 	JOBS=$(JOBS) tools/tidy
 

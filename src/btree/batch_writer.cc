@@ -21,6 +21,7 @@ Status too_much_redo() { return error(Code::too_large, "the batch makes more red
 
 Result<Lsn> BatchWriter::commit(std::span<const Mutation> batch, const Validator* validator) {
   RETURN_IF_ERROR(estimate_redo(batch));
+  // An attempt is lost only to somebody who has changed a leaf, so one of those who race always gets through.
   for (int attempts = 1;; ++attempts) {
     RETURN_IF_ERROR(plan(batch));
     ASSIGN_OR_RETURN(const std::optional<Lsn> end, try_to_commit(validator));

@@ -115,6 +115,7 @@ class Verifier {
     std::optional<std::string> last_fault_at;
     while (true) {
       Status status = visit(page_of(tree_.root), nullptr, {});
+      // It goes on from the last key that it has checked, and only after a split or a merge right there.
       if (status.is(Code::conflict)) continue;
       if (!status.is(Code::corrupt) || last_fault_at == tree_.checked_until) return status;
       // Its destruction may have begun meanwhile.

@@ -18,6 +18,7 @@ class Pollster {
   }
 
   Result<Poll> outcome() {
+    // Unbounded: each question has the deadline.
     RETURN_IF_ERROR(answered_.wait_until(io::no_deadline, [&] {
       return is_vacant() || majority_says({Answer::led}) || nodes_that(Answer::awaited).empty();
     }));

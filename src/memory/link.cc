@@ -64,7 +64,7 @@ void Link::keep_connected() {
     address_changed_ = false;
     const std::optional<io::Address> target = address();
     if (!target) {
-      has_work_.wait(io::no_deadline).ignore();
+      has_work_.wait(io::no_deadline).ignore();  // Unbounded: it waits for a node to be given this link.
       continue;
     }
     const Status ending = connect_and_serve(*target);
@@ -218,6 +218,7 @@ void Link::judge_health(io::Instant now) {
 
 Status Link::receive_replies(io::Channel& channel) {
   while (true) {
+    // Unbounded: the sending task closes the channel if the node falls silent.
     ASSIGN_OR_RETURN(const io::Message message, channel.receive(io::no_deadline));
     RETURN_IF_ERROR(refusal_in(message));
     if (message.type != io::type_of(MessageKind::reply) || unanswered_.size() == unwritten_) {

@@ -141,6 +141,7 @@ void Node::populate_ahead_of_deliveries(io::Environment& environment) {
     const std::lock_guard lock(latch_);
     return service_.take_memory_to_populate();
   };
+  // Unbounded: it waits for work.
   while (has_delivery_.wait(io::no_deadline).ok()) {
     has_delivery_.reset();
     io::TaskGroup pieces(environment);

@@ -35,6 +35,7 @@ struct Server::Parts {
 
   void accept_clients() {
     while (!io::is_cancelled()) {
+      // Unbounded: it waits for callers, until it is cancelled.
       Result<std::unique_ptr<io::Socket>> socket = listener->accept(io::no_deadline);
       if (socket.ok()) {
         hand_over(*std::move(socket));

@@ -68,6 +68,7 @@ std::optional<Merger::Suggestion> Merger::next_suggestion() {
 }
 
 void Merger::run() {
+  // Unbounded: it waits for work.
   while (has_suggestions_.wait(io::no_deadline).ok() && !io::is_cancelled()) {
     io::yield();
     const Lsn end_before = workshop_.tail.end();
@@ -75,6 +76,7 @@ void Merger::run() {
     // After a mass erasure the merges are bulk work. Others write meanwhile, but a merge moves a page at
     // most.
     const Lsn end = workshop_.tail.end();
+    // Unbounded: the pace has a longest wait of its own.
     workshop_.tail.bulk_pace().after_bulk_group(std::min<size_t>(end - end_before, page::page_bytes), end,
                                                 io::no_deadline);
   }

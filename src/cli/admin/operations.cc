@@ -11,6 +11,7 @@ using cluster::Order;
 using cluster::OrderKind;
 
 Status switch_over(Target& target, const std::string& successor) {
+  // Unbounded: the primary limits each step of it, and one that falls silent is given up.
   ASSIGN_OR_RETURN(
       const std::string outcome,
       target.ask_primary({.kind = cluster::ControlKind::hand_over, .successor = successor}, io::no_deadline));

@@ -40,6 +40,8 @@ Result<Order> deliver(Target& target, const ControlRequest& request) {
 
 Result<Order> await_end(Target& target, Order order) {
   Progress progress;
+  // An order may take hours. It goes on without this command, which shows how it stands and may be
+  // interrupted.
   while (order.is_outstanding()) {
     RETURN_IF_ERROR(io::sleep_for(progress_interval));
     const Result<Order> latest = ask(target, {.kind = ControlKind::show_order, .order = {.id = order.id}});

@@ -43,6 +43,7 @@ void show_progress_of_walk(Target& target) {
 Result<std::string> walk_trees(Target& target) {
   io::TaskGroup display(target.environment());
   display.spawn([&] { show_progress_of_walk(target); }, io::StackSize::large);
+  // Unbounded: the walk takes as long as the database is large. A primary that falls silent is given up.
   return target.ask_primary({.kind = cluster::ControlKind::verify}, io::no_deadline);
 }
 

@@ -132,6 +132,7 @@ bool has_running_process(const std::string& cluster_directory) { return is_locke
 Status run_program(const std::vector<std::string>& command, const std::string& log_path) {
   ASSIGN_OR_RETURN(const pid_t pid, spawn(command, log_path, {}));
   int status = 0;
+  // The programs that are run so read no input and call nobody.
   if (waitpid(pid, &status, 0) == pid && status == 0) return {};
   return error(Code::io_error, "{} failed; see {}", command.front(), log_path);
 }

@@ -24,7 +24,7 @@ void write_whole_text(int descriptor, std::string_view text) {
       text.remove_prefix(written);
     } else if (errno == EAGAIN) {
       pollfd writable{.fd = descriptor, .events = POLLOUT};
-      poll(&writable, 1, -1);
+      poll(&writable, 1, -1);  // Only the sink's own thread waits here. Meanwhile messages are dropped.
     } else if (errno != EINTR) {
       return;  // There is nowhere to say so.
     }

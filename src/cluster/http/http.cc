@@ -84,6 +84,7 @@ void HttpServer::accept_connections() {
       io::sleep_until(turn).ignore();
       continue;
     }
+    // Unbounded: it waits for callers, until it is cancelled.
     Result<std::unique_ptr<io::Socket>> socket = listener_->accept(io::no_deadline);
     if (!socket.ok()) {
       io::sleep_for(100ms).ignore();

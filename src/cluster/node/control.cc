@@ -61,6 +61,7 @@ void serve_request(io::Environment& environment, io::Channel& channel,
                                                     outcome.status().message()});
       },
       io::StackSize::large);
+  // Unbounded: the caller hangs up when it has its answer or loses patience, and that cancels the work.
   channel.receive(io::no_deadline).status().ignore();
 }
 

@@ -64,8 +64,10 @@ Result<std::string> Primary::carry_out(const ControlRequest& request) {
     work.join();
     finished.wake();
   });
+  // Unbounded: it ends with the work, which is cancelled when the caller hangs up.
   if (!finished.wait(io::no_deadline).ok()) {
     work.cancel();
+    // Unbounded: the work has been cancelled, and it touches no disk that it cannot leave behind.
     finished.wait_ignoring_cancellation();
   }
   return outcome;

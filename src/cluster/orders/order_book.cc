@@ -171,6 +171,7 @@ void OrderBook::run() {
   const auto has_work = [this] {
     return is_in_doubt_ || std::ranges::any_of(orders_, &Order::is_outstanding);
   };
+  // Unbounded: it waits for work.
   while (changed_.wait_until(io::no_deadline, has_work).ok()) {
     if (const Status status = advance(); !status.ok() && !io::is_cancelled() && complaints.allows()) {
       spdlog::warn("cannot record the state of an order yet: {}", status);

@@ -90,6 +90,7 @@ Status Channel::wait_until_queue_is_below(size_t bytes, Deadline deadline) {
 
 void Channel::write_queued_messages() {
   ByteQueue batch;
+  // Unbounded: it waits for work.
   while (has_outgoing_.wait(no_deadline).ok()) {
     yield_until_end_of_turn();
     has_outgoing_.reset();
@@ -97,6 +98,7 @@ void Channel::write_queued_messages() {
     std::swap(batch, outgoing_);
     lock.unlock();
 
+    // Unbounded: only this task waits for a frozen peer. Senders have deadlines, and close() ends the write.
     if (const Status status = socket_->write(batch.bytes(), no_deadline); !status.ok()) {
       return fail(status).ignore();
     }

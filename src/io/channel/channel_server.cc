@@ -48,6 +48,7 @@ void ChannelServer::accept_connections() {
   const size_t max_connections =
       std::min(most_connections, environment_.process().descriptor_limit / descriptors_per_connection);
   for (size_t worker = 0; !is_cancelled(); ++worker) {
+    // Unbounded: it waits for callers, until it is cancelled.
     Result<std::unique_ptr<Socket>> socket = listener_->accept(no_deadline);
     if (!socket.ok()) {
       sleep_for(pause_after_failed_accept).ignore();

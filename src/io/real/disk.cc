@@ -81,6 +81,7 @@ class RealFile final : public File {
         io_uring_prep_read(entry, file_.number(), buffer.data(), buffer.size(), offset);
       });
     }
+    // Unbounded: D4.
     for (Completion& completion : completions) completion.arrived.wait_ignoring_cancellation();
     for (size_t i = 0; i < requests.size(); ++i) {
       const int count = completions[i].result;

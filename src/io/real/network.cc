@@ -149,6 +149,7 @@ class TcpListener final : public Listener {
 class TcpNetwork final : public Network {
  public:
   Result<std::unique_ptr<Listener>> listen(const Address& address) override {
+    // Unbounded: the resolver has time limits of its own.
     ASSIGN_OR_RETURN(SocketAddress local, resolve(address, no_deadline));
     Descriptor socket(::socket(local.family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
     if (!socket.is_valid()) return socket_error(errno, "listening on", address);

@@ -86,6 +86,7 @@ io_uring_sqe* Ring::next_entry() {
 
 void Ring::abandon(Completion& completion) {
   queue(nullptr, [&](io_uring_sqe* entry) { io_uring_prep_cancel(entry, &completion, 0); });
+  // Unbounded: only requests on sockets are abandoned, and the kernel cancels those at once.
   completion.arrived.wait_ignoring_cancellation();
 }
 

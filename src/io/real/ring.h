@@ -40,6 +40,7 @@ class Ring {
   int perform(Prepare prepare) {
     Completion completion;
     queue(&completion, prepare);
+    // Unbounded: U2. It is for memory, and for files that cannot be done without (D4 in io/disk.h).
     completion.arrived.wait_ignoring_cancellation();
     return completion.result;
   }

@@ -44,6 +44,7 @@ Result<SocketAddress> resolve(const Address& address, Deadline deadline) {
     Wakeup finished;
   };
   const auto lookup = std::make_shared<Lookup>();
+  // A lookup that is given up ends by the resolver's own time limits.
   std::thread([lookup, address] {
     lookup->code = look_up(address, 0, lookup->result);
     lookup->finished.wake();

@@ -30,7 +30,7 @@ clockid_t WorkerThread::cpu_clock() {
 void WorkerThread::stop() {
   if (stopping_.exchange(true)) return;
   ring_doorbell();
-  thread_.join();
+  thread_.join();  // The thread sees the flag after its present turn, and no task waits within a turn.
 }
 
 void WorkerThread::run() {

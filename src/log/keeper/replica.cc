@@ -189,6 +189,7 @@ Status Replica::append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadli
 }
 
 Status Replica::wait_for_unsynced() {
+  // Unbounded: it waits for work.
   return needs_sync_.wait_until(io::no_deadline, [&] { return received() > synced(); });
 }
 

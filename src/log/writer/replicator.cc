@@ -97,6 +97,7 @@ Status Replicator::settle(io::Deadline deadline) {
 }
 
 void Replicator::release_batches() {
+  // Unbounded: it waits for work.
   while (tail_.wait_for_appends_after(tracker_.released(), io::no_deadline).ok()) {
     if (batches_.size() >= batches_in_flight) {
       const auto has_room = [&] { return batches_.size() < batches_in_flight; };

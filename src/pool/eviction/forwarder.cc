@@ -33,6 +33,7 @@ void Forwarder::start() {
 }
 
 void Forwarder::follow_log() {
+  // Unbounded: it waits for work.
   while (tail_.wait_durable(position() + 1, io::no_deadline).ok() && !io::is_cancelled()) {
     const Lsn durable = tail_.durable();
     for (Lsn from = position(); from < durable; from = position()) {

@@ -45,7 +45,7 @@ Status Inventory::learn_directory() {
     environment_.populate(parts_.directory.memory_of_region(region));
     for (PageId first = region; first < region + Directory::pages_per_region;
          first = first + Versions::pages_per_range) {
-      RETURN_IF_ERROR(room.acquire(io::no_deadline));
+      RETURN_IF_ERROR(room.acquire(io::no_deadline));  // Unbounded: each learner has a deadline.
       learners.spawn([&, first] {
         if (Status learned = parts_.versions.learn_range(first, io::after(patience)); !learned.ok()) {
           failure = std::move(learned);

@@ -53,6 +53,7 @@ void Transfers::start(const Route& route, std::vector<PageId> ids) {
   Batch batch{
       route, std::move(ids),
       route.stores ? store_lists_[*route.stores] : std::vector{parts_.remote.address_of(route.old_holder)}};
+  // Unbounded: each order that holds a source has a deadline.
   Result<io::Address> source = sources_of(route).reserve(batch.sources, io::no_deadline);
   if (!source.ok()) {
     failure_ = source.status();

@@ -83,6 +83,7 @@ void SessionState::require_runnable(const Plan& plan) const {
 const Plan& SessionState::plan_and_lock(absl::FunctionRef<const Plan&()> current_plan) {
   catalog.refresh();
   const Plan* plan = &current_plan();
+  // Each further round needs another committed change to this statement's own tables, which it keeps locked.
   while (true) {
     const Status locked = lock_tables(*plan);
     if (!locked.is(Code::not_found)) or_fail(locked);

@@ -161,6 +161,7 @@ void parse_on_thread(ParseJob& job) {
   const auto shared = std::make_shared<ParseJob>(std::move(job));
   const std::future<void> parsed = start_thread(shared);
   if (shared->is_long && io::in_task()) let_others_run_until_ready(parsed);
+  // It holds up the worker only for a parse that is short, and the thread does nothing but compute.
   parsed.wait();
   // The thread may hold the shared job a moment longer, and the next statement may need the memory.
   job = std::move(*shared);

@@ -17,6 +17,8 @@ constexpr int64_t hours_per_week = 168;
 // making Abseil open any file it likes, or remember any number of names that do not exist.
 const HashMap<std::string, std::string>& zone_names_by_lower_case() {
   static const auto names = [] {
+    // This, and the first use of each zone, read the system's disk on a worker, as a fault in the program's
+    // own code does.
     const std::filesystem::path root = "/usr/share/zoneinfo";
     HashMap<std::string, std::string> found;
     std::error_code ignored;

@@ -230,6 +230,8 @@ Result<std::shared_ptr<Extent>> ExtentTable::wait_until_loaded(ExtentId id, Look
     ASSIGN_OR_RETURN(std::shared_ptr<Extent> extent, look_up());
     if (!extent || extent->is_loaded()) return extent;
     if (!being_loaded_.insert(id).second) {
+      // Unbounded: the other load waits only for this node's disk. If that hangs, callers turn to another
+      // store.
       RETURN_IF_ERROR(load_ended_.wait(io::no_deadline));
       continue;
     }

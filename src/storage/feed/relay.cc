@@ -83,6 +83,7 @@ void Relay::tell_keeper() {
 }
 
 Status Relay::answer_next(io::Channel& channel) {
+  // Unbounded: an idle caller holds only its connection, and a dead one is noticed by the socket.
   ASSIGN_OR_RETURN(const io::Message request, channel.receive(io::no_deadline));
   ASSIGN_OR_RETURN(const std::string reply, answer(channel, request));
   return channel.send({request.type, reply}, io::after(longest_send));

@@ -134,6 +134,7 @@ Status BlockFile::read(std::span<const io::ReadRequest> requests) {
 
 Status BlockFile::write(uint64_t offset, Bytes bytes) {
   CHECK(offset % block_bytes_ + bytes.size() <= block_bytes_);
+  // Unbounded: room comes back with each write, so it waits only for the disk, as the write itself would.
   if (room_for_writes_) RETURN_IF_ERROR(room_for_writes_->acquire(bytes.size(), io::no_deadline));
   written_bytes_.add(bytes.size());
   Status written = file_->write(offset, bytes);

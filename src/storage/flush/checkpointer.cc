@@ -100,6 +100,7 @@ bool Checkpointer::is_awaited() const {
 }
 
 Status Checkpointer::take_checkpoint() {
+  // Unbounded: the holder waits only for the disk, as this checkpoint would.
   RETURN_IF_ERROR(manifests_turn_.lock_until(io::no_deadline));
   const std::lock_guard turn(manifests_turn_, std::adopt_lock);
   Manifest edit{.cluster = options_.cluster,

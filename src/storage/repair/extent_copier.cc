@@ -59,7 +59,7 @@ void ExtentCopier::run() {
       copied_before_ = copied_extents_.value();
       peers_.hang_up();  // It suspends, so we look once more before we wait.
     } else {
-      table_.repair_needed.wait(io::no_deadline).ignore();
+      table_.repair_needed.wait(io::no_deadline).ignore();  // Unbounded: it waits for work.
     }
   }
   peers_.hang_up();

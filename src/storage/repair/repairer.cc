@@ -36,7 +36,7 @@ void Repairer::run() {
     if (!has_work()) {
       peers_.hang_up();
       // Hanging up suspends, and a signal that came meanwhile is not remembered.
-      if (!has_work()) table_.repair_needed.wait(io::no_deadline).ignore();
+      if (!has_work()) table_.repair_needed.wait(io::no_deadline).ignore();  // Unbounded: it waits for work.
     } else if (const Status status = repair_all(); !status.ok() && !io::is_cancelled()) {
       if (complaints.allows()) spdlog::warn("cannot get pages from another storage node yet: {}", status);
       io::sleep_for(rest_after_failure).ignore();

@@ -37,13 +37,15 @@ Bytes bytes_of_all(const std::vector<Item>& items) {
 void PageService::serve(io::Channel& channel, Answer answer, io::Semaphore& shared_room) {
   io::Semaphore room(max_requests_at_once);
   io::TaskGroup requests(environment_);
+  // Unbounded: a request ends by its deadline, unless the disk hangs. Then the caller turns to another store.
   while (room.acquire(io::no_deadline).ok()) {
+    // Unbounded: an idle caller holds only its connection, and a dead one is noticed by the socket.
     const Result<io::Message> message = channel.receive(io::no_deadline);
     if (!message.ok()) return;
     Decoder in(message->payload.substr(0, max_request_bytes));
     Request request{channel, static_cast<MessageKind>(message->type), in.get<RequestId>(),
                     std::string(in.rest())};
-    if (!shared_room.acquire(io::no_deadline).ok()) return;
+    if (!shared_room.acquire(io::no_deadline).ok()) return;  // Unbounded: as for the room of this connection.
     requests.spawn([this, &room, &shared_room, answer, request = std::move(request)] {
       handle(request, answer);
       shared_room.release();

@@ -122,7 +122,7 @@ void Follower::condense_hot_pages() {
       io::yield();
     } else {
       all_condensed_.notify();
-      table_.page_got_hot.wait(io::no_deadline).ignore();
+      table_.page_got_hot.wait(io::no_deadline).ignore();  // Unbounded: it waits for work.
     }
   }
 }

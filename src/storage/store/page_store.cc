@@ -99,6 +99,7 @@ void PageStore::start(RedoSource& source) {
   tasks_.spawn([this] { follower_.condense_hot_pages(); });
   tasks_.spawn([this] { flusher_.run(); });
   tasks_.spawn([this] { flusher_.give_back_space(); });
+  // Unbounded: it ends with the last extent, and nobody waits for it.
   tasks_.spawn([this] { load_indexes(environment_, *table_, io::no_deadline); });
   tasks_.spawn([this] { checkpointer_.run(); });
   tasks_.spawn([this] { repairer_.run(); });

@@ -69,6 +69,7 @@ void Database::bar_page_stores(std::vector<io::Address> stores) {
 void Database::cancel_page_store_drain(const io::Address& store) { parts_->backend->cancel_drain(store); }
 
 Result<VerifyReport> Database::verify() {
+  // Unbounded: it takes as long as the database is large, and fails if a page cannot be had.
   const Result<btree::TreeSummary> found = parts_->engine->forest().verify(io::no_deadline);
   // A primary that was frozen and deposed during the walk finds pages that its successor has changed. So only
   // one that still leads may call anything damaged (R6).

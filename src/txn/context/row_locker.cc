@@ -12,6 +12,7 @@ Status RowLocker::lock(Tree& tree, Bytes stored_key, const RowWatch& watch, Lock
   // An owner that spills the row, or rolls back to a savepoint, ends our wait without giving up the row.
   const Interrupt::LockRequest request(interrupt_);
   // The first look comes before the lock in the table, so that a hot row is not held during a fetch.
+  // Each further round follows a wait for a lock, which heeds the interrupt, or another's spill.
   for (bool is_in_table = false;;) {
     const SpilledLocks::Version seen = spilled.version();
     if (!SpilledLocks::is_empty_at(seen)) [[unlikely]] {

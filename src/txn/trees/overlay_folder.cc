@@ -107,6 +107,7 @@ class OverlayFolder::Fold {
   Status leave_catalog() {
     const std::string key = overlay_key(tree().id(), root());
     const btree::Mutation forget{catalog_root, key, std::nullopt};
+    // Unbounded: it fails by itself if storage is away or full.
     ASSIGN_OR_RETURN(end_, store_.write({&forget, 1}, io::no_deadline));
     return {};
   }

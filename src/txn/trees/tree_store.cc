@@ -87,6 +87,7 @@ size_t TreeStore::discarded_count() const {
 }
 
 Status TreeStore::discard_orphans(std::span<const RootId> in_use) {
+  // Unbounded: it fails by itself if storage is away.
   ASSIGN_OR_RETURN(const std::vector<RootId> all, forest_.list_trees(io::no_deadline));
   for (const RootId root : all) {
     if (!std::ranges::binary_search(in_use, root)) discard(root);
@@ -107,6 +108,7 @@ Status TreeStore::destroy_unused() {
       continue;
     }
     guard.unlock();
+    // Unbounded: it fails by itself if storage is away or full.
     const Status destroyed = forest_.destroy_tree(tree.root, io::no_deadline);
     guard.lock();
     // A quarantined page stays so until an operator releases it, and must not hold up the other trees.

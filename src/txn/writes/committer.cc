@@ -81,7 +81,7 @@ Status Committer::plan(Draft& draft) {
   if (draft.loaded != no_root) {
     change.new_base = draft.loaded;
   } else if (draft.kind == Draft::Kind::replacement) {
-    ASSIGN_OR_RETURN(change.new_base, context_.store().create(io::no_deadline));
+    ASSIGN_OR_RETURN(change.new_base, context_.store().create(io::no_deadline));  // Unbounded: K3.
     change.owns_new_base = true;
   }
   if (!draft.layers.empty()) change.overlay = draft.layers.front().root;
@@ -106,6 +106,7 @@ Result<bool> Committer::is_empty(const Tree& tree) {
   btree::RangeReader reader = context_.forest().range_reader();
   reader.start(tree.base(), {}, btree::Order::ascending, max_lsn);
   while (!reader.is_finished()) {
+    // Unbounded: K3.
     ASSIGN_OR_RETURN(const std::span<const page::Entry> entries, reader.next(1, io::no_deadline));
     if (!entries.empty()) return false;
   }
@@ -163,7 +164,7 @@ Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
   ReadSet& reads = context_.reads();
   if (mutations_.empty()) return no_lsn;
   if (!validate_since || reads.empty()) [[likely]] {
-    return engine.store().write(mutations_, io::no_deadline);
+    return engine.store().write(mutations_, io::no_deadline);  // Unbounded: K3.
   }
 
   Lsn validated = *validate_since;
@@ -174,7 +175,7 @@ Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
   reads.prepare();
   // Whatever is logged while the commit waits for a leaf would have to be checked under the latch.
   if (mutations_.size() <= mutations_of_a_small_commit) {
-    RETURN_IF_ERROR(engine.forest().make_room(mutations_, io::no_deadline));
+    RETURN_IF_ERROR(engine.forest().make_room(mutations_, io::no_deadline));  // Unbounded: K3.
   }
   // The log since the snapshot grows with the number of clients, and the read set does not.
   if (const Lsn end = engine.tail().end(); reads.is_plainly_unchanged(engine.forest(), validated)) {
@@ -186,6 +187,7 @@ Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
   }
   btree::TailHistory recent(engine.tail());
   const auto validate_the_rest = [&](Lsn end) { return validate_until(recent, end); };
+  // Unbounded: K3.
   return engine.store().write(mutations_, io::no_deadline, btree::Validator(validate_the_rest));
 }
 

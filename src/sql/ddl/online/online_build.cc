@@ -122,6 +122,8 @@ class OnlineBuild {
   // On failure the table may be locked, and must be let go.
   bool try_to_finish(LockMode mode, std::span<const TreeId> replaced) {
     CHECK(mode >= LockMode::sole_writer);  // OB2.
+    // Unbounded: the throttle sees to it that the build catches up. An interrupt fails a helper, which sets
+    // this.
     require(is_ready_.wait(io::no_deadline));
     progress_.phase = BuildPhase::waiting_for_lock;
     throttle_.note_lock_request();

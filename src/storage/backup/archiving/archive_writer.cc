@@ -41,6 +41,7 @@ Status ArchiveWriter::write_on(size_t server, const ArchiveBatch& batch, const A
     file_.reset();  // Its end is in doubt, so the chunks go to a new one.
     if (status.is(Code::timed_out)) return status;
   }
+  // Each further attempt has found a file of that name, and there are only so many.
   for (ArchiveFileName name{batch.start, 0, timeline};; ++name.attempt) {
     Status status = append(
         {.server = server, .path = path_in(directory_, name.to_string()), .timeline = timeline}, batch);

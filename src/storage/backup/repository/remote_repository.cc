@@ -106,6 +106,7 @@ class RemoteRepository final : public Repository {
                                           io::after(time_to_reach_server), repository_channel_limits));
     RETURN_IF_ERROR(channel->send({io::type_of(kind), request}, io::after(silence)));
     io::Message reply;
+    // A server says that it is working only up to the time limit of the call (BS3).
     do {
       ASSIGN_OR_RETURN(reply, channel->receive(io::after(silence)));
     } while (reply.type == io::type_of(RepositoryMessage::working));
