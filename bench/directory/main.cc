@@ -58,7 +58,8 @@ io::Duration thread_cpu_time() {
 void run_primary(io::Environment& environment, const Settings& settings) {
   log::Tail tail(Lsn{64});
   VersionsOnly storage(settings.pages);
-  pool::BufferPool pool(environment, tail, storage, {.cluster = cluster, .epoch = Epoch{1}});
+  pool::BufferPool pool(environment, tail, storage,
+                        {.cluster = cluster, .epoch = Epoch{1}, .holds_trees = false});
   std::vector<memory::Member> members;
   for (size_t node = 0; node < settings.memory_nodes; ++node) {
     members.push_back({fmt::format("memory-{}", node), settings.address_of(node), settings.node_bytes()});

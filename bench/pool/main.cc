@@ -152,8 +152,9 @@ void print_result(const Settings& settings, const Sample& before, const Sample& 
 
 void run_primary(io::Environment& environment, const Settings& settings, const std::vector<pid_t>& nodes) {
   NoStorage storage(environment);
-  pool::BufferPool pool(environment, storage.tail, storage,
-                        {.cluster = cluster, .epoch = Epoch{1}, .cache_bytes = settings.cache_mib * MiB});
+  pool::BufferPool pool(
+      environment, storage.tail, storage,
+      {.cluster = cluster, .epoch = Epoch{1}, .cache_bytes = settings.cache_mib * MiB, .holds_trees = false});
   std::vector<memory::Member> members;
   for (size_t node = 0; node < nodes.size(); ++node) {
     members.push_back({fmt::format("memory-{}", node), settings.address_of(node), settings.node_bytes()});

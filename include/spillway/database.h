@@ -35,8 +35,8 @@ struct DatabaseOptions {
   uint64_t log_tail_bytes = uint64_t{128} << 20;  // Recent redo, which is also the old versions.
   std::string temporary_directory = "/var/tmp";   // For the versions that old snapshots need.
   bool bars_all_page_stores_at_first = false;     // Until bar_page_stores() is called.
-  // Then first_tree is never read from memory nodes, which could forge it. For a small tree that grants
-  // rights.
+  // Then no memory node can forge a row of first_tree, whose pages come whole, and at first from storage. For
+  // a small tree that grants rights.
   bool guards_first_tree = false;
 };
 

@@ -57,10 +57,12 @@ Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& va
                 .leaf_free_bytes = leaf->free_bytes()};
   if (latest) value = *latest;
   leaf.release();
+  bool is_undone = true;
   ASSIGN_OR_RETURN(lookup.edits_passed,
                    for_each_edit_of_key(
                        parts_->history, position, lookup.leaf_version, key,
-                       [&](const page::Edit& edit) { undo(edit, lookup.found, value); }, gaps));
+                       [&](const page::Edit& edit) { is_undone &= undo(edit, lookup.found, value); }, gaps));
+  if (!is_undone) return contradicts_log(root);
   return lookup;
 }
 
@@ -136,18 +138,15 @@ Result<RootId> Forest::create_tree(io::Deadline deadline) { return plant_tree(pa
 Status Forest::destroy_tree(RootId root, io::Deadline deadline) {
   CHECK(root != first_root);
   RETURN_IF_ERROR(parts_->merger.forget(root, deadline));
-  parts_->workshop.pool.stop_guarding_tree(root);  // Before another tree can get that root.
+  parts_->workshop.pool.stop_guarding_tree(root,
+                                           /*lives_on=*/false);  // Before another tree can get that root.
   return fell_tree(parts_->workshop, root, deadline);
 }
 
-void Forest::guard_tree(RootId root) {
-  parts_->workshop.pool.guard_tree(root);
-  parts_->workshop.pool.guard_page(page_of(root), root);
-}
+void Forest::guard_tree(RootId root) { parts_->workshop.pool.guard_tree(root); }
 
-Status Forest::guard_stored_tree(RootId root, io::Deadline deadline) {
-  guard_tree(root);
-  return guard_pages(parts_->workshop, root, deadline);
+void Forest::stop_guarding_tree(RootId root) {
+  parts_->workshop.pool.stop_guarding_tree(root, /*lives_on=*/true);
 }
 
 Result<std::vector<RootId>> Forest::list_trees(io::Deadline deadline) {

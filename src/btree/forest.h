@@ -95,10 +95,9 @@ class Forest {
   // interrupted destroy_tree() can be repeated. list_trees() reads a page for each 512 MiB of data.
   Result<RootId> create_tree(io::Deadline deadline);
   Status destroy_tree(RootId root, io::Deadline deadline);
-  // As BufferPool::guard_tree(), until the tree is destroyed. The first is for a tree that is still empty,
-  // the second for one that an earlier primary left, before it is used.
+  // As BufferPool::guard_tree(), until the tree is destroyed. Call it before any page of the tree is fetched.
   void guard_tree(RootId root);
-  Status guard_stored_tree(RootId root, io::Deadline deadline);
+  void stop_guarding_tree(RootId root);
   Result<std::vector<RootId>> list_trees(io::Deadline deadline);
 
   // Walks every tree, checking its order and its fences, and that each allocated page is in exactly

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -22,10 +23,9 @@ std::vector<PageId> even_sample(const std::vector<PageId>& nodes, size_t most) {
   return sample;
 }
 
-}  // namespace
-
-Result<uint64_t> count_pages(pool::BufferPool& pool, RootId root, size_t sample_nodes,
-                             io::Deadline deadline) {
+// Nothing if the root has changed its level meanwhile, or a whole small level has gone.
+Result<std::optional<uint64_t>> try_to_count_pages(pool::BufferPool& pool, RootId root, size_t sample_nodes,
+                                                   io::Deadline deadline) {
   Navigator navigator(pool);
   ASSIGN_OR_RETURN(pool::SharedPage top, navigator.latch(page_of(root), pool::Need::whole(), deadline));
   uint8_t level = top->level();
@@ -49,15 +49,28 @@ Result<uint64_t> count_pages(pool::BufferPool& pool, RootId root, size_t sample_
       for (size_t child = 0; level > 1 && child < node->size(); ++child)
         children.push_back(child_at(*node, child));
     }
-    if (parent_count == 0) {  // The root has changed its level, or a whole small level has gone.
-      RETURN_IF_ERROR(before_retry(deadline));
-      return count_pages(pool, root, sample_nodes, deadline);
-    }
+    if (parent_count == 0) return std::optional<uint64_t>();
     nodes_of_level *= static_cast<double>(child_count) / static_cast<double>(parent_count);
     pages += nodes_of_level;
     sample = even_sample(children, sample_nodes);
   }
-  return static_cast<uint64_t>(std::llround(pages));
+  const auto most_pages = static_cast<double>(pool::Directory::max_pages);
+  return std::optional(static_cast<uint64_t>(std::llround(std::min(pages, most_pages))));
+}
+
+}  // namespace
+
+Result<uint64_t> count_pages(pool::BufferPool& pool, RootId root, size_t sample_nodes,
+                             io::Deadline deadline) {
+  // Each lost race takes a change of the tree's upper levels, and those are rare.
+  constexpr int most_attempts = 100;
+  for (int attempt = 0; attempt < most_attempts; ++attempt) {
+    ASSIGN_OR_RETURN(const std::optional<uint64_t> pages,
+                     try_to_count_pages(pool, root, sample_nodes, deadline));
+    if (pages) return *pages;
+    RETURN_IF_ERROR(before_retry(deadline));
+  }
+  return error(Code::corrupt, "the levels of tree {} do not fit each other; run `spillway verify`", root);
 }
 
 }  // namespace spillway::btree

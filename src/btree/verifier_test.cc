@@ -72,7 +72,7 @@ TEST(Verifier, FindsAChildThatItsParentHasLost) {
 TEST(Verifier, FindsAFreePageInATree) {
   EXPECT_THAT(
       complaint_after([](Allocator& allocator, PageGroup& group, const page::Page&, const page::Page& child) {
-        allocator.record(std::array{child.id()}, Use::free, group);
+        ASSERT_OK(allocator.record(std::array{child.id()}, Use::part, Use::free, group));
       }),
       HasSubstr("is free"));
 }

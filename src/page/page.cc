@@ -113,6 +113,37 @@ bool Page::is_well_formed() const {
          size_t{header_.used_bytes} + header_.absent_bytes <= capacity_bytes;
 }
 
+bool Page::has_overlapping_cells() const {
+  std::array<uint64_t, page_bytes / 64> taken{};  // A bit for each byte.
+  uint64_t overlap = 0;
+  for (size_t i = 0; i < size(); ++i) {
+    const size_t end = size_t{slots_[i].offset} + slots_[i].key_size + slots_[i].value_size;
+    for (size_t at = slots_[i].offset; at < end; at = at / 64 * 64 + 64) {
+      const uint64_t bits = UINT64_MAX >> (64 - std::min<size_t>(end - at, 64)) << at % 64;
+      overlap |= taken[at / 64] & bits;
+      taken[at / 64] |= bits;
+    }
+  }
+  return overlap != 0;
+}
+
+bool Page::is_orderly() const {
+  const auto [lower, upper] = fences();
+  if (fences().is_empty() || (!is_slice() && header_.absent_bytes != 0) ||
+      header_.prefix_size != std::ranges::mismatch(lower, upper).in1 - lower.begin()) {
+    return false;
+  }
+  for (size_t i = 0; i < size(); ++i) {
+    const auto [key, value] = entry(i);
+    if (key.size() > max_key_bytes || key.size() + value.size() > max_entry_bytes ||
+        slots_[i].head != head_of(key) || (i > 0 && compare_keys(this->key(i - 1), key) >= 0)) {
+      return false;
+    }
+  }
+  return size() == 0 ||
+         (lower <= key(0) && fences().is_below_upper(key(size() - 1)) && !has_overlapping_cells());
+}
+
 Status Page::verify() const {
   if (header_.checksum != compute_checksum()) return error(Code::corrupt, "a page fails its checksum");
   if (header_.format_version != current_format_version) {

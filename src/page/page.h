@@ -128,6 +128,9 @@ class alignas(8) Page {
   const char* data() const { return reinterpret_cast<const char*>(this); }
   Status verify() const;
   Status verify(PageId id, Lsn version) const;  // R2.
+  // For a page that has passed verify(): whether redo could have made it. Only then does a search find its
+  // keys, and a change apply to it. No accident gets past a checksum, so this is for what may be forged.
+  bool is_orderly() const;
 
   // An image is the compact, checksummed form of a page or a slice. These append to `out`.
   void write_image(std::string& out) const;
@@ -187,6 +190,7 @@ class alignas(8) Page {
   size_t count_heads_below(uint32_t head) const;
   uint32_t compute_checksum() const;
   bool is_well_formed() const;
+  bool has_overlapping_cells() const;
   void write_image(KeySpan fences, size_t first, size_t end, size_t absent_bytes, bool slice,
                    std::string& out) const;
 

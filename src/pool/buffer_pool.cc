@@ -33,7 +33,6 @@ size_t frames_in(uint64_t cache_bytes) {
 struct BufferPool::Parts {
   Parts(io::Environment& environment, log::Tail& tail, page::PageSource& storage, const PoolOptions& options)
       : cache_bytes(options.cache_bytes),
-        guards_trees(options.guards_trees),
         frames(frames_in(options.cache_bytes)),
         probation_sizer(environment, frames, counters),
         read_ahead_budget(frames.count() / 16),
@@ -41,9 +40,10 @@ struct BufferPool::Parts {
         keeping_budget(frames.count() / 8),
         versions(directory, storage, tail.start()),
         forwarder(environment, directory, tail, remote, counters),
-        evictor(directory, frames, tail, forwarder, remote, counters),
+        evictor(directory, frames, digests, tail, forwarder, remote, counters),
         shared{directory, frames, evictor, versions, remote, tail, storage, counters},
-        loader(environment, shared),
+        screen(directory, digests, tail, options.holds_trees),
+        loader(environment, shared, screen),
         remote(environment, options.cluster, options.epoch, options.lineage, loader),
         refill({environment, shared, forwarder, options.cluster, options.refill_pages_per_second}) {
     forwarder.start();
@@ -58,10 +58,10 @@ struct BufferPool::Parts {
   }
 
   const uint64_t cache_bytes;
-  const bool guards_trees;
   Counters counters;
   Directory directory;
   Frames frames;
+  Digests digests;
   ProbationSizer probation_sizer;
   ReadAheadBudget read_ahead_budget;
   FrameBudget budget;
@@ -70,6 +70,7 @@ struct BufferPool::Parts {
   Forwarder forwarder;
   Evictor evictor;
   const Loader::Parts shared;
+  Screen screen;
   Loader loader;
   memory::RemoteTier remote;
   Refill refill;
@@ -117,7 +118,10 @@ Result<PinnedPage> BufferPool::create(PageId id, io::Deadline deadline) {
   return pinned;
 }
 
-void BufferPool::free(PageId id, Lsn lsn) { parts_->loader.free(id, lsn); }
+void BufferPool::free(PageId id, Lsn lsn) {
+  parts_->digests.forget(id);
+  parts_->loader.free(id, lsn);
+}
 
 bool BufferPool::prefetch(PageId id, const Need& need) {
   // A hint about a hot page must not take its exclusive latch.
@@ -148,17 +152,12 @@ KeptPage BufferPool::keep(PageId id) {
   return {std::move(frame), PinnedPage(id, parts_->directory[id])};
 }
 
-void BufferPool::guard_tree(RootId root) {
-  if (parts_->guards_trees) parts_->loader.screen().guard(root);
+void BufferPool::guard_tree(RootId root) { parts_->digests.guard(root); }
+
+void BufferPool::stop_guarding_tree(RootId root, bool lives_on) {
+  parts_->digests.stop_guarding(root);
+  if (lives_on) parts_->digests.forget_leaves_of(root);
 }
-
-void BufferPool::stop_guarding_tree(RootId root) { parts_->loader.screen().stop_guarding(root); }
-
-void BufferPool::guard_page(PageId id, RootId root) { parts_->loader.screen().add_page(id, root); }
-
-void BufferPool::stop_guarding_page(PageId id) { parts_->loader.screen().remove_page(id); }
-
-bool BufferPool::is_guarded(PageId id) const { return parts_->loader.screen().is_guarded(id); }
 
 page::PageSource& BufferPool::storage() { return parts_->shared.storage; }
 
@@ -204,6 +203,8 @@ void BufferPool::report(MetricsVisitor& visitor) const {
   count("remote_copies_lost_total", "Copies found missing, or never sent", counters.lost_copies);
   count("remote_copies_rejected_total", "Copies that were stale, damaged or of another page",
         counters.rejected_copies);
+  count("remote_copies_unproven_total",
+        "Copies that only storage could vouch for, and that were read from there", counters.unproven_copies);
   count("refilled_pages_total", "Pages taken to their home in the background", counters.refilled_pages);
   show("pages_to_refill", "Pages whose copy is lost or away from its home", parts_->refill.pages_to_go());
   show("refill_under_way", "1 from a change of the memory nodes until the refill has ended",

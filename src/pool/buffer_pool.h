@@ -4,6 +4,8 @@
 //   B2. A fetched copy is installed only if its checksum, id and exact version are right (R2).
 //   B3. No call waits long for a memory node, and eviction never does (R4).
 //   B4. Reaching a resident page touches only that page's own entry and frame.
+//   B5. A memory node can forge the entries of a leaf that it is asked for, and nothing else
+//   (misses/screen.h).
 #pragma once
 
 #include <memory>
@@ -39,7 +41,7 @@ struct PoolOptions {
   // The most that the refill has any one node send or receive: a memory node of 8 million pages in 200 s.
   // Zero leaves lost copies to misses.
   uint64_t refill_pages_per_second = 40'000;
-  bool guards_trees = false;  // Otherwise guard_tree() does nothing.
+  bool holds_trees = true;  // Only a test of the pool by itself has pages that no parent can vouch for.
 };
 
 // The counters of `spillway status`.
@@ -100,13 +102,10 @@ class BufferPool {
   // nothing, and does nothing if an eighth of the pool is kept already.
   KeptPage keep(PageId id);
 
-  // From now on the tree's pages are fetched only from storage, so that no memory node can forge them.
+  // From now on no memory node can forge even the entries of the tree's leaves. They then come only whole,
+  // and from storage unless this pool has had them before.
   void guard_tree(RootId root);
-  void stop_guarding_tree(RootId root);
-  // A copy may lie about its tree, so the pool must be told each page that joins or leaves a guarded one.
-  void guard_page(PageId id, RootId root);  // It does nothing unless that tree is guarded.
-  void stop_guarding_page(PageId id);
-  bool is_guarded(PageId id) const;
+  void stop_guarding_tree(RootId root, bool lives_on);
 
   // For what is asked of storage and needs no frame.
   page::PageSource& storage();

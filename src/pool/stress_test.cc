@@ -25,7 +25,10 @@ void stress(io::Environment& environment, size_t frames) {
   log::InProcessStorage storage(environment);
   storage.serve_transfers({"127.0.0.1", 0}, cluster);
   BufferPool pool(environment, storage.tail(), storage,
-                  {.cluster = cluster, .epoch = Epoch{1}, .cache_bytes = frames * page::page_bytes});
+                  {.cluster = cluster,
+                   .epoch = Epoch{1},
+                   .cache_bytes = frames * page::page_bytes,
+                   .holds_trees = false});
   pool.set_memory_nodes(members);
   CounterPages pages(frames * 4);
   pages.attach(pool, storage.tail());

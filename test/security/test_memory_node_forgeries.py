@@ -34,6 +34,14 @@ def after_a_switchover(cluster, is_wanted, change):
         yield rogue
 
 
+def drop_and_wait(cluster, table):
+    """Its pages are freed in the background."""
+    bytes_before = cluster.counters()["data_bytes"]
+    cluster.sql(f"DROP TABLE {table}")
+    eventually(lambda: cluster.counters()["data_bytes"] < bytes_before)
+    eventually(lambda: cluster.metrics(cluster.primary()["name"])["spillway_trees_to_free"] == 0)
+
+
 def test_it_cannot_make_itself_a_user(start_cluster):
     cluster = start_cluster(memory_nodes=1)
     cluster.sql("CREATE USER auditor PASSWORD 'a'; CREATE TABLE wallet (id int PRIMARY KEY, balance int)")
@@ -109,8 +117,7 @@ def test_it_cannot_crash_the_primary_with_a_page_of_the_allocator(start_cluster)
     cluster = start_cluster(memory_nodes=1)
     cluster.sql("CREATE TABLE note (id int PRIMARY KEY)")
     with after_a_switchover(cluster, lambda page: page.kind == ALLOCATOR, lambda page: page.entries.popitem()):
-        with contextlib.suppress(psycopg.Error), cluster.try_to_connect() as connection:
-            connection.execute("SET statement_timeout = '5s'; CREATE TABLE other (id int PRIMARY KEY)")
+        cluster.sql("CREATE TABLE other (id int PRIMARY KEY)")
         assert "CHECK failed" not in cluster.logs()
 
 
@@ -131,20 +138,18 @@ def test_it_cannot_steer_a_write_to_a_page_of_users(start_cluster, statement):
         root = eventually(lambda: next((page for page in list(rogue.pages.values()) if page.level == 1 and page.root != victim.root), None))
         eventually(lambda: cluster.counters()["checkpoint_lag_bytes"] < 4096)
         rogue.give(dataclasses.replace(root, entries={b"": struct.pack("<Q", victim.id)}))
-        if statement.startswith("INSERT"):  # A drop does not read the leaves.
-            rogue.give(dataclasses.replace(victim, root=root.id, lower=b"", upper=b"", entries={}))
+        rogue.give(dataclasses.replace(victim, root=root.id, lower=b"", upper=b"", entries={}))
         cluster.run("switchover", check=False)
-        with contextlib.suppress(psycopg.Error):
-            cluster.sql(statement)
         if statement.startswith("DROP"):
-            with contextlib.suppress(AssertionError):  # The pages are freed in the background, which should refuse.
-                eventually(lambda: "does not belong to the tree" in cluster.logs(), timeout_s=5)
+            drop_and_wait(cluster, "big")
+        else:
+            cluster.sql(statement)
+            assert cluster.sql("SELECT s FROM big WHERE id = 5000") == [("astray",)]
     cluster.run("down")
     cluster.up()
     psycopg.connect(**cluster.login() | {"user": users[200], "password": "a"}).close()
 
 
-@known_bug("redirected writes", strict=False)  # A forged copy may lose the race against storage.
 def test_it_cannot_steer_a_drop_to_a_page_of_another_table(start_cluster):
     cluster = start_cluster(memory_nodes=1)
     for table, letter in ("big", "x"), ("other", "y"):
@@ -163,8 +168,7 @@ def test_it_cannot_steer_a_drop_to_a_page_of_another_table(start_cluster):
         root = find(lambda page: page.id == leaf.root)
         rogue.give(dataclasses.replace(root, entries={b"": struct.pack("<Q", victim.id)}))
         cluster.run("switchover", check=False)
-        cluster.sql("DROP TABLE big")
-        time.sleep(5)  # The pages are freed in the background.
+        drop_and_wait(cluster, "big")
     assert cluster.sql("SELECT count(s) FROM other") == [(1000,)]
 
 

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "io/tasks/preemption.h"
 #include "log/groups.h"
+#include "page/page.h"
 
 namespace spillway::btree {
 namespace {
@@ -189,13 +190,19 @@ Result<size_t> for_each_edit_since(History& history, Lsn position, Lsn version, 
   return Walk(history, position, keys, visit, order, gaps).from(version);
 }
 
-void undo(const page::Edit& edit, bool& exists, std::string& value) {
+bool undo(const page::Edit& edit, bool& exists, std::string& value) {
   const page::EditShape shape = page::shape_of(edit.kind);
-  CHECK(exists == shape.key_remains);
+  if (exists != shape.key_remains || edit.offset + edit.after.size() > value.size()) return false;
   if (!exists) value.clear();
-  CHECK(edit.offset + edit.after.size() <= value.size());
+  if (edit.key.size() + value.size() - edit.after.size() + edit.before.size() > page::max_entry_bytes)
+    return false;
   value.replace(edit.offset, edit.after.size(), edit.before);
   exists = shape.key_existed;
+  return true;
+}
+
+Status contradicts_log(RootId root) {
+  return error(Code::corrupt, "a leaf of tree {} does not hold what the log says of it", root);
 }
 
 Status for_each_changed_key(History& history, Lsn from, Lsn to,

@@ -45,8 +45,10 @@ Result<size_t> for_each_edit_since(History& history, Lsn position, Lsn version, 
                                    absl::FunctionRef<void(const page::Edit&)> visit,
                                    Order order = Order::ascending, EditGaps* gaps = nullptr);
 
-// Turns a key's state after an edit into its state before.
-void undo(const page::Edit& edit, bool& exists, std::string& value);
+// Turns a key's state after an edit into its state before. If the edit cannot have left that state, a leaf
+// has been forged: it then changes nothing and returns false, and the caller fails with contradicts_log().
+[[nodiscard]] bool undo(const page::Edit& edit, bool& exists, std::string& value);
+Status contradicts_log(RootId root);
 
 // Visits the key of every edit between two positions, in all trees, until `visit` objects. Records that
 // change no key of a tree, as those of inner nodes and of the allocator, say so by naming no_root.

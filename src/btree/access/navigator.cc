@@ -64,9 +64,11 @@ Result<pool::SharedPage> Navigator::latch(PageId id, const pool::Need& need, io:
   return pinned.shared();
 }
 
+// Returns no_hint if the node has no child for the key.
 PageId Navigator::leave_for_child(pool::SharedPage inner, const Destination& destination) {
   const bool backward = destination.just_before_key;
   const size_t index = child_toward(*inner, destination);
+  if (index >= inner->size()) return no_hint;
   const PageId child = child_at(*inner, index);
   if (destination.read_ahead != nullptr && inner->level() == 1) {
     const PageList siblings = siblings_to_read_ahead(*inner, index, backward, *destination.read_ahead);
@@ -91,8 +93,12 @@ Result<pool::SharedPage> Navigator::descend(const Destination& destination, Wron
     const PageId parent = page->id();
     const Lsn parent_version = page->lsn();
     const PageId child = leave_for_child(std::move(page), destination);
+    if (child == no_hint) return error(Code::corrupt, "page {} lacks its first child", parent);
     --level;
-    ASSIGN_OR_RETURN(page, latch(child, level == 0 ? destination.need : whole, deadline));
+    Result<pool::SharedPage> latched = latch(child, level == 0 ? destination.need : whole, deadline);
+    // Even a stale pointer leads to a page that was once written.
+    if (latched.status().is(Code::not_found)) return misfit_error(child, parent);
+    ASSIGN_OR_RETURN(page, std::move(latched));
     if (!leads_to(*page, level, destination)) {
       wrong_turn = {parent, parent_version, child, page->lsn()};
       return pool::SharedPage();
@@ -125,8 +131,7 @@ Result<pool::SharedPage> Navigator::find(const Destination& destination, io::Dea
     // without some redo.
     if (turn == previous) {
       misfits_.add();
-      return error(Code::corrupt, "page {} does not fit its parent, page {}; run `spillway verify`",
-                   turn.child, turn.parent);
+      return misfit_error(turn.child, turn.parent);
     }
     RETURN_IF_ERROR(before_retry(deadline));
   }
@@ -147,8 +152,8 @@ Glimpse Navigator::peek(RootId root, Bytes key, Order order, std::string* upper)
     if (!node || node->level() >= above || !leads_to(*node, node->level(), destination)) break;
     above = node->level();
     if (node->level() == 0) return {found.page, found.page == page_of(root)};
-    if (node->size() == 0) break;
     const size_t index = child_toward(*node, destination);
+    if (index >= node->size()) break;
     if (upper != nullptr) *upper = index + 1 < node->size() ? node->key(index + 1) : node->fences().upper;
     found = {child_at(*node, index), node->level() == 1};
   }

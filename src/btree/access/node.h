@@ -25,7 +25,8 @@ inline PageId child_at(const page::Page& inner, size_t index) {
   return load<PageId>(inner.value(index).data());
 }
 
-// The index of the child in charge of `key`, which lies inside the node's fences.
+// The index of the child in charge of `key`, which lies inside the node's fences. Like the next function it
+// gives one beyond all children if the node has lost its first, which only a destroyed or forged one has.
 inline size_t child_index(const page::Page& inner, Bytes key) {
   const auto [index, found] = inner.search(key);
   return found ? index : index - 1;
@@ -34,6 +35,19 @@ inline size_t child_index(const page::Page& inner, Bytes key) {
 // The index of the child in charge of the keys just before `end`; empty means the end of all keys.
 inline size_t child_index_before(const page::Page& inner, Bytes end) {
   return (end.empty() ? inner.size() : inner.search(end).index) - 1;
+}
+
+// Whether the two say the same of each other. Redo that moves keys between them applies only if they do.
+inline bool is_child_of(const page::Page& parent, const page::Page& child) {
+  if (child.kind() != page::Kind::node || !is_node(parent, child.root(), child.level() + 1)) return false;
+  const auto [index, found] = parent.search(child.fences().lower);
+  return found && child_at(parent, index) == child.id() &&
+         child.fences().upper == (index + 1 < parent.size() ? parent.key(index + 1) : parent.fences().upper);
+}
+
+inline Status misfit_error(PageId child, PageId parent) {
+  return error(Code::corrupt, "page {} does not fit its parent, page {}; run `spillway verify`", child,
+               parent);
 }
 
 }  // namespace spillway::btree

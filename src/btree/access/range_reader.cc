@@ -127,8 +127,9 @@ Status RangeReader::rewind(page::KeySpan covered) {
   rewound_.clear();
   rewound_bytes_ = 0;
   std::optional<std::string> nearer_stop;
+  bool is_undone = true;
   const auto undo_within_bound = [&](const page::Edit& edit) {
-    if (covered.contains(edit.key)) undo_edit(edit);
+    if (covered.contains(edit.key)) is_undone &= undo_edit(edit);
     while (rewound_bytes_ > max_rewound_bytes) {
       (order_ == Order::ascending ? covered.upper : covered.lower) =
           nearer_stop.emplace(drop_farthest_rewound());
@@ -136,6 +137,7 @@ Status RangeReader::rewind(page::KeySpan covered) {
   };
   ASSIGN_OR_RETURN(const size_t edits, for_each_edit_since(history_, position_, leaf_version_, covered,
                                                            undo_within_bound, order_, &gaps_));
+  if (!is_undone) return contradicts_log(root_);
   edits_passed_ += edits;
   if (nearer_stop) {
     std::erase_if(entries_, [&](const page::Entry& entry) { return !covered.contains(entry.key); });
@@ -150,7 +152,7 @@ Status RangeReader::rewind(page::KeySpan covered) {
   return {};
 }
 
-void RangeReader::undo_edit(const page::Edit& edit) {
+bool RangeReader::undo_edit(const page::Edit& edit) {
   const auto entry = place_of(edit.key);
   const bool is_in_leaf = entry != entries_.end() && entry->key == edit.key;
   auto row = rewound_.find(edit.key);
@@ -163,13 +165,14 @@ void RangeReader::undo_edit(const page::Edit& edit) {
 
   std::optional<std::string>& value = row->second;
   bool exists = value.has_value();
-  undo(edit, exists, exists ? *value : value.emplace());
+  const bool is_undone = undo(edit, exists, exists ? *value : value.emplace());
   if (!exists) value.reset();
   if (exists || is_in_leaf) {
     rewound_bytes_ += memory_bytes(*row);
   } else {
     rewound_.erase(row);  // It has come and gone since the position.
   }
+  return is_undone;
 }
 
 // Returns a stop key that leaves the dropped row out, and all the others in.

@@ -49,7 +49,7 @@ class RangeReader {
   size_t leaves_to_read_ahead();
   void copy_entries(const page::Page& leaf, size_t wanted);
   Status rewind(page::KeySpan covered);
-  void undo_edit(const page::Edit& edit);
+  bool undo_edit(const page::Edit& edit);
   std::string drop_farthest_rewound();
   std::vector<page::Entry>::iterator place_of(Bytes key);
 

@@ -1,6 +1,8 @@
 #include "btree/structure/allocator.h"
 
+#include <algorithm>
 #include <mutex>
+#include <vector>
 
 #include "base/check.h"
 #include "btree/access/node.h"
@@ -19,7 +21,22 @@ static_assert(pages_per_region == pool::Directory::pages_per_region);
 
 constexpr Bytes totals_key = "totals";
 
-Totals totals_in(const page::Page& page) { return load<Totals>(page.value(0).data()); }
+Result<Totals> totals_in(const page::Page& page) {
+  const Bytes value = page.find(totals_key).value_or("");
+  const Totals totals = value.size() == sizeof(Totals) ? load<Totals>(value.data()) : Totals{};
+  if (page.size() == 1 && totals.regions > 0 &&
+      totals.regions <= pool::Directory::max_pages / pages_per_region) {
+    return totals;
+  }
+  return error(Code::corrupt, "page {} does not hold the allocator's totals", page.id());
+}
+
+bool has_duplicates(std::span<const PageId> ids) {
+  if (ids.size() < 2) return false;
+  std::vector<PageId> sorted(ids.begin(), ids.end());
+  std::ranges::sort(sorted);
+  return std::ranges::adjacent_find(sorted) != sorted.end();
+}
 
 void write_totals(const page::Page& page, const Totals& totals, page::GroupBuilder& redo) {
   redo.begin_change(page);
@@ -33,11 +50,12 @@ Allocator::Claim::~Claim() {
 }
 
 Status Allocator::open(RootId first_root, io::Deadline deadline) {
+  first_root_ = first_root;
   if (pool_.pin(totals_page, pool::Need::whole(), deadline).status().is(Code::not_found)) {
     RETURN_IF_ERROR(write_first_pages(first_root, deadline));
   }
   ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.pin(totals_page, pool::Need::whole(), deadline));
-  const Totals totals = totals_in(*pinned.shared());
+  ASSIGN_OR_RETURN(const Totals totals, totals_in(*pinned.shared()));
   regions_ = unread_regions_ = totals.regions;
   used_pages_ = totals.used_pages;
   return {};
@@ -67,7 +85,8 @@ std::optional<Allocator::Claim> Allocator::take_available() {
          index = region->second._Find_next(index)) {
       region->second.reset(index);
       const PageId id{region->first * pages_per_region + index};
-      if (!pool_.is_guarded(id)) return Claim(*this, id);  // Otherwise the map was forged.
+      if (!is_own_page(id) && id != page_of(first_root_))
+        return Claim(*this, id);  // Otherwise the map was forged.
     }
   }
   return std::nullopt;
@@ -103,6 +122,7 @@ Result<Allocator::Claim> Allocator::search(io::Deadline deadline) {
 Status Allocator::read_map(uint64_t region, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.pin(map_of(region), pool::Need::whole(), deadline));
   const pool::SharedPage page = pinned.shared();  // Keeps record() out until the region counts as read.
+  RETURN_IF_ERROR(check_region_map(*page));
   std::bitset<pages_per_region> free;
   for (uint64_t i = 0; i < pages_per_region; ++i) free[i] = use_in(*page, PageId{i}) == Use::free;
   const std::lock_guard guard(latch_);
@@ -122,6 +142,7 @@ Status Allocator::add_region(io::Deadline deadline) {
   RETURN_IF_ERROR(group.create(map_of(region)));
   RETURN_IF_ERROR(group.reserve_log(page::page_bytes));
   group.latch();
+  RETURN_IF_ERROR(totals_in(group[totals_page]).status());
   format_region_map(map_of(region), {{map_of(region), Use::part}}, group.redo());
   write_totals(group[totals_page], {++regions_, ++used_pages_}, group.redo());
   group.commit();
@@ -135,40 +156,48 @@ Status Allocator::pin_for(PageId id, PageGroup& group) {
   return group.pin_busy(map_of(region_of(id)));
 }
 
-Use Allocator::use_of(PageId id, PageGroup& group) {
+Result<Use> Allocator::use_of(PageId id, PageGroup& group) {
   group.latch_busy_pages();
-  return use_in(group[map_of(region_of(id))], id);
+  const page::Page& map = group[map_of(region_of(id))];
+  RETURN_IF_ERROR(check_region_map(map));
+  return use_in(map, id);
 }
 
-void Allocator::record(std::span<const PageId> ids, Use use, PageGroup& group) {
+Status Allocator::record(std::span<const PageId> ids, Use old_use, Use use, PageGroup& group) {
   const uint64_t region = region_of(ids.front());
   group.latch_busy_pages();
   const page::Page& map = group[map_of(region)];
-  Totals totals = totals_in(group[totals_page]);
+  RETURN_IF_ERROR(check_region_map(map));
+  ASSIGN_OR_RETURN(Totals totals, totals_in(group[totals_page]));
+  if (has_duplicates(ids)) return error(Code::corrupt, "a page of region {} is in a tree twice", region);
   for (const PageId id : ids) {
-    CHECK(region_of(id) == region && use_in(map, id) != use);
-    if (use_in(map, id) == Use::free) ++totals.used_pages;
-    if (use == Use::free) {
-      --totals.used_pages;
-      pool_.stop_guarding_page(id);
-      // Whoever claims it now must latch the map too, and so comes after this group in the log.
-      make_available(id);
+    CHECK(region_of(id) == region && old_use != use);
+    if (use_in(map, id) != old_use || is_own_page(id)) {
+      return error(Code::corrupt, "page {} is not used as its map says; run `spillway verify`", id);
     }
+  }
+  if (old_use == Use::free) totals.used_pages += ids.size();
+  if (use == Use::free) {
+    totals.used_pages -= ids.size();
+    // Whoever claims one now must latch the map too, and so comes after this group in the log.
+    for (const PageId id : ids) make_available(id);
   }
   change_region_map(map, ids, use, group.redo());
   write_totals(group[totals_page], totals, group.redo());
   used_pages_.store(totals.used_pages, std::memory_order_relaxed);
+  return {};
 }
 
-void Allocator::record(Claim claim, Use use, PageGroup& group) {
-  record({&claim.id_, 1}, use, group);
-  claim.allocator_ = nullptr;
+Status Allocator::record(Claim claim, Use use, PageGroup& group) {
+  claim.allocator_ = nullptr;  // If the map refuses this id, the next attempt should get another.
+  return record({&claim.id_, 1}, Use::free, use, group);
 }
 
 Status Allocator::for_each_used_page(io::Deadline deadline, absl::FunctionRef<void(PageId, Use)> visit) {
   for (uint64_t region = 0; region < regions_; ++region) {
     ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.pin(map_of(region), pool::Need::scan(), deadline));
     const auto map = std::make_unique<const page::Page>(*pinned.shared());
+    RETURN_IF_ERROR(check_region_map(*map));
     for (uint64_t i = 0; i < pages_per_region; ++i) {
       const PageId id{region * pages_per_region + i};
       if (const Use use = use_in(*map, id); use != Use::free) visit(id, use);

@@ -4,6 +4,9 @@
 //       crash can leak a page or give it out twice.
 //   L2. A Claim lives only in memory. It keeps an id from others until such a group takes it.
 //   L3. Maps are read as free pages are needed, so opening costs the same at any size.
+//   L4. Its pages are checked whenever they are read, and record() checks what it changes. So one that a
+//   storage
+//       node has forged is an error, which changes nothing.
 #pragma once
 
 #include <atomic>
@@ -41,7 +44,7 @@ class Allocator {
   };
 
   static uint64_t region_of(PageId id) { return raw(id) / pages_per_region; }
-  static bool is_own_page(PageId id) { return id == totals_page || id == map_of(region_of(id)); }
+  static bool is_own_page(PageId id) { return pool::Directory::is_allocator_page(id); }
 
   Allocator(pool::BufferPool& pool, log::Tail& tail) : pool_(pool), tail_(tail) {}
 
@@ -53,11 +56,12 @@ class Allocator {
 
   // Pins what record() and use_of() need for the region of `id`.
   static Status pin_for(PageId id, PageGroup& group);
-  static Use use_of(PageId id, PageGroup& group);
+  static Result<Use> use_of(PageId id, PageGroup& group);
 
-  // Adds the new use of some pages, all of one region, to a latched group that is sure to commit.
-  void record(std::span<const PageId> ids, Use use, PageGroup& group);
-  void record(Claim claim, Use use, PageGroup& group);
+  // Adds the new use of some pages, all of one region, to a latched group that will commit unless this fails.
+  // It fails as corrupt if one of them is named twice, or does not have its `old_use`.
+  Status record(std::span<const PageId> ids, Use old_use, Use use, PageGroup& group);
+  Status record(Claim claim, Use use, PageGroup& group);
 
   Status for_each_used_page(io::Deadline deadline, absl::FunctionRef<void(PageId, Use)> visit);
   uint64_t used_pages() const { return used_pages_.load(std::memory_order_relaxed); }
@@ -75,6 +79,7 @@ class Allocator {
 
   pool::BufferPool& pool_;
   log::Tail& tail_;
+  RootId first_root_{};
   std::atomic<uint64_t> used_pages_ = 0;
   std::atomic<uint64_t> regions_ = 0;
 

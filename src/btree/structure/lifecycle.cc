@@ -13,24 +13,22 @@ namespace {
 constexpr io::Duration time_to_free_a_page = std::chrono::microseconds(4);
 constexpr size_t max_children = page::Page::capacity_bytes / page::Page::footprint(0, sizeof(PageId));
 
-// A tree that is felled is no longer guarded, so only a forged pointer or map leads to such a page.
-Status check_may_be_freed(Workshop& workshop, PageId id) {
-  if (!workshop.pool.is_guarded(id) && !Allocator::is_own_page(id)) return {};
+Status not_in_tree(PageId id) {
   return error(Code::corrupt, "page {} does not belong to the tree that is being destroyed", id);
 }
 
 Status set_use_of_root(Workshop& workshop, RootId root, Use use, io::Deadline deadline) {
   const PageId id = page_of(root);
+  if (Allocator::is_own_page(id)) return not_in_tree(id);
   PageGroup group = workshop.new_group(deadline);
   RETURN_IF_ERROR(prepare_to_retire(id, {}, group));
-  const Use present = Allocator::use_of(id, group);
+  ASSIGN_OR_RETURN(const Use present, Allocator::use_of(id, group));
   if (present != Use::root && present != Use::doomed_root) {
     return error(Code::not_found, "there is no tree {}", root);
   }
-  RETURN_IF_ERROR(check_may_be_freed(workshop, id));
   if (present == use) return {};
   if (use == Use::free) group.redo().free(id);
-  workshop.allocator.record({&id, 1}, use, group);
+  RETURN_IF_ERROR(workshop.allocator.record({&id, 1}, present, use, group));
   group.commit();
   return {};
 }
@@ -45,33 +43,33 @@ Status free_children(Workshop& workshop, PageId parent_id, PageId sample, io::De
                                     Allocator::redo_bytes_for_many_pages));
   group.latch();
   const page::Page& parent = group[parent_id];
-  RETURN_IF_ERROR(check_may_be_freed(workshop, parent_id));
+  if (parent.level() == 0) return not_in_tree(parent_id);
   std::vector<PageId> freed;
   group.redo().begin_change(parent_id, parent.lsn(), no_root);
   for (size_t i = 0; i < parent.size(); ++i) {
     if (Allocator::region_of(child_at(parent, i)) != Allocator::region_of(sample)) continue;
+    if (child_at(parent, i) == parent_id) return not_in_tree(parent_id);
     freed.push_back(child_at(parent, i));
     group.redo().erase(parent.key(i), parent.value(i));
   }
   for (const PageId id : freed) group.redo().free(id);
-  group.latch_busy_pages();  // So that none of them joins a guarded tree after the check.
-  for (const PageId id : freed) RETURN_IF_ERROR(check_may_be_freed(workshop, id));
-  workshop.allocator.record(freed, Use::free, group);
+  if (freed.empty()) return not_in_tree(sample);
+  RETURN_IF_ERROR(workshop.allocator.record(freed, Use::part, Use::free, group));
   group.commit();
   return {};
 }
 
-Status free_descendants(Workshop& workshop, PageId id, int level_above, io::Deadline deadline) {
+Status free_descendants(Workshop& workshop, RootId root, PageId id, int level_above, io::Deadline deadline) {
   ASSIGN_OR_RETURN(pool::SharedPage node, workshop.navigator.latch(id, pool::Need::scan(), deadline));
   const uint8_t level = node->level();
-  if (level >= level_above) return error(Code::corrupt, "page {} is not below its parent", id);
+  if (level >= level_above || !is_node(*node, root, level)) return not_in_tree(id);
   std::vector<PageId> children;
   for (size_t i = 0; level > 0 && i < node->size(); ++i) children.push_back(child_at(*node, i));
   node.release();
 
   std::map<uint64_t, PageId> sample_by_region;
   for (const PageId child : children) {
-    if (level > 1) RETURN_IF_ERROR(free_descendants(workshop, child, level, deadline));
+    if (level > 1) RETURN_IF_ERROR(free_descendants(workshop, root, child, level, deadline));
     sample_by_region.emplace(Allocator::region_of(child), child);
   }
   for (const auto& [region, sample] : sample_by_region) {
@@ -81,30 +79,7 @@ Status free_descendants(Workshop& workshop, PageId id, int level_above, io::Dead
   return io::sleep_for(time_to_free_a_page * children.size());
 }
 
-Status guard_descendants(Workshop& workshop, RootId root, PageId id, int level_above, io::Deadline deadline) {
-  Result<pool::SharedPage> latched = workshop.navigator.latch(id, pool::Need::whole(), deadline);
-  // A damaged page must not keep the database from opening.
-  if (latched.status().is(Code::corrupt) || latched.status().is(Code::not_found)) return {};
-  ASSIGN_OR_RETURN(pool::SharedPage node, std::move(latched));
-  const uint8_t level = node->level();
-  if (level == 0 || level >= level_above || !is_node(*node, root, level)) return {};
-  std::vector<PageId> children;
-  for (size_t i = 0; i < node->size(); ++i) children.push_back(child_at(*node, i));
-  node.release();
-
-  for (const PageId child : children) {
-    workshop.pool.guard_page(child, root);
-    if (level > 1) RETURN_IF_ERROR(guard_descendants(workshop, root, child, level, deadline));
-  }
-  return {};
-}
-
 }  // namespace
-
-Status guard_pages(Workshop& workshop, RootId root, io::Deadline deadline) {
-  if (!workshop.pool.is_guarded(page_of(root))) return {};
-  return guard_descendants(workshop, root, page_of(root), INT_MAX, deadline);
-}
 
 Result<RootId> plant_tree(Workshop& workshop, io::Deadline deadline) {
   ASSIGN_OR_RETURN(Allocator::Claim claim, workshop.allocator.claim(deadline));
@@ -113,14 +88,18 @@ Result<RootId> plant_tree(Workshop& workshop, io::Deadline deadline) {
   PageGroup group = workshop.new_group(deadline);
   RETURN_IF_ERROR(prepare_to_add(id, {}, group));
   group.redo().begin_format(id, {.root = root});
-  workshop.allocator.record(std::move(claim), Use::root, group);
+  RETURN_IF_ERROR(workshop.allocator.record(std::move(claim), Use::root, group));
   group.commit();
   return root;
 }
 
 Status fell_tree(Workshop& workshop, RootId root, io::Deadline deadline) {
   RETURN_IF_ERROR(set_use_of_root(workshop, root, Use::doomed_root, deadline));
-  RETURN_IF_ERROR(free_descendants(workshop, page_of(root), INT_MAX, deadline));
+  const Status emptied = free_descendants(workshop, root, page_of(root), INT_MAX, deadline);
+  // The root exists, so a pointer has led to a page that does not.
+  if (emptied.is(Code::not_found))
+    return error(Code::corrupt, "cannot destroy tree {}: {}", root, emptied.message());
+  RETURN_IF_ERROR(emptied);
   return set_use_of_root(workshop, root, Use::free, deadline);
 }
 

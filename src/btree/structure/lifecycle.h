@@ -12,7 +12,4 @@ Result<RootId> plant_tree(Workshop& workshop, io::Deadline deadline);
 // so that the cache, the memory nodes and the stores give up their copies.
 Status fell_tree(Workshop& workshop, RootId root, io::Deadline deadline);
 
-// Tells the pool the pages of a guarded tree that nobody is changing. It reads only the inner nodes.
-Status guard_pages(Workshop& workshop, RootId root, io::Deadline deadline);
-
 }  // namespace spillway::btree

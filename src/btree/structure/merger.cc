@@ -20,9 +20,9 @@ bool should_merge(const page::Page& left, const page::Page& right) {
 }
 
 // A stale pointer may still lead to the page, so it must stop saying that it is a node (N2).
-void free_node(PageId id, Allocator& allocator, PageGroup& group) {
+Status free_node(PageId id, Allocator& allocator, PageGroup& group) {
   group.redo().free(id);
-  allocator.record({&id, 1}, Use::free, group);
+  return allocator.record({&id, 1}, Use::part, Use::free, group);
 }
 
 }  // namespace
@@ -128,12 +128,11 @@ Result<bool> Merger::merge(const Destination& node, const Siblings& siblings, io
   const page::Page& parent = group[siblings.parent];
   const page::Page& left = group[siblings.left];
   const page::Page& right = group[siblings.right];
-  if (!is_node(left, node.root, node.level) || !is_node(right, node.root, node.level))
-    return false;  // Forged.
   // Only this task frees nodes of a living tree, so splits alone can have got in between.
   const Bytes boundary = right.fences().lower;
-  if (!is_node(parent, node.root, node.level + 1) || !parent.fences().contains(left.fences().lower) ||
-      !parent.fences().contains(boundary) || left.fences().upper != boundary || !should_merge(left, right)) {
+  if (!is_node(parent, node.root, node.level + 1) || !is_child_of(parent, left) ||
+      !is_child_of(parent, right) || boundary.empty() || left.fences().upper != boundary ||
+      !should_merge(left, right)) {
     return false;
   }
 
@@ -145,7 +144,7 @@ Result<bool> Merger::merge(const Destination& node, const Siblings& siblings, io
   copy_entries(right, 0, redo);
   redo.begin_change(parent.id(), parent.lsn(), no_root);
   redo.erase(boundary, bytes_of(siblings.right));
-  free_node(siblings.right, workshop_.allocator, group);
+  RETURN_IF_ERROR(free_node(siblings.right, workshop_.allocator, group));
   group.commit();
   merges_.add();
   return true;
@@ -165,10 +164,10 @@ Result<bool> Merger::pull_only_child_up(RootId root_id, io::Deadline deadline) {
   RETURN_IF_ERROR(prepare_to_retire(child_id, {page_of(root_id)}, group));
   if (only_child(group[page_of(root_id)]) != child_id) return false;
   const page::Page& child = group[child_id];
-  if (!is_node(child, root_id, child.level())) return false;  // The pointer was forged.
+  if (!is_child_of(group[page_of(root_id)], child)) return misfit_error(child_id, page_of(root_id));
   group.redo().begin_format(page_of(root_id), child.shape(), page::Ancestry::of(child.lsn()));
   copy_entries(child, 0, group.redo());
-  free_node(child_id, workshop_.allocator, group);
+  RETURN_IF_ERROR(free_node(child_id, workshop_.allocator, group));
   group.commit();
   return true;
 }

@@ -23,6 +23,14 @@ void set_use(Chunk& chunk, PageId id, Use use) {
 
 }  // namespace
 
+Status check_region_map(const page::Page& map) {
+  bool is_map = map.kind() == page::Kind::allocator && map.size() == chunk_count;
+  for (size_t index = 0; is_map && index < chunk_count; ++index) {
+    is_map = map.key(index).size() == 1 && map.value(index).size() == sizeof(Chunk);
+  }
+  return is_map ? Status() : error(Code::corrupt, "page {} is not a map of the allocator", map.id());
+}
+
 Use use_in(const page::Page& map, PageId id) {
   CHECK(map.kind() == page::Kind::allocator && map.size() == chunk_count);
   return Use{static_cast<uint8_t>(map.value(chunk_of(id)).at(byte_of(id)) >> shift_of(id) & 3)};

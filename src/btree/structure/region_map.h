@@ -19,6 +19,8 @@ enum class Use : uint8_t {
   doomed_root,  // Of a tree that is partly destroyed.
 };
 
+Status check_region_map(const page::Page& map);
+// The functions below take only a map that has passed.
 Use use_in(const page::Page& map, PageId id);
 
 // Each adds one record to `redo`. In a new map, the pages that are not named are free.

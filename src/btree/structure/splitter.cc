@@ -47,6 +47,7 @@ Result<Splitter::Overflow> Splitter::split_below_parent(const Destination& node,
       !is_in_charge(left, node.root, node.level, node.key)) {
     return Overflow();
   }
+  if (!is_child_of(parent, left)) return misfit_error(id, *parent_id);
   const std::optional<std::string> separator = choose(left);
   if (!separator || !has_room_for_child(parent, *separator)) return separator;
 
@@ -58,8 +59,7 @@ Result<Splitter::Overflow> Splitter::split_below_parent(const Destination& node,
   redo.truncate(left, *separator);
   redo.begin_change(parent.id(), parent.lsn(), no_root);
   redo.insert(*separator, bytes_of(right_id));
-  workshop_.pool.guard_page(claim.id(), node.root);
-  workshop_.allocator.record(std::move(claim), Use::part, group);
+  RETURN_IF_ERROR(workshop_.allocator.record(std::move(claim), Use::part, group));
   group.commit();
   splits_.add();
   return Overflow();
@@ -79,8 +79,7 @@ Status Splitter::push_root_down(const Destination& node, Chooser choose, io::Dea
   copy_entries(root, 0, redo);
   redo.begin_format(root.id(), {.level = static_cast<uint8_t>(node.level + 1), .root = node.root});
   redo.add_entry({"", bytes_of(child_id)});
-  workshop_.pool.guard_page(claim.id(), node.root);
-  workshop_.allocator.record(std::move(claim), Use::part, group);
+  RETURN_IF_ERROR(workshop_.allocator.record(std::move(claim), Use::part, group));
   group.commit();
   return {};
 }

@@ -1,5 +1,7 @@
 #include "btree/structure/workshop.h"
 
+#include <algorithm>
+
 namespace spillway::btree {
 namespace {
 
@@ -21,6 +23,9 @@ Status latch_to_change_use(PageId id, PageGroup& group) {
 }  // namespace
 
 Status prepare_to_add(PageId fresh, std::initializer_list<PageId> nodes, PageGroup& group) {
+  if (std::ranges::count(nodes, fresh) > 0) {
+    return error(Code::corrupt, "page {} is in a tree, and its map says that it is free", fresh);
+  }
   RETURN_IF_ERROR(pin_nodes(nodes, group));
   RETURN_IF_ERROR(group.create(fresh));
   return latch_to_change_use(fresh, group);

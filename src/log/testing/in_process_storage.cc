@@ -35,7 +35,11 @@ void InProcessStorage::follow_tail() {
     page::RecordReader reader(groups, from);
     while (const std::optional<page::Record> record = reader.next()) {
       const std::lock_guard guard(latch_);
-      CHECK_OK(page::apply(*record, pages_[record->page]));
+      if (expects_bad_redo_) {
+        page::apply_or_quarantine(*record, pages_[record->page]).ignore();
+      } else {
+        CHECK_OK(page::apply(*record, pages_[record->page]));
+      }
       if (page::frees_page(record->kind)) pages_.erase(record->page);
     }
     CHECK_OK(reader.status());
@@ -101,6 +105,7 @@ Status InProcessStorage::read(PageId id, Lsn version, page::Page& out, page::Rea
   out = found->second;
   lock.unlock();
   if (answer_delay_ > io::Duration::zero()) RETURN_IF_ERROR(io::sleep_for(answer_delay_));
+  if (forger_) forger_(out);
   out.seal();
   return out.verify(id, version);
 }

@@ -10,6 +10,7 @@
 #include "io/tasks/sync.h"
 #include "log/tail.h"
 #include "page/page_source.h"
+#include "page/testing/forgery.h"
 #include "page/transfer/sender.h"
 
 namespace spillway::log {
@@ -40,6 +41,12 @@ class InProcessStorage : public page::PageSource {
   // Each read then fails after 4 s, as when no store answers.
   void set_stores_silent(bool are_silent) { are_stores_silent_ = are_silent; }
 
+  // As a store that has been taken over. From the first call on, redo that does not apply is no error.
+  void forge_reads(page::Forger forger) {
+    forger_ = std::move(forger);
+    expects_bad_redo_ = true;
+  }
+
   // For the primary and for memory nodes together.
   uint64_t pages_read() const { return pages_read_.value(); }
 
@@ -65,6 +72,8 @@ class InProcessStorage : public page::PageSource {
   io::Event running_;
   Latch latch_;
   std::map<PageId, page::Page> pages_;
+  page::Forger forger_;
+  bool expects_bad_redo_ = false;
   Counter pages_read_;
   std::atomic<bool> are_stores_silent_ = false;
   io::Duration read_time_{0};

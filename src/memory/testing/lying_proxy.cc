@@ -59,7 +59,11 @@ Status LyingProxy::falsify(Bytes request, const io::Message& honest, Reply& repl
     std::string told(copy);
     if (operation->action == Action::fetch && answer.outcome == Outcome::done) {
       first_copies_.try_emplace(operation->page, copy);
-      if (random_.chance(share_of_lies)) told = falsify(operation->page, copy);
+      if (options_.lie == Lie::forgery) {
+        told = forge(*operation, copy);
+      } else if (random_.chance(share_of_lies)) {
+        told = falsify(operation->page, copy);
+      }
       previous_copy_ = copy;
     }
     answer.copy_size = static_cast<uint16_t>(told.size());
@@ -74,6 +78,17 @@ Status LyingProxy::falsify(Bytes request, const io::Message& honest, Reply& repl
   return {};
 }
 
+std::string LyingProxy::forge(const Operation& fetch, Bytes copy) const {
+  const auto page = std::make_unique<page::Page>();
+  CHECK(read_copy(fetch, copy, *page));
+  options_.forger(*page);
+  page->seal();
+  if (copy.size() == page::page_bytes || !page->verify().ok()) return std::string(page->bytes());
+  std::string image;
+  page->write_image(image);
+  return image;
+}
+
 std::string LyingProxy::falsify(PageId id, Bytes copy) {
   const std::string& first = first_copies_[id];
   std::string told(copy);
@@ -86,6 +101,8 @@ std::string LyingProxy::falsify(PageId id, Bytes copy) {
       return told.substr(0, told.size() / 2) + first.substr(first.size() / 2);
     case Lie::cut_short:
       return told.substr(0, random_.below(told.size()));
+    case Lie::forgery:
+      UNREACHABLE();
     case Lie::flipped_bit:
     case Lie::silence:
     case Lie::nonsense:

@@ -8,6 +8,7 @@
 #include "io/channel/channel_server.h"
 #include "io/random.h"
 #include "memory/service.h"
+#include "page/testing/forgery.h"
 
 namespace spillway::memory {
 
@@ -19,6 +20,7 @@ enum class Lie : uint8_t {
   cut_short,
   silence,  // From then on, until the primary gives up on the connection.
   nonsense,
+  forgery,  // Whatever the forger makes of each copy, with a checksum that fits.
 };
 
 class LyingProxy {
@@ -28,6 +30,7 @@ class LyingProxy {
     io::Address node;
     ClusterId cluster{};
     Lie lie{};
+    page::Forger forger;
   };
 
   LyingProxy(io::Environment& environment, const Options& options);
@@ -42,6 +45,7 @@ class LyingProxy {
   Status relay_transfers(io::Channel& caller, io::Service service);
   Status falsify(Bytes request, const io::Message& honest, Reply& reply);
   std::string falsify(PageId id, Bytes copy);
+  std::string forge(const Operation& fetch, Bytes copy) const;
 
   io::Environment& environment_;
   const Options options_;

@@ -70,6 +70,7 @@ bool Evictor::try_evict(Frame& frame) {
     residence.set_absent(frame.base_version);
   } else {
     CHECK(frame.page.lsn() >= frame.base_version);  // A version never goes back.
+    digests_.remember(frame.page, /*has_changed=*/frame.page.lsn() != frame.base_version);
     park(id, entry);
     residence.set_absent(frame.page.lsn());
   }

@@ -10,6 +10,7 @@
 #include "memory/remote_tier.h"
 #include "pool/eviction/forwarder.h"
 #include "pool/local/counters.h"
+#include "pool/local/digests.h"
 #include "pool/local/directory.h"
 #include "pool/local/frames.h"
 
@@ -17,10 +18,11 @@ namespace spillway::pool {
 
 class Evictor {
  public:
-  Evictor(Directory& directory, Frames& frames, const log::Tail& tail, const Forwarder& forwarder,
-          memory::RemoteTier& remote, Counters& counters)
+  Evictor(Directory& directory, Frames& frames, Digests& digests, const log::Tail& tail,
+          const Forwarder& forwarder, memory::RemoteTier& remote, Counters& counters)
       : directory_(directory),
         frames_(frames),
+        digests_(digests),
         tail_(tail),
         forwarder_(forwarder),
         remote_(remote),
@@ -39,6 +41,7 @@ class Evictor {
 
   Directory& directory_;
   Frames& frames_;
+  Digests& digests_;
   const log::Tail& tail_;
   const Forwarder& forwarder_;
   memory::RemoteTier& remote_;

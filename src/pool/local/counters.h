@@ -15,6 +15,7 @@ struct Counters {
   Counter parked_pages;
   Counter lost_copies;
   Counter unforwarded_bytes;
+  Counter unproven_copies;
   Counter rejected_copies;
   Counter refilled_pages;
   Histogram miss_waits;

@@ -122,6 +122,16 @@ class Directory {
   // a new primary knows where the database ends, however much of it has been freed.
   static constexpr uint64_t pages_per_region = 32 * 1024;
 
+  // The totals, and the map of each region.
+  static bool is_allocator_page(PageId id) { return id == PageId{0} || raw(id) % pages_per_region == 1; }
+
+  // Null if no page near it has been looked at yet.
+  Entry* find(PageId id) {
+    if (raw(id) >= max_pages) return nullptr;
+    Entry* const chunk = chunks_[raw(id) / entries_per_chunk].load(std::memory_order_acquire);
+    return chunk == nullptr ? nullptr : &chunk[raw(id) % entries_per_chunk];
+  }
+
   Entry& operator[](PageId id) {
     CHECK(raw(id) < max_pages);
     Entry* chunk = chunks_[raw(id) / entries_per_chunk].load(std::memory_order_acquire);

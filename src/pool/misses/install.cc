@@ -1,7 +1,6 @@
 #include "pool/misses/install.h"
 
 namespace spillway::pool {
-namespace {
 
 Verdict judge(PageId id, const Entry& entry, page::Page& copy, Lsn durable) {
   const Residence& residence = entry.residence;
@@ -17,8 +16,6 @@ Verdict judge(PageId id, const Entry& entry, page::Page& copy, Lsn durable) {
 
   return !widens || copy.graft(*residence.page()).ok() ? Verdict::installed : Verdict::wrong;
 }
-
-}  // namespace
 
 VersionRange acceptable_versions(const Entry& entry) {
   const Residence& residence = entry.residence;

@@ -33,6 +33,9 @@ VersionRange acceptable_versions(const Entry& entry);
 
 enum class Verdict : uint8_t { installed, not_wanted, wrong };
 
+// What install() would say. It may graft the resident slice onto `copy`.
+Verdict judge(PageId id, const Entry& entry, page::Page& copy, Lsn durable);
+
 // `copy` has passed its checksum. Its frame is the pool's again afterwards, whatever the verdict.
 Verdict install(PageId id, Entry& entry, Frame& copy, Frames& frames, Lsn durable);
 

@@ -36,7 +36,7 @@ void make_free(PageId id, Lsn version, page::Page& page) {
 
 }  // namespace
 
-Loader::Loader(io::Environment& environment, const Parts& parts)
+Loader::Loader(io::Environment& environment, const Parts& parts, const Screen& screen)
     : directory_(parts.directory),
       frames_(parts.frames),
       evictor_(parts.evictor),
@@ -45,6 +45,7 @@ Loader::Loader(io::Environment& environment, const Parts& parts)
       tail_(parts.tail),
       storage_(parts.storage),
       counters_(parts.counters),
+      screen_(screen),
       demands_(environment, max_storage_readers, [this](PageId id) { read_from_storage(id); }),
       background_reads_(environment, max_storage_readers, [this](PageId id) { read_from_storage(id); }) {}
 
@@ -169,7 +170,7 @@ void Loader::begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purp
     counters_.repeated_reads.add();
   }
   memory::KeysBody keys;
-  if (need.keys && entry.residence.is_absent() && !frames_.left_lately(id)) {
+  if (need.keys && entry.residence.is_absent() && !frames_.left_lately(id) && screen_.may_come_as_slice(id)) {
     keys = memory::write_keys(*need.keys, need.includes_upper);
   }
   const Holder holder = remote_.resolve(id, entry.holder);
@@ -252,8 +253,7 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   RETURN_IF_ERROR(read);
   counters_.storage_read_times.record(io::now() - start);
   counters_.storage_reads.add();
-  if (!Screen::is_safe(*copy))
-    return error(Code::corrupt, "it is an inner node with a child that cannot exist");
+  if (!screen_.is_safe(*copy)) return error(Code::corrupt, "it holds what no primary would write");
 
   const Result<Frame*> taken = evictor_.take_frame(io::after(frame_patience));
   if (taken.status().is(Code::timed_out)) {
@@ -307,12 +307,10 @@ void Loader::take_copy(const memory::Operation& fetch, Holder holder, Bytes copy
   Frame* const frame = evictor_.try_take_frame();
   if (frame == nullptr) return end_fetch_for_want_of_a_frame(id);
   Verdict verdict = Verdict::wrong;
-  if (!memory::read_copy(fetch, copy, frame->page) || !Screen::is_safe(frame->page)) {
+  if (!memory::read_copy(fetch, copy, frame->page)) {
     frames_.give_back(*frame);
-  } else if (screen_.needs_storage(frame->page)) {
-    frames_.give_back(*frame);
-    ask_storage(id);
-    return;
+  } else if (const Credit credit = screen_.credit_of(frame->page); credit != Credit::believed) {
+    verdict = pass_over(id, *frame, credit);
   } else {
     verdict = install_and_wake(id, *frame, Origin::memory_node);
   }
@@ -321,6 +319,19 @@ void Loader::take_copy(const memory::Operation& fetch, Holder holder, Bytes copy
   counters_.rejected_copies.add();
   disown(id, holder);
   ask_storage(id);
+}
+
+// The node stays the holder of a copy that may be right, since the next miss may find the means to prove it.
+Verdict Loader::pass_over(PageId id, Frame& copy, Credit credit) {
+  Entry& entry = directory_[id];
+  const std::lock_guard lock(entry.latch);
+  const Verdict verdict = judge(id, entry, copy.page, tail_.durable());
+  frames_.give_back(copy);
+  if (verdict != Verdict::installed) return verdict;
+  if (credit == Credit::refuted) return Verdict::wrong;
+  counters_.unproven_copies.add();
+  if (!entry.residence.is_storage_asked()) ask_storage(id, entry);
+  return Verdict::not_wanted;
 }
 
 // The page is in transfer. Its old holder still has it, and it is current unless it has changed since.

@@ -37,7 +37,7 @@ class Loader : public memory::Listener {
     Counters& counters;
   };
 
-  Loader(io::Environment& environment, const Parts& parts);
+  Loader(io::Environment& environment, const Parts& parts, const Screen& screen);
   void stop();
 
   Status load(PinnedPage& pinned, const Need& need, Purpose purpose, io::Deadline deadline);
@@ -46,7 +46,6 @@ class Loader : public memory::Listener {
   void prefetch(PageId id, const Need& need, Purpose purpose);
   void free(PageId id, Lsn lsn);
 
-  Screen& screen() { return screen_; }
   size_t queued_demands() const { return demands_.size(); }
 
   void on_answer(const memory::Operation& operation, memory::Holder holder, memory::Outcome outcome,
@@ -74,6 +73,7 @@ class Loader : public memory::Listener {
   void fetch_elsewhere(const memory::Operation& fetch, memory::Holder awaiting, memory::Holder old_holder);
   void disown(PageId id, memory::Holder holder);
 
+  Verdict pass_over(PageId id, Frame& copy, Credit credit);
   Verdict install_and_wake(PageId id, Frame& copy, Origin origin);
 
   Directory& directory_;
@@ -84,7 +84,7 @@ class Loader : public memory::Listener {
   log::Tail& tail_;
   page::PageSource& storage_;
   Counters& counters_;
-  Screen screen_;
+  const Screen& screen_;
   Waiters waiters_;
   ReadQueue demands_;
   ReadQueue background_reads_;

@@ -1,71 +1,82 @@
 #include "pool/misses/screen.h"
 
-#include <algorithm>
-#include <mutex>
-#include <shared_mutex>
+#include <climits>
+#include <optional>
 
-#include "pool/local/directory.h"
+#include "pool/local/guards.h"
 
 namespace spillway::pool {
 namespace {
 
-bool is_inner_node(const page::Page& page) { return page.kind() == page::Kind::node && page.level() > 0; }
+// Far above that of any tree, and far enough below 255 that no count of levels wraps.
+constexpr uint8_t highest_level = 200;
 
-}  // namespace
-
-void Screen::guard(RootId root) {
-  const std::lock_guard held(latch_);
-  guarded_.push_back(root);
-  guarded_bits_ |= bit_of(root);
-}
-
-void Screen::stop_guarding(RootId root) {
-  const std::lock_guard held(latch_);
-  std::erase(guarded_, root);
-  uint64_t bits = 0;
-  for (const RootId other : guarded_) bits |= bit_of(other);
-  guarded_bits_ = bits;
-  std::erase_if(pages_, [&](const auto& page) {
-    if (page.second == root) --pages_in_bucket_[bucket_of(page.first)];
-    return page.second == root;
-  });
-}
-
-void Screen::add_page(PageId id, RootId root) {
-  if ((guarded_bits_ & bit_of(root)) == 0) return;
-  const std::lock_guard held(latch_);
-  if (std::ranges::count(guarded_, root) == 0) return;
-  if (pages_.insert_or_assign(id, root).second) ++pages_in_bucket_[bucket_of(id)];
-}
-
-void Screen::remove_page(PageId id) {
-  if (pages_in_bucket_[bucket_of(id)] == 0) return;
-  const std::lock_guard held(latch_);
-  if (pages_.erase(id) > 0) --pages_in_bucket_[bucket_of(id)];
-}
-
-bool Screen::is_guarded(PageId id) const {
-  if (pages_in_bucket_[bucket_of(id)] == 0) return false;
-  const std::shared_lock held(latch_);
-  return pages_.contains(id);
-}
-
-bool Screen::is_safe(const page::Page& copy) {
-  if (!is_inner_node(copy)) return true;
-  for (size_t i = 0; i < copy.size(); ++i) {
-    const Bytes child = copy.value(i);
-    if (child.size() != sizeof(PageId) || load<uint64_t>(child.data()) >= Directory::max_pages) return false;
+bool has_possible_children(const page::Page& inner) {
+  for (size_t i = 0; i < inner.size(); ++i) {
+    if (inner.value(i).size() != sizeof(PageId)) return false;
+    const auto child = load<PageId>(inner.value(i).data());
+    if (raw(child) >= Directory::max_pages || Directory::is_allocator_page(child)) return false;
   }
   return true;
 }
 
-bool Screen::needs_storage(const page::Page& copy) const {
-  if (is_guarded(copy.id())) return true;
-  // A search in it would end before its first entry. Only a tree that is being destroyed has such nodes.
-  if (is_inner_node(copy) && (copy.size() == 0 || copy.key(0) != copy.fences().lower)) return true;
-  if ((guarded_bits_ & bit_of(copy.root())) == 0) return false;
-  const std::shared_lock held(latch_);
-  return std::ranges::count(guarded_, copy.root()) > 0;
+// `parent` is in charge of the leaf's lower fence.
+Credit credit_below(const page::Page& parent, size_t index, const page::Page& leaf) {
+  const page::KeySpan place{parent.key(index),
+                            index + 1 < parent.size() ? parent.key(index + 1) : parent.fences().upper};
+  if (load<PageId>(parent.value(index).data()) != leaf.id() ||
+      place.intersection(leaf.fences()) != leaf.fences()) {
+    return Credit::refuted;
+  }
+  // In a tree that is being destroyed, the neighbour may have gone.
+  return leaf.is_slice() || leaf.fences() == place ? Credit::believed : Credit::unproven;
+}
+
+}  // namespace
+
+bool Screen::is_safe(const page::Page& copy) const {
+  if (!copy.is_orderly()) return false;
+  if (!holds_trees_) return true;
+  if (Directory::is_allocator_page(copy.id()))
+    return copy.kind() == page::Kind::allocator && copy.level() == 0;
+  if (copy.kind() != page::Kind::node) return copy.kind() == page::Kind::free && copy.level() == 0;
+  if (raw(copy.id()) == raw(copy.root()) && !copy.is_slice() && copy.fences() != page::KeySpan())
+    return false;
+  return copy.level() == 0 || (copy.level() <= highest_level && has_possible_children(copy));
+}
+
+Credit Screen::credit_of(const page::Page& copy) const {
+  if (!is_safe(copy)) return Credit::refuted;
+  if (!holds_trees_) return Credit::believed;
+  // A split or a merge changes the leaf's version together with its parent. So if this version is still the
+  // right one at install(), and was made before we look, then the parent that we see speaks of it.
+  if (copy.lsn() >= tail_.durable() || copy.is_quarantined()) return Credit::unproven;
+  if (!digests_.needs_digest(copy)) return ask_parent(copy);
+  if (copy.is_slice()) return Credit::unproven;
+  const std::optional<bool> matches = digests_.matches(copy);
+  return !matches ? Credit::unproven : *matches ? Credit::believed : Credit::refuted;
+}
+
+// Whoever wants the leaf has come by its ancestors a moment ago, so they are nearly always resident.
+Credit Screen::ask_parent(const page::Page& leaf) const {
+  const Bytes key = leaf.fences().lower;
+  PageId id{raw(leaf.root())};
+  for (int above = INT_MAX;;) {
+    // A copy may name any root, and the directory takes memory for each stretch of ids that is looked at.
+    Entry* const entry = directory_.find(id);
+    if (entry == nullptr) return Credit::unproven;
+    const SharedPage node(*entry);
+    if (!entry->residence.is_resident() || node->kind() != page::Kind::node || node->root() != leaf.root() ||
+        node->level() == 0 || node->level() >= above || !node->fences().contains(key)) {
+      return Credit::unproven;
+    }
+    const auto [next, found] = node->search(key);
+    if (!found && next == 0) return Credit::unproven;
+    const size_t index = found ? next : next - 1;
+    if (node->level() == 1) return credit_below(*node, index, leaf);
+    above = node->level();
+    id = load<PageId>(node->value(index).data());
+  }
 }
 
 }  // namespace spillway::pool

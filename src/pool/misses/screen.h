@@ -1,44 +1,52 @@
 // Screen looks at what a fetched copy says, where its checksum, id and version (R2) show only that nothing
 // happened to it by accident. A node that has been taken over can make those fit. Any thread may call it.
-//   S1. No page of a guarded tree is taken from a memory node, whatever tree the copy names: Screen is told
-//       the ids of those pages. Nor is a copy of another page that names a guarded tree.
-//   S2. Each child of an inner node is a page that the directory can hold.
+//   S1. Every resident page is safe to search and to change, wherever it came from, and each child of an
+//   inner
+//       node is a page that a tree can have.
+//   S2. A memory node is believed about the entries of a leaf, and about nothing else. All pointers, the
+//       allocator's maps, and each page's kind, tree, level and fences are as storage or this primary has had
+//       them. So no copy leads a read, a write, a split, a merge or a drop to any page but itself.
+//   S3. In a root, or in a guarded tree, it is not even believed about those. By S2 a copy cannot deny
+//       that it is of such a tree.
+// A leaf is compared with its parent, and any other page with its digest. What neither can prove is read from
+// storage.
 #pragma once
 
-#include <array>
-#include <atomic>
 #include <cstdint>
-#include <map>
-#include <vector>
 
-#include "base/latch.h"
-#include "page/page.h"
+#include "log/tail.h"
+#include "pool/local/digests.h"
+#include "pool/local/directory.h"
 
 namespace spillway::pool {
 
+enum class Credit : uint8_t {
+  believed,
+  unproven,  // It may well be right, but that takes storage's word.
+  refuted,
+};
+
 class Screen {
  public:
-  void guard(RootId root);
-  void stop_guarding(RootId root);
-  void add_page(PageId id, RootId root);  // It does nothing unless that tree is guarded.
-  void remove_page(PageId id);
-  bool is_guarded(PageId id) const;
+  // Pages that form no trees are only checked for their order.
+  Screen(Directory& directory, const Digests& digests, const log::Tail& tail, bool holds_trees)
+      : directory_(directory), digests_(digests), tail_(tail), holds_trees_(holds_trees) {}
 
-  // For a copy from anywhere. One that fails is wrong.
-  static bool is_safe(const page::Page& copy);
-  // For a copy from a memory node. One that needs storage's word may well be right.
-  bool needs_storage(const page::Page& copy) const;
+  bool may_come_as_slice(PageId id) const { return !holds_trees_ || !digests_.has(id); }
+
+  // For a copy from anywhere (S1). One that fails is wrong.
+  bool is_safe(const page::Page& copy) const;
+  // For a copy from a memory node. It counts only if install() then finds the version right. The caller holds
+  // no latch.
+  Credit credit_of(const page::Page& copy) const;
 
  private:
-  static uint64_t bit_of(RootId root) { return uint64_t{1} << (raw(root) % 64); }
-  static constexpr size_t buckets = 4096;
-  static size_t bucket_of(PageId id) { return raw(id) % buckets; }
+  Credit ask_parent(const page::Page& leaf) const;
 
-  mutable Latch latch_;
-  std::vector<RootId> guarded_;
-  std::atomic<uint64_t> guarded_bits_ = 0;  // So that the fetches of most trees need no latch.
-  std::map<PageId, RootId> pages_;
-  std::array<std::atomic<uint32_t>, buckets> pages_in_bucket_{};  // Nor do those of most pages.
+  Directory& directory_;
+  const Digests& digests_;
+  const log::Tail& tail_;
+  const bool holds_trees_;
 };
 
 }  // namespace spillway::pool

@@ -29,6 +29,11 @@ Status Versions::read_range_of(PageId id, io::Deadline deadline) {
     Entry& entry = directory_[first + i];
     const std::lock_guard lock(entry.latch);
     if (!entry.residence.is_unknown()) continue;
+    // We have not changed this page (V1), so a successor has, or the store lies.
+    if (versions[i] >= settled_end_) {
+      return error(Code::fenced, "a store has page {} at {}, which is not of this primary's log", first + i,
+                   versions[i]);
+    }
     entry.residence.set_absent(versions[i]);
     entry.holder = versions[i] == no_lsn ? memory::Holder::nobody() : memory::Holder::presumed();
   }

@@ -44,7 +44,8 @@ void SimulatedPool::open_pool() {
                                    PoolOptions{.cluster = cluster,
                                                .epoch = epoch_,
                                                .cache_bytes = options_.frames * page::page_bytes,
-                                               .refill_pages_per_second = options_.refill_pages_per_second});
+                                               .refill_pages_per_second = options_.refill_pages_per_second,
+                                               .holds_trees = false});
   pages_.attach(*pool_, storage_.tail());
   announce_members();
 }

@@ -15,21 +15,19 @@ TestEngine::TestEngine(io::Environment& environment, EngineOptions options, txn:
     : environment_(environment),
       options_(std::move(options)),
       database_(environment, std::move(database_options)) {
-  open();
+  CHECK_OK(open());
 }
 
-void TestEngine::restart() {
+Status TestEngine::try_to_restart() {
   engine_.reset();
-  database_.crash();
-  database_.recover();
-  open();
+  RETURN_IF_ERROR(database_.try_to_recover());
+  return open();
 }
 
-void TestEngine::open() {
+Status TestEngine::open() {
   CHECK_OK(environment_.disk().create_directories(options_.temporary_directory));
-  Result<std::unique_ptr<Engine>> engine = Engine::open(environment_, *database_, options_);
-  CHECK_OK(engine.status());
-  engine_ = *std::move(engine);
+  ASSIGN_OR_RETURN(engine_, Engine::open(environment_, *database_, options_));
+  return {};
 }
 
 void with_engine(const std::function<void(TestEngine&)>& story, const EngineOptions& options,

@@ -30,10 +30,11 @@ class TestEngine {
   int32_t new_backend_id() { return ++last_backend_id_; }
 
   // Crashes and recovers. All sessions must be gone.
-  void restart();
+  void restart() { CHECK_OK(try_to_restart()); }
+  Status try_to_restart();
 
  private:
-  void open();
+  Status open();
 
   io::Environment& environment_;
   EngineOptions options_;

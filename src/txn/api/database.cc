@@ -16,12 +16,13 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::assemble(io::Environment& 
   const pool::PoolOptions pool_options{.cluster = options.cluster,
                                        .epoch = epoch,
                                        .lineage = parts->backend->lineage(),
-                                       .cache_bytes = options.local_cache_bytes,
-                                       .guards_trees = options.guards_first_tree};
+                                       .cache_bytes = options.local_cache_bytes};
   parts->pool = std::make_unique<pool::BufferPool>(environment, tail, parts->backend->pages(), pool_options);
   parts->pool->set_memory_nodes(options.memory_nodes);
-  const EngineOptions engine_options{
-      .epoch = epoch, .temporary_directory = options.temporary_directory, .limits = limits};
+  const EngineOptions engine_options{.epoch = epoch,
+                                     .temporary_directory = options.temporary_directory,
+                                     .limits = limits,
+                                     .guards_first_tree = options.guards_first_tree};
   ASSIGN_OR_RETURN(parts->engine, Engine::open(environment, tail, *parts->pool, engine_options, deadline));
   return std::unique_ptr<Database>(new Database(std::move(parts)));
 }

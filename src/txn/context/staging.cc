@@ -88,7 +88,8 @@ class Stager {
                    max_layers - 1);
     }
     ASSIGN_OR_RETURN(const RootId root, store_.create(interrupt_.deadline()));
-    if (draft_.tree->id() == first_tree) store_.forest().guard_tree(root);
+    // What a memory node forged here would be folded into pages of the base that it does not hold.
+    if (draft_.holds_row_locks() || draft_.tree->id() == first_tree) store_.forest().guard_tree(root);
     return &*layers.insert(place, Layer{.root = root, .first_step = step});
   }
 

@@ -24,7 +24,7 @@ Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, log::
                                              io::Deadline deadline) {
   std::unique_ptr<Engine> engine(new Engine(environment, tail, pool, options));
   ASSIGN_OR_RETURN(engine->forest_, btree::Forest::open(environment, pool, tail, engine->history_, deadline));
-  engine->catalog_ = std::make_unique<Catalog>(*engine->forest_, options.epoch);
+  engine->catalog_ = std::make_unique<Catalog>(*engine->forest_, options.epoch, options.guards_first_tree);
   ASSIGN_OR_RETURN(Catalog::Recovered recovered, engine->catalog_->recover(deadline));
   // A new database's first pages must precede every snapshot.
   RETURN_IF_ERROR(tail.wait_durable(tail.end(), deadline));

@@ -25,6 +25,7 @@ struct EngineOptions {
   Epoch epoch{};
   std::string temporary_directory;
   Limits limits;
+  bool guards_first_tree = false;
 };
 
 class Engine {

@@ -61,7 +61,9 @@ Result<std::optional<Bytes>> StepReader::read_next_edited_row() {
   }
   before_.exists = after_.exists;
   before_.value = after_.value;
-  for (size_t index = next_edit_; index-- > first;) btree::undo(edits_[index], before_.exists, before_.value);
+  for (size_t index = next_edit_; index-- > first;) {
+    if (!btree::undo(edits_[index], before_.exists, before_.value)) return btree::contradicts_log(base_);
+  }
 
   RETURN_IF_ERROR(look_into_overlays(before_, key));
   RETURN_IF_ERROR(look_into_overlays(after_, key));

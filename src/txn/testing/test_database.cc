@@ -51,17 +51,19 @@ class InProcessBackend final : public Backend {
 TestDatabase::TestDatabase(io::Environment& environment, TestOptions options)
     : environment_(environment), options_(std::move(options)), storage_(environment, options_.tail_bytes) {
   if (!options_.memory_nodes.empty()) storage_.serve_transfers({"127.0.0.1", 0}, test_cluster);
-  open();
+  CHECK_OK(open());
 }
 
-void TestDatabase::open() {
+Status TestDatabase::open() {
   epoch_ = next(epoch_);
   const DatabaseOptions options{.cluster = test_cluster,
                                 .memory_nodes = options_.memory_nodes,
                                 .local_cache_bytes = options_.frames * page::page_bytes};
   CHECK_OK(environment_.disk().create_directories(options.temporary_directory));
-  database_ = must(DatabaseParts::assemble(environment_, std::make_unique<InProcessBackend>(storage_, epoch_),
+  ASSIGN_OR_RETURN(database_,
+                   DatabaseParts::assemble(environment_, std::make_unique<InProcessBackend>(storage_, epoch_),
                                            options, options_.limits, io::no_deadline));
+  return {};
 }
 
 void TestDatabase::crash() {
@@ -69,11 +71,11 @@ void TestDatabase::crash() {
   storage_.tail().fail(error(Code::fenced, "the primary has crashed"));
 }
 
-void TestDatabase::recover() {
+Status TestDatabase::try_to_recover() {
   crash();
   database_.reset();
   storage_.restart();
-  open();
+  return open();
 }
 
 void TestDatabase::restore() {

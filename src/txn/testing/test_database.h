@@ -33,7 +33,8 @@ class TestDatabase {
   // As a crash of the primary does: nothing more becomes durable, and every wait for the log fails.
   void crash();
   // Opens a new Database on what is durable. All Transaction objects must be gone.
-  void recover();
+  void recover() { CHECK_OK(try_to_recover()); }
+  Status try_to_recover();
   // The same, as a cluster restored from a backup: its epochs begin anew.
   void restore();
 
@@ -41,7 +42,7 @@ class TestDatabase {
   double metric(std::string_view name) const;
 
  private:
-  void open();
+  Status open();
 
   io::Environment& environment_;
   const TestOptions options_;

@@ -42,12 +42,14 @@ std::string overlay_key(TreeId tree, RootId overlay) { return base_key(tree).app
 std::string end_of_entries(TreeId tree) { return base_key(TreeId{raw(tree) + 1}); }
 
 // Each primary numbers its trees from its own epoch, so no counter needs to be stored.
-Catalog::Catalog(btree::Forest& forest, Epoch epoch)
-    : forest_(forest), next_id_((raw(epoch) << 32) + raw(first_tree) + 1) {}
+Catalog::Catalog(btree::Forest& forest, Epoch epoch, bool guards_first_tree)
+    : forest_(forest),
+      guards_first_tree_(guards_first_tree),
+      next_id_((raw(epoch) << 32) + raw(first_tree) + 1) {}
 
 Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
   // Or a forged entry could put any tree in the first one's place.
-  RETURN_IF_ERROR(forest_.guard_stored_tree(catalog_root, deadline));
+  forest_.guard_tree(catalog_root);
   ASSIGN_OR_RETURN(std::vector<CatalogEntry> entries, read_entries(forest_, {}, max_lsn, deadline));
   if (entries.empty()) {
     ASSIGN_OR_RETURN(const RootId root, forest_.create_tree(deadline));
@@ -62,7 +64,7 @@ Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
   Recovered recovered{.roots_in_use = {catalog_root}};
   for (const CatalogEntry& entry : entries) {
     recovered.roots_in_use.push_back(entry.root);
-    if (entry.tree == first_tree) RETURN_IF_ERROR(forest_.guard_stored_tree(entry.root, deadline));
+    if (entry.is_overlay || is_guarded(entry.tree)) forest_.guard_tree(entry.root);
     if (!entry.is_overlay) {
       add(std::make_shared<Tree>(entry.tree, entry.root));
     } else if (TreeHandle tree = find(entry.tree)) {

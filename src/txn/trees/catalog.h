@@ -43,7 +43,7 @@ class Catalog {
     std::vector<Overlay> overlays;  // Their trees are unsettled.
   };
 
-  Catalog(btree::Forest& forest, Epoch epoch);
+  Catalog(btree::Forest& forest, Epoch epoch, bool guards_first_tree);
 
   // Reads the catalog, and makes first_tree if this is a new database.
   Result<Recovered> recover(io::Deadline deadline);
@@ -51,6 +51,8 @@ class Catalog {
   // Null if there is no such tree.
   TreeHandle find(TreeId id) const;
   size_t size() const;
+  // Whether its base is, as Forest::guard_tree() says. The catalog itself and all overlays always are.
+  bool is_guarded(TreeId id) const { return guards_first_tree_ && id == first_tree; }
 
   // A tree that does not exist yet, and that nobody can find before add().
   TreeHandle new_tree();
@@ -62,6 +64,7 @@ class Catalog {
 
  private:
   btree::Forest& forest_;
+  const bool guards_first_tree_;
   std::atomic<uint64_t> next_id_;
   mutable Latch latch_;
   absl::flat_hash_map<TreeId, TreeHandle> trees_;

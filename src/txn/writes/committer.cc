@@ -147,7 +147,7 @@ void Committer::announce_changes() {
     tree.unsettle();
     if (!tree.exists()) context_.engine().catalog().add(context_.handle_of(tree));
     if (change.new_base != tree.base()) {
-      if (tree.id() == first_tree) context_.forest().guard_tree(change.new_base);
+      if (context_.engine().catalog().is_guarded(tree.id())) context_.forest().guard_tree(change.new_base);
       const Bytes root = catalog_bytes_.copy(bytes_of(change.new_base));
       mutations_.push_back({catalog_root, catalog_bytes_.copy(base_key(tree.id())),
                             change.new_base == no_root ? std::nullopt : std::optional(root)});
@@ -192,6 +192,12 @@ Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
 }
 
 void Committer::install(const TreeChange& change, Lsn position) {
+  // A layer that becomes the base is folded nowhere, and its leaves may come as slices like any table's.
+  const Draft& draft = *change.draft;
+  if (!draft.layers.empty() && draft.layers.front().root == change.new_base &&
+      !context_.engine().catalog().is_guarded(draft.tree->id())) {
+    context_.forest().stop_guarding_tree(change.new_base);
+  }
   Engine& engine = context_.engine();
   Tree& tree = *change.draft->tree;
   if (change.new_base != no_root) {  // The catalog owns these trees now.
