@@ -47,3 +47,4 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | `nextval` is called by name | It waits for a transaction that has altered the sequence's table |
 | The log is full at the first start after an upgrade, a restore or a change of the secret | If there are users or orders, no primary starts until there is room to seal them |
 | Directories from before the present seal are put back, or such a backup is restored again under the same id | Users cannot log in until a database node is started with `--adopt-users` |
+| A restore | It opens every image, which takes a little more of the processor |

@@ -2,11 +2,20 @@
 
 #include <filesystem>
 
+#include "base/units.h"
+
 namespace spillway::io {
+namespace {
+
+// The largest that we write are those of an archive. A longer one is damaged or forged, and may be all holes.
+constexpr uint64_t max_whole_file_bytes = 384 * MiB;
+
+}  // namespace
 
 Result<std::string> Disk::read_file(const std::string& path) {
   ASSIGN_OR_RETURN(const std::unique_ptr<File> file, open(path, {.read_only = true}));
   ASSIGN_OR_RETURN(const uint64_t size, file->size());
+  if (size > max_whole_file_bytes) return error(Code::corrupt, "{} is damaged: it has {} bytes", path, size);
   std::string content(size, '\0');
   RETURN_IF_ERROR(file->read(0, content));
   return content;

@@ -36,3 +36,13 @@ spillway_fuzzer(memory_node spillway_memory)
 spillway_fuzzer(memory_reply spillway_memory)
 spillway_fuzzer(store_files spillway_storage)
 spillway_fuzzer(store_messages spillway_storage_testing)
+
+# These forge true files and messages (forgery.h). The linker diverts calls of the two functions to them.
+set(checksum _ZN8spillway6crc32cESt17basic_string_viewIcSt11char_traitsIcEEj)
+set(receive _ZN8spillway2io7Channel7receiveENSt6chrono10time_pointINS2_3_V212steady_clockENS2_8durationIlSt5ratioILl1ELl1000000000EEEEEE)
+foreach(name backup_files storage_replies)
+  spillway_fuzzer(${name} spillway_storage_testing)
+  target_compile_definitions(${name}_fuzz PRIVATE CHECKSUM_SYMBOL="${checksum}" RECEIVE_SYMBOL="${receive}")
+  target_link_options(${name}_fuzz PRIVATE LINKER:--wrap=${checksum})
+endforeach()
+target_link_options(storage_replies_fuzz PRIVATE LINKER:--wrap=${receive})

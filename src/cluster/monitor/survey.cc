@@ -41,9 +41,11 @@ Result<NodeStatus> ask(io::Environment& environment, const NodeRecord& node, io:
 
 // A deposed primary may not know it yet. The newest epoch settles who leads.
 void mark_primary(std::vector<Finding>& nodes) {
-  const auto newest =
-      std::ranges::max_element(nodes, {}, [](const Finding& node) { return node.status.epoch; });
-  if (newest != nodes.end() && newest->status.epoch != Epoch{}) newest->is_primary = true;
+  const auto epoch_of = [](const Finding& node) {
+    return node.record.kind == NodeKind::database ? node.status.epoch : Epoch{};  // Any other would be lying.
+  };
+  const auto newest = std::ranges::max_element(nodes, {}, epoch_of);
+  if (newest != nodes.end() && epoch_of(*newest) != Epoch{}) newest->is_primary = true;
 }
 
 // A standby may have missed the news, so the primary's word counts if there is one.

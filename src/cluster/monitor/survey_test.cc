@@ -26,6 +26,7 @@ class RepairInStatus : public testing::Test {
   }
 
   NodeStatus& primary() { return answers_.back().status; }
+  NodeStatus& keeper() { return answers_.front().status; }
   Survey survey() const { return survey_of(answers_); }
 
  private:
@@ -36,6 +37,11 @@ TEST_F(RepairInStatus, TheLagOfAnOrdinaryLoadIsNoTrouble) {
   primary().log_links[1].lag_bytes = 32 * MiB;
   primary().store_links[3].lag_bytes = 100 * MiB;
   EXPECT_EQ(survey().health(), ClusterHealth::healthy);
+}
+
+TEST_F(RepairInStatus, AStorageNodeThatClaimsAnEpochIsNotTakenForThePrimary) {
+  keeper().epoch = Epoch{2};
+  EXPECT_EQ(survey().primary()->record.name, "database-0");
 }
 
 TEST_F(RepairInStatus, AKeeperThatLagsIsNamed) {

@@ -17,6 +17,8 @@ constexpr io::Duration patience_with_keeper = std::chrono::seconds(10);
 constexpr uint64_t compared_piece_bytes = 256 * KiB;
 constexpr size_t pieces_compared_at_once = 8;
 constexpr double compared_bytes_per_second = 160 * MiB;
+// Of log that only one keeper has, at either end. It has only that keeper's word that there is an end.
+constexpr uint64_t most_lone_bytes = 4 * GiB;
 
 // The first problem with each keeper, which is then asked no more.
 using LogProblems = std::map<io::Address, std::string>;
@@ -39,6 +41,22 @@ Result<LogCopy> survey_copy(io::Environment& environment, ClusterId cluster, con
                    log::survey(environment, cluster, keeper, io::after(patience_with_keeper)));
   return LogCopy{keeper, nullptr, ballot.report.start, std::min(ballot.report.durable, ballot.report.synced),
                  ballot.lineage};
+}
+
+// From the lowest start to the highest end.
+std::pair<Lsn, Lsn> stretch_to_read(const std::vector<LogCopy>& copies) {
+  if (copies.empty()) return {};
+  std::vector<Lsn> starts;
+  std::vector<Lsn> ends;
+  for (const LogCopy& copy : copies) {
+    starts.push_back(copy.start);
+    ends.push_back(copy.durable);
+  }
+  std::ranges::sort(starts);
+  std::ranges::sort(ends, std::greater());
+  if (copies.size() == 1) return {starts[0], std::min(ends[0], starts[0] + most_lone_bytes)};
+  return {std::max(starts[0], back_from(starts[1], most_lone_bytes)),
+          std::min(ends[0], ends[1] + most_lone_bytes)};
 }
 
 // Of these bytes, those that it has.
@@ -87,15 +105,11 @@ uint64_t compare_logs(io::Environment& environment, ClusterId cluster,
                       const std::vector<io::Address>& keepers, std::vector<std::string>& problems,
                       const ShowProgress& show) {
   std::vector<LogCopy> copies;
-  Lsn start = max_lsn;
-  Lsn end = no_lsn;
   for (const io::Address& keeper : keepers) {
     Result<LogCopy> copy = survey_copy(environment, cluster, keeper);
-    if (!copy.ok()) continue;
-    start = std::min(start, copy->start);
-    end = std::max(end, copy->durable);
-    copies.push_back(*std::move(copy));
+    if (copy.ok()) copies.push_back(*std::move(copy));
   }
+  const auto [start, end] = stretch_to_read(copies);
   ProgressMeter meter(show, "comparing logs", std::max(start, end) - start);
   Pacer pacer(compared_bytes_per_second);
   LogProblems found;

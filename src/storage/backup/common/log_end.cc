@@ -4,12 +4,15 @@
 #include <map>
 
 #include "log/vacancy.h"
+#include "storage/backup/format/fields.h"
 #include "storage/client/peer_link.h"
 
 namespace spillway::storage {
 namespace {
 
 constexpr io::Duration longest_call = std::chrono::seconds(2);
+// One that lies could go on naming further addresses of its own.
+constexpr size_t most_keepers_asked = 256;
 
 }  // namespace
 
@@ -21,7 +24,7 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
   log::Membership membership;
   Status refusal;
   log::Members to_ask = keepers;
-  for (size_t asked = 0; asked < to_ask.size(); ++asked) {
+  for (size_t asked = 0; asked < std::min(to_ask.size(), most_keepers_asked); ++asked) {
     const io::Address keeper = to_ask[asked];
     const Result<log::Ballot> ballot = log::survey(environment, cluster, keeper, io::after(longest_call));
     if (ballot.status().is(Code::not_permitted)) refusal = ballot.status();
@@ -55,7 +58,7 @@ Result<io::WallTime> read_keepers_clocks(io::Environment& environment, ClusterId
   for (const io::Address& keeper : keepers) {
     Result<PeerLink> link = PeerLink::connect(environment, keeper, cluster);
     const Result<io::WallTime> time = link.ok() ? link->read_clock() : link.status();
-    if (time.ok()) times.push_back(*time);
+    if (time.ok()) times.push_back(within_reason(*time));
   }
   const size_t needed = keepers.size() > 1 ? 2 : 1;
   if (times.size() < needed) return error(Code::unavailable, "too few of the keepers tell the time");

@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "io/tasks/preemption.h"
+#include "storage/backup/format/fields.h"
 
 namespace spillway::storage {
 namespace {
@@ -15,13 +16,22 @@ struct Stamp {
   int64_t seen_at_ns;
 };
 
+constexpr size_t chunk_header_bytes = sizeof(Stamp) + 2 * sizeof(uint32_t);
+
 // Whether the bytes are the beginning of a chunk, as at the end of a file that is being appended to.
 bool is_cut_short(ClusterId cluster, Bytes bytes) {
   Decoder in(bytes);
   in.get<uint32_t>();
   const auto stamp = in.get<Stamp>();
   const auto size = in.get<uint32_t>();
-  return !in.ok() || (stamp.cluster == cluster && size > bytes.size() - sizeof(Stamp) - 2 * sizeof(uint32_t));
+  return !in.ok() || (stamp.cluster == cluster && size > bytes.size() - chunk_header_bytes);
+}
+
+// Of the chunk that may begin there.
+uint64_t checked_bytes_of(Bytes bytes) {
+  Decoder in(bytes);
+  in.get_raw(chunk_header_bytes - sizeof(uint32_t));
+  return in.get_sized().size();
 }
 
 }  // namespace
@@ -39,19 +49,25 @@ std::optional<ArchiveChunk> ArchiveChunk::read(ClusterId cluster, Decoder& in) {
     in.fail();
     return std::nullopt;
   }
-  return ArchiveChunk{stamp.start, io::WallTime(io::Duration(stamp.seen_at_ns)), groups};
+  return ArchiveChunk{stamp.start, within_reason(io::WallTime(io::Duration(stamp.seen_at_ns))), groups};
 }
 
 std::optional<ArchiveChunk> ArchiveChunk::find(ClusterId cluster, Bytes& unread) {
+  uint64_t spare_bytes = UINT64_MAX;
+  return find(cluster, unread, spare_bytes);
+}
+
+std::optional<ArchiveChunk> ArchiveChunk::find(ClusterId cluster, Bytes& unread, uint64_t& spare_bytes) {
   // The sizes may be damaged too, so a chunk is known by the cluster's id, which follows its checksum.
   constexpr size_t id_offset = sizeof(uint32_t);
-  for (size_t id = unread.find(bytes_of(cluster), id_offset); id != Bytes::npos;
+  for (size_t id = unread.find(bytes_of(cluster), id_offset); id != Bytes::npos && spare_bytes > 0;
        id = unread.find(bytes_of(cluster), id + 1)) {
     Decoder in(unread.substr(id - id_offset));
     if (const std::optional<ArchiveChunk> chunk = read(cluster, in)) {
       unread = Bytes(chunk->groups.end(), unread.end());
       return chunk;
     }
+    spare_bytes -= std::min(spare_bytes, checked_bytes_of(unread.substr(id - id_offset)));
   }
   unread = {};
   return std::nullopt;
@@ -101,9 +117,10 @@ Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query)
   Lsn first_start = max_lsn;
   Lsn empty_chunk_at = max_lsn;
   bool has_read_groups = false;
+  uint64_t spare_bytes = 16 * file.size();
   while (excerpt.end < before) {
     const Bytes rest = file;
-    std::optional<ArchiveChunk> chunk = ArchiveChunk::find(query.cluster, file);
+    std::optional<ArchiveChunk> chunk = ArchiveChunk::find(query.cluster, file, spare_bytes);
     if (!chunk) {
       if (!is_cut_short(query.cluster, rest)) excerpt.stop = Stop::damaged_end;
       break;

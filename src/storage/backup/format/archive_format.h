@@ -32,6 +32,9 @@ struct ArchiveChunk {
   static std::optional<ArchiveChunk> read(ClusterId cluster, Decoder& in);
   // The next intact one, after any damage. It and all before it are removed from `unread`.
   static std::optional<ArchiveChunk> find(ClusterId cluster, Bytes& unread);
+  // The same, but it gives up once it has checked `spare_bytes` in vain. A forged file may consist of nothing
+  // but headers, each of which claims all the rest.
+  static std::optional<ArchiveChunk> find(ClusterId cluster, Bytes& unread, uint64_t& spare_bytes);
 };
 
 // What the name of a file says of its timeline. All is zero for log from before there were any.

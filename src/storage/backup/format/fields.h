@@ -2,12 +2,22 @@
 // (log/protocol/encoding.h) with lists and times added. A type takes part by listing its fields().
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "io/tasks/clock.h"
 #include "log/protocol/encoding.h"
 
 namespace spillway::storage {
+
+// The longest is that of the pieces of 64 TiB. An item may take eight times its size in memory.
+inline constexpr uint32_t max_list_items = uint32_t{1} << 21;
+
+// For a time that a file or another machine has told: between 1970 and 2116, so that sums and differences
+// of such times do not overflow.
+inline io::WallTime within_reason(io::WallTime time) {
+  return std::clamp(time, io::WallTime(), io::WallTime(io::Duration(INT64_MAX / 2)));
+}
 
 template <typename T>
 concept IsList = std::is_same_v<T, std::vector<typename T::value_type>>;
@@ -32,7 +42,9 @@ void read_field(Decoder& in, T& value) {
     std::apply([&](auto&... field) { (read_field(in, field), ...); }, T::fields(value));
   } else if constexpr (IsList<T>) {
     // The count may be a lie, so the list grows only as far as the input goes.
-    for (auto count = in.get<uint32_t>(); count > 0 && in.ok(); --count) read_field(in, value.emplace_back());
+    auto count = in.get<uint32_t>();
+    if (count > max_list_items) in.fail();
+    for (; count > 0 && in.ok(); --count) read_field(in, value.emplace_back());
   } else if constexpr (std::is_same_v<T, io::WallTime>) {
     value = io::WallTime(io::Duration(in.get<int64_t>()));
   } else {

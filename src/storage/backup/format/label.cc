@@ -8,7 +8,13 @@
 namespace spillway::storage {
 namespace {
 
-constexpr uint32_t max_extent_pages = 64 * 1024;
+// A restore builds a store with it. Each image must fit in a block, and so must the index of a whole extent.
+bool is_usable(const Layout& layout) {
+  constexpr uint32_t most_index_bytes_per_page = 64;
+  return layout.block_bytes % io::block_size == 0 && layout.block_bytes >= Layout::tiny().block_bytes &&
+         layout.block_bytes <= Layout().block_bytes && layout.extent_pages > 0 &&
+         layout.extent_pages <= layout.block_bytes / most_index_bytes_per_page;
+}
 
 // BL2, as far as the label shows it.
 bool is_consistent(const BackupLabel& label) {
@@ -28,8 +34,8 @@ bool is_consistent(const BackupLabel& label) {
 }  // namespace
 
 bool BackupPlan::is_valid() const {
-  return part < part_count && part_count <= shard_count && extra_copies < part_count &&
-         layout.extent_pages > 0 && layout.extent_pages <= max_extent_pages && is_plain_name(base_name);
+  return part < part_count && part_count <= shard_count && extra_copies < part_count && is_usable(layout) &&
+         is_plain_name(base_name);
 }
 
 ShardSet BackupPlan::shards() const {
@@ -101,6 +107,7 @@ Result<BackupLabel> BackupLabel::decode(Bytes file) {
   if (!label.plan.is_valid() || !is_consistent(label)) {
     return error(Code::corrupt, "it is damaged: it contradicts itself");
   }
+  label.taken_at = within_reason(label.taken_at);
   return label;
 }
 

@@ -7,6 +7,9 @@
 namespace spillway::storage {
 namespace {
 
+// A recorder ends one at a fraction of this.
+constexpr uint64_t max_segment_bytes = 256 * MiB;
+
 struct SegmentIndex {
   struct Section {
     uint32_t size;
@@ -49,11 +52,16 @@ Result<ExcerptsByShard> read_segment(io::Disk& disk, const std::string& director
     return error(Code::corrupt, "it belongs to another backup, or has been renamed");
   }
 
+  ASSIGN_OR_RETURN(const uint64_t file_bytes, file->size());
   ExcerptsByShard excerpts(shard_count);
+  uint64_t wanted_bytes = 0;
   uint64_t offset = backup_file_header_bytes + head.size();
   for (Shard shard = 0; shard < shard_count; offset += index.sections[shard++].size) {
     const auto [size, checksum] = index.sections[shard];
     if (!wanted.contains(shard) || size == 0) continue;
+    wanted_bytes += size;
+    if (offset + size > file_bytes || wanted_bytes > max_segment_bytes)
+      return error(Code::corrupt, "it is damaged: it is shorter than it says");
     excerpts[shard].resize(size);
     RETURN_IF_ERROR(file->read(offset, excerpts[shard]));
     if (crc32c(excerpts[shard]) != checksum) {

@@ -100,7 +100,11 @@ std::span<const ArchiveFile> ArchivedLog::files_around(Lsn position) const {
 
 Result<ArchiveExcerpt> ArchivedLog::read(const ArchiveFile& file, ArchiveQuery query) const {
   if (const Lsn end = continuation.lineage.end_of(file.name.timeline.id); end != max_lsn) query.before = end;
-  return file.repository->read_archive(file.path, query);
+  ASSIGN_OR_RETURN(ArchiveExcerpt excerpt, file.repository->read_archive(file.path, query));
+  // Otherwise a restore would end at a position that the log has never reached.
+  if (query.from <= excerpt.end && excerpt.end <= std::max(query.from, file.name.start + archive_file_reach))
+    return excerpt;
+  return error(Code::corrupt, "{} is damaged: it cannot end at position {}", file.describe(), excerpt.end);
 }
 
 Result<ArchiveExcerpt> ArchivedLog::probe(const ArchiveFile& file, Lsn from, io::WallTime until) const {

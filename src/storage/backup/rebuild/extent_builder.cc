@@ -12,6 +12,12 @@ namespace {
 constexpr int32_t steps_per_record = 4;
 constexpr int32_t steps_per_page = 50;
 
+// RS1. Most images go into the new store as they are, and a file's checksum says nothing against a forger.
+Status check_image(Bytes image, PageId id, page::Page& room) {
+  if (room.read_image(image).ok() && room.id() == id && !room.is_slice() && room.lsn() != no_lsn) return {};
+  return error(Code::corrupt, "the backup is damaged: what it has for page {} is no image of it", id);
+}
+
 }  // namespace
 
 ExtentBuilder::ExtentBuilder(const BackupPart& part, ExtentId extent, OnBadRedo on_bad_redo)
@@ -40,7 +46,11 @@ Status ExtentBuilder::read_pieces() {
                    part_.repository->read_pages(parent_of_path(part_.chain.front().directory), chain));
   if (images.size() != pages_.size())
     return error(Code::corrupt, "extent {} came with {} pages", extent_, images.size());
+  const auto page = std::make_unique<page::Page>();
   for (Slot slot = 0; slot < pages_.size(); ++slot) {
+    if (images[slot].empty()) continue;
+    RETURN_IF_ERROR(io::preemption_point(steps_per_page));
+    RETURN_IF_ERROR(check_image(images[slot], layout_.first_page(extent_) + slot, *page));
     pages_[slot] = {page::header_of_image(images[slot]).lsn, std::move(images[slot])};
   }
   return {};

@@ -24,10 +24,10 @@ class RemoteRepository final : public Repository {
   }
 
   Result<std::vector<std::string>> list(const std::string& directory) override {
-    return ask<std::vector<std::string>>(RepositoryMessage::list, directory);
+    return ask_for_names(RepositoryMessage::list, directory);
   }
   Result<std::vector<std::string>> list_whole_files(const std::string& directory) override {
-    return ask<std::vector<std::string>>(RepositoryMessage::list_whole_files, directory);
+    return ask_for_names(RepositoryMessage::list_whole_files, directory);
   }
   Result<bool> is_link(const std::string& path) override {
     return ask<bool>(RepositoryMessage::is_link, path);
@@ -44,7 +44,11 @@ class RemoteRepository final : public Repository {
     return ask<ExcerptsByShard>(RepositoryMessage::read_redo, directory, backup, segment, wanted);
   }
   Result<ArchiveExcerpt> read_archive(const std::string& path, const ArchiveQuery& query) override {
-    return ask<ArchiveExcerpt>(RepositoryMessage::read_archive, path, query);
+    ASSIGN_OR_RETURN(ArchiveExcerpt excerpt,
+                     ask<ArchiveExcerpt>(RepositoryMessage::read_archive, path, query));
+    excerpt.seen_at = within_reason(excerpt.seen_at);
+    excerpt.next_seen_at = within_reason(excerpt.next_seen_at);
+    return excerpt;
   }
   Status append_to_archive(const std::string& path, uint64_t offset, const std::string& chunks) override {
     return tell(RepositoryMessage::append_to_archive, path, offset, chunks);
@@ -82,6 +86,13 @@ class RemoteRepository final : public Repository {
       return {};
     }));
     return reply;
+  }
+
+  // Paths are made of them, for the other servers too.
+  Result<std::vector<std::string>> ask_for_names(RepositoryMessage kind, const std::string& directory) {
+    ASSIGN_OR_RETURN(std::vector<std::string> names, ask<std::vector<std::string>>(kind, directory));
+    if (std::ranges::all_of(names, is_plain_name)) return names;
+    return error(Code::corrupt, "the listing of {} has a name that leads out of it", describe(directory));
   }
 
   template <typename... Arguments>

@@ -21,9 +21,8 @@ Result<ArchiveExcerpt> ArchiveCache::read(const std::string& path, const Archive
 
   std::unique_lock reading(entry->reading);
   if (!entry->all_shards) {
-    std::string content(file_bytes, '\0');
-    RETURN_IF_ERROR(file->read(0, content));
-    ASSIGN_OR_RETURN(entry->all_shards, ArchiveExcerpt::of(content, whole));
+    ASSIGN_OR_RETURN(const std::string content, disk_.read_file(path));
+    ASSIGN_OR_RETURN(entry->all_shards, ArchiveExcerpt::of(Bytes(content).substr(0, file_bytes), whole));
   }
   const ArchiveExcerpt& all = entry->all_shards.value();
   reading.unlock();
