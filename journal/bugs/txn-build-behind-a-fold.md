@@ -3,7 +3,8 @@
 ## How it showed
 
 With the chaos workloads `stocktaking`, `savings` and `migrations` (seed 12010), a check on a table of 300,000 rows had not been added
-after 60 s, and the COMMIT of a bulk writer was held for 56 s of those. Alone it takes one second. 8dac77e has the bug too.
+after 60 s, and the COMMIT of a bulk writer was held for 56 s of those. Alone it takes one second. Other tries were cancelled after 240 s,
+or failed with `72000` after 155 s. 8dac77e has the bug too.
 
 ## Cause
 
@@ -19,6 +20,7 @@ None yet. The lookups need a `PastRows` for each end of the step.
 ## Tests
 
 `test/schema_changes/test_build_behind_a_fold.py` is expected to fail. If its locker takes only one row, it passes in 3 s.
+The short form of `test/chaos` runs `migrations` apart from `stocktaking` because of this bug, and should run them together once it is fixed.
 
 ## Cost
 
