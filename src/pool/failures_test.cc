@@ -250,6 +250,27 @@ TEST_P(RandomFaults, EveryReadSeesTheLatestChangeAndNoneWaitsLong) {
 
 INSTANTIATE_TEST_SUITE_P(, RandomFaults, testing::Range<uint64_t>(0, 100));
 
+TEST(Outage, ManyMoreMissesThanThereAreReadersAllHearOfItWithinSeconds) {
+  constexpr size_t misses = 1000;
+  SimulatedPool::run({.pages = misses + 100, .memory_nodes = 0}, [](SimulatedPool& story) {
+    story.storage().set_stores_silent(true);
+    const io::Instant start = io::now();
+    size_t failures = 0;
+    io::TaskGroup clients(story.primary());
+    for (uint64_t page = 1; page <= misses; ++page) {
+      clients.spawn([&, page] {
+        failures +=
+            story.pool().pin(PageId{page}, Need::whole(), io::no_deadline).status().is(Code::unavailable);
+      });
+    }
+    clients.join();
+    EXPECT_GT(failures, 900);
+    EXPECT_LT(io::now() - start, std::chrono::seconds(5));
+    story.storage().set_stores_silent(false);
+    EXPECT_OK(story.pages().check_all());
+  });
+}
+
 TEST(Outage, AllWhoQueueForTheVersionsOfPagesHearOfItWithinSeconds) {
   SimulatedPool::run({}, [](SimulatedPool& story) {
     story.take_over();

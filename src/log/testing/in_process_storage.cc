@@ -84,14 +84,15 @@ double InProcessStorage::overlap_of_reads(const std::function<void()>& work) {
   return static_cast<double>(pages_read() - reads_before) * one_read / (io::now() - start);
 }
 
-Status InProcessStorage::reach_stores() const {
+Status InProcessStorage::reach_stores(io::Deadline deadline) const {
   if (!are_stores_silent_) return {};
-  RETURN_IF_ERROR(io::sleep_for(std::chrono::seconds(4)));
+  RETURN_IF_ERROR(io::sleep_until(std::min(deadline, io::after(std::chrono::seconds(4)))));
   return error(Code::unavailable, "no storage node can be reached");
 }
 
-Status InProcessStorage::read(PageId id, Lsn version, page::Page& out, page::ReadPriority, io::Deadline) {
-  RETURN_IF_ERROR(reach_stores());
+Status InProcessStorage::read(PageId id, Lsn version, page::Page& out, page::ReadPriority,
+                              io::Deadline deadline) {
+  RETURN_IF_ERROR(reach_stores(deadline));
   if (read_time_ > io::Duration::zero()) RETURN_IF_ERROR(io::sleep_for(read_time_));
   CHECK(version < tail_->durable());
   io::yield();  // As a real read would, so that other tasks get in between.
@@ -110,8 +111,8 @@ Status InProcessStorage::read(PageId id, Lsn version, page::Page& out, page::Rea
   return out.verify(id, version);
 }
 
-Status InProcessStorage::read_versions(PageId first, Lsn, std::span<Lsn> out, io::Deadline) {
-  RETURN_IF_ERROR(reach_stores());
+Status InProcessStorage::read_versions(PageId first, Lsn, std::span<Lsn> out, io::Deadline deadline) {
+  RETURN_IF_ERROR(reach_stores(deadline));
   io::yield();
   const std::lock_guard guard(latch_);
   for (size_t i = 0; i < out.size(); ++i) {

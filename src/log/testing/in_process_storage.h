@@ -38,7 +38,7 @@ class InProcessStorage : public page::PageSource {
   // The primary gets each page so long after it has been read.
   void delay_answers(io::Duration delay) { answer_delay_ = delay; }
 
-  // Each read then fails after 4 s, as when no store answers.
+  // Each read then fails after 4 s or at its deadline, as when no store answers.
   void set_stores_silent(bool are_silent) { are_stores_silent_ = are_silent; }
 
   // As a store that has been taken over. From the first call on, redo that does not apply is no error.
@@ -63,7 +63,7 @@ class InProcessStorage : public page::PageSource {
  private:
   void start(Lsn position, size_t tail_capacity_bytes);
   void follow_tail();
-  Status reach_stores() const;
+  Status reach_stores(io::Deadline deadline) const;
   Status read_images(std::span<const page::WantedPage> pages, std::vector<std::string>& images);
 
   io::Environment& environment_;

@@ -18,6 +18,7 @@ constexpr size_t max_storage_readers = 192;
 constexpr size_t max_queued_prefetches = 1024;
 // Short enough for a client to hear within 5 s that storage cannot be reached.
 constexpr io::Duration storage_patience = std::chrono::seconds(4);
+constexpr io::Duration least_storage_patience = std::chrono::milliseconds(100);
 // A copy from storage is dear, so it waits a moment for a frame. No longer, since a slice cannot leave while
 // it is being widened, and such slices may be all that there is (L5).
 constexpr io::Duration frame_patience = std::chrono::milliseconds(100);
@@ -46,8 +47,9 @@ Loader::Loader(io::Environment& environment, const Parts& parts, const Screen& s
       storage_(parts.storage),
       counters_(parts.counters),
       screen_(screen),
-      demands_(environment, max_storage_readers, [this](PageId id) { read_from_storage(id); }),
-      background_reads_(environment, max_storage_readers, [this](PageId id) { read_from_storage(id); }) {}
+      demands_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)),
+      background_reads_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)) {
+}
 
 void Loader::stop() {
   demands_.stop();
@@ -217,7 +219,7 @@ bool Loader::ask_storage(PageId id) {
   return true;
 }
 
-void Loader::read_from_storage(PageId id) {
+void Loader::read_from_storage(PageId id, io::Instant queued_at) {
   Entry& entry = directory_[id];
   std::unique_lock lock(entry.latch);
   while (entry.residence.is_storage_asked()) {
@@ -225,7 +227,7 @@ void Loader::read_from_storage(PageId id) {
     const VersionRange versions = acceptable_versions(entry);
     const Purpose purpose = entry.residence.purpose();
     lock.unlock();
-    const Status status = read_and_install(id, versions, purpose);
+    const Status status = read_and_install(id, versions, purpose, deadline_of_read(queued_at));
     if (status.ok()) return;
     lock.lock();
     // A failure says nothing about a later fetch that wants other versions. Example: a slice is widened
@@ -236,9 +238,15 @@ void Loader::read_from_storage(PageId id) {
   }
 }
 
-Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpose) {
+// Time in the queue counts if storage has answered nobody meanwhile. Otherwise the last of a thousand misses
+// would hear of an outage only after five others had each waited it out.
+io::Deadline Loader::deadline_of_read(io::Instant queued_at) const {
+  return std::max(std::max(queued_at, storage_answered_at_.load()) + storage_patience,
+                  io::after(least_storage_patience));
+}
+
+Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpose, io::Deadline deadline) {
   const io::Instant start = io::now();
-  const io::Deadline deadline = start + storage_patience;
   const auto priority =
       purpose == Purpose::demand ? page::ReadPriority::demand : page::ReadPriority::background;
   // Not into a frame, for a small pool has fewer of those than there are readers.
@@ -251,6 +259,7 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
     read = storage_.read(id, versions.newest, *copy, priority, deadline);
   }
   RETURN_IF_ERROR(read);
+  storage_answered_at_ = io::now();
   counters_.storage_read_times.record(io::now() - start);
   counters_.storage_reads.add();
   if (!screen_.is_safe(*copy)) return error(Code::corrupt, "it holds what no primary would write");

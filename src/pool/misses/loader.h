@@ -67,8 +67,9 @@ class Loader : public memory::Listener {
   void end_fetch(PageId id, Entry& entry, const Status& outcome);
 
   bool ask_storage(PageId id);
-  void read_from_storage(PageId id);
-  Status read_and_install(PageId id, VersionRange versions, Purpose purpose);
+  void read_from_storage(PageId id, io::Instant queued_at);
+  io::Deadline deadline_of_read(io::Instant queued_at) const;
+  Status read_and_install(PageId id, VersionRange versions, Purpose purpose, io::Deadline deadline);
   void take_copy(const memory::Operation& fetch, memory::Holder holder, Bytes copy);
   void fetch_elsewhere(const memory::Operation& fetch, memory::Holder awaiting, memory::Holder old_holder);
   void disown(PageId id, memory::Holder holder);
@@ -86,6 +87,7 @@ class Loader : public memory::Listener {
   Counters& counters_;
   const Screen& screen_;
   Waiters waiters_;
+  std::atomic<io::Instant> storage_answered_at_{};
   ReadQueue demands_;
   ReadQueue background_reads_;
 };

@@ -15,7 +15,7 @@ namespace spillway::pool {
 
 class ReadQueue {
  public:
-  using Read = std::function<void(PageId)>;
+  using Read = std::function<void(PageId, io::Instant queued_at)>;
 
   ReadQueue(io::Environment& environment, size_t most_readers, Read read)
       : most_readers_(most_readers), read_(std::move(read)), tasks_(environment) {}
@@ -26,12 +26,17 @@ class ReadQueue {
   void stop();
 
  private:
-  std::optional<PageId> next_or_retire();
+  struct Request {
+    PageId id;
+    io::Instant queued_at;
+  };
+
+  std::optional<Request> next_or_retire();
 
   const size_t most_readers_;
   const Read read_;
   mutable Latch latch_;
-  std::deque<PageId> queue_;
+  std::deque<Request> queue_;
   size_t readers_ = 0;
   bool is_stopped_ = false;
   io::TaskGroup tasks_;
