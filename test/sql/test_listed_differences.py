@@ -64,7 +64,6 @@ def test_copy_reads_lines_that_end_in_a_carriage_return(connect):
     assert connection.execute("SELECT a FROM line ORDER BY a").fetchall() == [(1,), (2,)]
 
 
-@known_bug("prepared time literals")
 def test_a_prepared_literal_keeps_the_time_zone_in_which_it_was_written(connect):
     connection = connect()
     connection.execute("SET TIME ZONE 'UTC'")

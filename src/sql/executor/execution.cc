@@ -30,11 +30,13 @@ void Execution::take_view(const Plan& plan) {
   }
 }
 
-void Execution::start(const Plan& plan, std::span<const Value> parameters) {
+void Execution::start(const Plan& plan, std::span<const Value> parameters,
+                      const std::optional<LiteralTime>& literal_time) {
   plan_ = &plan;
   parameters_ = parameters;
   if (frame_.size() < plan.slots) frame_.resize(plan.slots);
   time_ = session_.time();
+  time_.of_literals = literal_time;
 
   session_.catalog.require_snapshot_of(plan.tables);
   if (!view_) take_view(plan);
@@ -42,7 +44,7 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters) {
 }
 
 void Execution::follow_time_zone() {
-  if (!time_.zone_of_literals) time_.zone_of_literals = time_.zone;
+  time_.of_literals = time_.for_literals();
   time_.zone = session_.settings.time_zone();
 }
 

@@ -48,7 +48,8 @@ class Execution {
   // Fixes what the statement will see. start() does it, unless it has been done.
   void take_view(const Plan& plan);
   // The plan and the parameters must last until finish().
-  void start(const Plan& plan, std::span<const Value> parameters);
+  void start(const Plan& plan, std::span<const Value> parameters,
+             const std::optional<LiteralTime>& literal_time);
   // For a cursor or a portal that goes on after SET TIME ZONE.
   void follow_time_zone();
   void finish();

@@ -55,6 +55,7 @@ void Run::reset() {
   if (plan_) close();
   state_ = State::ready;
   parameters_.clear();
+  literal_time_.reset();
   arena_.reset();
 }
 
@@ -67,7 +68,7 @@ void Run::bind(const std::shared_ptr<const Plan>& plan) {
 Completion Run::run(const Plan& plan, RowSink& sink) {
   state_ = State::spent;
   const absl::Cleanup finish = [this] { close(); };
-  execution_.start(plan, parameters_);
+  execution_.start(plan, parameters_, literal_time_);
   completion_ = plan.command->run(execution_, sink);
   is_exhausted_ = true;
   // Asking for more rows is no error, and neither is running an empty statement again.
@@ -79,7 +80,7 @@ void Run::open(const Plan& plan, const Command& command) {
   state_ = State::spent;
   plan_ = plan.shared_from_this();
   command_ = &command;
-  execution_.start(plan, parameters_);
+  execution_.start(plan, parameters_, literal_time_);
   if (const auto* query = dynamic_cast<const Query*>(&command)) {
     rows_ = query->root().open(execution_);
     row_ = query->row_in(execution_);

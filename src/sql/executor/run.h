@@ -31,6 +31,8 @@ class Run {
   void add_parameter(Value value) { parameters_.push_back(value); }
   Arena& parameter_arena() { return arena_; }
   std::span<const Value> parameters() const { return parameters_; }
+  // Without it, literals are read as of the moment at which it runs.
+  void set_literal_time(const std::optional<LiteralTime>& time) { literal_time_ = time; }
 
   // While it is ready, and the plan's tables are locked. A query takes its snapshot, and keeps the plan.
   void bind(const std::shared_ptr<const Plan>& plan);
@@ -58,6 +60,7 @@ class Run {
   State state_ = State::ready;
   Arena arena_;
   std::vector<Value> parameters_;
+  std::optional<LiteralTime> literal_time_;
   std::shared_ptr<const Plan> plan_;
   const Command* command_ = nullptr;
   Execution execution_;

@@ -88,8 +88,8 @@ Value enforce_modifier(Call call, Value value) {
 
 Value read_literal_once(const Expression& node, EvaluationContext& context) {
   return context.cache->once(&node, [&] {
-    TimeContext time = *context.time;
-    time.zone = time.zone_of_literals.value_or(time.zone);
+    const LiteralTime parsed = context.time->for_literals();
+    const TimeContext time{parsed.zone, parsed.transaction_start};
     EvaluationContext as_written = context;
     as_written.time = &time;
     return strict<through_text>(node, as_written);

@@ -1,5 +1,7 @@
 #include "sql/session/recent_statements.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/memory_account.h"
 #include "sql/session/plan_cache.h"
@@ -20,6 +22,13 @@ size_t bytes_of_connection() {
 size_t plan_bytes(size_t bytes_before) {
   constexpr size_t least_bytes = 4 * KiB;
   return std::max(bytes_of_connection(), bytes_before + least_bytes) - bytes_before;
+}
+
+bool has_same_tables(const Plan& old, const Plan& fresh) {
+  const auto is_same = [&](TreeId table) {
+    return old.schema->owner_of(table) == fresh.schema->owner_of(table);
+  };
+  return old.search_path == fresh.search_path && std::ranges::all_of(old.tables, is_same);
 }
 
 }  // namespace
@@ -43,10 +52,15 @@ const Statement* RecentStatements::find_prepared(std::string_view text,
 std::shared_ptr<Statement> RecentStatements::prepare(std::string_view text,
                                                      std::span<const Type> parameter_types) {
   make_key(text, parameter_types);
-  if (const auto* statement = find(key_, text)) return *statement;
-  std::shared_ptr<Statement> made = add(key_, text, {{parameter_types.begin(), parameter_types.end()}});
-  forget_newest();
-  return made;
+  const auto* const known = find(key_, text);
+  std::shared_ptr<Statement> statement =
+      known != nullptr ? *known : add(key_, text, {{parameter_types.begin(), parameter_types.end()}});
+  if (known == nullptr) forget_newest();
+  if (statement->plan().has_time_literals) [[unlikely]] {  // N4.
+    statement = std::make_shared<Statement>(*statement);
+    statement->literal_time_ = session_.time().for_literals();
+  }
+  return statement;
 }
 
 const Plan* RecentStatements::find_recent(std::string_view text) const {
@@ -82,13 +96,16 @@ const Plan& RecentStatements::current_plan(Statement& statement) {
   if (session_.is_current(statement.plan())) [[likely]] {
     return statement.plan();
   }
-  std::shared_ptr<const Plan> plan = prepare(statement.text_, statement.parameter_types())->plan_;
-  if (!same_columns(plan->command->columns(), statement.columns())) {
+  const std::shared_ptr<const Statement> fresh = prepare_again(statement);
+  if (!same_columns(fresh->columns(), statement.columns())) {
     SqlError error(sqlstate::feature_not_supported, "cached plan must not change result type");
     error.routine = "RevalidateCachedQuery";  // On which JDBC and asyncpg prepare the statement again.
     throw error;
   }
-  statement.plan_ = std::move(plan);
+  if (!statement.literal_time_ || !has_same_tables(statement.plan(), fresh->plan())) {  // N4.
+    statement.literal_time_ = fresh->literal_time_;
+  }
+  statement.plan_ = fresh->plan_;
   return statement.plan();
 }
 

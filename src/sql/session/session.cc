@@ -150,6 +150,7 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
       run.add_parameter(read_parameter(types[i], parameters[i], time, run.parameter_arena())
                             .copy_to(run.parameter_arena()));
     }
+    run.set_literal_time(portal.statement_->literal_time());
     run.bind(portal.statement_->shared_plan());
     state_->block.portals().add(*portal.member_);
     state_->pause_timer();

@@ -311,5 +311,31 @@ TEST(Session, ACancelRequestOrATimeoutEndsAWaitAndALongComputation) {
   });
 }
 
+TEST(Session, ALiteralKeepsTheMeaningThatItHadAtItsParse) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    constexpr std::string_view text =
+        "SELECT '2020-01-01'::timestamptz = '2020-01-01 00:00+00' FROM t LIMIT 1";
+    sql.prepare(text);  // So that the session keeps it.
+    const auto in_utc = sql.prepare(text);
+    const auto cursor = sql.prepare(fmt::format("DECLARE c CURSOR FOR {}", text));
+    sql.must("SET TIME ZONE 'Asia/Tokyo'");
+    const auto in_tokyo = sql.prepare(text);
+    other.must("CREATE TABLE unrelated (n int)");
+    EXPECT_EQ(sql.call(in_utc), "t");
+    EXPECT_EQ(sql.call(in_tokyo), "f");
+    sql.must("BEGIN");
+    sql.call(cursor);
+    EXPECT_EQ(sql("FETCH c"), "t");
+    sql.must("COMMIT");
+    other.must("ALTER TABLE t ADD m int");
+    EXPECT_EQ(sql.call(in_utc), "f");
+
+    sql.must("SELECT pg_sleep(0.002)");
+    const auto then = sql.prepare("SELECT 'now'::timestamptz < now()");
+    sql.must("SELECT pg_sleep(0.002)");
+    EXPECT_EQ(sql.call(then), "t");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -27,6 +28,8 @@ class Statement {
   const std::shared_ptr<const Plan>& shared_plan() const { return plan_; }
   std::span<const Type> parameter_types() const { return plan_->parameter_types; }
   const ResultColumns& columns() const { return plan_->command->columns(); }
+  // Nothing unless the plan has such literals.
+  const std::optional<LiteralTime>& literal_time() const { return literal_time_; }
   // See memory_waiver.h.
   bool has_memory_waiver() const {
     return plan_->frees_memory && plan_->parameter_types.empty() && text_.size() <= max_waived_text_bytes;
@@ -37,6 +40,7 @@ class Statement {
 
   std::string text_;
   std::shared_ptr<const Plan> plan_;
+  std::optional<LiteralTime> literal_time_;
 };
 
 }  // namespace spillway::sql

@@ -42,6 +42,7 @@ std::unique_ptr<Command> plan_declare(const ast::DeclareStmt& statement, Planner
                        for (const Value parameter : execution.parameters()) {
                          run->add_parameter(parameter.copy_to(run->parameter_arena()));
                        }
+                       run->set_literal_time(execution.time().of_literals);
                        run->open(execution.plan(), *query);
                        session.cursors.add(statement.cursor, std::move(run));
                      });

@@ -119,6 +119,7 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
     plan->command = statement->visit(StatementPlanner(*statement, planner, session));
   }
   if (planner.binder().looks_up_objects()) planner.note_catalog_read();
+  plan->has_time_literals = planner.binder().has_time_literals();
   parameters.check_all_known();
   plan->parameter_types = std::move(parameters.types);
   return plan;

@@ -29,13 +29,21 @@ class TimeZone {
   int32_t fixed_seconds_east_ = 0;
 };
 
+// When and where a statement was parsed. Its literals, such as 'today', keep the meaning that they had then.
+struct LiteralTime {
+  TimeZone zone;
+  int64_t transaction_start = 0;
+};
+
 // What reading and writing a date or a time depends on.
 struct TimeContext {
   TimeZone zone;
   int64_t transaction_start = 0;  // now(), as a timestamptz.
   int64_t statement_start = 0;
-  // Where it is not `zone`: a cursor's literals keep the meaning that they had when it was declared.
-  std::optional<TimeZone> zone_of_literals = std::nullopt;
+  // For a prepared statement or a cursor.
+  std::optional<LiteralTime> of_literals = std::nullopt;
+
+  LiteralTime for_literals() const { return of_literals.value_or(LiteralTime{zone, transaction_start}); }
 };
 
 constexpr int64_t timestamp_from_unix_micros(int64_t unix_micros) {

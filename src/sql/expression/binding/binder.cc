@@ -47,7 +47,11 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
     const Expression* name = coerce_unknown(expression, {TypeId::text, Type::no_modifier, type.is_array});
     return make_cast(name, type, Coercion::explicit_cast, arena_);
   }
-  if (expression.kind == ExpressionKind::constant) return make_literal(expression, type, arena_);
+  if (expression.kind == ExpressionKind::constant) {
+    const Expression* literal = make_literal(expression, type, arena_);
+    has_time_literals_ |= literal->kind != ExpressionKind::constant;
+    return literal;
+  }
   if (expression.kind != ExpressionKind::parameter) unsupported("a value of type unknown in this place");
   Type& inferred = parameters_.types[expression.index];
   if (!inferred.is(TypeId::unknown) && inferred != type) {

@@ -80,6 +80,8 @@ class Binder {
   Arena& arena() { return arena_; }
   // Whether it has made a cast that reads the catalog, as one to regclass does.
   bool looks_up_objects() const { return looks_up_objects_; }
+  // Whether it has read a literal whose meaning depends on the time or its zone.
+  bool has_time_literals() const { return has_time_literals_; }
 
  private:
   const Expression* coerce_unknown(const Expression& expression, Type type);
@@ -87,6 +89,7 @@ class Binder {
   Arena& arena_;
   ParameterTypes& parameters_;
   bool looks_up_objects_ = false;
+  bool has_time_literals_ = false;
 };
 
 }  // namespace spillway::sql
