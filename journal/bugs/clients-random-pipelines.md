@@ -13,8 +13,8 @@ was `55000`. FOR UPDATE in a read-only transaction was refused at Execute, and n
 
 ## Fix
 
-All three now do as in PostgreSQL. Two differences are kept. `AND CHAIN` after a failed READ ONLY transaction stays
-read-only, as PostgreSQL's manual says and its version 15 does not do. And a Parse alone does not fix the isolation level, so
+All three now do as in PostgreSQL. So does [`AND CHAIN` after a failure](sql-chain-after-a-failure.md). One difference is kept, in which
+nothing is answered wrongly: a Parse alone does not fix the isolation level, so
 a later `BEGIN ISOLATION LEVEL` is honoured where PostgreSQL refuses it.
 
 ## Tests

@@ -110,7 +110,6 @@ def test_a_table_can_be_renamed_while_a_portal_on_it_is_bound(connect):
     assert answers == ([], [("1",)])
 
 
-@known_bug("chain stays read-only")
 def test_a_chain_after_a_failed_read_only_transaction_may_write(connect):
     connection = connect()
     connection.execute("BEGIN READ ONLY")

@@ -9,7 +9,7 @@
 namespace spillway::sql {
 
 void TransactionBlock::begin(int64_t now) {
-  options_ = settings_.transaction_options();
+  options_ = first_options_ = settings_.transaction_options();
   // READ ONLY is enforced here rather than in the engine, since a savepoint can take it back.
   or_fail(transaction_.begin({.isolation = options_.isolation}));
   state_ = State::implicit;
@@ -45,7 +45,12 @@ void TransactionBlock::rollback() {
 void TransactionBlock::fail() {
   if (!is_explicit()) return rollback();
   state_ = State::failed;
-  if (marks_.empty() || !undo_to(marks_.back()).ok()) undo_all();
+  if (!marks_.empty() && undo_to(marks_.back()).ok()) return;
+  undo_all();
+  // What AND CHAIN goes on with. In PostgreSQL 15 a failure takes back the modes that BEGIN had asked for.
+  // Its manual says otherwise, so a client that retries in this way must not lose its isolation.
+  options_ = {.isolation = std::max(options_.isolation, first_options_.isolation),
+              .read_only = first_options_.read_only};
 }
 
 void TransactionBlock::abort() {

@@ -50,6 +50,8 @@ class TransactionBlock {
 
   // After a setting has changed, which may have been a mode of this transaction.
   void adopt_settings();
+  // After AND CHAIN has set the modes. No failure takes those back.
+  void note_chained() { first_options_ = options_; }
   void note_query() { has_queried_ = true; }
   // That user's sessions end if this commits.
   void note_revocation(std::string user) { revoked_users_.push_back(std::move(user)); }
@@ -84,6 +86,7 @@ class TransactionBlock {
   State state_ = State::none;
   bool has_queried_ = false;
   TransactionOptions options_;
+  TransactionOptions first_options_;
   int64_t start_time_ = 0;
   Portals portals_;
   std::vector<Mark> marks_;

@@ -337,5 +337,12 @@ TEST(Session, ALiteralKeepsTheMeaningThatItHadAtItsParse) {
   });
 }
 
+TEST(Session, AChainAfterAFailureKeepsItsIsolation) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    EXPECT_EQ(sql("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1 / 0"), "22012");
+    EXPECT_EQ(sql("ROLLBACK AND CHAIN; SHOW transaction_isolation"), "serializable");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql

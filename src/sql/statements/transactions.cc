@@ -42,6 +42,7 @@ class EndTransaction final : public Command {
     session.block.make_explicit();
     session.set_setting("transaction_isolation", name_of(options.isolation), true);
     session.set_setting("transaction_read_only", options.read_only ? "on" : "off", true);
+    session.block.note_chained();
     return completion;
   }
 

@@ -97,3 +97,29 @@ FETCH ALL by_date
 SET LOCAL TIME ZONE 'America/Lima'
 FETCH by_literal
 COMMIT
+-- A failure takes back the modes of BEGIN, but not those of a chain or those from before a savepoint.
+ROLLBACK
+BEGIN READ ONLY
+SELECT 1 / 0
+ROLLBACK AND CHAIN
+SHOW transaction_read_only
+SET TRANSACTION READ ONLY
+COMMIT AND CHAIN
+SELECT 1 / 0
+COMMIT AND CHAIN
+SHOW transaction_read_only
+ROLLBACK
+BEGIN READ ONLY
+SAVEPOINT a
+SELECT 1 / 0
+ROLLBACK AND CHAIN
+SHOW transaction_read_only
+ROLLBACK
+SET default_transaction_read_only = on; SET default_transaction_isolation = serializable
+BEGIN READ WRITE, ISOLATION LEVEL READ COMMITTED
+SELECT 1 / 0
+ROLLBACK AND CHAIN
+SHOW transaction_read_only
+SHOW transaction_isolation
+ROLLBACK
+RESET default_transaction_read_only; RESET default_transaction_isolation
