@@ -15,10 +15,6 @@ Each statement read the clock (1). The catalog's rows came from the session's la
 Only the first statement of a message sets its time (1). The rows come from the schema of the plan (2). The first line
 decides how all end (3).
 
-Three more differences stay, each with a test that is expected to fail. Sessions share a prepared statement's plan, and a session's
-statements of one text are one object, so there is no place for the time zone of a Parse. DO NOTHING cannot see whether the holder
-of a lock has deleted the row, so it has to wait. And a widened serial that kept its limit could never be given a higher one.
-
 ## Tests
 
 `test/sql/test_listed_differences.py`, and `CopyLines.*` in `src/sql/copy/codec_test.cc`.

@@ -81,7 +81,6 @@ def test_do_nothing_does_not_wait_for_a_row_that_is_merely_locked(connect):
     assert connection.execute("INSERT INTO held VALUES (1) ON CONFLICT DO NOTHING").rowcount == 0
 
 
-@known_bug("serial limit")
 def test_a_widened_serial_keeps_the_limit_of_its_sequence(connect):
     connection = connect()
     connection.execute("CREATE TABLE ticket (id smallserial); ALTER TABLE ticket ALTER id TYPE int")

@@ -9,10 +9,11 @@
 
 namespace spillway::sql {
 
-Int128 Counter::take(int64_t step) {
+Int128 Counter::take(int64_t step, int64_t last) {
   while (true) {
     {
       const std::lock_guard held(latch_);
+      if (step > 0 ? next_ > last : next_ < last) return next_;
       if (reserved_ > 0) {
         --reserved_;
         return std::exchange(next_, next_ + step);

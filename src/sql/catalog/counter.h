@@ -23,8 +23,9 @@ class Counter {
 
   ObjectId id() const { return id_; }
 
-  // `step` is the same in every call. The result is wide so that the caller can see an overflow.
-  Int128 take(int64_t step = 1);
+  // `step` is the same in every call. The result is wide so that the caller can see an overflow. A number
+  // beyond `last` is not spent, since the limit may be raised.
+  Int128 take(int64_t step = 1, int64_t last = INT64_MAX);
   void restart_at(Int128 next);
 
  private:

@@ -41,6 +41,13 @@ std::vector<TreeId> Table::trees() const {
   return all;
 }
 
+Type type_of_sequence(const Column& column) {
+  if (column.identity != Identity::none) return column.type;
+  const int64_t maximum = column.sequence->maximum;  // Nothing but its type sets it.
+  if (maximum > INT32_MAX) return TypeId::int8;
+  return maximum > INT16_MAX ? TypeId::int4 : TypeId::int2;
+}
+
 std::vector<RowField> fresh_fields(const Table& table) {
   const Index* const primary_key = table.primary_key();
   std::vector<RowField> fields;

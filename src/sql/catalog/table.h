@@ -114,6 +114,9 @@ struct Table {
   std::shared_ptr<std::atomic<bool>> has_moved_rows = std::make_shared<std::atomic<bool>>(false);
 };
 
+// That of a serial column stays what it was when the column gets another.
+Type type_of_sequence(const Column& column);
+
 // As a new table has them: one for each column that cannot be read back from the row's key.
 std::vector<RowField> fresh_fields(const Table& table);
 RowField fresh_field(const Table& table, uint16_t column);

@@ -1,5 +1,8 @@
-// ALTER TABLE.
+// ALTER TABLE and ALTER SEQUENCE.
 
+#include <algorithm>
+
+#include "sql/ddl/columns.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_draft.h"
@@ -91,6 +94,32 @@ void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
     }
   }
   draft.alter("ALTER TABLE", LockMode::exclusive);
+}
+
+void alter_sequence(const ast::AlterSequenceStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  const std::string_view name = statement.sequence.name;
+  // The old limit holds until the commit, so the table's writers may go on.
+  const std::shared_ptr<const Table> owner =
+      lock_owner(session, statement.sequence.schema, name, LockMode::alter);
+  if (!owner && !statement.if_exists) fail_undefined_table(statement.sequence);
+  if (!owner) {
+    return session.notice(NoticeLevel::notice, sqlstate::successful_completion,
+                          fmt::format(R"(relation "{}" does not exist, skipping)", name));
+  }
+  Table table = *owner;
+  const auto column = std::ranges::find_if(
+      table.columns, [&](const Column& each) { return each.sequence && each.sequence->name == name; });
+  if (column == table.columns.end()) fail(sqlstate::wrong_object_type, R"("{}" is not a sequence)", name);
+  const Type from = type_of_sequence(*column);
+  const Type to = resolve_type(statement.type);
+  if (!is_integer(to))
+    fail(sqlstate::invalid_parameter_value, "sequence type must be smallint, integer, or bigint");
+  if (to == from) return;
+  reject(column->identity != Identity::none, "giving an identity's sequence another type than its column");
+  reject(declared_size(to) < declared_size(from), "narrowing a sequence");
+  fit_sequence(*column->sequence, from, to);
+  session.catalog.store(std::move(table));
 }
 
 }  // namespace spillway::sql

@@ -28,6 +28,8 @@ int64_t integer_of(std::string_view text) {
   fail(sqlstate::invalid_text_representation, "an option of a sequence must be a bigint");
 }
 
+int64_t largest_of(Type integer) { return INT64_MAX >> (64 - 8 * declared_size(integer)); }
+
 Sequence read_sequence(Type type, ast::List<ast::Option> options) {
   if (!is_integer(type)) {
     fail(sqlstate::invalid_parameter_value, "identity column type must be smallint, integer, or bigint");
@@ -46,7 +48,7 @@ Sequence read_sequence(Type type, ast::List<ast::Option> options) {
     return given.emplace(name, otherwise).first->second;
   };
 
-  const int64_t largest = INT64_MAX >> (64 - 8 * declared_size(type));
+  const int64_t largest = largest_of(type);
   Sequence sequence{.increment = option("increment", 1)};
   const bool rises = sequence.increment > 0;
   sequence.minimum = option("minvalue", rises ? 1 : -largest - 1);
@@ -100,6 +102,15 @@ Column read_column(const ast::ColumnDef& definition) {
     add_sequence(definition, identity->sequence_options, column);
   }
   return column;
+}
+
+void fit_sequence(Sequence& sequence, Type from, Type to) {
+  if (sequence.maximum == largest_of(from)) sequence.maximum = largest_of(to);
+  if (sequence.minimum == -largest_of(from) - 1) sequence.minimum = -largest_of(to) - 1;
+  if (sequence.maximum > largest_of(to) || sequence.minimum < -largest_of(to) - 1 ||
+      sequence.start > sequence.maximum || sequence.start < sequence.minimum) {
+    fail(sqlstate::invalid_parameter_value, "START, MINVALUE and MAXVALUE must fit type {}", to_string(to));
+  }
 }
 
 }  // namespace spillway::sql

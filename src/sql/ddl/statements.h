@@ -10,6 +10,7 @@ namespace spillway::sql {
 void create_table(const ast::CreateTableStmt& statement, Execution& execution);
 void create_index(const ast::CreateIndexStmt& statement, Execution& execution);
 void alter_table(const ast::AlterTableStmt& statement, Execution& execution);
+void alter_sequence(const ast::AlterSequenceStmt& statement, Execution& execution);
 void drop_tables(const ast::DropStmt& statement, Execution& execution);
 void drop_indexes(const ast::DropStmt& statement, Execution& execution);
 void truncate_tables(const ast::TruncateStmt& statement, Execution& execution);

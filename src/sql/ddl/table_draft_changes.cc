@@ -32,16 +32,6 @@ bool is_widening(Type from, Type to) {
   return (to.is(TypeId::varchar) || is_time) && from.modifier <= to.modifier;
 }
 
-// A sequence that ended where its column's type did ends where the new type does.
-void fit_sequence(Sequence& sequence, Type from, Type to) {
-  reject(!is_integer(to), "giving a serial or identity column a type other than an integer");
-  const auto largest = [](Type type) { return INT64_MAX >> (64 - 8 * declared_size(type)); };
-  if (sequence.maximum == largest(from) || sequence.maximum > largest(to)) sequence.maximum = largest(to);
-  if (sequence.minimum == -largest(from) - 1 || sequence.minimum < -largest(to) - 1) {
-    sequence.minimum = -largest(to) - 1;
-  }
-}
-
 void refuse_identity(const Column& column, const Table& table) {
   if (column.identity == Identity::none) return;
   fail(sqlstate::syntax_error, R"(column "{}" of relation "{}" is an identity column)", column.name,
@@ -122,7 +112,10 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
   if (to.unmodified() != from.unmodified()) spell_out_types(position);
   column.type = to;
   if (change.using_value != nullptr) lock_sequences_in(*change.using_value, execution_.session());
-  if (column.sequence) fit_sequence(*column.sequence, from, column.type);
+  reject(column.sequence && !is_integer(to),
+         "giving a serial or identity column a type other than an integer");
+  // The sequence of a serial column keeps its own type, until ALTER SEQUENCE.
+  if (column.identity != Identity::none) fit_sequence(*column.sequence, from, to);
 
   const Expression* const kept = make_column(*origin.column, from, column.name, planner_.arena());
   const Expression* const value = change.using_value != nullptr

@@ -45,11 +45,12 @@ std::shared_ptr<const Sequence> sequence_named(Execution& execution, std::string
 
 Value next_value(SessionState& session, const Sequence& sequence) {
   session.block.require_writable("nextval()");
-  const Int128 wide = sequence.counter->take(sequence.increment);
+  const bool rises = sequence.increment > 0;
+  const int64_t last = rises ? sequence.maximum : sequence.minimum;
+  const Int128 wide = sequence.counter->take(sequence.increment, last);
   if (wide < sequence.minimum || wide > sequence.maximum) {
-    const bool rises = sequence.increment > 0;
     fail(sqlstate::sequence_generator_limit_exceeded, R"(nextval: reached {} value of sequence "{}" ({}))",
-         rises ? "maximum" : "minimum", sequence.name, rises ? sequence.maximum : sequence.minimum);
+         rises ? "maximum" : "minimum", sequence.name, last);
   }
   const auto value = static_cast<int64_t>(wide);
   session.sequence_values[sequence.counter->id()] = value;

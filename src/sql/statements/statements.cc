@@ -35,6 +35,9 @@ class StatementPlanner {
     return ddl("CREATE INDEX", create_index, node);
   }
   CommandPointer operator()(const ast::AlterTableStmt& node) { return ddl("ALTER TABLE", alter_table, node); }
+  CommandPointer operator()(const ast::AlterSequenceStmt& node) {
+    return ddl("ALTER SEQUENCE", alter_sequence, node);
+  }
   CommandPointer operator()(const ast::TruncateStmt& node) {
     return ddl("TRUNCATE TABLE", truncate_tables, node);
   }

@@ -251,7 +251,7 @@ void fill_sequences(RowWriter& writer) {
     if (!column.sequence) return;
     const Sequence& sequence = *column.sequence;
     writer.add({{"seqrelid", sequence.counter->id()},
-                {"seqtypid", oid_of(column.type)},
+                {"seqtypid", oid_of(type_of_sequence(column))},
                 {"seqstart", sequence.start},
                 {"seqincrement", sequence.increment},
                 {"seqmax", sequence.maximum},

@@ -114,6 +114,13 @@ struct AlterTableStmt {
   bool if_exists;
 };
 
+// ALTER SEQUENCE ... AS, and no other form.
+struct AlterSequenceStmt {
+  ObjectName sequence;
+  TypeName type;
+  bool if_exists;
+};
+
 struct DropStmt {
   enum class Kind : uint8_t { table, index };
 

@@ -9,11 +9,11 @@ namespace spillway::sql::ast {
 
 struct Stmt
     : OneOf<SelectStmt, InsertStmt, UpdateStmt, DeleteStmt, CreateTableStmt, CreateIndexStmt, AlterTableStmt,
-            DropStmt, TruncateStmt, struct CopyStmt, struct ExplainStmt, struct TransactionStmt,
-            struct DeclareStmt, struct FetchStmt, struct CloseStmt, struct SetStmt, struct ShowStmt,
-            struct VacuumStmt, struct DeallocateStmt, struct DiscardStmt, struct UnlistenStmt,
-            struct CreateRoleStmt, struct AlterRoleStmt, struct SetDefaultStmt, struct CreateExtensionStmt,
-            struct GrantRoleStmt, struct DropRoleStmt, struct RefusedStmt> {};
+            AlterSequenceStmt, DropStmt, TruncateStmt, struct CopyStmt, struct ExplainStmt,
+            struct TransactionStmt, struct DeclareStmt, struct FetchStmt, struct CloseStmt, struct SetStmt,
+            struct ShowStmt, struct VacuumStmt, struct DeallocateStmt, struct DiscardStmt,
+            struct UnlistenStmt, struct CreateRoleStmt, struct AlterRoleStmt, struct SetDefaultStmt,
+            struct CreateExtensionStmt, struct GrantRoleStmt, struct DropRoleStmt, struct RefusedStmt> {};
 
 // From STDIN or to STDOUT.
 struct CopyStmt {

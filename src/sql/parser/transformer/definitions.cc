@@ -180,6 +180,13 @@ ast::AlterTableStmt Transformer::rename(const PgQuery__RenameStmt& raw) {
   return {table_name(*raw.relation), {arena_.make(action), 1}, raw.missing_ok != 0};
 }
 
+ast::AlterSequenceStmt Transformer::alter_sequence(const PgQuery__AlterSeqStmt& raw) {
+  reject(raw.n_options != 1 || std::string_view(raw.options[0]->def_elem->defname) != "as",
+         "ALTER SEQUENCE with an option other than AS");
+  return {table_name(*raw.sequence), type_name(*raw.options[0]->def_elem->arg->type_name),
+          raw.missing_ok != 0};
+}
+
 ast::DropStmt Transformer::drop(const PgQuery__DropStmt& raw) {
   const bool is_index = raw.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX;
   if (!is_index && raw.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {

@@ -12,7 +12,6 @@ constexpr std::pair<std::string_view, std::string_view> sql_words[] = {
     {"ALTER ENUM", "ALTER TYPE"},
     {"ALTER OBJECT SCHEMA", "SET SCHEMA"},
     {"ALTER OWNER", "OWNER TO"},
-    {"ALTER SEQ", "ALTER SEQUENCE"},
     {"CHANGE OWNER", "OWNER TO"},
     {"CHECK POINT", "CHECKPOINT"},
     {"COMPOSITE TYPE", "CREATE TYPE"},

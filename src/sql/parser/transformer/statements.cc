@@ -72,6 +72,8 @@ Stmt Transformer::statement(const RawNode& node) {
       return make<Stmt>(alter_table(*node.alter_table_stmt));
     case PG_QUERY__NODE__NODE_RENAME_STMT:
       return make<Stmt>(rename(*node.rename_stmt));
+    case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
+      return make<Stmt>(alter_sequence(*node.alter_seq_stmt));
     case PG_QUERY__NODE__NODE_DROP_STMT:
       return make<Stmt>(drop(*node.drop_stmt));
     case PG_QUERY__NODE__NODE_TRUNCATE_STMT: {

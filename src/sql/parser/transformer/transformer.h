@@ -76,6 +76,7 @@ class Transformer {
   ast::AlterTableStmt alter_table(const PgQuery__AlterTableStmt& raw);
   ast::AlterAction alter_action(const PgQuery__AlterTableCmd& command);
   ast::AlterTableStmt rename(const PgQuery__RenameStmt& raw);
+  ast::AlterSequenceStmt alter_sequence(const PgQuery__AlterSeqStmt& raw);
   ast::DropStmt drop(const PgQuery__DropStmt& raw);
 
   // statements.cc
