@@ -17,10 +17,13 @@ Bind locks the tables. For a query it also takes the view and keeps the plan (`R
 index that the view lacks. A write still takes its view at Execute, as in PostgreSQL. If its rows are fetched in parts, the
 portal ends when its writes are rolled back.
 
+At first that made ALTER TABLE RENAME fail with `55006` beside a bound portal, as it always had beside a cursor. A plan does not
+depend on names, so as in PostgreSQL both now go on, under the names that they were planned with.
+
 ## Tests
 
 The `Portal` tests in `src/sql/session/session_test.cc`, and the cases that speak the protocol.
 
 ## Cost
 
-A bound query holds its snapshot before it runs, and DDL of its own session on its tables is `55006`, as in PostgreSQL.
+A bound query holds its snapshot before it runs, and DDL of its own session on its tables, other than RENAME, is `55006`, as in PostgreSQL.

@@ -98,7 +98,6 @@ def test_a_shared_sequence_gives_numbers_while_its_table_is_altered(connect):
     assert connection.execute("INSERT INTO credit DEFAULT VALUES").rowcount == 1
 
 
-@known_bug("rename beside a portal")
 def test_a_table_can_be_renamed_while_a_portal_on_it_is_bound(connect):
     wire = Wire(connect())
     wire.query("CREATE TABLE old_name (id int); INSERT INTO old_name VALUES (1)")

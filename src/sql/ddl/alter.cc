@@ -87,6 +87,7 @@ void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
     return session.notice(NoticeLevel::notice, sqlstate::successful_completion,
                           fmt::format(R"(relation "{}" does not exist, skipping)", statement.table.name));
   }
+  if (!statement.actions.front().is<ast::Rename>()) require_no_open_query(session, *table);
   TableDraft draft(execution, std::move(table));
   for (const Pass pass : {Pass::drops, Pass::types, Pass::columns, Pass::others}) {
     for (const ast::AlterAction& action : statement.actions) {

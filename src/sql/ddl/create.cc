@@ -47,6 +47,7 @@ void create_index(const ast::CreateIndexStmt& statement, Execution& execution) {
   check_storage_options(statement.storage_options);
 
   TableDraft draft(execution, lock_table(execution.session(), statement.table, LockMode::alter));
+  require_no_open_query(execution.session(), draft.table());
   std::vector<IndexColumn> columns;
   for (const ast::IndexItem& item : statement.columns) {
     columns.push_back({static_cast<uint16_t>(target_column(draft.table(), item.column)), item.descending,

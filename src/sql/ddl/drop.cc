@@ -17,6 +17,7 @@ void drop_each(const ast::DropStmt& statement, SessionState& session, std::strin
   std::set<std::string_view> dropped;
   for (const auto& [schema, name, position] : statement.objects) {
     if (const std::shared_ptr<const Table> owner = lock_owner(session, schema, name, LockMode::exclusive)) {
+      require_no_open_query(session, *owner);
       drop(*owner, name);
       dropped.insert(name);
     } else if (statement.if_exists) {
@@ -80,6 +81,7 @@ void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
   for (const ast::ObjectName& name : statement.tables) {
     const std::shared_ptr<const Table> table = lock_table(session, name, LockMode::exclusive);
+    require_no_open_query(session, *table);
     for (const TreeId tree : table->trees()) or_fail(session.transaction.truncate_tree(tree));
     if (statement.restart_identity) restart_sequences(session, *table);
   }

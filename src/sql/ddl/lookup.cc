@@ -7,12 +7,12 @@ namespace spillway::sql {
 std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view schema, std::string_view name,
                                         LockMode mode) {
   if (!session.settings.search_path().reaches_public(schema)) return nullptr;
-  std::shared_ptr<const Table> table = session.catalog.lock_owner(name, mode);
-  if (table && (session.cursors.any_reads(table->tree) || session.block.portals().any_reads(table->tree))) {
-    fail(sqlstate::object_in_use, R"(table "{}" is being used by active queries in this session)",
-         table->name);
-  }
-  return table;
+  return session.catalog.lock_owner(name, mode);
+}
+
+void require_no_open_query(SessionState& session, const Table& table) {
+  if (!session.cursors.any_reads(table.tree) && !session.block.portals().any_reads(table.tree)) return;
+  fail(sqlstate::object_in_use, R"(table "{}" is being used by active queries in this session)", table.name);
 }
 
 std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name, LockMode mode,

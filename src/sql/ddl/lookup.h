@@ -17,6 +17,9 @@ std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view 
 std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name, LockMode mode,
                                         bool may_be_missing = false);
 
+// Fails if a cursor or a portal of this session reads the table. Their plans survive only a change of names.
+void require_no_open_query(SessionState& session, const Table& table);
+
 // For IF NOT EXISTS: claims the name, or tells the client that it is taken.
 bool claim_or_skip(SessionState& session, std::string_view name);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
+#include "sql/ddl/lookup.h"
 #include "sql/ddl/online/online_build.h"
 #include "sql/executor/session_state.h"
 
@@ -55,6 +56,8 @@ class Migration {
     }
     settle_index_formats(table_);
     find_unused_trees();
+    // Even a RENAME rewrites a table that has too many fields.
+    if (!unused_trees_.empty()) require_no_open_query(execution_.session(), old());
     // Such a value is drawn once for each row (RC1), so no row may change afterwards.
     if (any_origin([](const Dependencies& uses) { return uses.is_volatile && uses.columns; })) lock();
 

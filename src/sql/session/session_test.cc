@@ -344,5 +344,21 @@ TEST(Session, AChainAfterAFailureKeepsItsIsolation) {
   });
 }
 
+TEST(Portal, ItAndACursorGoOnWhenTheirTableIsRenamed) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    Portal portal;
+    sql.must("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t FOR UPDATE; FETCH c");
+    sql.bind(sql.prepare("SELECT n FROM t"), {}, portal);
+    sql.must("ALTER TABLE t RENAME n TO m; ALTER TABLE t RENAME TO u; CREATE TABLE t (n text)");
+    EXPECT_EQ(sql.execute(portal, 2), "1;2...");
+    EXPECT_EQ(sql("FETCH ALL c"), "2;3");
+    for (const std::string_view change : {"ALTER TABLE u ADD o int", "CREATE INDEX ON u (m)", "TRUNCATE u"}) {
+      EXPECT_EQ(sql(fmt::format("SAVEPOINT s; {}", change)), "55006") << change;
+      sql.must("ROLLBACK TO s");
+    }
+    EXPECT_EQ(sql.execute(portal), "3");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql
