@@ -45,7 +45,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | A drop meets four large commits in a row | Payments on that table wait for the rest of the last fold |
 | A scanning statement meets a row that was deleted and inserted again | It gets `40001` under READ COMMITTED too |
 | A serial column is widened | Its sequence keeps the old limit until `ALTER SEQUENCE ... AS bigint`, as in PostgreSQL |
-| `nextval` is called by name | It waits for a transaction that has altered the sequence's table |
 | The log is full at the first start after an upgrade, a restore or a change of the secret | If there are users or orders, no primary starts until there is room to seal them |
 | Directories from before the present seal are put back, or such a backup is restored again under the same id | Users cannot log in until a database node is started with `--adopt-users` |
 | A restore | It opens every image, which takes a little more of the processor |
+| `nextval` is called by name | It waits for a transaction that drops or restarts the sequence, as in PostgreSQL |

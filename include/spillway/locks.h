@@ -3,12 +3,30 @@
 
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "spillway/keys.h"
 
 namespace spillway {
+
+namespace txn {
+class Session;
+class TreeLock;
+}  // namespace txn
+
+// A lock on something that the application keeps outside the trees (Transaction::lock()). It behaves as that
+// of a tree does, also in deadlocks. Reports show it as a lock on the tree `TreeId{}`.
+class ExternalLock {
+ public:
+  ExternalLock();
+
+ private:
+  friend class txn::Session;
+
+  std::shared_ptr<txn::TreeLock> lock_;
+};
 
 // The application's number for a Transaction object, by which reports name it. Zero is none.
 enum class TransactionTag : uint32_t {};

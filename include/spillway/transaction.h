@@ -206,6 +206,9 @@ class Transaction {
   Status lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped);
   // Locks a key whether or not it exists, so it also serves as a lock on a name.
   Status lock_key(TreeId tree, Bytes key, LockWait wait = LockWait::wait);
+  Status lock(const ExternalLock& lock, LockMode mode, LockWait wait = LockWait::wait);
+  // In whichever mode.
+  bool has_locked_tree(TreeId tree) const;
 
   // ---- Reports, for finding out who waits for whom. From any thread.
 

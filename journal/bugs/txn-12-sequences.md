@@ -12,7 +12,10 @@
 
 ## Fix
 
-- `nextval`, `currval` and `setval` lock the sequence's table for reading, and use the sequence as it is once they have the lock.
+- `nextval`, `currval` and `setval` take a shared lock on the sequence, and use it as it is once they have that. Dropping or restarting it
+  takes that lock exclusively (V6 in `sql/catalog/catalog_view.h`). At first they locked the sequence's table. An INSERT into another table
+  that shared the sequence then waited for any ALTER TABLE, and could deadlock with a migration of both. So the engine now has
+  `ExternalLock`, which is a tree's lock without the tree.
 - DROP TABLE and DROP COLUMN look for defaults and checks that name a dropped sequence (`sql/ddl/sequence_users.h`). They fail with
   `2BP01`, or with CASCADE remove them. A new definition locks the sequences that it names, so a drop cannot pass it unseen.
 - The catalog compares the stored default, as the planner does.
@@ -23,7 +26,5 @@
 
 ## Cost
 
-A transaction that has called `nextval` by name holds up ALTER TABLE of the sequence's table, as a reader does. The default of a serial
-column costs what it did. Such a call also waits for a transaction that has altered that table, so an INSERT into another table
-that shares the sequence can deadlock with a migration of both. PostgreSQL locks only the sequence. That would need a shared lock
-on something other than a tree, which the engine lacks; the README lists it.
+A transaction that has called `nextval` by name holds up the statements that drop or restart that sequence, as in PostgreSQL. While one of
+those waits for the table's users, new calls may wait behind it. The default of a serial column costs what it did.

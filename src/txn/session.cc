@@ -133,6 +133,11 @@ Status Session::release(Savepoint savepoint) {
   return {};
 }
 
+Status Session::lock(const ExternalLock& lock, LockMode mode, LockWait wait) {
+  RETURN_IF_ERROR(context_.enter());
+  return context_.use_external_lock(lock.lock_, tree_mode_for(mode), wait);
+}
+
 Status Session::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
   RETURN_IF_ERROR(context_.enter());
   if (mode >= LockMode::sole_writer) context_.note_lock();

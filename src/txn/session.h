@@ -33,6 +33,7 @@ class Session {
   Status rollback_to(Savepoint savepoint);
   Status release(Savepoint savepoint);
 
+  Status lock(const ExternalLock& lock, LockMode mode, LockWait wait);
   Status lock_tree(TreeId tree, LockMode mode, LockWait wait);
   Status lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped);
 

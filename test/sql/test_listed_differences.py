@@ -89,7 +89,6 @@ def test_a_widened_serial_keeps_the_limit_of_its_sequence(connect):
         connection.execute("INSERT INTO ticket DEFAULT VALUES")
 
 
-@known_bug("nextval waits")
 def test_a_shared_sequence_gives_numbers_while_its_table_is_altered(connect):
     migration, connection = connect(), connect()
     migration.execute("CREATE TABLE debit (id serial); CREATE TABLE credit (id int DEFAULT nextval('debit_id_seq'))")

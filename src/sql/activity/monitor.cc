@@ -158,6 +158,7 @@ Blocker ActivityMonitor::describe_episode(Episode& episode) {
 }
 
 std::string ActivityMonitor::name_of(const LockTarget& target) const {
+  if (target.tree == TreeId{}) return "a sequence";
   const std::shared_ptr<const Schema> schema = catalog_.current();
   const Table* table = schema->owner_of(target.tree);
   if (table == nullptr) return target.tree == first_tree ? "a name in the catalog" : "a new table";

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/memory_account.h"
+#include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
 
@@ -19,23 +20,14 @@ std::shared_ptr<const Table> CatalogView::lock_name(std::string_view name) {
 }
 
 std::shared_ptr<const Table> CatalogView::lock_owner(std::string_view name, LockMode mode) {
-  return lock_found([&] { return owner_of(name); }, mode);
-}
-
-std::shared_ptr<const Table> CatalogView::lock_latest_owner(std::string_view name) {
-  return lock_found([&] { return latest_owner_of(name); }, LockMode::shared);
-}
-
-std::shared_ptr<const Table> CatalogView::lock_found(absl::FunctionRef<std::shared_ptr<const Table>()> find,
-                                                     LockMode mode) {
-  std::shared_ptr<const Table> table = find();
+  std::shared_ptr<const Table> table = owner_of(name);
   while (table) {
     const Status locked = mode == LockMode::exclusive
                               ? transaction_.lock_tree_before_dropping(table->tree, mode, table->trees())
                               : transaction_.lock_tree(table->tree, mode);
     if (!locked.is(Code::not_found)) or_fail(locked);
     // While we waited, the name may have come to mean another table, or none.
-    std::shared_ptr<const Table> latest = find();
+    std::shared_ptr<const Table> latest = owner_of(name);
     if (latest == table) {
       or_fail(locked);
       break;
@@ -43,6 +35,48 @@ std::shared_ptr<const Table> CatalogView::lock_found(absl::FunctionRef<std::shar
     table = std::move(latest);
   }
   return table;
+}
+
+// A client may draw a number and then insert it, or insert a row and then ask for its number. So that neither
+// deadlocks with us, we do not wait for a counter while we hold the table, and who holds that needs no more.
+std::shared_ptr<const Table> CatalogView::lock_owner_and_sequences(std::string_view name) {
+  const Savepoint before = or_fail(transaction_.savepoint());
+  std::shared_ptr<const Table> table = lock_owner(name, LockMode::exclusive);
+  while (table) {
+    const Status locked = lock_sequences_of(*table, LockWait::no_wait);
+    if (locked.ok()) break;
+    if (!locked.is(Code::lock_unavailable)) or_fail(locked);
+    or_fail(transaction_.rollback_to(before));
+    or_fail(lock_sequences_of(*table, LockWait::wait));
+    table = lock_owner(name, LockMode::exclusive);
+  }
+  or_fail(transaction_.release(before));
+  return table;
+}
+
+Status CatalogView::lock_sequences_of(const Table& table, LockWait wait) {
+  for (const Column& column : table.columns) {
+    if (!column.sequence) continue;
+    RETURN_IF_ERROR(transaction_.lock(column.sequence->counter->lock(), LockMode::exclusive, wait));
+  }
+  return {};
+}
+
+void CatalogView::lock_before_dropping(const Sequence& sequence) {
+  or_fail(transaction_.lock(sequence.counter->lock(), LockMode::exclusive));
+}
+
+std::shared_ptr<const Table> CatalogView::lock_sequence(std::string_view name) {
+  // While we waited, the name may have come to mean another counter, or none.
+  for (std::shared_ptr<const Counter> locked;;) {
+    std::shared_ptr<const Table> table = latest_owner_of(name);
+    const Sequence* sequence = table ? table->find_sequence(name) : nullptr;
+    if (sequence == nullptr || sequence->counter == locked || transaction_.has_locked_tree(table->tree)) {
+      return table;
+    }
+    locked = sequence->counter;
+    or_fail(transaction_.lock(locked->lock(), LockMode::shared));
+  }
 }
 
 void CatalogView::store(Table table) {

@@ -7,9 +7,11 @@
 //   V4. A rewrite copies the latest rows. If those are not the snapshot's, the transaction cannot use the
 //       table afterwards: it would see others' changes, and overwrite them without a conflict.
 //   V5. Taking in a change cannot fail. If that overdraws the connection's memory, its next check notices.
+//   V6. A sequence is not dropped or restarted while a transaction uses it. Otherwise a number of the old
+//   counter
+//       could be inserted after TRUNCATE RESTART IDENTITY, and then come again from the new one. A user holds
+//       the lock of its table or that of its counter, and whoever takes the counter away needs both.
 #pragma once
-
-#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <memory>
@@ -44,9 +46,14 @@ class CatalogView {
   std::shared_ptr<const Table> lock_name(std::string_view name);
   std::shared_ptr<const Table> lock_owner(std::string_view name, LockMode mode);
 
-  // For the middle of a statement, which may have to wait for DDL. It locks the table for reading, and gives
-  // it as it is by then, without taking that in (V1).
-  std::shared_ptr<const Table> lock_latest_owner(std::string_view name);
+  // As lock_owner() in mode `exclusive`, for taking away all the table's counters (V6).
+  std::shared_ptr<const Table> lock_owner_and_sequences(std::string_view name);
+  // The same for one, before the table is locked against its users.
+  void lock_before_dropping(const Sequence& sequence);
+
+  // For a user of the sequence of that name (V6), who may have to wait for DDL in the middle of a statement.
+  // It gives the owner of the name as it is by then, without taking that in (V1).
+  std::shared_ptr<const Table> lock_sequence(std::string_view name);
 
   // The caller has locked the table and any new names.
   void store(Table table);
@@ -80,8 +87,7 @@ class CatalogView {
   void hide_indexes_newer_than_snapshot();
   std::shared_ptr<const Table> owner_of(std::string_view name);
   std::shared_ptr<const Table> latest_owner_of(std::string_view name) const;
-  std::shared_ptr<const Table> lock_found(absl::FunctionRef<std::shared_ptr<const Table>()> find,
-                                          LockMode mode);
+  Status lock_sequences_of(const Table& table, LockWait wait);
 
   Catalog& catalog_;
   Transaction& transaction_;

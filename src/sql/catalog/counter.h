@@ -8,6 +8,7 @@
 
 #include "base/latch.h"
 #include "io/tasks/interruptible.h"
+#include "spillway/locks.h"
 #include "sql/catalog/table.h"
 #include "sql/types/numeric.h"
 
@@ -22,6 +23,8 @@ class Counter {
   Counter(Database& database, ObjectId id, Int128 next) : database_(database), id_(id), next_(next) {}
 
   ObjectId id() const { return id_; }
+  // For a sequence: see V6 in catalog_view.h.
+  const ExternalLock& lock() const { return lock_; }
 
   // `step` is the same in every call. The result is wide so that the caller can see an overflow. A number
   // beyond `last` is not spent, since the limit may be raised.
@@ -38,6 +41,7 @@ class Counter {
 
   Database& database_;
   const ObjectId id_;
+  const ExternalLock lock_;
 
   io::AttemptQueue storing_;
   int64_t block_ = first_block;

@@ -14,9 +14,12 @@ using Dropper = absl::FunctionRef<void(const Table& owner, std::string_view name
 
 void drop_each(const ast::DropStmt& statement, SessionState& session, std::string_view kind,
                SqlState if_missing, Dropper drop) {
+  const Sequences sequences =
+      statement.kind == ast::DropStmt::Kind::table ? Sequences::lock : Sequences::leave;
   std::set<std::string_view> dropped;
   for (const auto& [schema, name, position] : statement.objects) {
-    if (const std::shared_ptr<const Table> owner = lock_owner(session, schema, name, LockMode::exclusive)) {
+    if (const std::shared_ptr<const Table> owner =
+            lock_owner(session, schema, name, LockMode::exclusive, sequences)) {
       require_no_open_query(session, *owner);
       drop(*owner, name);
       dropped.insert(name);
@@ -80,7 +83,9 @@ void drop_indexes(const ast::DropStmt& statement, Execution& execution) {
 void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
   for (const ast::ObjectName& name : statement.tables) {
-    const std::shared_ptr<const Table> table = lock_table(session, name, LockMode::exclusive);
+    const std::shared_ptr<const Table> table =
+        lock_table(session, name, LockMode::exclusive, /*may_be_missing=*/false,
+                   statement.restart_identity ? Sequences::lock : Sequences::leave);
     require_no_open_query(session, *table);
     for (const TreeId tree : table->trees()) or_fail(session.transaction.truncate_tree(tree));
     if (statement.restart_identity) restart_sequences(session, *table);

@@ -5,9 +5,10 @@
 namespace spillway::sql {
 
 std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view schema, std::string_view name,
-                                        LockMode mode) {
+                                        LockMode mode, Sequences sequences) {
   if (!session.settings.search_path().reaches_public(schema)) return nullptr;
-  return session.catalog.lock_owner(name, mode);
+  return sequences == Sequences::lock ? session.catalog.lock_owner_and_sequences(name)
+                                      : session.catalog.lock_owner(name, mode);
 }
 
 void require_no_open_query(SessionState& session, const Table& table) {
@@ -16,8 +17,8 @@ void require_no_open_query(SessionState& session, const Table& table) {
 }
 
 std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name, LockMode mode,
-                                        bool may_be_missing) {
-  std::shared_ptr<const Table> table = lock_owner(session, name.schema, name.name, mode);
+                                        bool may_be_missing, Sequences sequences) {
+  std::shared_ptr<const Table> table = lock_owner(session, name.schema, name.name, mode, sequences);
   if (table && table->name != name.name) fail_not_a_table(name.name);
   if (!table && !may_be_missing) fail_undefined_table(name);
   return table;

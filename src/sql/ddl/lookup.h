@@ -9,13 +9,16 @@
 
 namespace spillway::sql {
 
+// Locking them is for dropping or restarting them, and goes with mode `exclusive`.
+enum class Sequences : uint8_t { leave, lock };
+
 // The table to which the name belongs, locked in mode `alter` at least. Null if there is none.
 std::shared_ptr<const Table> lock_owner(SessionState& session, std::string_view schema, std::string_view name,
-                                        LockMode mode);
+                                        LockMode mode, Sequences sequences = Sequences::leave);
 
 // Fails unless the name is that of a table. Null if it is missing and `may_be_missing`.
 std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name, LockMode mode,
-                                        bool may_be_missing = false);
+                                        bool may_be_missing = false, Sequences sequences = Sequences::leave);
 
 // Fails if a cursor or a portal of this session reads the table. Their plans survive only a change of names.
 void require_no_open_query(SessionState& session, const Table& table);

@@ -78,7 +78,10 @@ Table without_users(Table table, std::span<const std::string> sequences) {
 }  // namespace
 
 void lock_sequences_in(const ast::Expr& definition, SessionState& session) {
-  for (const std::string& name : sequences_in(definition)) session.catalog.lock_owner(name, LockMode::shared);
+  for (const std::string& name : sequences_in(definition)) {
+    session.catalog.lock_sequence(name);
+    session.catalog.refresh();
+  }
 }
 
 void settle_users_of(std::span<const std::string> sequences, bool cascade, SessionState& session) {

@@ -27,8 +27,6 @@ const Table& owner_of(SessionState& session, const QualifiedName& relation) {
   return *owner;
 }
 
-// Without the lock on its table, a number of the old counter could be drawn during TRUNCATE RESTART IDENTITY,
-// be inserted afterwards, and then come again from the new one.
 std::shared_ptr<const Sequence> sequence_named(Execution& execution, std::string_view text) {
   SessionState& session = execution.session();
   const QualifiedName relation = read_qualified_name(text);
@@ -36,7 +34,7 @@ std::shared_ptr<const Sequence> sequence_named(Execution& execution, std::string
   // Helpers must leave the transaction alone. DDL has locked the sequences that its text names.
   const std::shared_ptr<const Table> owner = execution.has_helpers()
                                                  ? session.catalog.schema()->tables().at(known)
-                                                 : session.catalog.lock_latest_owner(relation.name);
+                                                 : session.catalog.lock_sequence(relation.name);
   if (!owner) fail_undefined(relation);
   const Sequence* sequence = owner->find_sequence(relation.name);
   if (sequence == nullptr) fail(sqlstate::wrong_object_type, R"("{}" is not a sequence)", relation.name);

@@ -2,6 +2,8 @@
 // call that allocates forbids the heap to refuse.
 #include "spillway/transaction.h"
 
+#include <algorithm>
+
 #include "base/memory_account.h"
 #include "txn/api/database_parts.h"
 #include "txn/online/loaded_tree.h"
@@ -27,6 +29,8 @@ Status answer_about_lock(txn::Session& session, Request request) {
 }
 
 }  // namespace
+
+ExternalLock::ExternalLock() : lock_(std::make_shared<txn::TreeLock>()) {}
 
 Transaction::Transaction(Database& database, Confirmation confirmation)
     : session_(std::make_unique<txn::Session>(*database.parts_->engine, confirmation)) {}
@@ -228,6 +232,16 @@ Status Transaction::lock_key(TreeId tree, Bytes key, LockWait wait) {
   const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(tree, key));
   return answer(*session_, session_->writer().lock_key(tree, key, wait));
+}
+
+Status Transaction::lock(const ExternalLock& lock, LockMode mode, LockWait wait) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return answer_about_lock(*session_, [&] { return session_->lock(lock, mode, wait); });
+}
+
+bool Transaction::has_locked_tree(TreeId tree) const {
+  return std::ranges::any_of(session_->context().locker().trees,
+                             [&](const txn::TreeHold& hold) { return hold.lock->tree() == tree; });
 }
 
 void Transaction::set_tag(TransactionTag tag) { session_->context().locker().tag = tag; }

@@ -1,5 +1,7 @@
 #include "txn/context/context.h"
 
+#include <algorithm>
+
 #include "base/preload.h"
 #include "io/tasks/preemption.h"
 
@@ -38,6 +40,7 @@ void Context::open(const TransactionOptions& options) {
 void Context::close() {
   row_locker_.release_all_layers();
   engine_.locks().release_since(*locker_, {});
+  external_locks_.clear();
   writes_.clear();
   reads_.clear();
   leaf_hints_.clear();
@@ -86,6 +89,11 @@ Result<Tree*> Context::use_new_tree() {
   RETURN_IF_ERROR(
       engine_.locks().lock_tree(*locker_, tree->lock(), TreeMode::exclusive, LockWait::wait, interrupt_));
   return tree.get();
+}
+
+Status Context::use_external_lock(const std::shared_ptr<TreeLock>& lock, TreeMode mode, LockWait wait) {
+  if (std::ranges::count(external_locks_, lock) == 0) external_locks_.push_back(lock);
+  return engine_.locks().lock_tree(*locker_, *lock, mode, wait, interrupt_);
 }
 
 Status Context::conflict(std::string_view reason) {

@@ -59,6 +59,7 @@ class Context {
   Result<Tree*> use_tree(TreeId id, TreeMode mode, LockWait wait = LockWait::wait,
                          const Interlude* interlude = nullptr);
   Result<Tree*> use_new_tree();
+  Status use_external_lock(const std::shared_ptr<TreeLock>& lock, TreeMode mode, LockWait wait);
   // Without a lock. Null if it is unknown.
   Tree* find_tree(TreeId id) {
     Tree*& recent = recent_trees_[raw(id) % recent_trees_.size()];
@@ -87,8 +88,9 @@ class Context {
   bool has_locked_ = false;
   Gate gate_;
   Interrupt interrupt_;
-  absl::flat_hash_map<TreeId, TreeHandle> trees_;  // Spares the hot path the catalog's latch.
-  std::array<Tree*, 8> recent_trees_{};            // In front of that, by the low bits of their ids.
+  absl::flat_hash_map<TreeId, TreeHandle> trees_;          // Spares the hot path the catalog's latch.
+  std::array<Tree*, 8> recent_trees_{};                    // In front of that, by the low bits of their ids.
+  std::vector<std::shared_ptr<TreeLock>> external_locks_;  // They must outlive the holds on them.
   const LockerLoan locker_;
   WriteSet writes_;
   RowLocker row_locker_;
