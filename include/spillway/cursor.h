@@ -55,13 +55,6 @@ class Cursor {
   const Row* batch_end_;
 };
 
-enum class Erased : uint8_t {
-  no,
-  yes,
-  // Very many keys of the tree have been erased and written again within single transactions.
-  unknown,
-};
-
 class View {
  public:
   // False if the key is absent. Otherwise its value replaces the content of `value`.
@@ -78,7 +71,7 @@ class View {
   Result<bool> was_written_since(TreeId tree, Bytes key) const;
   // Whether another one has erased it since the view's snapshot, even if it was written again. The caller has
   // locked the key.
-  Result<Erased> was_erased_since(TreeId tree, Bytes key) const;
+  Result<bool> was_erased_since(TreeId tree, Bytes key) const;
 
  private:
   friend class Transaction;

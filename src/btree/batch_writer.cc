@@ -41,6 +41,7 @@ Status BatchWriter::estimate_redo(std::span<const Mutation> batch) {
     CHECK(mutation.key.size() <= page::max_key_bytes && cell_bytes <= page::max_entry_bytes);
     CHECK(previous == nullptr || previous->root != mutation.root || previous->key < mutation.key);
     new_bytes += page::GroupBuilder::edit_overhead_bytes + cell_bytes;
+    if (mutation.reuses_key) new_bytes += page::GroupBuilder::edit_overhead_bytes + mutation.key.size();
     previous = &mutation;
   }
   // Refusing a hopeless batch here saves splitting leaves for it.
@@ -134,7 +135,7 @@ bool BatchWriter::write_redo(Run& run, PageGroup& group) {
   page::GroupBuilder& redo = group.redo();
   size_t growth = 0;
   bool has_record = false;
-  for (const auto& [root, key, value, hint] : run.mutations) {
+  for (const auto& [root, key, value, hint, reuses_key] : run.mutations) {
     const std::optional<Bytes> old_value = leaf.find(key);
     if (!value && !old_value) continue;
     const size_t old_bytes = old_value ? page::Page::footprint({key, *old_value}) : 0;
@@ -149,6 +150,7 @@ bool BatchWriter::write_redo(Run& run, PageGroup& group) {
     } else if (!value) {
       redo.erase(key, *old_value);
     } else {
+      if (reuses_key) redo.mark_reuse(key);
       redo.update(key, *old_value, *value);
     }
   }

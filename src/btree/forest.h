@@ -45,7 +45,7 @@ using Validator = absl::FunctionRef<Status(Lsn end)>;
 enum class Changes : uint8_t { all, erasures };
 
 inline bool is_among(const page::Edit& edit, Changes changes) {
-  return changes == Changes::all || !page::shape_of(edit.kind).key_remains;
+  return changes == Changes::all || !page::shape_of(edit.kind).key_remains || edit.marks_reuse();
 }
 
 struct TreeSummary {

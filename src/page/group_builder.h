@@ -30,6 +30,8 @@ class GroupBuilder {
   // Logs only the bytes between the first and the last difference. If the size stays, it also leaves
   // out long stretches in between, by writing several patches, which commute.
   void update(Bytes key, Bytes old_value, Bytes new_value);
+  // Before the update() of that key. See Edit::marks_reuse().
+  void mark_reuse(Bytes key) { patch(key, 0, {}, {}); }
 
   void truncate(const Page& page, Bytes new_upper_fence);
   void free(PageId page);

@@ -90,6 +90,12 @@ class RecordReader {
 // At `offset` in the value of `key`, `before` became `after`. An insert has only an `after` and an
 // erase only a `before`: the whole value.
 struct Edit {
+  // A patch of no bytes at the start of a value changes nothing. It says that the key was erased and written
+  // again by one transaction.
+  bool marks_reuse() const {
+    return shape_of(kind).is_patch() && offset == 0 && before.empty() && after.empty();
+  }
+
   EditKind kind{};
   Bytes key;
   size_t offset = 0;

@@ -8,7 +8,6 @@ import psycopg
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 
 
 def run_behind(cluster, blocker, statement):
@@ -62,7 +61,6 @@ def test_one_statement_updates_a_row_once(cluster):
     assert (count, cluster.sql("SELECT * FROM account")) in [(1, [(2, "bob", 110)]), (None, [(1, "bob", 100)])]
 
 
-@known_bug("many reused keys", case="many")
 @pytest.mark.parametrize("keys", [50_000, 100], ids=["many", "control"])
 def test_a_row_that_has_merely_changed_is_not_refused(cluster, keys):
     create_accounts(cluster)

@@ -17,6 +17,7 @@ struct Mutation {
   Bytes key;
   std::optional<Bytes> value;
   PageId leaf_hint = no_hint;  // From a Lookup in the same tree. A stale hint costs only time.
+  bool reuses_key = false;     // If the key is there, history counts this among its erasures.
 };
 
 }  // namespace spillway::btree

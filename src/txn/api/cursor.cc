@@ -54,7 +54,7 @@ Result<bool> View::was_written_since(TreeId tree, Bytes key) const {
   return view_->reader().was_written_since(*view_, tree, key);
 }
 
-Result<Erased> View::was_erased_since(TreeId tree, Bytes key) const {
+Result<bool> View::was_erased_since(TreeId tree, Bytes key) const {
   const auto refusal = MemoryRefusal::forbidden();
   return view_->reader().was_erased_since(*view_, tree, key);
 }

@@ -41,17 +41,6 @@ struct DraftRow {
   }
 };
 
-// The keys that a draft has written where it had erased a row. They are noted at once, because a spill keeps
-// only the last version of each row.
-struct ReuseNotes {
-  std::map<std::string, Step, std::less<>> keys;  // With the step of the first reuse.
-  size_t bytes = 0;
-  Step last = Step{0};
-  Step unnamed_from = latest_step;  // If there were too many, the first step that `keys` no longer tells of.
-
-  bool names_all() const { return unnamed_from == latest_step; }
-};
-
 // No live view or savepoint lies between the steps that a layer holds, so each sees all or none.
 struct Layer {
   RootId root;
@@ -64,12 +53,19 @@ struct Draft {
     changes,      // To the committed rows.
     replacement,  // Of the committed rows, if any: the tree was created or truncated.
     drop,
-    locks,  // Notes of rows that are locked, and were not written at once (RL1). Nobody reads their values.
+    locks,   // Notes of rows that are locked, and were not written at once (RL1). Nobody reads their values.
+    reuses,  // Notes of keys that were written where the transaction had erased a row. A spill would hide
+             // that.
   };
   using Rows = std::pmr::map<Bytes, DraftRow>;
 
   // Loads come in the order of their keys, and so need not search `rows`.
   bool ends_before(Bytes stored_key) const { return rows.empty() || rows.rbegin()->first < stored_key; }
+
+  bool has_in_memory(Bytes stored_key) const {
+    const auto row = rows.find(stored_key);
+    return row != rows.end() && row->second.newest != nullptr;
+  }
 
   // Whether its keys stand for row locks. Whoever replaces a tree holds all of it.
   bool holds_row_locks() const { return kind == Kind::changes || kind == Kind::locks; }
@@ -85,7 +81,6 @@ struct Draft {
   KeyFilter spilled_keys;     // Of all layers, if it holds row locks.
   RootId loaded = no_root;    // A private tree below the layers of a replacement. It will be the base.
   bool has_erased = false;
-  ReuseNotes reuses;
   bool superseded = false;  // By a later draft of the same tree.
 };
 

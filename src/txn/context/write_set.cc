@@ -6,21 +6,11 @@
 #include "base/check.h"
 #include "io/tasks/preemption.h"
 #include "txn/context/staging.h"
-#include "txn/trees/reused_keys.h"
 
 namespace spillway::txn {
 namespace {
 
 constexpr int32_t steps_to_free_a_block = 2000;
-
-void forget_reuses_after(ReuseNotes& notes, Step step) {
-  if (notes.last <= step) return;
-  notes.last = step;
-  if (notes.unnamed_from > step) notes.unnamed_from = latest_step;
-  std::erase_if(notes.keys, [&](const auto& note) { return note.second > step; });
-  notes.bytes = 0;
-  for (const auto& [key, first] : notes.keys) notes.bytes += ReusedKeys::bytes_for(key);
-}
 
 }  // namespace
 
@@ -48,33 +38,26 @@ void WriteSet::write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageI
   add_version(*draft, stored_key, payload, tag, leaf_hint);
 }
 
-void WriteSet::note_reused_key(const Tree& tree, Bytes stored_key) {
-  Draft& draft = *current_draft(tree);
-  ReuseNotes& notes = draft.reuses;
+void WriteSet::note_reused_key(Tree& tree, Bytes stored_key) {
   // Nobody waits for a row of a tree that is being replaced.
-  if (draft.kind != Draft::Kind::changes || !notes.names_all() || notes.keys.contains(stored_key)) return;
-  notes.last = next_step();
-  notes.keys.emplace(stored_key, notes.last);
-  notes.bytes += ReusedKeys::bytes_for(stored_key);
-
-  size_t all_bytes = 0;
-  for (const Draft& each : drafts_) all_bytes += each.reuses.bytes;
-  if (all_bytes < ReusedKeys::generation_bytes) return;
-  for (const auto& [key, first] : notes.keys) notes.unnamed_from = std::min(notes.unnamed_from, first);
-  notes.keys.clear();
-  notes.bytes = 0;
+  if (current_draft(tree)->kind == Draft::Kind::changes) note(tree, Draft::Kind::reuses, stored_key);
 }
 
-void WriteSet::note_lock(Tree& tree, Bytes stored_key) {
-  const auto known = std::ranges::find(lock_notes_, &tree, &Draft::tree);
-  Draft& notes =
-      known != lock_notes_.end() ? *known : lock_notes_.emplace_back(new_draft(tree, Draft::Kind::locks));
-  add_version(notes, stored_key, {}, Tag::whole, btree::no_hint);
+void WriteSet::note(Tree& tree, Draft::Kind kind, Bytes stored_key) {
+  Draft* notes = notes_of(tree, kind);
+  if (notes == nullptr) notes = &notes_.emplace_back(new_draft(tree, kind));
+  add_version(*notes, stored_key, {}, Tag::whole, btree::no_hint);
+}
+
+Draft* WriteSet::notes_of(const Tree& tree, Draft::Kind kind) {
+  const auto found = std::ranges::find_if(
+      notes_, [&](const Draft& notes) { return notes.tree == &tree && notes.kind == kind; });
+  return found == notes_.end() ? nullptr : &*found;
 }
 
 std::vector<const Draft*> WriteSet::spilled_drafts_with_locks() const {
   std::vector<const Draft*> found;
-  for (const auto* drafts : {&drafts_, &lock_notes_}) {
+  for (const auto* drafts : {&drafts_, &notes_}) {
     for (const Draft& draft : *drafts) {
       if (draft.holds_row_locks() && !draft.layers.empty()) found.push_back(&draft);
     }
@@ -109,10 +92,9 @@ bool WriteSet::roll_back_to(Step step) {
     undo_.back()->newest = undo_.back()->newest->older;
   }
   bool has_dropped = false;
-  for (auto* drafts : {&drafts_, &lock_notes_}) {
+  for (auto* drafts : {&drafts_, &notes_}) {
     for (Draft& draft : *drafts) has_dropped |= drop_layers_after(draft, step);
   }
-  for (Draft& draft : drafts_) forget_reuses_after(draft.reuses, step);
   while (!drafts_.empty() && drafts_.back().first_step > step) {
     const Tree& tree = *drafts_.back().tree;
     forget_rows(drafts_.back());
@@ -137,7 +119,7 @@ void WriteSet::forget_rows(Draft& draft) { std::construct_at(&draft.rows, &map_n
 
 void WriteSet::clear() {
   free_memory();
-  for (auto* drafts : {&drafts_, &lock_notes_}) {
+  for (auto* drafts : {&drafts_, &notes_}) {
     for (Draft& draft : *drafts) drop_layers_after(draft, Step{0});
     drafts->clear();
   }
@@ -145,7 +127,7 @@ void WriteSet::clear() {
 }
 
 void WriteSet::free_memory() {
-  for (auto* drafts : {&drafts_, &lock_notes_}) {
+  for (auto* drafts : {&drafts_, &notes_}) {
     for (Draft& draft : *drafts) forget_rows(draft);
   }
   undo_ = std::vector<DraftRow*>();
@@ -155,7 +137,7 @@ void WriteSet::free_memory() {
 
 Status WriteSet::spill(std::span<const Step> marks, const Interrupt& interrupt) {
   ++spill_count_;
-  for (auto* drafts : {&drafts_, &lock_notes_}) {
+  for (auto* drafts : {&drafts_, &notes_}) {
     for (Draft& draft : *drafts) RETURN_IF_ERROR(stage(draft, marks, store_, interrupt));
   }
   free_memory();
@@ -167,6 +149,9 @@ Status WriteSet::spill_for_commit() {
   const Interrupt never;
   ++spill_count_;
   for (Draft& draft : drafts_) RETURN_IF_ERROR(stage(draft, {}, store_, never));
+  for (Draft& notes : notes_) {
+    if (notes.kind == Draft::Kind::reuses) RETURN_IF_ERROR(stage(notes, {}, store_, never));
+  }
   free_memory();
   return {};
 }

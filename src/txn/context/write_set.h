@@ -2,7 +2,7 @@
 //   W1. It can be read as of any earlier step, and rolled back to one, provided that the step was
 //       among the `marks` of every spill since.
 //   W2. A spill changes nothing that can be read, whether it succeeds or not.
-//   W3. Its notes of locks spill and roll back as writes do, but nothing reads or commits them.
+//   W3. Its notes, of locks and of reused keys, spill and roll back as writes do, but are not committed.
 #pragma once
 
 #include <memory_resource>
@@ -42,8 +42,10 @@ class WriteSet {
   Draft& begin_draft(Tree& tree, Draft::Kind kind);
 
   void write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint = btree::no_hint);
-  void note_reused_key(const Tree& tree, Bytes stored_key);
-  void note_lock(Tree& tree, Bytes stored_key);
+  void note_reused_key(Tree& tree, Bytes stored_key);
+  void note_lock(Tree& tree, Bytes stored_key) { note(tree, Draft::Kind::locks, stored_key); }
+  // Null if there are none.
+  Draft* notes_of(const Tree& tree, Draft::Kind kind);
   // Notes of locks included.
   std::vector<const Draft*> spilled_drafts_with_locks() const;
 
@@ -81,6 +83,7 @@ class WriteSet {
   Step next_step() { return step_ = Step{raw(step_) + 1}; }
   Draft* current_draft(const Tree& tree) { return const_cast<Draft*>(draft_of(tree)); }
   Draft new_draft(Tree& tree, Draft::Kind kind);
+  void note(Tree& tree, Draft::Kind kind, Bytes stored_key);
   void add_version(Draft& draft, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint);
   bool drop_layers_after(Draft& draft, Step step);
   void forget_rows(Draft& draft);
@@ -91,8 +94,8 @@ class WriteSet {
   MemoryShare share_;
   BumpAllocator memory_{1 * MiB};
   MapNodes map_nodes_{memory_};
-  std::vector<Draft> drafts_;      // In the order in which they were begun.
-  std::vector<Draft> lock_notes_;  // One for each tree that has any.
+  std::vector<Draft> drafts_;  // In the order in which they were begun.
+  std::vector<Draft> notes_;   // One of each kind for each tree that has any.
   std::vector<DraftRow*> undo_;
   bool keeps_undo_ = false;
   Step step_{0};

@@ -16,7 +16,6 @@
 #include "txn/locks/lock_manager.h"
 #include "txn/trees/catalog.h"
 #include "txn/trees/overlay_folder.h"
-#include "txn/trees/reused_keys.h"
 #include "txn/trees/tree_store.h"
 
 namespace spillway::txn {
@@ -56,7 +55,6 @@ class Engine {
   Catalog& catalog() { return *catalog_; }
   TreeStore& store() { return *store_; }
   OverlayFolder& folder() { return *folder_; }
-  ReusedKeys& reused_keys() { return reused_keys_; }
   Counters& counters() { return counters_; }
 
   // The end of the last commit whose effect can be seen without reading a page, such as a dropped
@@ -79,7 +77,6 @@ class Engine {
   Snapshots snapshots_;
   SpilledHistory history_;
   CacheSpace cache_space_;
-  ReusedKeys reused_keys_;
   std::unique_ptr<btree::Forest> forest_;
   std::unique_ptr<Catalog> catalog_;
   std::unique_ptr<TreeStore> store_;

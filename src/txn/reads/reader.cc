@@ -162,11 +162,12 @@ Result<bool> Reader::was_written_since(const ReadView& view, TreeId tree_id, Byt
   return false;
 }
 
-// The base has seen every erasure of a locked key, also one that a large commit made (OF3).
-Result<Erased> Reader::was_erased_since(const ReadView& view, TreeId tree_id, Bytes key) {
+// The base has seen every erasure of a locked key, also one that a large commit made (OF3), unless that
+// commit wrote the key again.
+Result<bool> Reader::was_erased_since(const ReadView& view, TreeId tree_id, Bytes key) {
   ASSIGN_OR_RETURN(const Tree* const tree, enter(view, tree_id));
   if (!tree->may_have_erased_since(view.position_) || key.size() > max_key_bytes) [[likely]] {
-    return Erased::no;
+    return false;
   }
   Engine& engine = context_.engine();
   if (!erased_keys_) {
@@ -175,7 +176,8 @@ Result<Erased> Reader::was_erased_since(const ReadView& view, TreeId tree_id, By
   const Bytes stored_key = make_row_key(key, stored_key_);
   ASSIGN_OR_RETURN(const bool is_logged, erased_keys_->contains(tree->base(), stored_key, view.position_,
                                                                 context_.deadline(), btree::no_hint));
-  return is_logged ? Erased::yes : engine.reused_keys().since(*tree, stored_key, view.position_);
+  if (is_logged) return true;
+  return tree->reused_keys().contains(engine.forest(), stored_key, view.position_, context_.deadline());
 }
 
 Result<bool> Reader::has_changed_since_snapshot(TreeId tree_id) {

@@ -60,7 +60,7 @@ class Reader {
 
   Result<bool> get(const ReadView& view, TreeId tree, Bytes key, std::string& value);
   Result<bool> was_written_since(const ReadView& view, TreeId tree, Bytes key);
-  Result<Erased> was_erased_since(const ReadView& view, TreeId tree, Bytes key);
+  Result<bool> was_erased_since(const ReadView& view, TreeId tree, Bytes key);
   Result<bool> has_changed_since_snapshot(TreeId tree);
   // The committed row as of the durable end of the log, without this transaction's writes.
   Result<bool> get_durable(TreeId tree, Bytes key, std::string& value);

@@ -1,40 +1,32 @@
 #include "txn/trees/reused_keys.h"
 
-#include <algorithm>
 #include <mutex>
 #include <shared_mutex>
 
 namespace spillway::txn {
 
-void ReusedKeys::add(Tree& tree, Bytes stored_key, Lsn position) {
-  Generation forgotten;  // It is freed after the latch has been released.
+void ReusedKeys::add(TreeStore& store, RootId keys, Lsn commit, Lsn horizon) {
+  store.discard(keys, commit);  // RU2.
   const std::lock_guard guard(latch_);
-  if (newer_.bytes >= generation_bytes) {
-    forgotten = std::exchange(older_, std::exchange(newer_, {}));
-    forgotten_until_ = std::max(forgotten_until_, forgotten.last);
-  }
-  const bool is_new =
-      newer_.positions.insert_or_assign({tree.id(), std::string(stored_key)}, position).second;
-  if (is_new) newer_.bytes += bytes_for(stored_key);
-  newer_.last = std::max(newer_.last, position);
-  tree.reuses().last = std::max(tree.reuses().last, position);
+  std::erase_if(commits_, [&](const Commit& old) { return old.position <= horizon; });
+  commits_.push_back({commit, keys});
 }
 
-void ReusedKeys::add_unnamed(Tree& tree, Lsn position) {
-  const std::lock_guard guard(latch_);
-  tree.reuses().last_unnamed = std::max(tree.reuses().last_unnamed, position);
-}
-
-Erased ReusedKeys::since(const Tree& tree, Bytes stored_key, Lsn position) const {
-  const std::pair key(tree.id(), std::string(stored_key));
-  const std::shared_lock guard(latch_);
-  for (const Generation* generation : {&newer_, &older_}) {
-    const auto found = generation->positions.find(key);
-    if (found != generation->positions.end() && found->second > position) return Erased::yes;
+Result<bool> ReusedKeys::contains(btree::Forest& forest, Bytes stored_key, Lsn snapshot,
+                                  io::Deadline deadline) const {
+  std::vector<RootId> later;
+  {
+    const std::shared_lock guard(latch_);
+    for (const Commit& commit : commits_) {
+      if (commit.position > snapshot) later.push_back(commit.keys);
+    }
   }
-  const Lsn unknown_until =
-      std::max(tree.reuses().last_unnamed, std::min(tree.reuses().last, forgotten_until_));
-  return position < unknown_until ? Erased::unknown : Erased::no;  // RU2.
+  std::string value;
+  for (const RootId keys : later) {
+    ASSIGN_OR_RETURN(const btree::Lookup lookup, forest.get(keys, stored_key, max_lsn, value, deadline));
+    if (lookup.found) return true;
+  }
+  return false;
 }
 
 }  // namespace spillway::txn

@@ -17,6 +17,7 @@
 #include "spillway/keys.h"
 #include "txn/locks/tree_locks.h"
 #include "txn/trees/back_pressure.h"
+#include "txn/trees/reused_keys.h"
 #include "txn/trees/spilled_locks.h"
 #include "txn/trees/tree_store.h"
 
@@ -29,6 +30,8 @@ class Tree {
   TreeId id() const { return id_; }
   TreeLock& lock() { return lock_; }
   SpilledLocks& spilled_locks() { return spilled_locks_; }
+  ReusedKeys& reused_keys() { return reused_keys_; }
+  const ReusedKeys& reused_keys() const { return reused_keys_; }
   BackPressure& back_pressure() { return back_pressure_; }
 
   // As last committed. It stands still for a holder of the lock in mode `write`.
@@ -82,14 +85,6 @@ class Tree {
   // It covers all rows whose locks the caller holds.
   bool may_have_erased_since(Lsn position) const { return last_erasure_ > position; }
 
-  // The ends of the last commits that have reused keys. They belong to ReusedKeys, and are under its latch.
-  struct Reuses {
-    Lsn last = no_lsn;
-    Lsn last_unnamed = no_lsn;
-  };
-  Reuses& reuses() { return reuses_; }
-  const Reuses& reuses() const { return reuses_; }
-
  private:
   const TreeId id_;
   std::atomic<RootId> base_;
@@ -101,7 +96,7 @@ class Tree {
   SpilledLocks spilled_locks_;
 
   alignas(cache_line_bytes) std::atomic<Lsn> last_erasure_ = no_lsn;
-  Reuses reuses_;
+  ReusedKeys reused_keys_;
   Latch latch_;
   size_t changes_under_way_ = 0;
   Lsn last_change_ = no_lsn;

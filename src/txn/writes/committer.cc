@@ -115,14 +115,15 @@ Result<bool> Committer::is_empty(const Tree& tree) {
 
 void Committer::add_rows(const Draft& draft, RootId root) {
   BackPressure::Commit commit{.is_staged = !draft.layers.empty()};
+  const Draft* const reuses = context_.writes().notes_of(*draft.tree, Draft::Kind::reuses);
   for (const auto& [key, row] : draft.rows) {
     if (mutations_.size() > mutations_of_a_small_commit) io::preemption_point().ignore();
     if (row.newest == nullptr) continue;
     const Bytes value = row.newest->stored_value();
     ++commit.rows;
     commit.bytes += key.size() + value.size();
-    mutations_.push_back(
-        {root, key, tag_of(value) == Tag::erased ? std::nullopt : std::optional(value), row.leaf_hint});
+    mutations_.push_back({root, key, tag_of(value) == Tag::erased ? std::nullopt : std::optional(value),
+                          row.leaf_hint, reuses != nullptr && reuses->has_in_memory(key)});
   }
   row_bytes_ += commit.bytes;
   if (draft.tree->back_pressure().concerns(commit)) [[unlikely]] {
@@ -131,11 +132,15 @@ void Committer::add_rows(const Draft& draft, RootId root) {
 }
 
 void Committer::note_erasures(Lsn position) {
-  ReusedKeys& reused_keys = context_.engine().reused_keys();
   for (const Draft& draft : context_.writes().drafts()) {
-    if (draft.has_erased) draft.tree->note_erasure(position);
-    if (!draft.reuses.names_all()) reused_keys.add_unnamed(*draft.tree, position);
-    for (const auto& [key, step] : draft.reuses.keys) reused_keys.add(*draft.tree, key, position);
+    if (!draft.has_erased) continue;
+    draft.tree->note_erasure(position);
+    Draft* const reuses = context_.writes().notes_of(*draft.tree, Draft::Kind::reuses);
+    if (reuses == nullptr) continue;
+    for (const Layer& layer : std::exchange(reuses->layers, {})) {
+      draft.tree->reused_keys().add(context_.store(), layer.root, position,
+                                    context_.engine().snapshots().horizon());
+    }
   }
 }
 

@@ -77,8 +77,8 @@ RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffe
 }
 
 // With one snapshot for the whole transaction, any change by another is a conflict as the row is locked.
-Erased RowLock::was_erased_by_another(Execution& execution, Bytes key) const {
-  if (execution.session().block.options().isolation != Isolation::read_committed) return Erased::no;
+bool RowLock::was_erased_by_another(Execution& execution, Bytes key) const {
+  if (execution.session().block.options().isolation != Isolation::read_committed) return false;
   return or_fail(execution.view().was_erased_since(slots_.table->tree, key));
 }
 
@@ -91,14 +91,13 @@ RowLock::Outcome RowLock::acquire_scanned(Execution& execution, std::string& buf
 
   // Asked of our own work too: we may have moved a row to the key that another has moved the scanned one
   // from.
-  const Erased erased = found == Found::no ? Erased::yes : was_erased_by_another(execution, key);
+  const bool was_erased = found == Found::no || was_erased_by_another(execution, key);
   if (is_own_work || found == Found::no) {  // LR3.
-    if (erased == Erased::no || !*slots_.table->has_moved_rows) return Outcome::gone;
+    if (!was_erased || !*slots_.table->has_moved_rows) return Outcome::gone;
     fail(Status(Code::conflict, "the row was deleted, or its primary key was changed"));  // LR2.
   }
-  if (erased != Erased::yes && buffer == frame[slots_.value()].bytes()) return Outcome::unchanged;
-  if (erased == Erased::no) return Outcome::changed;
-  fail(Status(Code::conflict, "another row may have taken the row's primary key"));  // LR1.
+  if (was_erased) fail(Status(Code::conflict, "another row has taken the row's primary key"));  // LR1.
+  return buffer == frame[slots_.value()].bytes() ? Outcome::unchanged : Outcome::changed;
 }
 
 std::unique_ptr<Rows> LockRows::make_rows(Execution& execution) const {

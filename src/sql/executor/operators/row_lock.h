@@ -41,7 +41,7 @@ class RowLock {
   enum class Found : uint8_t { yes, no, skipped };
 
   Found lock(Execution& execution, Bytes key, std::string& buffer) const;
-  Erased was_erased_by_another(Execution& execution, Bytes key) const;
+  bool was_erased_by_another(Execution& execution, Bytes key) const;
 
   TableSlots slots_;
   WhenLocked policy_;

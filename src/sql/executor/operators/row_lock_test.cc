@@ -97,6 +97,37 @@ TEST(RowIdentity, AReusedKeyIsNoticedAmongTooManyToName) {
             "1|1;2|1");
 }
 
+TEST(RowIdentity, AnyNumberOfReusedKeysIsToldFromTheRowsThatHaveMerelyChanged) {
+  // In many commits, which are small, or large by the tiny limits.
+  for (const txn::Limits& limits : {txn::Limits{}, txn::tiny_limits}) {
+    for (const int replaced : {2, 3}) {
+      with_rows(
+          [&](TestSession& first, TestSession& second, TestSession& third) {
+            first.must("BEGIN; UPDATE k SET v = 11 WHERE id = 1");
+            second.start_blocked("UPDATE k SET v = v + 1 WHERE id <= 2 RETURNING *");
+            third.must(fmt::format("{0}; DELETE FROM k WHERE id = {1}; INSERT INTO k VALUES ({1}, 20)", fill,
+                                   replaced));
+            for (int round = 0; round < 8; ++round)
+              third.must(fmt::format("DELETE FROM k WHERE id >= 100; {}", fill));
+            first.must("COMMIT");
+            EXPECT_EQ(second.finish(), replaced == 2 ? "40001" : "1|12;2|21");
+          },
+          {.limits = limits});
+    }
+  }
+}
+
+TEST(RowIdentity, AnOlderSnapshotSeesTheRowThatWasReplaced) {
+  with_rows([](TestSession& first, TestSession& second, TestSession&) {
+    first.must("ALTER TABLE k ADD memo text DEFAULT 'old'");
+    second.must("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    first.must(
+        "DELETE FROM k; INSERT INTO k VALUES (1, 10, 'old'), (2, 0, NULL), (3, 0, repeat('x', 20000))");
+    EXPECT_EQ(second("SELECT * FROM k"), "1|10|old;2|20|old;3|30|old");
+    EXPECT_EQ(second("SELECT memo FROM k WHERE id = 3"), "old");
+  });
+}
+
 TEST(RowIdentity, AnUpdatedRowIsStillItselfWhileOtherKeysComeAndGo) {
   constexpr std::string_view credit = "UPDATE k SET v = v + 1 WHERE id <= 1 RETURNING *";
   constexpr std::string_view update = "UPDATE k SET v = 11 WHERE id = 1";
