@@ -168,8 +168,8 @@ class Transaction {
 
   // ---- Writing. Except under read_committed, a key changed since the snapshot is a conflict.
 
-  // Writes only if the key is absent, after waiting for any transaction that is writing it.
-  // A key that exists is left unlocked.
+  // Writes only if the key is absent, after waiting for any transaction that is writing it. It does not wait
+  // for one that has merely locked the row. A key that exists is left unlocked.
   Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value);
   Status put(TreeId tree, Bytes key, Bytes value);
   Status erase(TreeId tree, Bytes key);  // Erasing an absent key is not an error.

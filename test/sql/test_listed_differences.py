@@ -3,7 +3,6 @@ cursors and READ COMMITTED are in the files for those."""
 import psycopg
 import pytest
 
-from harness.marks import known_bug
 from harness.wire import Wire
 
 
@@ -72,7 +71,6 @@ def test_a_prepared_literal_keeps_the_time_zone_in_which_it_was_written(connect)
     assert connection.pgconn.exec_prepared(b"midnight", []).get_value(0, 0) == b"t"
 
 
-@known_bug("do nothing waits")
 def test_do_nothing_does_not_wait_for_a_row_that_is_merely_locked(connect):
     holder, connection = connect(), connect()
     holder.execute("CREATE TABLE held (id int PRIMARY KEY); INSERT INTO held VALUES (1)")

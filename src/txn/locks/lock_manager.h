@@ -47,6 +47,8 @@ class LockManager {
   Status lock_row(
       Locker& locker, TreeLock& lock, RowName row, LockWait wait, const Interrupt& interrupt,
       GetReady get_ready = [] {});
+  void note_write(Locker& locker, RowName name) { rows_.note_write(locker, name); }
+  bool is_merely_locked(RowName name) { return rows_.is_merely_locked(name); }
   LockToken new_token(Locker& locker);
 
   static LockMark mark(const Locker& locker) { return {locker.rows.size(), locker.trees.size()}; }

@@ -28,6 +28,7 @@ struct RowHold {
   RowName name;
   Locker* owner;
   RowHold* next_in_bucket;
+  bool is_written = false;  // Otherwise the row is merely locked. It is accessed atomically.
 };
 
 // Each mode allows all that the ones before it do.

@@ -26,11 +26,15 @@ void rouse(Locker* locker) {
 
 }  // namespace
 
+RowHold* RowLocks::Bucket::hold_of(RowName name) const {
+  RowHold* hold = holds;
+  while (hold != nullptr && hold->name != name) hold = hold->next_in_bucket;
+  return hold;
+}
+
 Locker* RowLocks::Bucket::holder_of(RowName name) const {
-  for (const RowHold* hold = holds; hold != nullptr; hold = hold->next_in_bucket) {
-    if (hold->name == name) return hold->owner;
-  }
-  return nullptr;
+  const RowHold* hold = hold_of(name);
+  return hold == nullptr ? nullptr : hold->owner;
 }
 
 RowLocks::Sleeper* RowLocks::Bucket::first_sleeper(RowName name) const {
@@ -175,6 +179,25 @@ Status RowLocks::sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt
   guard.unlock();
   rouse(next);
   return status;
+}
+
+void RowLocks::note_write(Locker& locker, RowName name) {
+  const auto note = [](RowHold& hold) {
+    std::atomic_ref(hold.is_written).store(true, std::memory_order_relaxed);
+  };
+  if (!locker.rows.empty() && locker.rows.back().name == name) [[likely]] {
+    return note(locker.rows.back());
+  }
+  Bucket& bucket = bucket_of(name);
+  const std::lock_guard guard(bucket.latch);
+  if (RowHold* hold = bucket.hold_of(name); hold != nullptr && hold->owner == &locker) note(*hold);
+}
+
+bool RowLocks::is_merely_locked(RowName name) {
+  Bucket& bucket = bucket_of(name);
+  const std::lock_guard guard(bucket.latch);
+  RowHold* hold = bucket.hold_of(name);
+  return hold != nullptr && !std::atomic_ref(hold->is_written).load(std::memory_order_relaxed);
 }
 
 void RowLocks::release(Locker& locker, size_t kept) {

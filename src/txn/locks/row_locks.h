@@ -46,6 +46,11 @@ class RowLocks {
   // Releases all but the first `kept` of the locker's rows. It may suspend if they are very many.
   void release(Locker& locker, size_t kept);
 
+  // The locker is about to change the row. Its lock need not be in this table.
+  void note_write(Locker& locker, RowName name);
+  // Whether the row has a holder who has not changed it.
+  bool is_merely_locked(RowName name);
+
   // For a hold that is none of its owner's `rows`.
   bool try_acquire(RowHold& hold) { return try_acquire(bucket_of(hold.name), hold) == nullptr; }
   void release(const RowHold& hold);
@@ -66,6 +71,7 @@ class RowLocks {
     RowHold* holds = nullptr;
     io::IntrusiveList<Sleeper> sleepers;
 
+    RowHold* hold_of(RowName name) const;
     Locker* holder_of(RowName name) const;
     Sleeper* first_sleeper(RowName name) const;
     void link(RowHold& hold);

@@ -69,8 +69,7 @@ Status Writer::read_row(const Stack& stack, std::string& stored_value) {
   return {};
 }
 
-Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, IfAbsent if_absent,
-                             LockWait wait) {
+Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, Wanted wanted, LockWait wait) {
   // Whoever has made or replaced a tree holds all of it.
   if (!stack.needs_committed()) return read_row(stack, stored_value);
 
@@ -78,17 +77,21 @@ Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, IfAb
   const RowWatch watch = locks.watch(*row_.tree, row_.name);
   const bool may_be_in_overlay = !row_.tree->is_settled();
   RETURN_IF_ERROR(read_row(stack, stored_value));
-  const bool needs_lock = row_.found.exists || if_absent == IfAbsent::lock || may_be_in_overlay;
+  const bool needs_lock = row_.found.exists || wanted != Wanted::present_row || may_be_in_overlay;
   if (row_.found.is_own || !needs_lock) return {};
 
-  RETURN_IF_ERROR(lock_row(watch, wait));
-  // A large commit may have come while we waited for the lock, or its fold may have ended.
-  if (may_be_in_overlay || !row_.tree->is_settled()) [[unlikely]] {
-    ASSIGN_OR_RETURN(row_.former_overlay,
-                     context_.engine().folder().move_row(*row_.tree, row_.stored_key, context_.interrupt()));
-    RETURN_IF_ERROR(read_row(stack, stored_value));
-  } else if (locks.may_have_changed(*row_.tree, watch)) {
-    RETURN_IF_ERROR(read_row(stack, stored_value));
+  const bool is_taken = wanted == Wanted::absent_row && row_.found.exists && !may_be_in_overlay &&
+                        context_.locks().is_merely_locked(row_.name) && row_.tree->is_settled();  // U6.
+  if (!is_taken) {
+    RETURN_IF_ERROR(lock_row(watch, wait));
+    // A large commit may have come while we waited for the lock, or its fold may have ended.
+    if (may_be_in_overlay || !row_.tree->is_settled()) [[unlikely]] {
+      ASSIGN_OR_RETURN(row_.former_overlay, context_.engine().folder().move_row(*row_.tree, row_.stored_key,
+                                                                                context_.interrupt()));
+      RETURN_IF_ERROR(read_row(stack, stored_value));
+    } else if (locks.may_have_changed(*row_.tree, watch)) {
+      RETURN_IF_ERROR(read_row(stack, stored_value));
+    }
   }
   if (uses_one_snapshot()) {
     ASSIGN_OR_RETURN(row_.changed_since_snapshot, has_changed_since_snapshot());
@@ -181,7 +184,7 @@ Result<bool> Writer::get_for_update(TreeId tree, Bytes key, std::string& value, 
     if (!exists) return false;
   }
   const Stack stack = latest_stack();
-  RETURN_IF_ERROR(read_and_lock(stack, value, uses_one_snapshot() ? IfAbsent::lock : IfAbsent::leave, wait));
+  RETURN_IF_ERROR(read_and_lock(stack, value, uses_one_snapshot() ? Wanted::key : Wanted::present_row, wait));
   RETURN_IF_ERROR(refuse_changed_row());
   context_.gate().depend_on(row_.found.depends_on);
   if (!row_.found.exists) return false;
@@ -197,7 +200,7 @@ Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value) {
   LockScope locks(context_, *this);
   RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
   const Stack stack = latest_stack();
-  RETURN_IF_ERROR(read_and_lock(stack, scratch_, IfAbsent::lock, LockWait::wait));
+  RETURN_IF_ERROR(read_and_lock(stack, scratch_, Wanted::absent_row, LockWait::wait));
   context_.gate().depend_on(row_.found.depends_on);
   if (row_.found.exists && row_.changed_since_snapshot &&
       !context_.reads().covers(stack.base(), row_.stored_key)) {
@@ -218,7 +221,7 @@ Status Writer::lock_for_write(TreeId tree, Bytes key) {
   if (has_in_hand(tree, key)) return context_.gate().pass_early();
   LockScope locks(context_, *this);
   RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
-  RETURN_IF_ERROR(read_and_lock(latest_stack(), scratch_, IfAbsent::lock, LockWait::wait));
+  RETURN_IF_ERROR(read_and_lock(latest_stack(), scratch_, Wanted::key, LockWait::wait));
   RETURN_IF_ERROR(refuse_changed_row());
   RETURN_IF_ERROR(context_.gate().pass_early());
   locks.keep();
@@ -236,6 +239,7 @@ Status Writer::erase(TreeId tree, Bytes key) {
   RETURN_IF_ERROR(enter(key, {}));
   RETURN_IF_ERROR(lock_for_write(tree, key));
   if (row_.found.exists) {
+    note_write();
     context_.writes().write(*row_.tree, row_.stored_key, {}, Tag::erased, row_.found.leaf);
     erase_chunks(0);
     row_.lacks_entry = false;
@@ -244,7 +248,12 @@ Status Writer::erase(TreeId tree, Bytes key) {
   return {};
 }
 
+void Writer::note_write() {
+  if (!row_.found.is_own) context_.locks().note_write(context_.locker(), row_.name);
+}
+
 void Writer::write_value(Bytes value) {
+  note_write();
   WriteSet& writes = context_.writes();
   if (row_.found.is_own && !row_.found.exists) writes.note_reused_key(*row_.tree, row_.stored_key);
   size_t chunk_count = 0;

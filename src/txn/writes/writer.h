@@ -8,6 +8,9 @@
 //   U4. A leaf that is too full for a new row is split before the next locked read, not at commit.
 //       A split fetches the whole page, and the row that is locked last is often the hottest.
 //   U5. A call passes the Gate before it writes or keeps a lock, so one that fails there leaves nothing (X3).
+//   U6. An insert does not wait for a row that is there and merely locked. Nobody has begun to erase it, so
+//   the
+//       key was taken when it looked, whatever the holder does later.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -66,7 +69,7 @@ class Writer {
     bool is_locked = false;
     bool lacks_entry = false;  // In the write set, which RL1 asks for.
   };
-  enum class IfAbsent : uint8_t { lock, leave };
+  enum class Wanted : uint8_t { key, present_row, absent_row };
   static constexpr size_t max_kept_leaves = 8;
   using KeptLeaves = absl::InlinedVector<pool::KeptPage, max_kept_leaves>;
 
@@ -76,7 +79,7 @@ class Writer {
   Status lock_for_write(TreeId tree, Bytes key);
   Stack latest_stack() const;
   Status read_row(const Stack& stack, std::string& stored_value);
-  Status read_and_lock(const Stack& stack, std::string& stored_value, IfAbsent if_absent, LockWait wait);
+  Status read_and_lock(const Stack& stack, std::string& stored_value, Wanted wanted, LockWait wait);
   Status lock_row(const RowWatch& watch, LockWait wait);
   KeptLeaves keep_leaves();
   Status split_crowded_leaf();
@@ -85,6 +88,7 @@ class Writer {
   void note_read(const Stack& stack);
   Status refuse_changed_row();
 
+  void note_write();
   void write_value(Bytes value);
   void erase_chunks(size_t first);
 

@@ -223,5 +223,37 @@ TEST(OwnRewrite, ChangesToOtherTablesAreNoConflict) {
   });
 }
 
+TEST(MerelyLocked, AnInsertDoesNotWaitForSuchARow) {
+  with_rows([](TestSession& first, TestSession& second, TestSession&) {
+    first.must("BEGIN; SELECT * FROM k FOR UPDATE; UPDATE k SET v = 0 WHERE id = 2");
+    second.must("SET lock_timeout = 10");
+    for (const std::string_view level : {"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"}) {
+      second.must(fmt::format("SET default_transaction_isolation = '{}'", level));
+      EXPECT_EQ(second("INSERT INTO k VALUES (1), (3) ON CONFLICT DO NOTHING"), "INSERT 0 0");
+      EXPECT_EQ(second("INSERT INTO k VALUES (1)"), "23505");
+      EXPECT_EQ(second("INSERT INTO k VALUES (2) ON CONFLICT DO NOTHING"), "55P03");
+      EXPECT_EQ(second("INSERT INTO k VALUES (1) ON CONFLICT (id) DO UPDATE SET v = 0"), "55P03");
+    }
+  });
+}
+
+TEST(MerelyLocked, AnInsertWaitsOnceTheHolderHasChangedTheRow) {
+  constexpr std::string_view insert = "INSERT INTO k VALUES (2) ON CONFLICT DO NOTHING";
+  EXPECT_EQ(behind("SELECT * FROM k FOR UPDATE; DELETE FROM k WHERE id = 2", insert), "INSERT 0 1");
+  EXPECT_EQ(behind("SELECT * FROM k FOR UPDATE; UPDATE k SET id = 9 WHERE id = 2", insert), "INSERT 0 1");
+  EXPECT_EQ(behind(fmt::format("{}; DELETE FROM k WHERE id = 2; DELETE FROM k", fill), insert,
+                   {.limits = txn::tiny_limits}),
+            "INSERT 0 1");
+}
+
+TEST(MerelyLocked, ARowThatIsNewerThanTheSnapshotIsStillAConflict) {
+  with_rows([](TestSession& first, TestSession& second, TestSession&) {
+    second.must("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    first.must("INSERT INTO k VALUES (4)");
+    first.must("BEGIN; SELECT * FROM k FOR UPDATE");
+    EXPECT_EQ(second("INSERT INTO k VALUES (4) ON CONFLICT DO NOTHING"), "40001");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql
