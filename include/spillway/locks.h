@@ -52,7 +52,7 @@ struct LockReport {
   std::chrono::nanoseconds waited{0};
 };
 
-// A wait that a timeout or a cancellation has ended (Database::take_abandoned_waits()).
+// A wait that a timeout, a cancellation or no_wait has ended (Database::take_abandoned_waits()).
 struct AbandonedWait {
   TransactionTag waiter{};
   LockTarget target;

@@ -53,7 +53,11 @@ struct StatementLimits {
   std::chrono::milliseconds lock_timeout{0};  // For each wait for a lock: lock_unavailable.
 };
 
-enum class LockWait : uint8_t { wait, no_wait };  // no_wait fails with lock_unavailable.
+enum class LockWait : uint8_t {
+  wait,
+  no_wait,  // Fails with lock_unavailable. For a row, that is reported as a wait that was abandoned at once.
+  skip,     // The same, but not reported: the caller is content with another row.
+};
 
 // Each allows all that the ones before it do.
 enum class LockMode : uint8_t {

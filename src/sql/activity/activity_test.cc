@@ -57,6 +57,27 @@ TEST(Activity, ABlockerIsFoundThoughNobodyIsEverSeenWaitingForIt) {
   });
 }
 
+TEST(Activity, WhoeverTurnsNowaitAwayIsABlockerButWhoeverIsSkippedIsNot) {
+  for (const std::string_view policy : {"NOWAIT", "SKIP LOCKED"}) {
+    with_engine([&](TestEngine& engine) {
+      TestSession holder(engine);
+      TestSession payment(engine);
+      holder.must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+      holder.must("BEGIN; DELETE FROM t");
+      for (int attempt = 0; attempt < 5; ++attempt) {
+        EXPECT_EQ(payment(fmt::format("SELECT * FROM t FOR UPDATE {}", policy)),
+                  policy == "NOWAIT" ? "55P03" : "");
+        ASSERT_TRUE(io::sleep_for(std::chrono::milliseconds(500)).ok());
+      }
+      const std::vector<Blocker> blockers = (*engine).monitor().findings().blockers;
+      ASSERT_EQ(blockers.size(), policy == "NOWAIT" ? 1 : 0);
+      for (const Blocker& blocker : blockers) {
+        EXPECT_EQ(std::to_string(blocker.pid), holder("SELECT pg_backend_pid()"));
+      }
+    });
+  }
+}
+
 // Real threads, for the thread sanitizer's sake.
 TEST(Activity, SessionsCanBeWatchedAndStoppedWhileTheyComeWaitAndGo) {
   constexpr int writers = 3;

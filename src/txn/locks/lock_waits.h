@@ -33,6 +33,7 @@ class LockWaits {
   void describe_wait(const Locker& locker, LockReport& report);
   std::vector<TransactionTag> blockers_of(const Locker& locker);
   // These may have been of any length.
+  void note_abandoned(const Locker& locker, io::Duration waited, const ListBlockers& list_blockers);
   std::vector<AbandonedWait> take_abandoned();
 
   void report(MetricsVisitor& visitor) const;
@@ -41,7 +42,6 @@ class LockWaits {
   Status join_graph(Locker& locker, const ListBlockers& list_blockers);
   void lend_priority(const ListBlockers& list_blockers, io::Instant until);
   void leave_graph(Locker& locker);
-  void note_abandoned(const Locker& locker, io::Duration waited, const ListBlockers& list_blockers);
 
   Latch graph_latch_;
   Latch abandoned_latch_;

@@ -101,7 +101,7 @@ Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Inte
                          GetReady get_ready) {
   Bucket& bucket = bucket_of(name);
   RowHold& hold = locker.rows.emplace_back(RowHold{.name = name, .owner = &locker});
-  const Locker* holder = try_acquire(bucket, hold);
+  Locker* const holder = try_acquire(bucket, hold);
   if (holder == nullptr) [[likely]] {
     return {};
   }
@@ -109,6 +109,9 @@ Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Inte
   Status status;
   if (holder != &locker) {
     if (wait == LockWait::no_wait) {
+      waits_.note_abandoned(locker, {}, [&](std::vector<Locker*>& blockers) { blockers.push_back(holder); });
+    }
+    if (wait != LockWait::wait) {
       status = {Code::lock_unavailable, "another transaction has locked the row"};
     } else {
       if (spin(bucket, hold)) return {};

@@ -265,7 +265,7 @@ Status TreeLocks::acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWai
   StrongRequest request(*this, locker, lock, mode);
   while (true) {
     if (!request.try_take()) {
-      if (wait == LockWait::no_wait) return unavailable();
+      if (wait != LockWait::wait) return unavailable();
       RETURN_IF_ERROR(waits_.wait(
           locker, interrupt, [&] { return request.try_take(); },
           [&](std::vector<Locker*>& blockers) { request.list_blockers(blockers); }, request.next_look()));
@@ -286,7 +286,7 @@ Status TreeLocks::wait_to_enter(Locker& locker, TreeLock& lock, TreeMode mode, L
       note_hold(locker, lock, mode);
       return {};
     }
-    if (wait == LockWait::no_wait) return unavailable();
+    if (wait != LockWait::wait) return unavailable();
     lock.waiters_.push_back(waiter);
   }
   // A request that is not granted yet will let us in by itself, so waiting for it closes no cycle.

@@ -68,7 +68,8 @@ class LockedRows final : public Rows {
 }  // namespace
 
 RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffer) const {
-  const LockWait wait = policy_ == WhenLocked::wait ? LockWait::wait : LockWait::no_wait;
+  LockWait wait = LockWait::wait;
+  if (policy_ != WhenLocked::wait) wait = policy_ == WhenLocked::fail ? LockWait::no_wait : LockWait::skip;
   Result<bool> found = execution.transaction().get_for_update(slots_.table->tree, key, buffer, wait);
   if (policy_ == WhenLocked::skip && found.status().is(Code::lock_unavailable)) return Found::skipped;
   if (!or_fail(std::move(found))) return Found::no;
