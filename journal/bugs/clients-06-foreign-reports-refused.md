@@ -15,6 +15,10 @@ The recipe in docs/moving-data.md puts a view with `security_barrier` before eac
 leakproof conditions through such a view, which in the main are comparisons, and does all else itself. A subquery with `OFFSET 0`
 would have kept the comparisons back too, so that each report read the whole table.
 
+Some things that we lack are leakproof too: comparisons with `real`, three SHA functions, and some sixty casts and helpers that can be
+called by name. To add them all would have been a new type and many functions. So the recipe takes the mark from every function that is
+not behind an operator, and from those of `real`.
+
 ## Tests
 
 `test/clients/test_reports_in_postgres.py` runs the guide's text and then the reports, and checks which conditions are sent.
@@ -23,5 +27,5 @@ would have kept the comparisons back too, so that each report read the whole tab
 
 A report through the views fetches the rows that it joins or aggregates, and compares `numeric` in PostgreSQL. The foreign
 tables are still there, in `ledger_direct`. We tried every leakproof operator and function of one argument in PostgreSQL 15 on our types.
-`^@` and the `~<~` operators, which mean what we have under other names, now work. Conditions with `real`, three of the SHA functions and
-some casts that are written as functions still need the `OFFSET 0`. They are among the README's known issues.
+`^@` and the `~<~` operators, which mean what we have under other names, now work. The recipe changes `pg_proc` in the database of the reports, as
+the guide explains. Whoever has used the earlier recipe runs that one step.

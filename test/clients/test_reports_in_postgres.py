@@ -4,7 +4,6 @@ import contextlib
 import psycopg
 import pytest
 
-from harness.marks import known_bug
 from postgres import Postgres
 
 from .test_postgres import example
@@ -81,7 +80,21 @@ def test_every_comparison_of_text_that_passes_the_views_is_answered_as_in_postgr
             assert postgres.execute(report("ledger.label")).fetchall() == postgres.execute(report("here")).fetchall()
 
 
-@known_bug("foreign conditions")
 def test_no_condition_that_spillway_lacks_passes_the_views(attach):
     postgres = attach("leakproof")
     assert postgres.execute("SELECT id FROM ledger.payment WHERE amount < 1.5::real").fetchall() == [(1,)]
+    postgres.execute("CREATE TABLE here AS TABLE ledger.payment; CREATE TABLE there AS TABLE ledger.account")
+    for table, copy, condition in [("payment", "here", "amount::real = ANY ('{1, 2}'::real[])"),
+                                   ("payment", "here", "0.5::real > wallet"),
+                                   ("payment", "here", '"numeric"(amount) IS NOT NULL AND btint8cmp(id, 7) < 0'),
+                                   ("account", "there", "name(owner) = 'bob'"),
+                                   ("account", "there", "text_larger(owner, 'b') = 'b'")]:
+        report = f"SELECT * FROM {{}} WHERE {condition} ORDER BY 1, 2".format
+        assert postgres.execute(report(f"ledger.{table}")).fetchall() == postgres.execute(report(copy)).fetchall() != []
+
+
+def test_a_hash_that_spillway_lacks_is_computed_by_postgres(attach, cluster):
+    cluster.sql("CREATE TABLE receipt (body bytea); INSERT INTO receipt VALUES ('a'), ('b')")
+    postgres = attach("hashes")
+    for name in ["sha224", "sha384", "sha512"]:
+        assert postgres.execute(f"SELECT body FROM ledger.receipt WHERE {name}(body) = {name}('a')").fetchall() == [(b"a",)]
