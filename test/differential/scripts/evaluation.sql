@@ -40,3 +40,8 @@ SELECT a, b, age(a, b), age(a::timestamp, b::timestamp) FROM (SELECT '2023-12-30
 -- A zone to the west needs a space after the day.
 SELECT '2020-01-01-05'::timestamptz
 SELECT '2020-01-01 -05'::timestamptz, '2020-01-01+05'::timestamptz
+-- Doubles whose shortest digits would lie halfway between two of them.
+SELECT 1e23::float8, -1e23::float8::text::float8, 9007199254740993::float8, 1e22::float8
+SELECT md5(string_agg((n || 'e' || e)::float8::text, ' ' ORDER BY n, e)) FROM generate_series(1, 999) n, generate_series(14, 26) e
+SELECT md5(string_agg((n * 7919 + 2::numeric ^ e)::float8::text, ' ' ORDER BY n, e)) FROM generate_series(0, 300) n, generate_series(52, 66) e
+SELECT right('abc', -2147483648), right('abc', -2147483647), left('abc', -2147483648)

@@ -23,7 +23,10 @@ int64_t byte_length(Text bytes) { return std::ssize(bytes); }
 Text first(Text text, int64_t count) { return first_characters(text, std::max<int64_t>(count, 0)); }
 Text after_first(Text text, int64_t count) { return text.substr(first(text, count).size()); }
 Text left(Text text, int64_t count) { return first(text, count < 0 ? length(text) + count : count); }
-Text right(Text text, int64_t count) { return after_first(text, count < 0 ? -count : length(text) - count); }
+Text right(Text text, int64_t count) {
+  if (count == INT32_MIN) return text;  // As in PostgreSQL, which cannot negate it.
+  return after_first(text, count < 0 ? -count : length(text) - count);
+}
 
 // Positions before the first character count towards the length.
 int64_t visible_length(int64_t start, int64_t count) {

@@ -1,4 +1,5 @@
 #include <array>
+#include <bit>
 #include <charconv>
 #include <cmath>
 
@@ -17,6 +18,33 @@ Value floating_from_text(Type type, std::string_view text, const TimeContext& /*
   return Value::of_floating(number);
 }
 
+// Whether a large number such as "1.5e+23" lies exactly halfway between two doubles: its odd part has 54
+// bits.
+bool is_halfway(std::string_view scientific) {
+  constexpr int bits = 54;
+  const size_t mark = scientific.find('e');
+  int exponent = 0;
+  std::from_chars(scientific.data() + mark + 2, scientific.data() + scientific.size(), exponent);
+  uint64_t odd = 0;
+  for (const char digit : scientific.substr(0, mark)) {
+    if (digit == '-' || digit == '.') continue;
+    if (odd > 0) --exponent;
+    odd = 10 * odd + (digit - '0');
+  }
+  for (odd >>= std::countr_zero(odd); exponent > 0 && std::bit_width(odd) <= bits; --exponent) odd *= 5;
+  return exponent == 0 && std::bit_width(odd) == bits;
+}
+
+// PostgreSQL does not count on how a reader breaks such a tie, so it writes 1e23 as 9.999999999999999e+22.
+std::string digits_without_a_tie(double number) {
+  for (int decimals = 0;; ++decimals) {
+    std::string text = fmt::format("{:.{}e}", number, decimals);
+    double read = 0;
+    std::from_chars(text.data(), text.data() + text.size(), read);
+    if (read == number && !is_halfway(text)) return text;
+  }
+}
+
 // The shortest digits that read back exactly, with an exponent outside 0.0001 to 10^15.
 void floating_as_text(Value value, const TimeZone& /*zone*/, std::string& out) {
   const double number = value.floating();
@@ -27,7 +55,12 @@ void floating_as_text(Value value, const TimeZone& /*zone*/, std::string& out) {
   const bool plain = number == 0 || (std::abs(number) >= 1e-4 && std::abs(number) < 1e15);
   std::array<char, 40> text;
   const auto format = plain ? std::chars_format::fixed : std::chars_format::scientific;
-  out.append(text.data(), std::to_chars(text.begin(), text.end(), number, format).ptr);
+  const std::string_view shortest(text.data(), std::to_chars(text.begin(), text.end(), number, format).ptr);
+  if (std::abs(number) >= 0x1p53 && is_halfway(shortest)) {
+    out += digits_without_a_tie(number);
+  } else {
+    out += shortest;
+  }
 }
 
 // NaN equals itself and follows every number.
