@@ -18,7 +18,8 @@ index that the view lacks. A write still takes its view at Execute, as in Postgr
 portal ends when its writes are rolled back.
 
 At first that made ALTER TABLE RENAME fail with `55006` beside a bound portal, as it always had beside a cursor. A plan does not
-depend on names, so as in PostgreSQL both now go on, under the names that they were planned with.
+depend on names, so as in PostgreSQL both now go on, under the names that they were planned with. So does a bound write,
+which used to be planned again, and went to whichever table had taken the name.
 
 ## Tests
 

@@ -1,6 +1,7 @@
 #include "sql/catalog/table.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "sql/types/descriptor.h"
 
@@ -39,6 +40,16 @@ std::vector<TreeId> Table::trees() const {
     if (!index.is_primary()) all.push_back(index.tree);
   }
   return all;
+}
+
+bool differ_only_in_names(const Table& one, const Table& other) {
+  const auto rules_of = [](const Column& column) {
+    return std::tuple(column.type, column.not_null, std::string_view(column.default_text),
+                      column.sequence ? column.sequence->counter.get() : nullptr);
+  };
+  return one.trees() == other.trees() && one.fields == other.fields &&
+         std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
+         std::ranges::is_permutation(one.checks, other.checks, {}, &Check::id, &Check::id);
 }
 
 Type type_of_sequence(const Column& column) {

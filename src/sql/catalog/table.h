@@ -114,6 +114,9 @@ struct Table {
   std::shared_ptr<std::atomic<bool>> has_moved_rows = std::make_shared<std::atomic<bool>>(false);
 };
 
+// Whether a plan for the one writes the right rows into the other.
+bool differ_only_in_names(const Table& one, const Table& other);
+
 // That of a serial column stays what it was when the column gets another.
 Type type_of_sequence(const Column& column);
 

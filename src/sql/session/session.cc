@@ -1,5 +1,6 @@
 #include "sql/session/session.h"
 
+#include <algorithm>
 #include <new>
 
 #include "base/preload.h"
@@ -33,6 +34,7 @@ void Portal::close() {
   if (!member_) return;
   member_->end();
   member_->run.reset();
+  write_plan_.reset();
 }
 
 void Portal::preload() const {
@@ -100,6 +102,21 @@ const Plan& Session::plan_and_lock(Statement& statement) {
   return state_->plan_and_lock([&]() -> const Plan& { return statements_.current_plan(statement); });
 }
 
+// The session's own DDL may have come since the Bind of a write. If that has only changed names, then the
+// text may now mean another table or column, and the plan must stay.
+const Plan& Session::plan_to_run(const Portal& portal) {
+  if (const Plan* query = portal.member_->run.bound_plan()) return *query;
+  const Plan* const bound = portal.write_plan_.get();
+  const auto still_fits = [&](TreeId tree) {
+    const Table* const now = state_->catalog.schema()->owner_of(tree);
+    return now != nullptr && differ_only_in_names(*bound->schema->owner_of(tree), *now);
+  };
+  if (bound != nullptr && !state_->is_current(*bound) && std::ranges::all_of(bound->tables, still_fits)) {
+    return *bound;
+  }
+  return plan_and_lock(*portal.statement_);
+}
+
 Failure Session::query(std::string_view text) {
   state_->reset_timer();
   state_->activity.note_pause();
@@ -151,7 +168,9 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
                             .copy_to(run.parameter_arena()));
     }
     run.set_literal_time(portal.statement_->literal_time());
-    run.bind(portal.statement_->shared_plan());
+    const std::shared_ptr<const Plan>& plan = portal.statement_->shared_plan();
+    run.bind(plan);
+    if (run.bound_plan() == nullptr && !plan->written_tables.empty()) portal.write_plan_ = plan;
     state_->block.portals().add(*portal.member_);
     state_->pause_timer();
   });
@@ -171,8 +190,7 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
 
     const bool is_first_part = run.state() == Run::State::ready;
     if (is_first_part) {
-      // The session's own DDL may have come since the Bind of a write.
-      const Plan& plan = run.bound_plan() != nullptr ? *run.bound_plan() : plan_and_lock(statement);
+      const Plan& plan = plan_to_run(portal);
       if (max_rows == 0 || !statement.columns()) {
         completion = run.run(plan, state_->client);
         return activity.end_statement(statement.plan().fingerprint, completion->rows.value_or(0));

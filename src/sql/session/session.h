@@ -64,6 +64,7 @@ class Portal {
   friend class Session;
 
   std::shared_ptr<Statement> statement_;
+  std::shared_ptr<const Plan> write_plan_;  // As of the Bind. A query has its own in its Run.
   std::unique_ptr<Portals::Member> member_;
 };
 
@@ -133,6 +134,7 @@ class Session {
   // For Bind and Execute, either of which may wait.
   void begin_step_of(const std::shared_ptr<Statement>& statement);
   const Plan& plan_and_lock(Statement& statement);
+  const Plan& plan_to_run(const Portal& portal);
 
   std::unique_ptr<SessionState> state_;
   RecentStatements statements_;

@@ -360,5 +360,21 @@ TEST(Portal, ItAndACursorGoOnWhenTheirTableIsRenamed) {
   });
 }
 
+TEST(Portal, AWriteGoesToTheTableThatItWasBoundToWhateverThatIsCalledByThen) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    Portal portal;
+    sql.must("BEGIN");
+    const auto insert = sql.prepare("INSERT INTO t VALUES (3)");
+    sql.bind(insert, {}, portal);
+    sql.must("ALTER TABLE t RENAME TO u; CREATE TABLE t (n int); INSERT INTO t VALUES (3); DELETE FROM u");
+    EXPECT_EQ(sql.execute(portal), "INSERT 0 1");
+    EXPECT_EQ(sql("SELECT n FROM u"), "3");
+    // But no plan may write past a new rule.
+    sql.bind(insert, {}, portal);
+    sql.must("CREATE UNIQUE INDEX ON t (n)");
+    EXPECT_EQ(sql.execute(portal), "23505");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql
