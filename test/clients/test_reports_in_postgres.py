@@ -84,7 +84,7 @@ def test_no_condition_that_spillway_lacks_passes_the_views(attach):
     postgres = attach("leakproof")
     assert postgres.execute("SELECT id FROM ledger.payment WHERE amount < 1.5::real").fetchall() == [(1,)]
     postgres.execute("CREATE TABLE here AS TABLE ledger.payment; CREATE TABLE there AS TABLE ledger.account")
-    for table, copy, condition in [("payment", "here", "amount::real = ANY ('{1, 2}'::real[])"),
+    for table, copy, condition in [("payment", "here", "amount::real = ANY (ARRAY[1, 2]::real[])"),
                                    ("payment", "here", "0.5::real > wallet"),
                                    ("payment", "here", '"numeric"(amount) IS NOT NULL AND btint8cmp(id, 7) < 0'),
                                    ("account", "there", "name(owner) = 'bob'"),

@@ -9,6 +9,7 @@
 #include "sql/executor/session_state.h"
 #include "sql/expression/expression.h"
 #include "sql/parser/identifiers.h"
+#include "sql/types/modifier.h"
 
 namespace spillway::sql {
 namespace {
@@ -93,8 +94,9 @@ Value sequence_of_column(SessionState& session, std::string_view table_text, std
 
 }  // namespace
 
-Value NextValue::evaluate(const Expression& /*call*/, EvaluationContext& context) const {
-  return next_value(Execution::of(context).session(), sequence_);
+Value NextValue::evaluate(const Expression& call, EvaluationContext& context) const {
+  // A serial column may have become narrower than its sequence.
+  return checked_integer(call.type.id, next_value(Execution::of(context).session(), sequence_).integer());
 }
 
 Value SequenceCall::evaluate(const Expression& call, EvaluationContext& context) const {

@@ -43,5 +43,5 @@ SELECT '2020-01-01 -05'::timestamptz, '2020-01-01+05'::timestamptz
 -- Doubles whose shortest digits would lie halfway between two of them.
 SELECT 1e23::float8, -1e23::float8::text::float8, 9007199254740993::float8, 1e22::float8
 SELECT md5(string_agg((n || 'e' || e)::float8::text, ' ' ORDER BY n, e)) FROM generate_series(1, 999) n, generate_series(14, 26) e
-SELECT md5(string_agg((n * 7919 + 2::numeric ^ e)::float8::text, ' ' ORDER BY n, e)) FROM generate_series(0, 300) n, generate_series(52, 66) e
+SELECT md5(string_agg((n * 7919 + 4503599627370496::numeric * e)::float8::text, ' ' ORDER BY n, e)) FROM generate_series(0, 30) n, generate_series(1, 3000, 7) e
 SELECT right('abc', -2147483648), right('abc', -2147483647), left('abc', -2147483648)
