@@ -14,6 +14,9 @@ Users and orders lie in pages like any other, and a checksum is all that a page 
 The pool takes no page of a guarded tree from a memory node (`pool/misses/screen.h`). A database node guards the list of
 trees, the first tree, and the layers in which a large transaction keeps its changes to that.
 
+Nor is a memory node sent the first tree's pages or their redo (`pool/local/withheld_pages.h`), since they hold the verifiers. One gap is
+left: the layer of a large transaction that a crash has orphaned may be refilled in the moment before it is destroyed.
+
 Against storage nodes, each user and the row of orders have a signature in a row beside them (`sql/catalog/seal.h`). It covers the key,
 so a record cannot be moved. Older versions still read the rows. It is a signature and not an HMAC so that a node can
 remember the former secret's public key, and a change of the secret adopts no forgery.
@@ -41,11 +44,11 @@ every change of a user, and give it up whenever an operator puts a copy back, wh
 
 ## Tests
 
-`test_it_cannot_make_itself_a_user` and `test_it_cannot_give_an_order` in `test/security/`, all of `test_storage_node_forgeries.py` there, and
+`test_a_memory_node_holds_no_verifier`, `test_it_cannot_make_itself_a_user` and `test_it_cannot_give_an_order` in `test/security/`, all of `test_storage_node_forgeries.py` there, and
 `Orders.OneThatAStorageNodeHasAlteredIsNotCarriedOut`.
 
 ## Cost
 
-A miss on one of these few pages is a read from storage, and fails if no page store has it. They also hold the
+A miss on one of these few pages is a read from storage, for the first tree always, and fails if no page store has it. They also hold the
 sequences. Each login checks one signature. The takeover that adopts users or orders writes to the log, and so fails while that is full. Going back
 to rows from before the present seal takes `--adopt-users`, and so do users that an older version has changed since.

@@ -143,6 +143,15 @@ Status Forest::destroy_tree(RootId root, io::Deadline deadline) {
   return fell_tree(parts_->workshop, root, deadline);
 }
 
+Status Forest::withhold_tree(RootId root, io::Deadline deadline) {
+  return withhold_pages(parts_->workshop, root, deadline);
+}
+
+void Forest::withhold_like(RootId empty_tree, RootId model) {
+  pool::BufferPool& pool = parts_->workshop.pool;
+  if (pool.is_withheld(page_of(model))) pool.withhold(page_of(empty_tree));
+}
+
 void Forest::guard_tree(RootId root) { parts_->workshop.pool.guard_tree(root); }
 
 void Forest::stop_guarding_tree(RootId root) {

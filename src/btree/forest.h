@@ -98,6 +98,9 @@ class Forest {
   // As BufferPool::guard_tree(), until the tree is destroyed. Call it before any page of the tree is fetched.
   void guard_tree(RootId root);
   void stop_guarding_tree(RootId root);
+  // No memory node sees the tree's present or later pages (BufferPool::withhold). Nobody may be changing it.
+  Status withhold_tree(RootId root, io::Deadline deadline);
+  void withhold_like(RootId empty_tree, RootId model);
   Result<std::vector<RootId>> list_trees(io::Deadline deadline);
 
   // Walks every tree, checking its order and its fences, and that each allocated page is in exactly

@@ -120,6 +120,7 @@ Result<PinnedPage> BufferPool::create(PageId id, io::Deadline deadline) {
 
 void BufferPool::free(PageId id, Lsn lsn) {
   parts_->digests.forget(id);
+  parts_->directory.withheld().note_freed(id, lsn);
   parts_->loader.free(id, lsn);
 }
 
@@ -158,6 +159,10 @@ void BufferPool::stop_guarding_tree(RootId root, bool lives_on) {
   parts_->digests.stop_guarding(root);
   if (lives_on) parts_->digests.forget_leaves_of(root);
 }
+
+void BufferPool::withhold(PageId id) { parts_->directory.withheld().add(id, parts_->shared.tail.end()); }
+bool BufferPool::is_withheld(PageId id) const { return parts_->directory.withheld().contains(id, max_lsn); }
+void BufferPool::hold_refill(bool is_held) { parts_->refill.set_held(is_held); }
 
 page::PageSource& BufferPool::storage() { return parts_->shared.storage; }
 

@@ -107,6 +107,12 @@ class BufferPool {
   void guard_tree(RootId root);
   void stop_guarding_tree(RootId root, bool lives_on);
 
+  // No memory node is sent this page or its redo, until it is freed. While the refill is held, none is sent
+  // a page that this primary has not touched: that leaves time to find those that are to be withheld.
+  void withhold(PageId id);
+  bool is_withheld(PageId id) const;
+  void hold_refill(bool is_held);
+
   // For what is asked of storage and needs no frame.
   page::PageSource& storage();
 

@@ -5,7 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, eventually
+
+from .tools import verifier_of
 
 ROWS = 6000  # Of 3 KB each. That is more than the memory node holds, so pages keep coming from storage.
 
@@ -39,3 +41,25 @@ def test_a_memory_node_holds_no_password(remote_memory):
         assert found_in_memory_of(pid, b"n{3000}"), "the table's pages should be there"
         passwords = found_in_memory_of(pid, rb"never-stored-\d{3}")
         assert not passwords, f"the memory node has {len(passwords)} of the 100 passwords"
+
+
+def test_a_memory_node_holds_no_verifier():
+    """Not from redo, splits, evictions or a large transaction's layers, nor from the refill of a new primary."""
+    with Cluster(memory_nodes=1, local_cache="4MiB") as cluster:
+        def create_users(prefix):
+            return "".join(f"CREATE USER {prefix}{number} PASSWORD '{verifier_of('a')}';" for number in range(300))
+
+        def check_memory_node():
+            eventually(lambda: cluster.status()["health"] == "healthy")
+            pid = cluster.node("memory-0")["pid"]
+            assert found_in_memory_of(pid, b"n{3000}"), "the table's pages should be there"
+            assert not found_in_memory_of(pid, rb"SCRAM-SHA-256\$1:")
+
+        cluster.sql(create_users("clerk") + "CREATE TABLE note (id int PRIMARY KEY, body text)")
+        cluster.sql(create_users("till") + f"INSERT INTO note SELECT i, repeat('n', 3000) FROM generate_series(1, {ROWS}) i")
+        check_memory_node()
+        cluster.run("switchover")
+        cluster.kill("memory-0")
+        cluster.up()
+        check_memory_node()
+        assert cluster.sql("SELECT count(*) FROM pg_roles") == [(601,)]

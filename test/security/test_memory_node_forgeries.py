@@ -12,7 +12,7 @@ import pytest
 from harness import eventually, is_running
 from harness.marks import known_bug
 
-from .rogue_memory_node import ALLOCATOR, RogueMemoryNode
+from .rogue_memory_node import ALLOCATOR, RogueMemoryNode, pages_from_a_backup
 from .tools import verifier_of
 
 
@@ -27,6 +27,8 @@ def after_a_switchover(cluster, is_wanted, change):
             change(page)
 
     with RogueMemoryNode(cluster, forge) as rogue:
+        if is_wanted is is_catalog:
+            rogue.take(next(filter(is_catalog, pages_from_a_backup(cluster))))
         with contextlib.suppress(AssertionError):  # If the page is never sent there, all is well.
             eventually(lambda: rogue.holds(is_wanted), timeout_s=15)
         time.sleep(2)  # For the other pages.
@@ -133,8 +135,7 @@ def test_it_cannot_steer_a_write_to_a_page_of_users(start_cluster, statement):
         return page.level == 0 and b"\x01u" + users[200].encode() in page.entries
 
     with RogueMemoryNode(cluster, lambda page: None) as rogue:
-        eventually(lambda: rogue.holds(is_victim), timeout_s=15)
-        victim = next(filter(is_victim, list(rogue.pages.values())))
+        rogue.take(victim := next(filter(is_victim, pages_from_a_backup(cluster))))
         root = eventually(lambda: next((page for page in list(rogue.pages.values()) if page.level == 1 and page.root != victim.root), None))
         eventually(lambda: cluster.counters()["checkpoint_lag_bytes"] < 4096)
         rogue.give(dataclasses.replace(root, entries={b"": struct.pack("<Q", victim.id)}))

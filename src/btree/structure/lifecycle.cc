@@ -79,7 +79,32 @@ Status free_descendants(Workshop& workshop, RootId root, PageId id, int level_ab
   return io::sleep_for(time_to_free_a_page * children.size());
 }
 
+Status withhold_descendants(Workshop& workshop, RootId root, PageId id, int level_above,
+                            io::Deadline deadline) {
+  Result<pool::SharedPage> latched = workshop.navigator.latch(id, pool::Need::whole(), deadline);
+  // A damaged page must not keep the database from opening.
+  if (latched.status().is(Code::corrupt) || latched.status().is(Code::not_found)) return {};
+  ASSIGN_OR_RETURN(pool::SharedPage node, std::move(latched));
+  const uint8_t level = node->level();
+  if (level == 0 || level >= level_above || !is_node(*node, root, level)) return {};
+  std::vector<PageId> children;
+  for (size_t i = 0; i < node->size(); ++i) children.push_back(child_at(*node, i));
+  node.release();
+
+  for (const PageId child : children) {
+    if (workshop.pool.is_withheld(child)) continue;  // Only a forged tree has two ways to it.
+    workshop.pool.withhold(child);
+    if (level > 1) RETURN_IF_ERROR(withhold_descendants(workshop, root, child, level, deadline));
+  }
+  return {};
+}
+
 }  // namespace
+
+Status withhold_pages(Workshop& workshop, RootId root, io::Deadline deadline) {
+  workshop.pool.withhold(page_of(root));
+  return withhold_descendants(workshop, root, page_of(root), INT_MAX, deadline);
+}
 
 Result<RootId> plant_tree(Workshop& workshop, io::Deadline deadline) {
   ASSIGN_OR_RETURN(Allocator::Claim claim, workshop.allocator.claim(deadline));

@@ -60,6 +60,7 @@ Result<Splitter::Overflow> Splitter::split_below_parent(const Destination& node,
   redo.begin_change(parent.id(), parent.lsn(), no_root);
   redo.insert(*separator, bytes_of(right_id));
   RETURN_IF_ERROR(workshop_.allocator.record(std::move(claim), Use::part, group));
+  if (workshop_.pool.is_withheld(id)) workshop_.pool.withhold(right_id);
   group.commit();
   splits_.add();
   return Overflow();
@@ -80,6 +81,7 @@ Status Splitter::push_root_down(const Destination& node, Chooser choose, io::Dea
   redo.begin_format(root.id(), {.level = static_cast<uint8_t>(node.level + 1), .root = node.root});
   redo.add_entry({"", bytes_of(child_id)});
   RETURN_IF_ERROR(workshop_.allocator.record(std::move(claim), Use::part, group));
+  if (workshop_.pool.is_withheld(root.id())) workshop_.pool.withhold(child_id);
   group.commit();
   return {};
 }

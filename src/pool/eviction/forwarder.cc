@@ -82,6 +82,7 @@ void Forwarder::forward(const page::Record& record) {
     believed.compare_exchange_strong(holder, Holder::nobody());
     return;
   }
+  if (directory_.withheld().contains(record.page, record.lsn)) return;
   if (page::replaces_page(record.kind)) {
     const Holder home = remote_.home_of(record.page);
     if (holder != home) remote_.submit(holder, {memory::Action::drop, record.page, record.lsn});

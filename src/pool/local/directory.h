@@ -21,6 +21,7 @@
 #include "memory/holder.h"
 #include "page/page.h"
 #include "pool/local/page_latch.h"
+#include "pool/local/withheld_pages.h"
 
 namespace spillway::pool {
 
@@ -147,6 +148,8 @@ class Directory {
   }
   size_t memory_bytes() const;
 
+  WithheldPages& withheld() { return withheld_; }
+
  private:
   static constexpr size_t chunk_bytes = 2 * MiB;  // One huge page.
   static constexpr size_t entries_per_chunk = chunk_bytes / sizeof(Entry);
@@ -156,6 +159,7 @@ class Directory {
   std::vector<std::atomic<Entry*>> chunks_{max_pages / entries_per_chunk};
   mutable std::mutex growth_mutex_;
   std::vector<std::unique_ptr<LazyMemory>> mappings_;
+  WithheldPages withheld_;
 };
 
 }  // namespace spillway::pool

@@ -175,6 +175,7 @@ void Loader::begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purp
   if (need.keys && entry.residence.is_absent() && !frames_.left_lately(id) && screen_.may_come_as_slice(id)) {
     keys = memory::write_keys(*need.keys, need.includes_upper);
   }
+  if (directory_.withheld().contains(id, max_lsn)) return ask_storage(id, entry);
   const Holder holder = remote_.resolve(id, entry.holder);
   const Lsn version = acceptable_versions(entry).oldest;
   const memory::Operation fetch{Action::fetch, id, version, {keys.data(), keys.size()}};

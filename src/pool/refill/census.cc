@@ -23,9 +23,11 @@ struct HomeTally {
   decltype(Census::strays_by_heat) strays_by_heat{};
 };
 
-std::optional<Stray> find_stray(Entry& entry, Holder holder, Holder home) {
+std::optional<Stray> find_stray(Directory& directory, PageId id, Holder holder, Holder home) {
+  Entry& entry = directory[id];
   const std::shared_lock lock(entry.latch);
-  if (version_to_keep(entry) == no_lsn) return std::nullopt;
+  const Lsn version = version_to_keep(entry);
+  if (version == no_lsn || directory.withheld().contains(id, version)) return std::nullopt;
   // Nobody waits for a page that is here. Its copy is for a successor, and spares its eviction.
   const bool is_here = entry.residence.is_resident() && is_whole(*entry.residence.page());
   return Stray{holder, home, is_here ? uint8_t{1} : entry.residence.heat()};
@@ -38,7 +40,7 @@ std::optional<Stray> find_stray(const Loader::Parts& parts, PageId id) {
   const Holder holder = entry.holder.load(std::memory_order_relaxed);
   const Holder home = parts.remote.steady_home_of(id);
   if (holder == home || home == Holder::nobody()) return std::nullopt;
-  return find_stray(entry, holder, home);
+  return find_stray(parts.directory, id, holder, home);
 }
 
 uint64_t room_on(const memory::RemoteTier& remote, Holder node) {
@@ -88,7 +90,7 @@ Result<Census> take_census(const Loader::Parts& parts, bool has_inventory) {
         ++tally.placed;
       } else if (holder == Holder::presumed() && !has_inventory) {
         ++tally.presumed;
-      } else if (const std::optional<Stray> stray = find_stray(entry, holder, home)) {
+      } else if (const std::optional<Stray> stray = find_stray(parts.directory, id, holder, home)) {
         ++tally.strays;
         ++tally.strays_by_heat[stray->heat];
       }

@@ -51,7 +51,7 @@ uint64_t Refill::seconds_to_go() const {
 void Refill::keep_balanced() {
   while (io::sleep_for(polling_interval).ok()) {
     // A count of only those pages that have been learned so far would promise too much.
-    if (!parts_.remote.has_members() || !inventory_.knows_directory()) {
+    if (is_held_ || !parts_.remote.has_members() || !inventory_.knows_directory()) {
       pages_to_go_ = 0;
       continue;
     }

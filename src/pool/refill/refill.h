@@ -20,6 +20,7 @@ class Refill {
   // With a pace of zero it does nothing.
   explicit Refill(const Transfers::Context& context);
   void stop();
+  void set_held(bool is_held) { is_held_ = is_held; }
 
   bool is_balanced() const {
     return !parts_.remote.has_members() || balanced_at_ == parts_.remote.layout_changes();
@@ -42,6 +43,7 @@ class Refill {
   const Loader::Parts& parts_;
   Inventory inventory_;
 
+  std::atomic<bool> is_held_ = false;
   std::atomic<uint64_t> balanced_at_ = UINT64_MAX;
   std::atomic<uint64_t> pages_to_go_ = 0;
   std::atomic<double> pages_per_second_;  // By which that has fallen lately.

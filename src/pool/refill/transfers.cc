@@ -127,6 +127,7 @@ Status Transfers::announce(const Batch& batch, page::TransferOrder& order) {
     // While the batch gathered, an eviction may have taken the page somewhere, or it may have been freed.
     if (version == no_lsn || (remote.is_steady(holder) ? holder : Holder::nobody()) != route.old_holder)
       continue;
+    if (parts_.directory.withheld().contains(id, version)) continue;  // It has been used again since.
     if (!remote.submit(route.home, {Action::await, id, version, bytes_of(announcement)})) {
       return error(Code::overloaded, "memory node {} is behind with its requests", order.destination);
     }

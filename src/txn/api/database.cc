@@ -18,12 +18,14 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::assemble(io::Environment& 
                                        .lineage = parts->backend->lineage(),
                                        .cache_bytes = options.local_cache_bytes};
   parts->pool = std::make_unique<pool::BufferPool>(environment, tail, parts->backend->pages(), pool_options);
+  parts->pool->hold_refill(options.guards_first_tree);
   parts->pool->set_memory_nodes(options.memory_nodes);
   const EngineOptions engine_options{.epoch = epoch,
                                      .temporary_directory = options.temporary_directory,
                                      .limits = limits,
                                      .guards_first_tree = options.guards_first_tree};
   ASSIGN_OR_RETURN(parts->engine, Engine::open(environment, tail, *parts->pool, engine_options, deadline));
+  parts->pool->hold_refill(false);
   return std::unique_ptr<Database>(new Database(std::move(parts)));
 }
 

@@ -90,6 +90,7 @@ class Stager {
     ASSIGN_OR_RETURN(const RootId root, store_.create(interrupt_.deadline()));
     // What a memory node forged here would be folded into pages of the base that it does not hold.
     if (draft_.holds_row_locks() || draft_.tree->id() == first_tree) store_.forest().guard_tree(root);
+    if (draft_.tree->id() == first_tree) store_.forest().withhold_like(root, draft_.tree->base());
     return &*layers.insert(place, Layer{.root = root, .first_step = step});
   }
 

@@ -65,6 +65,8 @@ Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
   for (const CatalogEntry& entry : entries) {
     recovered.roots_in_use.push_back(entry.root);
     if (entry.is_overlay || is_guarded(entry.tree)) forest_.guard_tree(entry.root);
+    if (entry.tree == first_tree && guards_first_tree_)
+      RETURN_IF_ERROR(forest_.withhold_tree(entry.root, deadline));
     if (!entry.is_overlay) {
       add(std::make_shared<Tree>(entry.tree, entry.root));
     } else if (TreeHandle tree = find(entry.tree)) {
