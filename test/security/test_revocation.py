@@ -79,3 +79,32 @@ def test_control_a_session_that_was_open_before_is_closed(cluster):
         assert can_write(session)
         cluster.sql(CHANGES["drop"])
         assert not can_write(session)
+
+
+@pytest.mark.parametrize("change, hold", [("drop", "PASSWORD 'old'"), ("revoke", "SET work_mem = '1MB'"), ("leaked password", "PASSWORD 'old'")])
+def test_a_user_cannot_keep_its_rights_by_locking_its_account(start_cluster, change, hold):
+    """It may change its own password and defaults, and need not commit. More of its sessions queue for that lock, and each
+    comes back when it is closed."""
+    cluster = start_cluster()
+    login, is_held, is_over = prepare(cluster), threading.Event(), threading.Event()
+
+    def hold_the_account():
+        while not is_over.is_set():
+            with contextlib.suppress(psycopg.Error), psycopg.connect(**login) as thief:
+                thief.execute(f"BEGIN; ALTER USER till {hold}")
+                is_held.set()
+                while not is_over.wait(0.01):
+                    thief.execute("SELECT 1")
+
+    thieves = [threading.Thread(target=hold_the_account) for _ in range(4)]
+    for thief in thieves:
+        thief.start()
+    try:
+        assert is_held.wait(60)
+        cluster.sql(f"SET statement_timeout = '30s'; {CHANGES[change]}")
+    finally:
+        is_over.set()
+        for thief in thieves:
+            thief.join()
+    with contextlib.suppress(psycopg.OperationalError), psycopg.connect(**login) as thief:
+        assert not can_write(thief)

@@ -13,6 +13,21 @@ Revocations::Watch::~Watch() {
   revocations_.watches_.erase(position_);
 }
 
+Revocations::Pending::Pending(Revocations& revocations, std::string user) : revocations_(revocations) {
+  const std::lock_guard held(revocations_.mutex_);
+  position_ = revocations_.pending_.insert(std::move(user));
+}
+
+Revocations::Pending::~Pending() {
+  const std::lock_guard held(revocations_.mutex_);
+  revocations_.pending_.erase(position_);
+}
+
+bool Revocations::is_pending(const std::string& user) {
+  const std::lock_guard held(mutex_);
+  return pending_.contains(user);
+}
+
 void Revocations::announce(const std::string& user) {
   const std::lock_guard held(mutex_);
   const auto [begin, end] = watches_.equal_range(user);

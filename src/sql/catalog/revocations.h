@@ -2,11 +2,13 @@
 // Any thread may call it.
 //   U1. A change is announced after it has its place in the log, and before it is acknowledged. So a
 //       watch that began before an account was read at the end of the log misses no change to it.
+//   U2. A user cannot hold up such a change by keeping its own account locked.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 
 namespace spillway::sql {
@@ -28,11 +30,26 @@ class Revocations {
     Watches::iterator position_;
   };
 
+  // While it lives, the user's sessions may not begin to lock its account (U2).
+  class Pending {
+   public:
+    Pending(Revocations& revocations, std::string user);
+    Pending(const Pending&) = delete;
+    Pending& operator=(const Pending&) = delete;
+    ~Pending();
+
+   private:
+    Revocations& revocations_;
+    std::multiset<std::string>::iterator position_;
+  };
+
   void announce(const std::string& user);
+  bool is_pending(const std::string& user);
 
  private:
   std::mutex mutex_;
   Watches watches_;
+  std::multiset<std::string> pending_;
 };
 
 }  // namespace spillway::sql

@@ -4,7 +4,7 @@
 #include "sql/catalog/setting_defaults.h"
 #include "sql/executor/action.h"
 #include "sql/statements/set_and_show.h"
-#include "sql/users/accounts.h"
+#include "sql/users/commands.h"
 
 namespace spillway::sql {
 namespace {
@@ -23,7 +23,7 @@ void check_role(std::string_view role, Execution& execution) {
   }
   if (role.empty() || role == administrator_name) return;
   // The lock keeps a DROP ROLE from leaving these defaults to the next user of that name.
-  if (!or_fail(lock_account(execution, role))) {
+  if (!lock_account_for_change(execution, role)) {
     fail(sqlstate::undefined_object, R"(role "{}" does not exist)", role);
   }
 }

@@ -47,6 +47,10 @@ Result<std::optional<Account>> lock_account(Execution& execution, std::string_vi
   return found ? decode(name, value) : std::nullopt;
 }
 
+Status try_to_lock_account(Execution& execution, std::string_view name) {
+  return execution.transaction().lock_key(first_tree, key_of(name), LockWait::no_wait);
+}
+
 Status put_account(Execution& execution, const Account& account) {
   const auto rights = static_cast<uint8_t>(account.user.privileges << access_bits |
                                            static_cast<uint8_t>(account.user.access));

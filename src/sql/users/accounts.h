@@ -29,6 +29,8 @@ Result<std::optional<Account>> find_account(Database& database, const Seal& seal
 
 // Locks the name, whether or not it is taken.
 Result<std::optional<Account>> lock_account(Execution& execution, std::string_view name);
+// Fails as lock_unavailable instead of waiting.
+Status try_to_lock_account(Execution& execution, std::string_view name);
 Status put_account(Execution& execution, const Account& account);
 Status erase_account(Execution& execution, std::string_view name);
 Result<std::vector<User>> list_users(Execution& execution);

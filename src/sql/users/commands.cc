@@ -98,12 +98,29 @@ void require_administrator(const Execution& execution) {
   }
 }
 
+Revocations& revocations_of(Execution& execution) {
+  return execution.session().catalog.catalog().revocations();
+}
+
 std::optional<Account> locked(Execution& execution, std::string_view name) {
   check_for_interrupts();
   if (name == administrator_name) {
     fail(sqlstate::reserved_name, R"(user "{}" is set in the nodes' configuration, not by SQL)", name);
   }
-  return or_fail(lock_account(execution, name));
+  return lock_account_for_change(execution, name);
+}
+
+// U2. Otherwise `BEGIN; ALTER USER thief PASSWORD ...` would keep DROP USER thief waiting for ever. The
+// user's sessions are about to be ended anyway, and those that it opens meanwhile cannot ask for the lock.
+void lock_for_revocation(Execution& execution, const std::string& name) {
+  check_for_interrupts();
+  if (name == administrator_name) return;
+  Revocations& revocations = revocations_of(execution);
+  const Revocations::Pending pending(revocations, name);
+  const Status tried = try_to_lock_account(execution, name);
+  if (!tried.is(Code::lock_unavailable)) return or_fail(tried);
+  revocations.announce(name);
+  locked(execution, name);
 }
 
 Account existing(Execution& execution, std::string_view name) {
@@ -119,6 +136,14 @@ std::unique_ptr<Command> change_users(std::string_view verb, Planner& planner,
 }
 
 }  // namespace
+
+std::optional<Account> lock_account_for_change(Execution& execution, std::string_view name) {
+  const User& user = execution.settings().user();
+  if (!user.is_administrator() && revocations_of(execution).is_pending(user.name)) {
+    fail(sqlstate::lock_not_available, R"(the administrator is changing the rights of user "{}")", user.name);
+  }
+  return or_fail(lock_account(execution, name));
+}
 
 std::unique_ptr<Command> plan_user_statement(const ast::CreateRoleStmt& statement, Planner& planner) {
   if (!statement.is_user && std::ranges::count(statement.options, "canlogin", &ast::Option::name) == 0) {
@@ -158,6 +183,7 @@ std::unique_ptr<Command> plan_user_statement(const ast::GrantRoleStmt& statement
   return change_users(verb, planner, [=](Execution& execution) {
     require_administrator(execution);
     for (const std::string& name : names) {
+      if (!is_grant) lock_for_revocation(execution, name);
       Account account = existing(execution, name);
       const User before = account.user;
       for (const std::string& role : roles) change_membership(account.user, role, is_grant);
@@ -174,6 +200,7 @@ std::unique_ptr<Command> plan_user_statement(const ast::DropRoleStmt& statement,
   return change_users("DROP ROLE", planner, [=](Execution& execution) {
     require_administrator(execution);
     for (const std::string& name : names) {
+      lock_for_revocation(execution, name);
       if (may_be_missing && !locked(execution, name)) continue;
       or_fail(erase_account(execution, existing(execution, name).user.name));
       or_fail(erase_defaults_of_user(execution.transaction(), name));

@@ -10,6 +10,7 @@
 
 #include "sql/executor/command.h"
 #include "sql/planner/planner.h"
+#include "sql/users/accounts.h"
 
 namespace spillway::sql {
 
@@ -17,5 +18,8 @@ std::unique_ptr<Command> plan_user_statement(const ast::CreateRoleStmt& statemen
 std::unique_ptr<Command> plan_user_statement(const ast::AlterRoleStmt& statement, Planner& planner);
 std::unique_ptr<Command> plan_user_statement(const ast::GrantRoleStmt& statement, Planner& planner);
 std::unique_ptr<Command> plan_user_statement(const ast::DropRoleStmt& statement, Planner& planner);
+
+// None if there is no such user. A user's own request fails while its rights are being taken away (U2).
+std::optional<Account> lock_account_for_change(Execution& execution, std::string_view name);
 
 }  // namespace spillway::sql
