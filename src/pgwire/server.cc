@@ -15,6 +15,18 @@ namespace {
 constexpr size_t spare_sockets = 1000;
 constexpr auto accept_retry_delay = std::chrono::milliseconds(100);
 
+// Clients must not take the descriptors with which the node reaches its keepers, or the administrator's. The
+// rest is for those, for its other ports and for temporary files.
+size_t most_sockets(const io::Environment& environment) {
+  const uint64_t limit = environment.process().descriptor_limit;
+  return limit - std::min(limit / 2, limit / 4 + 256);
+}
+
+size_t most_clients(const io::Environment& environment) {
+  const size_t sockets = most_sockets(environment);
+  return sockets - std::min(spare_sockets, sockets / 8);
+}
+
 // The time for which this node leads.
 struct Term {
   sql::Engine& engine;
@@ -27,7 +39,7 @@ struct Server::Parts {
   Parts(io::Environment& environment, const ServerOptions& options, std::optional<io::TlsContext> tls,
         std::unique_ptr<io::Listener> listener)
       : environment(environment),
-        max_sockets(options.max_connections + spare_sockets),
+        max_sockets(std::min(options.max_connections + spare_sockets, most_sockets(environment))),
         listener(std::move(listener)),
         reception(options, std::move(tls), environment),
         sockets_of_worker(environment.worker_count()),
@@ -84,6 +96,11 @@ Result<std::unique_ptr<Server>> Server::start(io::Environment& environment, Serv
   }
   if (options.certificate_file.empty() != options.key_file.empty()) {
     return error(Code::invalid_argument, "TLS needs both a certificate and a key");
+  }
+  if (const size_t most = most_clients(environment); options.max_connections > most) {
+    spdlog::warn("taking only {} clients, not {}: raise the limit on descriptors (ulimit -n)", most,
+                 options.max_connections);
+    options.max_connections = most;
   }
   std::optional<io::TlsContext> tls;
   if (!options.certificate_file.empty()) {

@@ -14,6 +14,28 @@ bool is_reader(const User& user) { return user.access == Access::read_only; }
 
 }  // namespace
 
+TemporarySpace::Place::Place(TemporarySpace& space, const User& user) : space_(space), user_(user) {
+  const std::lock_guard held(space_.mutex_);
+  const auto known = space_.files_of_user_.find(user.name);
+  const uint64_t of_user = known == space_.files_of_user_.end() ? 0 : known->second;
+  const uint64_t for_all = left(space_.most_files_, space_.files_ - of_user);
+  const uint64_t eighths_left = is_reader(user) ? 4 : user.is_administrator() ? 0 : 1;
+  if (of_user >= for_all - for_all / 8 * eighths_left) {
+    SqlError error(sqlstate::configuration_limit_exceeded,
+                   fmt::format("this user has its share of temporary files open, which is {} now", of_user));
+    error.hint = "Close some cursors, or raise the server's limit on descriptors.";
+    throw error;
+  }
+  ++space_.files_of_user_[user.name];
+  ++space_.files_;
+}
+
+TemporarySpace::Place::~Place() {
+  const std::lock_guard held(space_.mutex_);
+  --space_.files_;
+  if (--space_.files_of_user_.at(user_.name) == 0) space_.files_of_user_.erase(user_.name);
+}
+
 uint64_t TemporarySpace::share_of_file(const User& user, uint64_t of_user, uint64_t file_bytes,
                                        uint64_t free_bytes) const {
   const uint64_t half_of_disk = used_bytes_ / 2 + free_bytes / 2;
@@ -58,6 +80,7 @@ void TemporarySpace::give_back(const User& user, uint64_t bytes) {
 TemporaryFile::TemporaryFile(TemporarySpace& space, User user)
     : space_(space),
       user_(std::move(user)),
+      place_(space, user_),
       file_(std::in_place, or_fail(space.disk_.open_temporary(space.directory_))) {}
 
 TemporaryFile::~TemporaryFile() {

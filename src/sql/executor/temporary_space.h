@@ -4,6 +4,7 @@
 //        else uses that disk.
 //   TS2. As with memory, a share is a fraction of what others leave: a user's of the whole, and a file's of
 //        its user's. But what readers take of the disk shrinks no share of those who may write.
+//   TS3. The number of files is shared out in the same way, since each has a descriptor.
 #pragma once
 
 #include <cstdint>
@@ -19,11 +20,25 @@ namespace spillway::sql {
 
 class TemporarySpace {
  public:
-  TemporarySpace(io::Disk& disk, std::string directory, uint64_t limit_bytes)
-      : disk_(disk), directory_(std::move(directory)), limit_bytes_(limit_bytes) {}
+  TemporarySpace(io::Disk& disk, std::string directory, uint64_t limit_bytes,
+                 uint64_t most_files = UINT64_MAX)
+      : disk_(disk), directory_(std::move(directory)), limit_bytes_(limit_bytes), most_files_(most_files) {}
 
  private:
   friend class TemporaryFile;
+
+  // One file's part in TS3. Making it fails with 53400.
+  class Place {
+   public:
+    Place(TemporarySpace& space, const User& user);
+    Place(const Place&) = delete;
+    Place& operator=(const Place&) = delete;
+    ~Place();
+
+   private:
+    TemporarySpace& space_;
+    const User& user_;
+  };
 
   uint64_t share_of_file(const User& user, uint64_t of_user, uint64_t file_bytes, uint64_t free_bytes) const;
   // Fails with 53400.
@@ -33,11 +48,14 @@ class TemporarySpace {
   io::Disk& disk_;
   const std::string directory_;
   const uint64_t limit_bytes_;
+  const uint64_t most_files_;
 
   std::mutex mutex_;
   uint64_t used_bytes_ = 0;
   uint64_t bytes_of_readers_ = 0;
   std::map<std::string, uint64_t> bytes_of_user_;
+  uint64_t files_ = 0;
+  std::map<std::string, uint64_t> files_of_user_;
 };
 
 // A file without a name, which one task uses. Its methods throw SqlError.
@@ -55,6 +73,7 @@ class TemporaryFile {
  private:
   TemporarySpace& space_;
   const User user_;
+  const TemporarySpace::Place place_;
   std::optional<io::ScratchFile> file_;
   uint64_t taken_bytes_ = 0;
 };

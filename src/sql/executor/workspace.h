@@ -19,7 +19,8 @@ class Workspace {
  public:
   Workspace(io::Environment& environment, std::string directory, uint64_t file_bytes, size_t total_bytes)
       : workers_(environment),
-        temporary_space_(environment.disk(), std::move(directory), file_bytes),
+        temporary_space_(environment.disk(), std::move(directory), file_bytes,
+                         environment.process().descriptor_limit / descriptors_per_file),
         memory_(total_bytes) {}
 
   io::WorkerSet& workers() { return workers_; }  // For a statement that works in parallel.
@@ -28,6 +29,8 @@ class Workspace {
 
  private:
   friend class MemoryGrant;
+
+  static constexpr uint64_t descriptors_per_file = 8;  // The rest are for connections.
 
   io::WorkerSet& workers_;
   TemporarySpace temporary_space_;
