@@ -73,7 +73,8 @@ count stayed within the share, while the primary grew by 517 MiB with one connec
 | **Count each user's blocks in each page, by their addresses, and charge the rest of those pages** | Chosen |
 
 Only the last was built. The same attacks now grow the primary by 120 and 139 MiB. Small connections of writers are left
-out, so a payment pays one test of a flag for each block.
+out, so a payment pays one test of a flag for each block. That left a way in, and
+[now all blocks are watched](bugs/security-holes-of-writers.md).
 
 ## Shares that were too tight
 

@@ -20,13 +20,18 @@ constexpr size_t spare_draw_bytes = 16 * KiB;
 constexpr size_t administrator_bytes = 8 * MiB;
 constexpr size_t login_margin_bytes = 4 * MiB;
 
-// Blocks are watched for holes beyond these. A reader's small connections count together, but not a writer's,
-// which may be posting payments.
-constexpr size_t unwatched_connection_bytes = 1 * MiB;
-constexpr size_t unwatched_reader_bytes = 8 * MiB;
+// Each worker has a page open for each size of block, and most of that has never been touched.
+constexpr size_t tolerated_hole_bytes = 16 * MiB;
+constexpr size_t most_hole_bytes_with_grace = 32 * MiB;
+
+// A reader's small connections count together, but not a writer's, which may be posting payments.
+constexpr size_t much_for_a_connection_bytes = 1 * MiB;
+constexpr size_t much_for_a_reader_bytes = 8 * MiB;
 
 alignas(cache_line_bytes) constinit std::atomic<size_t> process_bytes = 0;
-constinit std::atomic<size_t> unowned_bytes = 0;  // The part of those that is charged to no user.
+constinit std::atomic<size_t> unowned_bytes = 0;          // The part of those that is charged to no user.
+constinit std::atomic<size_t> process_watched_bytes = 0;  // The part of those that lies in the pages below.
+alignas(cache_line_bytes) constinit PinnedPages process_pages;  // It counts users where they count blocks.
 
 // Accounts are used again and never freed. Whoever frees an account's last block may still be looking
 // at it when another thread finds it empty.
@@ -36,9 +41,13 @@ constinit MemoryAccount* spare_accounts = nullptr;
 size_t minus(size_t bytes, size_t taken) { return bytes - std::min(bytes, taken); }
 size_t large_part(size_t bytes) { return minus(bytes, MemoryAccount::small_bytes); }
 
+size_t hole_bytes_of_process() {
+  return minus(process_pages.bytes(), process_watched_bytes + tolerated_hole_bytes);
+}
+
 // What a ceiling leaves for somebody who holds `own_bytes` of the process's.
 size_t left_by_others(size_t ceiling_bytes, size_t own_bytes) {
-  return minus(ceiling_bytes, minus(process_bytes, own_bytes));
+  return minus(ceiling_bytes, minus(MemoryAccount::bytes_of_process(), own_bytes));
 }
 
 // Other users may be over their shares, by what cannot be refused. That must not lock the administrator out.
@@ -83,24 +92,11 @@ size_t large_share(MemoryRank rank, size_t own_bytes, size_t small_bytes, Memory
 
 }  // namespace
 
-UserMemory::~UserMemory() { delete pinned_pages_; }
+UserMemory::UserMemory(MemoryRank rank) : rank_(rank), pinned_pages_(sizeof(PinnedPages), Growth::gradual) {}
 
-PinnedPages& UserMemory::pinned_pages() {
-  if (PinnedPages* pages = pinned_pages_) return *pages;
-  const ChargedTo nobody(nullptr);
-  const std::lock_guard held(latch_);
-  if (pinned_pages_ == nullptr) pinned_pages_ = new PinnedPages;
-  return *pinned_pages_;
-}
-
-void UserMemory::settle_holes(size_t watched_change_bytes) {
-  const PinnedPages& pages = pinned_pages();
-  const std::lock_guard held(latch_);
-  watched_bytes_ += watched_change_bytes;
-  const size_t holes = minus(pages.bytes(), watched_bytes_);
-  const size_t change = holes - hole_bytes_.exchange(holes);  // May wrap, to subtract.
-  large_bytes_ += change;
-  process_bytes += change;
+// What looks like a hole to one user may be full of another's blocks.
+size_t UserMemory::hole_bytes() const {
+  return std::min(minus(pinned_pages().bytes(), watched_bytes_), hole_bytes_of_process());
 }
 
 MemoryAccount::Handle MemoryAccount::open(std::shared_ptr<UserMemory> user) {
@@ -118,39 +114,58 @@ MemoryAccount::Handle MemoryAccount::open(std::shared_ptr<UserMemory> user) {
   account->user_ = std::move(user);
   account->is_open_ = true;
   account->granted_bytes_ = 0;
-  account->is_watched_ = false;
   account->settle_below_bytes_ = 0;
   return Handle(account);
 }
 
-size_t MemoryAccount::bytes_of_process() { return process_bytes; }
+size_t MemoryAccount::bytes_of_process() { return process_bytes + hole_bytes_of_process(); }
 
 void MemoryAccount::watch_block(uintptr_t address, size_t bytes) {
-  user_->pinned_pages().add(address, bytes);
-  watched_change_bytes_ += with_rounding(bytes);
+  if (user_->pinned_pages().add(address, bytes)) process_pages.add(address, bytes);
+  // Until the account settles, the block itself looks like a hole.
+  const auto unsettled_bytes = static_cast<ptrdiff_t>(watched_change_bytes_ += with_rounding(bytes));
+  if (std::cmp_greater(unsettled_bytes, draw_step_bytes)) [[unlikely]] {
+    const std::lock_guard held(latch_);
+    settle_watched();
+  }
 }
 
 void MemoryAccount::unwatch_block(uintptr_t address, size_t bytes) {
-  user_->pinned_pages().remove(address, bytes);
+  if (user_->pinned_pages().remove(address, bytes)) process_pages.remove(address, bytes);
   watched_change_bytes_ -= with_rounding(bytes);
 }
 
+bool MemoryAccount::holds_much() const {
+  return used_bytes() > much_for_a_connection_bytes ||
+         (user_->rank_ == MemoryRank::reader && user_->used_bytes() > much_for_a_reader_bytes);
+}
+
+// Thousands of connections could otherwise fill new pages with their grace, keep one block in each, and begin
+// again.
+bool MemoryAccount::deserves_grace() const { return user_->hole_bytes() <= most_hole_bytes_with_grace; }
+
 bool MemoryAccount::has_room(size_t bytes, MemoryNeed need) const {
   if (used_bytes() + bytes > small_bytes) return has_large_room(bytes, need);
-  return need == MemoryNeed::spillable ? process_bytes + bytes <= raw(need) : has_small_room(bytes);
+  return need == MemoryNeed::spillable ? bytes_of_process() + bytes <= raw(need) : has_small_room(bytes);
 }
 
 bool MemoryAccount::has_room_to_begin() const {
   return has_small_room(user_->rank_ == MemoryRank::administrator ? 0 : login_margin_bytes);
 }
 
+// Others can spread the administrator's blocks, and must not use up its room in that way.
+size_t MemoryAccount::hole_bytes_to_pay() const {
+  return user_->rank_ == MemoryRank::administrator ? 0 : user_->hole_bytes();
+}
+
+// Holes count as whichever kind of memory is asked for.
 bool MemoryAccount::has_small_room(size_t bytes) const {
-  const size_t own_bytes = user_->small_bytes_;
+  const size_t own_bytes = user_->small_bytes_ + hole_bytes_to_pay();
   return own_bytes + bytes <= small_share(user_->rank_, own_bytes, user_->large_bytes_);
 }
 
 bool MemoryAccount::has_large_room(size_t bytes, MemoryNeed need) const {
-  const size_t of_user = user_->large_bytes_;
+  const size_t of_user = user_->large_bytes_ + hole_bytes_to_pay();
   const size_t of_other_connections = minus(of_user, large_part(drawn_bytes_));
   const size_t left =
       minus(large_share(user_->rank_, of_user, user_->small_bytes_, need), of_other_connections);
@@ -171,16 +186,19 @@ void MemoryAccount::settle() {
   user_->large_bytes_ += large_change;
   user_->small_bytes_ += drawn - before - large_change;
   process_bytes += drawn - before;
-  // No change in bytes can still be one in pages, and the last of those must not be missed.
-  const size_t watched_change = watched_change_bytes_.exchange(0);
-  if (watched_change != 0 || (drawn == 0 && user_->hole_bytes_ > 0)) user_->settle_holes(watched_change);
-  is_watched_ = drawn > unwatched_connection_bytes ||
-                (user_->rank_ == MemoryRank::reader && user_->used_bytes() > unwatched_reader_bytes);
+  settle_watched();
   if (is_open_ || drawn > 0) return;
 
   last_user = std::move(user_);
   const std::lock_guard spare(spare_accounts_latch);
   next_spare_ = std::exchange(spare_accounts, this);
+}
+
+void MemoryAccount::settle_watched() {
+  const size_t change = watched_change_bytes_.exchange(0);
+  if (change == 0) return;
+  user_->watched_bytes_ += change;
+  process_watched_bytes += change;
 }
 
 void MemoryAccount::close() {
@@ -194,7 +212,8 @@ void MemoryAccount::close() {
 
 bool has_memory_for(size_t bytes, MemoryNeed need) {
   const MemoryAccount* account = MemoryContext::current().account;
-  return account != nullptr ? account->has_room(bytes, need) : process_bytes + bytes <= raw(need);
+  return account != nullptr ? account->has_room(bytes, need)
+                            : MemoryAccount::bytes_of_process() + bytes <= raw(need);
 }
 
 // Of two racing requests the later sees the earlier in its second look. The first look keeps a

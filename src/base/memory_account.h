@@ -8,8 +8,9 @@
 //   MA3. The first small_bytes of each connection are shared out apart, under a higher ceiling. So large
 //        statements cannot starve small ones or keep clients out, and the last room is the administrator's.
 //   MA4. An account that neither grows nor shrinks by more than a few kilobytes touches nothing shared.
-//   MA5. A user who holds much also pays for the holes around its blocks, which the allocator cannot give
-//        back. So whoever fragments the heap is the one who runs out.
+//   MA5. The holes around the blocks count too, since the allocator cannot give them back. The process counts
+//        each hole once, and every user pays for those around its own blocks. So whoever fragments the heap
+//        is the one who runs out.
 #pragma once
 
 #include <atomic>
@@ -19,6 +20,7 @@
 #include <utility>
 
 #include "base/latch.h"
+#include "base/lazy_memory.h"
 #include "base/units.h"
 
 namespace spillway {
@@ -38,25 +40,21 @@ class PinnedPages;
 // What all connections of one user hold together.
 class UserMemory {
  public:
-  explicit UserMemory(MemoryRank rank) : rank_(rank) {}
-  ~UserMemory();
+  explicit UserMemory(MemoryRank rank);
 
-  size_t used_bytes() const { return small_bytes_ + large_bytes_; }
+  size_t used_bytes() const { return small_bytes_ + large_bytes_ + hole_bytes(); }
 
  private:
   friend class MemoryAccount;
 
-  PinnedPages& pinned_pages();
-  void settle_holes(size_t watched_change_bytes);
+  PinnedPages& pinned_pages() const { return *reinterpret_cast<PinnedPages*>(pinned_pages_.data()); }
+  size_t hole_bytes() const;
 
   const MemoryRank rank_;
-  std::atomic<size_t> small_bytes_ = 0;
-  std::atomic<size_t> large_bytes_ = 0;  // With the holes.
-
-  Latch latch_;
-  std::atomic<PinnedPages*> pinned_pages_ = nullptr;  // By watched blocks. Most users never have any.
-  size_t watched_bytes_ = 0;
-  std::atomic<size_t> hole_bytes_ = 0;
+  const LazyMemory pinned_pages_;  // Most users touch little of it.
+  alignas(cache_line_bytes) std::atomic<size_t> small_bytes_ = 0;
+  std::atomic<size_t> large_bytes_ = 0;
+  std::atomic<size_t> watched_bytes_ = 0;
 };
 
 class alignas(cache_line_bytes) MemoryAccount {
@@ -69,7 +67,7 @@ class alignas(cache_line_bytes) MemoryAccount {
   using Handle = std::unique_ptr<MemoryAccount, Close>;
 
   static Handle open(std::shared_ptr<UserMemory> user);
-  // Of all accounts, and of the reservations that have none.
+  // Of all accounts with their holes, and of the reservations that have no account.
   static size_t bytes_of_process();
 
   // These only count. Refusing is for the caller, at a place where it can fail.
@@ -84,10 +82,11 @@ class alignas(cache_line_bytes) MemoryAccount {
     }
   }
 
-  // For an allocator, about a block that is charged here (MA5). A payment's blocks are never watched.
-  bool should_watch_blocks() const { return is_watched_.load(std::memory_order_relaxed); }
+  // For an allocator, about a block that is charged here (MA5).
   void watch_block(uintptr_t address, size_t bytes);
   void unwatch_block(uintptr_t address, size_t bytes);  // Before the credit.
+  // Whether what it allocates now is likely to lie among many other blocks of its own.
+  bool holds_much() const;
 
   size_t used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   bool has_room(size_t bytes, MemoryNeed need) const;
@@ -99,7 +98,7 @@ class alignas(cache_line_bytes) MemoryAccount {
   bool is_overdrawn(size_t grace_bytes) {
     const size_t used = used_bytes();
     if (used > granted_bytes_) {
-      if (used <= granted_bytes_ + grace_bytes) return false;
+      if (used <= granted_bytes_ + grace_bytes && deserves_grace()) return false;
       if (!has_room(0, MemoryNeed::refusable)) return true;
     }
     granted_bytes_ = used;
@@ -122,14 +121,16 @@ class alignas(cache_line_bytes) MemoryAccount {
 
   bool has_small_room(size_t bytes) const;
   bool has_large_room(size_t bytes, MemoryNeed need) const;
+  bool deserves_grace() const;
+  size_t hole_bytes_to_pay() const;
   void settle();
+  void settle_watched();
   void close();
 
   std::atomic<size_t> used_bytes_ = 0;
   std::atomic<size_t> drawn_bytes_ = 0;  // What the user and the process know of.
   std::atomic<size_t> settle_below_bytes_ = 0;
   size_t granted_bytes_ = 0;
-  std::atomic<bool> is_watched_ = false;
   std::atomic<uint32_t> blocks_until_refusal_ = 0;
   std::atomic<size_t> watched_change_bytes_ = 0;  // Since it last settled. It wraps, to subtract.
 

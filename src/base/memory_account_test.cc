@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <thread>
 #include <vector>
 
@@ -115,11 +116,44 @@ TEST(MemoryAccount, HolesCountAgainstTheUserWhoseBlocksKeepThem) {
     client->watch_block(address, block_bytes);
   }
   free_blocks(false);
-  EXPECT_NEAR(analyst->used_bytes(), 64 * MiB, 1 * MiB);
-  EXPECT_NEAR(MemoryAccount::bytes_of_process(), 64 * MiB, 1 * MiB);
+  EXPECT_NEAR(analyst->used_bytes(), 48 * MiB, 1 * MiB);
+  EXPECT_NEAR(MemoryAccount::bytes_of_process(), 48 * MiB, 1 * MiB);
   EXPECT_FALSE(client->has_room(64 * MiB, MemoryNeed::refusable));
   free_blocks(true);
   EXPECT_LT(analyst->used_bytes(), 1 * MiB);
+}
+
+TEST(MemoryAccount, UsersWhoShareAPageDoNotCountItTwice) {
+  constexpr size_t block_bytes = 4 * KiB;
+  std::deque<Client> clients;
+  for (int count = 0; count < 16; ++count) clients.emplace_back(new_user(MemoryRank::writer));
+  const auto client_at = [&](uintptr_t address) -> Client& {
+    return clients[address / block_bytes % clients.size()];
+  };
+  for (uintptr_t address = 0; address < 64 * MiB; address += block_bytes) {
+    client_at(address)->charge(with_rounding(block_bytes));
+    client_at(address)->watch_block(address, block_bytes);
+  }
+  EXPECT_NEAR(MemoryAccount::bytes_of_process(), 72 * MiB, 1 * MiB);
+  EXPECT_TRUE(clients.front()->has_room(120 * MiB, MemoryNeed::refusable));
+  for (uintptr_t address = 0; address < 64 * MiB; address += block_bytes) {
+    client_at(address)->unwatch_block(address, block_bytes);
+    client_at(address)->credit(with_rounding(block_bytes));
+  }
+}
+
+TEST(MemoryAccount, AUserWhoKeepsManyHolesGetsNoGrace) {
+  constexpr size_t block_bytes = 64;
+  const Client client(new_user(MemoryRank::writer));
+  EXPECT_FALSE(client->is_overdrawn(4 * KiB));
+  client->charge(1 * KiB);
+  for (uintptr_t address = 0; address < 300 * MiB; address += 64 * KiB)
+    client->watch_block(address, block_bytes);
+  EXPECT_TRUE(client->is_overdrawn(4 * KiB));
+  for (uintptr_t address = 0; address < 300 * MiB; address += 64 * KiB)
+    client->unwatch_block(address, block_bytes);
+  EXPECT_FALSE(client->is_overdrawn(4 * KiB));
+  client->credit(1 * KiB);
 }
 
 TEST(MemoryAccount, BlocksThatOutliveTheirConnectionCountUntilOtherThreadsFreeThem) {

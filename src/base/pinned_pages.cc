@@ -11,12 +11,16 @@ size_t page_bytes(size_t block_bytes) { return is_small(block_bytes) ? small_pag
 
 }  // namespace
 
-void PinnedPages::add(uintptr_t address, size_t block_bytes) {
-  if (blocks_in_page_of(address, block_bytes)++ == 0) bytes_ += page_bytes(block_bytes);
+bool PinnedPages::add(uintptr_t address, size_t block_bytes) {
+  if (blocks_in_page_of(address, block_bytes)++ != 0) return false;
+  bytes_ += page_bytes(block_bytes);
+  return true;
 }
 
-void PinnedPages::remove(uintptr_t address, size_t block_bytes) {
-  if (--blocks_in_page_of(address, block_bytes) == 0) bytes_ -= page_bytes(block_bytes);
+bool PinnedPages::remove(uintptr_t address, size_t block_bytes) {
+  if (--blocks_in_page_of(address, block_bytes) != 0) return false;
+  bytes_ -= page_bytes(block_bytes);
+  return true;
 }
 
 std::atomic<uint16_t>& PinnedPages::blocks_in_page_of(uintptr_t address, size_t block_bytes) {

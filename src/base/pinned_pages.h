@@ -17,8 +17,9 @@ class PinnedPages {
   // A larger block has pages of its own.
   static constexpr size_t largest_block_bytes = 128 * KiB;
 
-  void add(uintptr_t address, size_t block_bytes);
-  void remove(uintptr_t address, size_t block_bytes);
+  // These return whether the block is the first in its page, or the last.
+  bool add(uintptr_t address, size_t block_bytes);
+  bool remove(uintptr_t address, size_t block_bytes);
   size_t bytes() const { return bytes_; }
 
  private:

@@ -13,7 +13,7 @@ constexpr size_t max_scattered_plans = 16;
 // whole pages of the heap, which count against everybody's share for as long as the plan is cached.
 bool is_scattered() {
   const MemoryAccount* account = MemoryContext::current().account;
-  return account != nullptr && account->should_watch_blocks();
+  return account != nullptr && account->holds_much();
 }
 
 }  // namespace

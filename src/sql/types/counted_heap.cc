@@ -1,6 +1,8 @@
 // Replaces operator new in every program that runs SQL, so that each block is charged to a MemoryAccount
 // (base/memory_account.h). A header before the block remembers to which. Over-aligned blocks are left
 // to the allocator; nothing that a client can multiply is one.
+#include <mimalloc.h>
+
 #include <cstdlib>
 #include <new>
 
@@ -8,7 +10,8 @@
 #include "base/pinned_pages.h"
 
 // PinnedPages describes only this allocator. Unit tests and sanitizers have others.
-extern "C" [[gnu::weak]] int mi_version();
+#pragma weak mi_heap_new
+#pragma weak mi_heap_malloc
 
 namespace {
 
@@ -18,15 +21,23 @@ struct alignas(__STDCPP_DEFAULT_NEW_ALIGNMENT__) BlockHeader {
   size_t is_watched : 1;
 };
 
+// Clients' blocks have pages to themselves. Otherwise a client could lay its blocks around those that nobody
+// pays for, such as the statistics of its statements, and leave each of those alone in a page.
+void* allocate_among_clients(size_t bytes) {
+  static constinit thread_local mi_heap_t* heap = nullptr;  // The allocator deletes it with the thread.
+  if (heap == nullptr) heap = mi_heap_new();
+  return heap != nullptr ? mi_heap_malloc(heap, bytes) : nullptr;
+}
+
 void* allocate_counted(size_t bytes) {
   if (bytes > PTRDIFF_MAX - sizeof(BlockHeader)) throw std::bad_alloc();
   bytes += sizeof(BlockHeader);
   const size_t charged_bytes = spillway::with_rounding(bytes);
   spillway::MemoryAccount* account = spillway::charge_block(charged_bytes);
-  void* start = std::malloc(bytes);
+  const bool is_watched =
+      account != nullptr && bytes <= spillway::PinnedPages::largest_block_bytes && &mi_heap_new != nullptr;
+  void* start = is_watched ? allocate_among_clients(bytes) : std::malloc(bytes);
   if (start != nullptr) [[likely]] {
-    const bool is_watched = account != nullptr && account->should_watch_blocks() &&
-                            bytes <= spillway::PinnedPages::largest_block_bytes && &mi_version != nullptr;
     if (is_watched) account->watch_block(reinterpret_cast<uintptr_t>(start), bytes);
     return new (start) BlockHeader{account, bytes & PTRDIFF_MAX, is_watched} + 1;
   }
