@@ -50,3 +50,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | A restore | It opens every image, which takes a little more of the processor |
 | `nextval` is called by name | It waits for a transaction that drops or restarts the sequence, as in PostgreSQL |
 | A page with users, orders, definitions or sequences is missed | It is read from storage, since no memory node is sent it. That fails while no page store has it |
+| A database node's limit on descriptors is below 15,000 | It takes fewer than 10,000 clients, and an eighth of that limit in temporary files |
+| `DROP USER` or `REVOKE` finds the account locked | That user's connections are closed at once, also if the change is rolled back |
+| Strangers flood the port for nodes | An honest handshake is pushed out sooner, since unfinished ones have a share of memory |
+| Clients leave more than 16 MiB of holes in the heap | Those count against the budget. Every block of a client is watched for that, at a cost that a busy machine did not show |

@@ -3,6 +3,7 @@
 // lock everyone out with idle connections. Any thread may call it.
 #pragma once
 
+#include <cstdint>
 #include <list>
 #include <mutex>
 
@@ -29,10 +30,16 @@ class Lobby {
     bool is_evicted_ = false;
   };
 
+  // Beyond that many, each newcomer evicts the oldest.
+  explicit Lobby(size_t places = SIZE_MAX) : places_(places) {}
+
   // Shuts that socket down. False if the lobby is empty.
   bool evict_oldest();
 
  private:
+  void evict_front();
+
+  const size_t places_;
   std::mutex mutex_;
   std::list<Stay*> stays_;
 };

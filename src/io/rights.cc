@@ -54,6 +54,8 @@ constexpr Grant grant_of(Right right) {
       return {"add to the archive", {storage}};
     case Right::manage_backups:
       return {"take, check or remove backups", {administrator, backup}};
+    case Right::ask_status:
+      return {"ask a node how it is", {database, administrator, backup}};
   }
   UNREACHABLE();
 }
@@ -84,6 +86,12 @@ std::optional<ServiceRule> rule_for(Service service) {
       return {{database, Right::call_database}};
     case Service::backup:
       return {{backup, Right::read_backups}};
+    case Service::status_of_database:
+      return {{database, Right::ask_status}};
+    case Service::status_of_storage:
+      return {{storage, Right::ask_status}};
+    case Service::status_of_memory:
+      return {{memory, Right::ask_status}};
   }
   return std::nullopt;
 }

@@ -30,6 +30,9 @@ enum class Service : uint16_t {
   transfer_from_memory = 9,
   delivery = 10,
   backup = 12,
+  status_of_database = 20,
+  status_of_storage = 21,
+  status_of_memory = 22,
 };
 
 // Each service is opened by one right. A kind of request that needs more has a right of its own, which
@@ -50,6 +53,7 @@ enum class Right : uint8_t {
   read_backups,
   archive_log,
   manage_backups,
+  ask_status,
 };
 
 struct ServiceRule {

@@ -1,5 +1,6 @@
 #include "memory/node.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <mutex>
@@ -13,6 +14,8 @@ using namespace std::chrono_literals;
 
 // A live primary pings far more often. This only clears away the connections of vanished ones.
 constexpr io::Duration idle_limit = 60s;
+// Each freeze or cut leaves a connection behind until then, with megabytes of buffers.
+constexpr size_t most_primaries = 2;
 // An epoch whose primary has been silent for this long fences nobody any more. Otherwise one hello with too
 // high an epoch would keep the real primary out until this node is restarted. Forgetting is as safe as a
 // restart is.
@@ -30,7 +33,10 @@ Result<std::unique_ptr<Node>> Node::start(io::Environment& environment, const No
     return error(Code::invalid_argument, "a memory node's capacity must be from 16 KiB to 32 TiB, not {}",
                  format_size(options.capacity_bytes));
   }
-  ASSIGN_OR_RETURN(auto server, io::ChannelServer::listen(environment, options.listen, options.cluster));
+  // Out of the 10% and 32 MiB that it may take beyond its capacity.
+  const size_t stranger_bytes = 4 * MiB + options.capacity_bytes / 32;
+  ASSIGN_OR_RETURN(auto server,
+                   io::ChannelServer::listen(environment, options.listen, options.cluster, stranger_bytes));
   return std::unique_ptr<Node>(new Node(environment, options, std::move(server)));
 }
 
@@ -41,8 +47,9 @@ Node::Node(io::Environment& environment, const NodeOptions& options,
               [this](auto pages, io::Deadline, auto& images) { return read_images(pages, images); }),
       server_(std::move(server)),
       tasks_(environment) {
-  server_->serve(
-      io::Service::memory, [this](io::Channel& channel) { serve_primary(channel); }, channel_limits);
+  server_->serve_on(
+      /*worker=*/0, io::Service::memory, [this](io::Channel& channel) { serve_primary(channel); },
+      channel_limits);
   server_->serve(
       io::Service::delivery, [this](io::Channel& source) { take_deliveries(source).ignore(); },
       page::transfer_channel_limits);
@@ -75,6 +82,9 @@ Result<Node::Primary> Node::greet(io::Channel& channel) {
 
 Status Node::serve_requests(io::Channel& channel) {
   ASSIGN_OR_RETURN(const Primary primary, greet(channel));
+  primaries_.push_back(&channel);
+  const absl::Cleanup leave = [&] { std::erase(primaries_, &channel); };
+  if (primaries_.size() > most_primaries) primaries_[primaries_.size() - most_primaries - 1]->close();
   Reply reply;
   while (true) {
     const io::Deadline deadline = io::after(idle_limit);

@@ -23,6 +23,7 @@ class Node {
   static Result<std::unique_ptr<Node>> start(io::Environment& environment, const NodeOptions& options);
 
   io::Address address() const { return server_->address(); }
+  io::ChannelServer& server() const { return *server_; }
   Occupancy occupancy() const;
   void report(MetricsVisitor& visitor) const;
 
@@ -45,7 +46,8 @@ class Node {
 
   mutable Latch latch_;
   Service service_;
-  io::Instant last_served_;  // A primary, of the newest epoch.
+  io::Instant last_served_;              // A primary, of the newest epoch.
+  std::vector<io::Channel*> primaries_;  // Oldest first. Only worker 0 uses it.
   io::Mutex background_turn_;
   io::Wakeup has_delivery_;
   page::PageSender sender_;

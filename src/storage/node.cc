@@ -117,6 +117,7 @@ bool Node::is_admitted() const {
 StoreFigures Node::store_figures() const { return parts_->store->figures(); }
 std::string Node::archive_trouble() const { return parts_->archiver ? parts_->archiver->trouble() : ""; }
 io::Address Node::address() const { return parts_->server->address(); }
+io::ChannelServer& Node::server() const { return *parts_->server; }
 void Node::set_flusher_paused(bool paused) { parts_->store->set_flusher_paused(paused); }
 
 void Node::report(MetricsVisitor& visitor) const {

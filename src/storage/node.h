@@ -13,6 +13,7 @@
 
 #include "base/metrics.h"
 #include "base/units.h"
+#include "io/channel/channel_server.h"
 #include "io/environment.h"
 #include "log/keeper/options.h"
 #include "storage/common/store_options.h"
@@ -66,6 +67,7 @@ class Node {
   // without a log, once it has shown that it has all its pages.
   bool is_admitted() const;
   io::Address address() const;
+  io::ChannelServer& server() const;
   StoreFigures store_figures() const;
   // Why the log cannot be archived. Empty if it can, or need not be.
   std::string archive_trouble() const;

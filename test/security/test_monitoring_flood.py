@@ -7,13 +7,18 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.marks import known_bug
+
+from harness import eventually
 
 from .tools import connect_to
 
 
 def flood_the_primary(cluster, requests):
-    monitor = cluster.primary()["metrics_url"].split("/")[2]
+    flood(cluster.primary(), requests)
+
+
+def flood(node, requests):
+    monitor = node["metrics_url"].split("/")[2]
     for _ in range(requests):
         with contextlib.suppress(OSError), connect_to(monitor) as stranger:
             stranger.sendall(b"GET /health HTTP/1.1\r\n\r\n")
@@ -45,9 +50,16 @@ def test_a_switchover_ends_if_the_flooded_primary_freezes(start_cluster):
             cluster.signal(primary, signal.SIGCONT)
 
 
-@known_bug("security 15", strict=False)
-def test_status_does_not_deny_a_primary_that_serves(start_cluster):
-    cluster = start_cluster()
-    flood_the_primary(cluster, 3000)
+@pytest.mark.parametrize("roles", [["primary"], ["storage", "memory"]], ids=["the primary", "all that it uses"])
+def test_status_does_not_deny_a_primary_that_serves(start_cluster, roles):
+    """A busy machine can make any node miss one survey, so the flood is renewed for another."""
+    cluster = start_cluster(memory_nodes=1)
+    victims = [node for role in roles for node in cluster.nodes(role)]
+
+    def is_healthy_under_a_flood():
+        for node in victims:
+            flood(node, 1500)
+        return cluster.run("status", check=False).stdout.startswith("Healthy")
+
+    eventually(is_healthy_under_a_flood)
     assert cluster.sql("SELECT 1") == [(1,)]
-    assert "Not serving" not in cluster.run("status", check=False).stdout

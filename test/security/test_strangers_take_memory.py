@@ -2,6 +2,7 @@
 import contextlib
 import hmac
 import itertools
+import socket
 import ssl
 import struct
 import time
@@ -11,7 +12,6 @@ import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from harness import allow_many_connections, peak_resident_bytes
-from harness.marks import known_bug
 
 from .tools import connect_to, failure_of, startup_packet, verifier_of
 
@@ -61,14 +61,26 @@ def test_requests_to_the_monitoring_port_take_little_memory(start_cluster, name,
         assert peak_resident_bytes(node["pid"]) // MiB <= promised // MiB
 
 
-@known_bug("promises 5", strict=False)
 def test_a_small_memory_node_stays_within_its_bound(start_cluster):
-    """The program takes half of the 32 MiB. A long run under faults has taken the rest, and so do silent callers."""
+    """The program takes half of the 32 MiB, and silent callers would take more than the rest."""
     cluster = start_cluster(memory_nodes=1, remote_memory="24MiB", local_cache="4MiB")
     cluster.sql("CREATE TABLE big (id int PRIMARY KEY, s text); INSERT INTO big SELECT i, repeat('x', 1000) FROM generate_series(1, 40000) i")
     node = cluster.node("memory-0")
     with strangers(node["address"], 4000, b"SPILL"):
         assert peak_resident_bytes(node["pid"]) <= (24 * 1.1 + 32) * MiB
+
+
+@pytest.mark.parametrize("name, most", [("memory-0", 8 * MiB), ("database-0", 16 * MiB), ("storage-0", 80 * MiB)])
+def test_unfinished_tls_handshakes_at_the_port_for_nodes_take_little(start_cluster, name, most):
+    """A node says all that a stranger needs to get as far as TLS."""
+    cluster = start_cluster(tls=True, memory_nodes=1, remote_memory="24MiB")
+    node = cluster.node(name)
+    with connect_to(node["address"]) as wire:
+        greeting = wire.recv(40, socket.MSG_WAITALL)
+    hello = b"\x01" + (16000).to_bytes(3, "big") + b"\x03\x03" + bytes(15000)
+    before = peak_resident_bytes(node["pid"])
+    with strangers(node["address"], 3000, greeting + b"\x16\x03\x01" + struct.pack("!H", len(hello)) + hello):
+        assert peak_resident_bytes(node["pid"]) - before <= most
 
 
 def test_unfinished_tls_handshakes_stay_within_the_share_of_strangers(start_cluster):

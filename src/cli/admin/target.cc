@@ -26,7 +26,7 @@ Status wait_until_silent(io::Environment& environment, ClusterId id, const std::
                          const NodeRecord& asked) {
   for (int silences = 0;;) {
     const io::Deadline deadline = io::after(survey_time_limit);
-    const cluster::Survey survey = cluster::take_survey(environment, databases, deadline);
+    const cluster::Survey survey = cluster::take_survey(environment, databases, deadline, id);
     RETURN_IF_ERROR(io::sleep_until(deadline));
     const cluster::Finding* const node = survey.find(asked.name);
     silences = node != nullptr && node->status.state != cluster::NodeState::down ? 0 : silences + 1;
@@ -86,7 +86,7 @@ Status Target::run_on(io::Environment& environment, const Access& access,
 
 Result<cluster::Survey> Target::survey(io::Duration patience) {
   ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes(patience));
-  return cluster::take_survey(environment_, all, io::after(survey_time_limit));
+  return cluster::take_survey(environment_, all, io::after(survey_time_limit), cluster_);
 }
 
 Result<NodeRecord> Target::find(const std::string& name, cluster::NodeKind kind) {
@@ -108,13 +108,14 @@ Result<std::vector<io::Address>> Target::keepers() {
 
 Result<std::string> Target::ask_primary(const cluster::ControlRequest& request, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const std::vector<NodeRecord> candidates, databases());
-  const cluster::Survey found = cluster::take_survey(environment_, candidates, io::after(survey_time_limit));
+  const cluster::Survey found =
+      cluster::take_survey(environment_, candidates, io::after(survey_time_limit), cluster_);
   if (const cluster::Finding* primary = found.primary()) {
     ASSIGN_OR_RETURN(const auto channel,
                      cluster::open_control(environment_, cluster_, primary->record.address));
     return ask(environment_, cluster_, candidates, primary->record, *channel, request, deadline);
   }
-  // Its monitoring port may be flooded, so the primary may be among those that did not answer.
+  // An older version tells its status only at its monitoring port, which may be flooded.
   for (const cluster::Finding& node : found.nodes) {
     if (node.status.state != cluster::NodeState::down) continue;
     const auto channel = cluster::open_control(environment_, cluster_, node.record.address);

@@ -44,6 +44,7 @@ void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, s
 
 Status run_memory(const NodeProcess& process) {
   RETURN_IF_ERROR(check_fits_in_memory("--capacity", process.self.capacity_bytes));
+  return_freed_memory_promptly();
   return run_node(process, cluster::start_memory_role);
 }
 

@@ -113,7 +113,8 @@ Status Launcher::poll(const std::vector<NodeRecord>& nodes, io::Duration time_li
                       const std::function<Status(const Survey&)>& check) {
   const io::Deadline deadline = io::after(time_limit);
   while (true) {
-    Status status = check(cluster::take_survey(environment_, nodes, io::after(survey_time_limit)));
+    Status status = check(
+        cluster::take_survey(environment_, nodes, io::after(survey_time_limit), manifest_.access().cluster));
     if (status.ok() || io::now() > deadline) return status;
     RETURN_IF_ERROR(io::sleep_for(poll_interval));
   }

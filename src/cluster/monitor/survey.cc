@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/http/http.h"
+#include "io/channel/channel.h"
 
 namespace spillway::cluster {
 namespace {
@@ -19,7 +20,21 @@ constexpr size_t max_status_values = 20'000;
 constexpr size_t max_plain_status_bytes = 8 * KiB;
 constexpr size_t max_plain_status_values = 200;
 
-Result<NodeStatus> ask(io::Environment& environment, const NodeRecord& node, io::Deadline deadline) {
+size_t max_bytes_from(const NodeRecord& node) {
+  return node.kind == NodeKind::database ? max_status_bytes : max_plain_status_bytes;
+}
+
+Result<NodeStatus> parse_status(const NodeRecord& node, std::string_view text) {
+  const bool may_lead = node.kind == NodeKind::database;
+  ASSIGN_OR_RETURN(
+      NodeStatus status,
+      parse_json<NodeStatus>(text, "status", may_lead ? max_status_values : max_plain_status_values));
+  if (status.name != node.name) return error(Code::not_found, "another node answers for {}", node.name);
+  return status;
+}
+
+Result<NodeStatus> ask_over_http(io::Environment& environment, const NodeRecord& node,
+                                 io::Deadline deadline) {
   if (node.kind == NodeKind::etcd) {
     const std::optional<io::TlsContext>& tls = environment.credentials().tls;
     RETURN_IF_ERROR(fetch(environment,
@@ -31,12 +46,47 @@ Result<NodeStatus> ask(io::Environment& environment, const NodeRecord& node, io:
                         .status());
     return NodeStatus{.name = node.name, .state = NodeState::up};
   }
-  const bool may_lead = node.kind == NodeKind::database;
-  const HttpRequest request{.server = node.monitor,
-                            .target = "/status",
-                            .max_answer_bytes = may_lead ? max_status_bytes : max_plain_status_bytes};
+  const HttpRequest request{
+      .server = node.monitor, .target = "/status", .max_answer_bytes = max_bytes_from(node)};
   ASSIGN_OR_RETURN(const std::string text, fetch(environment, request, deadline));
-  return parse_json<NodeStatus>(text, "status", may_lead ? max_status_values : max_plain_status_values);
+  return parse_status(node, text);
+}
+
+Result<NodeStatus> ask_over_channel(io::Environment& environment, ClusterId cluster, const NodeRecord& node,
+                                    io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const auto channel,
+                   io::Channel::connect(environment, node.address, cluster, status_service_of(node.kind),
+                                        deadline, {.message_bytes = max_bytes_from(node)}));
+  ASSIGN_OR_RETURN(const io::Message answer, channel->receive(deadline));
+  return parse_status(node, answer.payload);
+}
+
+// The first answer counts. The channel is tried once HTTP has failed, or has had a quarter of the time.
+void ask(io::Environment& environment, std::optional<ClusterId> cluster, Finding& node,
+         io::Deadline deadline) {
+  io::Wakeup http_has_ended;
+  io::TaskGroup over_http(environment);
+  io::TaskGroup over_channel(environment);
+  over_http.spawn([&] {
+    if (Result<NodeStatus> status = ask_over_http(environment, node.record, deadline); status.ok()) {
+      node.status = *std::move(status);
+      over_channel.cancel();
+    }
+    http_has_ended.wake();
+  });
+  if (cluster && node.record.kind != NodeKind::etcd) {
+    over_channel.spawn([&] {
+      http_has_ended.wait(io::after((deadline - io::now()) / 4)).ignore();
+      if (io::is_cancelled()) return;
+      if (Result<NodeStatus> status = ask_over_channel(environment, *cluster, node.record, deadline);
+          status.ok()) {
+        node.status = *std::move(status);
+        over_http.cancel();
+      }
+    });
+  }
+  over_http.join();
+  over_channel.join();
 }
 
 // A deposed primary may not know it yet. The newest epoch settles who leads.
@@ -208,8 +258,8 @@ Survey survey_of(std::vector<Finding> answers) {
   return survey;
 }
 
-Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes,
-                   io::Deadline deadline) {
+Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes, io::Deadline deadline,
+                   std::optional<ClusterId> cluster) {
   std::vector<Finding> answers;
   for (const NodeKind kind : {NodeKind::database, NodeKind::storage, NodeKind::memory, NodeKind::etcd}) {
     for (const NodeRecord& node : nodes) {
@@ -217,14 +267,14 @@ Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& 
     }
   }
   io::TaskGroup questions(environment);
-  for (Finding& node : answers) {
-    questions.spawn([&] {
-      const Result<NodeStatus> status = ask(environment, node.record, deadline);
-      if (status.ok() && status->name == node.record.name) node.status = *status;
-    });
-  }
+  for (Finding& node : answers) questions.spawn([&] { ask(environment, cluster, node, deadline); });
   questions.join();
   return survey_of(std::move(answers));
+}
+
+io::Service status_service_of(NodeKind kind) {
+  if (kind == NodeKind::database) return io::Service::status_of_database;
+  return kind == NodeKind::storage ? io::Service::status_of_storage : io::Service::status_of_memory;
 }
 
 Json describe(const Survey& survey) {

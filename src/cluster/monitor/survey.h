@@ -1,11 +1,13 @@
 // Asks all nodes at once how they are. It takes no longer than its deadline, whatever is frozen.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/monitor/node_status.h"
 #include "cluster/registry/node_record.h"
+#include "io/rights.h"
 
 namespace spillway::cluster {
 
@@ -43,7 +45,11 @@ struct Survey {
 
 // Weighs what the nodes say of themselves against what the primary sees of them.
 Survey survey_of(std::vector<Finding> answers);
-Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes, io::Deadline deadline);
+// Given their cluster, it also asks over a channel those whose monitoring port is slow, as under a flood.
+Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes, io::Deadline deadline,
+                   std::optional<ClusterId> cluster = std::nullopt);
+// It answers each caller with one message, which is the text of a NodeStatus.
+io::Service status_service_of(NodeKind kind);
 
 // As `spillway status --json` prints it, except for what only that command knows.
 Json describe(const Survey& survey);

@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr io::Duration take_over_time_limit = 10s;
 constexpr io::Duration probe_time_limit = 3s;
 constexpr io::Duration check_interval = 100ms;
+constexpr size_t memory_for_strangers_bytes = 8 * MiB;
 
 class DatabaseRole final : public Role {
  public:
@@ -55,6 +56,7 @@ class DatabaseRole final : public Role {
     if (primary_) primary_->report(visitor);
   }
 
+  io::ChannelServer& server() const override { return *control_; }
   std::vector<NodeRecord> known_nodes() const override { return watcher_.roster().nodes(); }
 
   void retire() override {
@@ -221,7 +223,8 @@ pgwire::ServerOptions with_decoy_secret(pgwire::ServerOptions options, const io:
 Result<std::unique_ptr<Role>> start_database_role(io::Environment& environment, const NodeSettings& node,
                                                   const DatabaseSettings& settings) {
   RETURN_IF_ERROR(environment.disk().create_directories(settings.directory));
-  ASSIGN_OR_RETURN(auto control, io::ChannelServer::listen(environment, node.self.address, node.cluster));
+  ASSIGN_OR_RETURN(auto control, io::ChannelServer::listen(environment, node.self.address, node.cluster,
+                                                           memory_for_strangers_bytes));
   ASSIGN_OR_RETURN(
       auto clients,
       pgwire::Server::start(environment, with_decoy_secret(settings.clients, environment.credentials())));

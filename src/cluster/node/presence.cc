@@ -30,12 +30,21 @@ HttpResponse json_response(const Json& json) {
 Presence::Presence(io::Environment& environment, const NodeSettings& settings, const Role& role,
                    std::unique_ptr<io::Listener> listener)
     : environment_(environment),
+      cluster_(settings.cluster),
       self_(settings.self),
       role_(role),
       registry_(environment, settings.etcd, settings.cluster),
       server_(environment, std::move(listener), [this](std::string_view path) { return answer(path); }),
       tasks_(environment) {
+  offer_status();
   if (!settings.etcd.empty()) tasks_.spawn([this] { stay_registered(); });
+}
+
+void Presence::offer_status() {
+  const auto tell = [handle = std::weak_ptr(handle_)](io::Channel& channel) {
+    if (const auto presence = handle.lock()) channel.try_send({.payload = to_text((*presence)->status())});
+  };
+  role_.server().serve_on(io::worker_index(), status_service_of(self_.kind), tell);
 }
 
 // Eagerly at first, since etcd is often starting at the same moment.
@@ -70,7 +79,8 @@ HttpResponse Presence::survey(const std::vector<NodeRecord>& nodes) {
   const std::lock_guard turn(surveying_);
   if (surveys_begun_ == begun_before) {
     ++surveys_begun_;
-    last_survey_ = json_response(describe(take_survey(environment_, nodes, io::after(survey_time_limit))));
+    last_survey_ =
+        json_response(describe(take_survey(environment_, nodes, io::after(survey_time_limit), cluster_)));
   }
   return last_survey_;
 }

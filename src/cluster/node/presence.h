@@ -3,7 +3,8 @@
 //   /health    200 if the node is up, 503 while it catches up
 //   /status    a NodeStatus
 //   /cluster   a survey of all nodes, and / the status page, on database nodes
-// All of it is read-only, and shows neither rows nor secrets.
+// All of it is read-only, and shows neither rows nor secrets. Any stranger can keep that port busy, so the
+// status is also told over a channel.
 #pragma once
 
 #include <memory>
@@ -21,6 +22,7 @@ class Presence {
            std::unique_ptr<io::Listener> listener);
 
  private:
+  void offer_status();
   void stay_registered();
   void warn_if_removed();
   HttpResponse answer(std::string_view path);
@@ -29,6 +31,7 @@ class Presence {
   std::string metrics() const;
 
   io::Environment& environment_;
+  const ClusterId cluster_;
   const NodeRecord self_;
   const Role& role_;
   const io::Instant started_ = io::now();
@@ -38,6 +41,8 @@ class Presence {
   uint64_t surveys_begun_ = 0;
   HttpResponse last_survey_;
   HttpServer server_;
+  // The role's server lives longer than this, and so holds it weakly.
+  const std::shared_ptr<const Presence*> handle_ = std::make_shared<const Presence*>(this);
   io::TaskGroup tasks_;
 };
 

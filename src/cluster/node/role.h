@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "cluster/monitor/node_status.h"
 #include "cluster/registry/roster.h"
+#include "io/channel/channel_server.h"
 #include "io/environment.h"
 
 namespace spillway::cluster {
@@ -27,6 +28,9 @@ class Role {
   // Neither suspends.
   virtual NodeStatus status() const = 0;
   virtual void report(MetricsVisitor& visitor) const = 0;
+
+  // The port at which other nodes call it.
+  virtual io::ChannelServer& server() const = 0;
 
   // The whole cluster, if this role knows it. Such a node serves the status page.
   virtual std::vector<NodeRecord> known_nodes() const { return {}; }

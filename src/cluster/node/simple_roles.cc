@@ -16,6 +16,7 @@ class MemoryRole final : public Role {
     return {.state = NodeState::up, .held_bytes = Readings(*node_).level("memory_held_bytes")};
   }
   void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
+  io::ChannelServer& server() const override { return node_->server(); }
 
  private:
   const std::unique_ptr<memory::Node> node_;
@@ -38,6 +39,7 @@ class StorageRole final : public Role {
             .held_bytes = Readings(*node_).level("store_file_bytes")};
   }
   void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
+  io::ChannelServer& server() const override { return node_->server(); }
   void set_flusher_paused(bool paused) override {
     spdlog::warn("drill: the flusher {}", paused ? "is paused" : "goes on");
     node_->set_flusher_paused(paused);

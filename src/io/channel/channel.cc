@@ -140,7 +140,8 @@ Status Channel::read_until_buffered(size_t bytes, Deadline deadline) {
     if (!count.ok()) return fail(count.status());
     incoming_.commit(*count);
     // Most channels are quiet, so only one that fills its buffer gets a larger one.
-    if (*count == space.size()) read_ahead_bytes_ = std::min(2 * space.size(), largest_read_ahead_bytes);
+    if (*count == space.size())
+      read_ahead_bytes_ = std::min({2 * space.size(), 2 * limits_.message_bytes, largest_read_ahead_bytes});
   }
   return {};
 }

@@ -17,17 +17,34 @@ constexpr Duration pause_after_failed_accept = 100ms;
 constexpr size_t most_connections = 4096;
 // The rest is left for the node's files, and for the connections that it makes itself.
 constexpr uint64_t descriptors_per_connection = 2;
+constexpr uint64_t descriptors_per_stranger = 16;
+constexpr size_t fewest_places_for_strangers = 16;
+// What a stranger can make a handshake hold, with its stack.
+constexpr size_t plain_handshake_bytes = 16 * KiB;
+constexpr size_t tls_handshake_bytes = 128 * KiB;
+
+size_t places_for_strangers(Environment& environment, size_t bytes) {
+  const size_t each_bytes = environment.credentials().tls ? tls_handshake_bytes : plain_handshake_bytes;
+  return std::max(
+      fewest_places_for_strangers,
+      std::min(bytes / each_bytes, environment.process().descriptor_limit / descriptors_per_stranger));
+}
 
 }  // namespace
 
 Result<std::unique_ptr<ChannelServer>> ChannelServer::listen(Environment& environment, const Address& address,
-                                                             ClusterId cluster) {
+                                                             ClusterId cluster, size_t stranger_bytes) {
   ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, environment.network().listen(address));
-  return std::make_unique<ChannelServer>(environment, std::move(listener), cluster);
+  return std::make_unique<ChannelServer>(environment, std::move(listener), cluster, stranger_bytes);
 }
 
-ChannelServer::ChannelServer(Environment& environment, std::unique_ptr<Listener> listener, ClusterId cluster)
-    : environment_(environment), listener_(std::move(listener)), cluster_(cluster), tasks_(environment) {
+ChannelServer::ChannelServer(Environment& environment, std::unique_ptr<Listener> listener, ClusterId cluster,
+                             size_t stranger_bytes)
+    : environment_(environment),
+      listener_(std::move(listener)),
+      cluster_(cluster),
+      lobby_(places_for_strangers(environment, stranger_bytes)),
+      tasks_(environment) {
   tasks_.spawn([this] { accept_connections(); });
 }
 

@@ -3,6 +3,8 @@
 //   S1. A handler sees only peers that have passed the handshake, and whose role may use its service.
 //   S2. Stopping or destroying the server cancels the handlers and waits for them. Declare it after
 //       whatever they use.
+//   S3. Those who have not passed the handshake hold about `stranger_bytes` of memory at most, and a
+//   sixteenth of the descriptors.
 #pragma once
 
 #include <functional>
@@ -24,10 +26,14 @@ class ChannelServer {
   // When it returns, what it has sent is flushed and the channel is closed.
   using Handler = std::function<void(Channel&)>;
 
-  static Result<std::unique_ptr<ChannelServer>> listen(Environment& environment, const Address& address,
-                                                       ClusterId cluster);
+  static constexpr size_t usual_stranger_bytes = 64 * MiB;
 
-  ChannelServer(Environment& environment, std::unique_ptr<Listener> listener, ClusterId cluster);
+  static Result<std::unique_ptr<ChannelServer>> listen(Environment& environment, const Address& address,
+                                                       ClusterId cluster,
+                                                       size_t stranger_bytes = usual_stranger_bytes);
+
+  ChannelServer(Environment& environment, std::unique_ptr<Listener> listener, ClusterId cluster,
+                size_t stranger_bytes);
 
   // At any time. Until then, callers of that service are refused as unavailable.
   void serve(Service service, Handler handler, ChannelLimits limits = {});
