@@ -94,6 +94,9 @@ among the README's [known issues](../../README.md#known-issues).
 | txn 10 | [After ALTER TYPE, a check or a default meant something else](txn-10-alter-type-literals.md) |
 | txn 11 | [A reader got XX000 "tree N does not exist" as a rewrite of its table committed](txn-11-tree-gone-before-schema.md) |
 | txn 12 | [A sequence could repeat its numbers, and the catalog showed a default that was gone](txn-12-sequences.md) |
+|  | [A build took minutes to follow a large commit whose rows were locked amid its fold](txn-build-behind-a-fold.md) |
+|  | [An INSERT waited for a row that was merely locked](txn-insert-waited-for-a-mere-lock.md) |
+|  | [`status` missed a blocker whose victims used only NOWAIT](txn-nowait-blocker-unseen.md) |
 
 ## SQL
 
@@ -109,6 +112,10 @@ among the README's [known issues](../../README.md#known-issues).
 | sql 12 | [Six small statements silently gave another answer than PostgreSQL](sql-12-small-differences.md) |
 |  | [COPY dropped a last CSV row of `\.`, and a date with a fourth field was accepted](sql-end-marker-and-dash.md) |
 |  | [The time of a message, a cursor over the catalog and the line ends of COPY differed from PostgreSQL's](sql-message-time-catalog-cursor-line-ends.md) |
+|  | [AND CHAIN after a failed transaction had other modes than in PostgreSQL 15](sql-chain-after-a-failure.md) |
+|  | [Two differences that docs/sql.md listed silently gave another text than PostgreSQL](sql-listed-differences.md) |
+|  | [A literal in a prepared statement followed a later SET TIME ZONE](sql-prepared-time-literals.md) |
+|  | [ALTER TYPE of a serial column moved the limit of its sequence](sql-serial-limit.md) |
 
 ## Clients and the library
 
@@ -141,6 +148,10 @@ among the README's [known issues](../../README.md#known-issues).
 | security 13 | [Too many tasks failed a CHECK in a storage node, or in the primary](security-13-too-many-tasks.md) |
 | security 14 | [Two reports with the backup file kept the next primary from its pages](security-14-huge-reports.md) |
 | security 15 | [A flood of the monitoring port kept the administrator from giving orders](security-15-flood-of-the-monitoring-port.md) |
+|  | [A user kept its rights by keeping its own account locked](security-account-kept-locked.md) |
+|  | [A forged backup, or a storage node or backup server that lied, crashed a command or kept it going](security-forged-backups-and-replies.md) |
+|  | [A user who may write took the primary beyond its bound, by fragmenting the heap](security-holes-of-writers.md) |
+|  | [A memory node that was taken over steered a write or a drop to another table's page](security-redirected-writes.md) |
 
 ## Found by checking the promises
 
@@ -150,6 +161,7 @@ among the README's [known issues](../../README.md#known-issues).
 | promises 3 | [If the primary's standard error did not drain, its clients hung](promises-03-stalled-standard-error.md) |
 | promises 4 | [While most keepers' disks hung, reads and large commits got neither an answer nor an error](promises-04-hung-log-disks.md) |
 |  | [The thread sanitizer reported a race between two lives of one descriptor](promises-false-race-on-descriptors.md) |
+| promises 5 | [A small memory node passed its bound, and with TLS strangers took 240 MiB of any node](promises-05-small-memory-node.md) |
 
 ## Found by the simulations
 
@@ -169,3 +181,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A restore to a time before a copy was put back ended where the copy was taken](histories-restore-stops-at-fork.md) |
 |  | [A keeper that had lost power kept the last commits of another history](histories-tail-of-another.md) |
 |  | [A store of another history could be named as a source of pages, and expiry trusted forgotten timelines](histories-unchecked-store.md) |
+|  | [Some waits of a statement ignored cancel requests, and some queues made an outage last for minutes](waits-deaf-to-cancel.md) |
+|  | [`backup` waited for a hung local disk for ever, and a keeper did not start beside one](waits-hung-local-disk.md) |
+|  | [A statement that spilled to a hung disk could not be ended, and kept its locks](waits-hung-spill.md) |
+|  | [A build never ended beside writers whose timeout cut every wait short](waits-impatient-writers.md) |
